@@ -1,0 +1,1 @@
+//! A load generator for any system that speaks PostgreSQL's protocol.

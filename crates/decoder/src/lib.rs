@@ -1,0 +1,1 @@
+//! Sorts the primary's log into a commit log and spools.

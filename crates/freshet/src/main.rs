@@ -1,0 +1,3 @@
+//! A logical replicator that streams transactions while they are open.
+
+fn main() {}

@@ -1,0 +1,47 @@
+//! The disk seam. Calls block, and promise only what POSIX does: a power cut may keep any part of
+//! what was not synced, and a file's name is durable only once its folder is synced.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+pub trait Disk: Send + Sync {
+    /// Opens an existing file for reading and writing.
+    fn open(&self, path: &Path) -> io::Result<Arc<dyn File>>;
+
+    /// Opens a new, empty file, replacing any of that name.
+    fn create(&self, path: &Path) -> io::Result<Arc<dyn File>>;
+
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
+
+    /// Handles that are open keep working.
+    fn remove(&self, path: &Path) -> io::Result<()>;
+
+    /// Creates the folder and its parents, durably. It may exist already.
+    fn create_dir(&self, path: &Path) -> io::Result<()>;
+
+    /// Removes the folder and all within it. It may be missing already.
+    fn remove_dir(&self, path: &Path) -> io::Result<()>;
+
+    /// The names in a folder, sorted.
+    fn list(&self, path: &Path) -> io::Result<Vec<String>>;
+
+    fn sync_dir(&self, path: &Path) -> io::Result<()>;
+}
+
+pub trait File: Send + Sync {
+    /// Fills `buffer`, or fails with `UnexpectedEof`.
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+
+    fn size(&self) -> io::Result<u64>;
+
+    fn set_size(&self, size: u64) -> io::Result<()>;
+
+    /// Makes the contents and size durable. After a failure they are unknown: never try again.
+    fn sync(&self) -> io::Result<()>;
+
+    /// Gives a range's space back, where the file system can. Its contents are then unspecified.
+    fn punch_hole(&self, offset: u64, length: u64) -> io::Result<()>;
+}

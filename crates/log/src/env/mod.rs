@@ -1,0 +1,33 @@
+//! Everything that a node touches outside its own memory. Logic reaches files, sockets, threads, the
+//! wall clock and randomness only through an [`Env`], so that a simulator can stand in for them all.
+//!
+//! Timers and `Instant` are Tokio's: the simulator runs on a paused Tokio clock.
+
+mod disk;
+mod network;
+mod tasks;
+
+use std::sync::Arc;
+
+pub use disk::{Disk, File};
+use freshet_types::Timestamp;
+pub use network::{Connection, Listener, Network, Socket};
+pub use tasks::{Priority, Task, Tasks};
+
+#[derive(Clone)]
+pub struct Env {
+    pub disk: Arc<dyn Disk>,
+    pub network: Arc<dyn Network>,
+    pub tasks: Arc<dyn Tasks>,
+    pub clock: Arc<dyn Clock>,
+    pub random: Arc<dyn Random>,
+}
+
+pub trait Clock: Send + Sync {
+    /// May jump, in either direction.
+    fn now(&self) -> Timestamp;
+}
+
+pub trait Random: Send + Sync {
+    fn next_u64(&self) -> u64;
+}

@@ -1,0 +1,31 @@
+//! The network seam: ordered byte streams, which may stall for ever or break at any byte.
+
+use std::io;
+
+use async_trait::async_trait;
+use tokio::io::{AsyncRead, AsyncWrite};
+
+pub trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
+
+/// An accepted connection belongs to the task that first reads or writes it, so a listener can hand
+/// it to a new task at no cost. One that was dialled must not outlive the task that dialled it.
+pub type Connection = Box<dyn Socket>;
+
+#[async_trait]
+pub trait Network: Send + Sync {
+    /// `address` is `host:port`.
+    async fn connect(&self, address: &str) -> io::Result<Connection>;
+
+    fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>>;
+}
+
+#[async_trait]
+pub trait Listener: Send {
+    /// The next connection, and its peer's address.
+    async fn accept(&mut self) -> io::Result<(Connection, String)>;
+
+    /// The address really bound, which tells the port if 0 was asked for.
+    fn address(&self) -> String;
+}

@@ -1,0 +1,1 @@
+//! Transactions, row locks and the write-ahead log.

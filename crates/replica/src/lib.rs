@@ -1,0 +1,1 @@
+//! Follows the stream and serves snapshots.

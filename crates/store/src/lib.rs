@@ -1,0 +1,1 @@
+//! Row versions and their visibility.

@@ -1,0 +1,1 @@
+//! The commit log, the spools and the lanes that carry them.

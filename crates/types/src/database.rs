@@ -1,0 +1,147 @@
+//! What the SQL front asks of a node. The primary and the replica both offer it, which is how one
+//! front serves both. It deals in encoded keys and rows; only the front knows what they mean.
+//!
+//! Any future here may be dropped, which is how a statement is cancelled. After that, or after an
+//! error, a transaction is good only for `rollback_to` or for being dropped.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+
+use crate::{KeyRange, Lsn, SqlResult, Table, TableId};
+
+#[async_trait]
+pub trait Database: Send + Sync {
+    /// Fails with `57P03` while the node is not ready to answer.
+    fn begin(&self, isolation: Isolation) -> SqlResult<Box<dyn Transaction>>;
+
+    fn is_replica(&self) -> bool;
+
+    /// The durable end of the log on a primary; the visible position on a replica.
+    fn position(&self) -> Lsn;
+
+    /// Waits until the log is durable through `lsn`. No byte of a reply may leave before this has
+    /// returned for the reply's [`Transaction::rests_on`].
+    async fn durable(&self, lsn: Lsn) -> SqlResult<()>;
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Isolation {
+    #[default]
+    ReadCommitted,
+    RepeatableRead,
+}
+
+/// The database as one statement sees it: a snapshot, and its own transaction's earlier writes.
+/// It never changes, whatever is written afterwards.
+pub trait View: Send + Sync {
+    /// The commit that the snapshot was taken at.
+    fn lsn(&self) -> Lsn;
+
+    fn table(&self, name: &str) -> SqlResult<Option<Arc<Table>>>;
+
+    fn tables(&self) -> SqlResult<Vec<Arc<Table>>>;
+
+    fn get(&self, table: TableId, key: &[u8]) -> SqlResult<Option<Vec<u8>>>;
+
+    /// The scan keeps the snapshot alive by itself.
+    fn scan(&self, table: TableId, range: &KeyRange) -> SqlResult<Box<dyn Scan>>;
+
+    /// Splits `range` into at most `parts` ranges of about equal size, in key order.
+    fn split(&self, table: TableId, range: &KeyRange, parts: usize) -> Vec<KeyRange>;
+
+    /// A rough size, for planning.
+    fn estimate_bytes(&self, table: TableId, range: &KeyRange) -> u64;
+}
+
+/// Rows in key order.
+pub trait Scan: Send {
+    /// The next key and row.
+    fn next(&mut self) -> SqlResult<Option<(&[u8], &[u8])>>;
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct KeyedRow {
+    pub key: Vec<u8>,
+    pub row: Vec<u8>,
+}
+
+/// A statement's WHERE clause, asked of an encoded row.
+pub type Qualifies<'a> = &'a (dyn Fn(&[u8]) -> SqlResult<bool> + Sync);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TableLock {
+    /// For writing rows.
+    Shared,
+    /// For DDL.
+    Exclusive,
+}
+
+/// A place in a transaction to roll back to. It costs the transaction nothing, so there is no
+/// release: the holder forgets it. Rolling back to one voids all that were taken after it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Savepoint(pub u64);
+
+/// Dropping a transaction rolls it back.
+#[async_trait]
+pub trait Transaction: Send {
+    /// A view for one statement. Under READ COMMITTED it shows every commit acknowledged so far, and
+    /// every commit through `after` and through [`Transaction::rests_on`].
+    async fn view(&mut self, after: Lsn) -> SqlResult<Arc<dyn View>>;
+
+    /// Fails with `25006` on a replica.
+    fn writer(&mut self) -> SqlResult<&mut dyn Writer>;
+
+    fn savepoint(&mut self) -> Savepoint;
+
+    /// Undoes the writes, and frees the locks, taken since the savepoint.
+    async fn rollback_to(&mut self, savepoint: Savepoint) -> SqlResult<()>;
+
+    /// The latest commit, maybe not yet durable, that this transaction has seen anything of.
+    fn rests_on(&self) -> Lsn;
+
+    /// Gives the commit its place in the log, and returns the LSN that the reply rests on.
+    async fn commit(self: Box<Self>) -> SqlResult<Lsn>;
+}
+
+/// The writing half of a transaction. A lock waits for its holder, and may fail with `40P01`. Under
+/// REPEATABLE READ, locking a row that has changed since the snapshot fails with `40001`.
+#[async_trait]
+pub trait Writer: Send {
+    /// Locks the name, whether or not a table has it, and returns the table's newest definition.
+    /// A writing statement calls this before it asks for a view.
+    async fn lock_table(&mut self, name: &str, lock: TableLock) -> SqlResult<Option<Arc<Table>>>;
+
+    /// Creates, replaces or (with `None`) drops a definition. The name must be locked exclusively.
+    async fn define_table(&mut self, name: &str, table: Option<Table>) -> SqlResult<()>;
+
+    fn new_table_id(&mut self) -> SqlResult<TableId>;
+
+    /// A key for a row of a table that has no primary key.
+    fn new_hidden_key(&mut self) -> Vec<u8>;
+
+    /// Finds the row at `key`, and locks and returns it if it qualifies. Needs no view.
+    async fn lock_key(&mut self, table: TableId, key: &[u8], qualifies: Qualifies<'_>) -> SqlResult<Option<KeyedRow>>;
+
+    /// Locks rows that qualified in the view at `seen`, and returns them as they are now. One that
+    /// has changed since is asked again; one that is gone or no longer qualifies is left out.
+    /// Fastest for a few hundred rows in key order.
+    async fn lock_rows(
+        &mut self,
+        table: TableId,
+        seen: Lsn,
+        rows: Vec<KeyedRow>,
+        qualifies: Qualifies<'_>,
+    ) -> SqlResult<Vec<KeyedRow>>;
+
+    /// Inserts each row whose key is free, in order, and returns the indexes of the others. A key
+    /// that an open transaction has inserted or deleted is waited for.
+    async fn insert(&mut self, table: TableId, rows: &[KeyedRow]) -> SqlResult<Vec<usize>>;
+
+    /// Replaces rows that this transaction has locked.
+    async fn update(&mut self, table: TableId, rows: &[KeyedRow]) -> SqlResult<()>;
+
+    /// Deletes a row that this transaction has locked. A key change is a delete that names the new
+    /// key, so that waiters can follow the row, and then an insert.
+    async fn delete(&mut self, table: TableId, key: &[u8], moved_to: Option<&[u8]>) -> SqlResult<()>;
+}

@@ -1,0 +1,140 @@
+//! A frame is what one log holds of the stretch `start..end` of the primary's log. It is the unit
+//! that is written, checksummed and sent, in the WAL, the commit log and spools alike.
+//!
+//! Each frame of a log starts where the last one ended, so a missing frame cannot go unnoticed.
+//! Inside, every record follows the number of LSNs skipped to reach it. Two nodes may frame the same
+//! records differently; [`Frame::after`] lets a follower change from one to the other.
+
+use bytes::Bytes;
+
+use crate::wire::{Cursor, put_varint};
+use crate::{Located, Lsn, Malformed, Record};
+
+/// The most that a frame's payload may hold, compressed or not.
+pub const FRAME_BYTES_MAX: usize = 32 << 20;
+
+const PLAIN: u8 = 0;
+const LZ4: u8 = 1;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Frame {
+    pub start: Lsn,
+    pub end: Lsn,
+    pub payload: Bytes,
+}
+
+impl Frame {
+    /// The records, which share the frame's memory.
+    pub fn records(&self) -> Result<Vec<Located>, Malformed> {
+        let body = self.body()?;
+        let (mut cursor, mut at, mut records) = (Cursor(&body), self.start.0, Vec::new());
+        while !cursor.is_empty() {
+            let start = at.saturating_add(cursor.varint()?);
+            let record = Record::decode(&mut cursor, &body)?;
+            let end = start.checked_add(record.span()).filter(|&end| end <= self.end.0);
+            at = end.ok_or(Malformed("a record lies outside its frame"))?;
+            records.push(Located { start: Lsn(start), record });
+        }
+        Ok(records)
+    }
+
+    /// What is left for a reader that already holds everything through `held`.
+    pub fn after(self, held: Lsn) -> Result<Frame, Malformed> {
+        assert!(held < self.end, "nothing of the frame is after {held}");
+        if held <= self.start {
+            return Ok(self);
+        }
+        let mut rest = FrameBuilder::new(held);
+        for located in self.records()?.iter().filter(|located| located.end() > held) {
+            if located.start < held {
+                return Err(Malformed("a position falls inside a record"));
+            }
+            rest.place(located);
+        }
+        Ok(rest.finish_at(self.end))
+    }
+
+    /// The same frame in fewer bytes, if that is possible. Meant for small transactions: runs are
+    /// compressed already.
+    pub fn compressed(self) -> Frame {
+        let Some((&PLAIN, body)) = self.payload.split_first() else { return self };
+        let mut payload = vec![LZ4];
+        put_varint(&mut payload, body.len() as u64);
+        payload.extend(lz4_flex::block::compress(body));
+        if payload.len() < self.payload.len() { Frame { payload: payload.into(), ..self } } else { self }
+    }
+
+    fn body(&self) -> Result<Bytes, Malformed> {
+        let mut cursor = Cursor(&self.payload);
+        match cursor.byte()? {
+            PLAIN => Ok(self.payload.slice(1..)),
+            LZ4 => {
+                let length = cursor.varint()?;
+                let body =
+                    (length <= FRAME_BYTES_MAX as u64).then(|| lz4_flex::block::decompress(cursor.0, length as usize));
+                body.and_then(Result::ok).map(Bytes::from).ok_or(Malformed("a frame does not decompress"))
+            }
+            _ => Err(Malformed("unknown kind of compression")),
+        }
+    }
+}
+
+pub struct FrameBuilder {
+    start: Lsn,
+    end: Lsn,
+    payload: Vec<u8>,
+}
+
+impl FrameBuilder {
+    pub fn new(start: Lsn) -> FrameBuilder {
+        FrameBuilder { start, end: start, payload: vec![PLAIN] }
+    }
+
+    /// Gives the record the next free position, and returns its start.
+    pub fn append(&mut self, record: &Record) -> Lsn {
+        let start = self.end;
+        self.put(start, record);
+        start
+    }
+
+    /// Adds a record that already has its position.
+    pub fn place(&mut self, located: &Located) {
+        self.put(located.start, &located.record);
+    }
+
+    fn put(&mut self, start: Lsn, record: &Record) {
+        assert!(start >= self.end, "records are framed in log order");
+        put_varint(&mut self.payload, start - self.end);
+        record.encode(&mut self.payload);
+        self.end = start + record.span();
+    }
+
+    pub fn start(&self) -> Lsn {
+        self.start
+    }
+
+    /// The end of the last record.
+    pub fn end(&self) -> Lsn {
+        self.end
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.end == self.start
+    }
+
+    pub fn payload_bytes(&self) -> usize {
+        self.payload.len()
+    }
+
+    pub fn finish(self) -> Frame {
+        let end = self.end;
+        self.finish_at(end)
+    }
+
+    /// Ends the frame at `end`, saying that this log has no other record before there.
+    pub fn finish_at(self, end: Lsn) -> Frame {
+        assert!(end >= self.end, "a frame covers its records");
+        assert!(self.payload.len() <= FRAME_BYTES_MAX, "writers close a frame long before its limit");
+        Frame { start: self.start, end, payload: self.payload.into() }
+    }
+}

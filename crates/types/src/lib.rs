@@ -1,0 +1,33 @@
+//! The words that every other crate speaks: positions, rows, schemas, changes and log records.
+//!
+//! Nothing here does I/O. The encodings in [`row`], [`key`], [`change`] and [`record`] are the disk
+//! and wire formats, so changing one means raising [`FORMAT_VERSION`].
+
+pub mod change;
+pub mod database;
+pub mod fault;
+pub mod frame;
+pub mod key;
+pub mod position;
+pub mod record;
+pub mod row;
+pub mod run;
+pub mod schema;
+pub mod sql_error;
+pub mod status;
+pub mod value;
+pub mod wire;
+
+pub use change::{Change, Checksum, Op};
+pub use fault::{Fault, Malformed};
+pub use frame::{Frame, FrameBuilder};
+pub use key::KeyRange;
+pub use position::{DatabaseId, Lsn, TableId, Timestamp, Xid};
+pub use record::{Located, Progress, Record, RecoveryPoint};
+pub use run::Run;
+pub use schema::{Column, Table, Type};
+pub use sql_error::{SqlError, SqlResult, SqlState};
+pub use value::{Numeric, Value};
+
+/// The version of every disk and wire format.
+pub const FORMAT_VERSION: u16 = 1;

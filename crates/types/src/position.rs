@@ -1,0 +1,104 @@
+//! Names for places in the primary's log, and for the things that are named after such places.
+//!
+//! Transactions and tables take their ids from the log. A durable position is never used twice, so
+//! neither is an id, and no counter has to be kept or recovered.
+
+use std::fmt;
+use std::ops::{Add, Sub};
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Malformed;
+
+/// A place in the primary's log, counted in bytes of uncompressed changes.
+///
+/// Every change has its own, which is the same on every node however the change got there. A record
+/// occupies `start..end`; "at" or "through" an LSN means every record with `end <= lsn`.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Lsn(pub u64);
+
+impl Lsn {
+    pub const ZERO: Lsn = Lsn(0);
+    /// Where a new database's log starts. Lower values are left for reserved ids.
+    pub const FIRST: Lsn = Lsn(0x1_0000);
+    pub const MAX: Lsn = Lsn(u64::MAX);
+}
+
+impl Add<u64> for Lsn {
+    type Output = Lsn;
+
+    fn add(self, bytes: u64) -> Lsn {
+        Lsn(self.0 + bytes)
+    }
+}
+
+impl Sub for Lsn {
+    type Output = u64;
+
+    /// How far `self` is ahead of `earlier`; zero if it is behind.
+    fn sub(self, earlier: Lsn) -> u64 {
+        self.0.saturating_sub(earlier.0)
+    }
+}
+
+impl fmt::Display for Lsn {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:X}/{:X}", self.0 >> 32, self.0 as u32)
+    }
+}
+
+impl fmt::Debug for Lsn {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+impl FromStr for Lsn {
+    type Err = Malformed;
+
+    fn from_str(text: &str) -> Result<Lsn, Malformed> {
+        let half = |hex| u32::from_str_radix(hex, 16).ok().map(u64::from);
+        let lsn = text.split_once('/').and_then(|(high, low)| Some(Lsn(half(high)? << 32 | half(low)?)));
+        lsn.ok_or(Malformed("an LSN looks like 16/B374D848"))
+    }
+}
+
+/// A large transaction, named by the start of its `Begin` record. Small transactions have no id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Xid(pub Lsn);
+
+impl fmt::Display for Xid {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}", self.0.0)
+    }
+}
+
+/// One incarnation of a table. TRUNCATE and ADD PRIMARY KEY give the table a new one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TableId(pub u64);
+
+impl TableId {
+    /// The table of tables: the key is a table's name, the row its encoded [`Table`](crate::Table).
+    pub const CATALOG: TableId = TableId(1);
+}
+
+/// Drawn at random when a database is made, so that nodes of different databases refuse each other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DatabaseId(pub u64);
+
+impl fmt::Display for DatabaseId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+/// Wall-clock time, in microseconds since 1970. It is reported to people and never decides anything.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Timestamp(pub u64);
+
+impl Timestamp {
+    pub fn seconds_since(self, earlier: Timestamp) -> f64 {
+        self.0.saturating_sub(earlier.0) as f64 / 1e6
+    }
+}

@@ -1,0 +1,197 @@
+//! The records of the primary's log. One vocabulary serves three logs:
+//!
+//! ```text
+//! WAL         Commit  Begin  Changes  Commit  Changes  Cut  Heartbeat  Changes  StreamCommit
+//! commit log  Commit  Begin     .     Commit     .      .   Heartbeat     .     StreamCommit
+//! spool          .      .    Changes     .    Changes  Cut      .      Changes       .
+//! ```
+//!
+//! The decoder sorts records and rewrites none, so each keeps its position wherever it goes.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::run::RUN_BYTES_MAX;
+use crate::wire::{Cursor, put_counted, put_varint};
+use crate::{Checksum, Lsn, Malformed, Run, Timestamp, Xid};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Record {
+    /// A small transaction, whole. Its commit LSN is the record's end.
+    Commit {
+        changes: Bytes,
+    },
+    /// A transaction has grown large. Its id is the record's start.
+    Begin,
+    /// More changes of a large transaction.
+    Changes {
+        xid: Xid,
+        run: Run,
+    },
+    /// ROLLBACK TO: the transaction's changes from position `from` up to this record are void.
+    /// `checksum` is that of the changes that remain. Two cuts are either disjoint or nested.
+    Cut {
+        xid: Xid,
+        from: Lsn,
+        checksum: Checksum,
+    },
+    /// A large transaction commits, at this record's end. `last` is how far its spool goes.
+    StreamCommit {
+        xid: Xid,
+        last: Progress,
+    },
+    StreamAbort {
+        xid: Xid,
+    },
+    /// The primary is alive, and this is its clock.
+    Heartbeat {
+        time: Timestamp,
+    },
+    /// The large transactions that are open here. A reader with no past can start after this record.
+    Running {
+        open: Vec<(Xid, Progress)>,
+    },
+}
+
+/// How much of a large transaction some place holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// The end of the last `Changes` or `Cut` record; the id itself before the first.
+    pub through: Lsn,
+    /// Of the changes up to there that no cut up to there has voided.
+    pub checksum: Checksum,
+}
+
+impl Progress {
+    pub fn none(xid: Xid) -> Progress {
+        Progress { through: xid.0, checksum: Checksum::default() }
+    }
+}
+
+/// Where a copy of the database stands on each lane, and so where its stream must resume.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecoveryPoint {
+    /// Every commit up to here is whole in the copy.
+    pub applied: Lsn,
+    /// Every large transaction that the copy knows and that had not ended by `applied`, in id order.
+    pub unfinished: Vec<(Xid, Progress)>,
+}
+
+/// A record and its place in the log.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Located {
+    pub start: Lsn,
+    pub record: Record,
+}
+
+impl Located {
+    pub fn end(&self) -> Lsn {
+        self.start + self.record.span()
+    }
+}
+
+mod tag {
+    pub const COMMIT: u8 = 1;
+    pub const BEGIN: u8 = 2;
+    pub const CHANGES: u8 = 3;
+    pub const CUT: u8 = 4;
+    pub const STREAM_COMMIT: u8 = 5;
+    pub const STREAM_ABORT: u8 = 6;
+    pub const HEARTBEAT: u8 = 7;
+    pub const RUNNING: u8 = 8;
+}
+
+impl Record {
+    /// How many LSNs the record occupies; never zero.
+    pub fn span(&self) -> u64 {
+        match self {
+            Record::Commit { changes } => changes.len() as u64 + 1,
+            Record::Changes { run, .. } => run.length.into(),
+            _ => 1,
+        }
+    }
+
+    /// The transaction whose spool the record belongs in, or `None` if it belongs in the commit log.
+    pub fn spool(&self) -> Option<Xid> {
+        match self {
+            Record::Changes { xid, .. } | Record::Cut { xid, .. } => Some(*xid),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn encode(&self, out: &mut Vec<u8>) {
+        match self {
+            Record::Commit { changes } => {
+                out.push(tag::COMMIT);
+                put_counted(out, changes);
+            }
+            Record::Begin => out.push(tag::BEGIN),
+            Record::Changes { xid, run } => {
+                out.push(tag::CHANGES);
+                put_varint(out, xid.0.0);
+                put_varint(out, run.length.into());
+                out.extend(run.checksum.0.to_le_bytes());
+                put_counted(out, &run.packed);
+            }
+            Record::Cut { xid, from, checksum } => {
+                out.push(tag::CUT);
+                put_progress(out, *xid, Progress { through: *from, checksum: *checksum });
+            }
+            Record::StreamCommit { xid, last } => {
+                out.push(tag::STREAM_COMMIT);
+                put_progress(out, *xid, *last);
+            }
+            Record::StreamAbort { xid } => {
+                out.push(tag::STREAM_ABORT);
+                put_varint(out, xid.0.0);
+            }
+            Record::Heartbeat { time } => {
+                out.push(tag::HEARTBEAT);
+                put_varint(out, time.0);
+            }
+            Record::Running { open } => {
+                out.push(tag::RUNNING);
+                put_varint(out, open.len() as u64);
+                open.iter().for_each(|&(xid, progress)| put_progress(out, xid, progress));
+            }
+        }
+    }
+
+    /// `cursor` must lie within `backing`, which the record then shares.
+    pub(crate) fn decode(cursor: &mut Cursor, backing: &Bytes) -> Result<Record, Malformed> {
+        Ok(match cursor.byte()? {
+            tag::COMMIT => Record::Commit { changes: backing.slice_ref(cursor.counted()?) },
+            tag::BEGIN => Record::Begin,
+            tag::CHANGES => {
+                let (xid, length) = (Xid(Lsn(cursor.varint()?)), cursor.varint()?);
+                if !(1..=RUN_BYTES_MAX as u64).contains(&length) {
+                    return Err(Malformed("a run of changes is empty or too long"));
+                }
+                let checksum = Checksum(u64::from_le_bytes(cursor.array()?));
+                let packed = backing.slice_ref(cursor.counted()?);
+                Record::Changes { xid, run: Run { length: length as u32, checksum, packed } }
+            }
+            tag::CUT => {
+                progress(cursor).map(|(xid, to)| Record::Cut { xid, from: to.through, checksum: to.checksum })?
+            }
+            tag::STREAM_COMMIT => progress(cursor).map(|(xid, last)| Record::StreamCommit { xid, last })?,
+            tag::STREAM_ABORT => Record::StreamAbort { xid: Xid(Lsn(cursor.varint()?)) },
+            tag::HEARTBEAT => Record::Heartbeat { time: Timestamp(cursor.varint()?) },
+            tag::RUNNING => {
+                Record::Running { open: (0..cursor.varint()?).map(|_| progress(cursor)).collect::<Result<_, _>>()? }
+            }
+            _ => return Err(Malformed("unknown kind of record")),
+        })
+    }
+}
+
+fn put_progress(out: &mut Vec<u8>, xid: Xid, progress: Progress) {
+    put_varint(out, xid.0.0);
+    put_varint(out, progress.through.0);
+    out.extend(progress.checksum.0.to_le_bytes());
+}
+
+fn progress(cursor: &mut Cursor) -> Result<(Xid, Progress), Malformed> {
+    let (xid, through) = (Xid(Lsn(cursor.varint()?)), Lsn(cursor.varint()?));
+    Ok((xid, Progress { through, checksum: Checksum(u64::from_le_bytes(cursor.array()?)) }))
+}

@@ -1,0 +1,86 @@
+//! A table's definition. It is stored as a row of the catalog table, so DDL commits, rolls back and
+//! replicates like any other write.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Malformed, TableId, Value, key, row};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Type {
+    Bool,
+    Int2,
+    Int4,
+    Int8,
+    Float4,
+    Float8,
+    /// Precision and scale. A column always has them; an expression may not.
+    Numeric(Option<(u8, u8)>),
+    Text,
+    Varchar(Option<u32>),
+    Char(Option<u32>),
+    Bytea,
+    Date,
+    Timestamp,
+    TimestampTz,
+    Uuid,
+    Json,
+    Jsonb,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Column {
+    pub name: String,
+    pub ty: Type,
+    pub not_null: bool,
+    /// The DEFAULT expression, as SQL.
+    pub default: Option<String>,
+    /// The column's value in rows that were written before it was added.
+    pub missing: Value,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Table {
+    pub id: TableId,
+    pub name: String,
+    pub columns: Vec<Column>,
+    /// Indexes into `columns`. If there are none, each row has a hidden key.
+    pub primary_key: Vec<usize>,
+}
+
+impl Table {
+    /// The key of the named table's row in [`TableId::CATALOG`].
+    pub fn catalog_key(name: &str) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(name.len() + 2);
+        key::encode(&Value::Text(name.to_owned()), Type::Text, &mut bytes);
+        bytes
+    }
+
+    pub fn to_catalog_row(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("a definition is plain data")
+    }
+
+    pub fn from_catalog_row(row: &[u8]) -> Result<Table, Malformed> {
+        let table = postcard::from_bytes::<Table>(row).ok();
+        let table = table.filter(|table| table.primary_key.iter().all(|&index| index < table.columns.len()));
+        table.ok_or(Malformed("a table's definition does not decode"))
+    }
+
+    pub fn column_index(&self, name: &str) -> Option<usize> {
+        self.columns.iter().position(|column| column.name == name)
+    }
+
+    /// One value for each column, whenever the row was written.
+    pub fn decode_row(&self, bytes: &[u8]) -> Result<Vec<Value>, Malformed> {
+        let mut values = row::decode(bytes)?;
+        let later = self.columns.get(values.len()..).ok_or(Malformed("a row has more columns than its table"))?;
+        values.extend(later.iter().map(|column| column.missing.clone()));
+        Ok(values)
+    }
+
+    /// The primary key of a row of this table, which must have one.
+    pub fn key_of(&self, values: &[Value]) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(8 * self.primary_key.len());
+        self.primary_key.iter().for_each(|&index| key::encode(&values[index], self.columns[index].ty, &mut bytes));
+        bytes
+    }
+}

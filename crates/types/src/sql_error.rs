@@ -1,0 +1,142 @@
+//! Errors for SQL clients, with the SQLSTATE that PostgreSQL gives in the same situation.
+
+use std::fmt;
+
+use crate::{Fault, Malformed};
+
+pub type SqlResult<T> = Result<T, SqlError>;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{message} ({state})")]
+pub struct SqlError {
+    pub state: SqlState,
+    pub message: String,
+    pub detail: Option<Box<str>>,
+    /// The next step.
+    pub hint: Option<Box<str>>,
+}
+
+impl SqlError {
+    pub fn new(state: SqlState, message: impl Into<String>) -> SqlError {
+        SqlError { state, message: message.into(), detail: None, hint: None }
+    }
+
+    pub fn unsupported(what: impl fmt::Display) -> SqlError {
+        SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, format!("{what} is not supported"))
+    }
+
+    pub fn with_detail(self, detail: impl Into<Box<str>>) -> SqlError {
+        SqlError { detail: Some(detail.into()), ..self }
+    }
+
+    pub fn with_hint(self, hint: impl Into<Box<str>>) -> SqlError {
+        SqlError { hint: Some(hint.into()), ..self }
+    }
+}
+
+impl From<Fault> for SqlError {
+    fn from(fault: Fault) -> SqlError {
+        let state = match fault {
+            Fault::Stopping => SqlState::ADMIN_SHUTDOWN,
+            Fault::Damaged { .. } | Fault::Inconsistent(_) => SqlState::DATA_CORRUPTED,
+            _ => SqlState::IO_ERROR,
+        };
+        SqlError::new(state, fault.to_string())
+    }
+}
+
+impl From<Malformed> for SqlError {
+    fn from(cause: Malformed) -> SqlError {
+        Fault::from(cause).into()
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct SqlState([u8; 5]);
+
+impl SqlState {
+    pub fn code(&self) -> &str {
+        str::from_utf8(&self.0).expect("the codes below are ASCII")
+    }
+}
+
+impl fmt::Display for SqlState {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.code())
+    }
+}
+
+impl fmt::Debug for SqlState {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.code())
+    }
+}
+
+macro_rules! states {
+    ($($code:literal $name:ident,)*) => {
+        impl SqlState {
+            $(pub const $name: SqlState = SqlState(*$code);)*
+        }
+    };
+}
+
+states! {
+    b"08P01" PROTOCOL_VIOLATION,
+    b"0A000" FEATURE_NOT_SUPPORTED,
+    b"21000" CARDINALITY_VIOLATION,
+    b"22001" STRING_DATA_RIGHT_TRUNCATION,
+    b"22003" NUMERIC_VALUE_OUT_OF_RANGE,
+    b"22007" INVALID_DATETIME_FORMAT,
+    b"22008" DATETIME_FIELD_OVERFLOW,
+    b"22011" SUBSTRING_ERROR,
+    b"22012" DIVISION_BY_ZERO,
+    b"22021" CHARACTER_NOT_IN_REPERTOIRE,
+    b"22023" INVALID_PARAMETER_VALUE,
+    b"22P02" INVALID_TEXT_REPRESENTATION,
+    b"22P03" INVALID_BINARY_REPRESENTATION,
+    b"22P04" BAD_COPY_FILE_FORMAT,
+    b"23502" NOT_NULL_VIOLATION,
+    b"23505" UNIQUE_VIOLATION,
+    b"25001" ACTIVE_SQL_TRANSACTION,
+    b"25006" READ_ONLY_SQL_TRANSACTION,
+    b"25P01" NO_ACTIVE_SQL_TRANSACTION,
+    b"25P02" IN_FAILED_SQL_TRANSACTION,
+    b"26000" INVALID_SQL_STATEMENT_NAME,
+    b"28000" INVALID_AUTHORIZATION_SPECIFICATION,
+    b"34000" INVALID_CURSOR_NAME,
+    b"3B001" INVALID_SAVEPOINT_SPECIFICATION,
+    b"3D000" INVALID_CATALOG_NAME,
+    b"3F000" INVALID_SCHEMA_NAME,
+    b"40001" SERIALIZATION_FAILURE,
+    b"40P01" DEADLOCK_DETECTED,
+    b"42601" SYNTAX_ERROR,
+    b"42701" DUPLICATE_COLUMN,
+    b"42702" AMBIGUOUS_COLUMN,
+    b"42703" UNDEFINED_COLUMN,
+    b"42704" UNDEFINED_OBJECT,
+    b"42803" GROUPING_ERROR,
+    b"42804" DATATYPE_MISMATCH,
+    b"42846" CANNOT_COERCE,
+    b"42883" UNDEFINED_FUNCTION,
+    b"42P01" UNDEFINED_TABLE,
+    b"42P02" UNDEFINED_PARAMETER,
+    b"42P03" DUPLICATE_CURSOR,
+    b"42P05" DUPLICATE_PREPARED_STATEMENT,
+    b"42P07" DUPLICATE_TABLE,
+    b"42P10" INVALID_COLUMN_REFERENCE,
+    b"42P16" INVALID_TABLE_DEFINITION,
+    b"42P18" INDETERMINATE_DATATYPE,
+    b"53100" DISK_FULL,
+    b"53200" OUT_OF_MEMORY,
+    b"53300" TOO_MANY_CONNECTIONS,
+    b"54000" PROGRAM_LIMIT_EXCEEDED,
+    b"54001" STATEMENT_TOO_COMPLEX,
+    b"55000" OBJECT_NOT_IN_PREREQUISITE_STATE,
+    b"55P03" LOCK_NOT_AVAILABLE,
+    b"57014" QUERY_CANCELED,
+    b"57P01" ADMIN_SHUTDOWN,
+    b"57P03" CANNOT_CONNECT_NOW,
+    b"58030" IO_ERROR,
+    b"XX000" INTERNAL_ERROR,
+    b"XX001" DATA_CORRUPTED,
+}
