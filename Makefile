@@ -1,0 +1,20 @@
+# One profile and one set of features for everything, so that RocksDB and DataFusion are built once.
+CARGO_FLAGS := --release --workspace --locked
+
+.PHONY: build test demo
+
+## Leaves the binary at target/release/freshet.
+build:
+	@scripts/install-dependencies build
+	cargo build $(CARGO_FLAGS)
+
+## Formatting, lints and every test.
+test:
+	@scripts/install-dependencies test
+	cargo fmt --all --check
+	cargo clippy $(CARGO_FLAGS) --all-targets -- -D warnings
+	cargo test $(CARGO_FLAGS) --no-fail-fast
+
+## A cluster on this machine, a night of load in about a minute, and a verdict.
+demo: build
+	@target/release/freshet demo
