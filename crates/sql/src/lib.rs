@@ -1,1 +1,4 @@
 //! The PostgreSQL wire protocol and SQL statements.
+
+pub mod format;
+pub mod statement;

@@ -1,0 +1,57 @@
+//! The binary form of every type: big-endian, with time counted from the year 2000.
+
+use freshet_types::{SqlResult, Type, Value};
+
+use super::{invalid_binary, numeric, parse_text, time, utf8};
+
+const DAYS_TO_2000: i64 = 10_957;
+const MICROS_TO_2000: i64 = DAYS_TO_2000 * time::MICROS_PER_DAY;
+const JSONB_VERSION: u8 = 1;
+
+pub fn parse_binary(bytes: &[u8], ty: Type) -> SqlResult<Value> {
+    fn exactly<const N: usize>(bytes: &[u8], ty: Type) -> SqlResult<[u8; N]> {
+        bytes.try_into().map_err(|_| invalid_binary(ty))
+    }
+    Ok(match ty {
+        Type::Bool => Value::Bool(exactly(bytes, ty)? != [0]),
+        Type::Int2 => Value::Int(i16::from_be_bytes(exactly(bytes, ty)?).into()),
+        Type::Int4 => Value::Int(i32::from_be_bytes(exactly(bytes, ty)?).into()),
+        Type::Int8 => Value::Int(i64::from_be_bytes(exactly(bytes, ty)?)),
+        Type::Float4 => Value::Float(f32::from_be_bytes(exactly(bytes, ty)?).into()),
+        Type::Float8 => Value::Float(f64::from_be_bytes(exactly(bytes, ty)?)),
+        Type::Numeric(declared) => Value::Numeric(numeric::parse_binary(bytes, declared)?),
+        Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Json => parse_text(utf8(bytes)?, ty)?,
+        Type::Jsonb => parse_text(utf8(bytes.strip_prefix(&[JSONB_VERSION]).ok_or_else(|| invalid_binary(ty))?)?, ty)?,
+        Type::Bytea => Value::Bytes(bytes.to_vec()),
+        Type::Date => {
+            Value::Date(time::checked_date(i64::from(i32::from_be_bytes(exactly(bytes, ty)?)) + DAYS_TO_2000)?)
+        }
+        Type::Timestamp | Type::TimestampTz => {
+            let micros = i128::from(i64::from_be_bytes(exactly(bytes, ty)?)) + i128::from(MICROS_TO_2000);
+            Value::Timestamp(time::checked_timestamp(micros)?)
+        }
+        Type::Uuid => Value::Uuid(exactly(bytes, ty)?),
+    })
+}
+
+/// The value must not be NULL, and must be in its type's range.
+pub fn write_binary(value: &Value, ty: Type, out: &mut Vec<u8>) {
+    match (value, ty) {
+        (Value::Null, _) => panic!("NULL has no binary form"),
+        (Value::Bool(value), _) => out.push(u8::from(*value)),
+        (Value::Int(value), Type::Int2) => out.extend((*value as i16).to_be_bytes()),
+        (Value::Int(value), Type::Int4) => out.extend((*value as i32).to_be_bytes()),
+        (Value::Int(value), _) => out.extend(value.to_be_bytes()),
+        (Value::Float(value), Type::Float4) => out.extend((*value as f32).to_be_bytes()),
+        (Value::Float(value), _) => out.extend(value.to_be_bytes()),
+        (Value::Numeric(value), _) => numeric::write_binary(*value, out),
+        (Value::Text(text), _) => {
+            out.extend((ty == Type::Jsonb).then_some(JSONB_VERSION));
+            out.extend_from_slice(text.as_bytes());
+        }
+        (Value::Bytes(bytes), _) => out.extend_from_slice(bytes),
+        (Value::Date(days), _) => out.extend(days.saturating_sub(DAYS_TO_2000 as i32).to_be_bytes()),
+        (Value::Timestamp(micros), _) => out.extend(micros.saturating_sub(MICROS_TO_2000).to_be_bytes()),
+        (Value::Uuid(uuid), _) => out.extend(uuid),
+    }
+}

@@ -1,0 +1,64 @@
+//! Values as clients see them: PostgreSQL's text and binary forms, and its names for types.
+//!
+//! The time zone is always UTC and the date style ISO. Parsing checks a value's range, but applies
+//! no declared length or scale: that is a cast's work.
+
+mod binary;
+mod float;
+mod identity;
+mod numeric;
+mod text;
+mod time;
+
+pub use binary::{parse_binary, write_binary};
+use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
+pub use identity::{type_modifier, type_name, type_of_oid, type_oid, type_size};
+pub use text::{parse_text, utf8, write_text};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Format {
+    #[default]
+    Text,
+    Binary,
+}
+
+impl Format {
+    pub fn parse(self, bytes: &[u8], ty: Type) -> SqlResult<Value> {
+        match self {
+            Format::Text => parse_text(utf8(bytes)?, ty),
+            Format::Binary => parse_binary(bytes, ty),
+        }
+    }
+
+    /// Writes a value behind its length, as rows and binary COPY have it. NULL is a length of -1.
+    pub fn write_counted(self, value: &Value, ty: Type, out: &mut Vec<u8>) {
+        out.extend((-1i32).to_be_bytes());
+        if value.is_null() {
+            return;
+        }
+        let start = out.len();
+        match self {
+            Format::Text => write_text(value, ty, out),
+            Format::Binary => write_binary(value, ty, out),
+        }
+        let length = (out.len() - start) as i32;
+        out[start - 4..start].copy_from_slice(&length.to_be_bytes());
+    }
+}
+
+fn invalid_text(text: &str, ty: Type) -> SqlError {
+    let message = format!("invalid input syntax for type {}: \"{text}\"", identity::base_name(ty));
+    SqlError::new(SqlState::INVALID_TEXT_REPRESENTATION, message)
+}
+
+fn invalid_binary(ty: Type) -> SqlError {
+    let message = format!("incorrect binary data format for type {}", identity::base_name(ty));
+    SqlError::new(SqlState::INVALID_BINARY_REPRESENTATION, message)
+}
+
+fn put(out: &mut Vec<u8>, text: std::fmt::Arguments) {
+    std::io::Write::write_fmt(out, text).expect("writing to memory");
+}
+
+#[cfg(test)]
+mod tests;

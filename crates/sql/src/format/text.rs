@@ -1,0 +1,144 @@
+//! The text form of every type.
+
+use std::num::IntErrorKind;
+
+use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
+use serde::de::IgnoredAny;
+
+use super::{float, invalid_text, numeric, time, type_name};
+
+/// Bytes from a client as text, which holds no zero byte.
+pub fn utf8(bytes: &[u8]) -> SqlResult<&str> {
+    let bad = match str::from_utf8(bytes) {
+        Ok(text) if !bytes.contains(&0) => return Ok(text),
+        Ok(_) => 0,
+        Err(error) => bytes[error.valid_up_to()],
+    };
+    let message = format!("invalid byte sequence for encoding \"UTF8\": 0x{bad:02x}");
+    Err(SqlError::new(SqlState::CHARACTER_NOT_IN_REPERTOIRE, message))
+}
+
+pub fn parse_text(text: &str, ty: Type) -> SqlResult<Value> {
+    Ok(match ty {
+        Type::Bool => Value::Bool(parse_bool(text).ok_or_else(|| invalid_text(text, ty))?),
+        Type::Int2 | Type::Int4 | Type::Int8 => Value::Int(parse_integer(text, ty)?),
+        Type::Float4 | Type::Float8 => Value::Float(float::parse(text, ty)?),
+        Type::Numeric(declared) => Value::Numeric(numeric::parse(text, declared)?),
+        Type::Text | Type::Varchar(_) | Type::Char(_) => Value::Text(text.to_owned()),
+        Type::Bytea => Value::Bytes(parse_bytea(text)?),
+        Type::Date => Value::Date(time::parse_date(text)?),
+        Type::Timestamp | Type::TimestampTz => Value::Timestamp(time::parse_timestamp(text, ty)?),
+        Type::Uuid => Value::Uuid(parse_uuid(text).ok_or_else(|| invalid_text(text, ty))?),
+        Type::Json | Type::Jsonb => Value::Text(checked_json(text)?.to_owned()),
+    })
+}
+
+/// The value must not be NULL.
+pub fn write_text(value: &Value, ty: Type, out: &mut Vec<u8>) {
+    match value {
+        Value::Null => panic!("NULL has no text form"),
+        Value::Bool(value) => out.push(if *value { b't' } else { b'f' }),
+        Value::Int(value) => out.extend_from_slice(itoa::Buffer::new().format(*value).as_bytes()),
+        Value::Float(value) => float::write(*value, ty, out),
+        Value::Numeric(value) => numeric::write(*value, out),
+        Value::Text(text) => out.extend_from_slice(text.as_bytes()),
+        Value::Bytes(bytes) => {
+            out.extend(b"\\x");
+            write_hex(bytes, out);
+        }
+        Value::Date(days) => time::write_date(*days, out),
+        Value::Timestamp(micros) => time::write_timestamp(*micros, ty, out),
+        Value::Uuid(uuid) => {
+            for group in [0..4, 4..6, 6..8, 8..10, 10..16] {
+                out.extend((group.start > 0).then_some(b'-'));
+                write_hex(&uuid[group], out);
+            }
+        }
+    }
+}
+
+/// Any prefix of one of the words will do, if it is no prefix of another.
+fn parse_bool(text: &str) -> Option<bool> {
+    const WORDS: [[&str; 4]; 2] = [["false", "no", "off", "0"], ["true", "yes", "on", "1"]];
+    let text = text.trim_ascii().to_ascii_lowercase();
+    let [falsy, truthy] = WORDS.map(|words| words.iter().any(|word| word.starts_with(&text)));
+    (falsy != truthy).then_some(truthy)
+}
+
+fn parse_integer(text: &str, ty: Type) -> SqlResult<i64> {
+    let fits = |value| match ty {
+        Type::Int2 => i16::try_from(value).is_ok(),
+        Type::Int4 => i32::try_from(value).is_ok(),
+        _ => true,
+    };
+    match text.trim_ascii().parse::<i64>() {
+        Ok(value) if fits(value) => Ok(value),
+        Err(error) if !matches!(error.kind(), IntErrorKind::PosOverflow | IntErrorKind::NegOverflow) => {
+            Err(invalid_text(text, ty))
+        }
+        _ => {
+            let message = format!("value \"{text}\" is out of range for type {}", type_name(ty));
+            Err(SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, message))
+        }
+    }
+}
+
+fn parse_bytea(text: &str) -> SqlResult<Vec<u8>> {
+    let mut bytes = Vec::with_capacity(text.len() / 2);
+    if let Some(hex) = text.strip_prefix("\\x") {
+        let mut rest = hex.as_bytes().trim_ascii();
+        while !rest.is_empty() {
+            let byte = take_hex_pair(&mut rest);
+            bytes.push(
+                byte.ok_or_else(|| SqlError::new(SqlState::INVALID_PARAMETER_VALUE, "invalid hexadecimal data"))?,
+            );
+            rest = rest.trim_ascii_start();
+        }
+        return Ok(bytes);
+    }
+    let mut rest = text.as_bytes();
+    loop {
+        let (byte, after) = match rest {
+            [] => return Ok(bytes),
+            [b'\\', b'\\', after @ ..] => (b'\\', after),
+            [b'\\', high @ b'0'..=b'3', middle @ b'0'..=b'7', low @ b'0'..=b'7', after @ ..] => {
+                ((high - b'0') << 6 | (middle - b'0') << 3 | (low - b'0'), after)
+            }
+            [b'\\', ..] => return Err(invalid_text(text, Type::Bytea)),
+            [byte, after @ ..] => (*byte, after),
+        };
+        bytes.push(byte);
+        rest = after;
+    }
+}
+
+/// A hyphen may follow any group of four digits but the last, and braces may surround it all.
+fn parse_uuid(text: &str) -> Option<[u8; 16]> {
+    let mut rest = text.strip_prefix('{').and_then(|text| text.strip_suffix('}')).unwrap_or(text).as_bytes();
+    let mut uuid = [0; 16];
+    for (index, byte) in uuid.iter_mut().enumerate() {
+        if index > 0 && index % 2 == 0 {
+            rest = rest.strip_prefix(b"-").unwrap_or(rest);
+        }
+        *byte = take_hex_pair(&mut rest)?;
+    }
+    rest.is_empty().then_some(uuid)
+}
+
+fn checked_json(text: &str) -> SqlResult<&str> {
+    serde_json::from_str::<IgnoredAny>(text).map(|_| text).map_err(|cause| {
+        SqlError::new(SqlState::INVALID_TEXT_REPRESENTATION, "invalid input syntax for type json")
+            .with_detail(cause.to_string())
+    })
+}
+
+fn take_hex_pair(rest: &mut &[u8]) -> Option<u8> {
+    let (&[high, low], after) = rest.split_first_chunk()?;
+    *rest = after;
+    Some((char::from(high).to_digit(16)? << 4 | char::from(low).to_digit(16)?) as u8)
+}
+
+fn write_hex(bytes: &[u8], out: &mut Vec<u8>) {
+    const DIGITS: &[u8; 16] = b"0123456789abcdef";
+    out.extend(bytes.iter().flat_map(|byte| [DIGITS[usize::from(byte >> 4)], DIGITS[usize::from(byte & 15)]]));
+}

@@ -1,0 +1,106 @@
+//! What a session hands to a running statement, and what it gets back.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use async_trait::async_trait;
+use freshet_log::env::Random;
+use freshet_types::database::Database;
+use freshet_types::{Lsn, SqlError, SqlResult, SqlState, Timestamp, Type, Value};
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct OutputColumn {
+    pub name: String,
+    pub ty: Type,
+}
+
+/// What a statement takes and what it gives.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Signature {
+    pub parameters: Vec<Type>,
+    /// `None` if the statement returns no rows.
+    pub columns: Option<Vec<OutputColumn>>,
+}
+
+/// All that a statement may know besides its parameters and its transaction.
+#[derive(Clone)]
+pub struct Context {
+    pub transaction_time: Timestamp,
+    pub statement_time: Timestamp,
+    pub random: Arc<dyn Random>,
+    pub database: Arc<dyn Database>,
+    pub interrupt: Interrupt,
+    pub read_only: bool,
+    /// The session's last commit, which its views must show even before it is acknowledged.
+    pub after: Lsn,
+}
+
+/// Where a statement's rows go.
+#[async_trait]
+pub trait RowSink: Send {
+    /// Announces the columns of a statement that was not prepared, before its first row.
+    fn describe(&mut self, _columns: &[OutputColumn]) {}
+
+    /// Waits while the client is slow. The rows leave only once `rests_on` is durable.
+    async fn rows(&mut self, rows: &[Vec<Value>], rests_on: Lsn) -> SqlResult<()>;
+
+    fn notice(&mut self, message: String);
+}
+
+/// Tells a running statement to stop. One that is waiting is simply dropped; one that is computing
+/// has to [`check`](Interrupt::check).
+#[derive(Clone, Default)]
+pub struct Interrupt {
+    signal: Arc<Signal>,
+    deadline: Option<Instant>,
+}
+
+#[derive(Default)]
+struct Signal {
+    raised: AtomicBool,
+    waiters: Notify,
+}
+
+impl Interrupt {
+    #[inline]
+    pub fn check(&self) -> SqlResult<()> {
+        let cancelled = |cause| SqlError::new(SqlState::QUERY_CANCELED, format!("canceling statement due to {cause}"));
+        if self.signal.raised.load(Ordering::Acquire) {
+            return Err(cancelled("user request"));
+        }
+        if self.deadline.is_some_and(|deadline| Instant::now() >= deadline) {
+            return Err(cancelled("statement timeout"));
+        }
+        Ok(())
+    }
+
+    pub fn raise(&self) {
+        self.signal.raised.store(true, Ordering::Release);
+        self.signal.waiters.notify_waiters();
+    }
+
+    /// Forgets a request that came when there was nothing to cancel, or that has had its effect.
+    pub fn clear(&self) {
+        self.signal.raised.store(false, Ordering::Release);
+    }
+
+    pub fn set_deadline(&mut self, deadline: Option<Instant>) {
+        self.deadline = deadline;
+    }
+
+    /// Waits until [`check`](Interrupt::check) fails.
+    pub async fn raised(&self) -> SqlError {
+        loop {
+            let notified = self.signal.waiters.notified();
+            if let Err(error) = self.check() {
+                return error;
+            }
+            match self.deadline {
+                Some(deadline) => drop(tokio::time::timeout_at(deadline, notified).await),
+                None => notified.await,
+            }
+        }
+    }
+}
