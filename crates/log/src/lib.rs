@@ -1,5 +1,14 @@
 //! Segmented, checksummed files, and the seams between a node and the world.
+//!
+//! - [`Log`] is the format of the WAL and the commit log; [`control`] that of small files.
+//! - [`Env`] is all that a node touches outside its memory. [`Env::system`] is the real thing.
 
+pub mod control;
 pub mod env;
+mod envelope;
+mod log;
+mod system;
 
 pub use env::Env;
+pub use envelope::checksum;
+pub use log::{Log, LogHandle, LogOptions, LogReader, Next, inspect_segment};

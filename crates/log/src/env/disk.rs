@@ -45,3 +45,8 @@ pub trait File: Send + Sync {
     /// Gives a range's space back, where the file system can. Its contents are then unspecified.
     fn punch_hole(&self, offset: u64, length: u64) -> io::Result<()>;
 }
+
+/// The folder that holds the name `path`.
+pub(crate) fn folder_of(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}

@@ -9,6 +9,7 @@ mod tasks;
 
 use std::sync::Arc;
 
+pub(crate) use disk::folder_of;
 pub use disk::{Disk, File};
 use freshet_types::Timestamp;
 pub use network::{Connection, Listener, Network, Socket};

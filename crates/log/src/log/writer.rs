@@ -1,0 +1,135 @@
+//! The log's one writer. An append is one write to one segment; beginning a segment syncs nothing.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use freshet_types::{Fault, Frame, Lsn};
+
+use super::format::{FRAME_HEADER_BYTES, SegmentHeader, SegmentId, segment_path};
+use super::handle::{Segment, Shared};
+use super::recovery::{Recovered, recover};
+use super::scanner::SegmentFile;
+use super::{LogHandle, LogOptions, spares};
+use crate::Env;
+
+/// With this many segments waiting for a sync, the writer does it. That bounds the open files, and
+/// what recovery has to read.
+const UNSYNCED_SEGMENTS_MAX: usize = 64;
+
+pub struct Log {
+    handle: LogHandle,
+    /// The tail is the one that `create` or `open` left. It grows with each append, which makes syncs
+    /// slow, so it is closed as soon as there is a spare.
+    provisional: bool,
+    /// A write failed, and may have left frames that other frames must not follow.
+    failed: bool,
+}
+
+/// Where an append goes.
+struct Place {
+    segment: Arc<SegmentFile>,
+    start: Lsn,
+    offset: u64,
+}
+
+impl Log {
+    /// An empty log at `start`, in place of all that `dir` held. Durable on return.
+    pub fn create(env: &Env, dir: &Path, start: Lsn, options: LogOptions) -> Result<Log, Fault> {
+        env.disk.remove_dir(dir).and_then(|()| env.disk.create_dir(dir)).map_err(Fault::disk(dir))?;
+        // The lowest bit is set, so that the salt is not found all over a run of zeros.
+        let id = SegmentId { salt: (env.random.next_u64() as u32 | 1).to_le_bytes(), start };
+        let header = SegmentHeader { id, synced: start }.encode();
+        let tail = SegmentFile::create(env, segment_path(dir, start))?;
+        tail.write_at(0, &header)?;
+        tail.sync()?;
+        env.disk.sync_dir(dir).map_err(Fault::disk(dir))?;
+        let segments = vec![Segment { start, bytes: header.len() as u64 }];
+        Ok(Log::new(env, dir, options, Recovered { segments, tail, tail_id: id, end: start }))
+    }
+
+    /// Cuts off a torn tail, and makes the rest durable. Other damage near the end is an error here;
+    /// further back, it is one for the reader that meets it.
+    pub fn open(env: &Env, dir: &Path, options: LogOptions) -> Result<Log, Fault> {
+        spares::remove_all(env, dir)?;
+        Ok(Log::new(env, dir, options, recover(env, dir)?))
+    }
+
+    fn new(env: &Env, dir: &Path, options: LogOptions, recovered: Recovered) -> Log {
+        Log { handle: LogHandle::new(env, dir.to_owned(), options, recovered), provisional: true, failed: false }
+    }
+
+    pub fn handle(&self) -> LogHandle {
+        self.handle.clone()
+    }
+
+    /// On return readers can read the frames, but they are not durable. After one failure it always
+    /// fails, until the log is opened again.
+    pub fn append(&mut self, frames: &[Frame]) -> Result<(), Fault> {
+        if self.failed {
+            return Err(Fault::disk(&self.handle.0.dir)(io::Error::other("an earlier write failed")));
+        }
+        if frames.is_empty() {
+            return Ok(());
+        }
+        self.write(frames).inspect_err(|_| self.failed = true)
+    }
+
+    fn write(&mut self, frames: &[Frame]) -> Result<(), Fault> {
+        let length: usize = frames.iter().map(|frame| FRAME_HEADER_BYTES + frame.payload.len()).sum();
+        let Place { segment, start, offset } = self.place(length as u64)?;
+        let Shared { salt, state, .. } = &*self.handle.0;
+        let (synced, mut end) = {
+            let state = state.lock();
+            (state.synced, state.end)
+        };
+
+        let id = SegmentId { salt: *salt, start };
+        let mut bytes = if offset == 0 { SegmentHeader { id, synced }.encode() } else { Vec::new() };
+        bytes.reserve_exact(length);
+        for frame in frames {
+            assert!(frame.start == end && frame.end > end, "frame {}..{} cannot follow {end}", frame.start, frame.end);
+            id.encode_frame(offset + bytes.len() as u64, frame, synced, &mut bytes);
+            end = frame.end;
+        }
+        segment.write_at(offset, &bytes)?;
+
+        let mut state = state.lock();
+        if offset == 0 {
+            state.segments.push_back(Segment { start, bytes: 0 });
+            state.unsynced.push(segment);
+        }
+        state.segments.back_mut().expect("a log has a segment").bytes += bytes.len() as u64;
+        state.bytes += bytes.len() as u64;
+        state.end = end;
+        Ok(())
+    }
+
+    /// The end of the tail if `length` more bytes belong there, and else a new segment.
+    fn place(&mut self, length: u64) -> Result<Place, Fault> {
+        let Shared { env, dir, options, state, .. } = &*self.handle.0;
+        let mut state = state.lock();
+        let tail = *state.segments.back().expect("a log has a segment");
+        let full = tail.bytes + length > options.segment_bytes || self.provisional && !state.spares.is_empty();
+        if !full || tail.start == state.end {
+            let segment = state.unsynced.last().expect("the tail is open").clone();
+            return Ok(Place { segment, start: tail.start, offset: tail.bytes });
+        }
+        let (start, spare, unsynced) = (state.end, state.spares.pop(), state.unsynced.len());
+        drop(state);
+
+        if unsynced >= UNSYNCED_SEGMENTS_MAX {
+            self.handle.sync()?;
+        }
+        let path = segment_path(dir, start);
+        let segment = match spare {
+            Some(spare) => {
+                env.disk.rename(&spare.path, &path).map_err(Fault::disk(&path))?;
+                SegmentFile { path, ..spare }
+            }
+            None => SegmentFile::create(env, path)?,
+        };
+        self.provisional = false;
+        Ok(Place { segment: Arc::new(segment), start, offset: 0 })
+    }
+}

@@ -1,0 +1,118 @@
+//! TCP. Each task has a runtime of its own, and a socket is woken only by the runtime that it is
+//! registered with; so nothing here stays registered before the task that will use it is known.
+
+use std::io::{self, ErrorKind, IoSlice};
+use std::net::{self, SocketAddr};
+use std::os::fd::AsFd;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use rustix::net::sockopt;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+
+use crate::env::{Connection, Listener, Network};
+
+const BACKLOG: i32 = 4096;
+
+// An idle connection to a machine that has vanished breaks within a minute.
+const KEEPALIVE_IDLE: Duration = Duration::from_secs(20);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
+const KEEPALIVE_PROBES: u32 = 6;
+
+pub struct Tcp;
+
+#[async_trait]
+impl Network for Tcp {
+    async fn connect(&self, address: &str) -> io::Result<Connection> {
+        let stream = TcpStream::connect(address).await?;
+        tune(&stream)?;
+        Ok(Box::new(stream))
+    }
+
+    fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
+        // The standard library sets SO_REUSEADDR, but its backlog is short for a crowd of clients.
+        let socket = net::TcpListener::bind(address)?;
+        rustix::net::listen(&socket, BACKLOG)?;
+        socket.set_nonblocking(true)?;
+        Ok(Box::new(TcpListener { address: socket.local_addr()?, socket }))
+    }
+}
+
+fn tune(socket: &impl AsFd) -> io::Result<()> {
+    sockopt::set_tcp_nodelay(socket, true)?;
+    sockopt::set_socket_keepalive(socket, true)?;
+    sockopt::set_tcp_keepidle(socket, KEEPALIVE_IDLE)?;
+    sockopt::set_tcp_keepintvl(socket, KEEPALIVE_INTERVAL)?;
+    Ok(sockopt::set_tcp_keepcnt(socket, KEEPALIVE_PROBES)?)
+}
+
+struct TcpListener {
+    socket: net::TcpListener,
+    address: SocketAddr,
+}
+
+#[async_trait]
+impl Listener for TcpListener {
+    async fn accept(&mut self) -> io::Result<(Connection, String)> {
+        let registered = tokio::net::TcpListener::from_std(self.socket.try_clone()?)?;
+        loop {
+            let (stream, peer) = match registered.accept().await {
+                Err(error) if error.kind() == ErrorKind::ConnectionAborted => continue,
+                accepted => accepted?,
+            };
+            let stream = stream.into_std()?;
+            tune(&stream)?;
+            return Ok((Box::new(Accepted { unregistered: Some(stream), registered: None }), peer.to_string()));
+        }
+    }
+
+    fn address(&self) -> String {
+        self.address.to_string()
+    }
+}
+
+/// Registers at its first use. If that fails, the socket is closed and both fields are empty.
+struct Accepted {
+    unregistered: Option<net::TcpStream>,
+    registered: Option<TcpStream>,
+}
+
+impl Accepted {
+    fn stream(&mut self) -> io::Result<Pin<&mut TcpStream>> {
+        if let Some(stream) = self.unregistered.take() {
+            self.registered = Some(TcpStream::from_std(stream)?);
+        }
+        self.registered.as_mut().map(Pin::new).ok_or_else(|| ErrorKind::NotConnected.into())
+    }
+}
+
+impl AsyncRead for Accepted {
+    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        self.stream()?.poll_read(cx, buffer)
+    }
+}
+
+impl AsyncWrite for Accepted {
+    fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.stream()?.poll_write(cx, bytes)
+    }
+
+    fn poll_write_vectored(mut self: Pin<&mut Self>, cx: &mut Context, parts: &[IoSlice]) -> Poll<io::Result<usize>> {
+        self.stream()?.poll_write_vectored(cx, parts)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        self.stream()?.poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        self.stream()?.poll_shutdown(cx)
+    }
+}
