@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 
-use crate::{KeyRange, Lsn, SqlResult, Table, TableId};
+use crate::{Checksum, KeyRange, Lsn, SqlResult, Table, TableId};
 
 #[async_trait]
 pub trait Database: Send + Sync {
@@ -79,8 +79,15 @@ pub enum TableLock {
 
 /// A place in a transaction to roll back to. It costs the transaction nothing, so there is no
 /// release: the holder forgets it. Rolling back to one voids all that were taken after it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Savepoint(pub u64);
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Savepoint {
+    /// How many bytes of the transaction's changes come before it.
+    pub change_bytes: u64,
+    /// Of those changes.
+    pub checksum: Checksum,
+    /// How many table locks and definitions come before it.
+    pub table_steps: usize,
+}
 
 /// Dropping a transaction rolls it back.
 #[async_trait]
@@ -115,6 +122,10 @@ pub trait Writer: Send {
     /// Creates, replaces or (with `None`) drops a definition. The name must be locked exclusively.
     async fn define_table(&mut self, name: &str, table: Option<Table>) -> SqlResult<()>;
 
+    /// A view of every commit so far, even under REPEATABLE READ. DDL that copies a table reads it
+    /// through this, once it holds the exclusive lock, so that it leaves no committed row behind.
+    async fn newest_view(&mut self) -> SqlResult<Arc<dyn View>>;
+
     fn new_table_id(&mut self) -> SqlResult<TableId>;
 
     /// A key for a row of a table that has no primary key.
@@ -124,7 +135,8 @@ pub trait Writer: Send {
     async fn lock_key(&mut self, table: TableId, key: &[u8], qualifies: Qualifies<'_>) -> SqlResult<Option<KeyedRow>>;
 
     /// Locks rows that qualified in the view at `seen`, and returns them as they are now. One that
-    /// has changed since is asked again; one that is gone or no longer qualifies is left out.
+    /// has changed since is asked again; one that is gone or no longer qualifies is left out. It may
+    /// have moved to another key, so `qualifies` must test the key's columns too.
     /// Fastest for a few hundred rows in key order.
     async fn lock_rows(
         &mut self,
