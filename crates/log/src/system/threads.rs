@@ -4,7 +4,6 @@
 //! So one launcher thread, which is never niced, is the parent of them all.
 
 use std::io::{self, Write};
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Once;
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread;
@@ -41,8 +40,17 @@ impl Tasks for Threads {
         }
     }
 
+    /// Runs no exit handlers: they would tear the store's engine down under its running threads.
     fn halt(&self, fault: Fault) {
-        exit(&fault.to_string());
+        static FIRST: Once = Once::new();
+        FIRST.call_once(|| {
+            if tracing::enabled!(Level::ERROR) {
+                tracing::error!("halting: {fault}");
+            } else {
+                let _ = writeln!(io::stderr(), "halting: {fault}");
+            }
+            signal_hook::low_level::exit(1)
+        });
     }
 }
 
@@ -65,13 +73,9 @@ impl Launch {
         if priority == Priority::Bulk {
             be_nice();
         }
-        let runtime = match tokio::runtime::Builder::new_current_thread().enable_all().build() {
-            Ok(runtime) => runtime,
-            Err(error) => return report_dropped(&name, &error),
-        };
-        // A panic is a broken invariant, and the state that this task shared may be half changed.
-        if catch_unwind(AssertUnwindSafe(|| runtime.block_on(work))).is_err() {
-            exit(&format!("the task {name} panicked; start the node again, and report this bug"));
+        match tokio::runtime::Builder::new_current_thread().enable_all().build() {
+            Ok(runtime) => runtime.block_on(work),
+            Err(error) => report_dropped(&name, &error),
         }
     }
 }
@@ -88,17 +92,4 @@ fn be_nice() {
 
 fn report_dropped(task: &str, error: &io::Error) {
     tracing::error!(task, %error, "a task could not start; raise the limits on threads and open files");
-}
-
-/// Runs no exit handlers: they would tear the store's engine down under its running threads.
-fn exit(reason: &str) {
-    static FIRST: Once = Once::new();
-    FIRST.call_once(|| {
-        if tracing::enabled!(Level::ERROR) {
-            tracing::error!("halting: {reason}");
-        } else {
-            let _ = writeln!(io::stderr(), "halting: {reason}");
-        }
-        signal_hook::low_level::exit(1)
-    });
 }
