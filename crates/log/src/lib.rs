@@ -1,12 +1,14 @@
 //! Segmented, checksummed files, and the seams between a node and the world.
 //!
 //! - [`Log`] is the format of the WAL and the commit log; [`control`] that of small files.
-//! - [`Env`] is all that a node touches outside its memory. [`Env::system`] is the real thing.
+//! - [`Env`] is all that a node touches outside its memory. [`Env::system`] is the real thing, and
+//!   [`sim`] a world of machines that fail on demand.
 
 pub mod control;
 pub mod env;
 mod envelope;
 mod log;
+pub mod sim;
 mod system;
 
 pub use env::Env;
