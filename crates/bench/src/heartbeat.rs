@@ -1,0 +1,43 @@
+//! The heartbeat: a tiny commit every 5 ms, whose arrival on a replica marks how far through the commit order it is.
+//!
+//! A beat's number says when it was due. If the primary stalls, the beats due meanwhile are skipped, and the next one
+//! stands in for them; so the stall is not lost from the lag that counts from when a commit was due.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use tokio_postgres::Client;
+
+use crate::lag::Beat;
+use crate::ledger::Ledger;
+use crate::node::{only_row, select};
+
+pub const BEAT_EVERY: Duration = Duration::from_millis(5);
+pub const READ_BEAT: &str = "SELECT beat FROM tidewater_heartbeat WHERE id = 1";
+
+/// When the beat numbered `number` is due.
+pub fn due(ledger: &Ledger, number: i64) -> Duration {
+    BEAT_EVERY * (number - ledger.opening_beat) as u32
+}
+
+pub async fn read(client: &Client) -> Result<i64> {
+    let [beat] = only_row(&select(client, READ_BEAT).await?.concat())?;
+    Ok(beat)
+}
+
+pub async fn write(primary: &Client, number: i64) -> Result<()> {
+    Ok(primary.batch_execute(&format!("UPDATE tidewater_heartbeat SET beat = {number} WHERE id = 1")).await?)
+}
+
+/// Beats until the night stops.
+pub async fn run(ledger: &Ledger) -> Result<()> {
+    let primary = ledger.args.primary.connect().await?;
+    while ledger.is_running() {
+        ledger.sleep_until(due(ledger, ledger.beat_sent() + 1)).await;
+        let number = ledger.opening_beat + (ledger.now().as_micros() / BEAT_EVERY.as_micros()) as i64;
+        ledger.sending_beat(number);
+        write(&primary, number).await?;
+        ledger.beats_acknowledged.lock().push(Beat { number, at: ledger.now() });
+    }
+    Ok(())
+}

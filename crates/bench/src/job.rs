@@ -1,0 +1,106 @@
+//! A billing job: one transaction that writes its marker, then rewrites its invoices as its plan says.
+
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicI64, Ordering::SeqCst};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use tokio_postgres::{Client, SimpleQueryMessage};
+
+use crate::ledger::Ledger;
+use crate::plan::{Ending, Plan};
+
+/// What a job adds to an invoice's amount, in SQL. `surcharge` is the same in Rust.
+const SURCHARGE: &str = "id % 89 + 1";
+
+pub fn surcharge(key: i64) -> i64 {
+    key % 89 + 1
+}
+
+pub struct Job {
+    pub plan: Plan,
+    pub rows_visited: AtomicI64,
+    pub commit_sent: OnceLock<()>,
+    pub committed: OnceLock<Commit>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Commit {
+    pub acknowledged: Duration,
+    /// Every higher heartbeat was sent after the acknowledgement, and so comes later in the commit order.
+    pub beat_sent: i64,
+}
+
+pub struct JobTimes {
+    pub whole: Duration,
+    /// The last COMMIT or ROLLBACK alone.
+    pub ending: Duration,
+    pub rollback_to_max: Option<Duration>,
+}
+
+impl Job {
+    pub fn new(plan: Plan) -> Job {
+        Job { plan, rows_visited: 0.into(), commit_sent: OnceLock::new(), committed: OnceLock::new() }
+    }
+}
+
+pub async fn run(ledger: &Ledger, index: usize, client: Client) -> Result<JobTimes> {
+    let (job, began) = (&ledger.jobs[index], ledger.now());
+    let marker = ledger.layout.markers().start + index as i64;
+    client
+        .batch_execute(&format!("BEGIN; INSERT INTO tidewater_markers VALUES ({marker}, {})", job.plan.rows()))
+        .await?;
+    let rollback_to_max = rewrite_invoices(ledger, job, &client, began).await?;
+
+    let ending_sent = ledger.now();
+    if ledger.args.abort {
+        client.batch_execute("ROLLBACK").await?;
+    } else {
+        job.commit_sent.get_or_init(|| ());
+        client.batch_execute("COMMIT").await?;
+        job.committed.get_or_init(|| Commit { acknowledged: ledger.now(), beat_sent: ledger.beat_sent() });
+    }
+    let ended = ledger.now();
+    Ok(JobTimes { whole: ended - began, ending: ended - ending_sent, rollback_to_max })
+}
+
+/// Returns the time of the slowest ROLLBACK TO, which travels alone so that it can be timed. SAVEPOINT and RELEASE
+/// ride with the next update.
+async fn rewrite_invoices(ledger: &Ledger, job: &Job, client: &Client, began: Duration) -> Result<Option<Duration>> {
+    let (args, plan, night) = (&ledger.args, &job.plan, ledger.layout.night);
+    let detail = args.text.expression("id", ledger.layout.text_bytes as usize, night, args.seed);
+    let update =
+        format!("UPDATE tidewater_invoices SET amount = amount + {SURCHARGE}, night = {night}, detail = {detail}");
+    let (mut riders, mut rollback_to_max) = (String::new(), None);
+
+    for savepoint in 0..plan.savepoints() {
+        riders += &format!("SAVEPOINT s{savepoint}; ");
+        for visits in plan.statements(savepoint) {
+            let sql = format!("{}{update} WHERE {}", std::mem::take(&mut riders), plan.condition(visits.clone()));
+            let rows = (visits.end - visits.start) as u64;
+            let replies = client.simple_query(&sql).await?;
+            ensure!(
+                matches!(replies.last(), Some(SimpleQueryMessage::CommandComplete(updated)) if *updated == rows),
+                "an update of {rows} invoices was answered with {:?}",
+                replies.last()
+            );
+            job.rows_visited.store(visits.end, SeqCst);
+            let due = began + args.job_seconds.0.mul_f64(visits.end as f64 / plan.rows() as f64);
+            if due > ledger.now() {
+                ledger.sleep_until(due).await;
+            }
+        }
+        match plan.ending(savepoint) {
+            Ending::Release => riders = format!("RELEASE SAVEPOINT s{savepoint}; "),
+            Ending::StayOpen => {}
+            Ending::RollBackTo(target) => {
+                let sent = ledger.now();
+                client.batch_execute(&format!("ROLLBACK TO SAVEPOINT s{target}")).await?;
+                rollback_to_max = rollback_to_max.max(Some(ledger.now() - sent));
+                riders = format!("RELEASE SAVEPOINT s{target}; ");
+            }
+        }
+    }
+    client.batch_execute(&riders).await?;
+    Ok(rollback_to_max)
+}

@@ -1,0 +1,189 @@
+//! Turns what a night recorded into its figures.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::heartbeat;
+use crate::job::JobTimes;
+use crate::lag::{Beat, Lag, Spread, between, lags, ms, worst_minute_p99_ms};
+use crate::ledger::Ledger;
+use crate::night::SAMPLE_EVERY;
+use crate::orders::{Latencies, no_latencies};
+use crate::report::{JobsReport, LagReport, NightReport, OrdersReport, ReplicaReport, Sample};
+use crate::watch::Replica;
+
+/// The share of the offered orders that must commit for the rate to count as held.
+const HELD_SHARE: f64 = 0.99;
+
+/// What the conductor saw, beside the ledger.
+pub struct Observed {
+    pub latencies: Vec<Latencies>,
+    pub jobs: Vec<JobTimes>,
+    /// Orders committed by each multiple of `SAMPLE_EVERY`.
+    pub committed: Vec<u64>,
+    /// When the last wait for the replicas ended.
+    pub ended: Duration,
+}
+
+pub fn measure(ledger: &Ledger, replicas: &[Arc<Replica>], observed: Observed) -> NightReport {
+    let length = *ledger.stopped.get().expect("a night is measured after it stops");
+    let sightings: Vec<Vec<Beat>> = replicas.iter().map(|replica| replica.sightings.lock().beats.clone()).collect();
+    let sightings: Vec<&[Beat]> = sightings.iter().map(Vec::as_slice).collect();
+    let acknowledged = ledger.beats_acknowledged.lock().clone();
+    let slowest = lags(&acknowledged, &sightings, observed.ended);
+    let from_due = lags(&beats_due(ledger, &acknowledged), &sightings, observed.ended);
+
+    let replica_reports = replicas.iter().zip(&sightings).map(|(replica, sightings)| {
+        measure_replica(ledger, replica, &lags(&acknowledged, &[sightings], observed.ended), observed.ended)
+    });
+    NightReport {
+        night: ledger.layout.night,
+        seconds: length.as_secs_f64(),
+        failures: ledger.failures(),
+        orders: measure_orders(ledger, &observed.latencies, length),
+        jobs: measure_jobs(ledger, &observed.jobs),
+        lag: measure_lag(ledger, &slowest, &from_due),
+        replicas: replica_reports.collect(),
+        timeline: timeline(&observed.committed, &slowest),
+    }
+}
+
+/// Every beat up to the last one acknowledged, skipped or not, with the time that it was due.
+fn beats_due(ledger: &Ledger, acknowledged: &[Beat]) -> Vec<Beat> {
+    let last = acknowledged.last().map_or(ledger.opening_beat, |beat| beat.number);
+    (ledger.opening_beat + 1..=last).map(|number| Beat { number, at: heartbeat::due(ledger, number) }).collect()
+}
+
+fn measure_lag(ledger: &Ledger, slowest: &[Lag], from_due: &[Lag]) -> Option<LagReport> {
+    let period = |period| Spread::of(slowest.iter().filter(|lag| ledger.period(lag.from) == period).map(|lag| lag.lag));
+    Some(LagReport {
+        overall: Spread::of_lags(slowest)?,
+        worst_minute_p99_ms: worst_minute_p99_ms(slowest)?,
+        from_due: Spread::of_lags(from_due)?,
+        before: period(0),
+        during: period(1),
+        after: period(2),
+    })
+}
+
+fn measure_orders(ledger: &Ledger, connections: &[Latencies], length: Duration) -> OrdersReport {
+    let mut latencies = no_latencies();
+    for connection in connections {
+        latencies.iter_mut().zip(connection).for_each(|(all, one)| *all += one);
+    }
+    let [before, during, after] = latencies.each_ref().map(Spread::of_microseconds);
+    let committed = ledger.orders_acknowledged();
+    let achieved_rate = committed as f64 / length.as_secs_f64();
+    let offered_rate = Some(ledger.args.rate).filter(|&rate| rate > 0 && !connections.is_empty());
+    let rate_held = offered_rate.map(|rate| achieved_rate >= f64::from(rate) * HELD_SHARE);
+    OrdersReport { committed, offered_rate, achieved_rate, rate_held, before, during, after }
+}
+
+fn measure_jobs(ledger: &Ledger, jobs: &[JobTimes]) -> Option<JobsReport> {
+    Some(JobsReport {
+        began_s: ledger.jobs_began.get()?.as_secs_f64(),
+        ended_s: ledger.jobs_ended.get()?.as_secs_f64(),
+        rows: ledger.args.invoices(),
+        committed: !ledger.args.abort,
+        time: Spread::of(jobs.iter().map(|job| job.whole))?,
+        ending: Spread::of(jobs.iter().map(|job| job.ending))?,
+        rollback_to_max_ms: jobs.iter().filter_map(|job| job.rollback_to_max).max().map(ms),
+    })
+}
+
+fn measure_replica(ledger: &Ledger, replica: &Replica, lags: &[Lag], ended: Duration) -> ReplicaReport {
+    let (sightings, reports) = (replica.sightings.lock(), replica.reports.lock());
+    let since_commit =
+        |job: usize, at: Duration| Some(at.saturating_sub(ledger.jobs[job].committed.get()?.acknowledged));
+    let visible = |job| since_commit(job, sightings.markers.get(&job).copied().unwrap_or(ended));
+    let took = |ran: &Range<Duration>| ran.end - ran.start;
+    let undisturbed = reports.billing.iter().filter(|ran| ledger.period(ran.start) == 0);
+    ReplicaReport {
+        address: replica.node.to_string(),
+        lag: Spread::of_lags(lags),
+        commit_to_visible: Spread::of((0..ledger.jobs.len()).filter_map(visible)),
+        commit_to_report: Spread::of(reports.first.iter().filter_map(|(job, ran)| since_commit(*job, ran.end))),
+        first_report: Spread::of(reports.first.iter().map(|(_, ran)| took(ran))),
+        usual_report_ms: Spread::of(undisturbed.map(took)).map(|spread| spread.p50_ms),
+        billing_reports: Spread::of(reports.billing.iter().map(took)),
+        sales_reports: Spread::of(reports.sales.iter().map(took)),
+        correct_reports: reports.correct(),
+        unanswered_reports: reports.unanswered,
+        outages: sightings.outages,
+    }
+}
+
+fn timeline(committed: &[u64], slowest: &[Lag]) -> Vec<Sample> {
+    let sample = |(counts, index): (&[u64], u32)| {
+        let start = SAMPLE_EVERY * index;
+        Sample {
+            at_s: start.as_secs_f64(),
+            rate: (counts[1] - counts[0]) as f64 / SAMPLE_EVERY.as_secs_f64(),
+            lag_max_ms: between(slowest, start, start + SAMPLE_EVERY).iter().map(|lag| lag.lag).max().map(ms),
+        }
+    };
+    committed.windows(2).zip(0..).map(sample).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::job::Commit;
+
+    fn at(ms: u64) -> Duration {
+        Duration::from_millis(ms)
+    }
+
+    fn replica() -> Arc<Replica> {
+        Arc::new(Replica::new("localhost:1".parse().unwrap(), 1000))
+    }
+
+    fn measured(ledger: &Ledger, replicas: &[Arc<Replica>]) -> NightReport {
+        ledger.stopped.get_or_init(|| at(1000));
+        let observed =
+            Observed { latencies: vec![no_latencies()], jobs: vec![], committed: vec![0, 5], ended: at(2000) };
+        measure(ledger, replicas, observed)
+    }
+
+    #[test]
+    fn a_stalled_primary_hides_from_lag_but_not_from_lag_since_due() {
+        let (ledger, replica) = (Ledger::example(), replica());
+        let beat = |number, ms| Beat { number, at: at(ms) };
+        *ledger.beats_acknowledged.lock() = vec![beat(1001, 800), beat(1160, 801)];
+        replica.sightings.lock().beats = vec![beat(1160, 803)];
+        let lag = measured(&ledger, &[replica]).lag.unwrap();
+        assert_eq!((lag.overall.count, lag.overall.max_ms), (2, 3.0));
+        assert_eq!((lag.from_due.count, lag.from_due.max_ms), (160, 798.0));
+    }
+
+    #[test]
+    fn a_jobs_figures_count_from_its_acknowledgement() {
+        let (ledger, replicas) = (Ledger::example(), [replica(), replica()]);
+        ledger.jobs_began.get_or_init(|| at(100));
+        ledger.jobs[0].committed.get_or_init(|| Commit { acknowledged: at(500), beat_sent: 1100 });
+        replicas[0].sightings.lock().markers.insert(0, at(530));
+        replicas[0].reports.lock().first.push((0, at(531)..at(600)));
+        replicas[0].reports.lock().billing = vec![at(0)..at(40), at(200)..at(290), at(300)..at(390)];
+
+        let night = measured(&ledger, &replicas);
+        let max_ms = |spread: Option<Spread>| spread.unwrap().max_ms;
+        let prompt = &night.replicas[0];
+        assert_eq!(
+            [prompt.commit_to_visible, prompt.commit_to_report, prompt.first_report].map(max_ms),
+            [30., 100., 69.]
+        );
+        assert_eq!(prompt.usual_report_ms, Some(40.0));
+        assert_eq!(max_ms(night.replicas[1].commit_to_visible), 1500.0, "a job never shown counts until the end");
+    }
+
+    #[test]
+    fn a_primary_alone_has_a_rate_and_no_lag() {
+        let ledger = Ledger::example();
+        (0..9_000).for_each(|_| ledger.order_acknowledged(0, 1));
+        let night = measured(&ledger, &[]);
+        assert_eq!((night.orders.achieved_rate, night.orders.rate_held), (9_000.0, Some(false)));
+        assert_eq!(night.timeline[0].rate, 20.0);
+        assert!(night.lag.is_none());
+    }
+}

@@ -1,0 +1,287 @@
+//! The conductor of one night.
+//!
+//! With every node level and the opening totals taken, orders, heartbeats and reports start. The jobs run after
+//! `--before` seconds. The load goes on until every replica shows them, so that a slow one must catch up under load,
+//! and then for `--after` seconds. Last, with nothing being written, the closing totals are compared.
+//!
+//! A replica may come and go. An error from the primary ends the run, since what it committed is then unknown.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use futures::future::{join_all, try_join_all};
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, sleep, timeout_at};
+use tokio_postgres::Client;
+
+use crate::args::BenchArgs;
+use crate::crew::Crew;
+use crate::job::JobTimes;
+use crate::ledger::Ledger;
+use crate::measure::{Observed, measure};
+use crate::node::{Node, RETRY_PAUSE, is_outage};
+use crate::pipeline::Pipeline;
+use crate::progress::{Phase, Progress};
+use crate::reader::BEGIN_SNAPSHOT;
+use crate::report::NightReport;
+use crate::tables::Layout;
+use crate::totals::{self, Totals};
+use crate::watch::Replica;
+use crate::{heartbeat, job, orders, reader};
+
+/// The load is sampled, and progress told, this often.
+pub const SAMPLE_EVERY: Duration = Duration::from_millis(250);
+const SAMPLES_PER_SECOND: usize = 4;
+/// Few enough for any listener's backlog.
+const CONNECTING_MAX: usize = 32;
+
+struct Crews {
+    orders: Crew,
+    meter: Crew,
+    /// Jobs and reports, whose statements and checks can take milliseconds to work out.
+    batch: Crew,
+}
+
+struct Night {
+    ledger: Arc<Ledger>,
+    replicas: Vec<Arc<Replica>>,
+    crews: Crews,
+}
+
+pub async fn run(args: &BenchArgs, progress: &(dyn Fn(&Progress) + Sync)) -> Result<NightReport> {
+    progress(&Progress::at(Phase::Preparing));
+    let primary = args.primary.connect().await?;
+    let layout = Layout::begin_night(&primary, args).await?;
+    let opening_beat = level_replicas(&primary, args).await?;
+    let opening = Totals::read(&primary, layout.night).await?;
+    let takings = totals::takings(&primary, &layout).await?;
+    let held = match args.replicas.first() {
+        Some(node) if args.hold_snapshot => Some(hold_snapshot(node).await?),
+        _ => None,
+    };
+
+    let crews = Crews { orders: Crew::new("orders", 4)?, meter: Crew::new("meter", 2)?, batch: Crew::new("batch", 4)? };
+    let recycles = args.recycle_orders.is_some();
+    let pipeline = move |node: Node| async move { Pipeline::connect(&node, recycles).await };
+    let pipelines = connect(&crews.orders, &args.primary, args.connections, pipeline).await?;
+    let job_clients =
+        connect(&crews.batch, &args.primary, args.jobs, |node| async move { node.connect().await }).await?;
+
+    let night = Night {
+        ledger: Arc::new(Ledger::new(args, layout, opening_beat, takings)),
+        replicas: args.replicas.iter().map(|node| Arc::new(Replica::new(node.clone(), opening_beat))).collect(),
+        crews,
+    };
+    night.start_readers();
+    let mut committed = Vec::new();
+    let (latencies, jobs) = tokio::select! {
+        result = night.write(pipelines, job_clients) => result?,
+        never = night.sample(&mut committed, progress) => match never {},
+    };
+
+    progress(&Progress::at(Phase::Checking));
+    let ended = night.close(&primary, &opening).await?;
+    if let Some(held) = held {
+        let verdict = Totals::read(&held, layout.night).await.and_then(|totals| totals.check(&opening));
+        night.replicas[0].judge(&night.ledger, verdict.context("the snapshot held all night"));
+    }
+    let report = measure(&night.ledger, &night.replicas, Observed { latencies, jobs, committed, ended });
+    progress(&Progress::at(Phase::Done));
+    Ok(report)
+}
+
+/// Commits a heartbeat, waits until every replica shows it, and returns it. Any error is waited out, for a replica
+/// may not have the tables yet.
+async fn level_replicas(primary: &Client, args: &BenchArgs) -> Result<i64> {
+    let beat = heartbeat::read(primary).await? + 1;
+    heartbeat::write(primary, beat).await?;
+    try_join_all(args.replicas.iter().map(|node| async move {
+        let shows_beat = || async {
+            ensure!(heartbeat::read(&node.connect().await?).await? == beat, "it lacks the primary's last commit");
+            Ok(())
+        };
+        retry(args.catch_up.0, |_| true, shows_beat).await.with_context(|| format!("replica {node} is not ready"))
+    }))
+    .await?;
+    Ok(beat)
+}
+
+async fn hold_snapshot(node: &Node) -> Result<Client> {
+    let client = node.connect().await?;
+    client.batch_execute(BEGIN_SNAPSHOT).await?;
+    heartbeat::read(&client).await?;
+    Ok(client)
+}
+
+/// Opens connections on the threads that will use them.
+async fn connect<T, F>(crew: &Crew, node: &Node, count: u32, open: impl Fn(Node) -> F) -> Result<Vec<T>>
+where
+    T: Send + 'static,
+    F: Future<Output = Result<T>> + Send + 'static,
+{
+    stream::iter(0..count).map(|_| joined(crew.spawn(open(node.clone())))).buffered(CONNECTING_MAX).try_collect().await
+}
+
+async fn joined<T>(task: JoinHandle<Result<T>>) -> Result<T> {
+    task.await?
+}
+
+async fn retry<T, F: Future<Output = Result<T>>>(
+    patience: Duration,
+    passes: fn(&anyhow::Error) -> bool,
+    attempt: impl Fn() -> F,
+) -> Result<T> {
+    let deadline = Instant::now() + patience;
+    let mut last_error = anyhow!("it did not answer");
+    while let Ok(result) = timeout_at(deadline, attempt()).await {
+        match result {
+            Err(error) if passes(&error) => last_error = error,
+            result => return result,
+        }
+        sleep(RETRY_PAUSE).await;
+    }
+    Err(last_error.context(format!("gave up after {patience:?} (--catch-up allows longer)")))
+}
+
+impl Night {
+    fn start_readers(&self) {
+        let readers = u64::from(self.ledger.args.readers);
+        for (index, replica) in self.replicas.iter().enumerate() {
+            let shared = || (self.ledger.clone(), replica.clone());
+            let (ledger, replica) = shared();
+            self.crews.meter.spawn(async move { replica.watch(&ledger).await });
+            for reader in index as u64 * readers..(index as u64 + 1) * readers {
+                let (ledger, replica) = shared();
+                self.crews.batch.spawn(async move {
+                    replica.persist(&ledger, || reader::report_all_night(&ledger, &replica, reader)).await
+                });
+            }
+            if readers > 0 {
+                let (ledger, replica) = shared();
+                self.crews.batch.spawn(async move {
+                    replica.persist(&ledger, || reader::report_on_new_jobs(&ledger, &replica)).await
+                });
+            }
+        }
+    }
+
+    /// Everything that writes, from the night's start until the last reply.
+    async fn write(
+        &self,
+        pipelines: Vec<Pipeline>,
+        job_clients: Vec<Client>,
+    ) -> Result<(Vec<orders::Latencies>, Vec<JobTimes>)> {
+        let orders = try_join_all(pipelines.into_iter().zip(0..).map(|(pipeline, connection)| {
+            let ledger = self.ledger.clone();
+            joined(self.crews.orders.spawn(async move {
+                orders::run(&ledger, connection, pipeline).await.context("a small transaction failed on the primary")
+            }))
+        }));
+        let ledger = self.ledger.clone();
+        let beats = self.crews.meter.spawn(async move { heartbeat::run(&ledger).await.context("a heartbeat failed") });
+        let (latencies, (), jobs) = tokio::try_join!(orders, joined(beats), self.keep_time(job_clients))?;
+        Ok((latencies, jobs))
+    }
+
+    async fn keep_time(&self, job_clients: Vec<Client>) -> Result<Vec<JobTimes>> {
+        let (ledger, args) = (&self.ledger, &self.ledger.args);
+        ledger.sleep_until(args.before.0).await;
+        let mut jobs = Vec::new();
+        if !job_clients.is_empty() {
+            ledger.jobs_began.get_or_init(|| ledger.now());
+            let mut running =
+                stream::FuturesUnordered::from_iter(job_clients.into_iter().enumerate().map(|(index, client)| {
+                    let ledger = ledger.clone();
+                    joined(self.crews.batch.spawn(async move {
+                        job::run(&ledger, index, client)
+                            .await
+                            .with_context(|| format!("job {index} failed on the primary"))
+                    }))
+                }));
+            while let Some(times) = running.try_next().await? {
+                jobs.push(times);
+            }
+            ledger.jobs_ended.get_or_init(|| ledger.now());
+            let beat = ledger.beat_sent() + 1;
+            self.await_replicas("show the end of the jobs and report on it", |replica| {
+                let reported = args.readers == 0 || replica.reports.lock().newest_job == *replica.newest_job.borrow();
+                replica.has_shown_beat(beat) && replica.awaited_jobs(ledger).is_empty() && reported
+            })
+            .await;
+        }
+        sleep(args.after.0).await;
+        ledger.stopped.get_or_init(|| ledger.now());
+        Ok(jobs)
+    }
+
+    /// Returns the replicas that got there in time. Each of the others fails the run.
+    async fn await_replicas(&self, goal: &str, reached: impl Fn(&Replica) -> bool) -> Vec<&Replica> {
+        let patience = self.ledger.args.catch_up.0;
+        let deadline = Instant::now() + patience;
+        while Instant::now() < deadline && !self.replicas.iter().all(|replica| reached(replica)) {
+            sleep(RETRY_PAUSE).await;
+        }
+        let (there, late): (Vec<_>, Vec<_>) =
+            self.replicas.iter().map(Arc::as_ref).partition(|replica| reached(replica));
+        for replica in late {
+            replica.judge(&self.ledger, Err(anyhow!("it did not {goal} within {patience:?} (see --catch-up)")));
+        }
+        there
+    }
+
+    /// Notes the orders committed by each multiple of `SAMPLE_EVERY`, and tells `progress`.
+    async fn sample(
+        &self,
+        committed: &mut Vec<u64>,
+        progress: &(dyn Fn(&Progress) + Sync),
+    ) -> std::convert::Infallible {
+        let ledger = &self.ledger;
+        loop {
+            ledger.sleep_until(SAMPLE_EVERY * committed.len() as u32).await;
+            let (elapsed, total) = (ledger.now(), ledger.orders_acknowledged());
+            let a_second_ago = committed.len().checked_sub(SAMPLES_PER_SECOND).map_or(0, |sample| committed[sample]);
+            committed.push(total);
+            let visited: i64 = ledger.jobs.iter().map(|job| job.rows_visited.load(SeqCst)).sum();
+            progress(&Progress {
+                elapsed,
+                committed: total,
+                rate: (total - a_second_ago) as f64,
+                job_done: visited as f64 / ledger.args.invoices().max(1) as f64,
+                lags: self.replicas.iter().map(|replica| replica.lag_now(ledger)).collect(),
+                reports: self.replicas.iter().map(|replica| replica.reports.lock().correct()).sum(),
+                ..Progress::at([Phase::Before, Phase::Jobs, Phase::After][ledger.period(elapsed)])
+            });
+        }
+    }
+
+    /// Compares the closing totals, and returns when the wait for the replicas ended.
+    async fn close(&self, primary: &Client, opening: &Totals) -> Result<Duration> {
+        let (ledger, night) = (&self.ledger, self.ledger.layout.night);
+        let closing_beat = ledger.beat_sent() + 1;
+        ledger.sending_beat(closing_beat);
+        heartbeat::write(primary, closing_beat).await?;
+        let level = self.await_replicas("catch up", |replica| replica.has_shown_beat(closing_beat)).await;
+        let ended = ledger.now();
+
+        let on_replicas = join_all(level.iter().map(|replica| {
+            let read = move || async move { Totals::read(&replica.node.connect().await?, night).await };
+            retry(ledger.args.catch_up.0, is_outage, read)
+        }));
+        let (closing, on_replicas) = tokio::join!(Totals::read(primary, night), on_replicas);
+        let closing = closing?;
+        if let Err(error) = closing.check(&opening.expected(ledger)) {
+            ledger.fail(format!("the primary does not hold what it acknowledged: {error}"));
+        }
+        for (replica, totals) in level.into_iter().zip(on_replicas) {
+            let verdict = totals.and_then(|totals| totals.check(&closing));
+            replica.judge(ledger, verdict.context("its closing totals against the primary's"));
+            if ledger.args.readers > 0 && replica.reports.lock().correct() == 0 {
+                replica.judge(ledger, Err(anyhow!("it answered no report correctly all night")));
+            }
+        }
+        Ok(ended)
+    }
+}

@@ -1,0 +1,241 @@
+//! The run's figures, as JSON for scripts and as text for people. The text ends in a summary of one line.
+
+use std::fmt;
+
+use serde::ser::{Serialize, SerializeStruct, Serializer};
+
+use crate::args::BenchArgs;
+use crate::lag::Spread;
+
+#[derive(Debug)]
+pub struct Report {
+    pub settings: BenchArgs,
+    /// A night that fails is the last.
+    pub nights: Vec<NightReport>,
+}
+
+#[derive(Debug, serde::Serialize)]
+pub struct NightReport {
+    /// Counted from when the tables were loaded.
+    pub night: i64,
+    pub seconds: f64,
+    pub failures: Vec<String>,
+    pub orders: OrdersReport,
+    pub jobs: Option<JobsReport>,
+    pub lag: Option<LagReport>,
+    pub replicas: Vec<ReplicaReport>,
+    pub timeline: Vec<Sample>,
+}
+
+/// Latencies count from when an order was due, and belong to the period in which it was due.
+#[derive(Debug, serde::Serialize)]
+pub struct OrdersReport {
+    pub committed: u64,
+    pub offered_rate: Option<u32>,
+    pub achieved_rate: f64,
+    pub rate_held: Option<bool>,
+    pub before: Option<Spread>,
+    pub during: Option<Spread>,
+    pub after: Option<Spread>,
+}
+
+#[derive(Debug, serde::Serialize)]
+pub struct JobsReport {
+    pub began_s: f64,
+    pub ended_s: f64,
+    pub rows: i64,
+    pub committed: bool,
+    pub time: Spread,
+    /// The last COMMIT or ROLLBACK alone.
+    pub ending: Spread,
+    pub rollback_to_max_ms: Option<f64>,
+}
+
+/// Each heartbeat's lag on its slowest replica, from the primary's acknowledgement unless said otherwise.
+#[derive(Debug, serde::Serialize)]
+pub struct LagReport {
+    pub overall: Spread,
+    pub worst_minute_p99_ms: f64,
+    /// From when the heartbeat was due, so that a stalled primary counts too.
+    pub from_due: Spread,
+    pub before: Option<Spread>,
+    pub during: Option<Spread>,
+    pub after: Option<Spread>,
+}
+
+#[derive(Debug, serde::Serialize)]
+pub struct ReplicaReport {
+    pub address: String,
+    pub lag: Option<Spread>,
+    /// From a job's acknowledgement to its marker showing.
+    pub commit_to_visible: Option<Spread>,
+    /// From a job's acknowledgement to the end of the first correct report on its rows.
+    pub commit_to_report: Option<Spread>,
+    /// That report's own time.
+    pub first_report: Option<Spread>,
+    /// The median time of reports of that size before the jobs began.
+    pub usual_report_ms: Option<f64>,
+    pub billing_reports: Option<Spread>,
+    pub sales_reports: Option<Spread>,
+    pub correct_reports: u64,
+    pub unanswered_reports: u64,
+    pub outages: u64,
+}
+
+/// A quarter of a second of the night.
+#[derive(Debug, serde::Serialize)]
+pub struct Sample {
+    pub at_s: f64,
+    pub rate: f64,
+    pub lag_max_ms: Option<f64>,
+}
+
+impl Report {
+    pub fn passed(&self) -> bool {
+        self.nights.iter().all(|night| night.failures.is_empty())
+    }
+
+    /// The worst of each figure over all nights and replicas, as `name=value` pairs. Absent figures are left out.
+    pub fn summary(&self) -> String {
+        let nights = || self.nights.iter();
+        let lags = || nights().flat_map(|night| &night.lag);
+        let jobs = || nights().flat_map(|night| &night.jobs);
+        let replicas = || nights().flat_map(|night| &night.replicas);
+        let latencies = nights().flat_map(|night| [night.orders.before, night.orders.during, night.orders.after]);
+        let figures = [
+            ("worst_lag_ms", worst(lags().map(|lag| lag.overall.max_ms))),
+            ("p99_ms", worst(lags().map(|lag| lag.overall.p99_ms))),
+            ("worst_minute_p99_ms", worst(lags().map(|lag| lag.worst_minute_p99_ms))),
+            ("from_due_ms", worst(lags().map(|lag| lag.from_due.max_ms))),
+            ("visible_ms", worst(replicas().filter_map(|replica| max_ms(replica.commit_to_visible)))),
+            ("first_report_ms", worst(replicas().filter_map(|replica| max_ms(replica.commit_to_report)))),
+            ("rate", nights().map(|night| night.orders.achieved_rate).reduce(f64::min)),
+            ("order_p99_ms", worst(latencies.flatten().map(|latency| latency.p99_ms))),
+            ("job_s", worst(jobs().map(|jobs| jobs.time.max_ms / 1000.0))),
+            ("job_end_ms", worst(jobs().map(|jobs| jobs.ending.max_ms))),
+            ("rollback_to_ms", worst(jobs().filter_map(|jobs| jobs.rollback_to_max_ms))),
+        ];
+        let mut words = vec![if self.passed() { "PASSED" } else { "FAILED" }.to_owned()];
+        words.extend(figures.iter().filter_map(|(name, value)| Some(format!("{name}={:.1}", (*value)?))));
+        if nights().any(|night| night.orders.rate_held == Some(false)) {
+            words.push("rate_held=no".to_owned());
+        }
+        words.join(" ")
+    }
+}
+
+fn worst(values: impl Iterator<Item = f64>) -> Option<f64> {
+    values.reduce(f64::max)
+}
+
+fn max_ms(spread: Option<Spread>) -> Option<f64> {
+    spread.map(|spread| spread.max_ms)
+}
+
+impl Serialize for Report {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut fields = serializer.serialize_struct("Report", 4)?;
+        fields.serialize_field("passed", &self.passed())?;
+        fields.serialize_field("summary", &self.summary())?;
+        fields.serialize_field("settings", &self.settings)?;
+        fields.serialize_field("nights", &self.nights)?;
+        fields.end()
+    }
+}
+
+/// Milliseconds, printed in the unit that suits them.
+pub(crate) struct Time(pub Option<f64>);
+
+impl fmt::Display for Time {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&match self.0 {
+            None => "-".to_owned(),
+            Some(ms) if ms < 1000.0 => format!("{ms:.1} ms"),
+            Some(ms) => format!("{:.2} s", ms / 1000.0),
+        })
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.nights.is_empty() {
+            return write!(f, "The tables are loaded. Run a night on them with --skip-load.");
+        }
+        for night in &self.nights {
+            writeln!(f, "{night}")?;
+        }
+        write!(f, "{}", self.summary())
+    }
+}
+
+impl fmt::Display for NightReport {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "Night {}, {:.0} s\n  {}", self.night, self.seconds, self.orders)?;
+        if let Some(jobs) = &self.jobs {
+            writeln!(f, "  {jobs}")?;
+        }
+        writeln!(f, "\n  {:<40}{:>10}{:>10}{:>10}", "", "median", "p99", "worst")?;
+        if let Some(lag) = &self.lag {
+            row(f, "Lag on the slowest replica", Some(lag.overall))?;
+            writeln!(f, "  {:<50}{:>10}", "  in the worst minute", Time(Some(lag.worst_minute_p99_ms)))?;
+            row(f, "  from when the commit was due", Some(lag.from_due))?;
+            row(f, "  before the job", lag.before)?;
+            row(f, "  during the job", lag.during)?;
+            row(f, "  after the job", lag.after)?;
+        }
+        row(f, "Small transactions before the job", self.orders.before)?;
+        row(f, "Small transactions during the job", self.orders.during)?;
+        row(f, "Small transactions after the job", self.orders.after)?;
+        for replica in &self.replicas {
+            write!(f, "{replica}")?;
+        }
+        writeln!(f)?;
+        if self.failures.is_empty() {
+            writeln!(f, "  Every answer was right, and every table's totals agree.")?;
+        }
+        self.failures.iter().try_for_each(|failure| writeln!(f, "  FAILED {failure}"))
+    }
+}
+
+impl fmt::Display for OrdersReport {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} small transactions at {:.0}/s", self.committed, self.achieved_rate)?;
+        match (self.offered_rate, self.rate_held) {
+            (Some(offered), Some(true)) => write!(f, ", of {offered}/s offered"),
+            (Some(offered), _) => write!(f, ": the offered {offered}/s was NOT held"),
+            (None, _) => Ok(()),
+        }
+    }
+}
+
+impl fmt::Display for JobsReport {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (jobs, rows, seconds) = (self.time.count, self.rows, self.ended_s - self.began_s);
+        let plural = if jobs == 1 { "" } else { "s" };
+        let ending = if self.committed { "COMMIT" } else { "ROLLBACK" };
+        write!(f, "{jobs} job{plural} over {rows} rows in {seconds:.1} s ({:.0} rows/s); ", rows as f64 / seconds)?;
+        write!(f, "{ending} {}, slowest ROLLBACK TO {}", Time(Some(self.ending.max_ms)), Time(self.rollback_to_max_ms))
+    }
+}
+
+impl fmt::Display for ReplicaReport {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "  Replica {}: {} correct reports", self.address, self.correct_reports)?;
+        if self.outages + self.unanswered_reports > 0 {
+            write!(f, ", {} unanswered; outages: {}", self.unanswered_reports, self.outages)?;
+        }
+        writeln!(f)?;
+        row(f, "  lag", self.lag)?;
+        row(f, "  job's commit to visible", self.commit_to_visible)?;
+        row(f, "  job's commit to first correct report", self.commit_to_report)?;
+        row(f, &format!("  that report (usually {})", Time(self.usual_report_ms)), self.first_report)?;
+        row(f, "  billing reports", self.billing_reports)?;
+        row(f, "  sales reports", self.sales_reports)
+    }
+}
+
+fn row(f: &mut fmt::Formatter<'_>, label: &str, spread: Option<Spread>) -> fmt::Result {
+    let Some(spread) = spread else { return Ok(()) };
+    let [p50, p99, max] = [spread.p50_ms, spread.p99_ms, spread.max_ms].map(|ms| Time(Some(ms)));
+    writeln!(f, "  {label:<40}{p50:>10}{p99:>10}{max:>10}")
+}
