@@ -1,0 +1,93 @@
+#!/usr/bin/env bash
+# One Tidewater night on one system, from an empty folder to a summary line, so that systems can be compared
+# on the same machine with the same flags.
+set -euo pipefail
+
+usage() {
+    cat >&2 <<'EOF'
+usage: night.sh SYSTEM REPLICAS [flags of freshet bench]
+
+SYSTEM  freshet[:FLAGS]          FLAGS go to `freshet cluster up`
+        pg-on[:SETTINGS]         PostgreSQL's logical replication with streaming = on
+        pg-parallel[:SETTINGS]   the same with streaming = parallel
+        pg-physical[:SETTINGS]   its physical standbys; SETTINGS are NAME=VALUE, separated by spaces
+
+FRESHET  the binary (target/release/freshet)    PORT     the primary's; others follow it (7400)
+PG_BIN   see postgres-peer.sh                   TMPDIR   where the data lives meanwhile (/tmp)
+
+examples: night.sh 'freshet:--apply at-commit' 3 --rate 40000 --job-rows 3000000 --chart night.svg
+          night.sh pg-parallel:logical_decoding_work_mem=4MB 1 --zipf 0 --job-seconds 44
+EOF
+    exit 2
+}
+
+[[ $# -ge 2 && ${1%%:*} =~ ^(freshet|pg-on|pg-parallel|pg-physical)$ && $2 =~ ^[0-9]+$ ]] || usage
+system=${1%%:*} replicas=$2 extras=()
+if [[ $1 == *:* ]]; then read -ra extras <<<"${1#*:}"; fi
+shift 2
+
+scripts=$(dirname "$(realpath "$0")")
+freshet=${FRESHET:-$scripts/../target/release/freshet}
+port=${PORT:-7400}
+[[ -x $freshet ]] || { echo "night.sh: $freshet is missing; run make build" >&2; exit 1; }
+
+scratch=$(mktemp -d -t night.XXXXXX)
+chmod 755 "$scratch"
+dir=$scratch/nodes
+
+clean_up() {
+    if [[ -f $dir/cluster.json ]]; then "$freshet" cluster down --dir "$dir" >/dev/null || true; fi
+    if [[ -f $dir/port ]]; then "$scripts/postgres-peer.sh" destroy "$dir" || true; fi
+    rm -rf "$scratch"
+}
+trap clean_up EXIT
+trap 'exit 130' INT TERM
+
+# The values of one field of cluster.json, a line for each node.
+field() { grep -oP "\"$1\":\s*\"?\K[^\",}]*" "$dir/cluster.json"; }
+
+# A line for each of Freshet's nodes. Memory is the kernel's figure for the whole process.
+footprint() {
+    [[ -f $dir/cluster.json ]] || return 0
+    local name pid data memory
+    paste <(field name) <(field pid) <(field data) | while IFS=$'\t' read -r name pid data; do
+        memory=$(awk '$1 == "VmHWM:" { peak = $2 } $1 == "VmRSS:" { now = $2 }
+            END { if (peak) printf "memory %5d MiB, peak %5d MiB", now / 1024, peak / 1024 }' \
+            "/proc/$pid/status" 2>/dev/null) || true
+        printf '  %-12s %s, disk %6d MiB\n' "$name" "${memory:-NOT RUNNING}" "$(du -sm "$data" 2>/dev/null | cut -f 1)"
+    done
+}
+
+# Passes the bench's progress on, and notes the footprint as each night ends.
+follow() {
+    local line night=0
+    while IFS= read -r line; do
+        echo "$line" >&2
+        if [[ $line == 'the night is over' && $system == freshet ]]; then
+            echo "After night $((++night)):"
+            footprint
+        fi
+    done
+}
+
+user=postgres
+if [[ $system == freshet ]]; then user=freshet; fi
+url() { echo "postgres://$user@127.0.0.1:$((port + $1))/$user"; }
+nodes=(--primary "$(url 0)")
+for ((index = 1; index <= replicas; index++)); do nodes+=(--replica "$(url "$index")"); done
+
+if [[ $system == freshet ]]; then
+    "$freshet" cluster up --dir "$dir" --replicas "$replicas" --port "$port" --detach "${extras[@]}" >&2
+    "$freshet" bench "${nodes[@]}" --load-only "$@" >/dev/null
+else
+    "$scripts/postgres-peer.sh" primary "$dir" "$port" "${extras[@]}"
+    "$freshet" bench "${nodes[@]}" --load-only "$@" >/dev/null
+    "$scripts/postgres-peer.sh" replicas "$dir" "${system#pg-}" "$replicas"
+fi
+
+status=0
+"$freshet" bench "${nodes[@]}" --skip-load "$@" 2>&1 >"$scratch/report" | follow >"$scratch/footprint" || status=$?
+head -n -1 "$scratch/report"
+cat "$scratch/footprint"
+if [[ -s $scratch/report ]]; then echo "$system replicas=$replicas $(tail -n 1 "$scratch/report")"; fi
+exit "$status"
