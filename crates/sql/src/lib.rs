@@ -1,4 +1,5 @@
 //! The PostgreSQL wire protocol and SQL statements.
 
 pub mod format;
+pub mod scalar;
 pub mod statement;

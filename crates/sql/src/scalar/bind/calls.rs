@@ -1,0 +1,175 @@
+//! Function calls, and the conditional forms that look like them.
+
+use datafusion::sql::sqlparser::ast::{
+    self, CeilFloorKind, DateTimeField, FunctionArg, FunctionArgExpr, FunctionArguments,
+};
+use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
+
+use super::operators::comparison_type;
+use super::{Binder, Typed, unsupported};
+use crate::format::type_name;
+use crate::scalar::names::trim_function;
+use crate::scalar::types::common;
+use crate::scalar::{Coercion, Comparison, Expr, Function, name_in_schema, unbounded};
+
+const AGGREGATES: [&str; 5] = ["count", "sum", "min", "max", "avg"];
+
+impl Binder<'_> {
+    pub(super) fn function(&mut self, call: &ast::Function) -> SqlResult<Typed> {
+        let refuse = || SqlError::unsupported(format_args!("this call of {}", call.name));
+        let name = name_in_schema(&call.name, "pg_catalog").filter(|_| call.over.is_none()).ok_or_else(refuse)?;
+        if AGGREGATES.contains(&&*name) {
+            return Err(SqlError::new(SqlState::GROUPING_ERROR, "aggregate functions are not allowed here"));
+        }
+        let plain = call.parameters == FunctionArguments::None
+            && call.within_group.is_empty()
+            && call.filter.is_none()
+            && call.null_treatment.is_none();
+        let arguments = match &call.args {
+            FunctionArguments::None if plain => Vec::new(),
+            FunctionArguments::List(list) if plain && list.duplicate_treatment.is_none() && list.clauses.is_empty() => {
+                self.arguments(&list.args)?
+            }
+            _ => return Err(refuse()),
+        };
+        match (&*name, arguments.len()) {
+            ("coalesce", 1..) => self.unify("COALESCE", arguments).map(|(all, ty)| Typed::new(Expr::Coalesce(all), ty)),
+            ("greatest", 1..) => self.extreme("GREATEST", Comparison::Greater, arguments),
+            ("least", 1..) => self.extreme("LEAST", Comparison::Less, arguments),
+            ("nullif", 2) => self.null_if(arguments),
+            ("concat", 1..) => self.concat(arguments),
+            _ => self.call(&name, arguments),
+        }
+    }
+
+    pub fn arguments(&mut self, arguments: &[FunctionArg]) -> SqlResult<Vec<Typed>> {
+        let bound = arguments.iter().map(|argument| match argument {
+            FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => self.bind(expr),
+            other => Err(SqlError::unsupported(format_args!("the argument {other}"))),
+        });
+        bound.collect()
+    }
+
+    /// Functions with a syntax of their own.
+    pub(super) fn keyword_call(&mut self, expr: &ast::Expr) -> SqlResult<Typed> {
+        use ast::Expr::*;
+        const NO_FIELD: CeilFloorKind = CeilFloorKind::DateTimeField(DateTimeField::NoDateTime);
+        let one = ast::Expr::value(ast::Value::Number("1".to_owned(), false));
+        let (name, arguments): (_, Vec<&ast::Expr>) = match expr {
+            Ceil { expr, field } if *field == NO_FIELD => ("ceil", vec![expr]),
+            Floor { expr, field } if *field == NO_FIELD => ("floor", vec![expr]),
+            Position { expr, r#in } => ("strpos", vec![r#in, expr]),
+            Substring { expr, substring_from: from, substring_for: length, shorthand, .. }
+                if from.is_some() || length.is_some() =>
+            {
+                let arguments = [Some(&**expr), from.as_deref().or(Some(&one)), length.as_deref()];
+                (if *shorthand { "substr" } else { "substring" }, arguments.into_iter().flatten().collect())
+            }
+            Trim { trim_where, trim_what, expr, trim_characters } => {
+                let characters = trim_what.as_deref().into_iter().chain(trim_characters.iter().flatten());
+                (trim_function(trim_where), [&**expr].into_iter().chain(characters).collect())
+            }
+            _ => return Err(unsupported(expr)),
+        };
+        let arguments = arguments.into_iter().map(|argument| self.bind(argument)).collect::<SqlResult<_>>()?;
+        self.call(name, arguments)
+    }
+
+    pub(super) fn call(&mut self, name: &str, arguments: Vec<Typed>) -> SqlResult<Typed> {
+        let function = Function::resolve(name, &arguments.iter().map(|argument| argument.ty).collect::<Vec<_>>())?;
+        let pairs = arguments.into_iter().zip(function.arguments);
+        let mut arguments =
+            pairs.map(|(value, &ty)| self.coerce(value, ty, Coercion::Implicit)).collect::<SqlResult<Vec<_>>>()?;
+        let expr =
+            if name == "md5" { Expr::Md5(Box::new(arguments.remove(0))) } else { Expr::Call(function, arguments) };
+        Ok(Typed::new(expr, function.returns))
+    }
+
+    /// Unlike `||`, this takes NULL for the empty string.
+    fn concat(&mut self, arguments: Vec<Typed>) -> SqlResult<Typed> {
+        let parts = arguments.into_iter().map(|argument| {
+            let (expr, ty) = self.settle(argument)?;
+            Ok(Expr::Coalesce(vec![Expr::Output(Box::new(expr), ty), Expr::Constant(Value::Text(String::new()))]))
+        });
+        Ok(Typed::new(Expr::Concat(parts.collect::<SqlResult<_>>()?), Type::Text))
+    }
+
+    fn extreme(&mut self, name: &str, beats: Comparison, arguments: Vec<Typed>) -> SqlResult<Typed> {
+        let (values, ty) = self.unify(name, arguments)?;
+        if matches!(ty, Type::Json | Type::Jsonb | Type::Char(None)) {
+            return Err(SqlError::unsupported(format_args!("{name} of {}", type_name(ty))));
+        }
+        Ok(Typed::new(Expr::Extreme { beats, values }, ty))
+    }
+
+    /// The result has the first argument's type, if the comparison can leave that as it is.
+    fn null_if(&mut self, mut arguments: Vec<Typed>) -> SqlResult<Typed> {
+        let ty = comparison_type(&arguments)?;
+        let (other, value) = (arguments.remove(1), arguments.remove(0));
+        let returns = match (value.ty, ty) {
+            (Some(own @ (Type::Int2 | Type::Int4)), Type::Int4 | Type::Int8)
+            | (Some(own @ Type::Float4), _)
+            | (Some(own @ (Type::Date | Type::Timestamp)), _)
+            | (Some(own @ Type::Char(_)), Type::Char(_)) => own,
+            _ => ty,
+        };
+        let expr = Expr::NullIf(Box::new([self.comparable(value, ty)?, self.comparable(other, ty)?]));
+        let compared_as = if matches!(ty, Type::Char(_)) { Type::Text } else { ty };
+        Ok(Typed::new(self.coerce(Typed::new(expr, compared_as), returns, Coercion::Assignment)?, returns))
+    }
+
+    pub(super) fn case(
+        &mut self,
+        subject: Option<&ast::Expr>,
+        branches: &[ast::CaseWhen],
+        otherwise: Option<&ast::Expr>,
+    ) -> SqlResult<Typed> {
+        let (subject, conditions) = match subject {
+            Some(subject) => {
+                let subject = self.bind(subject).and_then(|subject| self.settle(subject))?;
+                let subject = Typed::new(subject.0, subject.1);
+                let labels =
+                    branches.iter().map(|branch| self.bind(&branch.condition)).collect::<SqlResult<Vec<_>>>()?;
+                let ty = comparison_type([&subject].into_iter().chain(&labels))?;
+                let labels =
+                    labels.into_iter().map(|label| self.comparable(label, ty)).collect::<SqlResult<Vec<_>>>()?;
+                (Some(Box::new(self.comparable(subject, ty)?)), labels)
+            }
+            None => {
+                let conditions =
+                    branches.iter().map(|branch| self.argument(&branch.condition, Type::Bool, "CASE/WHEN"));
+                (None, conditions.collect::<SqlResult<_>>()?)
+            }
+        };
+        // ELSE has the first say in the result's type.
+        let mut results = vec![otherwise.map_or(Ok(Typed::open(Expr::Constant(Value::Null))), |expr| self.bind(expr))?];
+        for branch in branches {
+            results.push(self.bind(&branch.result)?);
+        }
+        let (mut results, ty) = self.unify("CASE", results)?;
+        let otherwise = Box::new(results.remove(0));
+        let branches = conditions.into_iter().zip(results).collect();
+        let expr = match subject {
+            Some(subject) => Expr::Switch { subject, branches, otherwise },
+            None => Expr::Case { branches, otherwise },
+        };
+        Ok(Typed::new(expr, ty))
+    }
+
+    /// Brings the alternative results of `construct` to one type.
+    fn unify(&mut self, construct: &str, values: Vec<Typed>) -> SqlResult<(Vec<Expr>, Type)> {
+        let mut known = values.iter().filter_map(|value| value.ty);
+        let first = known.next().unwrap_or(Type::Text);
+        let mut ty = known.try_fold(first, |a, b| {
+            common(a, b).ok_or_else(|| {
+                let (a, b) = (type_name(unbounded(a)), type_name(unbounded(b)));
+                SqlError::new(SqlState::DATATYPE_MISMATCH, format!("{construct} types {a} and {b} cannot be matched"))
+            })
+        })?;
+        if values.iter().any(|value| value.ty.is_none()) {
+            ty = unbounded(ty);
+        }
+        let exprs = values.into_iter().map(|value| self.coerce(value, ty, Coercion::Implicit));
+        Ok((exprs.collect::<SqlResult<_>>()?, ty))
+    }
+}

@@ -1,0 +1,276 @@
+//! From the parser's tree to a typed one.
+//!
+//! As in PostgreSQL, a quoted literal, NULL and an undeclared parameter have no type until something
+//! asks one of them; then the literal is parsed, or the parameter's type is settled for good.
+
+mod calls;
+mod operators;
+mod sets;
+
+use std::borrow::Cow;
+
+use datafusion::sql::sqlparser::ast::{self, CastKind, Ident};
+use freshet_types::{Column, SqlError, SqlResult, SqlState, Type, Value};
+pub use operators::comparison_type;
+pub use sets::{SetSource, Subquery, SubqueryUse};
+
+use super::cast::{can_cast, cannot_cast, changes_nothing};
+use super::{Coercion, Expr, cast, identifier, type_of, unbounded};
+use crate::format::{parse_text, type_name};
+
+/// Binding and evaluation recurse, and must fit a thread's stack. Chains of AND, OR and `||` count as one level.
+const DEPTH_MAX: usize = 500;
+/// BETWEEN and IN copy an operand, so nesting them could double a tree at every level.
+const COPIED_NODES_MAX: usize = 1 << 20;
+const PARAMETERS_MAX: usize = u16::MAX as usize;
+
+#[derive(Clone, Debug)]
+pub struct Typed {
+    pub expr: Expr,
+    /// `None` while the type is open.
+    pub ty: Option<Type>,
+}
+
+impl Typed {
+    pub fn new(expr: Expr, ty: Type) -> Typed {
+        Typed { expr, ty: Some(ty) }
+    }
+
+    fn constant(value: Value, ty: Type) -> Typed {
+        Typed::new(Expr::Constant(value), ty)
+    }
+
+    fn open(expr: Expr) -> Typed {
+        Typed { expr, ty: None }
+    }
+
+    fn type_name(&self) -> String {
+        self.ty.map_or_else(|| "unknown".to_owned(), |ty| type_name(unbounded(ty)))
+    }
+}
+
+/// Columns that expressions may name. A row holds those of each relation in turn.
+#[derive(Clone)]
+pub struct Relation<'a> {
+    pub name: Cow<'a, str>,
+    pub columns: Cow<'a, [Column]>,
+}
+
+pub type Resolver<'a> = Box<dyn FnMut(&ast::Expr) -> SqlResult<Option<Typed>> + Send + 'a>;
+
+/// Binds all the expressions of one statement.
+#[derive(Default)]
+pub struct Binder<'a> {
+    pub relations: Vec<Relation<'a>>,
+    /// Asked first about every node, by a caller that works some of them out itself.
+    pub resolver: Option<Resolver<'a>>,
+    /// As declared, or as far as they have been inferred.
+    pub parameters: Vec<Option<Type>>,
+    /// What must be worked out, in order, to make [`Scope::sets`](super::Scope::sets).
+    pub sets: Vec<SetSource>,
+    /// Describing a subquery is the report engine's work. Binding fails at the first that is not listed
+    /// here, and leaves it in `undescribed` for the caller to describe before it starts again.
+    described: &'a [Subquery],
+    pub undescribed: Option<ast::Query>,
+    subqueries_met: usize,
+    depth: usize,
+    nodes: usize,
+    copied_nodes: usize,
+}
+
+impl<'a> Binder<'a> {
+    pub fn new(parameters: &[Option<Type>], described: &'a [Subquery]) -> Binder<'a> {
+        Binder { parameters: parameters.to_vec(), described, ..Binder::default() }
+    }
+
+    pub fn bind(&mut self, expr: &ast::Expr) -> SqlResult<Typed> {
+        if self.depth == DEPTH_MAX {
+            return Err(SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, "expression is nested too deeply")
+                .with_hint(format!("Keep it within {DEPTH_MAX} levels.")));
+        }
+        if let Some(value) = self.resolver.as_mut().map_or(Ok(None), |resolve| resolve(expr))? {
+            return Ok(value);
+        }
+        self.nodes += 1;
+        self.depth += 1;
+        let bound = self.bind_node(expr);
+        self.depth -= 1;
+        bound
+    }
+
+    /// Accounts for `copies` more of an operand that took `nodes` to bind.
+    fn allow_copies(&mut self, nodes: usize, copies: usize) -> SqlResult<()> {
+        self.nodes += nodes * copies;
+        self.copied_nodes += nodes * copies;
+        if self.copied_nodes > COPIED_NODES_MAX {
+            return Err(SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, "too many nested BETWEEN and IN conditions"));
+        }
+        Ok(())
+    }
+
+    fn bind_node(&mut self, expr: &ast::Expr) -> SqlResult<Typed> {
+        use ast::Expr::*;
+        match expr {
+            Nested(inner) => self.bind(inner),
+            Identifier(name) => self.column(None, name),
+            CompoundIdentifier(parts) => match parts.as_slice() {
+                [relation, name] => self.column(Some(relation), name),
+                [schema, relation, name] if identifier(schema) == "public" => self.column(Some(relation), name),
+                _ => Err(unsupported(expr)),
+            },
+            Value(value) => self.literal(&value.value),
+            TypedString(ast::TypedString { data_type, value, uses_odbc_syntax: false }) => {
+                let value = self.literal(&value.value)?;
+                self.explicit_cast(value, data_type)
+            }
+            Cast { kind: CastKind::Cast | CastKind::DoubleColon, expr, data_type, format: None } => {
+                let value = self.bind(expr)?;
+                self.explicit_cast(value, data_type)
+            }
+            UnaryOp { op, expr } => self.unary(op, expr),
+            BinaryOp { left, op, right } => self.binary(left, op, right),
+            InList { expr, list, negated } => Ok(condition(self.in_list(expr, list)?, *negated)),
+            InSubquery { expr, subquery, negated } => Ok(condition(self.in_subquery(expr, subquery)?, *negated)),
+            Exists { subquery, negated } => Ok(condition(self.exists(subquery)?, *negated)),
+            Subquery(query) => self.scalar_subquery(query),
+            Case { operand, conditions, else_result, .. } => {
+                self.case(operand.as_deref(), conditions, else_result.as_deref())
+            }
+            Function(function) => self.function(function),
+            Ceil { .. } | Floor { .. } | Position { .. } | Substring { .. } | Trim { .. } => self.keyword_call(expr),
+            _ => self.predicate(expr),
+        }
+    }
+
+    fn column(&mut self, qualifier: Option<&Ident>, ident: &Ident) -> SqlResult<Typed> {
+        let (qualifier, name) = (qualifier.map(identifier), identifier(ident));
+        let (mut found, mut offset) = (None, 0);
+        for relation in &self.relations {
+            if qualifier.as_ref().is_none_or(|qualifier| *qualifier == relation.name)
+                && let Some(index) = relation.columns.iter().position(|column| column.name == name)
+                && found.replace(Typed::new(Expr::Column(offset + index), relation.columns[index].ty)).is_some()
+            {
+                let message = format!("column reference \"{name}\" is ambiguous");
+                return Err(SqlError::new(SqlState::AMBIGUOUS_COLUMN, message));
+            }
+            offset += relation.columns.len();
+        }
+        let is_relation = |name: &str| self.relations.iter().any(|relation| relation.name == name);
+        let undefined =
+            |name: String| SqlError::new(SqlState::UNDEFINED_COLUMN, format!("column {name} does not exist"));
+        match (found, qualifier) {
+            (Some(column), _) => Ok(column),
+            (None, Some(qualifier)) if is_relation(&qualifier) => Err(undefined(format!("{qualifier}.{name}"))),
+            (None, Some(qualifier)) => Err(SqlError::new(
+                SqlState::UNDEFINED_TABLE,
+                format!("missing FROM-clause entry for table \"{qualifier}\""),
+            )),
+            (None, None) if name == "current_schema" => self.call(&name, Vec::new()),
+            (None, None) if is_relation(&name) => Err(SqlError::unsupported("a whole row as a value")),
+            (None, None) => Err(undefined(format!("\"{name}\""))),
+        }
+    }
+
+    fn literal(&mut self, literal: &ast::Value) -> SqlResult<Typed> {
+        use ast::Value::*;
+        match literal {
+            Null => Ok(Typed::open(Expr::Constant(Value::Null))),
+            Boolean(value) => Ok(Typed::constant(Value::Bool(*value), Type::Bool)),
+            Number(digits, _) => number(digits),
+            SingleQuotedString(text)
+            | EscapedStringLiteral(text)
+            | UnicodeStringLiteral(text)
+            | DollarQuotedString(ast::DollarQuotedString { value: text, .. }) => {
+                Ok(Typed::open(Expr::Constant(Value::Text(text.clone()))))
+            }
+            Placeholder(name) => {
+                let Some(number @ 1..=PARAMETERS_MAX) = name.strip_prefix('$').and_then(|n| n.parse().ok()) else {
+                    return Err(SqlError::new(SqlState::UNDEFINED_PARAMETER, format!("there is no parameter {name}")));
+                };
+                if self.parameters.len() < number {
+                    self.parameters.resize(number, None);
+                }
+                Ok(Typed { expr: Expr::Parameter(number - 1), ty: self.parameters[number - 1] })
+            }
+            other => Err(SqlError::unsupported(format_args!("the literal {other}"))),
+        }
+    }
+
+    fn explicit_cast(&mut self, value: Typed, data_type: &ast::DataType) -> SqlResult<Typed> {
+        let ty = type_of(data_type)?;
+        if value.ty == Some(Type::Jsonb) && !can_cast(Type::Jsonb, ty, Coercion::Explicit) {
+            return Err(SqlError::unsupported(format_args!("a cast from jsonb to {}", type_name(ty))));
+        }
+        Ok(Typed::new(self.coerce(value, ty, Coercion::Explicit)?, ty))
+    }
+
+    pub fn coerce(&mut self, value: Typed, to: Type, coercion: Coercion) -> SqlResult<Expr> {
+        let (expr, from) = match value {
+            Typed { expr, ty: Some(ty) } => (expr, ty),
+            Typed { expr: Expr::Parameter(index), .. } => {
+                (Expr::Parameter(index), *self.parameters[index].get_or_insert(unbounded(to)))
+            }
+            Typed { expr: Expr::Constant(Value::Text(text)), .. } if to != Type::Text => {
+                (Expr::Constant(parse_text(&text, to)?), unbounded(to))
+            }
+            Typed { expr, .. } => (expr, to),
+        };
+        if !can_cast(from, to, coercion) {
+            return Err(cannot_cast(from, to));
+        }
+        if changes_nothing(from, to) {
+            return Ok(expr);
+        }
+        // A cast that fails is left for later, since its branch may never be taken.
+        if let Expr::Constant(value) = &expr
+            && let Ok(value) = cast(value.clone(), from, to, coercion)
+        {
+            return Ok(Expr::Constant(value));
+        }
+        Ok(Expr::Cast { value: Box::new(expr), from, to, coercion })
+    }
+
+    /// A value that is to be stored in `column`.
+    pub fn assign(&mut self, value: Typed, column: &Column) -> SqlResult<Expr> {
+        if value.ty.is_some_and(|ty| !can_cast(ty, column.ty, Coercion::Assignment)) {
+            let (name, wanted, given) = (&column.name, type_name(unbounded(column.ty)), value.type_name());
+            let message = format!("column \"{name}\" is of type {wanted} but expression is of type {given}");
+            return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message).with_hint("Cast the expression."));
+        }
+        self.coerce(value, column.ty, Coercion::Assignment)
+    }
+
+    /// The argument of a clause or operator that takes one type only.
+    pub fn argument(&mut self, expr: &ast::Expr, ty: Type, of: &str) -> SqlResult<Expr> {
+        let value = self.bind(expr)?;
+        if value.ty.is_some_and(|given| !can_cast(given, ty, Coercion::Assignment)) {
+            let message = format!("argument of {of} must be type {}, not type {}", type_name(ty), value.type_name());
+            return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message));
+        }
+        self.coerce(value, ty, Coercion::Assignment)
+    }
+
+    /// A value that nothing asks a type of. If that is still open, it is text.
+    pub fn settle(&mut self, value: Typed) -> SqlResult<(Expr, Type)> {
+        let inferred = if let Expr::Parameter(index) = value.expr { self.parameters[index] } else { None };
+        let ty = value.ty.or(inferred).unwrap_or(Type::Text);
+        Ok((self.coerce(value, ty, Coercion::Implicit)?, ty))
+    }
+}
+
+/// An int if it fits, else a bigint, else a numeric.
+fn number(digits: &str) -> SqlResult<Typed> {
+    Ok(match digits.parse::<i64>() {
+        Ok(value) if i32::try_from(value).is_ok() => Typed::constant(Value::Int(value), Type::Int4),
+        Ok(value) => Typed::constant(Value::Int(value), Type::Int8),
+        Err(_) => Typed::constant(parse_text(digits, Type::Numeric(None))?, Type::Numeric(None)),
+    })
+}
+
+fn condition(expr: Expr, negated: bool) -> Typed {
+    Typed::new(if negated { Expr::Not(Box::new(expr)) } else { expr }, Type::Bool)
+}
+
+fn unsupported(expr: &ast::Expr) -> SqlError {
+    SqlError::unsupported(format_args!("the expression {:.80}", expr.to_string()))
+}

@@ -1,0 +1,102 @@
+//! IN lists and subqueries. Each becomes a sorted set before a statement's first row, so a row costs
+//! one binary search however long the list is.
+
+use std::sync::Arc;
+
+use datafusion::sql::sqlparser::ast;
+use freshet_types::{SqlError, SqlResult, SqlState, Type};
+
+use super::operators::comparison_type;
+use super::{Binder, Typed};
+use crate::scalar::{Comparison, Expr};
+use crate::statement::OutputColumn;
+
+/// A query within a statement, which refers to none of that statement's rows.
+#[derive(Clone)]
+pub struct Subquery {
+    pub statement: Arc<ast::Statement>,
+    pub columns: Vec<OutputColumn>,
+}
+
+pub enum SetSource {
+    List(Vec<Expr>),
+    Query(Subquery, SubqueryUse),
+}
+
+pub enum SubqueryUse {
+    /// At most one row.
+    Scalar,
+    /// Only the first row matters.
+    Exists,
+    /// The expression turns a row into a member of the set.
+    Members(Expr),
+}
+
+impl Binder<'_> {
+    pub(super) fn in_list(&mut self, value: &ast::Expr, list: &[ast::Expr]) -> SqlResult<Expr> {
+        let (before, value) = (self.nodes, self.bind(value)?);
+        let value_nodes = self.nodes - before;
+        let members = list.iter().map(|member| self.bind(member)).collect::<SqlResult<Vec<_>>>()?;
+        // PostgreSQL takes a list of several numbers as reals if the value is one.
+        let ty = match comparison_type([&value].into_iter().chain(&members))? {
+            Type::Float8 if members.len() > 1 && members.iter().chain([&value]).all(|v| v.ty != Some(Type::Float8)) => {
+                Type::Float4
+            }
+            ty => ty,
+        };
+        let value = self.comparable(value, ty)?;
+        let members = members.into_iter().map(|member| self.comparable(member, ty)).collect::<SqlResult<Vec<_>>>()?;
+        if members.len() > 1 && members.iter().all(Expr::is_fixed) {
+            return Ok(Expr::In { value: Box::new(value), set: self.add_set(SetSource::List(members)) });
+        }
+        self.allow_copies(value_nodes, members.len().saturating_sub(1))?;
+        let equals =
+            |member| Expr::Compare { comparison: Comparison::Equal, operands: Box::new([value.clone(), member]) };
+        let mut tests: Vec<_> = members.into_iter().map(equals).collect();
+        Ok(if tests.len() == 1 { tests.remove(0) } else { Expr::Or(tests) })
+    }
+
+    pub(super) fn in_subquery(&mut self, value: &ast::Expr, query: &ast::Query) -> SqlResult<Expr> {
+        let (value, subquery) = (self.bind(value)?, self.subquery(query)?);
+        let member = Typed::new(Expr::Column(0), only_column(&subquery)?);
+        let ty = comparison_type([&value, &member])?;
+        let (value, member) = (self.comparable(value, ty)?, self.comparable(member, ty)?);
+        Ok(Expr::In {
+            value: Box::new(value),
+            set: self.add_set(SetSource::Query(subquery, SubqueryUse::Members(member))),
+        })
+    }
+
+    pub(super) fn scalar_subquery(&mut self, query: &ast::Query) -> SqlResult<Typed> {
+        let subquery = self.subquery(query)?;
+        let ty = only_column(&subquery)?;
+        Ok(Typed::new(Expr::Subquery(self.add_set(SetSource::Query(subquery, SubqueryUse::Scalar))), ty))
+    }
+
+    pub(super) fn exists(&mut self, query: &ast::Query) -> SqlResult<Expr> {
+        let subquery = self.subquery(query)?;
+        Ok(Expr::Exists(self.add_set(SetSource::Query(subquery, SubqueryUse::Exists))))
+    }
+
+    /// Subqueries are met in the same order each time that a statement is bound.
+    pub fn subquery(&mut self, query: &ast::Query) -> SqlResult<Subquery> {
+        let Some(subquery) = self.described.get(self.subqueries_met) else {
+            self.undescribed = Some(query.clone());
+            return Err(SqlError::unsupported("a subquery here"));
+        };
+        self.subqueries_met += 1;
+        Ok(subquery.clone())
+    }
+
+    fn add_set(&mut self, source: SetSource) -> usize {
+        self.sets.push(source);
+        self.sets.len() - 1
+    }
+}
+
+fn only_column(subquery: &Subquery) -> SqlResult<Type> {
+    match subquery.columns.as_slice() {
+        [column] => Ok(column.ty),
+        _ => Err(SqlError::new(SqlState::SYNTAX_ERROR, "subquery must return only one column")),
+    }
+}

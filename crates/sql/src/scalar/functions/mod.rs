@@ -1,0 +1,156 @@
+//! The table of functions, and the choice among those of one name. An operator that needs no speed
+//! is a function here too, under its symbol.
+
+mod math;
+mod system;
+mod text;
+mod time;
+
+use std::cmp::Reverse;
+use std::fmt;
+
+use freshet_types::{Numeric, SqlError, SqlResult, SqlState, Type, Value};
+pub(super) use text::md5;
+
+use super::cast::can_cast;
+use super::{Coercion, mistyped, unbounded};
+use crate::format::type_name;
+use crate::statement::Context;
+
+const NUMERIC: Type = Type::Numeric(None);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Volatility {
+    /// Depends on its arguments alone.
+    Immutable,
+    /// Keeps one value through a statement.
+    Stable,
+    Volatile,
+}
+
+type Body = fn(Arguments<'_>) -> SqlResult<Value>;
+
+pub struct Function {
+    pub name: &'static str,
+    pub arguments: &'static [Type],
+    pub returns: Type,
+    pub volatility: Volatility,
+    /// `None` for one that PostgreSQL would choose and we lack. It is listed so that no other stands in for it.
+    body: Option<Body>,
+}
+
+const fn immutable(name: &'static str, arguments: &'static [Type], returns: Type, body: Body) -> Function {
+    Function { name, arguments, returns, volatility: Volatility::Immutable, body: Some(body) }
+}
+
+const fn stable(name: &'static str, returns: Type, body: Body) -> Function {
+    Function { name, arguments: &[], returns, volatility: Volatility::Stable, body: Some(body) }
+}
+
+const fn volatile(name: &'static str, returns: Type, body: Body) -> Function {
+    Function { name, arguments: &[], returns, volatility: Volatility::Volatile, body: Some(body) }
+}
+
+const fn lacking(name: &'static str, arguments: &'static [Type]) -> Function {
+    Function { name, arguments, returns: NUMERIC, volatility: Volatility::Immutable, body: None }
+}
+
+fn named(name: &str) -> impl Iterator<Item = &'static Function> {
+    let tables = [text::FUNCTIONS, math::FUNCTIONS, time::FUNCTIONS, system::FUNCTIONS];
+    tables.into_iter().flatten().filter(move |function| function.name == name)
+}
+
+impl Function {
+    pub fn exists(name: &str) -> bool {
+        named(name).next().is_some()
+    }
+
+    /// Chooses as PostgreSQL does: the most exact matches, then the most preferred types. `None` is an
+    /// argument whose type is still open, such as a quoted literal.
+    pub fn resolve(name: &str, given: &[Option<Type>]) -> SqlResult<&'static Function> {
+        let scored = named(name).filter_map(|function| Some((function.score(given)?, function)));
+        let signature = || {
+            let names = given.iter().map(|ty| ty.map_or_else(|| "unknown".to_owned(), |ty| type_name(unbounded(ty))));
+            format!("{name}({})", names.collect::<Vec<_>>().join(", "))
+        };
+        match scored.min_by_key(|(score, _)| Reverse(*score)) {
+            Some((_, function)) if function.body.is_some() => Ok(function),
+            None if Function::exists(name) => {
+                Err(SqlError::new(SqlState::UNDEFINED_FUNCTION, format!("function {} does not exist", signature()))
+                    .with_hint("Cast the arguments to types that it takes."))
+            }
+            _ => Err(SqlError::unsupported(format_args!("function {}", signature()))),
+        }
+    }
+
+    fn score(&self, given: &[Option<Type>]) -> Option<(usize, usize)> {
+        let (mut exact, mut preferred) = (0, 0);
+        for (given, &wanted) in given.iter().zip(self.arguments) {
+            match *given {
+                Some(given) if unbounded(given) == wanted => exact += 1,
+                Some(given) if !can_cast(given, wanted, Coercion::Implicit) => return None,
+                _ => preferred += usize::from(matches!(wanted, Type::Text | Type::Float8 | Type::TimestampTz)),
+            }
+        }
+        (given.len() == self.arguments.len()).then_some((exact, preferred))
+    }
+
+    /// The values must have the types in `arguments`. If any is NULL, so is the result.
+    pub fn call(&self, values: &[Value], context: &Context) -> SqlResult<Value> {
+        match self.body {
+            _ if values.iter().any(Value::is_null) => Ok(Value::Null),
+            Some(body) => body(Arguments { values, returns: self.returns, context }),
+            None => Err(SqlError::unsupported(self.name)),
+        }
+    }
+}
+
+impl fmt::Debug for Function {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}{:?}", self.name, self.arguments)
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Arguments<'a> {
+    values: &'a [Value],
+    returns: Type,
+    context: &'a Context,
+}
+
+impl<'a> Arguments<'a> {
+    fn integer(self, index: usize) -> SqlResult<i64> {
+        match self.values[index] {
+            Value::Int(value) | Value::Timestamp(value) => Ok(value),
+            _ => Err(mistyped()),
+        }
+    }
+
+    fn float(self, index: usize) -> SqlResult<f64> {
+        if let Value::Float(value) = self.values[index] { Ok(value) } else { Err(mistyped()) }
+    }
+
+    fn numeric(self, index: usize) -> SqlResult<Numeric> {
+        if let Value::Numeric(value) = self.values[index] { Ok(value) } else { Err(mistyped()) }
+    }
+
+    fn date(self, index: usize) -> SqlResult<i32> {
+        if let Value::Date(days) = self.values[index] { Ok(days) } else { Err(mistyped()) }
+    }
+
+    fn text(self, index: usize) -> SqlResult<&'a str> {
+        if let Value::Text(text) = &self.values[index] { Ok(text) } else { Err(mistyped()) }
+    }
+
+    fn text_or(self, index: usize, default: &'a str) -> SqlResult<&'a str> {
+        if index < self.values.len() { self.text(index) } else { Ok(default) }
+    }
+
+    fn bytes(self, index: usize) -> SqlResult<&'a [u8]> {
+        if let Value::Bytes(bytes) = &self.values[index] { Ok(bytes) } else { self.text(index).map(str::as_bytes) }
+    }
+}
+
+fn text(value: impl Into<String>) -> SqlResult<Value> {
+    Ok(Value::Text(value.into()))
+}

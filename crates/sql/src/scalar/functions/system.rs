@@ -1,0 +1,41 @@
+//! Functions that ask about the node, or draw on its randomness. A position in the log is given as text.
+
+use freshet_types::Type::{Bool, Float8, Text, Uuid};
+use freshet_types::{SqlError, SqlResult, SqlState, Value};
+
+use super::{Arguments, Function, stable, text, volatile};
+
+pub(super) static FUNCTIONS: &[Function] = &[
+    volatile("random", Float8, |a| Ok(Value::Float((a.context.random.next_u64() >> 11) as f64 / (1_u64 << 53) as f64))),
+    volatile("gen_random_uuid", Uuid, random_uuid),
+    stable("version", Text, |_| text(concat!("PostgreSQL 15.0 (Freshet ", env!("CARGO_PKG_VERSION"), ")"))),
+    stable("current_database", Text, |_| text("freshet")),
+    stable("current_catalog", Text, |_| text("freshet")),
+    stable("current_schema", Text, |_| text("public")),
+    stable("current_user", Text, |_| text("freshet")),
+    stable("session_user", Text, |_| text("freshet")),
+    stable("user", Text, |_| text("freshet")),
+    stable("pg_is_in_recovery", Bool, |a| Ok(Value::Bool(a.context.database.is_replica()))),
+    volatile("pg_current_wal_lsn", Text, primary_position),
+    volatile("pg_current_wal_flush_lsn", Text, primary_position),
+    volatile("pg_last_wal_replay_lsn", Text, replica_position),
+];
+
+fn random_uuid(a: Arguments<'_>) -> SqlResult<Value> {
+    let random = &a.context.random;
+    let mut uuid = (u128::from(random.next_u64()) << 64 | u128::from(random.next_u64())).to_be_bytes();
+    (uuid[6], uuid[8]) = (uuid[6] & 0x0f | 0x40, uuid[8] & 0x3f | 0x80);
+    Ok(Value::Uuid(uuid))
+}
+
+fn primary_position(a: Arguments<'_>) -> SqlResult<Value> {
+    if a.context.database.is_replica() {
+        return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, "recovery is in progress")
+            .with_hint("On a replica, use pg_last_wal_replay_lsn()."));
+    }
+    text(a.context.database.position().to_string())
+}
+
+fn replica_position(a: Arguments<'_>) -> SqlResult<Value> {
+    if a.context.database.is_replica() { text(a.context.database.position().to_string()) } else { Ok(Value::Null) }
+}

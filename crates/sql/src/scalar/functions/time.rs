@@ -1,0 +1,74 @@
+//! Functions of dates and timestamps. The session's time zone is always UTC.
+
+use std::time::SystemTime;
+
+use chrono::{DateTime, Datelike, Days, NaiveTime};
+use freshet_types::Type::{Date, Float8, Int4, Int8, Text, Timestamp, TimestampTz};
+use freshet_types::{SqlError, SqlResult, SqlState, Value};
+
+use super::{Arguments, Function, immutable, lacking, stable, volatile};
+use crate::format::{MICROS_PER_DAY, checked_date};
+use crate::scalar::interval::Interval;
+
+pub(super) static FUNCTIONS: &[Function] = &[
+    stable("now", TimestampTz, transaction_time),
+    stable("current_timestamp", TimestampTz, transaction_time),
+    stable("transaction_timestamp", TimestampTz, transaction_time),
+    stable("localtimestamp", Timestamp, transaction_time),
+    stable("statement_timestamp", TimestampTz, |a| Ok(Value::Timestamp(a.context.statement_time.0 as i64))),
+    stable("current_date", Date, |a| Ok(Value::Date((a.context.transaction_time.0 as i64 / MICROS_PER_DAY) as i32))),
+    volatile("clock_timestamp", TimestampTz, clock_time),
+    lacking("current_timestamp", &[Int4]),
+    lacking("localtimestamp", &[Int4]),
+    immutable("date_trunc", &[Text, TimestampTz], TimestampTz, truncate),
+    immutable("date_trunc", &[Text, Timestamp], Timestamp, truncate),
+    immutable("+", &[Date, Int4], Date, |a| add_days(a.date(0)?, a.integer(1)?)),
+    immutable("+", &[Int4, Date], Date, |a| add_days(a.date(1)?, a.integer(0)?)),
+    immutable("-", &[Date, Date], Int4, |a| Ok(Value::Int(i64::from(a.date(0)?) - i64::from(a.date(1)?)))),
+    immutable("-", &[Date, Int4], Date, |a| add_days(a.date(0)?, -a.integer(1)?)),
+    // A timestamp, an interval's months and microseconds, and how many times to add it.
+    immutable("+ interval", &[Timestamp, Int8, Int8, Float8], Timestamp, shift),
+    immutable("+ interval", &[TimestampTz, Int8, Int8, Float8], TimestampTz, shift),
+];
+
+fn transaction_time(a: Arguments<'_>) -> SqlResult<Value> {
+    Ok(Value::Timestamp(a.context.transaction_time.0 as i64))
+}
+
+fn clock_time(_: Arguments<'_>) -> SqlResult<Value> {
+    Ok(Value::Timestamp(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64))
+}
+
+fn add_days(date: i32, days: i64) -> SqlResult<Value> {
+    checked_date(i64::from(date) + days).map(Value::Date)
+}
+
+fn shift(a: Arguments<'_>) -> SqlResult<Value> {
+    let (interval, factor) = (Interval { months: a.integer(1)?, micros: a.integer(2)? }, a.float(3)?);
+    match interval.times(factor) {
+        Some(interval) => interval.add_to(a.integer(0)?).map(Value::Timestamp),
+        None if interval.months != 0 && factor.fract() != 0.0 => Err(SqlError::unsupported("a fraction of a month")),
+        None => Err(SqlError::new(SqlState::DATETIME_FIELD_OVERFLOW, "interval out of range")),
+    }
+}
+
+fn truncate(a: Arguments<'_>) -> SqlResult<Value> {
+    let (unit, micros) = (a.text(0)?.to_ascii_lowercase(), a.integer(1)?);
+    let floor = |unit_micros: i64| Some(micros - micros.rem_euclid(unit_micros));
+    let date = DateTime::from_timestamp_micros(micros).map(|time| time.date_naive());
+    let midnight = |date: Option<chrono::NaiveDate>| Some(date?.and_time(NaiveTime::MIN).and_utc().timestamp_micros());
+    let months = |span: u32| midnight(date?.with_day(1)?.with_month0(date?.month0() / span * span));
+    let truncated = match unit.as_str() {
+        "milliseconds" => floor(1_000),
+        "second" => floor(1_000_000),
+        "minute" => floor(60_000_000),
+        "hour" => floor(3_600_000_000),
+        "day" => floor(MICROS_PER_DAY),
+        "week" => midnight(date.and_then(|d| d.checked_sub_days(Days::new(d.weekday().num_days_from_monday().into())))),
+        "month" => months(1),
+        "quarter" => months(3),
+        "year" => months(12),
+        _ => None,
+    };
+    truncated.map(Value::Timestamp).ok_or_else(|| SqlError::unsupported(format_args!("date_trunc to \"{unit}\"")))
+}

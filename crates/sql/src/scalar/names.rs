@@ -1,0 +1,105 @@
+//! Identifiers, and the names that PostgreSQL gives to output columns.
+
+use std::borrow::Cow;
+
+use datafusion::sql::sqlparser::ast::{self, Ident, ObjectName, ObjectNamePart, TrimWhereField};
+use freshet_types::Type;
+
+use super::type_of;
+
+const IDENTIFIER_BYTES_MAX: usize = 63;
+
+/// Lower case unless quoted, and cut to PostgreSQL's length.
+pub fn identifier(ident: &Ident) -> Cow<'_, str> {
+    let name = &ident.value[..ident.value.floor_char_boundary(IDENTIFIER_BYTES_MAX)];
+    if ident.quote_style.is_none() && name.bytes().any(|byte| byte.is_ascii_uppercase()) {
+        Cow::Owned(name.to_ascii_lowercase())
+    } else {
+        Cow::Borrowed(name)
+    }
+}
+
+/// The last part of `name`, if it stands alone or is qualified by `schema`.
+pub fn name_in_schema<'a>(name: &'a ObjectName, schema: &str) -> Option<Cow<'a, str>> {
+    use ObjectNamePart::Identifier;
+    match name.0.as_slice() {
+        [Identifier(name)] => Some(identifier(name)),
+        [Identifier(qualifier), Identifier(name)] if identifier(qualifier) == schema => Some(identifier(name)),
+        _ => None,
+    }
+}
+
+/// The name of an output column that has no alias.
+pub fn output_name(expr: &ast::Expr) -> String {
+    own_name(expr).or_else(|| fallback_name(expr).map(Cow::Borrowed)).unwrap_or(Cow::Borrowed("?column?")).into_owned()
+}
+
+/// A name that comes from a column or a function, and survives a cast.
+fn own_name(mut expr: &ast::Expr) -> Option<Cow<'_, str>> {
+    use ast::Expr::*;
+    while let Nested(inner) | Cast { expr: inner, .. } | Case { else_result: Some(inner), .. } = expr {
+        expr = inner;
+    }
+    Some(Cow::Borrowed(match expr {
+        Identifier(name) => return Some(identifier(name)),
+        CompoundIdentifier(parts) => return parts.last().map(identifier),
+        Function(function) => return function.name.0.last()?.as_ident().map(identifier),
+        Subquery(query) => match query.body.as_select()?.projection.first()? {
+            ast::SelectItem::UnnamedExpr(expr) => return Some(Cow::Owned(output_name(expr))),
+            ast::SelectItem::ExprWithAlias { alias, .. } => return Some(identifier(alias)),
+            _ => return None,
+        },
+        Exists { negated: false, .. } => "exists",
+        Extract { .. } => "extract",
+        Ceil { .. } => "ceil",
+        Floor { .. } => "floor",
+        Position { .. } => "position",
+        Substring { shorthand: true, .. } => "substr",
+        Substring { .. } => "substring",
+        Trim { trim_where, .. } => trim_function(trim_where),
+        _ => return None,
+    }))
+}
+
+fn fallback_name(mut expr: &ast::Expr) -> Option<&'static str> {
+    while let ast::Expr::Nested(inner) = expr {
+        expr = inner;
+    }
+    match expr {
+        ast::Expr::Cast { data_type, .. } | ast::Expr::TypedString(ast::TypedString { data_type, .. }) => {
+            type_of(data_type).ok().map(catalog_name)
+        }
+        ast::Expr::Case { .. } => Some("case"),
+        _ => None,
+    }
+}
+
+pub(super) fn trim_function(side: &Option<TrimWhereField>) -> &'static str {
+    match side {
+        Some(TrimWhereField::Leading) => "ltrim",
+        Some(TrimWhereField::Trailing) => "rtrim",
+        Some(TrimWhereField::Both) | None => "btrim",
+    }
+}
+
+fn catalog_name(ty: Type) -> &'static str {
+    match ty {
+        Type::Bool => "bool",
+        Type::Int2 => "int2",
+        Type::Int4 => "int4",
+        Type::Int8 => "int8",
+        Type::Float4 => "float4",
+        Type::Float8 => "float8",
+        Type::Numeric(_) => "numeric",
+        Type::Text => "text",
+        Type::Varchar(_) => "varchar",
+        Type::Char(_) => "bpchar",
+        Type::Bytea => "bytea",
+        Type::Date => "date",
+        Type::Timestamp => "timestamp",
+        Type::TimestampTz => "timestamptz",
+        Type::Uuid => "uuid",
+        Type::Json => "json",
+        Type::Jsonb => "jsonb",
+    }
+}
