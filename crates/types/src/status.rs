@@ -1,6 +1,8 @@
 //! What a node says about itself, as `/status` serves it and `freshet status` prints it. It holds
 //! no row data.
 
+use std::fmt;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Lsn, Xid};
@@ -12,6 +14,16 @@ pub enum Role {
     Primary,
     Decoder,
     Replica,
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Role::Primary => "primary",
+            Role::Decoder => "decoder",
+            Role::Replica => "replica",
+        })
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
