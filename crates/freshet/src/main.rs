@@ -1,3 +1,64 @@
-//! A logical replicator that streams transactions while they are open.
+//! The one binary. Each verb has a file in [`commands`].
 
-fn main() {}
+mod commands;
+mod overview;
+mod settings;
+
+use std::io::{self, IsTerminal};
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Context;
+use clap::Parser;
+use tracing_subscriber::EnvFilter;
+
+use crate::commands::Command;
+
+/// It replaces `malloc` too, and so serves RocksDB. Its settings are in `.cargo/config.toml`.
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
+const EXAMPLES: &str = "\
+Every flag can also be a variable (--peer-listen is FRESHET_PEER_LISTEN) or a line in the --config file
+(peer-listen = \"127.0.0.1:7500\"). A flag overrides a variable, which overrides the file.
+
+Examples:
+  freshet bench --primary 127.0.0.1:7400
+  freshet status 127.0.0.1:7600";
+
+/// Keeps SQL replicas fresh and exact while the primary runs huge transactions
+#[derive(Parser)]
+#[command(name = "freshet", version, after_help = EXAMPLES)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+
+    /// A TOML file of settings, named as the flags are
+    #[arg(long, global = true, value_name = "FILE", display_order = 900)]
+    config: Option<PathBuf>,
+
+    /// What to log to stderr: a level, or a list such as "warn,freshet_replica=debug"
+    #[arg(long, global = true, value_name = "FILTER", default_value = "warn,freshet=info", display_order = 901)]
+    log: String,
+}
+
+fn main() -> ExitCode {
+    run().unwrap_or_else(|error| {
+        let reader_left = error.downcast_ref::<io::Error>().is_some_and(|e| e.kind() == io::ErrorKind::BrokenPipe);
+        if !reader_left {
+            eprintln!("error: {error:#}");
+        }
+        ExitCode::FAILURE
+    })
+}
+
+fn run() -> anyhow::Result<ExitCode> {
+    let cli: Cli = settings::parse(std::env::args_os().collect())?;
+    let filter = EnvFilter::try_new(&cli.log).context("--log takes error, warn, info or debug")?;
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(io::stderr)
+        .with_ansi(io::stderr().is_terminal())
+        .init();
+    cli.command.run()
+}

@@ -1,0 +1,179 @@
+//! `freshet inspect`
+//!
+//! It only reads, and takes no lock, so the node may be running.
+
+use std::fs;
+use std::io::{self, BufWriter, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use freshet_log::Env;
+use freshet_types::{Change, Fault, Frame, Located, Lsn, Op, Record, Table, TableId, Value, change, row};
+
+use crate::overview::size;
+
+/// Of one text, key or byte string.
+const CHARACTERS_SHOWN_MAX: usize = 60;
+
+const EXAMPLES: &str = "\
+Examples:
+  freshet inspect /tmp/freshet/primary/wal | less
+  freshet inspect --rows /tmp/freshet/d1/stream/commits/0000000000010000.log
+  freshet inspect --rows /tmp/freshet/r1/stream/spools/73218.index";
+
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    /// A segment of a WAL or commit log (.log), a spool's index (.index), or a folder to search for them
+    path: PathBuf,
+
+    /// Print each changed row too
+    #[arg(long)]
+    rows: bool,
+}
+
+type Reader = fn(&Env, &Path, &mut dyn FnMut(u64, Frame)) -> Result<(), Fault>;
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let mut files = Vec::new();
+    find(&args.path, &mut files).with_context(|| format!("cannot read {}; check the path", args.path.display()))?;
+    ensure!(
+        !files.is_empty(),
+        "{} holds no log or spool; give a .log or .index file, or a node's folder",
+        args.path.display()
+    );
+
+    let env = Env::system();
+    let mut printer = Printer { out: BufWriter::new(io::stdout().lock()), rows: args.rows };
+    for (path, read) in files {
+        writeln!(printer.out, "{}", path.display())?;
+        let mut printed = Ok(());
+        read(&env, &path, &mut |offset, frame| {
+            if printed.is_ok() {
+                printed =
+                    printer.frame(offset, &frame).with_context(|| format!("{} at offset {offset}", path.display()));
+            }
+        })?;
+        printed?;
+    }
+    Ok(printer.out.flush()?)
+}
+
+/// In the order of their names, which for segments is that of the log.
+fn find(path: &Path, files: &mut Vec<(PathBuf, Reader)>) -> io::Result<()> {
+    if fs::metadata(path)?.is_dir() {
+        let mut entries = fs::read_dir(path)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
+        entries.sort();
+        return entries.iter().filter(|entry| !entry.ends_with("store")).try_for_each(|entry| find(entry, files));
+    }
+    if path.extension().is_some_and(|extension| extension == "log") {
+        files.push((path.to_owned(), freshet_log::inspect_segment));
+    }
+    Ok(())
+}
+
+struct Printer<W> {
+    out: W,
+    rows: bool,
+}
+
+impl<W: Write> Printer<W> {
+    fn frame(&mut self, offset: u64, frame: &Frame) -> anyhow::Result<()> {
+        let bytes = size(frame.payload.len() as u64);
+        writeln!(self.out, "  frame {}..{} at offset {offset}, {bytes}", frame.start, frame.end)?;
+        frame.records()?.iter().try_for_each(|located| self.record(located))
+    }
+
+    fn record(&mut self, located: &Located) -> anyhow::Result<()> {
+        let start = located.start;
+        writeln!(self.out, "    {start}  {}", describe_record(located))?;
+        match &located.record {
+            Record::Commit { changes } if self.rows => self.changes(start, changes),
+            Record::Changes { run, .. } if self.rows => self.changes(start, &run.unpack()?),
+            _ => Ok(()),
+        }
+    }
+
+    fn changes(&mut self, start: Lsn, changes: &[u8]) -> anyhow::Result<()> {
+        for positioned in change::positioned(start, changes) {
+            let (position, change) = positioned?;
+            writeln!(self.out, "      {position}  {}", describe_change(change)?)?;
+        }
+        Ok(())
+    }
+}
+
+fn describe_record(located: &Located) -> String {
+    match &located.record {
+        Record::Commit { changes } => format!("Commit, {} of changes", size(changes.len() as u64)),
+        Record::Begin => format!("Begin {}", freshet_types::Xid(located.start)),
+        Record::Changes { xid, run } => {
+            format!("Changes of {xid}, {} packed into {}", size(run.length.into()), size(run.packed.len() as u64))
+        }
+        Record::Cut { xid, from, .. } => format!("Cut of {xid}, back to {from}"),
+        Record::StreamCommit { xid, last } => {
+            format!("StreamCommit of {xid}, through {}, checksum {:016x}", last.through, last.checksum.0)
+        }
+        Record::StreamAbort { xid } => format!("StreamAbort of {xid}"),
+        Record::Heartbeat { time } => format!("Heartbeat at {}", timestamp(time.0 as i64)),
+        Record::Running { open } => {
+            let open: Vec<_> =
+                open.iter().map(|(xid, progress)| format!("{xid} through {}", progress.through)).collect();
+            format!("Running [{}]", open.join(", "))
+        }
+    }
+}
+
+/// A log may not hold the definitions of the tables in it, so a row is shown as its bare values.
+fn describe_change(Change { op, table, key, row }: Change) -> anyhow::Result<String> {
+    let is_catalog = table == TableId::CATALOG;
+    Ok(match op {
+        Op::Insert | Op::Update if is_catalog => {
+            let Table { id, name, columns, .. } = Table::from_catalog_row(row)?;
+            let columns: Vec<_> = columns.into_iter().map(|column| column.name).collect();
+            format!("Define table {} as {name} ({})", id.0, columns.join(", "))
+        }
+        Op::Insert | Op::Update => {
+            let values: Vec<_> = row::decode(row)?.iter().map(describe_value).collect();
+            format!("{op:?} in table {}: ({})", table.0, values.join(", "))
+        }
+        Op::Delete if is_catalog => {
+            format!("Drop table {}", String::from_utf8_lossy(key).trim_end_matches(char::is_control))
+        }
+        Op::Delete if !row.is_empty() => {
+            format!("Delete in table {}: key {}, moved to {}", table.0, hex(key), hex(row))
+        }
+        Op::Delete | Op::Lock => format!("{op:?} in table {}: key {}", table.0, hex(key)),
+    })
+}
+
+fn describe_value(value: &Value) -> String {
+    const MICROS_PER_DAY: i64 = 86_400_000_000;
+    match value {
+        Value::Null => "NULL".into(),
+        Value::Bool(value) => value.to_string(),
+        Value::Int(value) => value.to_string(),
+        Value::Float(value) => value.to_string(),
+        Value::Numeric(number) => format!("{}e-{}", number.digits, number.scale),
+        Value::Text(text) => format!("'{}'", shortened(text.escape_debug())),
+        Value::Bytes(bytes) => hex(bytes),
+        Value::Date(days) => timestamp(i64::from(*days).saturating_mul(MICROS_PER_DAY)),
+        Value::Timestamp(micros) => timestamp(*micros),
+        Value::Uuid(uuid) => hex(uuid),
+    }
+}
+
+fn timestamp(micros: i64) -> String {
+    chrono::DateTime::from_timestamp_micros(micros).map_or(format!("{micros} µs"), |time| time.to_string())
+}
+
+fn hex(bytes: &[u8]) -> String {
+    let digits =
+        bytes.iter().flat_map(|byte| [byte >> 4, byte & 15]).filter_map(|digit| char::from_digit(digit.into(), 16));
+    format!("\\x{}", shortened(digits))
+}
+
+fn shortened(mut characters: impl Iterator<Item = char>) -> String {
+    let shown: String = characters.by_ref().take(CHARACTERS_SHOWN_MAX).collect();
+    if characters.next().is_some() { shown + "..." } else { shown }
+}

@@ -1,0 +1,37 @@
+//! `freshet status`
+
+use std::io::{self, Write};
+
+use anyhow::ensure;
+
+use crate::overview::Overview;
+
+const EXAMPLES: &str = "\
+It fails only if no node answers.
+
+Examples:
+  freshet status 10.0.0.1:7600 10.0.0.2:7611 10.0.0.3:7601";
+
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    /// The --http addresses of the nodes to ask
+    #[arg(value_name = "ADDR", value_delimiter = ',')]
+    addresses: Vec<String>,
+
+    /// Print everything that the nodes say, as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let overview = Overview::fetch(args.addresses.iter().map(|address| (address.as_str(), address.as_str())));
+
+    let text = if args.json { serde_json::to_string_pretty(&overview)? } else { overview.to_string() };
+    writeln!(io::stdout(), "{}", text.trim_end())?;
+    ensure!(
+        overview.nodes.iter().any(|node| node.status.is_some()),
+        "no node answers; start them, or check the addresses"
+    );
+    Ok(())
+}

@@ -1,0 +1,125 @@
+//! Nodes' statuses, fetched over HTTP and laid out for a person.
+
+use std::fmt::{self, Display};
+
+use bytesize::ByteSize;
+use freshet_types::status::NodeStatus;
+use serde::Serialize;
+
+const ANSWER_SECONDS_MAX: u64 = 3;
+const TRANSACTIONS_SHOWN_MAX: usize = 5;
+
+/// What one node said, or why it said nothing.
+#[derive(Serialize)]
+pub struct Sighting {
+    pub name: String,
+    pub http: String,
+    #[serde(flatten)]
+    pub status: Option<NodeStatus>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub error: Option<String>,
+}
+
+impl Sighting {
+    pub fn fetch(name: &str, http: &str) -> Sighting {
+        let (status, error) = match fetch_status(http) {
+            Ok(status) => (Some(status), None),
+            Err(error) => (None, Some(format!("no answer from {http}: {error}"))),
+        };
+        Sighting { name: name.to_owned(), http: http.to_owned(), status, error }
+    }
+
+    /// Why the node is silent, not ready or behind.
+    pub fn trouble(&self) -> Option<&str> {
+        self.error.as_deref().or(self.status.as_ref()?.cause.as_deref())
+    }
+
+    fn cells(&self) -> Vec<String> {
+        let Some(status) = &self.status else { return vec![self.name.clone(), "-".into(), "down".into()] };
+        let (memory, disk) = (status.memory, status.disk);
+        let state = match status.seed {
+            Some(seed) => format!("seeding {}%", seed.copied_bytes * 100 / seed.total_bytes.max(1)),
+            None if status.ready => "ready".into(),
+            None => "not ready".into(),
+        };
+        vec![
+            self.name.clone(),
+            status.role.to_string(),
+            state,
+            status.position.to_string(),
+            status.lag_seconds.map_or("-".into(), |seconds| format!("{seconds:.3} s")),
+            format!("{} of {}", size(memory.resident_bytes), size(memory.budget_bytes)),
+            size(disk.log_bytes + disk.spool_bytes + disk.store_bytes),
+            status.open_transactions.len().to_string(),
+            status.upstream.clone().unwrap_or("-".into()),
+        ]
+    }
+
+    fn write_notes(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        if let Some(trouble) = self.trouble() {
+            write!(f, "\n{}: {trouble}", self.name)?;
+        }
+        let open = self.status.as_ref().map_or(&[][..], |status| &status.open_transactions);
+        for transaction in open.iter().take(TRANSACTIONS_SHOWN_MAX) {
+            let [received, staged, cut] =
+                [transaction.received_bytes, transaction.staged_bytes, transaction.cut_bytes].map(size);
+            write!(
+                f,
+                "\n{}: transaction {} is open: {received} received, {staged} staged, {cut} cut",
+                self.name, transaction.xid
+            )?;
+        }
+        if open.len() > TRANSACTIONS_SHOWN_MAX {
+            write!(f, "\n{}: and {} more", self.name, open.len() - TRANSACTIONS_SHOWN_MAX)?;
+        }
+        Ok(())
+    }
+}
+
+fn fetch_status(http: &str) -> anyhow::Result<NodeStatus> {
+    let host = http.trim_start_matches("http://").trim_end_matches('/');
+    let response = minreq::get(format!("http://{host}/status")).with_timeout(ANSWER_SECONDS_MAX).send()?;
+    Ok(serde_json::from_slice(response.as_bytes())?)
+}
+
+#[derive(Serialize)]
+pub struct Overview {
+    pub nodes: Vec<Sighting>,
+}
+
+impl Overview {
+    /// Asks each `(name, HTTP address)`, all at once, so that silent nodes cost one timeout in all.
+    pub fn fetch<'a>(nodes: impl Iterator<Item = (&'a str, &'a str)>) -> Overview {
+        std::thread::scope(|scope| {
+            let asked: Vec<_> = nodes.map(|(name, http)| scope.spawn(|| Sighting::fetch(name, http))).collect();
+            Overview {
+                nodes: asked.into_iter().map(|thread| thread.join().expect("fetching does not panic")).collect(),
+            }
+        })
+    }
+}
+
+impl Display for Overview {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let header = ["NODE", "ROLE", "STATE", "POSITION", "LAG", "MEMORY", "DISK", "OPEN", "UPSTREAM"];
+        f.write_str(&table(&header, self.nodes.iter().map(Sighting::cells)))?;
+        self.nodes.iter().try_for_each(|node| node.write_notes(f))
+    }
+}
+
+/// Left-aligned columns, each line ended. A row may be shorter than the header.
+pub fn table(header: &[&str], rows: impl Iterator<Item = Vec<String>>) -> String {
+    let rows: Vec<_> = std::iter::once(header.iter().map(|title| title.to_string()).collect()).chain(rows).collect();
+    let width = |column| rows.iter().filter_map(|row| row.get(column)).map(String::len).max().unwrap_or(0);
+    let widths: Vec<usize> = (0..header.len()).map(width).collect();
+    let line = |row: &Vec<String>| {
+        let cells: Vec<_> = row.iter().zip(&widths).map(|(cell, &width)| format!("{cell:width$}")).collect();
+        format!("{}\n", cells.join("  ").trim_end())
+    };
+    rows.iter().map(line).collect()
+}
+
+/// In decimal units, as flags take them.
+pub fn size(bytes: u64) -> String {
+    ByteSize(bytes).display().si().to_string()
+}

@@ -1,0 +1,90 @@
+//! Where a setting comes from: its flag, else its `FRESHET_*` variable, else the `--config` file, else
+//! its default.
+//!
+//! A line of the file is turned into the flag of the same name, so every setting is declared, checked
+//! and documented once, on its flag.
+
+use std::ffi::OsString;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, anyhow, bail};
+use clap::builder::BoolishValueParser;
+use clap::parser::ValueSource;
+use clap::{Arg, ArgAction, ArgMatches, Command, Parser};
+use toml::Value;
+
+pub const VARIABLE_PREFIX: &str = "FRESHET_";
+
+/// Exits, as clap does, on `--help` or a bad flag.
+pub fn parse<P: Parser>(mut words: Vec<OsString>) -> anyhow::Result<P> {
+    let command = with_variables(P::command());
+    if let Ok(given) = command.clone().ignore_errors(true).try_get_matches_from(&words) {
+        let mut built = command.clone();
+        built.build();
+        let (verb, given) = innermost(&built, &given);
+        if let Some(path) = given.get_one::<PathBuf>("config") {
+            words.extend(flags_from_file(path, verb, given)?);
+        }
+    }
+    Ok(P::from_arg_matches(&command.get_matches_from(words))?)
+}
+
+fn with_variables(command: Command) -> Command {
+    command.mut_subcommands(with_variables).mut_args(|arg| {
+        let Some(long) = arg.get_long() else { return arg };
+        let variable = format!("{VARIABLE_PREFIX}{}", long.to_uppercase().replace('-', "_"));
+        let arg = arg.env(variable).hide_env(true);
+        if is_switch(&arg) { arg.value_parser(BoolishValueParser::new()) } else { arg }
+    })
+}
+
+fn is_switch(arg: &Arg) -> bool {
+    matches!(arg.get_action(), ArgAction::SetTrue)
+}
+
+fn innermost<'a>(command: &'a Command, given: &'a ArgMatches) -> (&'a Command, &'a ArgMatches) {
+    match given.subcommand().and_then(|(name, given)| Some((command.find_subcommand(name)?, given))) {
+        Some((command, given)) => innermost(command, given),
+        None => (command, given),
+    }
+}
+
+/// The file's settings as flags, less those that a flag or a variable has given.
+fn flags_from_file(path: &Path, verb: &Command, given: &ArgMatches) -> anyhow::Result<Vec<OsString>> {
+    let file = path.display();
+    let text =
+        fs::read_to_string(path).with_context(|| format!("cannot read {file}; check the path after --config"))?;
+    let table: toml::Table = text.parse().with_context(|| format!("{file} is not valid TOML; correct this line"))?;
+
+    let mut flags = Vec::new();
+    for (name, value) in &table {
+        let long = name.replace('_', "-");
+        let Some(arg) = verb.get_arguments().find(|arg| arg.get_long() == Some(&long)) else {
+            let verb = verb.get_bin_name().unwrap_or(verb.get_name());
+            bail!(
+                "{file} sets `{name}`, which `{verb}` does not have; remove it, or see `{verb} --help` for the names"
+            );
+        };
+        if given.value_source(arg.get_id().as_str()).is_some_and(|source| source != ValueSource::DefaultValue) {
+            continue;
+        }
+        match value {
+            Value::Boolean(on) if is_switch(arg) => flags.extend(on.then(|| format!("--{long}").into())),
+            value => {
+                let wrong = || anyhow!("{file}: set `{name}` to a string, a number or a list of them");
+                flags.push(format!("--{long}={}", as_word(value).ok_or_else(wrong)?).into());
+            }
+        }
+    }
+    Ok(flags)
+}
+
+fn as_word(value: &Value) -> Option<String> {
+    match value {
+        Value::String(text) => Some(text.clone()),
+        Value::Integer(_) | Value::Float(_) | Value::Boolean(_) => Some(value.to_string()),
+        Value::Array(items) => Some(items.iter().map(as_word).collect::<Option<Vec<_>>>()?.join(",")),
+        Value::Datetime(_) | Value::Table(_) => None,
+    }
+}
