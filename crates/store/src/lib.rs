@@ -1,1 +1,41 @@
-//! Row versions and their visibility.
+//! Row versions and their visibility. The primary and every replica keep the same store.
+//!
+//! A version's key is (table, primary key, position descending), so applying a change is a blind
+//! write, in any order and on any thread. A small transaction's versions hold its commit LSN. A large
+//! one's are *staged* while it is open and hold its id; its commit, its abort and each of its cuts
+//! then change one entry in the transaction table, whatever its size.
+//!
+//! ```text
+//! orders, 7, position 950   staged by 300      open, so only lockers and 300 itself see it
+//! orders, 7, position 610   committed at 640   what a snapshot at 640 or later sees
+//! orders, 7, position 420   staged by 300      in a range that 300 has cut: void
+//! orders, 7, position 110   committed at 130   garbage once no reader is in 130..640
+//! ```
+//!
+//! The engine has no log of its own. A crash loses the writes since some instant, and the rows that
+//! describe the store (`system`) are ordered so that what is left is truthful at every such instant.
+
+mod background;
+mod catalog;
+mod cuts;
+mod engine;
+mod fates;
+mod garbage;
+mod layout;
+mod ledger;
+mod litter;
+mod newest;
+mod readers;
+mod scan;
+mod shared;
+mod snapshot;
+mod split;
+mod store;
+mod sweeper;
+mod system;
+
+pub use engine::EngineKind;
+pub use newest::{Head, Newest, Version};
+pub use snapshot::Snapshot;
+pub use store::{Store, StoreOptions, StoreStatus};
+pub use system::Flushed;

@@ -1,0 +1,81 @@
+//! The store's two tasks, and how they let go of it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_log::Env;
+use freshet_log::env::{Priority, Task};
+use freshet_types::Fault;
+use parking_lot::RwLock;
+use tokio::time::{Instant, sleep};
+
+use crate::shared::Shared;
+use crate::sweeper;
+
+/// How often the flusher looks at what the engine has flushed by itself.
+const FLUSH_POLL: Duration = Duration::from_millis(100);
+/// A write waits about this long at most for a flush to begin, which bounds a restart's replay.
+const FLUSH_AGE_MAX: Duration = Duration::from_secs(8);
+const SWEEP_PAUSE: Duration = Duration::from_secs(10);
+
+/// A task's access to the store, one bounded step at a time. Once revoked, no task holds the engine,
+/// so the folder can be opened again at once.
+#[derive(Clone)]
+pub struct Lease(Arc<RwLock<Option<Arc<Shared>>>>);
+
+impl Lease {
+    pub fn with<T>(&self, step: impl FnOnce(&Shared) -> Result<T, Fault>) -> Result<T, Fault> {
+        step(self.0.read().as_deref().ok_or(Fault::Stopping)?)
+    }
+}
+
+pub struct Background {
+    pub lease: Lease,
+    /// One sweep at a time.
+    pub sweep_turn: Arc<tokio::sync::Semaphore>,
+    _tasks: [Task; 2],
+}
+
+impl Background {
+    pub fn start(env: &Env, shared: Arc<Shared>) -> Background {
+        let lease = Lease(Arc::new(RwLock::new(Some(shared))));
+        let sweep_turn = Arc::new(tokio::sync::Semaphore::new(1));
+        let flusher = env.spawn("store-flush", Priority::Normal, keep_flushing(lease.clone()));
+        let sweeper = env.spawn("store-sweep", Priority::Bulk, keep_sweeping(lease.clone(), sweep_turn.clone()));
+        Background { lease, sweep_turn, _tasks: [flusher, sweeper] }
+    }
+}
+
+impl Drop for Background {
+    fn drop(&mut self) {
+        self.lease.0.read().iter().for_each(|shared| shared.engine.stop_compacting());
+        self.lease.0.write().take();
+    }
+}
+
+async fn keep_flushing(lease: Lease) -> Result<(), Fault> {
+    let mut last = (lease.with(|shared| Ok(shared.visibility.flushed()))?, Instant::now());
+    loop {
+        sleep(FLUSH_POLL).await;
+        lease.with(|shared| {
+            let (now, is_due) = (Instant::now(), last.1.elapsed() >= FLUSH_AGE_MAX);
+            if is_due && shared.engine.usage().has_unflushed {
+                shared.engine.flush()?;
+            }
+            shared.note_flushes()?;
+            let flushed = shared.visibility.flushed();
+            if is_due || flushed != last.0 {
+                last = (flushed, now);
+            }
+            Ok(())
+        })?;
+    }
+}
+
+async fn keep_sweeping(lease: Lease, turn: Arc<tokio::sync::Semaphore>) -> Result<(), Fault> {
+    loop {
+        sleep(SWEEP_PAUSE).await;
+        let _turn = turn.acquire().await;
+        sweeper::sweep(&lease).await?;
+    }
+}

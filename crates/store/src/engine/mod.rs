@@ -1,0 +1,135 @@
+//! What the store needs of a log-structured merge tree, and no more.
+//!
+//! An engine promises that:
+//! - a write that has returned is seen by every cursor opened afterwards. A cursor may also see any
+//!   part of a write that was under way when it was opened, and sees none that began later;
+//! - a crash keeps or loses each batch whole, and if it keeps one, it keeps all that had returned
+//!   before that one began;
+//! - a compaction shows its filter *some* of the entries in key order. It may leave out any of a
+//!   row's versions, and may show one that a later write has deleted.
+
+mod batch;
+mod rocks;
+mod simulated;
+mod tuning;
+
+use std::path::Path;
+use std::sync::Arc;
+
+pub use batch::Batch;
+use freshet_log::Env;
+use freshet_types::Fault;
+
+use crate::layout::Span;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EngineKind {
+    Rocks,
+    /// An in-memory stand-in whose files are on [`Env::disk`], so that a simulated power cut hits it.
+    Simulated,
+}
+
+/// Says whether to keep an entry, given its key and value.
+pub type Filter = Box<dyn FnMut(&[u8], &[u8]) -> bool + Send>;
+
+/// Called once a compaction's inputs are fixed.
+pub type Filters = Arc<dyn Fn() -> Filter + Send + Sync>;
+
+pub struct Setup<'a> {
+    pub kind: EngineKind,
+    pub dir: &'a Path,
+    pub create: bool,
+    pub memory_bytes: u64,
+    pub filters: Filters,
+}
+
+pub fn open(env: &Env, setup: Setup) -> Result<Box<dyn Engine>, Fault> {
+    Ok(match setup.kind {
+        EngineKind::Rocks => Box::new(rocks::Rocks::open(setup)?),
+        EngineKind::Simulated => Box::new(simulated::Simulated::open(env, setup)?),
+    })
+}
+
+/// How a cursor will be used.
+#[derive(Clone, Copy)]
+pub enum Access<'a> {
+    /// Each seek is to a version key, and the cursor ends with that row. Files without it are skipped.
+    Row,
+    /// The cursor ends before this key.
+    Until(&'a [u8]),
+    /// The same, but over so much that it should not push other blocks out of the cache.
+    Bulk(&'a [u8]),
+}
+
+pub trait Engine: Send + Sync {
+    fn write(&self, batch: Batch) -> Result<(), Fault>;
+
+    fn delete_span(&self, span: &Span) -> Result<(), Fault>;
+
+    /// A cursor holds on to memtables and files, so none is kept for long.
+    fn cursor(&self, access: Access) -> Box<dyn Cursor>;
+
+    /// The value that a crash would leave.
+    fn get_flushed(&self, key: &[u8]) -> Result<Option<Vec<u8>>, Fault>;
+
+    fn flush(&self) -> Result<(), Fault>;
+
+    /// Filters and rewrites the span. It may stop short without saying so.
+    fn compact(&self, span: &Span) -> Result<(), Fault>;
+
+    /// Makes [`Engine::compact`] return promptly, now and from now on.
+    fn stop_compacting(&self);
+
+    /// Flushes, makes a flat folder that can be opened, and returns a cursor over that copy.
+    fn checkpoint(&self, into: &Path, access: Access) -> Result<Box<dyn Cursor>, Fault>;
+
+    /// Roughly, as stored, memtables included.
+    fn span_bytes(&self, span: &Span) -> u64;
+
+    fn usage(&self) -> Usage;
+
+    /// Whether flushes or compactions are so far behind that bulk writers should wait.
+    fn is_behind(&self) -> bool;
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Usage {
+    pub disk_bytes: u64,
+    pub memory_bytes: u64,
+    pub has_unflushed: bool,
+}
+
+pub trait Cursor: Send {
+    /// Moves to the first entry at or after `key`.
+    fn seek(&mut self, key: &[u8]);
+
+    /// Not for [`Access::Row`].
+    fn seek_last(&mut self);
+
+    /// The cursor must be at an entry.
+    fn step(&mut self);
+
+    fn entry(&self) -> Result<Option<Entry<'_>>, Fault>;
+}
+
+/// A key and its value.
+pub type Entry<'a> = (&'a [u8], &'a [u8]);
+
+/// About as many steps as cost the same as one seek.
+const STEPS_BEFORE_SEEK: usize = 8;
+
+impl dyn Cursor {
+    /// Moves forward to the first entry at or after `key`. Returns whether that was near enough to
+    /// step to: most rows have a version or two, but a hot one has thousands.
+    #[inline]
+    pub fn advance(&mut self, key: &[u8]) -> Result<bool, Fault> {
+        for _ in 0..STEPS_BEFORE_SEEK {
+            if self.entry()?.is_none_or(|(here, _)| here >= key) {
+                return Ok(true);
+            }
+            self.step();
+        }
+        self.seek(key);
+        Ok(false)
+    }
+}

@@ -1,0 +1,101 @@
+//! RocksDB's settings, and how one memory budget is shared among its parts.
+//!
+//! | Part | Share |
+//! |---|---|
+//! | memtables | two fifths at most; bulk writers stop well short of that |
+//! | block cache, which holds every index and filter too | what is left |
+//! | table readers, compaction buffers, the transaction table, the allocator's slack | a quarter |
+
+use freshet_types::Fault;
+use rust_rocksdb::{
+    BlockBasedIndexType, BlockBasedOptions, Cache, DBCompressionType, Env, LogLevel, Options, SliceTransform,
+};
+
+use super::rocks::failed;
+use crate::layout::{self, POSITION_BYTES, TABLE_BYTES};
+
+const MB: u64 = 1 << 20;
+
+/// With this many in memory every writer waits. It is the one stall left on, since the alternative
+/// is to outgrow the budget, and it takes a disk that is slower than the small transactions alone.
+const MEMTABLES_MAX: u64 = 5;
+const OPEN_FILES_MAX: i32 = 400;
+/// RocksDB gives a quarter of them to flushes, and the rest to compactions.
+const BACKGROUND_JOBS: i32 = 6;
+
+/// Bulk writers wait while any of these is reached.
+pub const BULK_LIMITS: [(&str, u64); 3] = [
+    ("rocksdb.num-immutable-mem-table", 2),
+    ("rocksdb.num-files-at-level0", 16),
+    ("rocksdb.estimate-pending-compaction-bytes", 16 << 30),
+];
+
+pub struct Budget {
+    memtable_bytes: u64,
+    pub cache: Cache,
+}
+
+impl Budget {
+    pub fn new(memory_bytes: u64) -> Budget {
+        let memtable_bytes = (memory_bytes * 2 / 5 / MEMTABLES_MAX).clamp(MB / 4, 64 * MB);
+        let cache_bytes = (memory_bytes / 4 * 3).saturating_sub(memtable_bytes * MEMTABLES_MAX).max(MB);
+        Budget { memtable_bytes, cache: Cache::new_hyper_clock_cache(cache_bytes as usize, 0) }
+    }
+
+    /// Enough to read the files.
+    pub fn reading(&self) -> Options {
+        let mut table = BlockBasedOptions::default();
+        table.set_block_cache(&self.cache);
+        table.set_block_size(8 << 10);
+        table.set_bloom_filter(10.0, false);
+        table.set_whole_key_filtering(false);
+        table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
+        table.set_partition_filters(true);
+        table.set_cache_index_and_filter_blocks(true);
+        table.set_pin_top_level_index_and_filter(true);
+        table.set_enable_index_compression(false);
+
+        let has_row = |key: &[u8]| key.len() >= TABLE_BYTES + POSITION_BYTES;
+        let mut options = Options::default();
+        options.set_block_based_table_factory(&table);
+        options.set_prefix_extractor(SliceTransform::create("freshet.row", layout::prefix_of, Some(has_row)));
+        options.set_max_open_files(OPEN_FILES_MAX);
+        options.set_table_cache_num_shard_bits(2);
+        options.set_max_file_opening_threads(1);
+        options.set_log_level(LogLevel::Warn);
+        options.set_keep_log_file_num(2);
+        options.set_max_log_file_size(4 * MB as usize);
+        options.set_stats_dump_period_sec(0);
+        options
+    }
+
+    pub fn writing(&self) -> Result<Options, Fault> {
+        let mut options = self.reading();
+        options.set_unordered_write(true);
+        options.set_write_buffer_size(self.memtable_bytes as usize);
+        options.set_max_write_buffer_number(MEMTABLES_MAX as i32);
+        options.set_memtable_prefix_bloom_ratio(0.02);
+        options.set_avoid_flush_during_shutdown(true);
+        options.set_avoid_unnecessary_blocking_io(true);
+
+        // The engine's stalls would stop small writers for what bulk writers have done.
+        options.set_level_zero_slowdown_writes_trigger(i32::MAX);
+        options.set_level_zero_stop_writes_trigger(i32::MAX);
+        options.set_soft_pending_compaction_bytes_limit(0);
+        options.set_hard_pending_compaction_bytes_limit(0);
+        options.set_delayed_write_rate(16 << 30);
+
+        options.set_compression_type(DBCompressionType::Lz4);
+        options.set_target_file_size_base(64 * MB);
+        options.set_max_bytes_for_level_base((4 * self.memtable_bytes).max(64 * MB));
+        options.set_compaction_readahead_size(MB as usize / 4);
+        options.set_bytes_per_sync(MB);
+        options.set_max_manifest_file_size(16 * MB as usize);
+
+        let mut threads = Env::new().map_err(failed)?;
+        threads.lower_thread_pool_cpu_priority();
+        options.set_env(&threads);
+        options.set_max_background_jobs(BACKGROUND_JOBS);
+        Ok(options)
+    }
+}

@@ -1,0 +1,160 @@
+//! The transaction table as readers see it, and what it makes of a version.
+//!
+//! [`Fates`] is an immutable value, replaced at each change, so readers take no lock. A reader takes
+//! its copy *before* it opens its cursor. Then an id that the copy lacks is one of two things:
+//!
+//! - retired already, so its void versions were deleted before the cursor opened, and what is left
+//!   committed before every snapshot;
+//! - begun since, so open as far as this reader can care.
+//!
+//! [`Retired::through`] tells them apart, since a transaction begins after every retired one ended.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use freshet_types::{Lsn, Xid};
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+use crate::cuts::Cuts;
+use crate::layout::{Origin, Stored};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fate {
+    #[default]
+    Open,
+    Committed(Lsn),
+    Aborted(Lsn),
+}
+
+impl Fate {
+    pub fn has_ended_by(self, lsn: Lsn) -> bool {
+        matches!(self, Fate::Committed(at) | Fate::Aborted(at) if at <= lsn)
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct Transaction {
+    pub fate: Fate,
+    pub cuts: Cuts,
+    pub writes_catalog: bool,
+    holds: Arc<AtomicUsize>,
+}
+
+impl Transaction {
+    pub fn hold(&self) -> Hold {
+        self.holds.fetch_add(1, Ordering::SeqCst);
+        Hold(self.holds.clone())
+    }
+
+    pub fn is_held(&self) -> bool {
+        self.holds.load(Ordering::SeqCst) > 0
+    }
+}
+
+/// Keeps a transaction's entry and all its versions, whatever becomes of it. A view of its own writes
+/// has one, and so has a write in flight.
+pub struct Hold(Arc<AtomicUsize>);
+
+impl Drop for Hold {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Ordering::SeqCst);
+    }
+}
+
+/// All that is remembered of the transactions whose entries are gone.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Retired {
+    /// The last of their ends.
+    pub through: Lsn,
+    /// The last of their commits. No snapshot is older.
+    pub committed_by: Lsn,
+}
+
+#[derive(Clone, Default)]
+pub struct Fates {
+    pub transactions: OrdMap<Xid, Arc<Transaction>>,
+    pub retired: Retired,
+}
+
+impl Fates {
+    pub fn get(&self, xid: Xid) -> Option<&Arc<Transaction>> {
+        self.transactions.get(&xid)
+    }
+
+    pub fn open(&self, xid: Xid) -> Option<&Arc<Transaction>> {
+        self.get(xid).filter(|transaction| transaction.fate == Fate::Open)
+    }
+
+    pub fn entry(&mut self, xid: Xid) -> &mut Transaction {
+        Arc::make_mut(self.transactions.entry(xid).or_default())
+    }
+
+    pub fn retire(&mut self, xid: Xid) {
+        match self.transactions.remove(&xid).map(|transaction| transaction.fate) {
+            Some(Fate::Committed(at)) => {
+                self.retired.through = self.retired.through.max(at);
+                self.retired.committed_by = self.retired.committed_by.max(at);
+            }
+            Some(Fate::Aborted(at)) => self.retired.through = self.retired.through.max(at),
+            Some(Fate::Open) | None => panic!("only a transaction that has ended is retired"),
+        }
+    }
+
+    pub fn accounts_for(&self, xid: Xid) -> bool {
+        xid.0 < self.retired.through || self.get(xid).is_some()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    Committed(Lsn),
+    /// Of a retired transaction, which committed at or before this LSN.
+    Retired(Lsn),
+    Open(Xid),
+    /// Of a transaction that these fates do not know.
+    Later(Xid),
+    /// Aborted or cut.
+    Void,
+}
+
+/// Gives versions their standing. Neighbours tend to share an id, so it remembers the last one.
+pub struct Judge {
+    fates: Arc<Fates>,
+    last: Option<(Xid, Option<Arc<Transaction>>)>,
+}
+
+impl Judge {
+    pub fn new(fates: Arc<Fates>) -> Judge {
+        Judge { fates, last: None }
+    }
+
+    #[inline]
+    pub fn standing(&mut self, version: &Stored) -> Standing {
+        let xid = match version.origin {
+            Origin::Committed(at) => return Standing::Committed(at),
+            Origin::Staged(xid) => xid,
+        };
+        let retired = self.fates.retired;
+        match self.transaction(xid) {
+            Some(transaction) if transaction.cuts.contains(version.position) => Standing::Void,
+            Some(transaction) => match transaction.fate {
+                Fate::Open => Standing::Open(xid),
+                Fate::Committed(at) => Standing::Committed(at),
+                Fate::Aborted(_) => Standing::Void,
+            },
+            None if xid.0 < retired.through => Standing::Retired(retired.committed_by),
+            None => Standing::Later(xid),
+        }
+    }
+
+    pub fn is_held(&mut self, xid: Xid) -> bool {
+        self.transaction(xid).is_some_and(Transaction::is_held)
+    }
+
+    #[inline]
+    fn transaction(&mut self, xid: Xid) -> Option<&Transaction> {
+        self.last.take_if(|(last, _)| *last != xid);
+        self.last.get_or_insert_with(|| (xid, self.fates.get(xid).cloned())).1.as_deref()
+    }
+}

@@ -1,0 +1,66 @@
+//! Where garbage probably lies in one table, and about how much. It tells the sweeper where to look.
+
+use freshet_types::{Change, KeyRange, Lsn, Op, key};
+use serde::{Deserialize, Serialize};
+
+/// A guess at the size of the row that a delete marker hides.
+const DELETED_ROW_BYTES: u64 = 256;
+/// What a version takes beyond its key and row.
+const VERSION_BYTES: u64 = 24;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Litter {
+    first: Vec<u8>,
+    last: Vec<u8>,
+    /// None of it can be collected until every reader is past this.
+    pub since: Lsn,
+    /// Garbage if the writer aborts.
+    pub written_bytes: u64,
+    /// Garbage if the writer commits.
+    pub replaced_bytes: u64,
+}
+
+impl Litter {
+    pub fn at(key: &[u8], since: Lsn) -> Litter {
+        Litter { first: key.to_vec(), last: key.to_vec(), since, written_bytes: 0, replaced_bytes: 0 }
+    }
+
+    pub fn add(&mut self, change: &Change, since: Lsn) {
+        self.reach(change.key);
+        self.since = self.since.min(since);
+        let bytes = (change.key.len() + change.row.len()) as u64 + VERSION_BYTES;
+        self.written_bytes += bytes;
+        self.replaced_bytes += match change.op {
+            Op::Insert => 0,
+            Op::Update | Op::Lock => bytes,
+            Op::Delete => bytes + DELETED_ROW_BYTES,
+        };
+    }
+
+    pub fn merge(&mut self, other: &Litter) {
+        self.reach(&other.first);
+        self.reach(&other.last);
+        self.since = self.since.min(other.since);
+        self.written_bytes += other.written_bytes;
+        self.replaced_bytes += other.replaced_bytes;
+    }
+
+    pub fn union<'a>(litters: impl IntoIterator<Item = &'a Litter>) -> Option<Litter> {
+        let mut litters = litters.into_iter();
+        let mut union = litters.next()?.clone();
+        litters.for_each(|litter| union.merge(litter));
+        Some(union)
+    }
+
+    pub fn range(&self) -> KeyRange {
+        KeyRange { start: self.first.clone(), end: key::successor(&self.last) }
+    }
+
+    fn reach(&mut self, key: &[u8]) {
+        if *key < *self.first {
+            key.clone_into(&mut self.first);
+        } else if *key > *self.last {
+            key.clone_into(&mut self.last);
+        }
+    }
+}

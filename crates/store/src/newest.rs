@@ -1,0 +1,111 @@
+//! What a locker needs to know about a row: who holds it, and how it was last committed.
+
+use std::sync::Arc;
+
+use freshet_types::{Fault, Lsn, Op, TableId, Xid};
+
+use crate::engine::Access;
+use crate::fates::Standing;
+use crate::layout::{self, Stored, Target};
+use crate::shared::{Reading, Shared};
+
+/// Keys are looked up one by one at first, which is cheapest for a statement that wants one row.
+const LOOKUPS_AT_FIRST: u32 = 2;
+/// After this many far moves in a row, the keys are taken to be scattered...
+const FAR_MOVES_MAX: u32 = 3;
+/// ...and this many are looked up before walking is tried again.
+const LOOKUPS_WHEN_SCATTERED: u32 = 64;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Version {
+    pub op: Op,
+    pub position: Lsn,
+    pub row: Vec<u8>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Head {
+    /// The newest uncut version of an open transaction, which therefore holds the row. It is an
+    /// [`Op::Lock`] only if that transaction has no uncut write beneath.
+    pub open: Option<(Xid, Version)>,
+    /// The newest committed version that is no [`Op::Lock`], and its commit, even if that is not yet
+    /// published. For a large transaction that every snapshot is past, the LSN may be later than the
+    /// commit, but is still at or before every snapshot.
+    pub committed: Option<(Lsn, Version)>,
+}
+
+/// Sees every write, cut, commit and abort that returned before it was made, and maybe later ones.
+/// It holds on to memtables, so it is not kept across a wait.
+pub struct Newest {
+    shared: Arc<Shared>,
+    table: TableId,
+    /// Skips the files that lack a row, but must seek for each.
+    lookup: Option<Reading>,
+    /// Steps from row to row. With it is the key at or before which it is of no use without a seek.
+    walk: Option<(Reading, Target)>,
+    lookups_left: u32,
+    far_moves: u32,
+}
+
+impl Newest {
+    pub(crate) fn new(shared: Arc<Shared>, table: TableId) -> Newest {
+        Newest { shared, table, lookup: None, walk: None, lookups_left: LOOKUPS_AT_FIRST, far_moves: 0 }
+    }
+
+    /// Cheapest for keys that ascend and lie close together.
+    pub fn find(&mut self, key: &[u8]) -> Result<Head, Fault> {
+        let target = Target::new(self.table, key, Lsn::MAX);
+        if self.lookups_left > 0 {
+            self.lookups_left -= 1;
+            let reading = self.lookup.get_or_insert_with(|| self.shared.read(Access::Row));
+            reading.cursor.seek(target.bytes());
+            return head(&self.shared, reading, target.prefix());
+        }
+
+        let (mut reading, is_ahead) = match self.walk.take() {
+            Some((reading, last)) => (reading, last.bytes() < target.bytes()),
+            None => (self.shared.read(Access::Until(&layout::table_span(self.table).end)), false),
+        };
+        if !is_ahead {
+            reading.cursor.seek(target.bytes());
+        }
+        let was_near = is_ahead && reading.cursor.advance(target.bytes())?;
+        self.far_moves = if was_near { 0 } else { self.far_moves + 1 };
+        if self.far_moves == FAR_MOVES_MAX {
+            (self.far_moves, self.lookups_left) = (0, LOOKUPS_WHEN_SCATTERED);
+        }
+        let head = head(&self.shared, &mut reading, target.prefix())?;
+        self.walk = Some((reading, target));
+        Ok(head)
+    }
+}
+
+fn head(shared: &Shared, Reading { judge, cursor }: &mut Reading, prefix: &[u8]) -> Result<Head, Fault> {
+    let mut head = Head::default();
+    while let Some(entry) = cursor.entry()? {
+        let stored = Stored::decode(entry)?;
+        if stored.prefix != prefix {
+            break;
+        }
+        let version = || Version { op: stored.op, position: stored.position, row: stored.row.to_vec() };
+        match judge.standing(&stored) {
+            Standing::Committed(at) | Standing::Retired(at) if stored.op != Op::Lock => {
+                head.committed = Some((at, version()));
+                break;
+            }
+            standing @ (Standing::Open(xid) | Standing::Later(xid)) => {
+                if standing == Standing::Later(xid) {
+                    shared.check_begun(xid)?;
+                }
+                let says_more =
+                    |(holder, above): &(Xid, Version)| *holder == xid && above.op == Op::Lock && stored.op != Op::Lock;
+                if head.open.as_ref().is_none_or(says_more) {
+                    head.open = Some((xid, version()));
+                }
+            }
+            _ => {}
+        }
+        cursor.step();
+    }
+    Ok(head)
+}

@@ -1,0 +1,96 @@
+//! What a store, its snapshots and its background tasks all hold.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use arc_swap::ArcSwap;
+use freshet_types::{Fault, Lsn, Xid};
+use parking_lot::Mutex;
+
+use crate::engine::{Access, Cursor, Engine};
+use crate::fates::{Fates, Judge};
+use crate::garbage::{Collector, Sight};
+use crate::ledger::{Books, Ledger};
+use crate::readers::{Bounds, Pin, Readers};
+use crate::system::{self, Flushed, Key};
+
+pub struct Shared {
+    pub engine: Box<dyn Engine>,
+    pub visibility: Arc<Visibility>,
+    pub books: Mutex<Books>,
+}
+
+/// Everything that decides who sees a version. The engine's filters hold it too. As first made it
+/// condemns nothing, which covers compactions that start before recovery has ended.
+#[derive(Default)]
+pub struct Visibility {
+    pub fates: ArcSwap<Fates>,
+    pub readers: Readers,
+    flushed: Mutex<Flushed>,
+    /// The last commit known to write the catalog.
+    catalog_commit: AtomicU64,
+}
+
+impl Visibility {
+    pub fn flushed(&self) -> Flushed {
+        *self.flushed.lock()
+    }
+
+    pub fn bounds(&self) -> Bounds {
+        self.readers.bounds(self.flushed().applied)
+    }
+
+    pub fn collector(&self, sight: Sight) -> Collector {
+        Collector::new(Judge::new(self.fates.load_full()), self.bounds(), sight)
+    }
+
+    pub fn note_catalog_commit(&self, at: Lsn) {
+        self.catalog_commit.fetch_max(at.0, Ordering::SeqCst);
+    }
+
+    pub fn publish(&self, lsn: Lsn) {
+        let last = self.readers.pin();
+        let is_catalog_unchanged = self.catalog_commit.load(Ordering::SeqCst) <= last.lsn.0;
+        let definitions = if is_catalog_unchanged { last.definitions.clone() } else { Arc::default() };
+        self.readers.publish(Pin { lsn, definitions });
+    }
+}
+
+/// A cursor, and fates that are no newer than it.
+pub struct Reading {
+    pub judge: Judge,
+    pub cursor: Box<dyn Cursor>,
+}
+
+impl Shared {
+    pub fn ledger(&self) -> Ledger<'_> {
+        Ledger::new(&*self.engine, &self.visibility, self.books.lock())
+    }
+
+    pub fn read(&self, access: Access) -> Reading {
+        let judge = Judge::new(self.visibility.fates.load_full());
+        Reading { judge, cursor: self.engine.cursor(access) }
+    }
+
+    /// For an id that a reader's fates did not know: it must have begun since.
+    pub fn check_begun(&self, xid: Xid) -> Result<(), Fault> {
+        if self.visibility.fates.load().accounts_for(xid) {
+            return Ok(());
+        }
+        Err(Fault::Inconsistent(format!("the store holds a row of the unknown transaction {xid}")))
+    }
+
+    pub fn flush(&self) -> Result<(), Fault> {
+        self.engine.flush()?;
+        self.note_flushes()
+    }
+
+    /// Learns how far the engine has flushed, by itself or when asked.
+    pub fn note_flushes(&self) -> Result<(), Fault> {
+        if let Some(mark) = self.engine.get_flushed(&Key::Mark.encode())? {
+            let mut flushed = self.visibility.flushed.lock();
+            *flushed = system::value::<Flushed>(&mark)?.max(*flushed);
+        }
+        Ok(())
+    }
+}

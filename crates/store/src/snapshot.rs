@@ -1,0 +1,152 @@
+//! The store as of one commit, and the rule for which version of a row that shows.
+
+use std::sync::Arc;
+
+use freshet_types::database::{Scan, View};
+use freshet_types::{Fault, KeyRange, Lsn, Op, SqlResult, Table, TableId, Xid};
+
+use crate::engine::Access;
+use crate::fates::{Hold, Standing, Transaction};
+use crate::layout::{self, Origin, Stored, TABLE_BYTES, Target};
+use crate::readers::Pin;
+use crate::scan::RowScan;
+use crate::shared::{Reading, Shared};
+use crate::split;
+
+/// It is never cancelled, and keeps only the versions that it can see.
+#[derive(Clone)]
+pub struct Snapshot {
+    shared: Arc<Shared>,
+    pin: Arc<Pin>,
+    own: Option<Arc<Own>>,
+}
+
+/// A transaction's view of its own writes. Later cuts, and its end, do not change it.
+struct Own {
+    xid: Xid,
+    before: Lsn,
+    transaction: Arc<Transaction>,
+    _hold: Hold,
+}
+
+/// The visibility rule. A row shows the first of its versions, newest first, that passes.
+#[inline]
+fn is_visible(version: &Stored, standing: Standing, lsn: Lsn, own: Option<&Own>) -> bool {
+    match (own, standing) {
+        _ if version.op == Op::Lock => false,
+        (Some(own), _) if version.origin == Origin::Staged(own.xid) => {
+            version.position < own.before && !own.transaction.cuts.contains(version.position)
+        }
+        (_, Standing::Committed(at) | Standing::Retired(at)) => at <= lsn,
+        (_, Standing::Open(_) | Standing::Later(_) | Standing::Void) => false,
+    }
+}
+
+impl Snapshot {
+    pub(crate) fn new(shared: Arc<Shared>) -> Snapshot {
+        Snapshot { pin: shared.visibility.readers.pin(), shared, own: None }
+    }
+
+    /// Also shows the versions that `xid` staged at positions before `before`, and has not cut by now.
+    pub fn with_own(&self, xid: Xid, before: Lsn) -> Snapshot {
+        // The hold comes first: a collector that knows of a cut which this view does not, sees it.
+        let fates = &self.shared.visibility.fates;
+        let hold = fates.load().get(xid).map(|transaction| transaction.hold());
+        let own = hold.zip(fates.load().get(xid).cloned());
+        let own = own.map(|(_hold, transaction)| Arc::new(Own { xid, before, transaction, _hold }));
+        Snapshot { shared: self.shared.clone(), pin: self.pin.clone(), own }
+    }
+
+    pub(crate) fn read(&self, access: Access) -> Reading {
+        self.shared.read(access)
+    }
+
+    /// No version that this snapshot shows has a later position.
+    fn ceiling(&self) -> Lsn {
+        self.own.as_ref().map_or(self.pin.lsn, |own| own.before.max(self.pin.lsn))
+    }
+
+    /// Walks down the target's row from the cursor, and hands over the version that shows, unless
+    /// there is none or it is a delete marker. The cursor is left within the row, or just after it.
+    #[inline]
+    pub(crate) fn find<T>(
+        &self,
+        Reading { judge, cursor }: &mut Reading,
+        target: &mut Target,
+        found: impl FnOnce(&Stored) -> T,
+    ) -> Result<Option<T>, Fault> {
+        let mut ceiling = self.ceiling();
+        while let Some(entry) = cursor.entry()? {
+            let version = Stored::decode(entry)?;
+            if version.prefix != target.prefix() {
+                break;
+            }
+            if version.position > ceiling {
+                target.move_to_position(ceiling);
+                cursor.advance(target.bytes())?;
+                continue;
+            }
+            let standing = judge.standing(&version);
+            if is_visible(&version, standing, self.pin.lsn, self.own.as_deref()) {
+                return Ok((version.op != Op::Delete).then(|| found(&version)));
+            }
+            match (standing, version.origin) {
+                (Standing::Later(xid), _) => self.shared.check_begun(xid)?,
+                // Our own write would have locked this one out, so none lies beneath it.
+                (_, Origin::Committed(_)) => ceiling = self.pin.lsn,
+                _ => {}
+            }
+            cursor.step();
+        }
+        Ok(None)
+    }
+
+    fn row(&self, table: TableId, key: &[u8]) -> Result<Option<Vec<u8>>, Fault> {
+        let (mut reading, mut target) = (self.read(Access::Row), Target::new(table, key, self.ceiling()));
+        reading.cursor.seek(target.bytes());
+        self.find(&mut reading, &mut target, |version| version.row.to_vec())
+    }
+}
+
+impl View for Snapshot {
+    fn lsn(&self) -> Lsn {
+        self.pin.lsn
+    }
+
+    fn table(&self, name: &str) -> SqlResult<Option<Arc<Table>>> {
+        let read = || {
+            let row = self.row(TableId::CATALOG, &Table::catalog_key(name))?;
+            Ok(row.map(|row| Table::from_catalog_row(&row).map(Arc::new)).transpose()?)
+        };
+        let has_own_catalog = self.own.as_ref().is_some_and(|own| own.transaction.writes_catalog);
+        Ok(if has_own_catalog { read()? } else { self.pin.definitions.get_or_read(name, read)? })
+    }
+
+    fn tables(&self) -> SqlResult<Vec<Arc<Table>>> {
+        let (mut scan, mut tables) = (self.scan(TableId::CATALOG, &KeyRange::default())?, Vec::new());
+        while let Some((_, row)) = scan.next()? {
+            tables.push(Arc::new(Table::from_catalog_row(row).map_err(Fault::from)?));
+        }
+        Ok(tables)
+    }
+
+    fn get(&self, table: TableId, key: &[u8]) -> SqlResult<Option<Vec<u8>>> {
+        Ok(self.row(table, key)?)
+    }
+
+    fn scan(&self, table: TableId, range: &KeyRange) -> SqlResult<Box<dyn Scan>> {
+        Ok(Box::new(RowScan::new(self.clone(), layout::span(table, range))))
+    }
+
+    fn split(&self, table: TableId, range: &KeyRange, parts: usize) -> Vec<KeyRange> {
+        // If the engine cannot be read, the scan of the one part will say so.
+        let borders = split::borders(&*self.shared.engine, &layout::span(table, range), parts).unwrap_or_default();
+        let keys = || borders.iter().map(|prefix| prefix[TABLE_BYTES..].to_vec());
+        let starts = [range.start.clone()].into_iter().chain(keys());
+        starts.zip(keys().map(Some).chain([range.end.clone()])).map(|(start, end)| KeyRange { start, end }).collect()
+    }
+
+    fn estimate_bytes(&self, table: TableId, range: &KeyRange) -> u64 {
+        if range.is_empty() { 0 } else { self.shared.engine.span_bytes(&layout::span(table, range)) }
+    }
+}

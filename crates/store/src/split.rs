@@ -1,0 +1,75 @@
+//! Cuts a span into parts of about equal size, by bisecting its keys against the engine's estimates.
+//! That works alike for many files, one file or a memtable.
+
+use freshet_types::Fault;
+
+use crate::engine::{Access, Cursor, Engine};
+use crate::layout::{self, Span};
+
+/// Estimates are no finer than a few blocks.
+const PART_BYTES_MIN: u64 = 32 << 10;
+/// A border may be off by a part's size divided by this.
+const PRECISION: u64 = 8;
+
+/// The rows that begin the second and later parts, ascending. There are fewer than `parts`.
+pub fn borders(engine: &dyn Engine, span: &Span, parts: usize) -> Result<Vec<Vec<u8>>, Fault> {
+    let mut borders = Vec::new();
+    if parts < 2 || span.is_empty() {
+        return Ok(borders);
+    }
+    let mut cursor = engine.cursor(Access::Until(&span.end));
+    cursor.seek(&span.start);
+    let Some(first) = row_at(&*cursor)? else { return Ok(borders) };
+    cursor.seek_last();
+    let Some(last) = row_at(&*cursor)? else { return Ok(borders) };
+
+    let line = Line::between(&first, &last);
+    let bytes_before = |key: Vec<u8>| if key <= first { 0 } else { engine.span_bytes(&(first.clone()..key)) };
+    let total = bytes_before(span.end.clone());
+    let parts = (parts as u64).min(total / PART_BYTES_MIN);
+    let mut low = line.point(&first);
+    for part in 1..parts {
+        let (wanted, mut high) = (total / parts * part, line.point(&last));
+        while low < high {
+            let middle = low.midpoint(high);
+            match bytes_before(line.key(middle)) {
+                bytes if bytes.abs_diff(wanted) <= total / parts / PRECISION => (low, high) = (middle, middle),
+                bytes if bytes < wanted => low = middle + 1,
+                _ => high = middle,
+            }
+        }
+        cursor.seek(&line.key(low));
+        borders.extend(row_at(&*cursor)?.filter(|row| row > borders.last().unwrap_or(&first)));
+    }
+    Ok(borders)
+}
+
+/// The span in consecutive pieces of about `bytes` each.
+pub fn slices(engine: &dyn Engine, span: &Span, bytes: u64) -> Result<Vec<Span>, Fault> {
+    let borders = borders(engine, span, engine.span_bytes(span).div_ceil(bytes) as usize)?;
+    let starts = [&span.start].into_iter().chain(&borders);
+    Ok(starts.zip(borders.iter().chain([&span.end])).map(|(start, end)| start.clone()..end.clone()).collect())
+}
+
+fn row_at(cursor: &dyn Cursor) -> Result<Option<Vec<u8>>, Fault> {
+    Ok(cursor.entry()?.map(|(key, _)| layout::prefix_of(key).to_vec()))
+}
+
+/// Keys as numbers: the sixteen bytes that follow a common prefix.
+struct Line<'a> {
+    prefix: &'a [u8],
+}
+
+impl Line<'_> {
+    fn between<'a>(first: &'a [u8], last: &[u8]) -> Line<'a> {
+        Line { prefix: &first[..first.iter().zip(last).take_while(|(a, b)| a == b).count()] }
+    }
+
+    fn point(&self, key: &[u8]) -> u128 {
+        u128::from_be_bytes(std::array::from_fn(|index| key.get(self.prefix.len() + index).copied().unwrap_or(0)))
+    }
+
+    fn key(&self, point: u128) -> Vec<u8> {
+        [self.prefix, &point.to_be_bytes()].concat()
+    }
+}

@@ -1,0 +1,325 @@
+//! The store's front: opening it, writing to it, and moving its snapshot.
+
+use std::collections::BTreeMap;
+use std::mem::replace;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use freshet_log::Env;
+use freshet_types::change::positioned;
+use freshet_types::{Change, FORMAT_VERSION, Fault, Lsn, Malformed, Op, Progress, RecoveryPoint, TableId, Xid};
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, watch};
+
+use crate::background::Background;
+use crate::engine::{self, Access, Batch, Engine, EngineKind, Filters, Setup};
+use crate::fates::Fate;
+use crate::garbage::Sight;
+use crate::layout::{self, Origin, SYSTEM};
+use crate::ledger::Books;
+use crate::litter::Litter;
+use crate::shared::{Shared, Visibility};
+use crate::system::{self, Flushed, Key, Recovered};
+use crate::{Newest, Snapshot, sweeper};
+
+/// A full memtable is switched only between batches, and every writer waits for that.
+const BATCH_BYTES: usize = 256 << 10;
+const ADMISSION_POLL: Duration = Duration::from_millis(2);
+
+#[derive(Clone, Copy, Debug)]
+pub struct StoreOptions {
+    /// All that the store may use.
+    pub memory_bytes: u64,
+    pub engine: EngineKind,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct StoreStatus {
+    pub disk_bytes: u64,
+    /// Memtables, the cache and table readers.
+    pub memory_bytes: u64,
+    /// Bulk writers are waiting for flushes or compactions.
+    pub throttled: bool,
+    /// Entries in the transaction table: open ones, and ended ones that are not yet retired.
+    pub transactions: u64,
+}
+
+/// Dropping the last clone stops the background tasks, and loses what is not flushed, as a crash
+/// would. The folder can be opened again once every [`Snapshot`] and [`Newest`] is gone too.
+#[derive(Clone)]
+pub struct Store(Arc<Inner>);
+
+struct Inner {
+    env: Env,
+    background: Background,
+    shared: Arc<Shared>,
+    applied: watch::Sender<Lsn>,
+    /// Held by the first bulk writer in line, so that only one polls the engine.
+    admission: Semaphore,
+}
+
+impl Store {
+    /// Replaces whatever is in `dir` with an empty store at `at`. It is durable on return.
+    pub fn create(env: &Env, dir: &Path, at: Lsn, options: StoreOptions) -> Result<Store, Fault> {
+        env.disk.remove_dir(dir).and_then(|()| env.disk.create_dir(dir)).map_err(Fault::disk(dir))?;
+        let (engine, visibility) = open_engine(env, dir, options, true)?;
+        let mut batch = Key::Format.set(&FORMAT_VERSION);
+        Key::Mark.put(&mut batch, &Flushed { applied: at, replay_from: at });
+        engine.write(batch)?;
+        engine.flush()?;
+        Store::recover(env, engine, visibility)
+    }
+
+    /// Opens a store's folder, or a copy of a checkpoint.
+    pub fn open(env: &Env, dir: &Path, options: StoreOptions) -> Result<Store, Fault> {
+        let (engine, visibility) = open_engine(env, dir, options, false)?;
+        Store::recover(env, engine, visibility)
+    }
+
+    fn recover(env: &Env, engine: Box<dyn Engine>, visibility: Arc<Visibility>) -> Result<Store, Fault> {
+        let Recovered { mark, fates, accounts, markers } =
+            Recovered::read(engine.cursor(Access::Bulk(&system::span().end)))?;
+        for transaction in fates.transactions.values().filter(|transaction| transaction.writes_catalog) {
+            if let Fate::Committed(at) = transaction.fate {
+                visibility.note_catalog_commit(at);
+            }
+        }
+        visibility.fates.store(Arc::new(fates));
+        visibility.publish(mark.applied);
+        let books = Mutex::new(Books { accounts, markers, ..Books::default() });
+        let shared = Arc::new(Shared { engine, visibility, books });
+        shared.note_flushes()?;
+        Ok(Store(Arc::new(Inner {
+            env: env.clone(),
+            background: Background::start(env, shared.clone()),
+            shared,
+            applied: watch::Sender::new(mark.applied),
+            admission: Semaphore::new(1),
+        })))
+    }
+
+    /// Writes small transactions, each given as its record's start and its changes. Those that are
+    /// published already are skipped: writing one again could bring back a row deleted since.
+    pub fn apply(&self, commits: &[(Lsn, Bytes)]) -> Result<(), Fault> {
+        let shared = &self.0.shared;
+        let pin = shared.visibility.readers.pin();
+        let mut writer = VersionWriter::new(&*shared.engine, commits.iter().map(|(_, changes)| changes.len()).sum());
+        let mut markers = BTreeMap::new();
+        for (start, changes) in commits {
+            let at = *start + changes.len() as u64 + 1;
+            if at <= pin.lsn {
+                continue;
+            }
+            for change in positioned(*start, changes) {
+                let (position, change) = change?;
+                if change.table == TableId::CATALOG {
+                    shared.visibility.note_catalog_commit(at);
+                }
+                if change.op == Op::Delete {
+                    note_litter(&mut markers, &change, at);
+                }
+                writer.put(position, Origin::Committed(at), &change)?;
+            }
+        }
+        writer.finish()?;
+        if markers.is_empty() { Ok(()) } else { shared.ledger().note_markers(markers) }
+    }
+
+    /// Does nothing if `xid` is known, or is before [`Store::applied`] and so has been retired.
+    pub fn begin(&self, xid: Xid) -> Result<(), Fault> {
+        self.0.shared.ledger().begin(xid)
+    }
+
+    /// Waits until flushes and compactions have room for more. It comes before each [`Store::stage`].
+    pub async fn admit_bulk(&self) {
+        let engine = &self.0.shared.engine;
+        if engine.is_behind() {
+            let _first_in_line = self.0.admission.acquire().await;
+            while engine.is_behind() {
+                tokio::time::sleep(ADMISSION_POLL).await;
+            }
+        }
+    }
+
+    /// Writes changes of a large transaction, the first at position `start`. They are discarded
+    /// unless it is open.
+    pub fn stage(&self, xid: Xid, start: Lsn, changes: &[u8]) -> Result<(), Fault> {
+        let shared = &self.0.shared;
+        let mut litter = BTreeMap::new();
+        for change in positioned(start, changes) {
+            note_litter(&mut litter, &change?.1, xid.0);
+        }
+        // Should the transaction end meanwhile, these keep collection behind this write.
+        let _pin = shared.visibility.readers.pin();
+        let Some(_hold) = shared.ledger().admit(xid, litter)? else { return Ok(()) };
+
+        let mut writer = VersionWriter::new(&*shared.engine, changes.len());
+        for change in positioned(start, changes) {
+            let (position, change) = change?;
+            writer.put(position, Origin::Staged(xid), &change)?;
+        }
+        writer.finish()
+    }
+
+    /// Voids an open transaction's changes in `range`, staged yet or not. Cuts may come in any order.
+    pub fn cut(&self, xid: Xid, range: Range<Lsn>) -> Result<(), Fault> {
+        self.0.shared.ledger().cut(xid, range)
+    }
+
+    /// Records that every stage and cut of an open transaction has returned, up to `progress`.
+    /// Progress never moves back.
+    pub fn mark_staged(&self, xid: Xid, progress: Progress) -> Result<(), Fault> {
+        self.0.shared.ledger().mark_staged(xid, progress)
+    }
+
+    /// Shows the transaction to snapshots at or after `at`. It must be staged whole.
+    pub fn commit(&self, xid: Xid, at: Lsn) -> Result<(), Fault> {
+        self.0.shared.ledger().commit(xid, at)
+    }
+
+    pub fn abort(&self, xid: Xid, at: Lsn) -> Result<(), Fault> {
+        self.0.shared.ledger().abort(xid, at)
+    }
+
+    /// Moves the snapshot: every commit through `applied` is whole in the store. There is one caller,
+    /// and `replay_from` is its own bookmark, which [`Store::flushed`] hands back. A position that is
+    /// behind the snapshot, as during a replay, is ignored.
+    pub fn publish(&self, applied: Lsn, replay_from: Lsn) -> Result<(), Fault> {
+        if applied < self.applied() {
+            return Ok(());
+        }
+        self.0.shared.engine.write(Key::Mark.set(&Flushed { applied, replay_from }))?;
+        self.0.shared.visibility.publish(applied);
+        self.0.applied.send_replace(applied);
+        Ok(())
+    }
+
+    pub fn applied(&self) -> Lsn {
+        self.0.shared.visibility.readers.applied()
+    }
+
+    pub fn watch_applied(&self) -> watch::Receiver<Lsn> {
+        self.0.applied.subscribe()
+    }
+
+    /// As of now, flushed or not.
+    pub fn recovery_point(&self) -> RecoveryPoint {
+        self.0.shared.ledger().recovery_point()
+    }
+
+    /// `None` if the transaction has not begun, or has been retired.
+    pub fn staged(&self, xid: Xid) -> Option<Progress> {
+        self.0.shared.ledger().staged(xid)
+    }
+
+    /// A crash goes back no further than this. It is at most about ten seconds old.
+    pub fn flushed(&self) -> Flushed {
+        self.0.shared.visibility.flushed()
+    }
+
+    /// Blocks until all that has been written is in files.
+    pub fn flush(&self) -> Result<(), Fault> {
+        self.0.shared.flush()
+    }
+
+    /// Replaces `into` with a flat folder of files, and returns the recovery point of a copy of it.
+    pub fn checkpoint(&self, into: &Path) -> Result<RecoveryPoint, Fault> {
+        // Making the folder makes its parents, which the engine needs; the folder itself it does not.
+        let disk = &self.0.env.disk;
+        disk.create_dir(into).and_then(|()| disk.remove_dir(into)).map_err(Fault::disk(into))?;
+        let copy = Recovered::read(self.0.shared.engine.checkpoint(into, Access::Bulk(&system::span().end))?)?;
+        Ok(system::recovery_point(copy.mark.applied, &copy.fates, &copy.accounts))
+    }
+
+    /// Collects the garbage that is worth it now, as the store does by itself every few seconds.
+    pub async fn sweep(&self) -> Result<(), Fault> {
+        let _turn = self.0.background.sweep_turn.acquire().await;
+        sweeper::sweep(&self.0.background.lease).await
+    }
+
+    /// Rewrites every file, without the garbage that a compaction may drop. Blocks.
+    pub fn compact(&self) -> Result<(), Fault> {
+        self.0.shared.engine.compact(&(system::span().start..layout::versions_span().end))
+    }
+
+    /// How many versions the table has, garbage included. It reads them all.
+    pub fn count_versions(&self, table: TableId) -> Result<u64, Fault> {
+        let span = layout::table_span(table);
+        let (mut cursor, mut count) = (self.0.shared.engine.cursor(Access::Bulk(&span.end)), 0);
+        cursor.seek(&span.start);
+        while cursor.entry()?.is_some() {
+            count += 1;
+            cursor.step();
+        }
+        Ok(count)
+    }
+
+    pub fn status(&self) -> StoreStatus {
+        let Shared { engine, visibility, .. } = &*self.0.shared;
+        let usage = engine.usage();
+        StoreStatus {
+            disk_bytes: usage.disk_bytes,
+            memory_bytes: usage.memory_bytes,
+            throttled: self.0.admission.available_permits() == 0,
+            transactions: visibility.fates.load().transactions.len() as u64,
+        }
+    }
+
+    /// At [`Store::applied`].
+    pub fn snapshot(&self) -> Snapshot {
+        Snapshot::new(self.0.shared.clone())
+    }
+
+    pub fn newest(&self, table: TableId) -> Newest {
+        Newest::new(self.0.shared.clone(), table)
+    }
+}
+
+fn open_engine(
+    env: &Env,
+    dir: &Path,
+    options: StoreOptions,
+    create: bool,
+) -> Result<(Box<dyn Engine>, Arc<Visibility>), Fault> {
+    let visibility = Arc::new(Visibility::default());
+    let filters: Filters = {
+        let visibility = visibility.clone();
+        Arc::new(move || visibility.collector(Sight::Partial).into_filter())
+    };
+    let setup = Setup { kind: options.engine, dir, create, memory_bytes: options.memory_bytes, filters };
+    Ok((engine::open(env, setup)?, visibility))
+}
+
+fn note_litter(litter: &mut BTreeMap<TableId, Litter>, change: &Change, since: Lsn) {
+    litter.entry(change.table).or_insert_with(|| Litter::at(change.key, since)).add(change, since);
+}
+
+/// Writes versions in batches of bounded size.
+struct VersionWriter<'a> {
+    engine: &'a dyn Engine,
+    batch: Batch,
+}
+
+impl VersionWriter<'_> {
+    fn new(engine: &dyn Engine, change_bytes: usize) -> VersionWriter<'_> {
+        VersionWriter { engine, batch: Batch::with_capacity(2 * change_bytes.min(BATCH_BYTES)) }
+    }
+
+    fn put(&mut self, position: Lsn, origin: Origin, change: &Change) -> Result<(), Fault> {
+        if change.table == SYSTEM {
+            return Err(Malformed("a change names a reserved table").into());
+        }
+        if self.batch.bytes() >= BATCH_BYTES {
+            self.engine.write(replace(&mut self.batch, Batch::with_capacity(2 * BATCH_BYTES)))?;
+        }
+        layout::put_version(&mut self.batch, position, origin, change);
+        Ok(())
+    }
+
+    fn finish(self) -> Result<(), Fault> {
+        if self.batch.is_empty() { Ok(()) } else { self.engine.write(self.batch) }
+    }
+}

@@ -1,0 +1,167 @@
+//! The store's own rows. They share the engine with the versions, so a crash cuts both at one instant.
+//!
+//! A row that claims something is *there* (the mark, progress, a commit) is written after it. A row
+//! that *accounts* for versions (an entry, its litter) is written before them, and deleted after.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use freshet_types::wire::Cursor as Bytes;
+use freshet_types::{FORMAT_VERSION, Fault, Lsn, Malformed, Progress, RecoveryPoint, TableId, Xid};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::engine::{Batch, Cursor};
+use crate::fates::{Fate, Fates};
+use crate::layout::{self, SYSTEM, Span};
+use crate::litter::Litter;
+
+/// What [`Store::publish`](crate::Store::publish) was last told, as far as the files know.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Flushed {
+    pub applied: Lsn,
+    pub replay_from: Lsn,
+}
+
+/// Names a row. Each comment gives the row's value.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Key {
+    /// [`FORMAT_VERSION`].
+    Format,
+    /// [`Flushed`].
+    Mark,
+    /// [`Retired`](crate::fates::Retired).
+    Retired,
+    /// The [`Litter`] of small transactions' deletes.
+    Markers(TableId),
+    /// Nothing.
+    Cut(Xid, Range<Lsn>),
+    /// [`Litter`] that spans all of the transaction's versions in the table.
+    Litter(Xid, TableId),
+    /// [`Progress`].
+    Progress(Xid),
+    /// [`Fate`]. It sorts last among its transaction's rows, so it is the last to be deleted.
+    Fate(Xid),
+}
+
+const TRANSACTION: u64 = 4;
+
+impl Key {
+    pub fn encode(&self) -> Vec<u8> {
+        match self {
+            Key::Format => words(&[0]),
+            Key::Mark => words(&[1]),
+            Key::Retired => words(&[2]),
+            Key::Markers(table) => words(&[3, table.0]),
+            Key::Cut(xid, range) => words(&[TRANSACTION, xid.0.0, 0, range.start.0, range.end.0]),
+            Key::Litter(xid, table) => words(&[TRANSACTION, xid.0.0, 1, table.0]),
+            Key::Progress(xid) => words(&[TRANSACTION, xid.0.0, 2]),
+            Key::Fate(xid) => words(&[TRANSACTION, xid.0.0, 3]),
+        }
+    }
+
+    fn decode(key: &[u8]) -> Result<Key, Malformed> {
+        let (mut key, mut words) = (Bytes(key), Vec::new());
+        while !key.is_empty() {
+            words.push(u64::from_be_bytes(key.array()?));
+        }
+        Ok(match words[..] {
+            [_, 0] => Key::Format,
+            [_, 1] => Key::Mark,
+            [_, 2] => Key::Retired,
+            [_, 3, table] => Key::Markers(TableId(table)),
+            [_, TRANSACTION, xid, 0, start, end] => Key::Cut(Xid(Lsn(xid)), Lsn(start)..Lsn(end)),
+            [_, TRANSACTION, xid, 1, table] => Key::Litter(Xid(Lsn(xid)), TableId(table)),
+            [_, TRANSACTION, xid, 2] => Key::Progress(Xid(Lsn(xid))),
+            [_, TRANSACTION, xid, 3] => Key::Fate(Xid(Lsn(xid))),
+            _ => return Err(Malformed("the store holds an unknown kind of row")),
+        })
+    }
+
+    pub fn put(&self, batch: &mut Batch, value: &impl Serialize) {
+        batch.put(&[&self.encode()], &[&postcard::to_stdvec(value).expect("a system row is plain data")]);
+    }
+
+    /// A batch that only sets this row.
+    pub fn set(&self, value: &impl Serialize) -> Batch {
+        let mut batch = Batch::default();
+        self.put(&mut batch, value);
+        batch
+    }
+}
+
+fn words(words: &[u64]) -> Vec<u8> {
+    [SYSTEM.0].iter().chain(words).flat_map(|word| word.to_be_bytes()).collect()
+}
+
+pub fn value<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
+    postcard::from_bytes(bytes).map_err(|_| Malformed("one of the store's own rows does not decode"))
+}
+
+pub fn span() -> Span {
+    layout::table_span(SYSTEM)
+}
+
+pub fn transaction_span(xid: Xid) -> Span {
+    words(&[TRANSACTION, xid.0.0])..words(&[TRANSACTION, xid.0.0 + 1])
+}
+
+/// The part of a transaction's entry that readers have no use for.
+#[derive(Default)]
+pub struct Account {
+    pub progress: Option<Progress>,
+    /// For each table that it wrote, and that has not been swept since it ended.
+    pub litter: BTreeMap<TableId, Litter>,
+}
+
+/// All the system rows.
+#[derive(Default)]
+pub struct Recovered {
+    pub mark: Flushed,
+    pub fates: Fates,
+    pub accounts: BTreeMap<Xid, Account>,
+    pub markers: BTreeMap<TableId, Litter>,
+}
+
+impl Recovered {
+    /// The cursor must end with [`span`].
+    pub fn read(mut cursor: Box<dyn Cursor>) -> Result<Recovered, Fault> {
+        let mut all = Recovered::default();
+        cursor.seek(&span().start);
+        match cursor.entry()?.filter(|(key, _)| *key == Key::Format.encode()).map(|(_, format)| value(format)) {
+            Some(Ok(FORMAT_VERSION)) => {}
+            _ => {
+                let problem = format!("the store is half made, or not of format {FORMAT_VERSION}");
+                return Err(Fault::Setup(format!("{problem}; restore the folder from another copy")));
+            }
+        }
+        while let Some((key, bytes)) = cursor.entry()? {
+            match Key::decode(key)? {
+                Key::Format => {}
+                Key::Mark => all.mark = value(bytes)?,
+                Key::Retired => all.fates.retired = value(bytes)?,
+                Key::Markers(table) => drop(all.markers.insert(table, value(bytes)?)),
+                Key::Cut(xid, range) => all.fates.entry(xid).cuts.insert(range),
+                Key::Litter(xid, table) => {
+                    all.fates.entry(xid).writes_catalog |= table == TableId::CATALOG;
+                    all.accounts.entry(xid).or_default().litter.insert(table, value(bytes)?);
+                }
+                Key::Progress(xid) => all.accounts.entry(xid).or_default().progress = Some(value(bytes)?),
+                Key::Fate(xid) => {
+                    all.fates.entry(xid).fate = value::<Fate>(bytes)?;
+                    all.accounts.entry(xid).or_default();
+                }
+            }
+            cursor.step();
+        }
+        Ok(all)
+    }
+}
+
+pub fn recovery_point(applied: Lsn, fates: &Fates, accounts: &BTreeMap<Xid, Account>) -> RecoveryPoint {
+    let unfinished = accounts
+        .iter()
+        .filter(|(xid, _)| fates.get(**xid).is_some_and(|transaction| !transaction.fate.has_ended_by(applied)))
+        .map(|(&xid, account)| (xid, account.progress.unwrap_or(Progress::none(xid))));
+    RecoveryPoint { applied, unfinished: unfinished.collect() }
+}

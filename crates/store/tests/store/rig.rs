@@ -1,0 +1,71 @@
+//! A store on a machine that can crash, and short ways to write to it and read it.
+
+use std::path::{Path, PathBuf};
+
+use freshet_log::Env;
+use freshet_log::sim::{Machine, World};
+use freshet_store::{EngineKind, Snapshot, Store, StoreOptions};
+use freshet_types::database::View;
+use freshet_types::{KeyRange, Lsn, TableId};
+
+pub struct Rig {
+    machine: Option<Machine>,
+    root: PathBuf,
+    options: StoreOptions,
+}
+
+pub fn simulated(seed: u64, story: impl AsyncFnOnce(&Rig)) {
+    World::run(seed, async |world| {
+        story(&Rig::new(Some(world.machine("node")), Path::new("/data"), EngineKind::Simulated)).await
+    });
+}
+
+pub fn on_rocks(story: impl AsyncFnOnce(&Rig)) {
+    let root = tempfile::tempdir().unwrap();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+    runtime.block_on(story(&Rig::new(None, root.path(), EngineKind::Rocks)));
+}
+
+impl Rig {
+    fn new(machine: Option<Machine>, root: &Path, engine: EngineKind) -> Rig {
+        Rig { machine, root: root.to_owned(), options: StoreOptions { memory_bytes: 16 << 20, engine } }
+    }
+
+    pub fn env(&self) -> Env {
+        self.machine.as_ref().map_or_else(Env::system, Machine::env)
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.root.join(name)
+    }
+
+    pub fn create(&self) -> Store {
+        Store::create(&self.env(), &self.path("store"), Lsn::FIRST, self.options).unwrap()
+    }
+
+    pub fn open(&self, name: &str) -> Store {
+        Store::open(&self.env(), &self.path(name), self.options).unwrap()
+    }
+
+    /// Loses what is not flushed.
+    pub fn crash(&self, store: Store) -> Store {
+        drop(store);
+        if let Some(machine) = &self.machine {
+            machine.power_cut();
+            machine.restart();
+        }
+        self.open("store")
+    }
+}
+
+pub fn key(number: u64) -> Vec<u8> {
+    number.to_be_bytes().to_vec()
+}
+
+pub fn scan(snapshot: &Snapshot, table: TableId, range: &KeyRange) -> Vec<(Vec<u8>, Vec<u8>)> {
+    let (mut scan, mut rows) = (snapshot.scan(table, range).unwrap(), Vec::new());
+    while let Some((key, row)) = scan.next().unwrap() {
+        rows.push((key.to_vec(), row.to_vec()));
+    }
+    rows
+}
