@@ -1,5 +1,6 @@
 //! The PostgreSQL wire protocol and SQL statements.
 
 pub mod format;
+pub mod report;
 pub mod scalar;
 pub mod statement;

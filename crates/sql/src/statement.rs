@@ -10,6 +10,8 @@ use freshet_types::{Lsn, SqlError, SqlResult, SqlState, Timestamp, Type, Value};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use crate::report::Reports;
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct OutputColumn {
     pub name: String,
@@ -32,6 +34,7 @@ pub struct Context {
     pub random: Arc<dyn Random>,
     pub database: Arc<dyn Database>,
     pub interrupt: Interrupt,
+    pub reports: Arc<Reports>,
     pub read_only: bool,
     /// The session's last commit, which its views must show even before it is acknowledged.
     pub after: Lsn,

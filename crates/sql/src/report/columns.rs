@@ -1,0 +1,168 @@
+//! How SQL values are held in Arrow arrays.
+//!
+//! An array's type says only how its values are stored; the binder knows what they mean. Integers,
+//! dates and times are all `Int64`, so widening is free. A numeric carries its own scale, as it does
+//! in PostgreSQL, which Arrow's decimals cannot: it is 16 bytes of digits and one of scale, laid out
+//! so that numerics of one scale sort as bytes.
+
+use std::sync::Arc;
+
+use datafusion::arrow::array::{
+    Array, ArrayRef, AsArray, BinaryArray, BinaryBuilder, BooleanArray, BooleanBuilder, FixedSizeBinaryArray,
+    FixedSizeBinaryBuilder, Float64Array, Float64Builder, Int64Array, Int64Builder, StringArray, StringBuilder,
+};
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::ScalarValue;
+use freshet_types::row::Field;
+use freshet_types::{Malformed, Numeric, SqlResult, Type, Value};
+
+use super::error::Explained;
+
+const NUMERIC_BYTES: usize = 17;
+const UUID_BYTES: usize = 16;
+const MISMATCH: Malformed = Malformed("a value does not have its column's type");
+
+pub fn data_type(ty: Type) -> DataType {
+    match ty {
+        Type::Bool => DataType::Boolean,
+        Type::Int2 | Type::Int4 | Type::Int8 | Type::Date | Type::Timestamp | Type::TimestampTz => DataType::Int64,
+        Type::Float4 | Type::Float8 => DataType::Float64,
+        Type::Numeric(_) => DataType::FixedSizeBinary(NUMERIC_BYTES as i32),
+        Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Json | Type::Jsonb => DataType::Utf8,
+        Type::Bytea => DataType::Binary,
+        Type::Uuid => DataType::FixedSizeBinary(UUID_BYTES as i32),
+    }
+}
+
+pub enum Builder {
+    Bool(BooleanBuilder),
+    Int(Int64Builder),
+    Float(Float64Builder),
+    Text(StringBuilder),
+    Bytes(BinaryBuilder),
+    Fixed(FixedSizeBinaryBuilder),
+}
+
+impl Builder {
+    pub fn new(ty: Type, rows: usize) -> Builder {
+        match data_type(ty) {
+            DataType::Boolean => Builder::Bool(BooleanBuilder::with_capacity(rows)),
+            DataType::Int64 => Builder::Int(Int64Builder::with_capacity(rows)),
+            DataType::Float64 => Builder::Float(Float64Builder::with_capacity(rows)),
+            DataType::Utf8 => Builder::Text(StringBuilder::with_capacity(rows, rows)),
+            DataType::FixedSizeBinary(width) => Builder::Fixed(FixedSizeBinaryBuilder::with_capacity(rows, width)),
+            _ => Builder::Bytes(BinaryBuilder::with_capacity(rows, rows)),
+        }
+    }
+
+    /// Returns about how many bytes the array has grown by.
+    #[inline]
+    pub fn push(&mut self, field: Field<'_>) -> Result<usize, Malformed> {
+        match (self, field) {
+            (Builder::Int(array), Field::Int(value) | Field::Timestamp(value)) => array.append_value(value),
+            (Builder::Int(array), Field::Date(days)) => array.append_value(days.into()),
+            (Builder::Bool(array), Field::Bool(value)) => array.append_value(value),
+            (Builder::Float(array), Field::Float(value)) => array.append_value(value),
+            (Builder::Fixed(array), Field::Numeric(value)) => array.append_value(pack(value)).map_err(|_| MISMATCH)?,
+            (Builder::Fixed(array), Field::Uuid(uuid)) => array.append_value(uuid).map_err(|_| MISMATCH)?,
+            (Builder::Text(array), Field::Text(text)) => {
+                array.append_value(str::from_utf8(text).map_err(|_| Malformed("text is not UTF-8"))?);
+                return Ok(size_of::<i32>() + text.len());
+            }
+            (Builder::Bytes(array), Field::Bytes(bytes)) => {
+                array.append_value(bytes);
+                return Ok(size_of::<i32>() + bytes.len());
+            }
+            (Builder::Bool(array), Field::Null) => array.append_null(),
+            (Builder::Int(array), Field::Null) => array.append_null(),
+            (Builder::Float(array), Field::Null) => array.append_null(),
+            (Builder::Text(array), Field::Null) => array.append_null(),
+            (Builder::Bytes(array), Field::Null) => array.append_null(),
+            (Builder::Fixed(array), Field::Null) => array.append_null(),
+            _ => return Err(MISMATCH),
+        }
+        Ok(size_of::<i64>())
+    }
+
+    pub fn finish(self) -> ArrayRef {
+        match self {
+            Builder::Bool(mut array) => Arc::new(array.finish()),
+            Builder::Int(mut array) => Arc::new(array.finish()),
+            Builder::Float(mut array) => Arc::new(array.finish()),
+            Builder::Text(mut array) => Arc::new(array.finish()),
+            Builder::Bytes(mut array) => Arc::new(array.finish()),
+            Builder::Fixed(mut array) => Arc::new(array.finish()),
+        }
+    }
+}
+
+/// An array whose type has been looked at once, rather than for each row.
+#[derive(Clone, Copy)]
+pub enum Reader<'a> {
+    Bool(&'a BooleanArray),
+    Int(&'a Int64Array),
+    Date(&'a Int64Array),
+    Timestamp(&'a Int64Array),
+    Float(&'a Float64Array),
+    Numeric(&'a FixedSizeBinaryArray),
+    Text(&'a StringArray),
+    Bytes(&'a BinaryArray),
+    Uuid(&'a FixedSizeBinaryArray),
+}
+
+impl<'a> Reader<'a> {
+    /// The array must have the [`data_type`] of `ty`.
+    pub fn new(array: &'a dyn Array, ty: Type) -> Reader<'a> {
+        match ty {
+            Type::Bool => Reader::Bool(array.as_boolean()),
+            Type::Int2 | Type::Int4 | Type::Int8 => Reader::Int(array.as_primitive()),
+            Type::Date => Reader::Date(array.as_primitive()),
+            Type::Timestamp | Type::TimestampTz => Reader::Timestamp(array.as_primitive()),
+            Type::Float4 | Type::Float8 => Reader::Float(array.as_primitive()),
+            Type::Numeric(_) => Reader::Numeric(array.as_fixed_size_binary()),
+            Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Json | Type::Jsonb => Reader::Text(array.as_string()),
+            Type::Bytea => Reader::Bytes(array.as_binary()),
+            Type::Uuid => Reader::Uuid(array.as_fixed_size_binary()),
+        }
+    }
+
+    #[inline]
+    pub fn field(self, row: usize) -> Field<'a> {
+        match self {
+            Reader::Bool(array) if array.is_valid(row) => Field::Bool(array.value(row)),
+            Reader::Int(array) if array.is_valid(row) => Field::Int(array.value(row)),
+            Reader::Date(array) if array.is_valid(row) => Field::Date(array.value(row) as i32),
+            Reader::Timestamp(array) if array.is_valid(row) => Field::Timestamp(array.value(row)),
+            Reader::Float(array) if array.is_valid(row) => Field::Float(array.value(row)),
+            Reader::Numeric(array) if array.is_valid(row) => Field::Numeric(unpack(array.value(row))),
+            Reader::Text(array) if array.is_valid(row) => Field::Text(array.value(row).as_bytes()),
+            Reader::Bytes(array) if array.is_valid(row) => Field::Bytes(array.value(row)),
+            Reader::Uuid(array) if array.is_valid(row) => {
+                Field::Uuid(array.value(row).try_into().expect("the array's width"))
+            }
+            _ => Field::Null,
+        }
+    }
+}
+
+/// The scalar must have the [`data_type`] of `ty`.
+pub fn value(scalar: &ScalarValue, ty: Type) -> SqlResult<Value> {
+    Ok(Reader::new(&scalar.to_array().explained()?, ty).field(0).to_value()?)
+}
+
+pub fn scalar(value: &Value, ty: Type) -> SqlResult<ScalarValue> {
+    let mut builder = Builder::new(ty, 1);
+    builder.push(value.into())?;
+    ScalarValue::try_from_array(&builder.finish(), 0).explained()
+}
+
+fn pack(number: Numeric) -> [u8; NUMERIC_BYTES] {
+    let mut bytes = [number.scale; NUMERIC_BYTES];
+    bytes[..16].copy_from_slice(&(number.digits ^ i128::MIN).to_be_bytes());
+    bytes
+}
+
+pub fn unpack(bytes: &[u8]) -> Numeric {
+    let digits = i128::from_be_bytes(*bytes.first_chunk().expect("the array's width")) ^ i128::MIN;
+    Numeric { digits, scale: bytes[16] }
+}

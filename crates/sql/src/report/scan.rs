@@ -1,0 +1,97 @@
+//! Reads one partition of a table into Arrow batches, decoding a row only as far as the last column
+//! that the query needs.
+//!
+//! A scan yields its thread after every batch, which is where queries take turns and where a
+//! cancelled one stops. Batches start small and double, so that a LIMIT reads little more than it needs.
+
+use std::vec;
+
+use datafusion::arrow::array::{Array, RecordBatch, RecordBatchOptions};
+use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::execution::SendableRecordBatchStream;
+use datafusion::physical_plan::ExecutionPlan;
+use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
+use freshet_types::database::Scan;
+use freshet_types::row::Field;
+use freshet_types::wire::Cursor;
+use freshet_types::{KeyRange, SqlResult};
+use futures::stream;
+
+use super::columns::Builder;
+use super::error::{Explained, external};
+use super::table::{StoredTable, TableScan};
+
+const BATCH_ROWS_FIRST: usize = 128;
+pub const BATCH_ROWS_MAX: usize = 4096;
+
+/// A batch ends with the row that takes it past this.
+const BATCH_BYTES_MAX: usize = 256 << 10;
+
+pub fn batches(plan: &TableScan, partition: usize) -> SendableRecordBatchStream {
+    let decoded = plan.projection.iter().max().map_or(0, |last| last + 1);
+    let reader = Reader {
+        source: plan.source.clone(),
+        schema: plan.schema(),
+        projection: plan.projection.clone(),
+        outputs: (0..decoded).map(|index| plan.projection.iter().position(|&read| read == index)).collect(),
+        ranges: plan.partitions[partition].clone().into_iter(),
+        scan: None,
+        batch_rows: BATCH_ROWS_FIRST,
+        rows_left: plan.limit.unwrap_or(usize::MAX),
+    };
+    let batches = stream::try_unfold(reader, async |mut reader| {
+        tokio::task::yield_now().await;
+        Ok(reader.next_batch().map_err(external)?.map(|batch| (batch, reader)))
+    });
+    Box::pin(RecordBatchStreamAdapter::new(plan.schema(), batches))
+}
+
+struct Reader {
+    source: StoredTable,
+    schema: SchemaRef,
+    projection: Vec<usize>,
+    /// For each of the table's leading columns, its place in the batch.
+    outputs: Vec<Option<usize>>,
+    ranges: vec::IntoIter<KeyRange>,
+    scan: Option<Box<dyn Scan>>,
+    batch_rows: usize,
+    rows_left: usize,
+}
+
+impl Reader {
+    fn next_batch(&mut self) -> SqlResult<Option<RecordBatch>> {
+        let StoredTable { view, table } = &self.source;
+        let wanted = self.batch_rows.min(self.rows_left);
+        let mut builders: Vec<_> =
+            self.projection.iter().map(|&index| Builder::new(table.columns[index].ty, wanted)).collect();
+        let (mut rows, mut bytes) = (0, 0);
+        while rows < wanted && bytes < BATCH_BYTES_MAX {
+            let Some((_, row)) = self.scan.as_mut().map(|scan| scan.next()).transpose()?.flatten() else {
+                self.scan = self.ranges.next().map(|range| view.scan(table.id, &range)).transpose()?;
+                match self.scan {
+                    Some(_) => continue,
+                    None => break,
+                }
+            };
+            let mut cursor = Cursor(row);
+            for (column, output) in table.columns.iter().zip(&self.outputs) {
+                let field = if cursor.is_empty() { Field::from(&column.missing) } else { Field::decode(&mut cursor)? };
+                if let Some(output) = output {
+                    bytes += builders[*output].push(field)?;
+                }
+            }
+            rows += 1;
+        }
+        if rows == 0 {
+            return Ok(None);
+        }
+        self.rows_left -= rows;
+        self.batch_rows = (2 * rows).min(BATCH_ROWS_MAX);
+        let mut arrays: Vec<_> = builders.into_iter().map(Builder::finish).collect();
+        // Operators that keep a batch are charged for its capacity.
+        arrays.iter_mut().for_each(Array::shrink_to_fit);
+        let options = RecordBatchOptions::new().with_row_count(Some(rows));
+        let batch = RecordBatch::try_new_with_options(self.schema.clone(), arrays, &options);
+        batch.map(Some).map_err(Into::into).explained()
+    }
+}

@@ -1,0 +1,176 @@
+//! A table of a [`View`], as DataFusion plans with it: which key ranges to read, in how many
+//! partitions, in what order, and how many rows to expect.
+
+use std::fmt;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use datafusion::arrow::compute::SortOptions;
+use datafusion::arrow::datatypes::{Field, Schema, SchemaRef};
+use datafusion::catalog::{Session, TableProvider};
+use datafusion::common::stats::Precision;
+use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::common::{Result, Statistics};
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
+use datafusion::physical_expr::expressions::Column;
+use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr, PhysicalSortExpr};
+use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType, SchedulingType};
+use datafusion::physical_plan::statistics::StatisticsArgs;
+use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties};
+use freshet_types::database::View;
+use freshet_types::{KeyRange, Table};
+
+use super::comparable::sorts_as_stored;
+use super::{columns, ranges, scan};
+
+/// Less than this is not worth another thread.
+pub const PARTITION_BYTES_MIN: u64 = 2 << 20;
+
+/// The store estimates bytes, and the planner thinks in rows.
+const COLUMN_BYTES_GUESS: u64 = 12;
+
+#[derive(Clone)]
+pub struct StoredTable {
+    pub view: Arc<dyn View>,
+    pub table: Arc<Table>,
+}
+
+impl fmt::Debug for StoredTable {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.table.name)
+    }
+}
+
+impl StoredTable {
+    pub fn estimate_bytes(&self, ranges: &[KeyRange]) -> u64 {
+        ranges.iter().map(|range| self.view.estimate_bytes(self.table.id, range)).sum()
+    }
+
+    fn partition(&self, ranges: Vec<KeyRange>, parts: usize) -> Vec<Vec<KeyRange>> {
+        match &ranges[..] {
+            [range] if parts > 1 => {
+                self.view.split(self.table.id, range, parts).into_iter().map(|part| vec![part]).collect()
+            }
+            [_, _, ..] => ranges.chunks(ranges.len().div_ceil(parts)).map(<[_]>::to_vec).collect(),
+            _ => vec![ranges],
+        }
+    }
+
+    /// The leading key columns that are read, and that Arrow sorts as the store does.
+    fn key_order(&self, projection: &[usize]) -> Vec<PhysicalSortExpr> {
+        let sorted = |index: &usize| {
+            let column = &self.table.columns[*index];
+            let position = projection.iter().position(|read| read == index).filter(|_| sorts_as_stored(column.ty))?;
+            let ascending = SortOptions { descending: false, nulls_first: false };
+            Some(PhysicalSortExpr::new(Arc::new(Column::new(&column.name, position)), ascending))
+        };
+        self.table.primary_key.iter().map_while(sorted).collect()
+    }
+}
+
+#[async_trait]
+impl TableProvider for StoredTable {
+    fn schema(&self) -> SchemaRef {
+        let columns = self.table.columns.iter();
+        let fields = columns.map(|column| Field::new(&column.name, columns::data_type(column.ty), !column.not_null));
+        Arc::new(Schema::new(fields.collect::<Vec<_>>()))
+    }
+
+    fn table_type(&self) -> TableType {
+        TableType::Base
+    }
+
+    fn supports_filters_pushdown(&self, filters: &[&Expr]) -> Result<Vec<TableProviderFilterPushDown>> {
+        Ok(vec![TableProviderFilterPushDown::Inexact; filters.len()])
+    }
+
+    async fn scan(
+        &self,
+        session: &dyn Session,
+        projection: Option<&[usize]>,
+        filters: &[Expr],
+        limit: Option<usize>,
+    ) -> Result<Arc<dyn ExecutionPlan>> {
+        let projection = projection.map_or_else(|| (0..self.table.columns.len()).collect(), <[_]>::to_vec);
+        let schema = Arc::new(self.schema().project(&projection)?);
+        let ranges = ranges::key_ranges(&self.table, filters);
+        let bytes = self.estimate_bytes(&ranges);
+        let parts_max = if limit.is_some() { 1 } else { session.config().target_partitions() };
+        let partitions = self.partition(ranges, ((bytes / PARTITION_BYTES_MIN) as usize).clamp(1, parts_max));
+        let properties = PlanProperties::new(
+            EquivalenceProperties::new_with_orderings(schema, [self.key_order(&projection)]),
+            Partitioning::UnknownPartitioning(partitions.len()),
+            EmissionType::Incremental,
+            Boundedness::Bounded,
+        );
+        Ok(Arc::new(TableScan {
+            source: self.clone(),
+            projection,
+            partitions,
+            limit,
+            rows: (1 + bytes / (COLUMN_BYTES_GUESS * self.table.columns.len().max(1) as u64)) as usize,
+            properties: Arc::new(properties.with_scheduling_type(SchedulingType::Cooperative)),
+        }))
+    }
+}
+
+#[derive(Debug)]
+pub struct TableScan {
+    pub source: StoredTable,
+    pub projection: Vec<usize>,
+    pub partitions: Vec<Vec<KeyRange>>,
+    pub limit: Option<usize>,
+    rows: usize,
+    properties: Arc<PlanProperties>,
+}
+
+impl DisplayAs for TableScan {
+    fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let table = &self.source.table;
+        let names: Vec<_> = self.projection.iter().map(|&index| table.columns[index].name.as_str()).collect();
+        let ranges = self.partitions.concat();
+        let whole = ranges.first().is_some_and(|first| first.start.is_empty())
+            && ranges.last().is_some_and(|last| last.end.is_none())
+            && ranges.windows(2).all(|pair| pair[0].end.as_ref() == Some(&pair[1].start));
+        let keys = if whole { "all".to_owned() } else { format!("{} ranges", ranges.len()) };
+        let partitions = self.partitions.len();
+        write!(f, "TableScan: {}, columns=[{}], keys={keys}, partitions={partitions}", table.name, names.join(", "))
+    }
+}
+
+impl ExecutionPlan for TableScan {
+    fn name(&self) -> &str {
+        "TableScan"
+    }
+
+    fn properties(&self) -> &Arc<PlanProperties> {
+        &self.properties
+    }
+
+    fn children(&self) -> Vec<&Arc<dyn ExecutionPlan>> {
+        Vec::new()
+    }
+
+    fn with_new_children(self: Arc<Self>, _: Vec<Arc<dyn ExecutionPlan>>) -> Result<Arc<dyn ExecutionPlan>> {
+        Ok(self)
+    }
+
+    fn apply_expressions(
+        &self,
+        _: &mut dyn FnMut(&Arc<dyn PhysicalExpr>) -> Result<TreeNodeRecursion>,
+    ) -> Result<TreeNodeRecursion> {
+        Ok(TreeNodeRecursion::Continue)
+    }
+
+    fn statistics_from_inputs(&self, _: &[Arc<Statistics>], of: &StatisticsArgs) -> Result<Arc<Statistics>> {
+        let rows = if of.partition().is_some() { self.rows / self.partitions.len() } else { self.rows };
+        let bytes = rows * self.projection.len() * COLUMN_BYTES_GUESS as usize;
+        let unknown = Statistics::new_unknown(&self.schema());
+        Ok(Arc::new(unknown.with_num_rows(Precision::Inexact(rows)).with_total_byte_size(Precision::Inexact(bytes))))
+    }
+
+    fn execute(&self, partition: usize, _: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
+        Ok(scan::batches(self, partition))
+    }
+}
