@@ -1,0 +1,72 @@
+//! How the primary's memory is shared out.
+//!
+//! | Share | For                                                                      |
+//! |-------|--------------------------------------------------------------------------|
+//! | 1/2   | the store                                                                |
+//! | 1/8   | open transactions' changes and locks; beyond it, they grow large sooner  |
+//! | 1/64  | batches on their way to the store, and a few times that for their copies |
+//! | 1/64  | commits that are not yet applied, and a few times that for the overlay   |
+//!
+//! The rest is for sessions, code and the allocator's slack.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::PrimaryOptions;
+
+/// No batch grows further than one change past this, so each fits in a run.
+pub const BATCH_BYTES_MAX: usize = 2 << 20;
+/// What a change or a lock costs beyond its own bytes: an entry in the overlay and one in an index.
+pub const ROW_OVERHEAD_BYTES: usize = 256;
+/// Open batches are counted in these steps, so an ordinary transaction is never counted at all.
+const STEP_BYTES: usize = 16 << 10;
+
+pub fn store_bytes(options: &PrimaryOptions) -> u64 {
+    options.memory_bytes / 2
+}
+
+pub struct Budget {
+    pub large_bytes: usize,
+    /// How far the end of the WAL may be ahead of the applier before commits wait.
+    pub backlog_bytes: u64,
+    open_bytes: AtomicUsize,
+    open_bytes_max: usize,
+    in_flight: Arc<Semaphore>,
+    in_flight_bytes_max: usize,
+}
+
+impl Budget {
+    pub fn new(options: &PrimaryOptions) -> Budget {
+        let in_flight_bytes_max = (options.memory_bytes as usize / 64).clamp(1 << 20, 8 << 20);
+        Budget {
+            large_bytes: (options.large_bytes as usize).clamp(1, BATCH_BYTES_MAX),
+            backlog_bytes: (options.memory_bytes / 64).clamp(2 << 20, 16 << 20),
+            open_bytes: AtomicUsize::new(0),
+            open_bytes_max: options.memory_bytes as usize / 8,
+            in_flight: Arc::new(Semaphore::new(in_flight_bytes_max)),
+            in_flight_bytes_max,
+        }
+    }
+
+    /// Notes that a transaction which was counted at `counted` bytes now takes `bytes`. Returns whether
+    /// it must hand them on to keep all transactions within their share.
+    pub fn recount(&self, counted: &mut usize, bytes: usize) -> bool {
+        let bytes = bytes - bytes % STEP_BYTES;
+        let before = std::mem::replace(counted, bytes);
+        if bytes > before {
+            return self.open_bytes.fetch_add(bytes - before, Ordering::Relaxed) >= self.open_bytes_max;
+        }
+        if bytes < before {
+            self.open_bytes.fetch_sub(before - bytes, Ordering::Relaxed);
+        }
+        false
+    }
+
+    /// Waits, first come first served, for room to send a batch on its way.
+    pub async fn admit(&self, batch_bytes: usize) -> OwnedSemaphorePermit {
+        let permits = batch_bytes.min(self.in_flight_bytes_max) as u32;
+        self.in_flight.clone().acquire_many_owned(permits).await.expect("the semaphore is never closed")
+    }
+}

@@ -1,0 +1,70 @@
+//! Locks on rows and on tables, and the search for deadlocks among those who wait for them.
+//!
+//! A row lock is in one of two places: an entry in the [overlay](rows), or an open large
+//! transaction's version in the store. It moves from the first to the second, and is in both for a
+//! moment. A locker looks in the same order, so it cannot miss one that is moving.
+
+pub mod deadlock;
+pub mod rows;
+pub mod tables;
+
+use std::hash::{BuildHasher, Hash, Hasher};
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use freshet_types::{Change, TableId};
+use parking_lot::Mutex;
+use rustc_hash::FxBuildHasher;
+use smallvec::SmallVec;
+
+use crate::transaction::WriteSet;
+
+/// Never used twice while the node runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct LockerId(pub u64);
+
+/// The part of a transaction that others can see.
+pub struct Locker {
+    pub id: LockerId,
+    pub writes: Mutex<WriteSet>,
+    committing: AtomicBool,
+}
+
+impl Locker {
+    pub fn new(id: LockerId) -> Locker {
+        Locker { id, writes: Mutex::default(), committing: AtomicBool::new(false) }
+    }
+
+    /// Set before the commit gets its place in the log. Its rows then appear one by one, so whoever
+    /// finds one still locked must wait for it, even if an uncommitted write would be no concern.
+    pub fn start_committing(&self) {
+        self.committing.store(true, Ordering::SeqCst);
+    }
+
+    pub fn is_committing(&self) -> bool {
+        self.committing.load(Ordering::SeqCst)
+    }
+}
+
+/// A table and a key, hashed once for all the maps that they are looked up in.
+#[derive(Clone, PartialEq, Eq)]
+pub struct RowId {
+    pub hash: u64,
+    pub table: TableId,
+    pub key: SmallVec<[u8; 16]>,
+}
+
+impl RowId {
+    pub fn new(table: TableId, key: &[u8]) -> RowId {
+        RowId { hash: FxBuildHasher.hash_one((table, key)), table, key: SmallVec::from_slice(key) }
+    }
+
+    pub fn of(change: &Change) -> RowId {
+        RowId::new(change.table, change.key)
+    }
+}
+
+impl Hash for RowId {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        state.write_u64(self.hash);
+    }
+}

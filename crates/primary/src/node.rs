@@ -1,0 +1,127 @@
+//! What the sessions and tasks of one primary share.
+
+use std::ops::Deref;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use freshet_log::{Env, LogHandle};
+use freshet_store::Store;
+use freshet_types::{DatabaseId, Fault, Lsn};
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+
+use crate::PrimaryOptions;
+use crate::budget::Budget;
+use crate::catalog::Catalog;
+use crate::large::LargeTransactions;
+use crate::locks::deadlock::WaitsFor;
+use crate::locks::rows::Overlay;
+use crate::locks::tables::TableLocks;
+use crate::locks::{Locker, LockerId};
+use crate::pace::Pace;
+use crate::stager::Stagers;
+use crate::wal::Wal;
+use crate::watermark::Watermark;
+
+pub struct Node {
+    pub env: Env,
+    pub options: PrimaryOptions,
+    pub database: DatabaseId,
+
+    pub wal: Wal,
+    pub log: LogHandle,
+    pub durable: Watermark,
+    /// The same position, for those who follow every move of it.
+    pub durable_feed: watch::Sender<Lsn>,
+    pub store: Store,
+    /// Every record through here has had its effect on the store, except that runs are staged later.
+    pub applied: Arc<Watermark>,
+
+    pub overlay: Overlay,
+    pub table_locks: TableLocks,
+    pub waits_for: WaitsFor,
+    pub catalog: Catalog,
+
+    pub large: LargeTransactions,
+    pub stagers: Stagers,
+    pub budget: Budget,
+    pub pace: Pace,
+
+    pub halted: CancellationToken,
+    /// The end of the WAL after recovery, which no other start shares.
+    started_at: Lsn,
+    hidden_keys: AtomicU64,
+    lockers: AtomicU64,
+}
+
+impl Node {
+    /// The store must have applied the whole log.
+    pub fn new(
+        env: &Env,
+        options: PrimaryOptions,
+        database: DatabaseId,
+        log: LogHandle,
+        store: Store,
+        stagers: Stagers,
+    ) -> Result<Node, Fault> {
+        let end = log.end();
+        let applied = Arc::new(Watermark::new(end));
+        Ok(Node {
+            env: env.clone(),
+            database,
+            wal: Wal::new(end),
+            log,
+            durable: Watermark::new(end),
+            durable_feed: watch::Sender::new(end),
+            overlay: Overlay::new(applied.clone()),
+            applied,
+            table_locks: TableLocks::new(),
+            waits_for: WaitsFor::default(),
+            catalog: Catalog::load(&store.snapshot())?,
+            store,
+            large: LargeTransactions::default(),
+            stagers,
+            budget: Budget::new(&options),
+            options,
+            pace: Pace::default(),
+            halted: CancellationToken::new(),
+            started_at: end,
+            hidden_keys: AtomicU64::new(0),
+            lockers: AtomicU64::new(0),
+        })
+    }
+
+    pub fn new_locker(&self) -> Arc<Locker> {
+        Arc::new(Locker::new(LockerId(self.lockers.fetch_add(1, Ordering::Relaxed))))
+    }
+
+    /// Above every key given before, in this life of the node or an earlier one.
+    pub fn new_hidden_key(&self) -> Vec<u8> {
+        [self.started_at.0.to_be_bytes(), self.hidden_keys.fetch_add(1, Ordering::Relaxed).to_be_bytes()].concat()
+    }
+
+    pub fn running(self: &Arc<Node>) -> Running {
+        Running(self.clone())
+    }
+}
+
+/// A task's hold on the node. The node cannot work without any of its tasks, so when one ends, for
+/// whatever reason, everything that waits fails.
+pub struct Running(Arc<Node>);
+
+impl Deref for Running {
+    type Target = Node;
+
+    fn deref(&self) -> &Node {
+        &self.0
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.wal.close();
+        self.durable.close();
+        self.applied.close();
+        self.halted.cancel();
+    }
+}

@@ -1,0 +1,251 @@
+//! What a transaction has done to rows, and how that is committed or undone.
+//!
+//! A row lock is either *bare* or stands for a change. A bare lock becomes a change of its own,
+//! [`Op::Lock`], at a savepoint or when there are too many; the usual lock that is followed by a
+//! write never does. So undoing changes is all that it takes to free exactly the right locks, in
+//! memory and in the store alike.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use freshet_types::change::{KEY_BYTES_MAX, ROW_BYTES_MAX, positioned};
+use freshet_types::database::Savepoint;
+use freshet_types::{Checksum, Fault, Lsn, Op, SqlError, SqlResult, SqlState, Xid};
+use rustc_hash::FxHashSet;
+use tokio::sync::OwnedSemaphorePermit;
+
+use super::stream::Stream;
+use crate::budget::{BATCH_BYTES_MAX, ROW_OVERHEAD_BYTES};
+use crate::locks::rows::{Committed, Ticket};
+use crate::locks::{Locker, RowId};
+use crate::node::Node;
+
+const BATCHES_IN_FLIGHT_MAX: usize = 8;
+/// What a lock is taken to weigh, in deciding whether there are too many bare ones.
+const LOCK_BYTES: usize = 64;
+
+pub struct Changes {
+    pub node: Arc<Node>,
+    pub locker: Arc<Locker>,
+    bare_locks: FxHashSet<RowId>,
+    /// Once the transaction is large.
+    stream: Option<Stream>,
+    /// Of all the changes that survive.
+    checksum: Checksum,
+    open_bytes: usize,
+    open_count: usize,
+    /// What the node's budget has this transaction down for.
+    counted_bytes: usize,
+    /// The node's budget has asked for the open batch to go.
+    over_budget: bool,
+}
+
+impl Changes {
+    pub fn new(node: Arc<Node>) -> Changes {
+        Changes {
+            locker: node.new_locker(),
+            node,
+            bare_locks: FxHashSet::default(),
+            stream: None,
+            checksum: Checksum::default(),
+            open_bytes: 0,
+            open_count: 0,
+            counted_bytes: 0,
+            over_budget: false,
+        }
+    }
+
+    pub fn xid(&self) -> Option<Xid> {
+        self.stream.as_ref().map(|stream| stream.large.xid)
+    }
+
+    pub fn keep(&mut self, ticket: Ticket) {
+        self.bare_locks.insert(ticket.keep());
+    }
+
+    /// If the row's lock is bare, the caller must now write the row.
+    pub fn take_bare_lock(&mut self, row: &RowId) -> bool {
+        self.bare_locks.remove(row)
+    }
+
+    /// The row must be locked, and pass [`check_size`].
+    pub fn push(&mut self, id: &RowId, op: Op, row: &[u8]) {
+        let writes = self.locker.writes.lock();
+        let mut batch = writes.open.write();
+        let encoded = batch.push(id, op, row);
+        self.checksum += Checksum::of(encoded).expect("a batch holds what it encoded");
+        self.open_bytes += encoded.len();
+        self.open_count += 1;
+    }
+
+    /// How much may be written before [`Changes::make_room`] is due.
+    pub fn room_bytes(&self) -> usize {
+        self.node.budget.large_bytes.saturating_sub(self.open_bytes)
+    }
+
+    /// To be called before more locks are taken: those taken so far are not about to be written.
+    pub async fn make_room_for_locks(&mut self) -> Result<(), Fault> {
+        self.recount();
+        if self.over_budget || self.bare_locks.len() * LOCK_BYTES >= self.node.budget.large_bytes {
+            self.log_bare_locks()?;
+        }
+        self.make_room().await
+    }
+
+    /// Sends a full batch on its way, as soon as every throttle allows.
+    pub async fn make_room(&mut self) -> Result<(), Fault> {
+        self.recount();
+        if !self.over_budget && self.room_bytes() > 0 {
+            return Ok(());
+        }
+        if let Some(stream) = &mut self.stream {
+            stream.drain_to(BATCHES_IN_FLIGHT_MAX - 1).await?;
+        }
+        let node = &self.node;
+        let admitted = async {
+            let room = node.budget.admit(self.open_bytes + self.open_count * LOCK_BYTES).await;
+            node.store.admit_bulk().await;
+            node.pace.admit(&node.wal).await;
+            room
+        };
+        let room = node.halted.run_until_cancelled(admitted).await.ok_or(Fault::Stopping)?;
+        self.send_batch(Some(room))
+    }
+
+    /// Returns how many bytes of changes there are, and their checksum.
+    pub fn savepoint(&mut self) -> (u64, Checksum) {
+        // This fails only once the log is closed, and then the transaction can never commit.
+        let _ = self.log_bare_locks();
+        (self.sent_bytes() + self.open_bytes as u64, self.checksum)
+    }
+
+    pub async fn rollback_to(&mut self, savepoint: Savepoint) -> Result<(), Fault> {
+        if let Some(stream) = self.stream.as_mut().filter(|stream| savepoint.change_bytes < stream.sent_bytes) {
+            stream.drain_to(0).await?;
+            stream.cut(&self.node, savepoint)?;
+        }
+        let kept_bytes = (savepoint.change_bytes - self.sent_bytes()) as usize;
+        assert!(kept_bytes <= self.open_bytes, "the savepoint was voided by an earlier rollback");
+        let freed = {
+            let mut writes = self.locker.writes.lock();
+            let freed = writes.truncate(kept_bytes);
+            (self.open_bytes, self.open_count) = (kept_bytes, writes.open.read().count());
+            freed
+        };
+        self.checksum = savepoint.checksum;
+        for row in freed.into_iter().chain(std::mem::take(&mut self.bare_locks)) {
+            self.node.overlay.release(&row, self.locker.id);
+        }
+        self.recount();
+        self.node.applied.reached(self.stream.as_ref().map_or(Lsn::ZERO, |stream| stream.last_cut)).await
+    }
+
+    /// Returns the commit LSN, or `None` if there was nothing to log. Never waits after logging.
+    pub async fn commit(&mut self) -> Result<Option<Lsn>, Fault> {
+        if self.stream.is_none() {
+            return self.commit_small().await;
+        }
+        self.send_batch(None)?;
+        let stream = self.stream.as_mut().expect("the transaction is large");
+        stream.drain_to(0).await?;
+        self.locker.start_committing();
+        self.node.wal.commit_large(stream.large.xid, self.checksum).map(Some)
+    }
+
+    async fn commit_small(&mut self) -> Result<Option<Lsn>, Fault> {
+        if self.open_count == 0 {
+            return Ok(None);
+        }
+        let node = &self.node;
+        node.applied.reached(Lsn(node.wal.end().0.saturating_sub(node.budget.backlog_bytes))).await?;
+
+        let (mut changes, mut locks) = (Vec::with_capacity(self.open_bytes), Vec::new());
+        for change in self.locker.writes.lock().open.read().changes() {
+            match change.op {
+                Op::Lock => locks.push(RowId::of(&change)),
+                _ => change.encode(&mut changes),
+            }
+        }
+        if changes.is_empty() {
+            return Ok(None);
+        }
+        let changes = Bytes::from(changes);
+        let in_order = positioned(Lsn::ZERO, &changes).collect::<Result<Vec<_>, _>>()?;
+
+        self.locker.start_committing();
+        let at = node.wal.commit_small(changes.clone())?;
+        // Backwards, so that a row's last change is the one that finds it still held.
+        let start = Lsn(at.0 - changes.len() as u64 - 1);
+        for (offset, change) in in_order.iter().rev() {
+            let version =
+                Committed { at, position: start + offset.0, op: change.op, row: changes.slice_ref(change.row) };
+            node.overlay.commit(&RowId::of(change), self.locker.id, version);
+        }
+        self.bare_locks.extend(locks);
+        self.open_count = 0;
+        Ok(Some(at))
+    }
+
+    /// Rolls back whatever has not been committed, and frees every lock.
+    pub fn abandon(&mut self) {
+        let node = &self.node;
+        if let Some(xid) = self.xid() {
+            node.wal.abort(xid);
+        }
+        if self.open_count > 0 || self.stream.is_some() {
+            let writes = self.locker.writes.lock().clone();
+            for batch in writes.batches() {
+                batch.read().changes().for_each(|change| node.overlay.release(&RowId::of(&change), self.locker.id));
+            }
+        }
+        self.bare_locks.iter().for_each(|row| node.overlay.release(row, self.locker.id));
+        node.budget.recount(&mut self.counted_bytes, 0);
+    }
+
+    fn log_bare_locks(&mut self) -> Result<(), Fault> {
+        let mut outcome = Ok(());
+        for row in std::mem::take(&mut self.bare_locks) {
+            self.push(&row, Op::Lock, &[]);
+            if self.open_bytes >= BATCH_BYTES_MAX {
+                outcome = self.send_batch(None);
+            }
+        }
+        outcome
+    }
+
+    fn send_batch(&mut self, room: Option<OwnedSemaphorePermit>) -> Result<(), Fault> {
+        self.over_budget = false;
+        if self.open_count == 0 {
+            return Ok(());
+        }
+        let stream = match &mut self.stream {
+            Some(stream) => stream,
+            small => small.insert(Stream::begin(&self.node, &self.locker)?),
+        };
+        let batch = self.locker.writes.lock().seal();
+        stream.send(&self.node, batch, room);
+        (self.open_bytes, self.open_count) = (0, 0);
+        self.recount();
+        Ok(())
+    }
+
+    fn sent_bytes(&self) -> u64 {
+        self.stream.as_ref().map_or(0, |stream| stream.sent_bytes)
+    }
+
+    fn recount(&mut self) {
+        // A batch's bytes may have up to twice the room that they use.
+        let bytes = 2 * self.open_bytes + (self.open_count + self.bare_locks.len()) * ROW_OVERHEAD_BYTES;
+        self.over_budget |= self.node.budget.recount(&mut self.counted_bytes, bytes);
+    }
+}
+
+pub fn check_size(key: &[u8], row: &[u8]) -> SqlResult<()> {
+    for (what, bytes, limit) in [("key", key.len(), KEY_BYTES_MAX), ("row", row.len(), ROW_BYTES_MAX)] {
+        if bytes > limit {
+            let message = format!("a {what} of {bytes} bytes is too big: the limit is {limit}");
+            return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,214 @@
+//! One transaction, as its session drives it.
+//!
+//! It starts small: its changes stay in memory, its locks in the overlay, and the log hears of it only
+//! at commit. When its batch fills it grows large, and from then on sends each full batch to the log
+//! and the store, so that it never holds more than a few, and has nothing left to copy at commit.
+//!
+//! Every await leaves the transaction in a state from which `rollback_to` and `drop` free exactly
+//! what it holds, and `drop` never waits.
+
+mod changes;
+mod rows;
+mod stream;
+mod survey;
+mod tables;
+mod view;
+mod write_set;
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use freshet_store::Snapshot;
+use freshet_types::database::{Isolation, KeyedRow, Qualifies, Savepoint, TableLock, Transaction, View, Writer};
+use freshet_types::{Lsn, Op, SqlError, SqlResult, SqlState, Table, TableId};
+pub use write_set::{SharedBatch, WriteSet};
+
+use self::changes::{Changes, check_size};
+use self::rows::{Candidate, Seen};
+use self::tables::TableSteps;
+use crate::locks::RowId;
+use crate::node::Node;
+
+pub struct OpenTransaction {
+    isolation: Isolation,
+    /// Under REPEATABLE READ, from the first statement on.
+    snapshot: Option<Snapshot>,
+    rests_on: Lsn,
+    changes: Changes,
+    tables: TableSteps,
+}
+
+impl OpenTransaction {
+    pub fn new(node: Arc<Node>, isolation: Isolation) -> OpenTransaction {
+        let (changes, tables) = (Changes::new(node), TableSteps::default());
+        OpenTransaction { isolation, snapshot: None, rests_on: Lsn::ZERO, changes, tables }
+    }
+
+    async fn statement_snapshot(&mut self, after: Lsn) -> SqlResult<Snapshot> {
+        if let Some(snapshot) = &self.snapshot {
+            return Ok(snapshot.clone());
+        }
+        let snapshot = self.snapshot_after(after).await?;
+        if self.isolation == Isolation::RepeatableRead {
+            self.snapshot = Some(snapshot.clone());
+        }
+        Ok(snapshot)
+    }
+
+    async fn snapshot_after(&self, after: Lsn) -> SqlResult<Snapshot> {
+        let node = &self.changes.node;
+        node.applied.reached(node.durable.get().max(after).max(self.rests_on)).await?;
+        Ok(node.store.snapshot())
+    }
+
+    /// A writer is not told its session's last commit, so its snapshot takes in everyone's.
+    async fn fix_snapshot(&mut self) -> SqlResult<()> {
+        if self.isolation == Isolation::RepeatableRead && self.snapshot.is_none() {
+            self.statement_snapshot(self.changes.node.wal.last_commit()).await?;
+        }
+        Ok(())
+    }
+
+    fn with_own_writes(&self, snapshot: Snapshot) -> Arc<dyn View> {
+        view::view(snapshot, self.changes.xid(), &self.changes.locker.writes.lock())
+    }
+
+    /// The name must be locked.
+    fn definition(&mut self, name: &str) -> SqlResult<Option<Arc<Table>>> {
+        if let Some(own) = self.tables.defined(name) {
+            return Ok(own);
+        }
+        let (table, defined_at) = self.changes.node.catalog.get(name);
+        self.rests_on = self.rests_on.max(defined_at);
+        if table.is_some() && self.snapshot.as_ref().is_some_and(|snapshot| defined_at > snapshot.lsn()) {
+            let message = format!("could not serialize access: table \"{name}\" was redefined concurrently");
+            return Err(SqlError::new(SqlState::SERIALIZATION_FAILURE, message).with_hint("Run the transaction again."));
+        }
+        Ok(table)
+    }
+}
+
+#[async_trait]
+impl Transaction for OpenTransaction {
+    async fn view(&mut self, after: Lsn) -> SqlResult<Arc<dyn View>> {
+        let snapshot = self.statement_snapshot(after).await?;
+        Ok(self.with_own_writes(snapshot))
+    }
+
+    fn writer(&mut self) -> SqlResult<&mut dyn Writer> {
+        Ok(self)
+    }
+
+    fn savepoint(&mut self) -> Savepoint {
+        let (change_bytes, checksum) = self.changes.savepoint();
+        Savepoint { change_bytes, checksum, table_steps: self.tables.count() }
+    }
+
+    async fn rollback_to(&mut self, savepoint: Savepoint) -> SqlResult<()> {
+        self.changes.rollback_to(savepoint).await?;
+        self.tables.truncate(&self.changes.node, savepoint.table_steps);
+        Ok(())
+    }
+
+    fn rests_on(&self) -> Lsn {
+        self.rests_on
+    }
+
+    async fn commit(mut self: Box<Self>) -> SqlResult<Lsn> {
+        let Some(at) = self.changes.commit().await? else { return Ok(self.rests_on) };
+        self.tables.commit(&self.changes.node, at);
+        Ok(at)
+    }
+}
+
+#[async_trait]
+impl Writer for OpenTransaction {
+    async fn lock_table(&mut self, name: &str, lock: TableLock) -> SqlResult<Option<Arc<Table>>> {
+        self.fix_snapshot().await?;
+        if !self.tables.holds(name, lock) {
+            let node = &self.changes.node;
+            self.tables.lock(node, self.changes.locker.id, name, lock).await?;
+            if lock == TableLock::Exclusive {
+                // The table's last writers let go before their commits were durable.
+                self.rests_on = self.rests_on.max(node.wal.last_commit());
+            }
+        }
+        self.definition(name)
+    }
+
+    async fn define_table(&mut self, name: &str, table: Option<Table>) -> SqlResult<()> {
+        let (key, row) = (Table::catalog_key(name), table.as_ref().map(Table::to_catalog_row).unwrap_or_default());
+        check_size(&key, &row)?;
+        let op = match (self.definition(name)?, &table) {
+            (None, None) => return Ok(()),
+            (None, Some(_)) => Op::Insert,
+            (Some(_), Some(_)) => Op::Update,
+            (Some(_), None) => Op::Delete,
+        };
+        self.tables.define(name, table.map(Arc::new));
+        self.changes.push(&RowId::new(TableId::CATALOG, &key), op, &row);
+        Ok(self.changes.make_room().await?)
+    }
+
+    async fn newest_view(&mut self) -> SqlResult<Arc<dyn View>> {
+        let snapshot = self.snapshot_after(Lsn::ZERO).await?;
+        Ok(self.with_own_writes(snapshot))
+    }
+
+    fn new_table_id(&mut self) -> SqlResult<TableId> {
+        let node = &self.changes.node;
+        Ok(TableId(node.wal.heartbeat(node.env.clock.now())?.0))
+    }
+
+    fn new_hidden_key(&mut self) -> Vec<u8> {
+        self.changes.node.new_hidden_key()
+    }
+
+    async fn lock_key(&mut self, table: TableId, key: &[u8], qualifies: Qualifies<'_>) -> SqlResult<Option<KeyedRow>> {
+        self.fix_snapshot().await?;
+        let mut candidate = Candidate { key: key.to_vec(), seen: Seen::Nothing, row: None, follow: false };
+        if let Some(snapshot) = self.snapshot.clone() {
+            let view = self.with_own_writes(snapshot);
+            match view.get(table, key)? {
+                Some(row) if qualifies(&row)? => (candidate.seen, candidate.row) = (Seen::AsOf(view.lsn()), Some(row)),
+                _ => return Ok(None),
+            }
+        }
+        Ok(self.lock_candidates(table, [candidate].into(), qualifies).await?.pop())
+    }
+
+    async fn lock_rows(
+        &mut self,
+        table: TableId,
+        seen: Lsn,
+        rows: Vec<KeyedRow>,
+        qualifies: Qualifies<'_>,
+    ) -> SqlResult<Vec<KeyedRow>> {
+        let candidate = |KeyedRow { key, row }| Candidate { key, seen: Seen::AsOf(seen), row: Some(row), follow: true };
+        self.lock_candidates(table, rows.into_iter().map(candidate).collect(), qualifies).await
+    }
+
+    async fn insert(&mut self, table: TableId, rows: &[KeyedRow]) -> SqlResult<Vec<usize>> {
+        self.insert_rows(table, rows).await
+    }
+
+    async fn update(&mut self, table: TableId, rows: &[KeyedRow]) -> SqlResult<()> {
+        self.update_rows(table, rows).await
+    }
+
+    async fn delete(&mut self, table: TableId, key: &[u8], moved_to: Option<&[u8]>) -> SqlResult<()> {
+        let (id, moved_to) = (RowId::new(table, key), moved_to.unwrap_or_default());
+        check_size(moved_to, &[])?;
+        self.changes.take_bare_lock(&id);
+        self.changes.push(&id, Op::Delete, moved_to);
+        Ok(self.changes.make_room().await?)
+    }
+}
+
+impl Drop for OpenTransaction {
+    fn drop(&mut self) {
+        // The abort takes its place in the log before anyone else can write these tables.
+        self.changes.abandon();
+        self.tables.truncate(&self.changes.node, 0);
+    }
+}

@@ -1,0 +1,226 @@
+//! Locking and writing rows by PostgreSQL's rules.
+//!
+//! - Only the committed state of a row decides whether it is wanted, so an UPDATE neither sees nor
+//!   waits for another's insert.
+//! - If a wanted row has changed by the time it is locked, READ COMMITTED asks the WHERE clause again.
+//!   It follows a row to a new key, and leaves one that was deleted, even if another has its key now.
+//!   REPEATABLE READ fails instead.
+//! - An insert waits for another's write of its key, but not for a mere lock.
+//!
+//! Rows are surveyed a window at a time. A wait ends the window, and the next starts small again.
+
+use std::collections::VecDeque;
+
+use freshet_types::database::{KeyedRow, Qualifies};
+use freshet_types::{Lsn, Op, SqlError, SqlResult, SqlState, TableId};
+
+use super::OpenTransaction;
+use super::changes::check_size;
+use super::survey::{Hold, Sight, Surveyor};
+use crate::locks::RowId;
+
+const WINDOW_ROWS_MAX: usize = 512;
+
+/// A row that a statement wants to lock.
+pub struct Candidate {
+    pub key: Vec<u8>,
+    pub seen: Seen,
+    /// The row as it then was, if it qualified at this key.
+    pub row: Option<Vec<u8>>,
+    /// Whether the statement would still want it at another key.
+    pub follow: bool,
+}
+
+/// What the statement has seen of a row.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Seen {
+    Nothing,
+    /// Its state as of this commit.
+    AsOf(Lsn),
+    /// The version at this position.
+    Version(Lsn),
+}
+
+enum Verdict {
+    Lock(Vec<u8>),
+    /// As in PostgreSQL, a row that has ceased to qualify stays locked.
+    LockAndSkip,
+    Skip,
+    Wait,
+    /// The candidate now names its new key.
+    Moved,
+}
+
+impl OpenTransaction {
+    pub(super) async fn lock_candidates(
+        &mut self,
+        table: TableId,
+        mut candidates: VecDeque<Candidate>,
+        qualifies: Qualifies<'_>,
+    ) -> SqlResult<Vec<KeyedRow>> {
+        self.changes.make_room_for_locks().await?;
+        let node = self.changes.node.clone();
+        let surveyor = Surveyor { node: &node, locker: self.changes.locker.clone(), table };
+        let (mut locked, mut window, mut granted) = (Vec::with_capacity(candidates.len()), WINDOW_ROWS_MAX, None);
+        while !candidates.is_empty() {
+            let keys = candidates.iter().take(window).map(|candidate| &candidate.key[..]);
+            let mut obstacle = None;
+            for mut sight in surveyor.survey(self.changes.xid(), keys, granted.take())? {
+                let verdict = self.judge(&mut candidates[0], &mut sight, qualifies)?;
+                match (&verdict, sight.hold) {
+                    (Verdict::Lock(_) | Verdict::LockAndSkip, Hold::Taken(ticket)) => self.changes.keep(ticket),
+                    (Verdict::Wait, Hold::Blocked(blocker)) => obstacle = Some((blocker, sight.id)),
+                    _ => {}
+                }
+                if matches!(verdict, Verdict::Wait | Verdict::Moved) {
+                    window = 0;
+                    break;
+                }
+                let key = candidates.pop_front().expect("each sight has its candidate").key;
+                if let Verdict::Lock(row) = verdict {
+                    locked.push(KeyedRow { key, row });
+                }
+            }
+            if let Some((blocker, row)) = obstacle {
+                granted = blocker.wait(&node, &surveyor.locker, row).await?;
+            }
+            window = (window * 2).clamp(1, WINDOW_ROWS_MAX);
+        }
+        Ok(locked)
+    }
+
+    fn judge(&mut self, candidate: &mut Candidate, sight: &mut Sight, qualifies: Qualifies) -> SqlResult<Verdict> {
+        if let Some((op, row)) = sight.own.take() {
+            // A write that the statement has not seen is the statement's own, and once is enough.
+            let wanted = op != Op::Delete
+                && if candidate.seen == Seen::Nothing {
+                    qualifies(&row)?
+                } else {
+                    candidate.row.as_ref() == Some(&row)
+                };
+            return Ok(if wanted { Verdict::Lock(row) } else { Verdict::Skip });
+        }
+        let blocked = match &sight.hold {
+            Hold::Blocked(blocker) if blocker.is_committing() => return Ok(Verdict::Wait),
+            hold => matches!(hold, Hold::Blocked(_)),
+        };
+        let Some(newest) = &sight.committed else { return Ok(Verdict::Skip) };
+        self.rests_on = self.rests_on.max(newest.at);
+
+        let changed = match candidate.seen {
+            Seen::Nothing if newest.op == Op::Delete || !qualifies(&newest.row)? => return Ok(Verdict::Skip),
+            Seen::Nothing => {
+                (candidate.seen, candidate.row) = (Seen::Version(newest.position), Some(newest.row.to_vec()));
+                false
+            }
+            Seen::AsOf(commit) => newest.at > commit,
+            Seen::Version(position) => newest.position != position,
+        };
+        if changed && self.snapshot.is_some() {
+            let message = "could not serialize access due to concurrent update";
+            return Err(SqlError::new(SqlState::SERIALIZATION_FAILURE, message).with_hint("Run the transaction again."));
+        }
+        Ok(match newest.op {
+            Op::Delete if candidate.follow && !newest.row.is_empty() => {
+                (candidate.key, candidate.seen, candidate.row) = (newest.row.to_vec(), Seen::AsOf(newest.at), None);
+                Verdict::Moved
+            }
+            Op::Delete => Verdict::Skip,
+            Op::Insert if changed => Verdict::Skip,
+            _ if blocked => Verdict::Wait,
+            _ => match candidate.row.take() {
+                Some(row) if !changed => Verdict::Lock(row),
+                _ if qualifies(&newest.row)? => Verdict::Lock(newest.row.to_vec()),
+                _ => Verdict::LockAndSkip,
+            },
+        })
+    }
+
+    pub(super) async fn insert_rows(&mut self, table: TableId, rows: &[KeyedRow]) -> SqlResult<Vec<usize>> {
+        rows.iter().try_for_each(|row| check_size(&row.key, &row.row))?;
+        let node = self.changes.node.clone();
+        let surveyor = Surveyor { node: &node, locker: self.changes.locker.clone(), table };
+        let (mut duplicates, mut next, mut window, mut granted) = (Vec::new(), 0, WINDOW_ROWS_MAX, None);
+        while next < rows.len() {
+            let keys = self.window(&rows[next..], window).iter().map(|row| &row.key[..]);
+            let mut obstacle = None;
+            for sight in surveyor.survey(self.changes.xid(), keys, granted.take())? {
+                let exists = self.exists(&sight);
+                match sight.hold {
+                    Hold::Blocked(holder) if !exists || holder.is_committing() || holder.has_written(&sight.id) => {
+                        (obstacle, window) = (Some((holder, sight.id)), 0);
+                        break;
+                    }
+                    _ if exists => duplicates.push(next),
+                    Hold::Taken(ticket) => self.changes.push(&ticket.keep(), Op::Insert, &rows[next].row),
+                    _ => self.changes.push(&sight.id, Op::Insert, &rows[next].row),
+                }
+                next += 1;
+            }
+            self.changes.make_room().await?;
+            if let Some((blocker, row)) = obstacle {
+                granted = blocker.wait(&node, &surveyor.locker, row).await?;
+            }
+            window = (window * 2).clamp(1, WINDOW_ROWS_MAX);
+        }
+        Ok(duplicates)
+    }
+
+    fn exists(&mut self, sight: &Sight) -> bool {
+        // An earlier row of the same window may have had this key.
+        let own = matches!(sight.hold, Hold::Mine).then(|| self.changes.locker.writes.lock().last_op(&sight.id));
+        let own = own.flatten().filter(|&op| op != Op::Lock).or(sight.own.as_ref().map(|(op, _)| *op));
+        let newest = own.or_else(|| {
+            let newest = sight.committed.as_ref()?;
+            self.rests_on = self.rests_on.max(newest.at);
+            Some(newest.op)
+        });
+        newest.is_some_and(|op| op != Op::Delete)
+    }
+
+    pub(super) async fn update_rows(&mut self, table: TableId, mut rows: &[KeyedRow]) -> SqlResult<()> {
+        rows.iter().try_for_each(|row| check_size(&row.key, &row.row))?;
+        while !rows.is_empty() {
+            let window = self.window(rows, WINDOW_ROWS_MAX);
+            rows = &rows[window.len()..];
+            // A bare lock says that the row is written for the first time, which is the usual case.
+            let mut again = Vec::new();
+            for row in window {
+                let id = RowId::new(table, &row.key);
+                if self.changes.take_bare_lock(&id) {
+                    self.changes.push(&id, Op::Update, &row.row);
+                } else {
+                    again.push(row);
+                }
+            }
+            if !again.is_empty() {
+                self.update_again(table, &again)?;
+            }
+            self.changes.make_room().await?;
+        }
+        Ok(())
+    }
+
+    /// To others, a row that was inserted and then updated is still a new row.
+    fn update_again(&mut self, table: TableId, rows: &[&KeyedRow]) -> SqlResult<()> {
+        let node = self.changes.node.clone();
+        let surveyor = Surveyor { node: &node, locker: self.changes.locker.clone(), table };
+        let sights = surveyor.survey(self.changes.xid(), rows.iter().map(|row| &row.key[..]), None)?;
+        for (sight, row) in sights.iter().zip(rows) {
+            assert!(matches!(sight.hold, Hold::Mine), "a row is locked before it is updated");
+            let op = if matches!(sight.own, Some((Op::Insert, _))) { Op::Insert } else { Op::Update };
+            self.changes.push(&sight.id, op, &row.row);
+        }
+        Ok(())
+    }
+
+    /// As many rows, up to `count`, as can be written before room has to be made again.
+    fn window<'r>(&self, rows: &'r [KeyedRow], count: usize) -> &'r [KeyedRow] {
+        let mut room = self.changes.room_bytes();
+        let filled = rows.iter().take(count).position(|row| {
+            room = room.saturating_sub(row.key.len() + row.row.len());
+            room == 0
+        });
+        &rows[..filled.map_or(count.min(rows.len()), |last| last + 1)]
+    }
+}

@@ -1,0 +1,73 @@
+//! The table locks that a transaction holds and the definitions that it has made, as a list of steps.
+//! A savepoint is a length of that list.
+
+use std::sync::Arc;
+
+use freshet_types::database::TableLock;
+use freshet_types::{Lsn, SqlResult, Table};
+
+use crate::locks::LockerId;
+use crate::locks::deadlock::{self, Wanted};
+use crate::locks::tables::{Behind, Request};
+use crate::node::Node;
+
+enum Step {
+    /// Noted before the lock is granted, so that a wait that is given up is released like a lock.
+    Lock(Request),
+    Define(String, Option<Arc<Table>>),
+}
+
+#[derive(Default)]
+pub struct TableSteps(Vec<Step>);
+
+impl TableSteps {
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn holds(&self, name: &str, lock: TableLock) -> bool {
+        let covers = |held: &Request| *held.name == *name && (held.lock == lock || held.lock == TableLock::Exclusive);
+        self.0.iter().any(|step| matches!(step, Step::Lock(held) if covers(held)))
+    }
+
+    pub async fn lock(&mut self, node: &Node, locker: LockerId, name: &str, lock: TableLock) -> SqlResult<()> {
+        let request = Request { locker, name: name.into(), lock };
+        self.0.push(Step::Lock(request.clone()));
+        if node.table_locks.try_lock(&request, Behind::HoldersAndQueue) {
+            return Ok(());
+        }
+        deadlock::wait(node, locker, Wanted::Table(request.clone()), node.table_locks.lock(&request)).await
+    }
+
+    pub fn define(&mut self, name: &str, table: Option<Arc<Table>>) {
+        assert!(self.holds(name, TableLock::Exclusive), "a name is locked before it is defined");
+        self.0.push(Step::Define(name.to_owned(), table));
+    }
+
+    /// The transaction's own definition of the name, if it has made one.
+    pub fn defined(&self, name: &str) -> Option<Option<Arc<Table>>> {
+        self.definitions().rfind(|&(defined, _)| defined == name).map(|(_, table)| table.cloned())
+    }
+
+    pub fn commit(&self, node: &Node, at: Lsn) {
+        let definitions: Vec<_> = self.definitions().collect();
+        if !definitions.is_empty() {
+            node.catalog.define(&definitions, at);
+        }
+    }
+
+    pub fn truncate(&mut self, node: &Node, count: usize) {
+        for step in self.0.drain(count..) {
+            if let Step::Lock(request) = step {
+                node.table_locks.release(&request);
+            }
+        }
+    }
+
+    fn definitions(&self) -> impl DoubleEndedIterator<Item = (&str, Option<&Arc<Table>>)> {
+        self.0.iter().filter_map(|step| match step {
+            Step::Define(name, table) => Some((name.as_str(), table.as_ref())),
+            Step::Lock(_) => None,
+        })
+    }
+}

@@ -1,0 +1,129 @@
+//! A transaction's changes that are not in the store: the batch that it is writing, and those that
+//! are on their way there. Each is kept as the log will hold it, with an index by row.
+//!
+//! A batch only grows while anyone else can see it, so a view of the write set is just the batches
+//! and a count. Taking one costs the same however much has been written.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use freshet_types::wire::Cursor;
+use freshet_types::{Change, Lsn, Op};
+use parking_lot::RwLock;
+use rustc_hash::FxHashMap;
+
+use crate::locks::RowId;
+
+pub type SharedBatch = Arc<RwLock<Batch>>;
+
+#[derive(Clone, Default)]
+pub struct Batch {
+    bytes: Vec<u8>,
+    /// One for each change, in order.
+    links: Vec<Link>,
+    /// By the row's hash, the index of the last change with that hash.
+    last: FxHashMap<u64, u32>,
+}
+
+#[derive(Clone, Copy)]
+struct Link {
+    offset: u32,
+    /// The index of the change before with the same hash.
+    previous: Option<u32>,
+}
+
+impl Batch {
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    pub fn count(&self) -> usize {
+        self.links.len()
+    }
+
+    pub fn changes(&self) -> impl DoubleEndedIterator<Item = Change<'_>> {
+        self.links.iter().map(|link| self.change(link))
+    }
+
+    /// The last change to the row among the first `count`.
+    pub fn find(&self, row: &RowId, count: usize) -> Option<Change<'_>> {
+        std::iter::successors(self.last.get(&row.hash).copied(), |&index| self.links[index as usize].previous)
+            .filter(|&index| (index as usize) < count)
+            .map(|index| self.change(&self.links[index as usize]))
+            .find(|change| change.table == row.table && change.key == &row.key[..])
+    }
+
+    /// Returns the change's bytes.
+    pub fn push(&mut self, id: &RowId, op: Op, row: &[u8]) -> &[u8] {
+        let offset = self.bytes.len();
+        Change { op, table: id.table, key: &id.key, row }.encode(&mut self.bytes);
+        let previous = self.last.insert(id.hash, self.links.len() as u32);
+        self.links.push(Link { offset: offset as u32, previous });
+        &self.bytes[offset..]
+    }
+
+    /// Keeps the first `length` bytes, and returns the rows of the changes that go.
+    fn truncate(&mut self, length: usize) -> Vec<RowId> {
+        let mut rows = Vec::new();
+        while let Some(link) = self.links.pop_if(|link| link.offset as usize >= length) {
+            let row = RowId::of(&self.change(&link));
+            match link.previous {
+                Some(previous) => self.last.insert(row.hash, previous),
+                None => self.last.remove(&row.hash),
+            };
+            rows.push(row);
+        }
+        self.bytes.truncate(length);
+        rows
+    }
+
+    fn change(&self, link: &Link) -> Change<'_> {
+        Change::decode(&mut Cursor(&self.bytes[link.offset as usize..])).expect("a batch holds what it encoded")
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct WriteSet {
+    /// Oldest first.
+    sealed: VecDeque<SharedBatch>,
+    pub open: SharedBatch,
+    /// The batches before these are in the store, at positions below this one.
+    pub staged_through: Option<Lsn>,
+}
+
+impl WriteSet {
+    /// Oldest first.
+    pub fn batches(&self) -> impl DoubleEndedIterator<Item = &SharedBatch> {
+        self.sealed.iter().chain([&self.open])
+    }
+
+    /// What the last change to the row was.
+    pub fn last_op(&self, row: &RowId) -> Option<Op> {
+        self.batches().rev().find_map(|batch| batch.read().find(row, usize::MAX).map(|change| change.op))
+    }
+
+    pub fn seal(&mut self) -> SharedBatch {
+        let batch = std::mem::take(&mut self.open);
+        self.sealed.push_back(batch.clone());
+        batch
+    }
+
+    pub fn retire_oldest(&mut self, staged_through: Lsn) {
+        self.sealed.pop_front().expect("a batch is retired once");
+        self.staged_through = Some(staged_through);
+    }
+
+    /// Keeps the first `length` bytes of the open batch, and returns the rows left with no change here.
+    pub fn truncate(&mut self, length: usize) -> Vec<RowId> {
+        if self.open.read().bytes.len() == length {
+            return Vec::new();
+        }
+        if Arc::get_mut(&mut self.open).is_none() {
+            let copy = self.open.read().clone();
+            self.open = Arc::new(RwLock::new(copy));
+        }
+        let mut rows = self.open.write().truncate(length);
+        rows.retain(|row| self.last_op(row).is_none());
+        rows
+    }
+}

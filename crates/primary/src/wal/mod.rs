@@ -1,0 +1,164 @@
+//! The head of the write-ahead log, where records get their positions.
+//!
+//! Appending takes one short lock and copies nothing. Whatever gathers while one sync is under way
+//! is the next group. The head also keeps the progress of each large transaction, under the same
+//! lock, so that `Running` and `StreamCommit` records are exact at their positions.
+
+mod recycler;
+mod writer;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use freshet_types::status::Totals;
+use freshet_types::{Checksum, Fault, Located, Lsn, Progress, Record, Run, Timestamp, Xid};
+use parking_lot::Mutex;
+pub use recycler::recycle;
+use tokio::sync::Notify;
+pub use writer::write_groups;
+
+pub struct Wal {
+    head: Mutex<Head>,
+    /// A copy of `Head::end` that is read without the lock.
+    end: AtomicU64,
+    group_opened: Notify,
+}
+
+#[derive(Default)]
+struct Head {
+    end: Lsn,
+    group: Vec<Located>,
+    last_commit: Lsn,
+    running: BTreeMap<Xid, Progress>,
+    /// The starts of the runs that are logged but not yet in the store.
+    unstaged: BTreeSet<Lsn>,
+    closed: bool,
+    totals: Totals,
+}
+
+impl Wal {
+    pub fn new(end: Lsn) -> Wal {
+        let head = Mutex::new(Head { end, ..Head::default() });
+        Wal { head, end: AtomicU64::new(end.0), group_opened: Notify::new() }
+    }
+
+    pub fn end(&self) -> Lsn {
+        Lsn(self.end.load(Ordering::Relaxed))
+    }
+
+    /// The newest commit with a place in the log, durable or not.
+    pub fn last_commit(&self) -> Lsn {
+        self.head.lock().last_commit
+    }
+
+    pub fn totals(&self) -> Totals {
+        self.head.lock().totals
+    }
+
+    /// Returns the commit LSN.
+    pub fn commit_small(&self, changes: Bytes) -> Result<Lsn, Fault> {
+        self.append_commit(&mut self.head.lock(), Record::Commit { changes })
+    }
+
+    pub fn begin(&self) -> Result<Xid, Fault> {
+        let mut head = self.head.lock();
+        let xid = Xid(self.append(&mut head, Record::Begin)?.start);
+        head.running.insert(xid, Progress::none(xid));
+        Ok(xid)
+    }
+
+    /// Returns the run's start and the transaction's progress, or `None` if it has been aborted.
+    /// The caller must report the run as [`Wal::staged`].
+    pub fn append_run(&self, xid: Xid, run: Run) -> Result<Option<(Lsn, Progress)>, Fault> {
+        let mut head = self.head.lock();
+        let Some(checksum) = head.running.get(&xid).map(|before| before.checksum + run.checksum) else {
+            return Ok(None);
+        };
+        let place = self.append(&mut head, Record::Changes { xid, run })?;
+        let progress = Progress { through: place.end, checksum };
+        head.running.insert(xid, progress);
+        head.unstaged.insert(place.start);
+        Ok(Some((place.start, progress)))
+    }
+
+    pub fn staged(&self, run_start: Lsn) {
+        self.head.lock().unstaged.remove(&run_start);
+    }
+
+    /// Where recovery must start, for a store that holds all that has been staged and `applied`.
+    pub fn replay_from(&self, applied: Lsn) -> Lsn {
+        self.head.lock().unstaged.first().map_or(applied, |&start| start.min(applied))
+    }
+
+    /// Returns the end of the record.
+    pub fn cut(&self, xid: Xid, from: Lsn, checksum: Checksum) -> Result<Lsn, Fault> {
+        let mut head = self.head.lock();
+        let through = self.append(&mut head, Record::Cut { xid, from, checksum })?.end;
+        head.running.insert(xid, Progress { through, checksum }).expect("only an open transaction cuts");
+        head.totals.cuts += 1;
+        Ok(through)
+    }
+
+    /// Returns the commit LSN. `checksum` is the transaction's own figure for what it commits.
+    pub fn commit_large(&self, xid: Xid, checksum: Checksum) -> Result<Lsn, Fault> {
+        let mut head = self.head.lock();
+        let last = head.running.remove(&xid).expect("only an open transaction commits");
+        assert_eq!(last.checksum, checksum, "the log holds exactly the changes that survive");
+        self.append_commit(&mut head, Record::StreamCommit { xid, last })
+    }
+
+    /// Does nothing if the transaction has ended. If the log is closed, recovery does the aborting.
+    pub fn abort(&self, xid: Xid) {
+        let mut head = self.head.lock();
+        if head.running.remove(&xid).is_some() {
+            let _ = self.append(&mut head, Record::StreamAbort { xid });
+        }
+    }
+
+    /// Returns the record's start, which is as good an id as any other position.
+    pub fn heartbeat(&self, time: Timestamp) -> Result<Lsn, Fault> {
+        Ok(self.append(&mut self.head.lock(), Record::Heartbeat { time })?.start)
+    }
+
+    fn list_running(&self) -> Result<(), Fault> {
+        let mut head = self.head.lock();
+        let open = head.running.iter().map(|(&xid, &progress)| (xid, progress)).collect();
+        self.append(&mut head, Record::Running { open }).map(drop)
+    }
+
+    /// Refuses further records, and returns the end of those before.
+    pub fn close(&self) -> Lsn {
+        let mut head = self.head.lock();
+        head.closed = true;
+        head.end
+    }
+
+    fn take_group(&self) -> Vec<Located> {
+        let mut head = self.head.lock();
+        let next = Vec::with_capacity(head.group.len());
+        head.totals.log_syncs += u64::from(!head.group.is_empty());
+        std::mem::replace(&mut head.group, next)
+    }
+
+    fn append_commit(&self, head: &mut Head, record: Record) -> Result<Lsn, Fault> {
+        head.last_commit = self.append(head, record)?.end;
+        head.totals.commits += 1;
+        Ok(head.last_commit)
+    }
+
+    fn append(&self, head: &mut Head, record: Record) -> Result<Range<Lsn>, Fault> {
+        if head.closed {
+            return Err(Fault::Stopping);
+        }
+        let place = head.end..head.end + record.span();
+        head.group.push(Located { start: place.start, record });
+        head.end = place.end;
+        self.end.store(place.end.0, Ordering::Relaxed);
+        if head.group.len() == 1 {
+            self.group_opened.notify_one();
+        }
+        Ok(place)
+    }
+}

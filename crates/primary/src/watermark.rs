@@ -1,0 +1,71 @@
+//! A position that only rises, and those who wait for it. A move wakes only the waiters that it
+//! satisfies, so a sync does not wake the thousands of sessions that need the next one.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use freshet_types::{Fault, Lsn};
+use parking_lot::Mutex;
+use smallvec::SmallVec;
+use tokio::sync::oneshot;
+
+type Waiters = BTreeMap<Lsn, SmallVec<[oneshot::Sender<()>; 1]>>;
+
+pub struct Watermark {
+    /// Both change only while `waiters` is locked.
+    position: AtomicU64,
+    closed: AtomicBool,
+    waiters: Mutex<Waiters>,
+}
+
+impl Watermark {
+    pub fn new(position: Lsn) -> Watermark {
+        Watermark { position: AtomicU64::new(position.0), closed: AtomicBool::new(false), waiters: Mutex::default() }
+    }
+
+    pub fn get(&self) -> Lsn {
+        Lsn(self.position.load(Ordering::SeqCst))
+    }
+
+    pub fn advance(&self, to: Lsn) {
+        let satisfied = {
+            let mut waiters = self.waiters.lock();
+            assert!(to >= self.get(), "a watermark never falls");
+            self.position.store(to.0, Ordering::SeqCst);
+            let later = waiters.split_off(&(to + 1));
+            std::mem::replace(&mut *waiters, later)
+        };
+        for waiter in satisfied.into_values().flatten() {
+            let _ = waiter.send(());
+        }
+    }
+
+    /// Fails every wait, now or later, for a position that has not been reached.
+    pub fn close(&self) {
+        let mut waiters = self.waiters.lock();
+        self.closed.store(true, Ordering::SeqCst);
+        waiters.clear();
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.closed.load(Ordering::SeqCst)
+    }
+
+    pub async fn reached(&self, lsn: Lsn) -> Result<(), Fault> {
+        if self.get() >= lsn {
+            return Ok(());
+        }
+        let (waiter, woken) = oneshot::channel();
+        {
+            let mut waiters = self.waiters.lock();
+            if self.get() >= lsn {
+                return Ok(());
+            }
+            if self.is_closed() {
+                return Err(Fault::Stopping);
+            }
+            waiters.entry(lsn).or_default().push(waiter);
+        }
+        woken.await.map_err(|_| Fault::Stopping)
+    }
+}

@@ -1,0 +1,4 @@
+//! The primary, driven through the interface that the SQL front uses.
+
+mod harness;
+mod savepoints;
