@@ -120,12 +120,12 @@ impl Ledger {
         floor[branch]..=self.takings_sent[branch].load(SeqCst)
     }
 
-    /// Fails the run, which goes on so that its figures can still be read. Only the first few failures are kept.
+    /// Fails the run, which goes on so that its figures can still be read. The first few failures are kept,
+    /// and the latest.
     pub fn fail(&self, failure: String) {
         let mut failures = self.failures.lock();
-        if failures.len() < FAILURES_MAX {
-            failures.push(format!("at {:.3} s, {failure}", self.now().as_secs_f64()));
-        }
+        failures.truncate(FAILURES_MAX - 1);
+        failures.push(format!("at {:.3} s, {failure}", self.now().as_secs_f64()));
     }
 
     pub fn failures(&self) -> Vec<String> {

@@ -74,8 +74,10 @@ pub async fn run_night(args: &BenchArgs, progress: &(dyn Fn(&Progress) + Sync)) 
         tables::load(args, &|loaded| progress(&Progress { loaded, ..Progress::at(Phase::Loading) })).await?;
     }
     let mut report = Report { settings: args.clone(), nights: Vec::new() };
-    let nights = if args.load_only { 0 } else { args.nights };
-    while report.nights.len() < nights as usize && report.passed() {
+    if args.load_only {
+        return Ok(report);
+    }
+    while report.nights.len() < args.nights as usize && report.passed() {
         report.nights.push(night::run(args, progress).await?);
     }
     if let Some(path) = &args.json {

@@ -45,7 +45,7 @@ pub fn measure(ledger: &Ledger, replicas: &[Arc<Replica>], observed: Observed) -
         jobs: measure_jobs(ledger, &observed.jobs),
         lag: measure_lag(ledger, &slowest, &from_due),
         replicas: replica_reports.collect(),
-        timeline: timeline(&observed.committed, &slowest),
+        timeline: timeline(&observed.committed, &slowest, length),
     }
 }
 
@@ -114,7 +114,7 @@ fn measure_replica(ledger: &Ledger, replica: &Replica, lags: &[Lag], ended: Dura
     }
 }
 
-fn timeline(committed: &[u64], slowest: &[Lag]) -> Vec<Sample> {
+fn timeline(committed: &[u64], slowest: &[Lag], length: Duration) -> Vec<Sample> {
     let sample = |(counts, index): (&[u64], u32)| {
         let start = SAMPLE_EVERY * index;
         Sample {
@@ -123,7 +123,7 @@ fn timeline(committed: &[u64], slowest: &[Lag]) -> Vec<Sample> {
             lag_max_ms: between(slowest, start, start + SAMPLE_EVERY).iter().map(|lag| lag.lag).max().map(ms),
         }
     };
-    committed.windows(2).zip(0..).map(sample).collect()
+    committed.windows(2).zip(0..length.div_duration_f64(SAMPLE_EVERY) as u32).map(sample).collect()
 }
 
 #[cfg(test)]

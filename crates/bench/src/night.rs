@@ -265,6 +265,7 @@ impl Night {
         heartbeat::write(primary, closing_beat).await?;
         let level = self.await_replicas("catch up", |replica| replica.has_shown_beat(closing_beat)).await;
         let ended = ledger.now();
+        self.await_replicas("answer a report", |replica| !reader::owes_a_report(ledger, replica)).await;
 
         let on_replicas = join_all(level.iter().map(|replica| {
             let read = move || async move { Totals::read(&replica.node.connect().await?, night).await };
@@ -278,9 +279,6 @@ impl Night {
         for (replica, totals) in level.into_iter().zip(on_replicas) {
             let verdict = totals.and_then(|totals| totals.check(&closing));
             replica.judge(ledger, verdict.context("its closing totals against the primary's"));
-            if ledger.args.readers > 0 && replica.reports.lock().correct() == 0 {
-                replica.judge(ledger, Err(anyhow!("it answered no report correctly all night")));
-            }
         }
         Ok(ended)
     }

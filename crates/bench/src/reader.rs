@@ -114,13 +114,18 @@ async fn ask(
     Ok(correct)
 }
 
+/// A night cannot pass with no answer checked, however short it is or however long the replica was away.
+pub fn owes_a_report(ledger: &Ledger, replica: &Replica) -> bool {
+    ledger.args.readers > 0 && replica.reports.lock().correct() == 0 && ledger.failures().is_empty()
+}
+
 /// Runs billing and sales reports in turn, on invoices and branches drawn at random.
 pub async fn report_all_night(ledger: &Ledger, replica: &Replica, reader: u64) -> Result<()> {
     let client = replica.node.connect().await?;
     let mut random = SmallRng::seed_from_u64(mix(&[ledger.args.seed, reader, ledger.now().as_secs()]));
     ledger.sleep_until(Duration::ZERO).await;
     let mut billing = false;
-    while ledger.is_running() {
+    while ledger.is_running() || owes_a_report(ledger, replica) {
         let next = ledger.now() + ledger.args.report_every.0;
         billing = !billing && ledger.layout.invoices > 0;
         if billing {
