@@ -1,1 +1,27 @@
-//! The commit log, the spools and the lanes that carry them.
+//! The stream: what a decoder makes of the primary's log, and what every replica holds of it.
+//!
+//! ```text
+//!              ┌─ commit log ── commit lane ─→ commit log ─┐
+//!   upstream ──┤                                           ├── follower, which can feed others
+//!              └─ spools ────── bulk lane ───→ spools ─────┘
+//! ```
+//!
+//! The commit log holds small transactions whole, and the beginning and end of large ones. Each
+//! large transaction's changes are in a spool of its own. Both are addressed by positions in the
+//! primary's log, never by file offsets, so a follower can resume from any upstream.
+
+mod checkpoint;
+mod feed;
+pub mod lanes;
+mod ledger;
+pub mod peer;
+pub mod seed;
+mod spool;
+mod stream;
+mod trouble;
+
+pub use checkpoint::Marks;
+pub use feed::{Due, Feed, Holdings, Scope};
+pub use spool::{Chunk, Spool, inspect_spool};
+pub use stream::{Stream, StreamOptions};
+pub use trouble::Trouble;

@@ -6,6 +6,7 @@
 //! records differently; [`Frame::after`] lets a follower change from one to the other.
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 use crate::wire::{Cursor, put_varint};
 use crate::{Located, Lsn, Malformed, Record};
@@ -16,7 +17,7 @@ pub const FRAME_BYTES_MAX: usize = 32 << 20;
 const PLAIN: u8 = 0;
 const LZ4: u8 = 1;
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Frame {
     pub start: Lsn,
     pub end: Lsn,

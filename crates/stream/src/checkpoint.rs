@@ -1,0 +1,206 @@
+//! Makes a stream durable, bounds its size, and opens it again after a crash.
+//!
+//! A checkpoint is the ledger at one position of the commit log, written once that much of the log
+//! and of every listed spool is synced. Recovery reads it and replays the log's tail. Nothing is
+//! deleted until a checkpoint that does without it is durable.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_log::env::{Priority, Task};
+use freshet_log::{Env, Log, Next, control};
+use freshet_types::{DatabaseId, Fault, Lsn, Progress, RecoveryPoint, Xid};
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
+
+use crate::ledger::{Ledger, Needs};
+use crate::spool::{Holes, owner};
+use crate::{Spool, Stream, StreamOptions};
+
+const INTERVAL: Duration = Duration::from_millis(500);
+/// Checkpoints whose garbage may be waiting for deletion, which can take seconds for one huge spool.
+const GARBAGE_QUEUED_MAX: usize = 256;
+const FILE: &str = "checkpoint";
+
+#[derive(Serialize, Deserialize)]
+struct Checkpoint {
+    database: DatabaseId,
+    received: Lsn,
+    floor: Lsn,
+    /// See [`Marks::resume`].
+    resume: Lsn,
+    /// Committed ones first, in commit order.
+    spools: Vec<Listed>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Listed {
+    xid: Xid,
+    origin: Progress,
+    synced: Lsn,
+    committed: Option<(Lsn, Progress)>,
+}
+
+/// The owner's positions, asked for at the start of each checkpoint.
+#[derive(Clone, Copy)]
+pub struct Marks {
+    /// The owner's own recovery may need everything after here.
+    pub needed: Lsn,
+    /// Every record up to here has been appended. [`Stream::open`] hands this back.
+    pub resume: Lsn,
+}
+
+struct Garbage {
+    spools: Vec<Arc<Spool>>,
+    holes: Vec<(Arc<Spool>, Holes)>,
+}
+
+impl Stream {
+    /// Empties the folder, and starts a stream that goes on from `at`.
+    pub fn create(
+        env: &Env,
+        dir: &Path,
+        options: StreamOptions,
+        database: DatabaseId,
+        at: &RecoveryPoint,
+    ) -> Result<Stream, Fault> {
+        Stream::destroy(env, dir)?;
+        let log = Log::create(env, &dir.join("commits"), at.applied, options.log)?;
+        let stream = Stream::assemble(env, dir, options, database, log, Ledger::new(at.applied, at.applied));
+        env.disk.create_dir(&stream.spools_dir()).map_err(Fault::disk(dir))?;
+        for &(xid, origin) in &at.unfinished {
+            stream.ledger().open.insert(xid, Arc::new(stream.new_spool(xid, origin)));
+        }
+        stream.checkpoint(Marks { needed: at.applied, resume: at.applied })?;
+        Ok(stream)
+    }
+
+    pub fn destroy(env: &Env, dir: &Path) -> Result<(), Fault> {
+        // The checkpoint goes first, so that a folder emptied halfway is never taken for a stream.
+        if env.disk.remove(&dir.join(FILE)).is_ok() {
+            env.disk.sync_dir(dir).map_err(Fault::disk(dir))?;
+        }
+        env.disk.remove_dir(dir).map_err(Fault::disk(dir))
+    }
+
+    /// The stream that an earlier run left, if any, and its last [`Marks::resume`].
+    pub fn open(env: &Env, dir: &Path, options: StreamOptions) -> Result<Option<(Stream, Lsn)>, Fault> {
+        let Some(saved) = control::read::<Checkpoint>(env, &dir.join(FILE))? else { return Ok(None) };
+        let log = Log::open(env, &dir.join("commits"), options.log)?;
+        let stream = Stream::assemble(env, dir, options, saved.database, log, Ledger::new(saved.received, saved.floor));
+
+        let names = stream.spool_files()?;
+        let listed: BTreeSet<Xid> = saved.spools.iter().map(|listed| listed.xid).collect();
+        let unlisted = names.iter().map(|&(xid, _)| xid).filter(|xid| !listed.contains(xid));
+        let (newer, stale): (BTreeSet<Xid>, _) = unlisted.partition(|xid| xid.0 >= saved.received);
+        let newer =
+            newer.into_iter().map(|xid| Listed { xid, origin: Progress::none(xid), synced: xid.0, committed: None });
+        for Listed { xid, origin, synced, committed } in saved.spools.into_iter().chain(newer) {
+            let spool = Arc::new(stream.new_spool(xid, origin).recover(synced)?);
+            let mut ledger = stream.ledger();
+            ledger.open.insert(xid, spool);
+            if let Some((at, last)) = committed {
+                ledger.commit(xid, at, last);
+            }
+        }
+        stream.remove_spools(&stale)?;
+        stream.replay(saved.received)?;
+        Ok(Some((stream, saved.resume)))
+    }
+
+    fn replay(&self, from: Lsn) -> Result<(), Fault> {
+        let end = self.0.log.end();
+        if let Some(mut reader) = self.read_commits(from)? {
+            while let Next::Frame(frame) = reader.next(end)? {
+                self.enter(&frame.records()?, frame.end)?;
+            }
+        }
+        self.count(|totals| totals.commits = 0);
+        match self.received() == end {
+            true => Ok(()),
+            false => Err(Fault::Inconsistent(format!("the commit log does not hold its checkpoint at {from}"))),
+        }
+    }
+
+    /// Starts the tasks that checkpoint the stream and delete what it no longer needs.
+    pub fn maintain(&self, marks: impl Fn() -> Marks + Send + 'static) -> [Task; 2] {
+        let (garbage, mut to_delete) = mpsc::channel(GARBAGE_QUEUED_MAX);
+        let stream = self.clone();
+        let checkpointer = async move {
+            loop {
+                stream.0.log.maintain()?;
+                tokio::time::sleep(INTERVAL).await;
+                garbage.send(stream.take_checkpoint(marks())?).await.map_err(|_| Fault::Stopping)?;
+            }
+        };
+        let stream = self.clone();
+        let reclaimer = async move {
+            while let Some(garbage) = to_delete.recv().await {
+                stream.delete(garbage)?;
+            }
+            Ok(())
+        };
+        [
+            self.0.env.spawn("checkpointer", Priority::Normal, self.clone().supervise(checkpointer)),
+            self.0.env.spawn("reclaimer", Priority::Bulk, self.clone().supervise(reclaimer)),
+        ]
+    }
+
+    /// One checkpoint, now. Not while the tasks of [`Stream::maintain`] run.
+    pub fn checkpoint(&self, marks: Marks) -> Result<(), Fault> {
+        self.delete(self.take_checkpoint(marks)?)
+    }
+
+    fn take_checkpoint(&self, marks: Marks) -> Result<Garbage, Fault> {
+        let (log, cap) = (&self.0.log, self.0.options.retain_bytes / 2);
+        let needs = Needs { own: marks.needed, followers: self.slowest_pin(), log_start: log.start() };
+        let mut ledger = self.ledger();
+        ledger.retain(cap, &needs);
+        let committed = ledger.committed.iter().map(|entry| (entry.spool.clone(), Some((entry.at, entry.last))));
+        let spools: Vec<_> = committed.chain(ledger.open.values().map(|spool| (spool.clone(), None))).collect();
+        let (received, floor, discarded) = (ledger.received, ledger.floor, std::mem::take(&mut ledger.discarded));
+        drop(ledger);
+
+        log.sync()?;
+        let mut listed = Vec::with_capacity(spools.len());
+        for (spool, committed) in &spools {
+            self.sync_spool(spool)?;
+            listed.push(Listed {
+                xid: spool.xid(),
+                origin: spool.origin(),
+                synced: spool.synced(),
+                committed: *committed,
+            });
+        }
+        let saved = Checkpoint { database: self.database(), received, floor, resume: marks.resume, spools: listed };
+        control::write(&self.0.env, &self.0.dir.join(FILE), &saved)?;
+
+        log.trim(cap, marks.needed.min(received))?;
+        discarded.iter().for_each(|spool| spool.close());
+        let holes = spools.into_iter().map(|(spool, _)| (spool.clone(), spool.take_holes()));
+        Ok(Garbage { spools: discarded, holes: holes.filter(|(_, holes)| !holes.is_empty()).collect() })
+    }
+
+    fn delete(&self, garbage: Garbage) -> Result<(), Fault> {
+        garbage.holes.into_iter().try_for_each(|(spool, holes)| spool.reclaim(holes))?;
+        self.remove_spools(&garbage.spools.iter().map(|spool| spool.xid()).collect())
+    }
+
+    fn remove_spools(&self, xids: &BTreeSet<Xid>) -> Result<(), Fault> {
+        if xids.is_empty() {
+            return Ok(());
+        }
+        self.spool_files()?.iter().filter(|(xid, _)| xids.contains(xid)).try_for_each(|(_, name)| {
+            let path = self.spools_dir().join(name);
+            self.0.env.disk.remove(&path).map_err(Fault::disk(&path))
+        })
+    }
+
+    fn spool_files(&self) -> Result<Vec<(Xid, String)>, Fault> {
+        let dir = self.spools_dir();
+        let names = self.0.env.disk.list(&dir).map_err(Fault::disk(&dir))?;
+        Ok(names.into_iter().filter_map(|name| Some((owner(&name)?, name))).collect())
+    }
+}

@@ -1,0 +1,127 @@
+//! A feed decides which chunk a reader of the spools gets next. The bulk lane has one for each
+//! follower, and a replica has one for its own staging.
+//!
+//! Committed transactions go first, in commit order, because the commit lane is waiting for them.
+//! Open ones then take turns, a chunk each, so that a modest one never queues behind a huge one.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use freshet_types::{Lsn, RecoveryPoint, Xid};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::ledger::Ledger;
+use crate::peer::Broken;
+use crate::{Chunk, Spool, Stream};
+
+/// What a reader has of the spools.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Holdings {
+    /// It needs nothing of the transactions that committed up to here.
+    pub whole: Lsn,
+    /// Of those that began before here, it needs only the ones in `held`.
+    pub known: Lsn,
+    pub held: BTreeMap<Xid, Lsn>,
+}
+
+impl From<&RecoveryPoint> for Holdings {
+    fn from(point: &RecoveryPoint) -> Holdings {
+        let held = point.unfinished.iter().map(|&(xid, progress)| (xid, progress.through)).collect();
+        Holdings { whole: point.applied, known: point.applied, held }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Scope {
+    Committed,
+    All,
+}
+
+pub struct Feed {
+    stream: Stream,
+    scope: Scope,
+    holdings: Holdings,
+    /// The open transactions that have not had their turn in this round.
+    round: VecDeque<Arc<Spool>>,
+    /// `holdings.whole`, where retention can see it.
+    pin: Arc<Mutex<Lsn>>,
+}
+
+/// A chunk to read. The reader already has what lies before `held`.
+pub struct Due {
+    pub spool: Arc<Spool>,
+    pub chunk: Chunk,
+    pub held: Lsn,
+}
+
+impl Feed {
+    pub fn new(stream: &Stream, holdings: Holdings, scope: Scope) -> Feed {
+        let pin = stream.pin(holdings.whole);
+        Feed { stream: stream.clone(), scope, holdings, round: VecDeque::new(), pin }
+    }
+
+    /// The next chunk, which then counts as held. `None` until [`Stream::watch_spools`] changes.
+    pub fn next_chunk(&mut self) -> Result<Option<Due>, Broken> {
+        let stream = self.stream.clone();
+        let ledger = stream.ledger();
+        if self.holdings.whole < ledger.floor {
+            let (floor, whole) = (ledger.floor, self.holdings.whole);
+            return Err(Broken::TooOld(format!("its spools go back to {floor}, and {whole} is needed")));
+        }
+        let mut all_whole = true;
+        for committed in ledger.committed_after(self.holdings.whole) {
+            if let Some(due) = self.take(&committed.spool)? {
+                return Ok(Some(due));
+            }
+            all_whole &= self.held(&committed.spool).is_none_or(|held| held >= committed.last.through);
+            if all_whole {
+                self.holdings.held.remove(&committed.spool.xid());
+                self.advance(committed.at);
+            }
+        }
+        if all_whole {
+            self.advance(ledger.received);
+        }
+        if let Some(due) = self.next_turn(&ledger)? {
+            return Ok(Some(due));
+        }
+        if all_whole {
+            self.holdings.held.retain(|&xid, _| xid.0 >= ledger.received || ledger.open.contains_key(&xid));
+        }
+        if self.scope == Scope::All {
+            self.round.extend(ledger.open.values().cloned());
+        }
+        self.next_turn(&ledger)
+    }
+
+    fn next_turn(&mut self, ledger: &Ledger) -> Result<Option<Due>, Broken> {
+        while let Some(spool) = self.round.pop_front() {
+            if ledger.open.contains_key(&spool.xid())
+                && let Some(due) = self.take(&spool)?
+            {
+                return Ok(Some(due));
+            }
+        }
+        Ok(None)
+    }
+
+    fn advance(&mut self, whole: Lsn) {
+        self.holdings.whole = self.holdings.whole.max(whole);
+        *self.pin.lock() = self.holdings.whole;
+    }
+
+    /// `None` if the reader needs nothing of this transaction.
+    fn held(&self, spool: &Spool) -> Option<Lsn> {
+        let xid = spool.xid();
+        self.holdings.held.get(&xid).copied().or((xid.0 >= self.holdings.known).then_some(xid.0))
+    }
+
+    fn take(&mut self, spool: &Arc<Spool>) -> Result<Option<Due>, Broken> {
+        let Some(held) = self.held(spool) else { return Ok(None) };
+        let too_old = |_| Broken::TooOld(format!("it does not hold the start of transaction {}", spool.xid()));
+        let Some(chunk) = spool.chunk_after(held).map_err(too_old)? else { return Ok(None) };
+        self.holdings.held.insert(spool.xid(), chunk.progress.through);
+        Ok(Some(Due { spool: spool.clone(), chunk, held }))
+    }
+}

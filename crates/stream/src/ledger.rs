@@ -1,0 +1,113 @@
+//! The ledger lists the large transactions that a node holds a spool for, and how each has ended.
+//!
+//! Invariant: every transaction that is open at `received` is listed. So one that began before
+//! `received` and is not listed has ended, and a late chunk of it is discarded. The bulk lane may
+//! also run ahead, and list a transaction before its `Begin` arrives.
+//!
+//! Invariant: every transaction that committed after `floor` is listed.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_types::{Lsn, Progress, Xid};
+use tokio::time::Instant;
+
+use crate::Spool;
+
+/// How long a finished spool may exceed the cap for a connected follower that is still fetching it.
+const GRACE: Duration = Duration::from_secs(60);
+/// The least that a spool counts for against the cap, which bounds their number.
+const SPOOL_BYTES_MIN: u64 = 64 << 10;
+
+pub(crate) struct Ledger {
+    /// The end of the commit log.
+    pub received: Lsn,
+    pub floor: Lsn,
+    pub open: BTreeMap<Xid, Arc<Spool>>,
+    /// In commit order.
+    pub committed: VecDeque<Committed>,
+    /// Aborted or dropped, and waiting for a checkpoint that no longer lists them.
+    pub discarded: Vec<Arc<Spool>>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Committed {
+    pub at: Lsn,
+    pub last: Progress,
+    pub spool: Arc<Spool>,
+    pub since: Instant,
+}
+
+impl Committed {
+    pub fn is_whole(&self) -> bool {
+        self.spool.progress().through >= self.last.through
+    }
+
+    fn charge(&self) -> u64 {
+        self.spool.stored_bytes().max(SPOOL_BYTES_MIN)
+    }
+}
+
+/// Who still needs finished spools. Each needs those that committed after its position.
+pub(crate) struct Needs {
+    /// This node's own recovery. Never overruled.
+    pub own: Lsn,
+    /// The slowest connected follower.
+    pub followers: Lsn,
+    /// The start of the commit log: nobody before it can be served anyway.
+    pub log_start: Lsn,
+}
+
+impl Ledger {
+    pub fn new(received: Lsn, floor: Lsn) -> Ledger {
+        Ledger { received, floor, open: BTreeMap::new(), committed: VecDeque::new(), discarded: Vec::new() }
+    }
+
+    /// The transaction's spool, which is made if it is new. `None` if it has ended and is gone.
+    pub fn spool(&mut self, xid: Xid, make: impl FnOnce() -> Spool) -> Option<Arc<Spool>> {
+        if xid.0 >= self.received {
+            return Some(self.open.entry(xid).or_insert_with(|| Arc::new(make())).clone());
+        }
+        let committed = || self.committed_after(xid.0).map(|entry| &entry.spool).rfind(|spool| spool.xid() == xid);
+        self.open.get(&xid).or_else(committed).cloned()
+    }
+
+    /// Returns false if the transaction is not open.
+    pub fn commit(&mut self, xid: Xid, at: Lsn, last: Progress) -> bool {
+        let Some(spool) = self.open.remove(&xid) else { return false };
+        self.committed.push_back(Committed { at, last, spool, since: Instant::now() });
+        true
+    }
+
+    pub fn abort(&mut self, xid: Xid) {
+        self.discarded.extend(self.open.remove(&xid));
+    }
+
+    pub fn committed_after(&self, lsn: Lsn) -> impl DoubleEndedIterator<Item = &Committed> {
+        self.committed.range(self.committed.partition_point(|entry| entry.at <= lsn)..)
+    }
+
+    /// The spools of the transactions that have not ended by `lsn`, as far as we know.
+    pub fn unfinished(&self, lsn: Lsn) -> impl Iterator<Item = &Arc<Spool>> {
+        self.committed_after(lsn).map(|entry| &entry.spool).chain(self.open.values())
+    }
+
+    /// Drops the oldest finished spools, and then the oldest part of the next, down to `cap` bytes.
+    pub fn retain(&mut self, cap: u64, needs: &Needs) {
+        let mut bytes: u64 = self.committed.iter().map(Committed::charge).sum();
+        while let Some(oldest) = self.committed.front() {
+            let awaited = oldest.at > needs.followers && oldest.since.elapsed() < GRACE;
+            let useless = oldest.at <= needs.log_start;
+            if oldest.at > needs.own || awaited || !oldest.is_whole() || (bytes <= cap && !useless) {
+                return;
+            }
+            bytes -= oldest.charge();
+            if !useless && bytes + SPOOL_BYTES_MIN <= cap {
+                return oldest.spool.trim_to(cap - bytes);
+            }
+            self.floor = self.floor.max(oldest.at);
+            self.discarded.extend(self.committed.pop_front().map(|entry| entry.spool));
+        }
+    }
+}

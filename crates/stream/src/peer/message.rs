@@ -1,0 +1,72 @@
+//! Everything that one node can say to another. Variants are only ever added at the end.
+
+use bytes::Bytes;
+use freshet_types::{DatabaseId, Frame, Lsn, Xid};
+use serde::{Deserialize, Serialize};
+
+use crate::Holdings;
+use crate::seed::Manifest;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// The primary's durable log after a position, or from the oldest that it keeps.
+    Wal { after: Option<Lsn> },
+    /// The commit lane.
+    Commits { after: Lsn },
+    /// The bulk lane.
+    Spools(Holdings),
+    /// The primary's durable position, now.
+    Position { hops: u8 },
+    /// A copy of the nearest store.
+    Seed,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Refusal {
+    TooOld(String),
+    Other(String),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    Hello {
+        database: Option<DatabaseId>,
+        request: Request,
+    },
+    Welcome {
+        database: DatabaseId,
+    },
+    /// The last message on a connection.
+    Refused(Refusal),
+    Ping,
+    /// Of the WAL or the commit log.
+    Frame(Frame),
+    Chunk {
+        xid: Xid,
+        frame: Frame,
+    },
+    /// One more chunk has been spooled.
+    ChunkTaken,
+    /// The answer to [`Request::Position`]; from a decoder, how far it has room for more.
+    Position(Lsn),
+    Manifest(Manifest),
+    /// The next bytes of a seed's files, in the manifest's order.
+    Piece(Bytes),
+}
+
+impl Message {
+    pub fn name(&self) -> &'static str {
+        match self {
+            Message::Hello { .. } => "a hello",
+            Message::Welcome { .. } => "a welcome",
+            Message::Refused(_) => "a refusal",
+            Message::Ping => "a ping",
+            Message::Frame(_) => "a frame",
+            Message::Chunk { .. } => "a chunk",
+            Message::ChunkTaken => "a receipt",
+            Message::Position(_) => "a position",
+            Message::Manifest(_) => "a manifest",
+            Message::Piece(_) => "a piece of a seed",
+        }
+    }
+}

@@ -1,0 +1,83 @@
+//! Accepts other nodes, checks that they belong to our database, and gives each a task.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use freshet_log::Env;
+use freshet_log::env::{Listener, Priority, Task};
+use freshet_types::DatabaseId;
+use tracing::{debug, warn};
+
+use super::{Broken, Link, Message, RETRY_PAUSE, Refusal, Request, SILENCE_MAX};
+
+/// Connections at once. A follower uses two.
+const CONNECTIONS_MAX: usize = 512;
+
+/// What a role offers to other nodes.
+#[async_trait]
+pub trait Service: Send + Sync + 'static {
+    /// `None` until the node has heard from an upstream.
+    fn database(&self) -> Option<DatabaseId>;
+
+    /// Called after the welcome. An error is passed on to the peer, and ends only this connection.
+    async fn answer(&self, request: Request, link: &mut Link) -> Result<(), Broken>;
+}
+
+pub fn serve(env: &Env, mut listener: Box<dyn Listener>, service: Arc<dyn Service>) -> Task {
+    let spawner = env.clone();
+    env.spawn("peers", Priority::Normal, async move {
+        let mut peers: Vec<Task> = Vec::new();
+        loop {
+            let (connection, address) = match listener.accept().await {
+                Ok(accepted) => accepted,
+                Err(error) => {
+                    warn!(%error, "cannot accept a peer; check the limit on open files");
+                    tokio::time::sleep(RETRY_PAUSE).await;
+                    continue;
+                }
+            };
+            peers.retain(|peer| !peer.has_ended());
+            if peers.len() == CONNECTIONS_MAX {
+                warn!(%address, "too many peers; let some replicas follow other replicas");
+                continue;
+            }
+            let service = service.clone();
+            peers.push(spawner.spawn("peer", Priority::Normal, async move {
+                let mut link = Link::new(connection);
+                if let Err(broken) = converse(&*service, &mut link).await {
+                    debug!(%address, %broken, "a peer's connection has ended");
+                    refuse(link, broken).await;
+                }
+                Ok(())
+            }));
+        }
+    })
+}
+
+async fn converse(service: &dyn Service, link: &mut Link) -> Result<(), Broken> {
+    let (theirs, request) = match link.receiver.receive(SILENCE_MAX).await? {
+        Message::Hello { database, request } => (database, request),
+        other => return Err(Broken::unexpected(&other)),
+    };
+    let ours = service.database().ok_or_else(|| Broken::Peer("it has not reached its own upstream yet".into()))?;
+    if let Some(theirs) = theirs.filter(|&theirs| theirs != ours) {
+        return Err(Broken::Peer(format!(
+            "it belongs to database {ours}, and this node to database {theirs}; \
+             correct the address, or empty this node's folder to join that database"
+        )));
+    }
+    link.sender.send(&Message::Welcome { database: ours }).await?;
+    service.answer(request, link).await
+}
+
+async fn refuse(mut link: Link, broken: Broken) {
+    let refusal = match broken {
+        Broken::TooOld(why) => Refusal::TooOld(why),
+        other => Refusal::Other(other.to_string()),
+    };
+    if link.sender.send(&Message::Refused(refusal)).await.is_ok() {
+        // Closing with unread input resets the connection, which could discard the refusal.
+        let drain = async { while link.receiver.receive(SILENCE_MAX).await.is_ok() {} };
+        let _ = tokio::time::timeout(SILENCE_MAX, drain).await;
+    }
+}

@@ -1,0 +1,128 @@
+//! A spool on disk: `<xid>.0`, `<xid>.1`, … hold its chunks back to back, and `<xid>.index` says
+//! where each one is and what its checksum is.
+//!
+//! An entry is written only after its chunk is synced, so the index never names lost data. No file
+//! stays open between calls, so thousands of spools need no descriptors.
+
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+use freshet_log::{Env, checksum};
+use freshet_types::frame::FRAME_BYTES_MAX;
+use freshet_types::wire::Cursor;
+use freshet_types::{Fault, Frame, Lsn, Malformed, Xid};
+
+use super::index::{Chunk, Hole, Place};
+
+pub(super) struct Files {
+    env: Env,
+    dir: PathBuf,
+    xid: Xid,
+}
+
+/// The transaction that a file in the folder of spools belongs to.
+pub(crate) fn owner(name: &str) -> Option<Xid> {
+    name.split_once('.')?.0.parse().ok().map(|lsn| Xid(Lsn(lsn)))
+}
+
+impl Files {
+    pub fn new(env: &Env, dir: &Path, xid: Xid) -> Files {
+        Files { env: env.clone(), dir: dir.to_owned(), xid }
+    }
+
+    pub fn index_path(&self) -> PathBuf {
+        self.dir.join(format!("{}.index", self.xid))
+    }
+
+    fn segment_path(&self, segment: u32) -> PathBuf {
+        self.dir.join(format!("{}.{segment}", self.xid))
+    }
+
+    pub fn write(&self, segment: u32, offset: u64, payload: &[u8]) -> Result<Place, Fault> {
+        let path = self.segment_path(segment);
+        let file = if offset == 0 { self.env.disk.create(&path) } else { self.env.disk.open(&path) };
+        file.and_then(|file| file.write_at(offset, payload)).map_err(Fault::disk(&path))?;
+        Ok(Place { segment, offset, length: payload.len() as u32, checksum: checksum(&[payload]) })
+    }
+
+    pub fn read(&self, chunk: &Chunk) -> Result<Frame, Fault> {
+        let (place, path) = (chunk.place, self.segment_path(chunk.place.segment));
+        let mut payload = vec![0; FRAME_BYTES_MAX.min(place.length as usize)];
+        match self.env.disk.open(&path).and_then(|file| file.read_at(place.offset, &mut payload)) {
+            Err(error) if !matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) => {
+                Err(Fault::disk(&path)(error))
+            }
+            Ok(()) if checksum(&[&payload]) == place.checksum => {
+                Ok(Frame { start: chunk.start, end: chunk.progress.through, payload: Bytes::from(payload) })
+            }
+            _ => Err(Fault::damaged(&path, place.offset)(Malformed("a chunk is missing or fails its checksum"))),
+        }
+    }
+
+    /// Makes `chunks` durable, and then their entries, at `offset` of the index. Returns its new end.
+    pub fn sync(&self, chunks: &[Chunk], offset: u64) -> Result<u64, Fault> {
+        let disk = &self.env.disk;
+        for in_segment in chunks.chunk_by(|a, b| a.place.segment == b.place.segment) {
+            let path = self.segment_path(in_segment[0].place.segment);
+            disk.open(&path).and_then(|file| file.sync()).map_err(Fault::disk(&path))?;
+        }
+        let path = self.index_path();
+        let index = if offset == 0 { disk.create(&path) } else { disk.open(&path) }.map_err(Fault::disk(&path))?;
+        if chunks.iter().any(|chunk| chunk.place.offset == 0) {
+            disk.sync_dir(&self.dir).map_err(Fault::disk(&self.dir))?;
+        }
+        let mut entries = Vec::new();
+        chunks.iter().for_each(|chunk| chunk.encode(&mut entries));
+        index.write_at(offset, &entries).and_then(|()| index.sync()).map_err(Fault::disk(&path))?;
+        Ok(offset + entries.len() as u64)
+    }
+
+    /// The entries before the first bad one, each with the offset at which it ends; and the file's size.
+    pub fn read_index(&self) -> Result<(Vec<(Chunk, u64)>, u64), Fault> {
+        let path = self.index_path();
+        let mut bytes = Vec::new();
+        let read = self.env.disk.open(&path).and_then(|file| {
+            bytes.resize(file.size()? as usize, 0);
+            file.read_at(0, &mut bytes)
+        });
+        unless_missing(read, &path)?;
+        let (mut cursor, mut entries) = (Cursor(&bytes), Vec::new());
+        while let Ok(chunk) = Chunk::decode(&mut cursor) {
+            entries.push((chunk, (bytes.len() - cursor.0.len()) as u64));
+        }
+        Ok((entries, bytes.len() as u64))
+    }
+
+    /// Cuts the index at `end` and writes its tail from `start` again, durably. After a crash, what
+    /// can be read of that tail may be only in the page cache.
+    pub fn settle_index(&self, start: u64, end: u64) -> Result<(), Fault> {
+        let path = self.index_path();
+        let settled = self.env.disk.open(&path).and_then(|file| {
+            let mut tail = vec![0; (end - start) as usize];
+            file.read_at(start, &mut tail)?;
+            file.write_at(start, &tail)?;
+            file.set_size(end)?;
+            file.sync()
+        });
+        settled.map_err(Fault::disk(&path))
+    }
+
+    pub fn punch(&self, hole: &Hole) -> Result<(), Fault> {
+        let (path, bytes) = (self.segment_path(hole.segment), &hole.bytes);
+        let punched = self.env.disk.open(&path).and_then(|file| file.punch_hole(bytes.start, bytes.end - bytes.start));
+        unless_missing(punched, &path)
+    }
+
+    pub fn remove_segment(&self, segment: u32) -> Result<(), Fault> {
+        let path = self.segment_path(segment);
+        unless_missing(self.env.disk.remove(&path), &path)
+    }
+}
+
+fn unless_missing(outcome: io::Result<()>, path: &Path) -> Result<(), Fault> {
+    match outcome {
+        Err(error) if error.kind() != ErrorKind::NotFound => Err(Fault::disk(path)(error)),
+        _ => Ok(()),
+    }
+}

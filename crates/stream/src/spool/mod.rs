@@ -1,0 +1,271 @@
+//! A spool holds the chunks of one large transaction, from its first change until nobody needs them.
+//!
+//! Invariant: `origin <= synced <= progress`. What was received but not synced is fetched again after
+//! a crash, and nothing else is.
+//!
+//! A cut moves no data. It costs one entry in the index and a read of the one chunk that it divides,
+//! whatever it voids. The space goes back later, once that entry is synced.
+//!
+//! No lock that a reader or the commit lane takes is ever held across I/O.
+
+mod files;
+mod index;
+mod tally;
+#[cfg(test)]
+mod tests;
+
+use std::path::Path;
+
+use files::Files;
+pub(crate) use files::owner;
+use freshet_log::Env;
+use freshet_types::status::TransactionStatus;
+use freshet_types::{Checksum, Fault, Frame, Located, Lsn, Malformed, Progress, Record, Xid};
+pub use index::Chunk;
+use index::{Hole, Index, Totals};
+use parking_lot::Mutex;
+use tally::Tally;
+
+pub struct Spool {
+    xid: Xid,
+    files: Files,
+    segment_bytes: u64,
+    state: Mutex<State>,
+    /// Held while appending. False once the spool is closed.
+    appending: Mutex<bool>,
+    /// Held while syncing. The size of the index file; `None` once closed, or once a sync has failed.
+    syncing: Mutex<Option<u64>>,
+}
+
+struct State {
+    index: Index,
+    synced: Lsn,
+    unsynced: Vec<Chunk>,
+    /// Freed space, each with the position that must be synced before it is given back.
+    holes: Vec<(Lsn, Hole)>,
+}
+
+/// What one call of [`Spool::append`] did.
+#[derive(Default)]
+pub(crate) struct Appended {
+    pub stored_bytes: u64,
+    pub change_bytes: u64,
+    pub cuts: u64,
+}
+
+impl Spool {
+    pub(crate) fn new(env: &Env, dir: &Path, xid: Xid, origin: Progress, segment_bytes: u64) -> Spool {
+        let state = State { index: Index::new(origin), synced: origin.through, unsynced: vec![], holes: vec![] };
+        Spool {
+            xid,
+            files: Files::new(env, dir, xid),
+            segment_bytes,
+            state: Mutex::new(state),
+            appending: Mutex::new(true),
+            syncing: Mutex::new(Some(0)),
+        }
+    }
+
+    /// Reads the index of a spool that an earlier run left, and that was synced through `promised`.
+    pub(crate) fn recover(mut self, promised: Lsn) -> Result<Spool, Fault> {
+        let (entries, size) = self.files.read_index()?;
+        let sure = entries.iter().rfind(|(chunk, _)| chunk.progress.through <= promised).map_or(0, |&(_, end)| end);
+        let end = entries.last().map_or(0, |&(_, end)| end);
+        let state = self.state.get_mut();
+        let mut holes: Vec<Hole> = entries.into_iter().flat_map(|(chunk, _)| state.index.push(chunk)).collect();
+        holes.extend(state.index.trim(state.index.origin()));
+        state.holes = holes.into_iter().map(|hole| (Lsn::ZERO, hole)).collect();
+        state.synced = state.index.progress().through;
+        if state.synced < promised {
+            return Err(Fault::damaged(&self.files.index_path(), end)(Malformed("a spool's index has lost entries")));
+        }
+        if sure < size {
+            self.files.settle_index(sure, end)?;
+        }
+        *self.syncing.get_mut() = Some(end);
+        Ok(self)
+    }
+
+    pub fn xid(&self) -> Xid {
+        self.xid
+    }
+
+    /// A reader that holds less than this cannot be served from here.
+    pub fn origin(&self) -> Progress {
+        self.state.lock().index.origin()
+    }
+
+    pub fn progress(&self) -> Progress {
+        self.state.lock().index.progress()
+    }
+
+    pub fn synced(&self) -> Lsn {
+        self.state.lock().synced
+    }
+
+    pub fn stored_bytes(&self) -> u64 {
+        self.state.lock().index.stored_bytes()
+    }
+
+    pub fn status(&self, staged: Lsn) -> TransactionStatus {
+        let state = self.state.lock();
+        let totals = |chunk: Option<Chunk>| chunk.map(|chunk| chunk.totals).unwrap_or_default();
+        let (all, staged) = (totals(state.index.last()), totals(state.index.before(staged)));
+        let cut_bytes = all.received.saturating_sub(all.surviving);
+        TransactionStatus { xid: self.xid, received_bytes: all.received, staged_bytes: staged.received, cut_bytes }
+    }
+
+    /// The next chunk for a reader that holds everything through `held`, skipping those that are cut.
+    pub(crate) fn chunk_after(&self, held: Lsn) -> Result<Option<Chunk>, Trimmed> {
+        let state = self.state.lock();
+        if held < state.index.origin().through { Err(Trimmed) } else { Ok(state.index.after(held)) }
+    }
+
+    /// `None` if the chunk has been cut, trimmed or aborted since it was found.
+    pub fn read(&self, chunk: &Chunk) -> Result<Option<Frame>, Fault> {
+        match self.files.read(chunk) {
+            Err(_) if !self.state.lock().index.is_live(chunk) => Ok(None),
+            outcome => outcome.map(Some),
+        }
+    }
+
+    /// Adds whatever part of the chunk is new.
+    pub(crate) fn append(&self, frame: Frame) -> Result<Appended, Fault> {
+        let open = self.appending.lock();
+        let (held, last) = {
+            let state = self.state.lock();
+            (state.index.progress(), state.index.last())
+        };
+        if !*open || frame.end <= held.through {
+            return Ok(Appended::default());
+        }
+        let frame = frame.after(held.through)?;
+        let records = frame.records()?;
+        let totals = last.map(|chunk| chunk.totals).unwrap_or_default();
+        let (cuts_from, before) = match records.first().map(|first| &first.record) {
+            Some(&Record::Cut { from, checksum, .. }) if from <= held.through => {
+                (Some(from), self.tally_before(from, checksum)?)
+            }
+            _ if frame.start == held.through => (None, Tally { checksum: held.checksum, bytes: totals.surviving }),
+            _ => return Err(Malformed("a chunk is missing from a spool").into()),
+        };
+        let after = before.through(self.xid, &records)?;
+
+        let (segment, offset) = match last.map(|chunk| chunk.place) {
+            None => (0, 0),
+            Some(place) if place.end() >= self.segment_bytes => (place.segment + 1, 0),
+            Some(place) => (place.segment, place.end()),
+        };
+        let change_bytes = after.bytes - before.bytes;
+        let chunk = Chunk {
+            start: frame.start,
+            progress: Progress { through: frame.end, checksum: after.checksum },
+            cuts_from,
+            checksum_before: before.checksum,
+            place: self.files.write(segment, offset, &frame.payload)?,
+            totals: Totals { received: totals.received + change_bytes, surviving: after.bytes },
+        };
+        let mut state = self.state.lock();
+        let holes = state.index.push(chunk);
+        state.holes.extend(holes.into_iter().map(|hole| (frame.end, hole)));
+        state.unsynced.push(chunk);
+        let cuts = records.iter().filter(|located| matches!(located.record, Record::Cut { .. })).count() as u64;
+        Ok(Appended { stored_bytes: chunk.stored_bytes(), change_bytes, cuts })
+    }
+
+    /// What a cut from `position` leaves. If that is before all we hold, the primary's word must do.
+    fn tally_before(&self, position: Lsn, primary_says: Checksum) -> Result<Tally, Fault> {
+        let divided = self.state.lock().index.before(position);
+        let Some(chunk) = divided else { return Ok(Tally { checksum: primary_says, bytes: 0 }) };
+        let records = self.files.read(&chunk)?.records()?;
+        let run_bytes = |located: &Located| match &located.record {
+            Record::Changes { run, .. } => u64::from(run.length),
+            _ => 0,
+        };
+        let bytes = chunk.totals.surviving.saturating_sub(records.iter().map(run_bytes).sum());
+        Ok(Tally { checksum: chunk.checksum_before, bytes }.before(position, &records)?)
+    }
+
+    pub fn unsynced_bytes(&self) -> u64 {
+        self.state.lock().unsynced.iter().map(Chunk::stored_bytes).sum()
+    }
+
+    /// Makes all that was appended durable, and returns how many bytes that added to the index.
+    pub(crate) fn sync(&self) -> Result<u64, Fault> {
+        let mut index_size = self.syncing.lock();
+        let offset = index_size.take().ok_or(Fault::Stopping)?;
+        let chunks = std::mem::take(&mut self.state.lock().unsynced);
+        let mut end = offset;
+        if let Some(last) = chunks.last() {
+            end = self.files.sync(&chunks, offset)?;
+            self.state.lock().synced = last.progress.through;
+        }
+        *index_size = Some(end);
+        Ok(end - offset)
+    }
+
+    /// Forgets the oldest chunks, down to `bytes`. Their space is not given back before
+    /// [`Spool::reclaim`], which must wait until the new origin is durable.
+    pub(crate) fn trim_to(&self, bytes: u64) {
+        let state = &mut *self.state.lock();
+        let holes = state.index.trim(state.index.origin_leaving(bytes));
+        state.holes.extend(holes.into_iter().map(|hole| (state.index.progress().through, hole)));
+    }
+
+    /// The freed space that no recovery could need, given that the present origin is durable.
+    pub(crate) fn take_holes(&self) -> Holes {
+        let state = &mut *self.state.lock();
+        let synced = state.synced;
+        let ready = state.holes.extract_if(.., |(needs, _)| *needs <= synced).map(|(_, hole)| hole).collect::<Vec<_>>();
+        // A chunk that a later, unsynced cut has dropped is still needed, and so is its segment.
+        let unused =
+            |segment| !state.index.uses(segment) && state.holes.iter().all(|(_, hole)| hole.segment != segment);
+        Holes(ready.into_iter().map(|hole| (unused(hole.segment), hole)).collect())
+    }
+
+    pub(crate) fn reclaim(&self, holes: Holes) -> Result<(), Fault> {
+        holes.0.into_iter().try_for_each(|(whole_segment, hole)| match whole_segment {
+            true => self.files.remove_segment(hole.segment),
+            false => self.files.punch(&hole),
+        })
+    }
+
+    /// Waits for writes in flight, lets no more begin, and tells readers that the chunks are gone.
+    pub(crate) fn close(&self) {
+        *self.appending.lock() = false;
+        *self.syncing.lock() = None;
+        let index = &mut self.state.lock().index;
+        index.trim(index.progress());
+    }
+}
+
+/// The reader needs chunks from before the spool's origin.
+#[derive(Debug)]
+pub(crate) struct Trimmed;
+
+/// Space to give back, and for each hole whether its whole segment can go.
+pub(crate) struct Holes(Vec<(bool, Hole)>);
+
+impl Holes {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
+/// Visits the live chunks of the spool with this index file, each with its offset in its segment.
+pub fn inspect_spool(env: &Env, index_file: &Path, visit: &mut dyn FnMut(u64, Frame)) -> Result<(), Fault> {
+    let xid = index_file.file_name().and_then(|name| owner(name.to_str()?));
+    let xid = xid.ok_or_else(|| Fault::Setup(format!("{} is not named <xid>.index", index_file.display())))?;
+    env.disk.open(index_file).map_err(Fault::disk(index_file))?;
+    let files = Files::new(env, index_file.parent().unwrap_or(Path::new("")), xid);
+    let mut index = Index::new(Progress::none(xid));
+    for (chunk, _) in files.read_index()?.0 {
+        index.push(chunk);
+    }
+    let chunks = std::iter::successors(index.after(Lsn::ZERO), |chunk| index.after(chunk.progress.through));
+    // The oldest chunks of a finished spool may have been trimmed; a failure after those is damage.
+    for (chunk, frame) in chunks.map(|chunk| (chunk, files.read(&chunk))).skip_while(|(_, frame)| frame.is_err()) {
+        visit(chunk.place.offset, frame?);
+    }
+    Ok(())
+}

@@ -1,0 +1,155 @@
+use freshet_log::sim::{Machine, World};
+use freshet_types::{Change, FrameBuilder, Op, Run, TableId};
+
+use super::*;
+
+const XID: Xid = Xid(Lsn(1000));
+const DIR: &str = "/spools";
+const SEGMENT_BYTES: u64 = 400;
+
+/// Plays the primary and the decoder for one transaction, whose rows are numbers.
+struct Writer {
+    end: Lsn,
+    sealed: Lsn,
+    survivors: Vec<(Lsn, Vec<u8>)>,
+}
+
+impl Writer {
+    fn new() -> Writer {
+        Writer { end: XID.0 + 1, sealed: XID.0, survivors: Vec::new() }
+    }
+
+    fn checksum(&self) -> Checksum {
+        self.survivors.iter().fold(Checksum::default(), |sum, (_, change)| sum + Checksum::of(change).unwrap())
+    }
+
+    fn position(&self, row: usize) -> Lsn {
+        self.survivors[row].0
+    }
+
+    fn chunk(&mut self, record: Record) -> Frame {
+        let mut chunk = FrameBuilder::new(self.sealed);
+        chunk.place(&Located { start: self.end, record });
+        self.sealed = chunk.end();
+        self.end = self.sealed + 50;
+        chunk.finish()
+    }
+
+    fn write(&mut self, rows: u64) -> Frame {
+        let mut changes = Vec::new();
+        for _ in 0..rows {
+            let (position, before) = (self.end + changes.len() as u64, changes.len());
+            Change { op: Op::Insert, table: TableId(9), key: &position.0.to_be_bytes(), row: b"x" }
+                .encode(&mut changes);
+            self.survivors.push((position, changes[before..].to_vec()));
+        }
+        self.chunk(Record::Changes { xid: XID, run: Run::pack(&changes).unwrap() })
+    }
+
+    fn roll_back_to(&mut self, row: usize) -> Frame {
+        let from = self.position(row);
+        self.survivors.truncate(row);
+        self.chunk(Record::Cut { xid: XID, from, checksum: self.checksum() })
+    }
+
+    fn progress(&self) -> Progress {
+        Progress { through: self.sealed, checksum: self.checksum() }
+    }
+}
+
+fn new_spool(machine: &Machine) -> Spool {
+    machine.env().disk.create_dir(DIR.as_ref()).unwrap();
+    Spool::new(&machine.env(), DIR.as_ref(), XID, Progress::none(XID), SEGMENT_BYTES)
+}
+
+/// Copies what a follower would fetch, and returns the number of chunks.
+fn relay(from: &Spool, to: &Spool) -> usize {
+    let next = || from.chunk_after(to.progress().through).unwrap();
+    std::iter::from_fn(next).map(|chunk| to.append(from.read(&chunk).unwrap().unwrap()).unwrap()).count()
+}
+
+fn files(machine: &Machine) -> usize {
+    machine.env().disk.list(DIR.as_ref()).unwrap().len()
+}
+
+#[test]
+fn a_deep_cut_writes_a_few_bytes_and_gives_segments_back_once_it_is_synced() {
+    World::run(1, async |world| {
+        let machine = world.machine("decoder");
+        let (spool, mut writer) = (new_spool(&machine), Writer::new());
+        (0..200).for_each(|_| drop(spool.append(writer.write(10)).unwrap()));
+        spool.sync().unwrap();
+        let before = files(&machine);
+
+        let cut = spool.append(writer.roll_back_to(503)).unwrap();
+        assert_eq!(spool.progress(), writer.progress());
+        assert!(spool.take_holes().is_empty(), "a crash now would need those chunks");
+        assert!(cut.stored_bytes + spool.sync().unwrap() < 200);
+        spool.reclaim(spool.take_holes()).unwrap();
+        assert!(files(&machine) <= before / 4 + 3, "{} of {before} files are left", files(&machine));
+        assert_eq!(spool.status(XID.0).cut_bytes, (2000 - 503) * 13);
+    });
+}
+
+#[test]
+fn a_follower_that_is_behind_never_fetches_what_is_cut() {
+    World::run(1, async |world| {
+        let (upstream, follower) = (new_spool(&world.machine("a")), new_spool(&world.machine("b")));
+        let mut writer = Writer::new();
+        (0..3).for_each(|_| drop(upstream.append(writer.write(10)).unwrap()));
+        assert_eq!(relay(&upstream, &follower), 3);
+        (0..50).for_each(|_| drop(upstream.append(writer.write(10)).unwrap()));
+        upstream.append(writer.roll_back_to(400)).unwrap();
+        upstream.append(writer.roll_back_to(15)).unwrap();
+        upstream.append(writer.write(10)).unwrap();
+
+        assert_eq!(relay(&upstream, &follower), 2, "the outer cut and what follows it");
+        assert_eq!(follower.progress(), writer.progress());
+    });
+}
+
+#[test]
+fn a_lost_chunk_or_a_lost_cut_is_noticed() {
+    World::run(1, async |world| {
+        let (spool, mut writer) = (new_spool(&world.machine("a")), Writer::new());
+        spool.append(writer.write(10)).unwrap();
+        let lost = writer.roll_back_to(5);
+        let next = writer.write(10);
+        assert!(matches!(spool.append(next.clone()), Err(Fault::Inconsistent(_))), "the gap shows");
+
+        // Even if a faulty upstream closes the gap, the next cut's checksum gives it away.
+        let mut forged = FrameBuilder::new(lost.start);
+        forged.place(&next.records().unwrap()[0]);
+        spool.append(forged.finish()).unwrap();
+        assert!(matches!(spool.append(writer.roll_back_to(8)), Err(Fault::Inconsistent(_))));
+    });
+}
+
+#[test]
+fn a_power_cut_at_any_write_loses_only_what_was_not_synced() {
+    for writes in 1..120 {
+        World::run(writes, async |world| {
+            let (upstream, machine) = (new_spool(&world.machine("a")), world.machine("b"));
+            let (spool, mut writer, mut synced) = (new_spool(&machine), Writer::new(), XID.0);
+            machine.power_cut_after(writes);
+            for step in 1..=60 {
+                let rows = writer.survivors.len();
+                let frame = if step % 10 == 0 { writer.roll_back_to(rows / 3) } else { writer.write(10) };
+                upstream.append(frame.clone()).unwrap();
+                let is_synced = spool.append(frame).is_ok() && step % 3 == 0 && spool.sync().is_ok();
+                if is_synced {
+                    synced = spool.synced();
+                    let _ = spool.reclaim(spool.take_holes());
+                }
+            }
+            assert!(!machine.is_up(), "the story has more than {writes} writes");
+            machine.restart();
+
+            let spool = new_spool(&machine).recover(synced).unwrap();
+            relay(&upstream, &spool);
+            let reader = new_spool(&world.machine("c"));
+            relay(&spool, &reader);
+            assert_eq!(reader.progress(), writer.progress());
+        });
+    }
+}

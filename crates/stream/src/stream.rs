@@ -1,0 +1,279 @@
+//! One node's copy of the stream: its commit log, its spools, and the ledger that ties them together.
+//!
+//! Invariant: `floor <= released <= received`. Followers and the applier read the commit log up to
+//! `released`; whoever appends decides whether that must first be synced.
+
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
+
+use freshet_log::{Env, Log, LogHandle, LogOptions, LogReader};
+use freshet_types::status::{NodeStatus, Totals};
+use freshet_types::{DatabaseId, Fault, Frame, Located, Lsn, Progress, Record, Timestamp, Xid};
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+use crate::ledger::Ledger;
+use crate::{Holdings, Spool};
+
+#[derive(Clone, Copy)]
+pub struct StreamOptions {
+    /// Half for the commit log, half for finished spools.
+    pub retain_bytes: u64,
+    /// Spools use the same size of segment.
+    pub log: LogOptions,
+}
+
+#[derive(Clone)]
+pub struct Stream(pub(crate) Arc<Shared>);
+
+pub(crate) struct Shared {
+    pub env: Env,
+    pub dir: PathBuf,
+    pub options: StreamOptions,
+    pub database: DatabaseId,
+    pub log: LogHandle,
+    /// Each follower's commit lane holds a clone.
+    pub followers: Arc<()>,
+    /// `None` once the stream is closed.
+    writer: Mutex<Option<Log>>,
+    ledger: Mutex<Ledger>,
+    pins: Mutex<Vec<Weak<Mutex<Lsn>>>>,
+    released: watch::Sender<Lsn>,
+    spools: watch::Sender<()>,
+    /// Set once; the fault is taken by the owner.
+    failed: watch::Sender<bool>,
+    fault: Mutex<Option<Fault>>,
+    heartbeat: Mutex<Option<Timestamp>>,
+    totals: Mutex<Totals>,
+}
+
+impl Stream {
+    pub(crate) fn assemble(
+        env: &Env,
+        dir: &Path,
+        options: StreamOptions,
+        database: DatabaseId,
+        log: Log,
+        ledger: Ledger,
+    ) -> Stream {
+        Stream(Arc::new(Shared {
+            env: env.clone(),
+            dir: dir.to_owned(),
+            options,
+            database,
+            log: log.handle(),
+            followers: Arc::new(()),
+            released: watch::Sender::new(log.handle().end()),
+            writer: Mutex::new(Some(log)),
+            ledger: Mutex::new(ledger),
+            pins: Mutex::default(),
+            spools: watch::Sender::new(()),
+            failed: watch::Sender::new(false),
+            fault: Mutex::default(),
+            heartbeat: Mutex::default(),
+            totals: Mutex::default(),
+        }))
+    }
+
+    pub fn database(&self) -> DatabaseId {
+        self.0.database
+    }
+
+    /// The end of the commit log.
+    pub fn received(&self) -> Lsn {
+        self.ledger().received
+    }
+
+    /// Appends to the commit log. The frames must go on from [`Stream::received`].
+    pub fn append_commits(&self, frames: &[Frame]) -> Result<(), Fault> {
+        let records = frames.iter().map(Frame::records).collect::<Result<Vec<_>, _>>()?;
+        let mut writer = self.0.writer.lock();
+        let log = writer.as_mut().ok_or(Fault::Stopping)?;
+        log.append(frames)?;
+        frames.iter().zip(records).try_for_each(|(frame, records)| self.enter(&records, frame.end))
+    }
+
+    /// Brings the ledger up to date with one frame of the commit log.
+    pub(crate) fn enter(&self, records: &[Located], end: Lsn) -> Result<(), Fault> {
+        let (mut commits, mut large_commits) = (0, 0);
+        let mut ledger = self.ledger();
+        for located in records {
+            match located.record {
+                Record::Commit { .. } => commits += 1,
+                Record::Begin => drop(self.spool_in(&mut ledger, Xid(located.start))),
+                Record::StreamCommit { xid, last } if ledger.commit(xid, located.end(), last) => large_commits += 1,
+                Record::StreamAbort { xid } => ledger.abort(xid),
+                Record::Heartbeat { time } => *self.0.heartbeat.lock() = Some(time),
+                Record::Running { .. } => {}
+                _ => return Err(Fault::Inconsistent(format!("the record at {} is out of place", located.start))),
+            }
+        }
+        ledger.received = end;
+        drop(ledger);
+        self.count(|totals| totals.commits += commits + large_commits);
+        if large_commits > 0 {
+            self.0.spools.send_replace(());
+        }
+        Ok(())
+    }
+
+    pub fn sync_commits(&self) -> Result<(), Fault> {
+        self.count(|totals| totals.log_syncs += 1);
+        self.0.log.sync().map(drop)
+    }
+
+    /// Lets readers have all that was appended to the commit log.
+    pub fn release(&self) {
+        self.0.released.send_replace(self.received());
+    }
+
+    pub fn watch_released(&self) -> watch::Receiver<Lsn> {
+        self.0.released.subscribe()
+    }
+
+    /// `None` if the commit log no longer goes back that far.
+    pub fn read_commits(&self, after: Lsn) -> Result<Option<LogReader>, Fault> {
+        self.0.log.reader(after)
+    }
+
+    /// The transaction's spool, unless it has ended and is gone.
+    pub fn spool(&self, xid: Xid) -> Option<Arc<Spool>> {
+        self.spool_in(&mut self.ledger(), xid)
+    }
+
+    fn spool_in(&self, ledger: &mut Ledger, xid: Xid) -> Option<Arc<Spool>> {
+        ledger.spool(xid, || self.new_spool(xid, Progress::none(xid)))
+    }
+
+    pub(crate) fn new_spool(&self, xid: Xid, origin: Progress) -> Spool {
+        Spool::new(&self.0.env, &self.spools_dir(), xid, origin, self.0.options.log.segment_bytes)
+    }
+
+    pub(crate) fn spools_dir(&self) -> PathBuf {
+        self.0.dir.join("spools")
+    }
+
+    /// Adds whatever part of the chunk is new, and offers it to readers at once.
+    pub fn append_chunk(&self, spool: &Spool, frame: Frame) -> Result<(), Fault> {
+        if *self.0.failed.borrow() {
+            return Err(Fault::Stopping);
+        }
+        let began = Instant::now();
+        let appended = spool.append(frame)?;
+        self.0.spools.send_replace(());
+        self.count(|totals| {
+            totals.chunks += u64::from(appended.change_bytes > 0);
+            totals.chunk_change_bytes += appended.change_bytes;
+            totals.spool_written_bytes += appended.stored_bytes;
+            totals.cuts += appended.cuts;
+            if appended.cuts > 0 {
+                totals.cut_seconds_max = totals.cut_seconds_max.max(began.elapsed().as_secs_f64());
+            }
+        });
+        Ok(())
+    }
+
+    pub fn sync_spool(&self, spool: &Spool) -> Result<(), Fault> {
+        let index_bytes = spool.sync()?;
+        self.count(|totals| totals.spool_written_bytes += index_bytes);
+        Ok(())
+    }
+
+    /// Changes whenever a [`Feed`](crate::Feed) may have more to give.
+    pub fn watch_spools(&self) -> watch::Receiver<()> {
+        self.0.spools.subscribe()
+    }
+
+    /// Where the bulk lane into this node must resume.
+    pub fn holdings(&self) -> Holdings {
+        let ledger = self.ledger();
+        let partial = ledger.committed.iter().find(|committed| !committed.is_whole());
+        let whole = partial.map_or(ledger.received, |committed| Lsn(committed.at.0 - 1));
+        let held = ledger.unfinished(whole).map(|spool| (spool.xid(), spool.progress().through)).collect();
+        Holdings { whole, known: ledger.received, held }
+    }
+
+    /// Bytes in whole spools that wait behind the first to commit after `applied`. Zero while that one
+    /// is still arriving, so that holding back the bulk lane on this figure cannot starve it.
+    pub fn spooled_backlog(&self, applied: Lsn) -> u64 {
+        let ledger = self.ledger();
+        let whole = ledger.committed_after(applied).take_while(|committed| committed.is_whole());
+        whole.skip(1).map(|committed| committed.spool.stored_bytes()).sum()
+    }
+
+    pub(crate) fn ledger(&self) -> MutexGuard<'_, Ledger> {
+        self.0.ledger.lock()
+    }
+
+    pub(crate) fn pin(&self, whole: Lsn) -> Arc<Mutex<Lsn>> {
+        let pin = Arc::new(Mutex::new(whole));
+        self.0.pins.lock().push(Arc::downgrade(&pin));
+        pin
+    }
+
+    pub(crate) fn slowest_pin(&self) -> Lsn {
+        let mut pins = self.0.pins.lock();
+        pins.retain(|pin| pin.strong_count() > 0);
+        pins.iter().filter_map(|pin| Some(*pin.upgrade()?.lock())).min().unwrap_or(Lsn::MAX)
+    }
+
+    pub(crate) fn count(&self, update: impl FnOnce(&mut Totals)) {
+        update(&mut self.0.totals.lock());
+    }
+
+    /// Runs one of the tasks that work on this stream. A fault goes to the stream's owner, who may
+    /// prefer fetching everything again to halting.
+    pub async fn supervise(self, work: impl Future<Output = Result<(), Fault>>) -> Result<(), Fault> {
+        if let Err(fault) = work.await {
+            self.fail(fault);
+        }
+        Ok(())
+    }
+
+    /// Marks the stream as no longer to be trusted or written. Only the first fault is kept.
+    pub fn fail(&self, fault: Fault) {
+        let mut first = self.0.fault.lock();
+        // `Stopping` is the echo of another task's fault, which may not have been reported yet.
+        if first.as_ref().is_none_or(|first| matches!(first, Fault::Stopping)) {
+            *first = Some(fault);
+        }
+        self.0.failed.send_replace(true);
+    }
+
+    pub async fn failed(&self) {
+        let _ = self.0.failed.subscribe().wait_for(|&failed| failed).await;
+    }
+
+    /// Ends all writing and serving, so that the folder can be used again. Call it once the tasks
+    /// under [`Stream::supervise`] have stopped; it returns the first fault, if there was one.
+    pub fn close(&self) -> Option<Fault> {
+        self.0.failed.send_replace(true);
+        *self.0.writer.lock() = None;
+        let spools: Vec<_> = {
+            let ledger = self.ledger();
+            ledger.unfinished(Lsn::ZERO).chain(&ledger.discarded).cloned().collect()
+        };
+        spools.iter().for_each(|spool| spool.close());
+        self.0.fault.lock().take()
+    }
+
+    /// The stream's part of a node's status. `applied` and `staged` say how far its own reader is.
+    pub fn status(&self, applied: Lsn, staged: impl Fn(Xid) -> Lsn) -> NodeStatus {
+        let mut status = NodeStatus { database: Some(self.database().to_string()), ..NodeStatus::default() };
+        let (received, all, unfinished): (_, Vec<_>, Vec<_>) = {
+            let ledger = self.ledger();
+            let all = ledger.unfinished(Lsn::ZERO).chain(&ledger.discarded).cloned().collect();
+            (ledger.received, all, ledger.unfinished(applied).cloned().collect())
+        };
+        status.received = Some(received);
+        status.followers = Arc::strong_count(&self.0.followers) as u64 - 1;
+        status.lag_seconds = self.0.heartbeat.lock().map(|time| self.0.env.clock.now().seconds_since(time));
+        status.open_transactions = unfinished.iter().map(|spool| spool.status(staged(spool.xid()))).collect();
+        status.disk.retain_bytes = self.0.options.retain_bytes;
+        status.disk.log_bytes = self.0.log.bytes();
+        status.disk.spool_bytes = all.iter().map(|spool| spool.stored_bytes()).sum();
+        status.totals = *self.0.totals.lock();
+        status
+    }
+}
