@@ -1,0 +1,172 @@
+//! Reads the primary's log and sends each record its way.
+//!
+//! Invariant: a commit is released only once it, every earlier commit and all their spools are synced
+//! here. Chunks are offered at once, since they show nothing by themselves.
+//!
+//! After a restart the log is read again from the oldest record that was still in memory at the last
+//! checkpoint. Whatever the commit log or a spool holds already is skipped.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use freshet_log::Env;
+use freshet_log::env::Task;
+use freshet_stream::lanes::continuing;
+use freshet_stream::peer::{Broken, Message, PING_INTERVAL, Request, STALE_AFTER, dial};
+use freshet_stream::{Marks, Stream, Trouble};
+use freshet_types::{DatabaseId, Fault, Frame, FrameBuilder, Lsn, Record, RecoveryPoint};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::DecoderOptions;
+use crate::reorder_buffer::{Limits, ReorderBuffer};
+use crate::sealers::Sealers;
+
+/// Left out of the budget for code, stacks, the allocator's slack and each link's buffers.
+const OVERHEAD_BYTES: u64 = 96 << 20;
+const QUEUE_BYTES_MIN: u64 = 1 << 20;
+/// The primary lets large writers run only so far ahead of our reports, so make one at least this often.
+const REPORT_BYTES: u64 = 512 << 10;
+const COMMIT_FRAME_BYTES: usize = 1 << 20;
+
+/// The first place in the primary's oldest log at which all open transactions are known.
+pub(crate) async fn find_start(
+    env: &Env,
+    source: &str,
+    database: Option<DatabaseId>,
+) -> Result<(DatabaseId, RecoveryPoint), Broken> {
+    let (mut link, database) = dial(env, source, database, Request::Wal { after: None }).await?;
+    loop {
+        let frame = match link.receiver.receive(STALE_AFTER).await? {
+            Message::Frame(frame) => frame,
+            other => return Err(Broken::unexpected(&other)),
+        };
+        for located in frame.records().map_err(Fault::from)? {
+            if let Record::Running { open } = &located.record {
+                let mut unfinished = open.clone();
+                unfinished.sort_by_key(|&(xid, _)| xid);
+                return Ok((database, RecoveryPoint { applied: located.end(), unfinished }));
+            }
+        }
+    }
+}
+
+pub(crate) struct Decoding {
+    stream: Stream,
+    /// The end of what has been read.
+    position: Lsn,
+    buffer: ReorderBuffer,
+    sealers: Sealers,
+    /// Every record before this is in the stream, or in the sealers' queues.
+    handed_over: Arc<Mutex<Lsn>>,
+    tasks: Vec<Task>,
+}
+
+impl Decoding {
+    pub fn start(env: &Env, options: &DecoderOptions, stream: Stream, resume: Lsn) -> Decoding {
+        let share = (options.memory_bytes.saturating_sub(OVERHEAD_BYTES) / 3).max(QUEUE_BYTES_MIN);
+        let limits = Limits { budget_bytes: share, chunk_bytes: options.chunk_bytes, chunk_age: options.chunk_age };
+        let (sealers, mut tasks) = Sealers::start(env, &stream, share);
+        let handed_over = Arc::new(Mutex::new(resume));
+        tasks.extend(stream.maintain({
+            let (handed_over, unsealed) = (handed_over.clone(), sealers.unsealed.clone());
+            move || {
+                // In the order that records travel, so that none can slip past both.
+                let handed_over = *handed_over.lock();
+                Marks { needed: Lsn::MAX, resume: unsealed.oldest().map_or(handed_over, |it| it.min(handed_over)) }
+            }
+        }));
+        Decoding { stream, position: resume, buffer: ReorderBuffer::new(limits), sealers, handed_over, tasks }
+    }
+
+    pub async fn stop(self) {
+        for task in self.tasks {
+            task.stop().await;
+        }
+    }
+
+    /// Decodes until the link breaks. Unless the fault was ours, it can be called again.
+    pub async fn follow(&mut self, env: &Env, source: &str, trouble: &Trouble) -> Broken {
+        let following = async {
+            let request = Request::Wal { after: Some(self.position) };
+            let (mut link, _) = dial(env, source, Some(self.stream.database()), request).await?;
+            let (mut reported, mut reported_at) = (self.position, Instant::now());
+            loop {
+                let (mut frames, mut end) = (Vec::new(), self.position);
+                let mut next = Some(link.receiver.receive(STALE_AFTER).await?);
+                while let Some(message) = next {
+                    let frame = continuing(end, message)?;
+                    end = frame.end;
+                    frames.push(frame);
+                    next = link.receiver.buffered()?;
+                }
+                trouble.clear();
+                self.decode(&frames).await?;
+
+                // A slow disk here holds back the primary's large writers, and not its small ones.
+                let taken = self.sealers.unsealed.oldest().unwrap_or(self.position).max(reported);
+                if taken - reported >= REPORT_BYTES || reported_at.elapsed() >= PING_INTERVAL {
+                    (reported, reported_at) = (taken, Instant::now());
+                    link.sender.send(&Message::Position(taken)).await?;
+                }
+            }
+        };
+        let Err(broken): Result<Infallible, Broken> = following.await;
+        broken
+    }
+
+    async fn decode(&mut self, frames: &[Frame]) -> Result<(), Fault> {
+        let (received, now) = (self.stream.received(), Instant::now());
+        let (mut commits, mut building, mut finishing) = (Vec::new(), FrameBuilder::new(received), Vec::new());
+        for frame in frames {
+            for located in frame.records()? {
+                if let Some(xid) = located.record.spool() {
+                    self.buffer.push(xid, located, now)?;
+                    self.seal_evicted(now).await?;
+                    continue;
+                }
+                let is_new = located.start >= received;
+                match located.record {
+                    Record::StreamCommit { xid, last } if is_new => {
+                        if let Some(tail) = self.buffer.take(xid) {
+                            self.sealers.seal(tail).await?;
+                        }
+                        finishing.push(self.sealers.finish(xid, last).await?);
+                    }
+                    Record::StreamCommit { xid, .. } | Record::StreamAbort { xid } => drop(self.buffer.take(xid)),
+                    _ => {}
+                }
+                if is_new {
+                    building.place(&located);
+                }
+            }
+            if building.payload_bytes() >= COMMIT_FRAME_BYTES {
+                let next = FrameBuilder::new(building.end());
+                commits.push(std::mem::replace(&mut building, next).finish().compressed());
+            }
+            self.position = frame.end;
+        }
+        self.seal_evicted(now).await?;
+        if !building.is_empty() {
+            commits.push(building.finish_at(self.position).compressed());
+        }
+
+        for finished in finishing {
+            finished.await.map_err(|_| Fault::Stopping)?;
+        }
+        if !commits.is_empty() {
+            self.stream.append_commits(&commits)?;
+            self.stream.sync_commits()?;
+            self.stream.release();
+        }
+        *self.handed_over.lock() = self.buffer.oldest().unwrap_or(self.position);
+        Ok(())
+    }
+
+    async fn seal_evicted(&mut self, now: Instant) -> Result<(), Fault> {
+        for evicted in self.buffer.poll_evicted(now) {
+            self.sealers.seal(evicted).await?;
+        }
+        Ok(())
+    }
+}
