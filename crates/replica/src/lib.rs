@@ -1,1 +1,120 @@
-//! Follows the stream and serves snapshots.
+//! A replica follows the stream, applies it to a store, and serves snapshots of that store.
+//!
+//! ```text
+//!   commit lane ─→ commit log ─→ applier ──── commits, and moves the snapshot ───→ store ─→ reports
+//!   bulk lane ───→ spools ─────→ stagers ──── invisible versions ────────────────↗
+//!                     └─→ other replicas
+//! ```
+//!
+//! All that it holds can be fetched again, so nothing on the way to a reader waits for a sync. In
+//! return, after a start it answers only once it has reached a position that the primary gave after
+//! that start: whatever it lost, nobody sees it go back in time.
+
+mod applier;
+mod folder;
+mod life;
+mod node;
+mod reads;
+mod staging;
+mod upstreams;
+
+use std::fmt;
+use std::path::PathBuf;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use freshet_log::env::{Listener, Priority, Task};
+use freshet_log::{Env, LogOptions};
+use freshet_store::EngineKind;
+use freshet_stream::peer;
+use freshet_types::Fault;
+use freshet_types::database::Database;
+use freshet_types::status::NodeStatus;
+
+use crate::node::Node;
+use crate::reads::Reads;
+
+#[derive(Clone)]
+pub struct ReplicaOptions {
+    pub data: PathBuf,
+    /// Decoders or other replicas, in order of preference.
+    pub upstreams: Vec<String>,
+    pub memory_bytes: u64,
+    pub retain_bytes: u64,
+    pub apply: Apply,
+    pub engine: EngineKind,
+    pub log: LogOptions,
+}
+
+impl ReplicaOptions {
+    pub fn new(data: PathBuf, upstreams: Vec<String>) -> ReplicaOptions {
+        ReplicaOptions {
+            data,
+            upstreams,
+            memory_bytes: 512_000_000,
+            retain_bytes: 1_000_000_000,
+            apply: Apply::default(),
+            engine: EngineKind::Rocks,
+            log: LogOptions::default(),
+        }
+    }
+}
+
+/// When a large transaction's rows are written to the store.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Apply {
+    /// Once it has committed. Every later commit waits meanwhile.
+    #[default]
+    AtCommit,
+}
+
+impl fmt::Display for Apply {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Apply::AtCommit => "at-commit",
+        })
+    }
+}
+
+impl FromStr for Apply {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Apply, String> {
+        match text {
+            "at-commit" => Ok(Apply::AtCommit),
+            _ => Err("expected at-commit".into()),
+        }
+    }
+}
+
+pub struct Replica {
+    node: Arc<Node>,
+    peers: Task,
+    runner: Task,
+}
+
+impl Replica {
+    pub fn start(env: &Env, options: ReplicaOptions, peers: Box<dyn Listener>) -> Result<Replica, Fault> {
+        if options.upstreams.is_empty() {
+            return Err(Fault::Setup("a replica needs a decoder or another replica to follow; pass --upstream".into()));
+        }
+        let node = Arc::new(Node::new(env, options));
+        let runner = env.spawn("replica", Priority::Normal, life::run(node.clone()));
+        Ok(Replica { peers: peer::serve(env, peers, node.clone()), runner, node })
+    }
+
+    pub fn database(&self) -> Arc<dyn Database> {
+        Arc::new(Reads(self.node.clone()))
+    }
+
+    pub fn status(&self) -> NodeStatus {
+        self.node.status()
+    }
+
+    pub async fn stop(mut self) -> Result<(), Fault> {
+        self.peers.stop().await;
+        self.node.stopping.cancel();
+        self.runner.join().await;
+        Ok(())
+    }
+}

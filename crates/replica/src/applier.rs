@@ -1,0 +1,111 @@
+//! Applies the commit log in order, and is the only one to move the snapshot.
+//!
+//! Invariant: the snapshot is at the end of a record, and every commit up to there is whole in the
+//! store. Small commits are written and published in batches. At a large one the applier waits until
+//! the stagers have staged its spool, compares the checksum with the primary's, and changes one
+//! entry in the transaction table.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use freshet_log::Next;
+use freshet_store::Store;
+use freshet_stream::Stream;
+use freshet_types::{Fault, Frame, Located, Lsn, Progress, Record, Timestamp, Xid};
+
+use crate::node::Node;
+use crate::staging::Staging;
+
+/// During a backlog, the snapshot moves after about this many bytes of changes.
+const BATCH_BYTES: usize = 1 << 20;
+
+pub(crate) async fn apply(node: Arc<Node>, stream: Stream, store: Store, staging: Arc<Staging>) -> Result<(), Fault> {
+    let lost = || Fault::Inconsistent("the commit log does not go back to the store".into());
+    let mut reader = stream.read_commits(store.applied())?.ok_or_else(lost)?;
+    let mut released = stream.watch_released();
+    let mut applier = Applier { node, end: store.applied(), store, staging, batch: vec![], bytes: 0, heartbeat: None };
+    loop {
+        let through = *released.borrow_and_update();
+        match reader.next(through)? {
+            Next::Frame(frame) => applier.take(frame).await?,
+            Next::CaughtUp => {
+                applier.publish()?;
+                released.changed().await.map_err(|_| Fault::Stopping)?;
+            }
+            Next::Trimmed => return Err(lost()),
+        }
+    }
+}
+
+struct Applier {
+    node: Arc<Node>,
+    store: Store,
+    staging: Arc<Staging>,
+    /// The end of what has been read. All up to here is in the store or in `batch`.
+    end: Lsn,
+    batch: Vec<(Lsn, Bytes)>,
+    bytes: usize,
+    heartbeat: Option<Timestamp>,
+}
+
+impl Applier {
+    async fn take(&mut self, frame: Frame) -> Result<(), Fault> {
+        for located in frame.records()? {
+            let (end, Located { start, record }) = (located.end(), located);
+            match record {
+                _ if end <= self.end => continue,
+                Record::Commit { changes } => {
+                    self.bytes += changes.len();
+                    self.batch.push((start, changes));
+                }
+                Record::Begin => self.store.begin(Xid(start))?,
+                Record::StreamCommit { xid, last } => {
+                    self.await_staged(xid, last).await?;
+                    self.store.commit(xid, end)?;
+                }
+                Record::StreamAbort { xid } => self.store.abort(xid, end)?,
+                Record::Heartbeat { time } => self.heartbeat = Some(time),
+                Record::Running { .. } | Record::Changes { .. } | Record::Cut { .. } => {}
+            }
+            self.end = end;
+        }
+        self.end = frame.end;
+        let read = |unapplied: u64| Some(unapplied.saturating_sub(frame.payload.len() as u64));
+        let _ = self.node.unapplied_bytes.fetch_update(Relaxed, Relaxed, read);
+        if self.bytes >= BATCH_BYTES {
+            self.publish()?;
+            tokio::task::yield_now().await;
+        }
+        Ok(())
+    }
+
+    async fn await_staged(&mut self, xid: Xid, last: Progress) -> Result<(), Fault> {
+        let mut progress = self.staging.watch();
+        loop {
+            match self.store.staged(xid) {
+                Some(staged) if staged == last => break,
+                Some(staged) if staged.through < last.through => {}
+                _ => return Err(Fault::Inconsistent(format!("the rows of transaction {xid} do not match its commit"))),
+            }
+            self.publish()?;
+            self.node.activity.lock().awaited = Some((xid, last.through));
+            progress.changed().await.map_err(|_| Fault::Stopping)?;
+        }
+        self.node.activity.lock().awaited = None;
+        Ok(())
+    }
+
+    fn publish(&mut self) -> Result<(), Fault> {
+        if self.end > self.store.applied() {
+            self.store.apply(&self.batch)?;
+            self.store.publish(self.end, self.end)?;
+            self.batch.clear();
+            self.bytes = 0;
+        }
+        if let Some(time) = self.heartbeat.take() {
+            self.node.activity.lock().heartbeat = Some(time);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,108 @@
+//! A replica's folder:
+//!
+//! ```text
+//! copy         names the database and the store; written last, so half a seed counts as none
+//! store/<n>/   each seed gets a new name, since reports may still be reading the last
+//! stream/      the commit log and the spools
+//! seeds/       checkpoints on their way to other replicas
+//! ```
+
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+use freshet_log::{Env, control};
+use freshet_store::{Store, StoreOptions};
+use freshet_stream::{Stream, StreamOptions};
+use freshet_types::{DatabaseId, Fault, RecoveryPoint};
+use serde::{Deserialize, Serialize};
+
+use crate::ReplicaOptions;
+
+/// Left out of the store's budget for code, stacks, links' buffers and chunks being staged.
+const OVERHEAD_BYTES: u64 = 96 << 20;
+const STORE_BYTES_MIN: u64 = 16 << 20;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Copy {
+    pub database: DatabaseId,
+    store: u64,
+}
+
+pub(crate) struct Folder {
+    env: Env,
+    data: PathBuf,
+    store: StoreOptions,
+    stream: StreamOptions,
+}
+
+impl Folder {
+    pub fn new(env: &Env, options: &ReplicaOptions) -> Folder {
+        let memory_bytes = options.memory_bytes.saturating_sub(OVERHEAD_BYTES).max(STORE_BYTES_MIN);
+        Folder {
+            env: env.clone(),
+            data: options.data.clone(),
+            store: StoreOptions { memory_bytes, engine: options.engine },
+            stream: StreamOptions { retain_bytes: options.retain_bytes, log: options.log },
+        }
+    }
+
+    pub fn seeds(&self) -> PathBuf {
+        self.data.join("seeds")
+    }
+
+    pub fn stream(&self) -> PathBuf {
+        self.data.join("stream")
+    }
+
+    pub fn store(&self, copy: Copy) -> PathBuf {
+        self.data.join("store").join(format!("{:016x}", copy.store))
+    }
+
+    pub fn copy(&self) -> Result<Option<Copy>, Fault> {
+        control::read(&self.env, &self.data.join("copy"))
+    }
+
+    pub fn open_store(&self, copy: Copy) -> Result<Store, Fault> {
+        self.remove(&self.seeds())?;
+        Store::open(&self.env, &self.store(copy), self.store)
+    }
+
+    /// The stream that is there, or else a new one that goes on from the store.
+    pub fn open_stream(&self, copy: Copy, store: &Store) -> Result<Stream, Fault> {
+        match Stream::open(&self.env, &self.stream(), self.stream)? {
+            Some((stream, _)) if stream.database() == copy.database => Ok(stream),
+            _ => {
+                // The store must never recover to a point before the stream's start.
+                store.flush()?;
+                self.create_stream(copy.database, &store.recovery_point())
+            }
+        }
+    }
+
+    pub fn create_stream(&self, database: DatabaseId, at: &RecoveryPoint) -> Result<Stream, Fault> {
+        Stream::create(&self.env, &self.stream(), self.stream, database, at)
+    }
+
+    /// From here on the folder counts as empty, though its files stay until a seed needs the room.
+    pub fn disown(&self) -> Result<(), Fault> {
+        match self.env.disk.remove(&self.data.join("copy")) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            removed => removed.and_then(|()| self.env.disk.sync_dir(&self.data)).map_err(Fault::disk(&self.data)),
+        }
+    }
+
+    /// Makes room for a seed, and names it.
+    pub fn clear(&self, database: DatabaseId) -> Result<Copy, Fault> {
+        self.disown()?;
+        self.remove(&self.data.join("store"))?;
+        Ok(Copy { database, store: self.env.random.next_u64() })
+    }
+
+    pub fn adopt(&self, copy: Copy) -> Result<(), Fault> {
+        control::write(&self.env, &self.data.join("copy"), &copy)
+    }
+
+    fn remove(&self, dir: &Path) -> Result<(), Fault> {
+        self.env.disk.remove_dir(dir).map_err(Fault::disk(dir))
+    }
+}

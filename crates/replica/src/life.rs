@@ -1,0 +1,163 @@
+//! A replica's life is a series of attempts. Each opens the folder, or fills it from a seed, and runs
+//! until something in it can no longer be trusted or continued. Then the least is thrown away that
+//! will let the next attempt succeed:
+//!
+//! | What happened | What goes |
+//! |---|---|
+//! | the link broke during a seed | the seed |
+//! | a file of the stream is damaged | the stream, which restarts from the store |
+//! | no upstream goes back far enough, or the data contradicts itself | everything |
+//! | the disk fails | nothing: the node halts |
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use freshet_log::env::{Priority, Task};
+use freshet_store::Store;
+use freshet_stream::peer::{Broken, RETRY_PAUSE};
+use freshet_stream::{Marks, Stream};
+use freshet_types::status::SeedStatus;
+use freshet_types::{Fault, Lsn};
+use tracing::info;
+
+use crate::node::{Node, Parts};
+use crate::staging::Staging;
+use crate::{applier, upstreams};
+
+pub(crate) async fn run(node: Arc<Node>) -> Result<(), Fault> {
+    let mut start = Start::Open;
+    loop {
+        let mut attempt = Attempt { node: node.clone(), tasks: Vec::new() };
+        let ended = node.stopping.run_until_cancelled(attempt.run(start)).await;
+        let (ended, store) = attempt.end(ended.unwrap_or(Fault::Stopping.into())).await;
+        let reason;
+        (start, reason) = match ended {
+            Broken::Peer(why) => (Start::Seed, format!("the seed was interrupted: {why}")),
+            Broken::TooOld(why) | Broken::Local(Fault::Refused(why)) => {
+                (Start::Seed, format!("taking a new seed, because {why}"))
+            }
+            Broken::Local(Fault::Damaged { path, offset, cause }) if path.starts_with(node.folder.stream()) => {
+                Stream::destroy(&node.env, &node.folder.stream())?;
+                let damage = format!("{} is damaged at offset {offset}: {cause}", path.display());
+                (store.map_or(Start::Open, Start::Keep), format!("fetching the stream again, because {damage}"))
+            }
+            Broken::Local(fault @ (Fault::Damaged { .. } | Fault::Inconsistent(_))) => {
+                node.folder.disown()?;
+                (Start::Seed, format!("taking a new seed after this error: {fault}"))
+            }
+            Broken::Local(Fault::Stopping) => return store.map_or(Ok(()), |store| store.flush()),
+            Broken::Local(fault) => return Err(fault),
+        };
+        node.trouble.report(reason);
+        tokio::time::sleep(node.env.jittered(RETRY_PAUSE)).await;
+    }
+}
+
+enum Start {
+    /// From the folder, or from a seed if that is empty.
+    Open,
+    /// From a store that is open already.
+    Keep(Store),
+    Seed,
+}
+
+struct Attempt {
+    node: Arc<Node>,
+    tasks: Vec<Task>,
+}
+
+impl Attempt {
+    async fn run(&mut self, start: Start) -> Broken {
+        let (stream, store) = match self.open(start).await {
+            Ok(opened) => opened,
+            Err(broken) => return broken,
+        };
+        self.node.parts.write().store = Some(store.clone());
+
+        let (staging, stagers) = Staging::start(&self.node, &stream, &store);
+        self.tasks.extend(stagers);
+        self.spawn("applier", &stream, applier::apply(self.node.clone(), stream.clone(), store.clone(), staging));
+        self.spawn("readiness", &stream, become_ready(self.node.clone(), stream.clone(), store));
+        stream.failed().await;
+        Fault::Stopping.into()
+    }
+
+    async fn open(&mut self, start: Start) -> Result<(Stream, Store), Broken> {
+        let folder = &self.node.folder;
+        let (copy, store) = match (folder.copy()?, start) {
+            (Some(copy), Start::Keep(store)) => (copy, store),
+            (Some(copy), Start::Open) => (copy, folder.open_store(copy)?),
+            _ => return self.seed().await,
+        };
+        *self.node.database.lock() = Some(copy.database);
+        let stream = folder.open_stream(copy, &store)?;
+        self.follow(&stream, store.flushed().applied);
+        Ok((stream, store))
+    }
+
+    async fn seed(&mut self) -> Result<(Stream, Store), Broken> {
+        let node = self.node.clone();
+        let incoming = upstreams::request_seed(&node).await;
+        let (database, point) = (incoming.database, incoming.manifest.point.clone());
+        let total_bytes = incoming.manifest.total_bytes();
+        info!(%database, at = %point.applied, bytes = total_bytes, "copying a seed");
+        *node.database.lock() = Some(database);
+        node.activity.lock().seed = Some(SeedStatus { copied_bytes: 0, total_bytes });
+
+        let copy = node.folder.clear(database)?;
+        let stream = node.folder.create_stream(database, &point)?;
+        self.follow(&stream, point.applied);
+        let into = node.folder.store(copy);
+        let count = |bytes| node.activity.lock().seed.iter_mut().for_each(|seed| seed.copied_bytes += bytes);
+        tokio::select! {
+            biased;
+            () = stream.failed() => return Err(Fault::Stopping.into()),
+            copied = incoming.copy(&node.env, &into, count) => copied?,
+        }
+        let store = node.folder.open_store(copy)?;
+        node.folder.adopt(copy)?;
+        let mut activity = node.activity.lock();
+        (activity.seed, activity.seeds) = (None, activity.seeds + 1);
+        Ok((stream, store))
+    }
+
+    /// Starts receiving. The stream keeps all after `start` until the store has flushed past it.
+    fn follow(&mut self, stream: &Stream, start: Lsn) {
+        self.node.unapplied_bytes.store(0, Relaxed);
+        self.node.parts.write().stream = Some(stream.clone());
+        let node = self.node.clone();
+        self.tasks.extend(stream.maintain(move || {
+            let needed = node.parts.read().store.as_ref().map_or(start, |store| store.flushed().applied);
+            Marks { needed, resume: needed }
+        }));
+        self.spawn("commit lane", stream, upstreams::follow(self.node.clone(), stream.clone()));
+    }
+
+    fn spawn(&mut self, name: &str, stream: &Stream, work: impl Future<Output = Result<(), Fault>> + Send + 'static) {
+        self.tasks.push(self.node.env.spawn(name, Priority::Normal, stream.clone().supervise(work)));
+    }
+
+    /// Stops answering, then stops all work. Returns the first thing that went wrong, and the store.
+    async fn end(mut self, ended: Broken) -> (Broken, Option<Store>) {
+        self.node.parts.write().is_ready = false;
+        while let Some(task) = self.tasks.pop() {
+            task.stop().await;
+        }
+        let Parts { stream, store, .. } = std::mem::take(&mut *self.node.parts.write());
+        self.node.activity.lock().seed = None;
+        (stream.and_then(|stream| stream.close()).map_or(ended, Broken::from), store)
+    }
+}
+
+async fn become_ready(node: Arc<Node>, stream: Stream, store: Store) -> Result<(), Fault> {
+    let target = loop {
+        match upstreams::ask_position(&node, stream.database(), upstreams::HOPS_MAX).await {
+            Ok(target) => break target,
+            Err(_) => tokio::time::sleep(node.env.jittered(RETRY_PAUSE)).await,
+        }
+    };
+    store.watch_applied().wait_for(|&applied| applied >= target).await.map_err(|_| Fault::Stopping)?;
+    node.parts.write().is_ready = true;
+    info!(at = %target, "caught up with the primary; answering queries");
+    Ok(())
+}

@@ -1,0 +1,129 @@
+//! What a replica's tasks share, and how it looks from outside: to people, and to other replicas.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use async_trait::async_trait;
+use freshet_log::Env;
+use freshet_store::Store;
+use freshet_stream::peer::{Broken, Link, Message, Request, Service};
+use freshet_stream::{Stream, Trouble, lanes, seed};
+use freshet_types::status::{NodeStatus, Role, SeedStatus};
+use freshet_types::{DatabaseId, Lsn, Timestamp, Xid};
+use parking_lot::{Mutex, RwLock};
+use tokio_util::sync::CancellationToken;
+
+use crate::folder::Folder;
+use crate::{ReplicaOptions, upstreams};
+
+/// Beyond this, `status` says why the replica is behind.
+const NOTABLE_LAG_SECONDS: f64 = 0.5;
+
+pub(crate) struct Node {
+    pub env: Env,
+    pub options: ReplicaOptions,
+    pub folder: Folder,
+    /// Outlives a new seed, so that a replica never changes database by itself.
+    pub database: Mutex<Option<DatabaseId>>,
+    pub parts: RwLock<Parts>,
+    pub activity: Mutex<Activity>,
+    /// Of the commit log.
+    pub unapplied_bytes: AtomicU64,
+    pub trouble: Trouble,
+    pub stopping: CancellationToken,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Parts {
+    pub stream: Option<Stream>,
+    /// Missing while a seed is being copied.
+    pub store: Option<Store>,
+    /// The store has reached a position that the primary gave since it was opened.
+    pub is_ready: bool,
+}
+
+/// Only for `status`.
+#[derive(Clone, Default)]
+pub(crate) struct Activity {
+    pub upstream: Option<String>,
+    pub seed: Option<SeedStatus>,
+    pub seeds: u64,
+    /// The last that was applied.
+    pub heartbeat: Option<Timestamp>,
+    /// The commit that the applier is waiting at, and where its spool ends.
+    pub awaited: Option<(Xid, Lsn)>,
+}
+
+impl Node {
+    pub fn new(env: &Env, options: ReplicaOptions) -> Node {
+        Node {
+            env: env.clone(),
+            folder: Folder::new(env, &options),
+            options,
+            database: Mutex::default(),
+            parts: RwLock::default(),
+            activity: Mutex::default(),
+            unapplied_bytes: AtomicU64::new(0),
+            trouble: Trouble::default(),
+            stopping: CancellationToken::new(),
+        }
+    }
+
+    pub fn status(&self) -> NodeStatus {
+        let (Parts { stream, store, is_ready }, activity) = (self.parts.read().clone(), self.activity.lock().clone());
+        let applied = store.as_ref().map_or(Lsn::ZERO, Store::applied);
+        let staged = |xid: Xid| store.as_ref().and_then(|store| store.staged(xid)).map_or(xid.0, |it| it.through);
+        let store_status = store.as_ref().map(Store::status).unwrap_or_default();
+
+        let mut status = stream.as_ref().map(|stream| stream.status(applied, staged)).unwrap_or_default();
+        let arrival_lag = status.lag_seconds.unwrap_or_default();
+        status.lag_seconds = activity.heartbeat.map(|time| self.env.clock.now().seconds_since(time));
+        let is_behind = status.lag_seconds.is_none_or(|lag| lag > NOTABLE_LAG_SECONDS);
+        let is_spooled = |xid, end| stream.iter().flat_map(|it| it.spool(xid)).any(|it| it.progress().through >= end);
+        let delay = match activity.awaited {
+            _ if activity.seed.is_some() => Some("copying a seed".into()),
+            _ if !is_behind => (!is_ready).then(|| "waiting to hear how far the primary is".into()),
+            Some((xid, end)) if !is_spooled(xid, end) => {
+                Some(format!("transaction {xid} has committed, but the link is still delivering its rows"))
+            }
+            Some((xid, _)) if store_status.throttled => {
+                Some(format!("transaction {xid} has committed, but its rows are waiting for the disk"))
+            }
+            Some((xid, _)) => Some(format!("transaction {xid} has committed, and its rows are still being applied")),
+            None if self.unapplied_bytes.load(Relaxed) > 0 && status.lag_seconds > Some(2.0 * arrival_lag) => {
+                Some("applying a backlog of commits; the processor or the disk is the limit".into())
+            }
+            None => Some("commits arrive late; the upstream or the link to it is the limit".into()),
+        };
+        status.cause = self.trouble.latest().filter(|_| activity.seed.is_none()).or(delay);
+        (status.role, status.ready, status.position) = (Role::Replica, is_ready, applied);
+        (status.upstream, status.seed, status.totals.seeds) = (activity.upstream, activity.seed, activity.seeds);
+        status.memory.budget_bytes = self.options.memory_bytes;
+        status.disk.store_bytes = store_status.disk_bytes;
+        status
+    }
+}
+
+#[async_trait]
+impl Service for Node {
+    fn database(&self) -> Option<DatabaseId> {
+        *self.database.lock()
+    }
+
+    async fn answer(&self, request: Request, link: &mut Link) -> Result<(), Broken> {
+        let empty = || Broken::Peer("it is still filling itself".into());
+        let stream = self.parts.read().stream.clone().ok_or_else(empty)?;
+        match request {
+            Request::Commits { after } => lanes::send_commits(&stream, after, link).await,
+            Request::Spools(holdings) => lanes::send_spools(&stream, holdings, link).await,
+            Request::Seed => {
+                let store = self.parts.read().store.clone().ok_or_else(empty)?;
+                seed::send(&self.env, &self.folder.seeds(), link, move |into| store.checkpoint(into)).await
+            }
+            Request::Position { hops } => {
+                let position = upstreams::ask_position(self, stream.database(), hops).await?;
+                link.sender.send(&Message::Position(position)).await
+            }
+            Request::Wal { .. } => Err(Broken::Peer("it is a replica; --source must name the primary".into())),
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! Stagers write large transactions' rows from the spools into the store, where they stay invisible
+//! until the applier commits them.
+//!
+//! A version's key holds its position, so chunks are written blindly, by any stager and in any order,
+//! even those of one transaction. Only the *mark* is ordered: a transaction counts as staged up to
+//! the first chunk that is still being written.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use freshet_log::env::{Priority, Task};
+use freshet_store::Store;
+use freshet_stream::{Due, Feed, Holdings, Scope, Stream};
+use freshet_types::{Fault, Lsn, Progress, Record, Xid};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use crate::Apply;
+use crate::node::Node;
+
+const STAGERS: usize = 4;
+
+pub(crate) struct Staging {
+    store: Store,
+    feed: Mutex<Feed>,
+    marks: Mutex<Marks>,
+    /// Changes whenever a mark has moved.
+    moved: watch::Sender<()>,
+}
+
+impl Staging {
+    pub fn start(node: &Node, stream: &Stream, store: &Store) -> (Arc<Staging>, Vec<Task>) {
+        let scope = match node.options.apply {
+            Apply::AtCommit => Scope::Committed,
+        };
+        let feed = Mutex::new(Feed::new(stream, Holdings::from(&store.recovery_point()), scope));
+        let staging =
+            Arc::new(Staging { store: store.clone(), feed, marks: Mutex::default(), moved: Default::default() });
+        let stager = |_| {
+            let work = staging.clone().stage_all(stream.watch_spools());
+            node.env.spawn("stager", Priority::Bulk, stream.clone().supervise(work))
+        };
+        let tasks = (0..STAGERS).map(stager).collect();
+        (staging, tasks)
+    }
+
+    pub fn watch(&self) -> watch::Receiver<()> {
+        self.moved.subscribe()
+    }
+
+    async fn stage_all(self: Arc<Self>, mut spools: watch::Receiver<()>) -> Result<(), Fault> {
+        loop {
+            self.store.admit_bulk().await;
+            spools.mark_unchanged();
+            let Some(due) = self.claim()? else {
+                spools.changed().await.map_err(|_| Fault::Stopping)?;
+                continue;
+            };
+            self.stage(&due)?;
+            let xid = due.spool.xid();
+            let mark = self.marks.lock().finish(xid, due.chunk.progress.through);
+            if let Some(progress) = mark {
+                self.store.mark_staged(xid, progress)?;
+                self.moved.send_replace(());
+            }
+            tokio::task::yield_now().await;
+        }
+    }
+
+    fn claim(&self) -> Result<Option<Due>, Fault> {
+        let mut feed = self.feed.lock();
+        let due =
+            feed.next_chunk().map_err(|why| Fault::Inconsistent(format!("the spools cannot fill the store: {why}")))?;
+        due.iter().for_each(|due| self.marks.lock().begin(due.spool.xid(), due.chunk.progress));
+        Ok(due)
+    }
+
+    fn stage(&self, Due { spool, chunk, held }: &Due) -> Result<(), Fault> {
+        // A chunk that has gone meanwhile was cut or aborted, and the record that says so is to come.
+        let Some(frame) = spool.read(chunk)? else { return Ok(()) };
+        self.store.begin(spool.xid())?;
+        for located in frame.records()?.iter().filter(|located| located.start >= *held) {
+            match &located.record {
+                Record::Changes { xid, run } => self.store.stage(*xid, located.start, &run.unpack()?)?,
+                Record::Cut { xid, from, .. } => self.store.cut(*xid, *from..located.end())?,
+                _ => unreachable!("a spool takes only runs and cuts"),
+            }
+        }
+        Ok(())
+    }
+}
+
+/// For each transaction, the chunks that were claimed but are not yet behind its mark.
+#[derive(Default)]
+struct Marks(BTreeMap<Xid, VecDeque<(Progress, bool)>>);
+
+impl Marks {
+    fn begin(&mut self, xid: Xid, chunk: Progress) {
+        self.0.entry(xid).or_default().push_back((chunk, false));
+    }
+
+    /// Returns the transaction's new mark, if it has moved.
+    fn finish(&mut self, xid: Xid, through: Lsn) -> Option<Progress> {
+        let claimed = self.0.get_mut(&xid).expect("a chunk is claimed before it is staged");
+        claimed.iter_mut().filter(|(chunk, _)| chunk.through == through).for_each(|(_, is_done)| *is_done = true);
+        let mark = std::iter::from_fn(|| claimed.pop_front_if(|(_, is_done)| *is_done)).last();
+        if claimed.is_empty() {
+            self.0.remove(&xid);
+        }
+        mark.map(|(chunk, _)| chunk)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_mark_waits_for_the_slowest_chunk() {
+        let (xid, mut marks) = (Xid(Lsn(1)), Marks::default());
+        let chunk = |through| Progress { through: Lsn(through), ..Progress::none(xid) };
+        [10, 20, 30].into_iter().for_each(|through| marks.begin(xid, chunk(through)));
+        assert_eq!(marks.finish(xid, Lsn(20)), None);
+        assert_eq!(marks.finish(xid, Lsn(10)), Some(chunk(20)));
+        assert_eq!(marks.finish(xid, Lsn(30)), Some(chunk(30)));
+        assert!(marks.0.is_empty());
+    }
+}

@@ -1,0 +1,92 @@
+//! Chooses whom to follow. Every need is put to the upstreams in order of preference, and one that
+//! fails or goes silent is left for the next. The stream resumes by position, so a change costs
+//! nothing but the new connections.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use freshet_store::Store;
+use freshet_stream::Stream;
+use freshet_stream::lanes::{self, Intake};
+use freshet_stream::peer::{self, Broken, RETRY_PAUSE, SILENCE_MAX};
+use freshet_stream::seed::Incoming;
+use freshet_types::{DatabaseId, Fault, Lsn};
+use tokio::time::Instant;
+
+use crate::node::Node;
+
+/// The longest chain of nodes from a replica to the primary.
+pub(crate) const HOPS_MAX: u8 = 8;
+/// Rounds in which nobody served us and somebody said we were too far behind, before we believe it.
+/// Another upstream, which could serve us, may be restarting.
+const ROUNDS_BEFORE_SEED: u32 = 5;
+/// However small `--retain` is, this much may wait to be applied.
+const BACKLOG_BYTES_MIN: u64 = 64 << 20;
+
+/// Follows for ever, unless the replica needs a new seed: that is reported as [`Fault::Refused`].
+pub(crate) async fn follow(node: Arc<Node>, stream: Stream) -> Result<(), Fault> {
+    let mut refused_rounds = 0;
+    loop {
+        let mut too_old = None;
+        for address in &node.options.upstreams {
+            node.activity.lock().upstream = Some(address.clone());
+            let began = Instant::now();
+            match lanes::follow(&stream, address, node.clone()).await {
+                Broken::Local(fault) => return Err(fault),
+                Broken::TooOld(why) => too_old = Some(format!("{address} cannot serve this replica: {why}")),
+                Broken::Peer(why) => node.trouble.report(format!("cannot follow {address}: {why}")),
+            }
+            if began.elapsed() > SILENCE_MAX {
+                (too_old, refused_rounds) = (None, 0);
+            }
+        }
+        refused_rounds = if too_old.is_some() { refused_rounds + 1 } else { 0 };
+        if let Some(why) = too_old.filter(|_| refused_rounds == ROUNDS_BEFORE_SEED) {
+            return Err(Fault::Refused(why));
+        }
+        tokio::time::sleep(node.env.jittered(RETRY_PAUSE)).await;
+    }
+}
+
+pub(crate) async fn request_seed(node: &Node) -> Incoming {
+    loop {
+        for address in &node.options.upstreams {
+            let database = *node.database.lock();
+            match Incoming::request(&node.env, address, database).await {
+                Ok(incoming) => return incoming,
+                Err(broken) => node.trouble.report(format!("cannot get a seed from {address}: {broken}")),
+            }
+        }
+        tokio::time::sleep(node.env.jittered(RETRY_PAUSE)).await;
+    }
+}
+
+/// Asks only the upstream that we are following, so a question takes one path however the nodes are
+/// linked.
+pub(crate) async fn ask_position(node: &Node, database: DatabaseId, hops: u8) -> Result<Lsn, Broken> {
+    let address = node.activity.lock().upstream.clone().unwrap_or_else(|| node.options.upstreams[0].clone());
+    peer::ask_position(&node.env, &address, database, hops).await
+}
+
+impl Node {
+    fn backlog_bytes_max(&self) -> u64 {
+        self.options.retain_bytes.max(BACKLOG_BYTES_MIN)
+    }
+}
+
+impl Intake for Node {
+    fn on_commits(&self, bytes: u64) {
+        self.unapplied_bytes.fetch_add(bytes, Relaxed);
+        self.trouble.clear();
+    }
+
+    fn has_room_for_commits(&self) -> bool {
+        self.unapplied_bytes.load(Relaxed) < self.backlog_bytes_max()
+    }
+
+    fn has_room_for_chunks(&self) -> bool {
+        let parts = self.parts.read();
+        let applied = parts.store.as_ref().map_or(Lsn::ZERO, Store::applied);
+        parts.stream.as_ref().is_none_or(|stream| stream.spooled_backlog(applied) < self.backlog_bytes_max())
+    }
+}
