@@ -17,6 +17,7 @@ mod large;
 mod locks;
 mod node;
 mod pace;
+mod peers;
 mod recovery;
 mod stager;
 mod transaction;
