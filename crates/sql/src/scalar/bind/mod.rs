@@ -83,6 +83,11 @@ impl<'a> Binder<'a> {
         Binder { parameters: parameters.to_vec(), described, ..Binder::default() }
     }
 
+    /// The parameters' types, the sets, and the subquery that stopped the binding, if one did.
+    pub fn finish(self) -> (Vec<Option<Type>>, Vec<SetSource>, Option<ast::Query>) {
+        (self.parameters, self.sets, self.undescribed)
+    }
+
     pub fn bind(&mut self, expr: &ast::Expr) -> SqlResult<Typed> {
         if self.depth == DEPTH_MAX {
             return Err(SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, "expression is nested too deeply")

@@ -1,0 +1,208 @@
+//! Which keys a WHERE clause can match.
+//!
+//! Conditions are matched to the key's columns in order: equalities and lists for as long as they
+//! last, then bounds on the next column. The whole clause is still asked of every row that is read,
+//! so the keys need only *include* those that match. That is what makes it safe to round a bound to
+//! its column's type, or to drop one that is out of range.
+
+use freshet_types::{KeyRange, SqlResult, Table, Type, Value, key};
+
+use crate::scalar::{Coercion, Comparison, Expr, Scope, cast};
+
+/// Lists on several columns multiply. Past this, the later column is left to the filter.
+const COMBINATIONS_MAX: usize = 1 << 16;
+
+#[derive(Default)]
+pub struct Access {
+    /// For the key's leading columns.
+    leading: Vec<(Type, Candidates)>,
+    /// On the column after those.
+    bounds: Vec<(Type, Comparison, Expr)>,
+    covers_key: bool,
+}
+
+enum Candidates {
+    One(Expr),
+    List(Vec<Expr>),
+    Set(usize),
+}
+
+/// Ascending and distinct.
+pub enum Keys {
+    One(Vec<u8>),
+    List(Vec<Vec<u8>>),
+    Ranges(Vec<KeyRange>),
+}
+
+impl Access {
+    pub fn plan(table: &Table, filter: Option<&Expr>) -> Access {
+        let mut conditions = Vec::new();
+        filter.into_iter().for_each(|filter| conjuncts(filter, &mut conditions));
+        let mut access = Access::default();
+        for &column in &table.primary_key {
+            let (ty, conditions) = (table.columns[column].ty, conditions.iter().copied());
+            let one = conditions.clone().find_map(|condition| equality(condition, column)).map(Candidates::One);
+            let Some(candidates) = one.or_else(|| conditions.clone().find_map(|condition| list(condition, column)))
+            else {
+                let bounds = conditions.filter_map(|condition| comparison(condition, column));
+                let bounds = bounds.filter(|(comparison, _)| *comparison != Comparison::NotEqual);
+                access.bounds = bounds.map(|(comparison, value)| (ty, comparison, value.clone())).collect();
+                return access;
+            };
+            access.leading.push((ty, candidates));
+        }
+        Access { covers_key: !access.leading.is_empty(), ..access }
+    }
+
+    pub fn is_full_scan(&self) -> bool {
+        self.leading.is_empty() && self.bounds.is_empty()
+    }
+
+    /// How many of the key's leading columns have the same value in every row.
+    pub fn constant_columns(&self) -> usize {
+        self.leading.iter().take_while(|(_, candidates)| matches!(candidates, Candidates::One(_))).count()
+    }
+
+    pub fn keys(&self, scope: &Scope<'_>) -> SqlResult<Keys> {
+        let mut first = Vec::new();
+        let mut columns = self.leading.as_slice();
+        while let [(ty, Candidates::One(value)), rest @ ..] = columns {
+            if append(&value.value(scope)?, *ty, &mut first).is_none() {
+                return Ok(Keys::List(Vec::new()));
+            }
+            columns = rest;
+        }
+        if self.covers_key && columns.is_empty() {
+            return Ok(Keys::One(first));
+        }
+        let mut prefixes = vec![first];
+        for (ty, candidates) in columns {
+            let parts = candidates.encode(*ty, scope)?;
+            if prefixes.len() > 1 && parts.len() > 1 && prefixes.len() * parts.len() > COMBINATIONS_MAX {
+                return Ok(Keys::Ranges(prefixes.into_iter().map(KeyRange::with_prefix).collect()));
+            }
+            let extend = |prefix: &Vec<u8>| parts.iter().map(|part| [&prefix[..], part].concat()).collect::<Vec<_>>();
+            prefixes = prefixes.iter().flat_map(extend).collect();
+        }
+        if self.covers_key {
+            return Ok(Keys::List(prefixes));
+        }
+        let ranges = prefixes.into_iter().filter_map(|prefix| self.range(prefix, scope).transpose());
+        ranges.collect::<SqlResult<_>>().map(Keys::Ranges)
+    }
+
+    /// `None` if the bounds leave nothing.
+    fn range(&self, prefix: Vec<u8>, scope: &Scope<'_>) -> SqlResult<Option<KeyRange>> {
+        let mut range = KeyRange::with_prefix(prefix.clone());
+        for (ty, comparison, value) in &self.bounds {
+            let (value, mut at) = (value.value(scope)?, prefix.clone());
+            if value.is_null() {
+                return Ok(None);
+            }
+            let Some(fit) = append(&value, *ty, &mut at) else { continue };
+            let (start, end) = match (comparison, fit) {
+                (Comparison::Greater, Fit::Exact) => (key::successor(&at).or(Some(at)), None),
+                (Comparison::Greater | Comparison::GreaterOrEqual, _) => (Some(at), None),
+                (Comparison::Less, Fit::Exact) => (None, Some(at)),
+                _ => (None, key::successor(&at)),
+            };
+            range.start = range.start.max(start.unwrap_or_default());
+            range.end = range.end.into_iter().chain(end).min();
+        }
+        Ok(Some(range).filter(|range| !range.is_empty()))
+    }
+}
+
+impl Candidates {
+    fn encode(&self, ty: Type, scope: &Scope<'_>) -> SqlResult<Vec<Vec<u8>>> {
+        let part = |value: &Value| {
+            let mut part = Vec::new();
+            append(value, ty, &mut part).map(|_| part)
+        };
+        let evaluate = |values: &[Expr]| {
+            values.iter().filter_map(|value| value.value(scope).map(|value| part(&value)).transpose()).collect()
+        };
+        let parts: SqlResult<Vec<_>> = match self {
+            Candidates::One(value) => evaluate(std::slice::from_ref(value)),
+            Candidates::List(values) => evaluate(values),
+            Candidates::Set(set) => Ok(scope.sets[*set].values().iter().filter_map(part).collect()),
+        };
+        let mut parts = parts?;
+        parts.sort_unstable();
+        parts.dedup();
+        Ok(parts)
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Fit {
+    Exact,
+    /// No value of the column lies between the one asked for and the one encoded.
+    Nearby,
+}
+
+/// Encodes the value that a key column is compared with. `None` if it is NULL or out of the column's range.
+fn append(value: &Value, column: Type, key: &mut Vec<u8>) -> Option<Fit> {
+    let compared_as = match (value, column) {
+        (Value::Null, _) => return None,
+        (Value::Numeric(_), _) => Type::Numeric(None),
+        (Value::Timestamp(_), Type::Date) => Type::Timestamp,
+        // A char's key has lost its padding, and so has a value that is compared as a char.
+        _ => {
+            key::encode(value, Type::Text, key);
+            return Some(Fit::Exact);
+        }
+    };
+    key::encode(&cast(value.clone(), compared_as, column, Coercion::Assignment).ok()?, column, key);
+    Some(Fit::Nearby)
+}
+
+fn conjuncts<'a>(condition: &'a Expr, all: &mut Vec<&'a Expr>) {
+    match condition {
+        Expr::And(conditions) => conditions.iter().for_each(|condition| conjuncts(condition, all)),
+        _ => all.push(condition),
+    }
+}
+
+/// Whether `expr` is the column, or a conversion of it that keeps values distinct and in order.
+fn is_column(expr: &Expr, column: usize) -> bool {
+    match expr {
+        Expr::Column(index) => *index == column,
+        Expr::Cast { value, from, to, .. } => {
+            matches!(**value, Expr::Column(index) if index == column)
+                && matches!(
+                    (from, to),
+                    (Type::Int2 | Type::Int4 | Type::Int8, Type::Numeric(None))
+                        | (Type::Char(_), Type::Text)
+                        | (Type::Date, Type::Timestamp | Type::TimestampTz)
+                )
+        }
+        _ => false,
+    }
+}
+
+/// The condition as `column <comparison> value`.
+fn comparison(condition: &Expr, column: usize) -> Option<(Comparison, &Expr)> {
+    let Expr::Compare { comparison, operands } = condition else { return None };
+    match &**operands {
+        [left, value] if is_column(left, column) && value.is_fixed() => Some((*comparison, value)),
+        [value, right] if is_column(right, column) && value.is_fixed() => Some((comparison.mirrored(), value)),
+        _ => None,
+    }
+}
+
+fn equality(condition: &Expr, column: usize) -> Option<Expr> {
+    comparison(condition, column)
+        .filter(|(comparison, _)| *comparison == Comparison::Equal)
+        .map(|(_, value)| value.clone())
+}
+
+fn list(condition: &Expr, column: usize) -> Option<Candidates> {
+    match condition {
+        Expr::In { value, set } if is_column(value, column) => Some(Candidates::Set(*set)),
+        Expr::Or(options) => {
+            options.iter().map(|option| equality(option, column)).collect::<Option<_>>().map(Candidates::List)
+        }
+        _ => None,
+    }
+}

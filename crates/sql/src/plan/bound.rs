@@ -1,0 +1,171 @@
+//! A statement whose names and types are resolved, and the choice of who runs it.
+
+use std::sync::Arc;
+
+use datafusion::sql::sqlparser::ast::Statement;
+use freshet_types::{SqlError, SqlResult, SqlState, Table, Type};
+
+use super::execution::Execution;
+use super::insert::Insert;
+use super::modify::Modify;
+use super::select::Select;
+use super::shape::Shape;
+use super::{Tag, ddl, result_type_changed, subquery};
+use crate::scalar::{Binder, SetSource};
+use crate::statement::{OutputColumn, RowSink, Signature};
+
+pub struct Bound {
+    table: Option<Arc<Table>>,
+    pub parameters: Vec<Option<Type>>,
+    /// A report's are known only once it is described, or started.
+    pub columns: Option<Vec<OutputColumn>>,
+    sets: Vec<SetSource>,
+    /// Their types rest on tables that the plan does not watch.
+    has_subqueries: bool,
+    action: Action,
+}
+
+enum Action {
+    Select(Select),
+    Insert(Insert),
+    Modify(Modify),
+    Report,
+    Ddl,
+}
+
+type Planned = (Action, Option<Vec<OutputColumn>>);
+
+impl Bound {
+    /// Tries our own evaluator first. A query that is beyond it, whether the statement or an INSERT's
+    /// source, is then left to the report engine.
+    pub async fn new(
+        statement: &Statement,
+        table: Option<Arc<Table>>,
+        declared: &[Option<Type>],
+        execution: &mut Execution<'_>,
+    ) -> SqlResult<Bound> {
+        let is_read = matches!(statement, Statement::Query(query) if query.locks.is_empty());
+        let (mut parameters, mut subqueries, mut by_report) = (declared.to_vec(), Vec::new(), false);
+        loop {
+            let mut binder = Binder::new(&parameters, &subqueries);
+            let planned = plan(statement, table.as_ref(), by_report, &mut binder);
+            let (inferred, sets, undescribed) = binder.finish();
+            match (planned, undescribed) {
+                (Ok((action, columns)), _) => {
+                    let has_subqueries = !subqueries.is_empty();
+                    return Ok(Bound { table, parameters: inferred, columns, sets, has_subqueries, action });
+                }
+                (Err(_), Some(query)) if !is_read => {
+                    parameters = inferred;
+                    let described = subquery::describe(query, table.as_deref(), &mut parameters, execution);
+                    match Box::pin(described).await {
+                        Ok(subquery) => subqueries.push(subquery),
+                        // It may refer to the rows of an INSERT's source.
+                        Err(_) if !by_report => {
+                            (parameters, subqueries, by_report) = (declared.to_vec(), Vec::new(), true)
+                        }
+                        Err(error) => return Err(error),
+                    }
+                }
+                (Err(error), _) if !by_report && is_beyond_us(&error) => {
+                    (parameters, subqueries, by_report) = (declared.to_vec(), Vec::new(), true);
+                }
+                (Err(error), _) => return Err(error),
+            }
+        }
+    }
+
+    pub async fn describe(&mut self, statement: &Statement, execution: &mut Execution<'_>) -> SqlResult<Signature> {
+        if let Action::Report = self.action {
+            let (view, context) = (execution.view().await?, execution.context);
+            let signature = context.reports.describe(statement, &self.parameters, view, context).await?;
+            self.columns.clone_from(&signature.columns);
+            return Ok(signature);
+        }
+        let parameters = self.parameters.iter().zip(1..).map(|(ty, number)| {
+            ty.ok_or_else(|| {
+                let message = format!("could not determine data type of parameter ${number}");
+                SqlError::new(SqlState::INDETERMINATE_DATATYPE, message)
+            })
+        });
+        Ok(Signature { parameters: parameters.collect::<SqlResult<_>>()?, columns: self.columns.clone() })
+    }
+
+    pub fn is_current(&self, table: &Option<Arc<Table>>) -> bool {
+        let same = |(ours, theirs): (&Arc<Table>, &Arc<Table>)| Arc::ptr_eq(ours, theirs);
+        !self.has_subqueries && (self.table.as_ref().zip(table.as_ref()).is_some_and(same) || self.table == *table)
+    }
+
+    pub async fn execute(
+        &self,
+        statement: &Statement,
+        execution: &mut Execution<'_>,
+        sink: &mut dyn RowSink,
+    ) -> SqlResult<Tag> {
+        let sets =
+            if self.sets.is_empty() { Vec::new() } else { Box::pin(subquery::sets(&self.sets, execution)).await? };
+        let scope = execution.scope(&sets);
+        match &self.action {
+            Action::Select(select) => select.execute(scope, execution, sink).await,
+            Action::Insert(insert) => insert.execute(scope, execution, sink).await,
+            Action::Modify(modify) => modify.execute(scope, execution, sink).await,
+            Action::Report => Box::pin(self.report(statement, execution, sink)).await,
+            Action::Ddl => Box::pin(ddl::execute(statement, execution, sink)).await,
+        }
+    }
+
+    async fn report(
+        &self,
+        statement: &Statement,
+        execution: &mut Execution<'_>,
+        sink: &mut dyn RowSink,
+    ) -> SqlResult<Tag> {
+        let mut report = execution.start_report(statement).await?;
+        match &self.columns {
+            Some(promised) if promised != report.columns() => return Err(result_type_changed()),
+            Some(_) => {}
+            None => sink.describe(report.columns()),
+        }
+        let mut count = 0;
+        while let Some(rows) = report.next().await? {
+            count += rows.len() as u64;
+            sink.rows(&rows, execution.txn.rests_on()).await?;
+        }
+        Ok(if let Statement::Explain { .. } = statement {
+            Tag::plain("EXPLAIN")
+        } else {
+            Tag::counted("SELECT", count)
+        })
+    }
+}
+
+/// An aggregate is an error in a write, but not in a report.
+fn is_beyond_us(error: &SqlError) -> bool {
+    error.state == SqlState::FEATURE_NOT_SUPPORTED || error.state == SqlState::GROUPING_ERROR
+}
+
+fn plan<'a>(
+    statement: &'a Statement,
+    table: Option<&'a Arc<Table>>,
+    by_report: bool,
+    binder: &mut Binder<'a>,
+) -> SqlResult<Planned> {
+    let modify = |(modify, columns)| (Action::Modify(modify), columns);
+    match (statement, table) {
+        (Statement::Insert(insert), Some(table)) => {
+            Insert::bind(insert, table, by_report, binder).map(|(insert, columns)| (Action::Insert(insert), columns))
+        }
+        (Statement::Update(update), Some(table)) => Modify::update(update, table, binder).map(modify),
+        (Statement::Delete(delete), Some(table)) => Modify::delete(delete, table, binder).map(modify),
+        (Statement::Query(query), _) if !by_report || !query.locks.is_empty() => {
+            let (select, columns) =
+                Select::bind(&Shape::of(query)?, table, binder).map_err(|error| match error.state {
+                    SqlState::GROUPING_ERROR => SqlError::unsupported("FOR UPDATE with an aggregate"),
+                    _ => error,
+                })?;
+            Ok((Action::Select(select), Some(columns)))
+        }
+        (Statement::Query(_) | Statement::Explain { .. }, _) => Ok((Action::Report, None)),
+        _ => Ok((Action::Ddl, None)),
+    }
+}

@@ -1,0 +1,155 @@
+//! Reads the rows that satisfy a WHERE clause, a batch at a time, and locks them if asked to.
+//!
+//! Rows are chosen in the statement's view. Locking may then wait for another transaction, and finds
+//! the row as that left it: the writer asks the clause again, and returns only what still qualifies.
+
+use std::sync::Arc;
+use std::vec;
+
+use freshet_types::database::{KeyedRow, Scan, View};
+use freshet_types::row::Field;
+use freshet_types::{Column, KeyRange, SqlResult, Table, TableId};
+
+use super::access::{Access, Keys};
+use super::execution::Execution;
+use super::rows::{Batch, fields};
+use crate::scalar::{Expr, Scope};
+
+/// A batch closes after this many rows have been looked at, so that a search can be cancelled.
+const EXAMINED_ROWS_MAX: usize = 4096;
+
+#[derive(Clone, Copy)]
+pub struct Filter<'a> {
+    pub columns: &'a [Column],
+    pub condition: Option<&'a Expr>,
+    pub scope: Scope<'a>,
+}
+
+impl Filter<'_> {
+    fn passes(&self, row: &[u8]) -> SqlResult<bool> {
+        let Some(condition) = self.condition else { return Ok(true) };
+        condition.holds(&Scope { row: &fields(self.columns, row)?, ..self.scope })
+    }
+}
+
+pub struct Cursor<'a> {
+    filter: Filter<'a>,
+    /// `None` at the end.
+    feed: Option<Feed>,
+    /// The table whose rows are to be locked.
+    locks: Option<TableId>,
+    started: bool,
+}
+
+enum Feed {
+    /// Found and locked in one step, with no view.
+    LockedKey(TableId, Vec<u8>),
+    Keys(Arc<dyn View>, TableId, vec::IntoIter<Vec<u8>>),
+    Ranges(Arc<dyn View>, TableId, vec::IntoIter<KeyRange>, Option<Box<dyn Scan>>),
+    Series {
+        next: Option<i64>,
+        last: i64,
+        step: i64,
+    },
+    Listed(vec::IntoIter<KeyedRow>),
+}
+
+enum Step {
+    Found(KeyedRow),
+    Skipped,
+    End,
+}
+
+impl<'a> Cursor<'a> {
+    pub async fn open(
+        table: &Table,
+        access: &Access,
+        filter: Filter<'a>,
+        locking: bool,
+        execution: &mut Execution<'_>,
+    ) -> SqlResult<Cursor<'a>> {
+        let feed = match access.keys(&filter.scope)? {
+            Keys::One(key) if locking => Feed::LockedKey(table.id, key),
+            Keys::One(key) => Feed::Keys(execution.view().await?, table.id, vec![key].into_iter()),
+            Keys::List(keys) => Feed::Keys(execution.view().await?, table.id, keys.into_iter()),
+            Keys::Ranges(ranges) => Feed::Ranges(execution.view().await?, table.id, ranges.into_iter(), None),
+        };
+        Ok(Cursor { filter, feed: Some(feed), locks: locking.then_some(table.id), started: false })
+    }
+
+    /// Rows of one integer, and no key.
+    pub fn series(first: i64, last: i64, step: i64, filter: Filter<'a>) -> Cursor<'a> {
+        Cursor { filter, feed: Some(Feed::Series { next: Some(first), last, step }), locks: None, started: false }
+    }
+
+    /// Rows that are already in hand. Any that are to be locked must be from the statement's view.
+    pub fn listed(rows: Vec<KeyedRow>, locks: Option<TableId>, filter: Filter<'a>) -> Cursor<'a> {
+        Cursor { filter, feed: Some(Feed::Listed(rows.into_iter())), locks, started: false }
+    }
+
+    /// At most `rows_max` rows, and perhaps none, until the end.
+    pub async fn next(&mut self, rows_max: usize, execution: &mut Execution<'_>) -> SqlResult<Option<Vec<KeyedRow>>> {
+        let Some(mut feed) = self.feed.take() else { return Ok(None) };
+        let filter = &self.filter;
+        let qualifies = |row: &[u8]| filter.passes(row);
+        if let Feed::LockedKey(table, key) = &feed {
+            return Ok(execution.txn.writer()?.lock_key(*table, key, &qualifies).await?.map(|row| vec![row]));
+        }
+        if std::mem::replace(&mut self.started, true) {
+            execution.pause().await?;
+        }
+        let (mut batch, mut examined) = (Batch::default(), 0);
+        loop {
+            if batch.is_full() || batch.rows.len() >= rows_max || examined == EXAMINED_ROWS_MAX {
+                self.feed = Some(feed);
+                break;
+            }
+            match feed.step(filter)? {
+                Step::Found(row) => batch.push(row),
+                Step::Skipped => {}
+                Step::End => break,
+            }
+            examined += 1;
+        }
+        match self.locks {
+            Some(table) if !batch.rows.is_empty() => {
+                let seen = execution.view().await?.lsn();
+                execution.txn.writer()?.lock_rows(table, seen, batch.rows, &qualifies).await.map(Some)
+            }
+            _ => Ok(Some(batch.rows)),
+        }
+    }
+}
+
+impl Feed {
+    fn step(&mut self, filter: &Filter<'_>) -> SqlResult<Step> {
+        let offer = |row: KeyedRow| Ok(if filter.passes(&row.row)? { Step::Found(row) } else { Step::Skipped });
+        match self {
+            Feed::LockedKey(..) => Ok(Step::End),
+            Feed::Keys(view, table, keys) => {
+                let Some(key) = keys.next() else { return Ok(Step::End) };
+                view.get(*table, &key)?.map_or(Ok(Step::Skipped), |row| offer(KeyedRow { key, row }))
+            }
+            Feed::Ranges(view, table, ranges, scan) => {
+                if let Some(scan) = scan
+                    && let Some((key, row)) = scan.next()?
+                {
+                    let found = filter.passes(row)?.then(|| KeyedRow { key: key.to_vec(), row: row.to_vec() });
+                    return Ok(found.map_or(Step::Skipped, Step::Found));
+                }
+                let Some(range) = ranges.next() else { return Ok(Step::End) };
+                *scan = Some(view.scan(*table, &range)?);
+                Ok(Step::Skipped)
+            }
+            Feed::Series { next, last, step } => {
+                let within = |value: &i64| if *step > 0 { value <= last } else { value >= last };
+                let Some(value) = next.filter(within) else { return Ok(Step::End) };
+                *next = value.checked_add(*step);
+                let mut row = Vec::with_capacity(16);
+                Field::Int(value).encode(&mut row);
+                offer(KeyedRow { key: Vec::new(), row })
+            }
+            Feed::Listed(rows) => rows.next().map_or(Ok(Step::End), offer),
+        }
+    }
+}

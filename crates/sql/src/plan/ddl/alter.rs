@@ -1,0 +1,89 @@
+//! ALTER TABLE ADD COLUMN and ADD PRIMARY KEY.
+//!
+//! A new column whose default is the same for every row costs nothing: old rows read that value from
+//! the definition. A volatile default, or a new key, copies the table under a new id.
+
+use datafusion::sql::sqlparser::ast::{self, AlterTableOperation};
+use freshet_types::database::TableLock;
+use freshet_types::{KeyRange, SqlError, SqlResult, SqlState, Table};
+
+use super::definition::{add_column, add_constraint, duplicate_column};
+use super::skip_if;
+use crate::plan::conflict::OnConflict;
+use crate::plan::execution::Execution;
+use crate::plan::insert::Inserter;
+use crate::plan::rows::fields;
+use crate::plan::target::{no_such_table, table_name};
+use crate::plan::{assignment, refuse, subquery};
+use crate::scalar::{Binder, Expr, Scope, identifier};
+use crate::statement::RowSink;
+
+pub async fn alter_table(
+    alter: &ast::AlterTable,
+    execution: &mut Execution<'_>,
+    sink: &mut dyn RowSink,
+) -> SqlResult<()> {
+    let foreign = alter.location.is_some() || alter.on_cluster.is_some() || alter.table_type.is_some();
+    refuse(&[(foreign, "this form of ALTER TABLE")])?;
+    let name = table_name(&alter.name)?;
+    let Some(old) = execution.lock_table("ALTER TABLE", &name, TableLock::Exclusive).await? else {
+        return skip_if(alter.if_exists, no_such_table(&name), sink);
+    };
+    let mut new = Table::clone(&old);
+    alter.operations.iter().try_for_each(|operation| apply(operation, &mut new, sink))?;
+
+    let mut binder = Binder::default();
+    let mut values: Vec<_> = (0..old.columns.len()).map(Expr::Column).collect();
+    for column in &new.columns[old.columns.len()..] {
+        values.push(assignment::default(column, &mut binder)?);
+    }
+    let sets = subquery::sets(&binder.sets, execution).await?;
+    let scope = execution.scope(&sets);
+    if new.primary_key != old.primary_key || !values[old.columns.len()..].iter().all(Expr::is_fixed) {
+        new.id = execution.txn.writer()?.new_table_id()?;
+        execution.txn.writer()?.define_table(&name, Some(new.clone())).await?;
+        return copy_rows(&old, &new, &values, scope, execution).await;
+    }
+    for (column, value) in new.columns.iter_mut().zip(&values).skip(old.columns.len()) {
+        column.missing = value.value(&scope)?;
+        if column.not_null && column.missing.is_null() && has_rows(&old, execution).await? {
+            let message = format!("column \"{}\" of relation \"{name}\" contains null values", column.name);
+            return Err(SqlError::new(SqlState::NOT_NULL_VIOLATION, message).with_hint("Give the column a default."));
+        }
+    }
+    execution.txn.writer()?.define_table(&name, Some(new)).await
+}
+
+fn apply(operation: &AlterTableOperation, table: &mut Table, sink: &mut dyn RowSink) -> SqlResult<()> {
+    match operation {
+        AlterTableOperation::AddColumn { if_not_exists, column_def, column_position: None, .. } => {
+            let name = identifier(&column_def.name);
+            match table.column_index(&name) {
+                Some(_) => skip_if(*if_not_exists, duplicate_column(table, &name), sink),
+                None => add_column(table, column_def),
+            }
+        }
+        AlterTableOperation::AddConstraint { constraint, not_valid: false } => add_constraint(table, constraint),
+        other => Err(SqlError::unsupported(format_args!("ALTER TABLE ... {other}"))),
+    }
+}
+
+async fn has_rows(table: &Table, execution: &mut Execution<'_>) -> SqlResult<bool> {
+    let view = execution.txn.writer()?.newest_view().await?;
+    Ok(view.scan(table.id, &KeyRange::default())?.next()?.is_some())
+}
+
+async fn copy_rows(
+    old: &Table,
+    new: &Table,
+    values: &[Expr],
+    scope: Scope<'_>,
+    execution: &mut Execution<'_>,
+) -> SqlResult<()> {
+    let mut scan = execution.txn.writer()?.newest_view().await?.scan(old.id, &KeyRange::default())?;
+    let mut inserter = Inserter::new(new, &OnConflict::Fail, None, scope);
+    while let Some((_, row)) = scan.next()? {
+        inserter.add(values, &fields(&old.columns, row)?, execution).await?;
+    }
+    inserter.finish(execution).await.map(drop)
+}

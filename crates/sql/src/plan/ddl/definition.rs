@@ -1,0 +1,117 @@
+//! Columns and constraints, from their syntax into a table's definition.
+
+use datafusion::sql::sqlparser::ast::{self, ColumnOption, OrderByOptions, PrimaryKeyConstraint, TableConstraint};
+use freshet_types::{Column, SqlError, SqlResult, SqlState, Table, Type, Value};
+
+use crate::plan::assignment::parse_default;
+use crate::plan::target::column_list;
+use crate::plan::{refuse, syntax_error};
+use crate::scalar::{Binder, identifier, type_of};
+
+const COLUMNS_MAX: usize = 1600;
+
+pub fn add_column(table: &mut Table, definition: &ast::ColumnDef) -> SqlResult<()> {
+    let (name, ty) = (identifier(&definition.name).into_owned(), type_of(&definition.data_type)?);
+    if table.column_index(&name).is_some() {
+        return Err(duplicate_column(table, &name));
+    }
+    if table.columns.len() == COLUMNS_MAX {
+        return Err(SqlError::new(
+            SqlState::TOO_MANY_COLUMNS,
+            format!("tables can have at most {COLUMNS_MAX} columns"),
+        ));
+    }
+    if ty == Type::Numeric(None) {
+        return Err(SqlError::unsupported("a numeric column with no precision")
+            .with_hint("Give it a precision of up to 38 and a scale, as in numeric(18,2)."));
+    }
+    let mut column = Column { name, ty, not_null: false, default: None, missing: Value::Null };
+    let (mut nullable, mut is_key) = (false, false);
+    for option in &definition.options {
+        match &option.option {
+            ColumnOption::Null => nullable = true,
+            ColumnOption::NotNull => column.not_null = true,
+            ColumnOption::Default(_) if column.default.is_some() => {
+                return Err(syntax_error(format!("multiple default values specified for column \"{}\"", column.name)));
+            }
+            ColumnOption::Default(expr) => column.default = Some(default_sql(expr, &column)?),
+            ColumnOption::PrimaryKey(key) if is_plain(key) => is_key = true,
+            ColumnOption::Collation(name) if name.to_string() == "\"C\"" => {}
+            other => return Err(SqlError::unsupported(format_args!("the column constraint {other}"))),
+        }
+    }
+    if nullable && column.not_null {
+        return Err(syntax_error(format!("conflicting NULL/NOT NULL declarations for column \"{}\"", column.name)));
+    }
+    table.columns.push(column);
+    if is_key { set_primary_key(table, vec![table.columns.len() - 1]) } else { Ok(()) }
+}
+
+pub fn duplicate_column(table: &Table, name: &str) -> SqlError {
+    SqlError::new(
+        SqlState::DUPLICATE_COLUMN,
+        format!("column \"{name}\" of relation \"{}\" already exists", table.name),
+    )
+}
+
+/// Checks a default, and gives the text that the catalog keeps. That text must parse back to the same tree.
+fn default_sql(expr: &ast::Expr, column: &Column) -> SqlResult<String> {
+    let mut binder = Binder::default();
+    let value = binder.bind(expr).map_err(|error| match error.state {
+        SqlState::UNDEFINED_COLUMN | SqlState::UNDEFINED_TABLE => SqlError::unsupported("a column in a default"),
+        _ => error,
+    })?;
+    binder.assign(value, column)?;
+    if !binder.parameters.is_empty() {
+        return Err(SqlError::new(SqlState::UNDEFINED_PARAMETER, "a default cannot have parameters"));
+    }
+    let sql = match expr {
+        ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::SingleQuotedString(text), .. }) => {
+            format!("'{}'", text.replace('\'', "''"))
+        }
+        _ => expr.to_string(),
+    };
+    refuse(&[(parse_default(&sql)? != *expr, "this default")])?;
+    Ok(sql)
+}
+
+pub fn add_constraint(table: &mut Table, constraint: &TableConstraint) -> SqlResult<()> {
+    let refused = || SqlError::unsupported(format_args!("the constraint {constraint}"));
+    let key = match constraint {
+        TableConstraint::PrimaryKey(key) if is_plain(key) => key,
+        _ => return Err(refused()),
+    };
+    let names = key.columns.iter().map(|column| match column {
+        ast::IndexColumn {
+            column:
+                ast::OrderByExpr {
+                    expr: ast::Expr::Identifier(name),
+                    options: OrderByOptions { sort: None, nulls_first: None },
+                    with_fill: None,
+                },
+            operator_class: None,
+        } => Ok(name),
+        _ => Err(refused()),
+    });
+    set_primary_key(table, column_list(table, names.collect::<SqlResult<Vec<_>>>()?)?)
+}
+
+/// A constraint's name is accepted, but not kept.
+fn is_plain(key: &PrimaryKeyConstraint) -> bool {
+    matches!(key, PrimaryKeyConstraint { index_name: None, index_type: None, characteristics: None, .. })
+        && key.include.is_empty()
+        && key.index_options.is_empty()
+}
+
+fn set_primary_key(table: &mut Table, columns: Vec<usize>) -> SqlResult<()> {
+    if !table.primary_key.is_empty() {
+        let message = format!("multiple primary keys for table \"{}\" are not allowed", table.name);
+        return Err(SqlError::new(SqlState::INVALID_TABLE_DEFINITION, message));
+    }
+    for &index in &columns {
+        refuse(&[(matches!(table.columns[index].ty, Type::Json | Type::Jsonb), "json in a primary key")])?;
+        table.columns[index].not_null = true;
+    }
+    table.primary_key = columns;
+    Ok(())
+}

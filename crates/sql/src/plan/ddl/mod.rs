@@ -1,0 +1,127 @@
+//! CREATE, DROP, TRUNCATE and ALTER TABLE. Each locks a name exclusively and writes one catalog row, so
+//! it commits, rolls back and replicates like any other write.
+
+mod alter;
+mod definition;
+
+use datafusion::sql::sqlparser::ast::helpers::stmt_create_table::CreateTableBuilder;
+use datafusion::sql::sqlparser::ast::{self, CreateTableOptions, ObjectName, ObjectType, SqlOption, Statement};
+use freshet_types::database::TableLock;
+use freshet_types::{SqlError, SqlResult, SqlState, Table};
+
+use super::execution::Execution;
+use super::target::{existing, table_name};
+use super::{Tag, refuse};
+use crate::scalar::{identifier, name_in_schema};
+use crate::statement::RowSink;
+
+pub async fn execute(statement: &Statement, execution: &mut Execution<'_>, sink: &mut dyn RowSink) -> SqlResult<Tag> {
+    let (command, done) = match statement {
+        Statement::CreateTable(create) => ("CREATE TABLE", create_table(create, execution, sink).await),
+        Statement::AlterTable(alter) => ("ALTER TABLE", alter::alter_table(alter, execution, sink).await),
+        Statement::Truncate(tables) => ("TRUNCATE TABLE", truncate(tables, execution).await),
+        Statement::Drop {
+            object_type: ObjectType::Table,
+            if_exists,
+            names,
+            purge: false,
+            temporary: false,
+            table: None,
+            ..
+        } => ("DROP TABLE", drop_tables(names, *if_exists, execution, sink).await),
+        _ => return Err(SqlError::unsupported("dropping anything but a table")),
+    };
+    done.map(|()| Tag::plain(command))
+}
+
+async fn create_table(
+    create: &ast::CreateTable,
+    execution: &mut Execution<'_>,
+    sink: &mut dyn RowSink,
+) -> SqlResult<()> {
+    check_clauses(create)?;
+    let name = name_in_schema(&create.name, "public").ok_or_else(|| {
+        SqlError::new(SqlState::INVALID_SCHEMA_NAME, format!("the schema of {} does not exist", create.name))
+            .with_hint("The only schema is public.")
+    })?;
+    if execution.lock_table("CREATE TABLE", &name, TableLock::Exclusive).await?.is_some() {
+        let error = SqlError::new(SqlState::DUPLICATE_TABLE, format!("relation \"{name}\" already exists"));
+        return skip_if(create.if_not_exists, error, sink);
+    }
+    let id = execution.txn.writer()?.new_table_id()?;
+    let mut table = Table { id, name: name.to_string(), columns: Vec::new(), primary_key: Vec::new() };
+    create.columns.iter().try_for_each(|column| definition::add_column(&mut table, column))?;
+    create.constraints.iter().try_for_each(|constraint| definition::add_constraint(&mut table, constraint))?;
+    execution.txn.writer()?.define_table(&name, Some(table)).await
+}
+
+/// The parser knows some sixty clauses. The statement must equal one built from only the few that we do.
+fn check_clauses(create: &ast::CreateTable) -> SqlResult<()> {
+    // These tune PostgreSQL's pages and its vacuum, and change no answer.
+    let is_tuning = |option: &SqlOption| matches!(option, SqlOption::KeyValue { key, .. } if identifier(key) == "fillfactor" || identifier(key).starts_with("autovacuum_"));
+    let options = match &create.table_options {
+        CreateTableOptions::With(options) if options.iter().all(is_tuning) => create.table_options.clone(),
+        _ => CreateTableOptions::None,
+    };
+    let understood = CreateTableBuilder::new(create.name.clone())
+        .if_not_exists(create.if_not_exists)
+        .columns(create.columns.clone())
+        .constraints(create.constraints.clone())
+        .table_options(options);
+    refuse(&[
+        (create.temporary, "a temporary table"),
+        (create.unlogged, "an unlogged table"),
+        (create.query.is_some(), "CREATE TABLE ... AS"),
+        (understood.build() != *create, "this form of CREATE TABLE"),
+    ])
+}
+
+/// Nothing can depend on a table, so CASCADE and RESTRICT are the same.
+async fn drop_tables(
+    names: &[ObjectName],
+    if_exists: bool,
+    execution: &mut Execution<'_>,
+    sink: &mut dyn RowSink,
+) -> SqlResult<()> {
+    let mut dropped = Vec::new();
+    for name in names {
+        let name = name_in_schema(name, "public").unwrap_or_else(|| name.to_string().into());
+        if execution.lock_table("DROP TABLE", &name, TableLock::Exclusive).await?.is_some() {
+            execution.txn.writer()?.define_table(&name, None).await?;
+            dropped.push(name);
+        } else if !dropped.contains(&name) {
+            skip_if(
+                if_exists,
+                SqlError::new(SqlState::UNDEFINED_TABLE, format!("table \"{name}\" does not exist")),
+                sink,
+            )?;
+        }
+    }
+    Ok(())
+}
+
+/// The table takes a new id, and its old rows are swept later. With no sequences, foreign keys or
+/// inheritance, the options for those change nothing.
+async fn truncate(truncate: &ast::Truncate, execution: &mut Execution<'_>) -> SqlResult<()> {
+    refuse(&[(
+        truncate.partitions.is_some() || truncate.on_cluster.is_some() || truncate.if_exists,
+        "this form of TRUNCATE",
+    )])?;
+    for target in &truncate.table_names {
+        let name = table_name(&target.name)?;
+        let table = existing(execution.lock_table("TRUNCATE TABLE", &name, TableLock::Exclusive).await?, &name)?;
+        let writer = execution.txn.writer()?;
+        let emptied = Table { id: writer.new_table_id()?, ..Table::clone(&table) };
+        writer.define_table(&name, Some(emptied)).await?;
+    }
+    Ok(())
+}
+
+/// IF EXISTS and IF NOT EXISTS turn an error into a notice.
+fn skip_if(allowed: bool, error: SqlError, sink: &mut dyn RowSink) -> SqlResult<()> {
+    if !allowed {
+        return Err(error);
+    }
+    sink.notice(format!("{}, skipping", error.message));
+    Ok(())
+}

@@ -1,0 +1,67 @@
+//! What one execution of a statement works with.
+
+use std::sync::Arc;
+
+use datafusion::sql::sqlparser::ast::Statement;
+use freshet_types::database::{TableLock, Transaction, View};
+use freshet_types::{SqlError, SqlResult, SqlState, Table, Type, Value};
+
+use crate::report::Rows;
+use crate::scalar::{Scope, ValueSet};
+use crate::statement::Context;
+
+pub struct Execution<'a> {
+    pub txn: &'a mut dyn Transaction,
+    pub context: &'a Context,
+    parameter_types: &'a [Type],
+    parameters: &'a [Value],
+    view: Option<Arc<dyn View>>,
+}
+
+impl<'a> Execution<'a> {
+    pub fn new(txn: &'a mut dyn Transaction, context: &'a Context) -> Execution<'a> {
+        Execution { txn, context, parameter_types: &[], parameters: &[], view: None }
+    }
+
+    pub fn with_parameters(self, parameter_types: &'a [Type], parameters: &'a [Value]) -> Execution<'a> {
+        Execution { parameter_types, parameters, ..self }
+    }
+
+    /// A scope that has no row yet.
+    pub fn scope<'s>(&self, sets: &'s [ValueSet]) -> Scope<'s>
+    where
+        'a: 's,
+    {
+        Scope { row: &[], parameters: self.parameters, sets, context: self.context }
+    }
+
+    /// The statement's one view, taken when first needed: a write to a single key needs none. A write
+    /// that reads must ask before it changes anything, so that it never sees its own work.
+    pub async fn view(&mut self) -> SqlResult<Arc<dyn View>> {
+        Ok(match &self.view {
+            Some(view) => view.clone(),
+            None => self.view.insert(self.txn.view(self.context.after).await?).clone(),
+        })
+    }
+
+    /// The first step of anything that writes.
+    pub async fn lock_table(&mut self, command: &str, name: &str, lock: TableLock) -> SqlResult<Option<Arc<Table>>> {
+        if self.context.read_only {
+            let message = format!("cannot execute {command} in a read-only transaction");
+            return Err(SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, message));
+        }
+        self.txn.writer()?.lock_table(name, lock).await
+    }
+
+    pub async fn start_report(&mut self, query: &Statement) -> SqlResult<Rows> {
+        let parameters: Vec<_> = self.parameter_types.iter().copied().zip(self.parameters.iter().cloned()).collect();
+        let view = self.view().await?;
+        self.context.reports.run(query, &parameters, view, self.context).await
+    }
+
+    /// Between two batches of a long statement, lets its session notice a cancel or a shutdown.
+    pub async fn pause(&mut self) -> SqlResult<()> {
+        tokio::task::yield_now().await;
+        self.context.interrupt.check()
+    }
+}

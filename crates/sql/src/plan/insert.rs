@@ -1,0 +1,295 @@
+//! INSERT.
+
+use std::sync::Arc;
+
+use datafusion::sql::sqlparser::ast;
+use freshet_types::database::KeyedRow;
+use freshet_types::row::Field;
+use freshet_types::{SqlError, SqlResult, SqlState, Table, Value};
+
+use super::conflict::{OnConflict, WrittenKeys};
+use super::execution::Execution;
+use super::output::{Output, bind_returning};
+use super::rows::{Batch, RowBuilder, duplicate_key, fields, key_of};
+use super::select::Selection;
+use super::shape::{self, Shape};
+use super::target::{column_list, column_name, relation};
+use super::{Tag, assignment, refuse, syntax_error};
+use crate::scalar::{Binder, Expr, Scope, Subquery, Typed};
+use crate::statement::{OutputColumn, RowSink};
+
+pub struct Insert {
+    table: Arc<Table>,
+    source: Source,
+    on_conflict: OnConflict,
+    returning: Option<Vec<Expr>>,
+}
+
+/// Each list of expressions makes a whole row of the table.
+enum Source {
+    Values(Vec<Vec<Expr>>),
+    Selection(Box<Selection>, Vec<Expr>),
+    Report(Subquery, Vec<Expr>),
+}
+
+impl Insert {
+    pub fn bind<'a>(
+        insert: &'a ast::Insert,
+        table: &'a Arc<Table>,
+        by_report: bool,
+        binder: &mut Binder<'a>,
+    ) -> SqlResult<(Insert, Option<Vec<OutputColumn>>)> {
+        refuse(&[(!is_postgres_form(insert), "this form of INSERT")])?;
+        let names = insert.columns.iter().map(column_name).collect::<SqlResult<Vec<_>>>()?;
+        let targets = Targets { table, named: column_list(table, names)? };
+        let source = match insert.source.as_deref() {
+            None => Source::Values(vec![assignment::new_row(table, [], binder)?]),
+            Some(query) if let Some(rows) = shape::values(query) => Source::Values(targets.values(rows, binder)?),
+            Some(query) if by_report => targets.report(query, binder)?,
+            Some(query) => {
+                let (selection, items) = Selection::bind(&Shape::of(query)?, None, binder)?;
+                let values = items.into_iter().map(|item| item.value).collect();
+                Source::Selection(Box::new(selection), targets.row(values, binder)?)
+            }
+        };
+        binder.relations.clear();
+        if insert.on.is_some() || insert.returning.is_some() {
+            binder.relations.push(relation(table, insert.table_alias.as_ref().map(|alias| &alias.alias)));
+        }
+        let on_conflict = OnConflict::bind(insert.on.as_ref(), table, binder)?;
+        let (returning, columns) = bind_returning(insert.returning.as_deref(), binder)?;
+        Ok((Insert { table: table.clone(), source, on_conflict, returning }, columns))
+    }
+
+    pub async fn execute(
+        &self,
+        scope: Scope<'_>,
+        execution: &mut Execution<'_>,
+        sink: &mut dyn RowSink,
+    ) -> SqlResult<Tag> {
+        let client = self.returning.as_deref().map(|list| (list, sink as _));
+        let mut inserter = Inserter::new(&self.table, &self.on_conflict, client, scope);
+        match &self.source {
+            Source::Values(rows) => {
+                for values in rows {
+                    inserter.add(values, &[], execution).await?;
+                }
+            }
+            Source::Selection(selection, values) => {
+                Box::pin(inserter.add_selected(selection, values, execution)).await?
+            }
+            Source::Report(query, values) => Box::pin(inserter.add_reported(query, values, execution)).await?,
+        }
+        Ok(Tag::counted("INSERT 0", inserter.finish(execution).await?))
+    }
+}
+
+fn is_postgres_form(insert: &ast::Insert) -> bool {
+    matches!(
+        insert,
+        ast::Insert {
+            or: None,
+            ignore: false,
+            into: true,
+            overwrite: false,
+            partitioned: None,
+            has_table_keyword: false,
+            output: None,
+            replace_into: false,
+            priority: None,
+            insert_alias: None,
+            settings: None,
+            format_clause: None,
+            multi_table_insert_type: None,
+            ..
+        }
+    ) && insert.assignments.is_empty()
+        && insert.after_columns.is_empty()
+}
+
+/// The columns that an INSERT fills: those that it names, or else the table's first few.
+struct Targets<'a> {
+    table: &'a Table,
+    named: Vec<usize>,
+}
+
+impl Targets<'_> {
+    fn column(&self, position: usize) -> Option<usize> {
+        match self.named.is_empty() {
+            true => (position < self.table.columns.len()).then_some(position),
+            false => self.named.get(position).copied(),
+        }
+    }
+
+    fn columns(&self, width: usize) -> SqlResult<impl Iterator<Item = usize>> {
+        if width > 0 && self.column(width - 1).is_none() {
+            return Err(syntax_error("INSERT has more expressions than target columns"));
+        }
+        if width < self.named.len() {
+            return Err(syntax_error("INSERT has more target columns than expressions"));
+        }
+        Ok((0..width).filter_map(|position| self.column(position)))
+    }
+
+    fn values(&self, rows: &[ast::Parens<Vec<ast::Expr>>], binder: &mut Binder<'_>) -> SqlResult<Vec<Vec<Expr>>> {
+        let width = rows.first().map_or(0, |row| row.content.len());
+        if rows.iter().any(|row| row.content.len() != width) {
+            return Err(syntax_error("VALUES lists must all be the same length"));
+        }
+        let placeholders = self.columns(width)?.map(|index| (index, Expr::Constant(Value::Null)));
+        let defaults = assignment::new_row(self.table, placeholders, binder)?;
+        let bind_row = |(row, mut values): (&ast::Parens<Vec<ast::Expr>>, Vec<Expr>)| {
+            for (index, expr) in self.columns(width)?.zip(&row.content) {
+                values[index] = assignment::value(expr, &self.table.columns[index], binder)?;
+            }
+            Ok(values)
+        };
+        rows.iter().zip(std::iter::repeat_n(defaults, rows.len())).map(bind_row).collect()
+    }
+
+    fn row(&self, values: Vec<Typed>, binder: &mut Binder<'_>) -> SqlResult<Vec<Expr>> {
+        let pairs = self.columns(values.len())?.zip(values);
+        let given = pairs.map(|(index, value)| Ok((index, binder.assign(value, &self.table.columns[index])?)));
+        assignment::new_row(self.table, given.collect::<SqlResult<Vec<_>>>()?, binder)
+    }
+
+    /// A literal or parameter in the select list takes its column's type, so those are bound here.
+    fn report(&self, query: &ast::Query, binder: &mut Binder<'_>) -> SqlResult<Source> {
+        let items = query.body.as_select().map_or(&[][..], |select| &select.projection);
+        let exprs = items.iter().map_while(|item| match item {
+            ast::SelectItem::UnnamedExpr(expr) | ast::SelectItem::ExprWithAlias { expr, .. } => Some(expr),
+            _ => None,
+        });
+        let mut literals = Vec::new();
+        for (position, expr) in exprs.enumerate().filter(|(_, expr)| matches!(expr, ast::Expr::Value(_))) {
+            let Some(column) = self.column(position).map(|index| &self.table.columns[index]) else { break };
+            literals.push((position, Typed::new(assignment::value(expr, column, binder)?, column.ty)));
+        }
+        let query = binder.subquery(query)?;
+        let columns = query.columns.iter().enumerate();
+        let mut values: Vec<_> =
+            columns.map(|(position, column)| Typed::new(Expr::Column(position), column.ty)).collect();
+        literals.into_iter().for_each(|(position, literal)| values[position] = literal);
+        Ok(Source::Report(query, self.row(values, binder)?))
+    }
+}
+
+/// Builds new rows, and inserts them in batches.
+pub struct Inserter<'a> {
+    table: &'a Table,
+    on_conflict: &'a OnConflict,
+    scope: Scope<'a>,
+    builder: RowBuilder,
+    batch: Batch,
+    written: WrittenKeys,
+    output: Output<'a>,
+}
+
+impl<'a> Inserter<'a> {
+    pub fn new(
+        table: &'a Table,
+        on_conflict: &'a OnConflict,
+        client: Option<(&'a [Expr], &'a mut dyn RowSink)>,
+        scope: Scope<'a>,
+    ) -> Inserter<'a> {
+        let (builder, batch, written) = Default::default();
+        Inserter {
+            table,
+            on_conflict,
+            scope,
+            builder,
+            batch,
+            written,
+            output: Output::new(&table.columns, client, scope),
+        }
+    }
+
+    /// Adds the row that `values` make of `input`.
+    pub async fn add(&mut self, values: &[Expr], input: &[Field<'_>], execution: &mut Execution<'_>) -> SqlResult<()> {
+        let row = match self.builder.build(self.table, values, &Scope { row: input, ..self.scope }) {
+            Ok(row) => row,
+            // Constraints fail in the order of their rows, so an earlier duplicate comes first.
+            Err(error @ SqlError { state: SqlState::NOT_NULL_VIOLATION, .. }) => {
+                return Box::pin(self.flush(execution)).await.and(Err(error));
+            }
+            Err(error) => return Err(error),
+        };
+        let key = match self.table.primary_key.is_empty() {
+            true => execution.txn.writer()?.new_hidden_key(),
+            false => key_of(self.table, &row)?,
+        };
+        self.batch.push(KeyedRow { key, row });
+        if self.batch.is_full() {
+            self.flush(execution).await?;
+            execution.pause().await?;
+        }
+        Ok(())
+    }
+
+    pub async fn add_all(
+        &mut self,
+        values: &[Expr],
+        inputs: &[Vec<Value>],
+        execution: &mut Execution<'_>,
+    ) -> SqlResult<()> {
+        for input in inputs {
+            self.add(values, &input.iter().map(Field::from).collect::<Vec<_>>(), execution).await?;
+        }
+        Ok(())
+    }
+
+    async fn add_selected(
+        &mut self,
+        selection: &Selection,
+        values: &[Expr],
+        execution: &mut Execution<'_>,
+    ) -> SqlResult<()> {
+        let mut reader = selection.open(self.scope, execution).await?;
+        while let Some(rows) = reader.next(execution).await? {
+            for row in rows {
+                self.add(values, &fields(selection.columns(), &row.row)?, execution).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn add_reported(
+        &mut self,
+        query: &Subquery,
+        values: &[Expr],
+        execution: &mut Execution<'_>,
+    ) -> SqlResult<()> {
+        let mut report = execution.start_report(&query.statement).await?;
+        while let Some(rows) = report.next().await? {
+            self.add_all(values, &rows, execution).await?;
+        }
+        Ok(())
+    }
+
+    async fn flush(&mut self, execution: &mut Execution<'_>) -> SqlResult<()> {
+        let (table, rows) = (self.table, &self.batch.rows);
+        if let OnConflict::Update(upsert) = self.on_conflict {
+            for row in rows {
+                Box::pin(upsert.apply(table, row, &mut self.written, self.scope, &mut self.output, execution)).await?;
+            }
+        } else if !rows.is_empty() {
+            let mut taken = execution.txn.writer()?.insert(table.id, rows).await?.into_iter().peekable();
+            if let (OnConflict::Fail, Some(&index)) = (self.on_conflict, taken.peek()) {
+                return Err(duplicate_key(table, &rows[index].row));
+            }
+            for (index, row) in rows.iter().enumerate() {
+                if taken.next_if_eq(&index).is_none() {
+                    self.output.push(&row.row, execution).await?;
+                }
+            }
+        }
+        self.batch.clear();
+        Ok(())
+    }
+
+    /// Returns how many rows were inserted or updated.
+    pub async fn finish(&mut self, execution: &mut Execution<'_>) -> SqlResult<u64> {
+        self.flush(execution).await?;
+        self.output.flush(execution).await
+    }
+}

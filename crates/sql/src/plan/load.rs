@@ -1,0 +1,58 @@
+//! The storing half of COPY FROM.
+
+use std::sync::Arc;
+
+use datafusion::sql::sqlparser::ast::{Ident, ObjectName};
+use freshet_types::database::{TableLock, Transaction};
+use freshet_types::{SqlResult, Table, Value};
+
+use super::conflict::OnConflict;
+use super::execution::Execution;
+use super::insert::Inserter;
+use super::target::{column_list, existing, table_name};
+use super::{assignment, subquery};
+use crate::scalar::{Binder, Expr, Typed, ValueSet, unbounded};
+use crate::statement::{Context, OutputColumn};
+
+pub struct Loader {
+    table: Arc<Table>,
+    columns: Vec<OutputColumn>,
+    values: Vec<Expr>,
+    sets: Vec<ValueSet>,
+}
+
+impl Loader {
+    /// Locks the table. With no `columns`, all are loaded.
+    pub async fn open(
+        table: &ObjectName,
+        columns: &[Ident],
+        txn: &mut dyn Transaction,
+        context: &Context,
+    ) -> SqlResult<Loader> {
+        let (name, mut execution) = (table_name(table)?, Execution::new(txn, context));
+        let table = existing(execution.lock_table("COPY FROM", &name, TableLock::Shared).await?, &name)?;
+        let targets =
+            if columns.is_empty() { (0..table.columns.len()).collect() } else { column_list(&table, columns)? };
+        let (mut binder, mut given, mut columns) = (Binder::default(), Vec::new(), Vec::new());
+        for (position, index) in targets.into_iter().enumerate() {
+            let column = &table.columns[index];
+            given.push((index, binder.assign(Typed::new(Expr::Column(position), unbounded(column.ty)), column)?));
+            columns.push(OutputColumn { name: column.name.clone(), ty: column.ty });
+        }
+        let values = assignment::new_row(&table, given, &mut binder)?;
+        let sets = subquery::sets(&binder.sets, &mut execution).await?;
+        Ok(Loader { table, columns, values, sets })
+    }
+
+    pub fn columns(&self) -> &[OutputColumn] {
+        &self.columns
+    }
+
+    /// Each row has a value for each of [`columns`](Loader::columns), not yet fitted to its length or scale.
+    pub async fn load(&mut self, rows: Vec<Vec<Value>>, txn: &mut dyn Transaction, context: &Context) -> SqlResult<()> {
+        let mut execution = Execution::new(txn, context);
+        let mut inserter = Inserter::new(&self.table, &OnConflict::Fail, None, execution.scope(&self.sets));
+        inserter.add_all(&self.values, &rows, &mut execution).await?;
+        inserter.finish(&mut execution).await.map(drop)
+    }
+}

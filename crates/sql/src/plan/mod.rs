@@ -1,0 +1,164 @@
+//! Statements on data and schema: planned once, and run many times.
+//!
+//! Writes, DDL and reads of one table by its key run here, a row at a time, on the session's thread.
+//! Every other query, and every subquery of a write, goes to [`Reports`](crate::report::Reports).
+//!
+//! ```text
+//! WHERE ─access→ keys or ranges ─cursor→ batches of rows, locked if need be ─→ select, modify
+//! VALUES, a query, COPY ──────────────────────────────────────────────────────→ insert
+//! ```
+//!
+//! A plan holds the definition of the one table that it names. Each execution finds that definition
+//! anyway, when it locks the table or takes its view, and plans again if the two differ.
+//!
+//! Rows move in bounded batches, so memory does not grow with the number that a statement touches.
+
+mod access;
+mod assignment;
+mod bound;
+mod conflict;
+mod cursor;
+mod ddl;
+mod execution;
+mod insert;
+mod load;
+mod modify;
+mod output;
+mod rows;
+mod select;
+mod shape;
+mod subquery;
+mod target;
+
+use std::fmt;
+use std::sync::Arc;
+
+use datafusion::sql::sqlparser::ast::Statement;
+use freshet_types::database::Transaction;
+use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
+pub use load::Loader;
+use parking_lot::Mutex;
+
+use self::bound::Bound;
+use self::execution::Execution;
+use self::target::Subject;
+use crate::statement::{Context, RowSink, Signature};
+
+/// A prepared statement.
+pub struct Plan {
+    statement: Arc<Statement>,
+    subject: Subject<'static>,
+    signature: Signature,
+    bound: Mutex<Arc<Bound>>,
+}
+
+impl Plan {
+    /// Takes no locks.
+    pub async fn prepare(
+        statement: Arc<Statement>,
+        declared: &[Option<Type>],
+        txn: &mut dyn Transaction,
+        context: &Context,
+    ) -> SqlResult<Plan> {
+        let subject = Subject::of(&statement)?.into_owned();
+        let mut execution = Execution::new(txn, context);
+        let table = subject.look_up(&mut execution).await?;
+        let mut bound = Bound::new(&statement, table, declared, &mut execution).await?;
+        let signature = bound.describe(&statement, &mut execution).await?;
+        Ok(Plan { statement, subject, signature, bound: Mutex::new(Arc::new(bound)) })
+    }
+
+    pub fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    /// The parameters must be those of the signature.
+    pub async fn execute(
+        &self,
+        parameters: &[Value],
+        txn: &mut dyn Transaction,
+        context: &Context,
+        sink: &mut dyn RowSink,
+    ) -> SqlResult<Tag> {
+        assert_eq!(parameters.len(), self.signature.parameters.len(), "the session checks what is bound");
+        let mut execution = Execution::new(txn, context).with_parameters(&self.signature.parameters, parameters);
+        let table = self.subject.open(&mut execution).await?;
+        let mut bound = self.bound.lock().clone();
+        if !bound.is_current(&table) {
+            let declared: Vec<_> = self.signature.parameters.iter().copied().map(Some).collect();
+            let mut again = Box::pin(Bound::new(&self.statement, table, &declared, &mut execution)).await?;
+            if Box::pin(again.describe(&self.statement, &mut execution)).await? != self.signature {
+                return Err(result_type_changed());
+            }
+            bound = Arc::new(again);
+            *self.bound.lock() = bound.clone();
+        }
+        bound.execute(&self.statement, &mut execution, sink).await
+    }
+}
+
+/// Plans and runs a statement that was not prepared. If it returns rows, `sink` is first told their columns.
+pub async fn run(
+    statement: &Statement,
+    txn: &mut dyn Transaction,
+    context: &Context,
+    sink: &mut dyn RowSink,
+) -> SqlResult<Tag> {
+    let mut execution = Execution::new(txn, context);
+    let table = Subject::of(statement)?.open(&mut execution).await?;
+    let bound = Bound::new(statement, table, &[], &mut execution).await?;
+    if let count @ 1.. = bound.parameters.len() {
+        return Err(SqlError::new(SqlState::UNDEFINED_PARAMETER, format!("there is no parameter ${count}")));
+    }
+    if let Some(columns) = &bound.columns {
+        sink.describe(columns);
+    }
+    bound.execute(statement, &mut execution, sink).await
+}
+
+/// What a client is told that a statement did, such as `INSERT 0 3`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Tag {
+    command: &'static str,
+    rows: Option<u64>,
+}
+
+impl Tag {
+    fn plain(command: &'static str) -> Tag {
+        Tag { command, rows: None }
+    }
+
+    fn counted(command: &'static str, rows: u64) -> Tag {
+        Tag { command, rows: Some(rows) }
+    }
+
+    pub fn rows(&self) -> u64 {
+        self.rows.unwrap_or(0)
+    }
+
+    /// The same tag with another count, if it has one.
+    pub fn with_rows(self, rows: u64) -> Tag {
+        Tag { rows: self.rows.map(|_| rows), ..self }
+    }
+}
+
+impl fmt::Display for Tag {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.command)?;
+        self.rows.map_or(Ok(()), |rows| write!(f, " {rows}"))
+    }
+}
+
+fn result_type_changed() -> SqlError {
+    SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, "cached plan must not change result type")
+        .with_hint("Prepare the statement again.")
+}
+
+/// Fails on the first clause that is present. The parser accepts much that we must not pass over.
+fn refuse(clauses: &[(bool, &str)]) -> SqlResult<()> {
+    clauses.iter().find(|(present, _)| *present).map_or(Ok(()), |(_, clause)| Err(SqlError::unsupported(clause)))
+}
+
+fn syntax_error(message: impl Into<String>) -> SqlError {
+    SqlError::new(SqlState::SYNTAX_ERROR, message)
+}

@@ -1,0 +1,133 @@
+//! The select list and RETURNING: from rows of a table to rows for the client.
+
+use datafusion::sql::sqlparser::ast::{SelectItem, SelectItemQualifiedWildcardKind, WildcardAdditionalOptions};
+use freshet_types::{Column, SqlError, SqlResult, SqlState, Value};
+
+use super::execution::Execution;
+use super::rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, fields};
+use super::syntax_error;
+use crate::scalar::{Binder, Expr, Scope, Typed, identifier, name_in_schema, output_name};
+use crate::statement::{OutputColumn, RowSink};
+
+const OUTPUT_COLUMNS_MAX: usize = 1664;
+const OUTPUT_ROW_BYTES_MAX: usize = 256 << 20;
+
+/// An output column whose type may still be open.
+pub struct Item {
+    pub name: String,
+    pub value: Typed,
+}
+
+/// The binder has at most one relation.
+pub fn bind_items(items: &[SelectItem], binder: &mut Binder<'_>) -> SqlResult<Vec<Item>> {
+    let mut bound = Vec::with_capacity(items.len());
+    for item in items {
+        let plain = |options: &WildcardAdditionalOptions| *options == WildcardAdditionalOptions::default();
+        let (expr, name) = match item {
+            SelectItem::UnnamedExpr(expr) => (expr, output_name(expr)),
+            SelectItem::ExprWithAlias { expr, alias } => (expr, identifier(alias).into_owned()),
+            SelectItem::Wildcard(options) if plain(options) => {
+                let relation = binder.relations.first();
+                bound.extend(all(&relation.ok_or_else(|| syntax_error("SELECT * needs a table"))?.columns));
+                continue;
+            }
+            SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(name), options)
+                if plain(options) =>
+            {
+                let wanted = name_in_schema(name, "public");
+                let relation = binder.relations.first().filter(|relation| Some(&relation.name) == wanted.as_ref());
+                let missing = || {
+                    SqlError::new(SqlState::UNDEFINED_TABLE, format!("missing FROM-clause entry for table \"{name}\""))
+                };
+                bound.extend(all(&relation.ok_or_else(missing)?.columns));
+                continue;
+            }
+            other => return Err(SqlError::unsupported(other)),
+        };
+        bound.push(Item { name, value: binder.bind(expr)? });
+    }
+    if bound.len() > OUTPUT_COLUMNS_MAX {
+        let message = format!("target lists can have at most {OUTPUT_COLUMNS_MAX} entries");
+        return Err(SqlError::new(SqlState::TOO_MANY_COLUMNS, message));
+    }
+    Ok(bound)
+}
+
+fn all(columns: &[Column]) -> impl Iterator<Item = Item> {
+    let item = |(index, column): (usize, &Column)| Item {
+        name: column.name.clone(),
+        value: Typed::new(Expr::Column(index), column.ty),
+    };
+    columns.iter().enumerate().map(item)
+}
+
+pub fn settle(items: Vec<Item>, binder: &mut Binder<'_>) -> SqlResult<(Vec<Expr>, Vec<OutputColumn>)> {
+    let settled = items
+        .into_iter()
+        .map(|Item { name, value }| binder.settle(value).map(|(expr, ty)| (expr, OutputColumn { name, ty })));
+    settled.collect()
+}
+
+/// A write's RETURNING list, if it has one, and the columns that it gives.
+pub type Returning = (Option<Vec<Expr>>, Option<Vec<OutputColumn>>);
+
+pub fn bind_returning(items: Option<&[SelectItem]>, binder: &mut Binder<'_>) -> SqlResult<Returning> {
+    Ok(items.map(|items| settle(bind_items(items, binder)?, binder)).transpose()?.unzip())
+}
+
+/// About how much memory a value takes.
+pub fn footprint(value: &Value) -> usize {
+    size_of::<Value>()
+        + match value {
+            Value::Text(text) => text.len(),
+            Value::Bytes(bytes) => bytes.len(),
+            _ => 0,
+        }
+}
+
+/// Counts the rows of a statement, and sends them on if it returns any.
+pub struct Output<'a> {
+    columns: &'a [Column],
+    client: Option<(&'a [Expr], &'a mut dyn RowSink)>,
+    scope: Scope<'a>,
+    rows: Vec<Vec<Value>>,
+    bytes: usize,
+    count: u64,
+}
+
+impl<'a> Output<'a> {
+    pub fn new(columns: &'a [Column], client: Option<(&'a [Expr], &'a mut dyn RowSink)>, scope: Scope<'a>) -> Self {
+        Output { columns, client, scope, rows: Vec::new(), bytes: 0, count: 0 }
+    }
+
+    pub async fn push(&mut self, row: &[u8], execution: &mut Execution<'_>) -> SqlResult<()> {
+        self.count += 1;
+        let Some((exprs, _)) = self.client else { return Ok(()) };
+        let scope = Scope { row: &fields(self.columns, row)?, ..self.scope };
+        let mut values = Vec::with_capacity(exprs.len());
+        for expr in exprs {
+            let value = expr.value(&scope)?;
+            self.bytes += footprint(&value);
+            if self.bytes > OUTPUT_ROW_BYTES_MAX {
+                let message = format!("a result row may have {OUTPUT_ROW_BYTES_MAX} bytes");
+                return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+            }
+            values.push(value);
+        }
+        self.rows.push(values);
+        if self.rows.len() >= BATCH_ROWS_MAX || self.bytes >= BATCH_BYTES_MAX {
+            self.flush(execution).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns how many rows there have been.
+    pub async fn flush(&mut self, execution: &mut Execution<'_>) -> SqlResult<u64> {
+        if let Some((_, sink)) = self.client.as_mut().filter(|_| !self.rows.is_empty()) {
+            sink.rows(&self.rows, execution.txn.rests_on()).await?;
+            self.rows.clear();
+            self.bytes = 0;
+        }
+        Ok(self.count)
+    }
+}

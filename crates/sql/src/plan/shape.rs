@@ -1,0 +1,132 @@
+//! Recognises a query of at most one table, with no grouping and no WITH.
+
+use datafusion::sql::sqlparser::ast::{self, GroupByExpr, LimitClause, LockClause, LockType, OrderByKind, SetExpr};
+use freshet_types::{SqlError, SqlResult};
+
+use super::refuse;
+use super::target::Named;
+
+pub struct Shape<'a> {
+    pub items: &'a [ast::SelectItem],
+    pub origin: Origin<'a>,
+    pub filter: Option<&'a ast::Expr>,
+    pub order: &'a [ast::OrderByExpr],
+    pub limit: Option<&'a ast::Expr>,
+    pub offset: Option<&'a ast::Expr>,
+    pub locking: bool,
+}
+
+#[derive(Clone, Copy)]
+pub enum Origin<'a> {
+    Nothing,
+    Table(Named<'a>),
+    Function(Named<'a>, &'a [ast::FunctionArg]),
+}
+
+impl<'a> Shape<'a> {
+    /// Any other query is `0A000`.
+    pub fn of(query: &'a ast::Query) -> SqlResult<Shape<'a>> {
+        let SetExpr::Select(select) = body(query)? else { return Err(SqlError::unsupported("a compound query here")) };
+        let locking = match query.locks.as_slice() {
+            [] => false,
+            [LockClause { lock_type: LockType::Update, of: None, nonblock: None }] => true,
+            [.., other] => return Err(SqlError::unsupported(other)),
+        };
+        let order = match &query.order_by {
+            None => &[][..],
+            Some(ast::OrderBy { kind: OrderByKind::Expressions(order), interpolate: None }) => order,
+            Some(other) => return Err(SqlError::unsupported(other)),
+        };
+        let (limit, offset) = match &query.limit_clause {
+            None => (None, None),
+            Some(LimitClause::LimitOffset { limit, offset, limit_by }) if limit_by.is_empty() => {
+                (limit.as_ref(), offset.as_ref().map(|offset| &offset.value))
+            }
+            Some(_) => return Err(SqlError::unsupported("this form of LIMIT")),
+        };
+        let origin = match from(select)?.map(Named::of).transpose()? {
+            None => Origin::Nothing,
+            Some(named @ Named { arguments: Some(arguments), .. }) => Origin::Function(named, arguments),
+            Some(named) => Origin::Table(named),
+        };
+        Ok(Shape {
+            items: &select.projection,
+            origin,
+            filter: select.selection.as_ref(),
+            order,
+            limit,
+            offset,
+            locking,
+        })
+    }
+}
+
+/// The rows of a bare VALUES list.
+pub fn values(query: &ast::Query) -> Option<&[ast::Parens<Vec<ast::Expr>>]> {
+    let bare = query.order_by.is_none() && query.limit_clause.is_none() && query.locks.is_empty();
+    match body(query) {
+        Ok(SetExpr::Values(values)) if bare => Some(&values.rows),
+        _ => None,
+    }
+}
+
+/// Leaves ORDER BY, LIMIT and FOR UPDATE to the caller.
+fn body(query: &ast::Query) -> SqlResult<&SetExpr> {
+    let ast::Query {
+        with: None,
+        body,
+        order_by: _,
+        limit_clause: _,
+        fetch: None,
+        locks: _,
+        for_clause: None,
+        settings: None,
+        format_clause: None,
+        pipe_operators,
+    } = query
+    else {
+        return Err(SqlError::unsupported("WITH or FETCH here"));
+    };
+    refuse(&[(!pipe_operators.is_empty(), "a pipe operator")])?;
+    Ok(body)
+}
+
+fn from(select: &ast::Select) -> SqlResult<Option<&ast::TableWithJoins>> {
+    let ast::Select {
+        select_token: _,
+        optimizer_hints: _,
+        distinct: None,
+        select_modifiers: None,
+        top: None,
+        top_before_distinct: _,
+        projection: _,
+        exclude: None,
+        into: None,
+        from,
+        lateral_views,
+        prewhere: None,
+        selection: _,
+        connect_by,
+        group_by: GroupByExpr::Expressions(groups, modifiers),
+        cluster_by,
+        distribute_by,
+        sort_by,
+        having: None,
+        named_window,
+        qualify: None,
+        window_before_qualify: _,
+        value_table_mode: None,
+        flavor: ast::SelectFlavor::Standard,
+    } = select
+    else {
+        return Err(SqlError::unsupported("DISTINCT, HAVING or INTO here"));
+    };
+    let foreign = lateral_views.len() + connect_by.len() + cluster_by.len() + distribute_by.len() + sort_by.len();
+    refuse(&[
+        (from.len() > 1, "a join here"),
+        (!groups.is_empty() || !modifiers.is_empty(), "GROUP BY here"),
+        (!named_window.is_empty(), "WINDOW here"),
+        (foreign > 0, "a clause that PostgreSQL does not have"),
+    ])?;
+    Ok(from.first())
+}

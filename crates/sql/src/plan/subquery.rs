@@ -1,0 +1,107 @@
+//! The IN lists and subqueries of a statement. They are worked out first, on the statement's view, so
+//! a subquery cannot refer to the row that is being written.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use datafusion::sql::sqlparser::ast::{self, Statement, visit_expressions};
+use freshet_types::row::Field;
+use freshet_types::{SqlError, SqlResult, SqlState, Table, Type, Value};
+
+use super::execution::Execution;
+use super::output::footprint;
+use crate::scalar::{Scope, SetSource, Subquery, SubqueryUse, ValueSet, identifier};
+
+/// For the answer of one `IN (SELECT ...)`: about two million integers.
+const SET_BYTES_MAX: usize = 64 << 20;
+
+/// Finds the query's columns, and the types of the parameters that it is the first to use.
+pub async fn describe(
+    query: ast::Query,
+    outer: Option<&Table>,
+    parameters: &mut Vec<Option<Type>>,
+    execution: &mut Execution<'_>,
+) -> SqlResult<Subquery> {
+    let (used, may_be_correlated) = references(&query, outer);
+    let statement = Arc::new(Statement::Query(Box::new(query)));
+    parameters.resize(used.iter().fold(parameters.len(), |count, index| count.max(index + 1)), None);
+    let mut declared: Vec<_> = parameters.iter().map(|ty| ty.or(Some(Type::Text))).collect();
+    used.iter().for_each(|&index| declared[index] = parameters[index]);
+
+    let (view, context) = (execution.view().await?, execution.context);
+    let signature = context.reports.describe(&statement, &declared, view, context).await.map_err(|error| {
+        let unresolved = error.state == SqlState::UNDEFINED_COLUMN || error.message.contains("FROM-clause entry");
+        if unresolved && may_be_correlated {
+            SqlError::unsupported("a subquery that refers to the row being written").with_detail(error.message)
+        } else {
+            error
+        }
+    })?;
+    used.iter().for_each(|&index| parameters[index] = signature.parameters.get(index).copied());
+    Ok(Subquery { statement, columns: signature.columns.unwrap_or_default() })
+}
+
+/// The parameters that a query uses, and whether it has a name in common with the outer table.
+fn references(query: &ast::Query, outer: Option<&Table>) -> (Vec<usize>, bool) {
+    let (mut parameters, mut shares_name) = (Vec::new(), false);
+    let is_outer = |name: &ast::Ident| outer.is_some_and(|table| table.column_index(&identifier(name)).is_some());
+    let ControlFlow::<std::convert::Infallible>::Continue(()) = visit_expressions(query, |expr| {
+        match expr {
+            ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), .. }) => {
+                let number = name.strip_prefix('$').and_then(|number| number.parse::<u16>().ok());
+                parameters.extend(number.and_then(|number| usize::from(number).checked_sub(1)));
+            }
+            ast::Expr::Identifier(name) => shares_name |= is_outer(name),
+            ast::Expr::CompoundIdentifier(parts) => shares_name |= parts.last().is_some_and(is_outer),
+            _ => {}
+        }
+        ControlFlow::Continue(())
+    });
+    (parameters, shares_name)
+}
+
+pub async fn sets(sources: &[SetSource], execution: &mut Execution<'_>) -> SqlResult<Vec<ValueSet>> {
+    let mut sets = Vec::with_capacity(sources.len());
+    for source in sources {
+        let scope = execution.scope(&sets);
+        let values = match source {
+            SetSource::List(members) => members.iter().map(|member| member.value(&scope)).collect::<SqlResult<_>>()?,
+            SetSource::Query(subquery, usage) => answer(subquery, usage, scope, execution).await?,
+        };
+        sets.push(ValueSet::new(values));
+    }
+    Ok(sets)
+}
+
+async fn answer(
+    subquery: &Subquery,
+    usage: &SubqueryUse,
+    scope: Scope<'_>,
+    execution: &mut Execution<'_>,
+) -> SqlResult<Vec<Value>> {
+    let mut report = execution.start_report(&subquery.statement).await?;
+    let (mut values, mut bytes) = (Vec::new(), 0);
+    while let Some(rows) = report.next().await? {
+        for mut row in rows {
+            let value = match usage {
+                SubqueryUse::Exists => return Ok(vec![Value::Bool(true)]),
+                SubqueryUse::Scalar if values.is_empty() => row.swap_remove(0),
+                SubqueryUse::Scalar => {
+                    let message = "more than one row returned by a subquery used as an expression";
+                    return Err(SqlError::new(SqlState::CARDINALITY_VIOLATION, message));
+                }
+                SubqueryUse::Members(member) => member.value(&Scope { row: &[Field::from(&row[0])], ..scope })?,
+            };
+            bytes += footprint(&value);
+            values.push(value);
+        }
+        if bytes > SET_BYTES_MAX {
+            return Err(SqlError::new(
+                SqlState::PROGRAM_LIMIT_EXCEEDED,
+                "a subquery of a write returned too many rows",
+            )
+            .with_hint("Split the write into ranges of its key."));
+        }
+    }
+    Ok(values)
+}

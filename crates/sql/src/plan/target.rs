@@ -1,0 +1,170 @@
+//! The table that a statement names, and its columns.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use datafusion::sql::sqlparser::ast::{self, Ident, ObjectName, Statement, TableFactor, TableWithJoins};
+use freshet_types::database::TableLock;
+use freshet_types::{SqlError, SqlResult, SqlState, Table};
+
+use super::execution::Execution;
+use super::refuse;
+use super::shape::{Origin, Shape};
+use crate::scalar::{Relation, identifier, name_in_schema};
+
+/// What must be found in the catalog before a statement can be planned or run.
+pub enum Subject<'a> {
+    /// DDL finds its own tables.
+    Schema,
+    /// A query, and its table if it has exactly one. That may turn out not to be a user's.
+    Read(Option<Cow<'a, str>>),
+    Write {
+        command: &'static str,
+        table: Cow<'a, str>,
+    },
+}
+
+impl<'a> Subject<'a> {
+    pub fn of(statement: &'a Statement) -> SqlResult<Subject<'a>> {
+        let write = |command, name| Ok(Subject::Write { command, table: table_name(name)? });
+        match statement {
+            Statement::Insert(ast::Insert { table: ast::TableObject::TableName(name), .. }) => write("INSERT", name),
+            Statement::Update(update) => write("UPDATE", Named::of(&update.table)?.name),
+            Statement::Delete(delete) => write("DELETE", Named::deleted_from(delete)?.name),
+            Statement::Query(query) => match Shape::of(query) {
+                Ok(Shape { origin: Origin::Table(table), locking: true, .. }) => write("SELECT FOR UPDATE", table.name),
+                Ok(Shape { origin: Origin::Table(table), .. }) => {
+                    Ok(Subject::Read(name_in_schema(table.name, "public")))
+                }
+                _ => Ok(Subject::Read(None)),
+            },
+            Statement::Explain { .. } => Ok(Subject::Read(None)),
+            Statement::CreateTable(_) | Statement::Drop { .. } | Statement::Truncate(_) | Statement::AlterTable(_) => {
+                Ok(Subject::Schema)
+            }
+            other => {
+                let text = other.to_string();
+                Err(SqlError::unsupported(text.split(' ').take(2).collect::<Vec<_>>().join(" ")))
+            }
+        }
+    }
+
+    pub fn into_owned(self) -> Subject<'static> {
+        match self {
+            Subject::Schema => Subject::Schema,
+            Subject::Read(table) => Subject::Read(table.map(|table| table.into_owned().into())),
+            Subject::Write { command, table } => Subject::Write { command, table: table.into_owned().into() },
+        }
+    }
+
+    /// The definition that the statement's view shows.
+    pub async fn look_up(&self, execution: &mut Execution<'_>) -> SqlResult<Option<Arc<Table>>> {
+        match self {
+            Subject::Schema => Ok(None),
+            // Even a query of no table fixes the snapshot of a REPEATABLE READ transaction.
+            Subject::Read(None) => execution.view().await.map(|_| None),
+            Subject::Read(Some(table)) => execution.view().await?.table(table),
+            Subject::Write { table, .. } => existing(execution.view().await?.table(table)?, table).map(Some),
+        }
+    }
+
+    /// The definition to run with, which a write locks.
+    pub async fn open(&self, execution: &mut Execution<'_>) -> SqlResult<Option<Arc<Table>>> {
+        match self {
+            Subject::Write { command, table } => {
+                existing(execution.lock_table(command, table, TableLock::Shared).await?, table).map(Some)
+            }
+            _ => self.look_up(execution).await,
+        }
+    }
+}
+
+/// A table, or a table function, as FROM or UPDATE gives it.
+#[derive(Clone, Copy)]
+pub struct Named<'a> {
+    pub name: &'a ObjectName,
+    pub alias: Option<&'a ast::TableAlias>,
+    pub arguments: Option<&'a [ast::FunctionArg]>,
+}
+
+impl<'a> Named<'a> {
+    pub fn of(from: &'a TableWithJoins) -> SqlResult<Named<'a>> {
+        let TableFactor::Table {
+            name,
+            alias,
+            args,
+            with_hints,
+            version: None,
+            with_ordinality: false,
+            partitions,
+            json_path: None,
+            sample: None,
+            index_hints,
+        } = &from.relation
+        else {
+            return Err(SqlError::unsupported("anything but a plain table here"));
+        };
+        refuse(&[
+            (!from.joins.is_empty(), "a join here"),
+            (!with_hints.is_empty() || !partitions.is_empty() || !index_hints.is_empty(), "a table hint"),
+            (args.as_ref().is_some_and(|args| args.settings.is_some()), "SETTINGS"),
+            (args.is_none() && alias.as_ref().is_some_and(|alias| !alias.columns.is_empty()), "renaming columns here"),
+        ])?;
+        Ok(Named { name, alias: alias.as_ref(), arguments: args.as_ref().map(|args| args.args.as_slice()) })
+    }
+
+    pub fn deleted_from(delete: &'a ast::Delete) -> SqlResult<Named<'a>> {
+        match &delete.from {
+            ast::FromTable::WithFromKeyword(tables) if tables.len() == 1 => Named::of(&tables[0]),
+            _ => Err(SqlError::unsupported("DELETE from other than one table")),
+        }
+    }
+}
+
+pub fn relation<'a>(table: &'a Table, alias: Option<&'a Ident>) -> Relation<'a> {
+    Relation { name: alias.map_or(Cow::Borrowed(&table.name), identifier), columns: Cow::Borrowed(&table.columns) }
+}
+
+/// The name of a table that ought to exist.
+pub fn table_name(name: &ObjectName) -> SqlResult<Cow<'_, str>> {
+    name_in_schema(name, "public").ok_or_else(|| no_such_table(&name.to_string()))
+}
+
+pub fn existing(table: Option<Arc<Table>>, name: &str) -> SqlResult<Arc<Table>> {
+    table.ok_or_else(|| no_such_table(name))
+}
+
+pub fn no_such_table(name: &str) -> SqlError {
+    SqlError::new(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist"))
+}
+
+pub fn column_index(table: &Table, ident: &Ident) -> SqlResult<usize> {
+    let name = identifier(ident);
+    table.column_index(&name).ok_or_else(|| {
+        let message = format!("column \"{name}\" of relation \"{}\" does not exist", table.name);
+        SqlError::new(SqlState::UNDEFINED_COLUMN, message)
+    })
+}
+
+/// A column as INSERT and SET name it. Only the fields of composite types could follow a dot.
+pub fn column_name(name: &ObjectName) -> SqlResult<&Ident> {
+    match name.0.as_slice() {
+        [ast::ObjectNamePart::Identifier(ident)] => Ok(ident),
+        _ => Err(SqlError::new(SqlState::UNDEFINED_COLUMN, format!("column \"{name}\" does not exist"))
+            .with_hint("Name the column without its table.")),
+    }
+}
+
+/// Distinct columns, in the order given.
+pub fn column_list<'a>(table: &Table, names: impl IntoIterator<Item = &'a Ident>) -> SqlResult<Vec<usize>> {
+    let mut indexes = Vec::new();
+    for name in names {
+        let index = column_index(table, name)?;
+        if indexes.contains(&index) {
+            let message = format!("column \"{}\" specified more than once", table.columns[index].name);
+            return Err(SqlError::new(SqlState::DUPLICATE_COLUMN, message));
+        }
+        indexes.push(index);
+    }
+    Ok(indexes)
+}
