@@ -1,4 +1,10 @@
 //! The primary, driven through the interface that the SQL front uses.
 
+mod bank;
+mod crashes;
 mod harness;
+mod limits;
+mod row_locks;
 mod savepoints;
+mod table_locks;
+mod wal_rules;
