@@ -27,17 +27,25 @@ pub struct Locker {
     pub id: LockerId,
     pub writes: Mutex<WriteSet>,
     committing: AtomicBool,
+    publishing: Mutex<()>,
 }
 
 impl Locker {
     pub fn new(id: LockerId) -> Locker {
-        Locker { id, writes: Mutex::default(), committing: AtomicBool::new(false) }
+        Locker { id, writes: Mutex::default(), committing: AtomicBool::new(false), publishing: Mutex::new(()) }
     }
 
-    /// Set before the commit gets its place in the log. Its rows then appear one by one, so whoever
-    /// finds one still locked must wait for it, even if an uncommitted write would be no concern.
-    pub fn start_committing(&self) {
+    /// Runs `publish`, which logs the commit and puts its rows in the overlay. They appear one by one,
+    /// so whoever finds one still locked must look again, even if an open write would be no concern.
+    pub fn commit<T>(&self, publish: impl FnOnce() -> T) -> T {
+        let _publishing = self.publishing.lock();
         self.committing.store(true, Ordering::SeqCst);
+        publish()
+    }
+
+    /// Blocks for the moment that [`Locker::commit`] has still to run.
+    pub fn await_published(&self) {
+        drop(self.publishing.lock());
     }
 
     pub fn is_committing(&self) -> bool {

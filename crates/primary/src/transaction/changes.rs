@@ -148,8 +148,7 @@ impl Changes {
         self.send_batch(None)?;
         let stream = self.stream.as_mut().expect("the transaction is large");
         stream.drain_to(0).await?;
-        self.locker.start_committing();
-        self.node.wal.commit_large(stream.large.xid, self.checksum).map(Some)
+        self.locker.commit(|| self.node.wal.commit_large(stream.large.xid, self.checksum)).map(Some)
     }
 
     async fn commit_small(&mut self) -> Result<Option<Lsn>, Fault> {
@@ -172,15 +171,16 @@ impl Changes {
         let changes = Bytes::from(changes);
         let in_order = positioned(Lsn::ZERO, &changes).collect::<Result<Vec<_>, _>>()?;
 
-        self.locker.start_committing();
-        let at = node.wal.commit_small(changes.clone())?;
-        // Backwards, so that a row's last change is the one that finds it still held.
-        let start = Lsn(at.0 - changes.len() as u64 - 1);
-        for (offset, change) in in_order.iter().rev() {
-            let version =
-                Committed { at, position: start + offset.0, op: change.op, row: changes.slice_ref(change.row) };
-            node.overlay.commit(&RowId::of(change), self.locker.id, version);
-        }
+        let at = self.locker.commit(|| {
+            let place = node.wal.commit_small(changes.clone())?;
+            // Backwards, so that a row's last change is the one that finds it still held.
+            for (offset, change) in in_order.iter().rev() {
+                let (position, row) = (place.start + offset.0, changes.slice_ref(change.row));
+                let version = Committed { at: place.end, position, op: change.op, row };
+                node.overlay.commit(&RowId::of(change), self.locker.id, version);
+            }
+            Ok::<_, Fault>(place.end)
+        })?;
         self.bare_locks.extend(locks);
         self.open_count = 0;
         Ok(Some(at))

@@ -43,9 +43,9 @@ pub enum Blocker {
 }
 
 impl Blocker {
-    /// Whether what was seen of the row may already be out of date.
+    /// Whether the holder may have a commit that the store does not show yet.
     pub fn is_committing(&self) -> bool {
-        self.locker().is_none_or(Locker::is_committing)
+        !matches!(self, Blocker::Entry(_)) && self.locker().is_none_or(Locker::is_committing)
     }
 
     /// Whether the holder has changed the row, rather than only locked it.
@@ -129,8 +129,18 @@ impl<'a> Surveyor<'a> {
     }
 
     fn read_overlay(&self, sight: &mut Sight<'a>, granted: Option<Ticket<'a>>) {
-        let (attempt, committed) = self.node.overlay.try_take(&sight.id, &self.locker);
-        sight.committed = committed;
+        let mut published = None;
+        let attempt = loop {
+            let (attempt, committed) = self.node.overlay.try_take(&sight.id, &self.locker);
+            sight.committed = committed;
+            match attempt {
+                Attempt::Held(holder) if holder.is_committing() && published != Some(holder.id) => {
+                    holder.await_published();
+                    published = Some(holder.id);
+                }
+                attempt => break attempt,
+            }
+        };
         sight.hold = match attempt {
             Attempt::Taken(ticket) => Hold::Taken(ticket),
             Attempt::Held(holder) if holder.id == self.locker.id => granted.map_or(Hold::Mine, Hold::Taken),

@@ -57,8 +57,8 @@ impl Wal {
         self.head.lock().totals
     }
 
-    /// Returns the commit LSN.
-    pub fn commit_small(&self, changes: Bytes) -> Result<Lsn, Fault> {
+    /// Returns the record's place, whose end is the commit LSN.
+    pub fn commit_small(&self, changes: Bytes) -> Result<Range<Lsn>, Fault> {
         self.append_commit(&mut self.head.lock(), Record::Commit { changes })
     }
 
@@ -106,7 +106,7 @@ impl Wal {
         let mut head = self.head.lock();
         let last = head.running.remove(&xid).expect("only an open transaction commits");
         assert_eq!(last.checksum, checksum, "the log holds exactly the changes that survive");
-        self.append_commit(&mut head, Record::StreamCommit { xid, last })
+        Ok(self.append_commit(&mut head, Record::StreamCommit { xid, last })?.end)
     }
 
     /// Does nothing if the transaction has ended. If the log is closed, recovery does the aborting.
@@ -142,10 +142,11 @@ impl Wal {
         std::mem::replace(&mut head.group, next)
     }
 
-    fn append_commit(&self, head: &mut Head, record: Record) -> Result<Lsn, Fault> {
-        head.last_commit = self.append(head, record)?.end;
+    fn append_commit(&self, head: &mut Head, record: Record) -> Result<Range<Lsn>, Fault> {
+        let place = self.append(head, record)?;
+        head.last_commit = place.end;
         head.totals.commits += 1;
-        Ok(head.last_commit)
+        Ok(place)
     }
 
     fn append(&self, head: &mut Head, record: Record) -> Result<Range<Lsn>, Fault> {
