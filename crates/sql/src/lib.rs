@@ -1,7 +1,24 @@
-//! The PostgreSQL wire protocol and SQL statements.
+//! The PostgreSQL wire protocol and SQL statements. One front serves primary and replica alike,
+//! through [`Database`](freshet_types::database::Database).
+//!
+//! ```text
+//! server    accepts, logs in, cancels
+//! client    a socket as messages; holds replies until they are durable
+//! session   the simple and extended protocols, transaction blocks, settings
+//! syntax    text to commands
+//! plan      writes, DDL and reads by key      report   other queries, on DataFusion      copy
+//! scalar    typed expressions                 format   values as text and binary
+//! ```
 
+mod client;
+mod copy;
 pub mod format;
 pub mod plan;
 pub mod report;
 pub mod scalar;
+mod server;
+mod session;
 pub mod statement;
+mod syntax;
+
+pub use server::{SqlOptions, serve};

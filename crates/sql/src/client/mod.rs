@@ -1,0 +1,80 @@
+//! The two directions of a client's socket, as messages.
+//!
+//! Replies gather for as long as there is input to work on. They leave when the session has to wait,
+//! for input or in a statement, so a pipelined transaction costs one read and one write.
+
+mod replies;
+mod requests;
+
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_log::env::Connection;
+use freshet_types::database::Database;
+use freshet_types::{SqlError, SqlResult, SqlState};
+use futures::FutureExt;
+pub use replies::{Replies, Severity, put_message};
+pub use requests::{MESSAGE_BYTES_MAX, Request, Requests};
+
+use crate::statement::Interrupt;
+
+/// How long a statement may wait before earlier replies leave without it. Most waits for a row are
+/// shorter, and cost no extra write.
+const PATIENCE: Duration = Duration::from_millis(1);
+
+pub struct Client {
+    pub requests: Requests,
+    pub replies: Replies,
+}
+
+impl Client {
+    pub fn new(socket: Connection, database: Arc<dyn Database>) -> Client {
+        let (reader, writer) = tokio::io::split(socket);
+        Client { requests: Requests::new(reader), replies: Replies::new(writer, database) }
+    }
+
+    /// Waits for more input, and meanwhile sends the replies. Input does not wait for them: what it
+    /// commits can still share their sync.
+    pub async fn exchange(&mut self) -> SqlResult<()> {
+        tokio::select! {
+            biased;
+            Err(error) = self.replies.flush() => Err(error),
+            outcome = self.requests.read() => outcome,
+        }
+    }
+}
+
+/// Runs a statement's work until it ends, it is interrupted, or its client vanishes.
+pub async fn attend<T>(
+    requests: &mut Requests,
+    replies: &Replies,
+    interrupt: &Interrupt,
+    work: impl Future<Output = SqlResult<T>>,
+) -> SqlResult<T> {
+    interrupt.check()?;
+    let send_earlier_replies = async {
+        tokio::time::sleep(PATIENCE).await;
+        replies.flush().await
+    };
+    tokio::select! {
+        biased;
+        outcome = AssertUnwindSafe(work).catch_unwind() => outcome.unwrap_or_else(|_| Err(panicked())),
+        error = interrupt.raised() => Err(error),
+        error = requests.closed() => Err(error),
+        Err(error) = send_earlier_replies => Err(error),
+    }
+}
+
+fn panicked() -> SqlError {
+    SqlError::new(SqlState::INTERNAL_ERROR, "the statement met a bug in Freshet, and was rolled back")
+        .with_hint("The node's log has the details; please report them.")
+}
+
+fn connection_lost(cause: impl std::fmt::Display) -> SqlError {
+    SqlError::new(SqlState::CONNECTION_FAILURE, format!("connection lost: {cause}"))
+}
+
+pub fn protocol_violation(message: impl Into<String>) -> SqlError {
+    SqlError::new(SqlState::PROTOCOL_VIOLATION, message)
+}

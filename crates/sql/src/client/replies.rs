@@ -1,0 +1,160 @@
+//! Messages to a client, held until the log that they rest on is durable.
+//!
+//! Invariant: no byte reaches the socket before [`Database::durable`] has returned for every LSN
+//! given to [`Replies::rest_on`] before that byte was added.
+//!
+//! There are two batches. One gathers replies while the other waits for the log and the socket, so a
+//! steady stream of new commits never puts off the replies to earlier ones.
+
+use std::sync::Arc;
+
+use bytes::BytesMut;
+use freshet_log::env::Connection;
+use freshet_types::database::Database;
+use freshet_types::{Lsn, SqlError, SqlResult};
+use parking_lot::Mutex;
+use pgwire::messages::Message;
+use pgwire::messages::response::{ErrorResponse, NoticeResponse};
+use tokio::io::{AsyncWriteExt, WriteHalf};
+
+use super::connection_lost;
+
+/// A session stops to send once it has gathered this much. One long row may overshoot.
+const BATCH_BYTES_MAX: usize = 64 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Severity {
+    Notice,
+    Warning,
+    Error,
+    /// The connection ends.
+    Fatal,
+}
+
+#[derive(Default)]
+struct Batch {
+    bytes: Vec<u8>,
+    rests_on: Lsn,
+}
+
+/// A statement adds rows while its session sends, though on one task: the locks are never contended.
+pub struct Replies {
+    gathering: Mutex<Gathering>,
+    sending: tokio::sync::Mutex<Sending>,
+    database: Arc<dyn Database>,
+}
+
+#[derive(Default)]
+struct Gathering {
+    batch: Batch,
+    scratch: BytesMut,
+}
+
+struct Sending {
+    batch: Batch,
+    written: usize,
+    durable: Lsn,
+    socket: WriteHalf<Connection>,
+}
+
+impl Replies {
+    pub fn new(socket: WriteHalf<Connection>, database: Arc<dyn Database>) -> Replies {
+        let sending = Sending { batch: Batch::default(), written: 0, durable: Lsn::ZERO, socket };
+        Replies { gathering: Mutex::default(), sending: sending.into(), database }
+    }
+
+    /// Holds back every reply from here on until `lsn` is durable.
+    pub fn rest_on(&self, lsn: Lsn) {
+        let batch = &mut self.gathering.lock().batch;
+        batch.rests_on = batch.rests_on.max(lsn);
+    }
+
+    pub fn send(&self, message: impl Message) {
+        let Gathering { batch, scratch } = &mut *self.gathering.lock();
+        message.encode(scratch).expect("our messages are within the protocol's limits");
+        batch.bytes.extend_from_slice(scratch);
+        scratch.clear();
+    }
+
+    /// Adds whole messages in place, which spares rows a copy. Returns whether the batch is now full.
+    pub fn append(&self, messages: impl FnOnce(&mut Vec<u8>)) -> bool {
+        let bytes = &mut self.gathering.lock().batch.bytes;
+        messages(bytes);
+        bytes.len() >= BATCH_BYTES_MAX
+    }
+
+    pub fn complete(&self, tag: impl std::fmt::Display) {
+        use std::io::Write;
+        self.append(|out| put_message(out, b'C', |out| write!(out, "{tag}\0").expect("writing to memory")));
+    }
+
+    pub fn report(&self, severity: Severity, error: &SqlError) {
+        let word = match severity {
+            Severity::Notice => "NOTICE",
+            Severity::Warning => "WARNING",
+            Severity::Error => "ERROR",
+            Severity::Fatal => "FATAL",
+        };
+        let fields = [
+            (b'S', Some(word)),
+            (b'V', Some(word)),
+            (b'C', Some(error.state.code())),
+            (b'M', Some(error.message.as_str())),
+            (b'D', error.detail.as_deref()),
+            (b'H', error.hint.as_deref()),
+        ];
+        let fields = fields.into_iter().filter_map(|(code, text)| Some((code, abridged(text?)))).collect();
+        if severity >= Severity::Error {
+            self.send(ErrorResponse::new(fields))
+        } else {
+            self.send(NoticeResponse::new(fields))
+        }
+    }
+
+    pub async fn flush_if_full(&self) -> SqlResult<()> {
+        if self.append(|_| {}) { self.flush().await } else { Ok(()) }
+    }
+
+    /// Sends all that has gathered. Safe to cancel. After an error the connection is of no more use:
+    /// the client must be left in doubt about a commit that may not be durable.
+    pub async fn flush(&self) -> SqlResult<()> {
+        let Sending { batch, written, durable, socket } = &mut *self.sending.lock().await;
+        loop {
+            if *written == batch.bytes.len() {
+                batch.bytes.clear();
+                batch.bytes.shrink_to(2 * BATCH_BYTES_MAX);
+                *written = 0;
+                let gathered = &mut self.gathering.lock().batch;
+                std::mem::swap(&mut batch.bytes, &mut gathered.bytes);
+                batch.rests_on = gathered.rests_on;
+            }
+            if batch.bytes.is_empty() {
+                return socket.flush().await.map_err(connection_lost);
+            }
+            if batch.rests_on > *durable {
+                self.database.durable(batch.rests_on).await.map_err(connection_lost)?;
+                *durable = batch.rests_on;
+            }
+            match socket.write(&batch.bytes[*written..]).await.map_err(connection_lost)? {
+                0 => return Err(connection_lost("the client has gone")),
+                count => *written += count,
+            }
+        }
+    }
+}
+
+/// Frames what `body` writes.
+pub fn put_message(out: &mut Vec<u8>, kind: u8, body: impl FnOnce(&mut Vec<u8>)) {
+    out.extend([kind, 0, 0, 0, 0]);
+    let start = out.len() - 4;
+    body(out);
+    let length = (out.len() - start) as u32;
+    out[start..start + 4].copy_from_slice(&length.to_be_bytes());
+}
+
+/// A message may quote a client's value, which may be huge and may hold the byte that ends a field.
+fn abridged(text: &str) -> String {
+    const FIELD_BYTES_MAX: usize = 4 << 10;
+    let kept = &text[..text.floor_char_boundary(FIELD_BYTES_MAX)];
+    kept.replace('\0', "\\0") + if kept.len() < text.len() { "..." } else { "" }
+}

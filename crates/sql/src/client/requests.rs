@@ -1,0 +1,140 @@
+//! Messages from a client. pgwire decodes them; we first bound their size, and check the text that
+//! it would otherwise repair in silence.
+
+use bytes::{Buf, BytesMut};
+use freshet_log::env::Connection;
+use freshet_types::change::ROW_BYTES_MAX;
+use freshet_types::{SqlError, SqlResult, SqlState};
+use pgwire::messages::{DecodeContext, PgWireFrontendMessage, ProtocolVersion};
+use tokio::io::{AsyncReadExt, ReadHalf};
+
+use super::{connection_lost, protocol_violation};
+use crate::format::utf8;
+
+/// Room for the largest row in hexadecimal.
+pub const MESSAGE_BYTES_MAX: usize = 2 * ROW_BYTES_MAX + (1 << 20);
+/// PostgreSQL's own limit. A longer length is no message at all, and ends the connection.
+const LENGTH_MAX: usize = 1 << 30;
+const READ_BYTES: usize = 16 << 10;
+/// How much may be read ahead of a running statement, to see whether its client is still there.
+const READ_AHEAD_BYTES_MAX: usize = 1 << 20;
+const KINDS: &[u8] = b"QPBDECHSXdcf";
+
+pub enum Request {
+    Message(PgWireFrontendMessage),
+    /// A message that was framed well, so that the connection can go on after it.
+    Refused {
+        kind: u8,
+        error: SqlError,
+    },
+}
+
+pub struct Requests {
+    socket: ReadHalf<Connection>,
+    buffer: BytesMut,
+    /// The bytes still to come of a message that was too long.
+    discarding: usize,
+    context: DecodeContext,
+}
+
+impl Requests {
+    pub fn new(socket: ReadHalf<Connection>) -> Requests {
+        Requests {
+            socket,
+            buffer: BytesMut::new(),
+            discarding: 0,
+            context: DecodeContext::new(ProtocolVersion::PROTOCOL3_0),
+        }
+    }
+
+    /// The next of the packets that open a connection, which have no kind and are at most 10 kB.
+    pub fn next_opening(&mut self) -> SqlResult<Option<PgWireFrontendMessage>> {
+        use pgwire::messages::SslNegotiationMetaMessage::None as NoNegotiation;
+        loop {
+            let packet = PgWireFrontendMessage::decode(&mut self.buffer, &self.context);
+            match packet.map_err(|cause| protocol_violation(format!("invalid startup packet: {cause}")))? {
+                Some(PgWireFrontendMessage::SslNegotiation(NoNegotiation)) => {
+                    self.context.awaiting_frontend_ssl = false
+                }
+                packet => {
+                    self.context.awaiting_frontend_startup = !matches!(packet, Some(PgWireFrontendMessage::Startup(_)));
+                    return Ok(packet);
+                }
+            }
+        }
+    }
+
+    /// The next message, if it has arrived whole. An error means that the framing is lost for good.
+    pub fn next(&mut self) -> SqlResult<Option<Request>> {
+        let discarded = self.discarding.min(self.buffer.len());
+        self.buffer.advance(discarded);
+        self.discarding -= discarded;
+        let Some(&[kind, length @ ..]) = self.buffer.first_chunk::<5>() else { return Ok(None) };
+        let length = u32::from_be_bytes(length) as usize;
+        if !KINDS.contains(&kind) {
+            return Err(protocol_violation(format!("invalid frontend message type {kind}")));
+        }
+        if !(4..LENGTH_MAX).contains(&length) {
+            return Err(protocol_violation("invalid message length"));
+        }
+        if length > MESSAGE_BYTES_MAX {
+            self.discarding = 1 + length;
+            return Ok(Some(Request::Refused { kind, error: too_long(length) }));
+        }
+        if self.buffer.len() <= length {
+            return Ok(None);
+        }
+        let mut frame = self.buffer.split_to(1 + length);
+        if length > READ_AHEAD_BYTES_MAX {
+            // Lets the long message's memory go with it.
+            self.buffer = BytesMut::from(&self.buffer[..]);
+        }
+        Ok(Some(self.decode(&mut frame).map_or_else(|error| Request::Refused { kind, error }, Request::Message)))
+    }
+
+    fn decode(&self, frame: &mut BytesMut) -> SqlResult<PgWireFrontendMessage> {
+        let strings = match frame[0] {
+            b'Q' => 1,
+            b'P' => 2,
+            _ => 0,
+        };
+        let mut body = &frame[5..];
+        for _ in 0..strings {
+            let string = std::ffi::CStr::from_bytes_until_nul(body);
+            let string = string.map_err(|_| protocol_violation("invalid string in message"))?;
+            body = &body[utf8(string.to_bytes())?.len() + 1..];
+        }
+        if frame[0] == b'Q' && !body.is_empty() {
+            return Err(protocol_violation("invalid message format"));
+        }
+        let message = PgWireFrontendMessage::decode(frame, &self.context).ok().flatten();
+        message.ok_or_else(|| protocol_violation("invalid message format"))
+    }
+
+    /// Waits for more bytes. Safe to cancel.
+    pub async fn read(&mut self) -> SqlResult<()> {
+        self.buffer.reserve(READ_BYTES);
+        match self.socket.read_buf(&mut self.buffer).await.map_err(connection_lost)? {
+            0 => Err(connection_lost("the client has gone")),
+            _ => Ok(()),
+        }
+    }
+
+    /// Waits until the client has gone, keeping what it sends meanwhile.
+    pub async fn closed(&mut self) -> SqlError {
+        while self.buffer.len() < READ_AHEAD_BYTES_MAX {
+            if let Err(error) = self.read().await {
+                return error;
+            }
+        }
+        std::future::pending().await
+    }
+}
+
+fn too_long(length: usize) -> SqlError {
+    let message = format!("a message of {length} bytes is over the limit of {MESSAGE_BYTES_MAX}");
+    SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).with_hint(format!(
+        "A row may be {} MB. Send many rows in several statements, or with COPY.",
+        ROW_BYTES_MAX >> 20
+    ))
+}

@@ -1,0 +1,141 @@
+//! One client's conversation, from login to its end.
+//!
+//! [`simple`] and [`extended`] are the two halves of the protocol. Both hand their statements to
+//! [`commands`], inside the transaction that [`transaction`] keeps.
+
+mod commands;
+mod extended;
+mod portal;
+mod rows;
+mod settings;
+mod simple;
+mod transaction;
+
+use std::sync::Arc;
+
+use extended::Prepared;
+use freshet_log::env::Clock;
+use freshet_types::{SqlError, SqlResult, SqlState};
+use pgwire::messages::PgWireFrontendMessage as Frontend;
+use pgwire::messages::response::ReadyForQuery;
+use portal::Portal;
+use rustc_hash::FxHashMap;
+use settings::Scoped;
+pub use settings::Settings;
+use tokio::time::Instant;
+use transaction::Block;
+
+use crate::client::{Client, Request, Severity};
+use crate::statement::Context;
+
+pub struct Session<'a> {
+    client: &'a mut Client,
+    clock: Arc<dyn Clock>,
+    context: Context,
+    settings: Scoped,
+    /// The settings as the client last heard of them.
+    reported: Settings,
+    block: Option<Block>,
+    /// Counts up with each transaction and savepoint, which tells what began inside which.
+    epoch: u64,
+    /// The unnamed statement and portal have the empty name.
+    statements: FxHashMap<String, Arc<Prepared>>,
+    portals: FxHashMap<String, Portal>,
+    /// After an error in the extended protocol, all is ignored until the next Sync.
+    skipping: bool,
+}
+
+impl<'a> Session<'a> {
+    pub fn new(client: &'a mut Client, settings: Settings, context: Context, clock: Arc<dyn Clock>) -> Session<'a> {
+        Session {
+            client,
+            clock,
+            context,
+            reported: settings.clone(),
+            settings: Scoped::new(settings),
+            block: None,
+            epoch: 0,
+            statements: FxHashMap::default(),
+            portals: FxHashMap::default(),
+            skipping: false,
+        }
+    }
+
+    /// Returns when the client leaves, or with the reason why it can be served no more. Either way an
+    /// open transaction is rolled back.
+    pub async fn run(mut self) -> SqlResult<()> {
+        self.ready();
+        loop {
+            match self.client.requests.next()? {
+                Some(Request::Message(Frontend::Terminate(_))) => return Ok(()),
+                Some(request) => self.handle(request).await?,
+                None => {
+                    self.client.exchange().await?;
+                    self.context.interrupt.clear();
+                }
+            }
+        }
+    }
+
+    async fn handle(&mut self, request: Request) -> SqlResult<()> {
+        let synchronizes = match request {
+            Request::Message(Frontend::Sync(_)) => true,
+            _ if self.skipping => return Ok(()),
+            Request::Message(Frontend::Query(_)) | Request::Refused { kind: b'Q', .. } => true,
+            _ => false,
+        };
+        let outcome = match request {
+            Request::Message(Frontend::Bind(bind)) => self.bind(bind),
+            Request::Message(Frontend::Execute(execute)) => self.execute(execute).await,
+            Request::Message(Frontend::Sync(_)) => self.commit_implicit().await,
+            Request::Message(Frontend::Query(query)) => self.query(&query.query).await,
+            Request::Message(Frontend::Parse(parse)) => self.parse(parse).await,
+            Request::Message(Frontend::Describe(describe)) => self.describe(describe),
+            Request::Message(Frontend::Close(close)) => self.close(close),
+            // Replies leave whenever input runs dry, so Flush needs nothing. The rest are the
+            // remains of a COPY that has failed.
+            Request::Message(_) | Request::Refused { kind: b'd' | b'c' | b'f', .. } => Ok(()),
+            Request::Refused { error, .. } => Err(error),
+        };
+        self.skipping = outcome.is_err() && !synchronizes;
+        if let Err(error) = outcome {
+            self.fail(error).await?;
+        }
+        if synchronizes {
+            self.ready();
+        }
+        self.client.replies.flush_if_full().await
+    }
+
+    async fn fail(&mut self, error: SqlError) -> SqlResult<()> {
+        if error.state == SqlState::CONNECTION_FAILURE {
+            return Err(error);
+        }
+        self.hold_replies();
+        self.client.replies.report(Severity::Error, &error);
+        self.context.interrupt.clear();
+        self.abort().await;
+        Ok(())
+    }
+
+    fn ready(&mut self) {
+        if !self.settings.now().is_same(&self.reported) {
+            let known: Vec<_> = std::mem::replace(&mut self.reported, self.settings.now().clone()).reported().collect();
+            let changed = self.reported.reported().filter(|status| !known.contains(status));
+            changed.for_each(|status| self.client.replies.send(status));
+        }
+        self.client.replies.send(ReadyForQuery::new(self.status()));
+    }
+
+    fn start_statement(&mut self) {
+        self.context.statement_time = self.clock.now();
+        let timeout = self.settings.now().statement_timeout();
+        self.context.interrupt.set_deadline(timeout.map(|timeout| Instant::now() + timeout));
+    }
+
+    fn warn(&self, warning: &SqlError) {
+        if self.settings.now().wants(Severity::Warning) {
+            self.client.replies.report(Severity::Warning, warning);
+        }
+    }
+}

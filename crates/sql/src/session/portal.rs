@@ -1,0 +1,222 @@
+//! A portal is a statement with its parameters. Executed with a row limit, it stops after that many
+//! rows, and other statements may run before it goes on.
+//!
+//! A query that is stopped like this is a future that nobody polls. It reads a view of its own, so it
+//! needs nothing of the transaction, and holds one batch of rows. A statement that writes or locks
+//! does need the transaction: it runs to its end at once, and its rows wait in memory.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use freshet_types::database::{Savepoint, Transaction, View, Writer};
+use freshet_types::{Lsn, SqlError, SqlResult, SqlState, Value};
+use futures::future::BoxFuture;
+use tokio::sync::mpsc;
+
+use super::Session;
+use super::commands::Outcome;
+use super::extended::{Body, Prepared};
+use super::rows::{Formats, RowWriter};
+use super::transaction::Block;
+use crate::client::{Client, attend};
+use crate::plan::{Plan, Tag};
+use crate::statement::{Context, RowSink};
+
+const HELD_BYTES_MAX: usize = 64 << 20;
+
+pub struct Portal {
+    pub statement: Arc<Prepared>,
+    pub formats: Formats,
+    /// When it was bound or began to run. A rollback to before then ends it.
+    pub epoch: u64,
+    pub state: State,
+    parameters: Vec<Value>,
+}
+
+pub enum State {
+    Bound,
+    Open(Box<Cursor>),
+    /// With the tag that a further Execute gets, if it is allowed.
+    Done(Option<Tag>),
+}
+
+impl Portal {
+    pub fn new(statement: Arc<Prepared>, parameters: Vec<Value>, formats: Formats, epoch: u64) -> Portal {
+        Portal { statement, formats, epoch, state: State::Bound, parameters }
+    }
+}
+
+impl State {
+    pub fn start_once(&mut self) -> SqlResult<()> {
+        match std::mem::replace(self, State::Done(None)) {
+            State::Bound => Ok(()),
+            _ => Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal has already been run")),
+        }
+    }
+}
+
+impl Session<'_> {
+    /// Runs a planned statement. `None` if it has stopped at the limit.
+    pub(super) async fn run_portal(&mut self, portal: &mut Portal, limit: Option<u64>) -> SqlResult<Option<Outcome>> {
+        let Portal { statement, formats, epoch, state, parameters } = portal;
+        let Body::Planned { plan, only_reads } = &statement.body else { unreachable!("the caller has checked") };
+        let Client { requests, replies } = &mut *self.client;
+        let (transaction, context) = (Block::query(&mut self.block), &self.context);
+        let mut sink = RowWriter::described(replies, statement.columns(), formats, self.settings.now().wants_notices());
+        let has_rows = statement.signature.columns.is_some();
+        let work = async {
+            if matches!(state, State::Bound) && limit.is_some() && has_rows {
+                let open = Cursor::open(plan.clone(), std::mem::take(parameters), *only_reads, transaction, context);
+                (*state, *epoch) = (State::Open(Box::new(Box::pin(open).await?)), self.epoch);
+            }
+            let tag = match state {
+                State::Open(cursor) => Box::pin(cursor.fetch(limit.unwrap_or(u64::MAX), &mut sink)).await?,
+                State::Done(Some(tag)) => Some(tag.with_rows(0)),
+                _ => {
+                    state.start_once()?;
+                    Some(plan.execute(parameters, transaction, context, &mut sink).await?)
+                }
+            };
+            if tag.is_some() {
+                *state = State::Done(tag.filter(|_| has_rows));
+            }
+            Ok(tag)
+        };
+        let tag = attend(requests, replies, &context.interrupt, work).await?;
+        self.hold_replies();
+        Ok(tag.map(Outcome::Data))
+    }
+}
+
+pub struct Cursor {
+    rows: VecDeque<Vec<Value>>,
+    rests_on: Lsn,
+    source: Source,
+}
+
+enum Source {
+    Running { query: BoxFuture<'static, SqlResult<Tag>>, batches: mpsc::Receiver<Vec<Vec<Value>>> },
+    Ended(Tag),
+}
+
+impl Cursor {
+    async fn open(
+        plan: Arc<Plan>,
+        parameters: Vec<Value>,
+        only_reads: bool,
+        transaction: &mut dyn Transaction,
+        context: &Context,
+    ) -> SqlResult<Cursor> {
+        if !only_reads {
+            let mut held = Held::default();
+            let tag = plan.execute(&parameters, transaction, context, &mut held).await?;
+            return Ok(Cursor { rows: held.rows, rests_on: transaction.rests_on(), source: Source::Ended(tag) });
+        }
+        let (mut frozen, mut context) = (Frozen(transaction.view(context.after).await?), context.clone());
+        // Each Execute has a deadline of its own, which the session keeps.
+        context.interrupt.set_deadline(None);
+        let (sender, batches) = mpsc::channel(1);
+        let query =
+            Box::pin(async move { plan.execute(&parameters, &mut frozen, &context, &mut Handover(sender)).await });
+        Ok(Cursor {
+            rows: VecDeque::new(),
+            rests_on: transaction.rests_on(),
+            source: Source::Running { query, batches },
+        })
+    }
+
+    /// The tag, unless `limit` rows were sent. It counts only the rows of this call.
+    async fn fetch(&mut self, limit: u64, sink: &mut dyn RowSink) -> SqlResult<Option<Tag>> {
+        let mut sent = 0;
+        while sent < limit {
+            let count = self.rows.len().min(usize::try_from(limit - sent).unwrap_or(usize::MAX));
+            match &mut self.source {
+                _ if count > 0 => sink.rows(&self.rows.drain(..count).collect::<Vec<_>>(), self.rests_on).await?,
+                Source::Ended(tag) => return Ok(Some(tag.with_rows(sent))),
+                Source::Running { query, batches } => tokio::select! {
+                    biased;
+                    Some(batch) = batches.recv() => self.rows = batch.into(),
+                    tag = query => {
+                        self.rows = batches.try_recv().unwrap_or_default().into();
+                        self.source = Source::Ended(tag?);
+                    }
+                },
+            }
+            sent += count as u64;
+        }
+        Ok(None)
+    }
+}
+
+struct Handover(mpsc::Sender<Vec<Vec<Value>>>);
+
+#[async_trait]
+impl RowSink for Handover {
+    async fn rows(&mut self, rows: &[Vec<Value>], _: Lsn) -> SqlResult<()> {
+        self.0.send(rows.to_vec()).await.expect("a cursor keeps its query and its receiver together");
+        // Lets the cursor take these rows before the query computes more.
+        self.0.reserve().await.map(drop).expect("a cursor keeps its query and its receiver together");
+        Ok(())
+    }
+
+    fn notice(&mut self, _: String) {}
+}
+
+#[derive(Default)]
+struct Held {
+    rows: VecDeque<Vec<Value>>,
+    bytes: usize,
+}
+
+#[async_trait]
+impl RowSink for Held {
+    async fn rows(&mut self, rows: &[Vec<Value>], _: Lsn) -> SqlResult<()> {
+        let heap_bytes = |value: &Value| match value {
+            Value::Text(text) => text.len(),
+            Value::Bytes(bytes) => bytes.len(),
+            _ => 0,
+        };
+        self.bytes += rows.iter().flatten().map(|value| size_of::<Value>() + heap_bytes(value)).sum::<usize>();
+        if self.bytes > HELD_BYTES_MAX {
+            let message = format!("a statement that writes or locks can hold back {} MB of rows", HELD_BYTES_MAX >> 20);
+            return Err(
+                SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).with_hint("Execute it with no row limit.")
+            );
+        }
+        self.rows.extend(rows.iter().cloned());
+        Ok(())
+    }
+
+    fn notice(&mut self, _: String) {}
+}
+
+/// A transaction as one query sees it: a single view, and no way to change anything.
+struct Frozen(Arc<dyn View>);
+
+#[async_trait]
+impl Transaction for Frozen {
+    async fn view(&mut self, _after: Lsn) -> SqlResult<Arc<dyn View>> {
+        Ok(self.0.clone())
+    }
+
+    fn writer(&mut self) -> SqlResult<&mut dyn Writer> {
+        Err(SqlError::unsupported("a row limit on a query that writes or locks in a subquery"))
+    }
+
+    fn savepoint(&mut self) -> Savepoint {
+        Savepoint::default()
+    }
+
+    async fn rollback_to(&mut self, _: Savepoint) -> SqlResult<()> {
+        Ok(())
+    }
+
+    fn rests_on(&self) -> Lsn {
+        Lsn::ZERO
+    }
+
+    async fn commit(self: Box<Self>) -> SqlResult<Lsn> {
+        Ok(Lsn::ZERO)
+    }
+}

@@ -1,0 +1,102 @@
+//! Results as RowDescription and DataRow messages.
+
+use std::borrow::Cow;
+
+use async_trait::async_trait;
+use freshet_types::{Lsn, SqlError, SqlResult, SqlState, Value};
+use pgwire::messages::data::{FieldDescription, RowDescription};
+
+use crate::client::{Replies, Severity, protocol_violation, put_message};
+use crate::format::{Format, type_modifier, type_oid, type_size};
+use crate::statement::{OutputColumn, RowSink};
+
+/// Bind's format codes: none for text throughout, one for all values, or one for each.
+pub struct Formats(Vec<i16>);
+
+static TEXT: Formats = Formats(Vec::new());
+
+impl Formats {
+    pub fn new(codes: Vec<i16>, values: usize, what: &str) -> SqlResult<Formats> {
+        if codes.len() > 1 && codes.len() != values {
+            let message = format!("bind message has {} {what} formats but needs {values}", codes.len());
+            return Err(protocol_violation(message));
+        }
+        match codes.iter().find(|code| !matches!(code, 0 | 1)) {
+            Some(code) => {
+                Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, format!("unsupported format code: {code}")))
+            }
+            None => Ok(Formats(codes)),
+        }
+    }
+
+    pub fn text() -> &'static Formats {
+        &TEXT
+    }
+
+    pub fn of(&self, index: usize) -> Format {
+        if self.0.get(index).or(self.0.first()) == Some(&1) { Format::Binary } else { Format::Text }
+    }
+}
+
+pub fn description(columns: &[OutputColumn], formats: &Formats) -> RowDescription {
+    let field = |(index, OutputColumn { name, ty }): (usize, &OutputColumn)| {
+        let format = i16::from(formats.of(index) == Format::Binary);
+        FieldDescription::new(name.clone(), 0, 0, type_oid(*ty), type_size(*ty), type_modifier(*ty), format)
+    };
+    RowDescription::new(columns.iter().enumerate().map(field).collect())
+}
+
+pub fn put_row(out: &mut Vec<u8>, row: &[Value], columns: &[OutputColumn], formats: &Formats) {
+    assert_eq!(row.len(), columns.len(), "a row has the columns that were described");
+    put_message(out, b'D', |out| {
+        out.extend((row.len() as u16).to_be_bytes());
+        for (index, (value, column)) in row.iter().zip(columns).enumerate() {
+            formats.of(index).write_counted(value, column.ty, out);
+        }
+    });
+}
+
+pub struct RowWriter<'a> {
+    replies: &'a Replies,
+    columns: Cow<'a, [OutputColumn]>,
+    formats: &'a Formats,
+    announces: bool,
+    notices: bool,
+}
+
+impl<'a> RowWriter<'a> {
+    /// For a client that learns the columns along with the rows.
+    pub fn announcing(replies: &'a Replies, notices: bool) -> RowWriter<'a> {
+        RowWriter { replies, columns: Cow::default(), formats: Formats::text(), announces: true, notices }
+    }
+
+    pub fn described(replies: &'a Replies, columns: &'a [OutputColumn], formats: &'a Formats, notices: bool) -> Self {
+        RowWriter { replies, columns: columns.into(), formats, announces: false, notices }
+    }
+}
+
+#[async_trait]
+impl RowSink for RowWriter<'_> {
+    fn describe(&mut self, columns: &[OutputColumn]) {
+        if self.announces {
+            self.replies.send(description(columns, self.formats));
+            self.columns = columns.to_vec().into();
+        }
+    }
+
+    async fn rows(&mut self, rows: &[Vec<Value>], rests_on: Lsn) -> SqlResult<()> {
+        self.replies.rest_on(rests_on);
+        for row in rows {
+            if self.replies.append(|out| put_row(out, row, &self.columns, self.formats)) {
+                self.replies.flush().await?;
+            }
+        }
+        Ok(())
+    }
+
+    fn notice(&mut self, message: String) {
+        if self.notices {
+            self.replies.report(Severity::Notice, &SqlError::new(SqlState::SUCCESSFUL_COMPLETION, message));
+        }
+    }
+}

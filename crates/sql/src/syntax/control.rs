@@ -1,0 +1,177 @@
+//! The grammar of commands on the session and its transaction.
+
+use datafusion::sql::sqlparser::tokenizer::Token;
+use freshet_types::{SqlError, SqlResult};
+
+use super::Command;
+use super::words::Words;
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Control {
+    Begin {
+        modes: Modes,
+        tag: &'static str,
+    },
+    SetModes(Modes),
+    /// `chain` starts another transaction with the same modes.
+    Commit {
+        chain: bool,
+    },
+    Rollback {
+        chain: bool,
+    },
+    Savepoint(String),
+    Release(String),
+    RollbackTo(String),
+}
+
+/// The modes that a command names. It leaves the others as they are.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Modes {
+    pub isolation: Option<&'static str>,
+    pub read_only: Option<bool>,
+}
+
+/// `None`, with nothing taken, if the statement is of another kind.
+pub fn parse(words: &mut Words) -> SqlResult<Option<Command>> {
+    let Token::Word(first) = words.peek() else { return Ok(None) };
+    let rest: fn(&mut Words) -> SqlResult<Command> = match first.value.to_ascii_lowercase().as_str() {
+        _ if first.quote_style.is_some() => return Ok(None),
+        "begin" => |words| skip_noise(words).and_then(|()| begin(words, "BEGIN")),
+        "start" => |words| words.expect("transaction").and_then(|()| begin(words, "START TRANSACTION")),
+        "commit" | "end" => commit,
+        "rollback" | "abort" => rollback,
+        "savepoint" => |words| Ok(Command::Transaction(Control::Savepoint(words.name()?))),
+        "release" => |words| Ok(Command::Transaction(Control::Release(name_after(words, "savepoint")?))),
+        "set" => set,
+        "reset" => |words| all_or(words, setting_name).map(Command::Reset),
+        "show" => |words| all_or(words, setting_name).map(Command::Show),
+        "deallocate" => deallocate,
+        "discard" => discard,
+        "vacuum" => |words| Ok(maintenance(words, "VACUUM")),
+        "analyze" | "analyse" => |words| Ok(maintenance(words, "ANALYZE")),
+        "checkpoint" => |_| Ok(Command::Maintenance("CHECKPOINT")),
+        _ => return Ok(None),
+    };
+    words.name()?;
+    rest(words).map(Some)
+}
+
+fn skip_noise(words: &mut Words) -> SqlResult<()> {
+    if words.take("prepared") {
+        return Err(SqlError::unsupported("two-phase commit"));
+    }
+    words.take_any(&["work", "transaction"]);
+    Ok(())
+}
+
+fn begin(words: &mut Words, tag: &'static str) -> SqlResult<Command> {
+    Ok(Command::Transaction(Control::Begin { modes: modes(words)?, tag }))
+}
+
+fn commit(words: &mut Words) -> SqlResult<Command> {
+    skip_noise(words)?;
+    Ok(Command::Transaction(Control::Commit { chain: chain(words) }))
+}
+
+fn rollback(words: &mut Words) -> SqlResult<Command> {
+    skip_noise(words)?;
+    Ok(Command::Transaction(match words.take("to") {
+        true => Control::RollbackTo(name_after(words, "savepoint")?),
+        false => Control::Rollback { chain: chain(words) },
+    }))
+}
+
+fn chain(words: &mut Words) -> bool {
+    !words.take("and no chain") && words.take("and chain")
+}
+
+/// A name behind an optional keyword, which is itself the name if it comes last.
+fn name_after(words: &mut Words, keyword: &str) -> SqlResult<String> {
+    if words.take(keyword) && words.at_end() { Ok(keyword.to_owned()) } else { words.name() }
+}
+
+fn modes(words: &mut Words) -> SqlResult<Modes> {
+    const LEVELS: [&str; 4] = ["read committed", "repeatable read", "read uncommitted", "serializable"];
+    let mut modes = Modes::default();
+    while !words.at_end() {
+        if words.take("isolation level") {
+            let level = LEVELS.into_iter().find(|level| words.take(level));
+            modes.isolation = Some(level.ok_or_else(|| words.unexpected())?);
+        } else if words.take("read only") {
+            modes.read_only = Some(true);
+        } else if words.take("read write") {
+            modes.read_only = Some(false);
+        } else if !words.take_any(&["deferrable", "not deferrable"]) {
+            return Err(words.unexpected());
+        }
+        words.take_token(Token::Comma);
+    }
+    Ok(modes)
+}
+
+fn set(words: &mut Words) -> SqlResult<Command> {
+    if words.take("session characteristics as transaction") {
+        return modes(words).map(Command::SetDefaultModes);
+    }
+    let refused = ["TRANSACTION SNAPSHOT", "SESSION AUTHORIZATION", "ROLE", "CONSTRAINTS"];
+    if let Some(what) = refused.iter().find(|what| words.take(what)) {
+        return Err(SqlError::unsupported(format_args!("SET {what}")));
+    }
+    let local = !words.take("session") && words.take("local");
+    if words.take("transaction") {
+        return Ok(Command::Transaction(Control::SetModes(modes(words)?)));
+    }
+    let spelled_out = [("time zone", "timezone"), ("names", "client_encoding"), ("schema", "search_path")];
+    let name = match spelled_out.iter().find(|(phrase, _)| words.take(phrase)) {
+        Some((_, name)) => (*name).to_owned(),
+        None => {
+            let name = setting_name(words)?;
+            if !words.take_token(Token::Eq) {
+                words.expect("to")?;
+            }
+            name
+        }
+    };
+    let to_default = words.take("default") || (name == "timezone" && words.take("local"));
+    let value = if to_default { None } else { Some(words.list(Words::value)?.join(", ")) };
+    Ok(Command::Set { name, value, local })
+}
+
+fn setting_name(words: &mut Words) -> SqlResult<String> {
+    let spelled_out = [
+        ("time zone", "timezone"),
+        ("transaction isolation level", "transaction_isolation"),
+        ("session authorization", "session_authorization"),
+    ];
+    if let Some((_, name)) = spelled_out.iter().find(|(phrase, _)| words.take(phrase)) {
+        return Ok((*name).to_owned());
+    }
+    let mut name = words.name()?;
+    while words.take_token(Token::Period) {
+        name.push('.');
+        name.push_str(&words.name()?);
+    }
+    Ok(name.to_ascii_lowercase())
+}
+
+fn all_or(words: &mut Words, name: fn(&mut Words) -> SqlResult<String>) -> SqlResult<Option<String>> {
+    if words.take("all") { Ok(None) } else { name(words).map(Some) }
+}
+
+fn deallocate(words: &mut Words) -> SqlResult<Command> {
+    words.take("prepare");
+    all_or(words, Words::name).map(Command::Deallocate)
+}
+
+fn discard(words: &mut Words) -> SqlResult<Command> {
+    match words.name()?.as_str() {
+        "all" => Ok(Command::DiscardAll),
+        _ => Err(SqlError::unsupported("any DISCARD but DISCARD ALL")),
+    }
+}
+
+fn maintenance(words: &mut Words, tag: &'static str) -> Command {
+    words.skip_rest();
+    Command::Maintenance(tag)
+}

@@ -1,0 +1,90 @@
+//! Keeps statements shallow. The parser limits its own recursion, but it builds `1 + 1 + 1 + …` in a
+//! loop, and a tree that is deep enough overflows the stack even by being dropped.
+//!
+//! So the tokens first give a generous bound on the depth, which makes it safe to build the tree.
+//! Then the tree is measured.
+
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{Expr, Statement, Visit, Visitor};
+use datafusion::sql::sqlparser::keywords::Keyword;
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
+use freshet_types::{SqlError, SqlResult, SqlState};
+
+/// Parentheses, calls and subqueries inside one another.
+pub const NESTING_MAX: usize = 200;
+const DEPTH_MAX: usize = 1000;
+const DEPTH_BOUND_MAX: usize = 10 * DEPTH_MAX;
+
+pub fn too_deep() -> SqlError {
+    SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, "the statement is nested too deeply")
+        .with_hint("Use fewer parentheses and shorter chains of operators; IN can replace a long chain of OR.")
+}
+
+/// A list in brackets. Each level of a tree takes a token, and no chain of operators crosses a comma.
+#[derive(Default)]
+struct List {
+    item_tokens: usize,
+    item_inner_depth: usize,
+    depth: usize,
+}
+
+impl List {
+    fn end_item(&mut self) -> usize {
+        *self = List { depth: self.depth.max(self.item_tokens + self.item_inner_depth), ..List::default() };
+        self.depth
+    }
+}
+
+/// Returns whether the tree may still be too deep, and so needs [`check_tree`].
+pub fn check_tokens(tokens: &[TokenWithSpan]) -> SqlResult<bool> {
+    if tokens.len() <= DEPTH_MAX {
+        return Ok(false);
+    }
+    let (mut list, mut outer, mut set_operations) = (List::default(), Vec::new(), 0);
+    for TokenWithSpan { token, .. } in tokens {
+        match token {
+            Token::Whitespace(_) => {}
+            Token::Comma => drop(list.end_item()),
+            Token::LParen | Token::LBracket | Token::LBrace => outer.push(std::mem::take(&mut list)),
+            Token::RParen | Token::RBracket | Token::RBrace => close(&mut list, outer.pop().unwrap_or_default()),
+            Token::Word(word) if is_set_operator(word.keyword) => set_operations += 1,
+            _ => list.item_tokens += 1,
+        }
+    }
+    outer.into_iter().rev().for_each(|unclosed| close(&mut list, unclosed));
+    if list.end_item() > DEPTH_BOUND_MAX || set_operations > DEPTH_MAX {
+        return Err(too_deep());
+    }
+    Ok(list.depth > DEPTH_MAX)
+}
+
+fn close(list: &mut List, outer: List) {
+    let inner_depth = list.end_item();
+    *list =
+        List { item_tokens: outer.item_tokens + 1, item_inner_depth: outer.item_inner_depth.max(inner_depth), ..outer };
+}
+
+fn is_set_operator(keyword: Keyword) -> bool {
+    matches!(keyword, Keyword::UNION | Keyword::INTERSECT | Keyword::EXCEPT | Keyword::MINUS)
+}
+
+pub fn check_tree(statement: &Statement) -> SqlResult<()> {
+    struct Depth(usize);
+
+    impl Visitor for Depth {
+        type Break = ();
+
+        fn pre_visit_expr(&mut self, _: &Expr) -> ControlFlow<()> {
+            self.0 += 1;
+            if self.0 > DEPTH_MAX { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        }
+
+        fn post_visit_expr(&mut self, _: &Expr) -> ControlFlow<()> {
+            self.0 -= 1;
+            ControlFlow::Continue(())
+        }
+    }
+
+    statement.visit(&mut Depth(0)).continue_value().ok_or_else(too_deep)
+}

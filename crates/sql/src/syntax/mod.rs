@@ -1,0 +1,126 @@
+//! From SQL text to commands. Statements on data and schema are sqlparser's to read. Those on the
+//! session and its transaction, and COPY, are read here: sqlparser refuses forms that clients send.
+//!
+//! A command that leaves this module is shallow enough for plain recursion to walk.
+
+mod control;
+mod copy;
+mod depth;
+mod split;
+mod words;
+
+use std::sync::Arc;
+
+pub use control::{Control, Modes};
+use datafusion::sql::sqlparser::ast;
+use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+use datafusion::sql::sqlparser::keywords::Keyword;
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer, Whitespace};
+use freshet_types::{SqlError, SqlResult, SqlState};
+use words::Words;
+
+use crate::copy::Options;
+
+/// PostgreSQL's other commands, by their first word.
+const UNSUPPORTED: [&str; 23] = [
+    "CALL", "CLOSE", "CLUSTER", "COMMENT", "DECLARE", "DO", "EXECUTE", "FETCH", "GRANT", "IMPORT", "LISTEN", "LOAD",
+    "LOCK", "MERGE", "MOVE", "NOTIFY", "PREPARE", "REASSIGN", "REFRESH", "REINDEX", "REVOKE", "SECURITY", "UNLISTEN",
+];
+
+#[derive(Debug)]
+pub enum Command {
+    /// A query, a write or DDL.
+    Data(Arc<ast::Statement>),
+    CopyFrom(Box<CopyFrom>),
+    CopyTo(Box<CopyTo>),
+    Transaction(Control),
+    /// With no value, back to the default. `local` lasts until the transaction ends.
+    Set {
+        name: String,
+        value: Option<String>,
+        local: bool,
+    },
+    /// SET SESSION CHARACTERISTICS.
+    SetDefaultModes(Modes),
+    /// One setting, or all.
+    Reset(Option<String>),
+    Show(Option<String>),
+    /// One prepared statement, or all.
+    Deallocate(Option<String>),
+    DiscardAll,
+    /// Upkeep that the store does by itself.
+    Maintenance(&'static str),
+}
+
+#[derive(Debug)]
+pub struct CopyFrom {
+    pub table: ast::ObjectName,
+    pub columns: Vec<ast::Ident>,
+    pub options: Options,
+}
+
+#[derive(Debug)]
+pub struct CopyTo {
+    pub query: Arc<ast::Statement>,
+    pub options: Options,
+}
+
+/// Each command in the text, parsed when it is asked for.
+pub fn commands(text: &str) -> impl Iterator<Item = SqlResult<Command>> {
+    commands_after(text, 0)
+}
+
+/// The same, but the first few are passed over unparsed.
+pub fn commands_after(text: &str, skipped: usize) -> impl Iterator<Item = SqlResult<Command>> {
+    split::statements(text).skip(skipped).map(|statement| statement.and_then(parse))
+}
+
+/// Whether the statement is a query that takes no locks.
+pub fn only_reads(statement: &ast::Statement) -> bool {
+    use ast::SetExpr::{Delete, Insert, Update};
+    matches!(statement, ast::Statement::Query(query)
+        if query.locks.is_empty() && !matches!(*query.body, Insert(_) | Update(_) | Delete(_)))
+}
+
+fn parse(statement: &str) -> SqlResult<Command> {
+    let tokens = Tokenizer::new(&PostgreSqlDialect {}, statement).tokenize_with_location();
+    let mut tokens = tokens.map_err(|cause| SqlError::new(SqlState::SYNTAX_ERROR, format!("syntax error: {cause}")))?;
+    let maybe_deep = depth::check_tokens(&tokens)?;
+    simplify_lock_strengths(&mut tokens);
+    let mut words = Words::new(tokens);
+    let command = if let Some(command) = control::parse(&mut words)? {
+        command
+    } else if words.take("copy") {
+        copy::parse(&mut words)?
+    } else if let Some(name) = UNSUPPORTED.iter().find(|name| words.take(name)) {
+        return Err(SqlError::unsupported(name));
+    } else {
+        Command::Data(Arc::new(words.statement()?))
+    };
+    words.end()?;
+    match &command {
+        Command::Data(statement) if maybe_deep => depth::check_tree(statement)?,
+        Command::CopyTo(copy) if maybe_deep => depth::check_tree(&copy.query)?,
+        _ => {}
+    }
+    Ok(command)
+}
+
+/// `FOR NO KEY UPDATE` becomes `FOR UPDATE`, and `FOR KEY SHARE` becomes `FOR SHARE`. The weaker
+/// locks exist for the sake of foreign keys, and sqlparser does not know them.
+fn simplify_lock_strengths(tokens: &mut [TokenWithSpan]) {
+    let mut after_for = false;
+    for TokenWithSpan { token, .. } in tokens {
+        match token {
+            Token::Word(word) if after_for && matches!(word.keyword, Keyword::NO | Keyword::KEY) => {
+                *token = Token::Whitespace(Whitespace::Space);
+            }
+            Token::Word(word) => after_for = word.keyword == Keyword::FOR,
+            Token::Whitespace(_) => {}
+            _ => after_for = false,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

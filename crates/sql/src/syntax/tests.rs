@@ -1,0 +1,57 @@
+use proptest::prelude::*;
+
+use super::*;
+
+fn state_of(text: &str) -> String {
+    commands(text).find_map(Result::err).map_or("ok".to_owned(), |error| error.state.to_string())
+}
+
+#[test]
+fn a_semicolon_ends_a_statement_only_outside_quotes_and_comments() {
+    let statements = [
+        "select ';''', \";\"",
+        r"select E'\';', '\'",
+        "select $a$;$$;$a$, $1, b$c$",
+        "select /* ; /* ; */ ; */ 1 -- ;\n",
+    ];
+    let text = format!(" ;; /* first */ {}; -- last", statements.join(";"));
+    assert_eq!(split::statements(&text).collect::<SqlResult<Vec<_>>>().unwrap(), statements);
+}
+
+#[test]
+fn forms_that_sqlparser_lacks_are_read() {
+    let accepted = "copy t from stdin with (freeze on); vacuum analyze t; checkpoint; abort work; end and chain;
+        select * from t for no key update; copy t (a, \"B\") to stdout with csv header force quote a null as '';
+        set session characteristics as transaction isolation level repeatable read, read only; release savepoint";
+    assert_eq!(state_of(accepted), "ok");
+}
+
+#[test]
+fn bad_syntax_and_missing_features_are_told_apart() {
+    for text in ["selec 1", "select 1 1", "select 'open", "select 1 /* open", "begin read", "rollback to", "set a"] {
+        assert_eq!(state_of(text), "42601", "{text}");
+    }
+    for text in ["listen a", "commit prepared 'a'", "copy t to '/tmp/t'", "copy t from program 'ls'", "set role a"] {
+        assert_eq!(state_of(text), "0A000", "{text}");
+    }
+}
+
+#[test]
+fn depth_is_bounded_however_it_is_reached_and_width_is_not() {
+    for count in [1_100, 4_000, 100_000] {
+        for link in ["+ 1", "::int", " is null", " union select 1, 2", "+ f(1, 2)"] {
+            assert_eq!(state_of(&format!("select 1{}", link.repeat(count))), "54001", "{count} of {link}");
+        }
+        assert_eq!(state_of(&format!("select {}1{}", "(".repeat(count), ")".repeat(count))), "54001");
+        assert_eq!(state_of(&format!("select 1 in (1{})", ", 1".repeat(count))), "ok");
+    }
+    assert_eq!(state_of(&format!("select true{}", " or a = 1".repeat(900))), "ok");
+    assert_eq!(state_of(&format!("select 1{}", ",1".repeat(600_000))), "54000");
+}
+
+proptest! {
+    #[test]
+    fn no_text_panics(text in r#"(select|copy|set|begin|[;'"$eé()\\/*, 1-]|--){0,24}"#) {
+        commands(&text).for_each(drop);
+    }
+}

@@ -1,0 +1,9 @@
+//! The SQL front over real sockets, on a real primary in this process.
+
+mod connections;
+mod copy;
+mod durability;
+mod extended;
+mod node;
+mod transactions;
+mod wire;

@@ -1,0 +1,66 @@
+//! A primary with a SQL front, in a temporary folder.
+
+use std::sync::Arc;
+
+use freshet_log::env::{Env, Task};
+use freshet_primary::{Primary, PrimaryOptions};
+use freshet_sql::{SqlOptions, serve};
+use freshet_types::database::Database;
+use tempfile::TempDir;
+use tokio_postgres::NoTls;
+
+use crate::wire::Wire;
+
+pub const CONNECTIONS_MAX: usize = 8;
+
+pub struct Node {
+    pub front: Front,
+    pub primary: Primary,
+    env: Env,
+    folder: TempDir,
+}
+
+pub struct Front {
+    pub task: Task,
+    pub address: String,
+}
+
+impl Node {
+    /// With the table `t (k int PRIMARY KEY, v text)`, which holds the keys 1 to 3.
+    pub async fn start() -> Node {
+        let (env, folder) = (Env::system(), TempDir::new().unwrap());
+        let options = PrimaryOptions { init: true, ..PrimaryOptions::new(folder.path().join("data")) };
+        let primary = Primary::start(&env, options).await.unwrap();
+        let node = Node { front: Front::start(&env, &folder, Arc::new(primary.clone())), primary, env, folder };
+        let setup = "CREATE TABLE t (k int PRIMARY KEY, v text); INSERT INTO t VALUES (1, 'a'), (2, 'b'), (3, 'c')";
+        node.wire().await.says(setup, "CREATE TABLE; INSERT 0 3; idle").await;
+        node
+    }
+
+    /// One more front, on something that stands before the primary.
+    pub fn front_for(&self, database: Arc<dyn Database>) -> Front {
+        Front::start(&self.env, &self.folder, database)
+    }
+
+    pub async fn wire(&self) -> Wire {
+        Wire::log_in(&self.front.address).await
+    }
+
+    pub async fn client(&self) -> tokio_postgres::Client {
+        let url = format!("postgres://freshet@{}/freshet", self.front.address);
+        let (client, connection) = tokio_postgres::connect(&url, NoTls).await.unwrap();
+        tokio::spawn(connection);
+        client
+    }
+}
+
+impl Front {
+    fn start(env: &Env, folder: &TempDir, database: Arc<dyn Database>) -> Front {
+        let listener = env.network.listen("127.0.0.1:0").unwrap();
+        let address = listener.address();
+        let spill_dir = folder.path().join(address.replace(':', "-"));
+        let options =
+            SqlOptions { query_memory_bytes: 64 << 20, query_threads: 2, spill_dir, connections_max: CONNECTIONS_MAX };
+        Front { task: serve(env, listener, database, options).unwrap(), address }
+    }
+}
