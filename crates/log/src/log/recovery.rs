@@ -5,7 +5,7 @@
 //! frame before the furthest such declaration is damage, and one after it starts the torn tail. Only
 //! the frames of the very last sync have nobody to vouch for them; damage there looks like a tear.
 //!
-//! Segments that a later header declares synced are not read. Readers check them as they pass.
+//! Segments that a later one declares synced are not read. Readers check them as they pass.
 
 use std::path::Path;
 
@@ -61,8 +61,8 @@ pub fn recover(env: &Env, dir: &Path) -> Result<Recovered, Fault> {
     Ok(Recovered { segments, tail: tail.segment.clone(), tail_id: tail.id, end: tail.at })
 }
 
-/// Reads headers from the newest back. Returns the newest that is sound, and the index of the last
-/// sound segment before which all was synced by then.
+/// Reads headers from the newest back. Returns the newest that is sound, brought up to date with its
+/// frames' declarations, and the index of the last sound segment before which all is declared synced.
 fn survey(
     dir: &Path,
     starts: &[Lsn],
@@ -78,7 +78,14 @@ fn survey(
             Err(Fault::Damaged { .. }) if index > 0 => continue,
             header => header?,
         };
-        let newest = *newest.get_or_insert(header);
+        let newest = match newest {
+            Some(newest) => newest,
+            None => {
+                let size = segment.size()?;
+                let synced = Scanner::new(segment, header.id, size).declared_synced()?.max(header.synced);
+                *newest.insert(SegmentHeader { synced, ..header })
+            }
+        };
         if start <= newest.synced || index == 0 {
             return Ok((newest, index));
         }

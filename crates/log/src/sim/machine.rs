@@ -148,6 +148,10 @@ impl Machine {
         self.0.drive.lock().fail_next_sync = true;
     }
 
+    pub fn sync_will_fail(&self) -> bool {
+        self.0.drive.lock().fail_next_sync
+    }
+
     /// A write that would take the disk past this is cut short, and fails with `StorageFull`.
     pub fn set_disk_capacity(&self, bytes: Option<u64>) {
         self.0.drive.lock().capacity_bytes = bytes;
