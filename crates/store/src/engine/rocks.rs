@@ -13,7 +13,7 @@ use rust_rocksdb::{
     SizeApproximationOptions, WriteBatch, WriteOptions,
 };
 
-use super::tuning::{BULK_LIMITS, Budget};
+use super::tuning::{BULK_LIMITS, Budget, give_way};
 use super::{Access, Batch, Cursor, Engine, Entry, Filter, Filters, Setup, Usage};
 use crate::layout::Span;
 
@@ -26,14 +26,14 @@ pub struct Rocks {
     unlogged: WriteOptions,
 }
 
-pub fn failed(error: rust_rocksdb::Error) -> Fault {
+fn failed(error: rust_rocksdb::Error) -> Fault {
     Fault::Store(error.into_string())
 }
 
 impl Rocks {
     pub fn open(setup: Setup) -> Result<Rocks, Fault> {
         let budget = Budget::new(setup.memory_bytes);
-        let mut options = budget.writing()?;
+        let mut options = budget.writing();
         options.create_if_missing(setup.create);
         options.set_compaction_filter_factory(Factory(setup.filters));
         let mut unlogged = WriteOptions::default();
@@ -181,6 +181,7 @@ impl CompactionFilterFactory for Factory {
     type Filter = Filtering;
 
     fn create(&mut self, _: CompactionFilterContext) -> Filtering {
+        give_way();
         Filtering(self.0())
     }
 

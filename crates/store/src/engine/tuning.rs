@@ -6,12 +6,10 @@
 //! | block cache, which holds every index and filter too | what is left |
 //! | table readers, compaction buffers, the transaction table, the allocator's slack | a quarter |
 
-use freshet_types::Fault;
 use rust_rocksdb::{
-    BlockBasedIndexType, BlockBasedOptions, Cache, DBCompressionType, Env, LogLevel, Options, SliceTransform,
+    BlockBasedIndexType, BlockBasedOptions, Cache, DBCompressionType, LogLevel, Options, SliceTransform,
 };
 
-use super::rocks::failed;
 use crate::layout::{self, POSITION_BYTES, TABLE_BYTES};
 
 const MB: u64 = 1 << 20;
@@ -22,6 +20,8 @@ const MEMTABLES_MAX: u64 = 5;
 const OPEN_FILES_MAX: i32 = 400;
 /// RocksDB gives a quarter of them to flushes, and the rest to compactions.
 const BACKGROUND_JOBS: i32 = 6;
+/// Compactions give way, but not by much: each file that they leave unmerged slows every read.
+const COMPACTION_NICENESS: i32 = 5;
 
 /// Bulk writers wait while any of these is reached.
 pub const BULK_LIMITS: [(&str, u64); 3] = [
@@ -69,7 +69,7 @@ impl Budget {
         options
     }
 
-    pub fn writing(&self) -> Result<Options, Fault> {
+    pub fn writing(&self) -> Options {
         let mut options = self.reading();
         options.set_unordered_write(true);
         options.set_write_buffer_size(self.memtable_bytes as usize);
@@ -92,10 +92,17 @@ impl Budget {
         options.set_bytes_per_sync(MB);
         options.set_max_manifest_file_size(16 * MB as usize);
 
-        let mut threads = Env::new().map_err(failed)?;
-        threads.lower_thread_pool_cpu_priority();
-        options.set_env(&threads);
         options.set_max_background_jobs(BACKGROUND_JOBS);
-        Ok(options)
+        options
+    }
+}
+
+/// Called on a compaction's own thread. RocksDB's setting for this offers only the lowest priority.
+pub fn give_way() {
+    // Only on Linux is niceness a thread's own, and only there does process 0 mean this thread.
+    if cfg!(target_os = "linux")
+        && let Err(error) = rustix::process::setpriority_process(None, COMPACTION_NICENESS)
+    {
+        tracing::debug!(%error, "a compaction keeps its priority");
     }
 }
