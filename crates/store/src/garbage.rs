@@ -95,3 +95,80 @@ impl Collector {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::Verdict::{Held, Keep, Marker, Shadowed, SpentMarker, Void};
+    use super::*;
+    use crate::fates::{Fate, Fates};
+
+    const JOB: Xid = Xid(Lsn(15));
+
+    fn small(op: Op, at: u64) -> (Op, Origin, u64) {
+        (op, Origin::Committed(Lsn(at)), at - 1)
+    }
+
+    fn staged(op: Op, position: u64) -> (Op, Origin, u64) {
+        (op, Origin::Staged(JOB), position)
+    }
+
+    fn job(fate: Fate) -> Fates {
+        let mut fates = Fates::default();
+        fates.entry(JOB).fate = fate;
+        fates
+    }
+
+    /// On one row's versions, newest first, with the horizon at 100.
+    fn verdicts(fates: &Fates, readers: &[u64], sight: Sight, versions: &[(Op, Origin, u64)]) -> Vec<Verdict> {
+        let bounds = Bounds { horizon: Lsn(100), readers: readers.iter().copied().map(Lsn).collect() };
+        let mut collector = Collector::new(Judge::new(Arc::new(fates.clone())), bounds, sight);
+        let stored = |&(op, origin, position)| Stored { prefix: b"row", position: Lsn(position), origin, op, row: &[] };
+        versions.iter().map(|version| collector.verdict(&stored(version))).collect()
+    }
+
+    #[test]
+    fn each_reader_keeps_one_version_and_the_horizon_keeps_all_above_it() {
+        let versions = [120, 110, 90, 70, 50, 30, 10].map(|at| small(Op::Update, at));
+        let found = verdicts(&Fates::default(), &[30, 69], Sight::Partial, &versions);
+        assert_eq!(found, [Keep, Keep, Keep, Shadowed, Keep, Keep, Shadowed]);
+    }
+
+    #[test]
+    fn a_staged_version_shadows_from_its_commit_and_not_from_its_position() {
+        let versions = [staged(Op::Update, 20), small(Op::Insert, 10)];
+        let judged = |fate, readers| verdicts(&job(fate), readers, Sight::Partial, &versions);
+        assert_eq!(judged(Fate::Open, &[]), [Keep, Keep]);
+        assert_eq!(judged(Fate::Committed(Lsn(101)), &[]), [Keep, Keep]);
+        assert_eq!(judged(Fate::Committed(Lsn(80)), &[79]), [Keep, Keep]);
+        assert_eq!(judged(Fate::Committed(Lsn(80)), &[80]), [Keep, Shadowed]);
+        assert_eq!(judged(Fate::Aborted(Lsn(80)), &[]), [Void, Keep]);
+    }
+
+    #[test]
+    fn locks_and_cut_versions_shadow_nothing_and_a_hold_keeps_them() {
+        let mut fates = job(Fate::Committed(Lsn(80)));
+        fates.entry(JOB).cuts.insert(Lsn(20)..Lsn(21));
+        let versions = [staged(Op::Lock, 21), staged(Op::Delete, 20), small(Op::Insert, 10)];
+        assert_eq!(verdicts(&fates, &[], Sight::Whole, &versions), [Void, Void, Keep]);
+        let _hold = fates.entry(JOB).hold();
+        assert_eq!(verdicts(&fates, &[], Sight::Whole, &versions), [Held(JOB), Held(JOB), Keep]);
+    }
+
+    #[test]
+    fn a_marker_is_spent_once_every_reader_is_past_it() {
+        let versions = [small(Op::Delete, 50), small(Op::Insert, 10)];
+        assert_eq!(verdicts(&Fates::default(), &[49], Sight::Whole, &versions), [Marker(Lsn(50)), Keep]);
+        assert_eq!(verdicts(&Fates::default(), &[50], Sight::Whole, &versions), [SpentMarker, Shadowed]);
+    }
+
+    #[test]
+    fn a_retired_id_shadows_for_the_sweeper_but_may_be_a_ghost_in_a_compaction() {
+        let mut fates = job(Fate::Committed(Lsn(80)));
+        fates.retire(JOB);
+        let versions = [staged(Op::Update, 20), small(Op::Insert, 10)];
+        assert_eq!(verdicts(&fates, &[], Sight::Whole, &versions), [Keep, Shadowed]);
+        assert_eq!(verdicts(&fates, &[], Sight::Partial, &versions), [Keep, Keep]);
+    }
+}

@@ -11,6 +11,8 @@
 mod batch;
 mod rocks;
 mod simulated;
+#[cfg(test)]
+mod tests;
 mod tuning;
 
 use std::path::Path;

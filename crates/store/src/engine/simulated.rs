@@ -110,16 +110,17 @@ impl Simulated {
         tree.memtable.clear();
         if tree.runs.len() > RUNS_MAX {
             let first = self.below(top as u64) as usize;
-            self.merge(tree, first..first + 2, |_| true)?;
+            self.merge(tree, first..first + 2, None)?;
         }
         Ok(())
     }
 
-    fn merge(&self, tree: &mut Tree, inputs: Range<usize>, filtered: impl Fn(&[u8]) -> bool) -> Result<(), Fault> {
+    /// A span that was asked for has one filter from end to end, as it has in RocksDB.
+    fn merge(&self, tree: &mut Tree, inputs: Range<usize>, asked: Option<&Span>) -> Result<(), Fault> {
         let mut merged: Run = tree.runs[inputs.clone()].iter().flat_map(|(_, run)| Run::clone(run)).collect();
         let (mut keeps, mut dropped) = ((self.filters)(), Vec::new());
-        for (key, value) in merged.iter_mut().filter(|(key, _)| filtered(key)) {
-            if self.below(ENTRIES_PER_FILTER) == 0 {
+        for (key, value) in merged.iter_mut().filter(|(key, _)| asked.is_none_or(|span| span.contains(&key.to_vec()))) {
+            if asked.is_none() && self.below(ENTRIES_PER_FILTER) == 0 {
                 keeps = (self.filters)();
             }
             if value.take_if(|value| !keeps(key, value)).is_some() {
@@ -170,7 +171,7 @@ impl Engine for Simulated {
         let mut tree = self.tree.lock();
         self.flush_tree(&mut tree)?;
         let all = 0..tree.runs.len();
-        self.merge(&mut tree, all, |key| *span.start <= *key && *key < *span.end)
+        self.merge(&mut tree, all, Some(span))
     }
 
     fn stop_compacting(&self) {}

@@ -1,4 +1,9 @@
-//! The store through its public face. Every test runs on both engines.
+//! The store through its public face, on both engines.
 
+mod garbage;
+mod history;
 mod model;
+mod races;
+mod reading;
+mod recovery;
 mod rig;

@@ -1,4 +1,4 @@
-//! A store on a machine that can crash, and short ways to write to it and read it.
+//! A store on a machine that can crash, on either engine.
 
 use std::path::{Path, PathBuf};
 
@@ -9,9 +9,14 @@ use freshet_types::database::View;
 use freshet_types::{KeyRange, Lsn, TableId};
 
 pub struct Rig {
-    machine: Option<Machine>,
+    pub machine: Option<Machine>,
     root: PathBuf,
     options: StoreOptions,
+}
+
+pub fn on_both_engines(story: impl AsyncFn(&Rig)) {
+    simulated(1, &story);
+    on_rocks(&story);
 }
 
 pub fn simulated(seed: u64, story: impl AsyncFnOnce(&Rig)) {

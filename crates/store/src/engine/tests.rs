@@ -1,0 +1,136 @@
+//! Holds both engines to the promises in this module's header.
+
+use std::path::PathBuf;
+
+use freshet_log::sim::World;
+use freshet_types::{Lsn, TableId};
+
+use super::*;
+use crate::layout::{self, Target};
+
+const TABLE: TableId = TableId(2);
+
+struct Rig {
+    env: Env,
+    kind: EngineKind,
+    root: PathBuf,
+}
+
+impl Rig {
+    /// Its compactions drop the entries whose value is `garbage`.
+    fn open(&self, name: &str, create: bool) -> Box<dyn Engine> {
+        let dir = self.root.join(name);
+        self.env.disk.create_dir(&dir).unwrap();
+        let filters: Filters = Arc::new(|| Box::new(|_, value| value != b"garbage"));
+        open(&self.env, Setup { kind: self.kind, dir: &dir, create, memory_bytes: 8 << 20, filters }).unwrap()
+    }
+}
+
+fn on_both_engines(story: impl Fn(&Rig)) {
+    World::run(1, async |world| {
+        story(&Rig { env: world.machine("node").env(), kind: EngineKind::Simulated, root: "/data".into() })
+    });
+    let root = tempfile::tempdir().unwrap();
+    story(&Rig { env: Env::system(), kind: EngineKind::Rocks, root: root.path().to_owned() });
+}
+
+fn key(row: u16, position: u64) -> Vec<u8> {
+    Target::new(TABLE, &row.to_be_bytes(), Lsn(position)).bytes().to_vec()
+}
+
+fn put(engine: &dyn Engine, entries: &[(u16, u64, &str)]) {
+    let mut batch = Batch::default();
+    entries.iter().for_each(|&(row, position, value)| batch.put(&[&key(row, position)], &[value.as_bytes()]));
+    engine.write(batch).unwrap();
+}
+
+fn values_from(mut cursor: Box<dyn Cursor>, start: &[u8]) -> Vec<String> {
+    let mut values = Vec::new();
+    cursor.seek(start);
+    while let Some((_, value)) = cursor.entry().unwrap() {
+        values.push(String::from_utf8(value.to_vec()).unwrap());
+        cursor.step();
+    }
+    values
+}
+
+fn cursor(engine: &dyn Engine) -> Box<dyn Cursor> {
+    engine.cursor(Access::Until(&layout::table_span(TABLE).end))
+}
+
+fn values(engine: &dyn Engine) -> Vec<String> {
+    values_from(cursor(engine), &[])
+}
+
+#[test]
+fn cursors_merge_files_and_memtable_and_keep_to_their_bounds() {
+    on_both_engines(|rig| {
+        let engine = rig.open("tree", true);
+        put(&*engine, &[(3, 5, "c"), (1, 5, "a-old")]);
+        engine.flush().unwrap();
+        put(&*engine, &[(1, 9, "a-new"), (4, 5, "d")]);
+        assert_eq!(values(&*engine), ["a-new", "a-old", "c", "d"]);
+        assert_eq!(values_from(engine.cursor(Access::Row), &key(1, 99)), ["a-new", "a-old"]);
+        assert_eq!(values_from(engine.cursor(Access::Row), &key(1, 8)), ["a-old"]);
+        assert!(values_from(engine.cursor(Access::Row), &key(2, 99)).is_empty());
+
+        let mut bounded = engine.cursor(Access::Bulk(&key(4, 99)));
+        bounded.seek_last();
+        assert_eq!(bounded.entry().unwrap().unwrap().1, b"c");
+        assert_eq!(values_from(bounded, &key(2, 0)), ["c"]);
+    });
+}
+
+#[test]
+fn a_cursor_keeps_what_is_deleted_or_compacted_away_after_it_opened() {
+    on_both_engines(|rig| {
+        let engine = rig.open("tree", true);
+        put(&*engine, &[(1, 1, "garbage"), (2, 1, "b"), (3, 1, "c")]);
+        let early = cursor(&*engine);
+        engine.delete_span(&(key(2, 99)..key(3, 99))).unwrap();
+        put(&*engine, &[(4, 1, "d")]);
+        engine.compact(&layout::table_span(TABLE)).unwrap();
+        assert_eq!(values(&*engine), ["c", "d"]);
+        assert_eq!(values_from(early, &[]), ["garbage", "b", "c"]);
+    });
+}
+
+#[test]
+fn a_crash_keeps_whole_batches_in_order_and_exactly_those_reported_flushed() {
+    on_both_engines(|rig| {
+        let (engine, filler) = (rig.open("tree", true), "x".repeat(4000));
+        for row in 1..=1000 {
+            put(&*engine, &[(row, 2, &filler), (row, 1, &filler)]);
+        }
+        drop(engine);
+        let engine = rig.open("tree", false);
+        let kept = values(&*engine).len() as u16 / 2;
+        assert!(kept > 0, "the engine flushes by itself");
+        for (row, position) in (1..=1000).flat_map(|row| [(row, 1), (row, 2)]) {
+            assert_eq!(engine.get_flushed(&key(row, position)).unwrap().is_some(), row <= kept);
+        }
+
+        put(&*engine, &[(0, 1, "synced")]);
+        engine.flush().unwrap();
+        assert!(!engine.usage().has_unflushed);
+        put(&*engine, &[(0, 1, "lost")]);
+        assert!(engine.usage().has_unflushed);
+        assert_eq!(engine.get_flushed(&key(0, 1)).unwrap().unwrap(), b"synced");
+        drop(engine);
+        assert_eq!(values(&*rig.open("tree", false))[0], "synced");
+    });
+}
+
+#[test]
+fn a_checkpoint_is_a_flat_folder_that_later_writes_leave_alone() {
+    on_both_engines(|rig| {
+        let (engine, copy) = (rig.open("tree", true), rig.root.join("copy"));
+        put(&*engine, &[(1, 1, "a"), (2, 1, "garbage")]);
+        let copied = engine.checkpoint(&copy, Access::Bulk(&layout::table_span(TABLE).end)).unwrap();
+        put(&*engine, &[(3, 1, "c")]);
+        engine.compact(&layout::table_span(TABLE)).unwrap();
+        assert_eq!(values_from(copied, &[]), ["a", "garbage"]);
+        assert!(rig.env.disk.list(&copy).unwrap().iter().all(|name| rig.env.disk.open(&copy.join(name)).is_ok()));
+        assert_eq!(values(&*rig.open("copy", false)), ["a", "garbage"]);
+    });
+}

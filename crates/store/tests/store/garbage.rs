@@ -1,0 +1,196 @@
+//! What is collected, and what must not be.
+
+use std::time::Duration;
+
+use freshet_types::database::View;
+use freshet_types::{Op, TableId};
+
+use crate::history::{History, ORDERS, changes, define, delete, insert, rows, rows_of, update};
+use crate::rig::{on_both_engines, simulated};
+
+#[test]
+fn a_deleted_row_does_not_come_back_from_a_lower_file() {
+    on_both_engines(async |rig| {
+        let mut history = History::new(rig.create());
+        history.small(insert(0..2, "old"));
+        history.collect().await;
+        history.small(delete(0..1));
+        // Enough files above the old row that some are merged without it.
+        for _ in 0..30 {
+            history.small(update(1..2, "new"));
+            history.store.flush().unwrap();
+            assert_eq!(history.rows(), ["new"]);
+        }
+        history.collect().await;
+        assert_eq!((history.rows(), history.versions(ORDERS)), (vec!["new".into()], 1));
+    });
+}
+
+#[test]
+fn a_repeated_write_does_not_bring_back_a_collected_row() {
+    on_both_engines(async |rig| {
+        let mut history = History::new(rig.create());
+        let small = history.small(insert(0..1, "small"));
+        let job = history.begin();
+        let staged = history.stage(job, insert(1..2, "staged"));
+        history.commit(job);
+        history.small(delete(0..2));
+        history.collect().await;
+        assert_eq!((history.versions(ORDERS), history.store.staged(job)), (0, None));
+
+        history.store.apply(&[(small, insert(0..1, "small").into())]).unwrap();
+        history.store.begin(job).unwrap();
+        history.store.stage(job, staged, &insert(1..2, "staged")).unwrap();
+        assert_eq!((history.versions(ORDERS), history.store.status().transactions), (0, 0));
+    });
+}
+
+#[test]
+fn an_old_reader_keeps_what_it_sees_and_nothing_else() {
+    on_both_engines(async |rig| {
+        let mut history = History::new(rig.create());
+        history.small(insert(0..2, "first"));
+        let reader = history.store.snapshot();
+        history.small(delete(1..2));
+        for count in 0..1000 {
+            history.small(update(0..1, &count.to_string()));
+        }
+        history.collect().await;
+        assert_eq!(rows(&reader), ["first", "first"]);
+        assert_eq!((history.rows(), history.versions(ORDERS)), (vec!["999".into()], 4));
+        drop(reader);
+        history.collect().await;
+        assert_eq!(history.versions(ORDERS), 1);
+    });
+}
+
+#[test]
+fn an_open_transaction_neither_hides_the_committed_row_nor_holds_garbage() {
+    on_both_engines(async |rig| {
+        let mut history = History::new(rig.create());
+        history.small(insert(0..2, "committed"));
+        let job = history.begin();
+        history.stage(job, update(0..1, "staged"));
+        for _ in 0..100 {
+            history.small(update(1..2, "hot"));
+        }
+        history.collect().await;
+        assert_eq!(history.rows(), ["committed", "hot"]);
+        assert_eq!(history.versions(ORDERS), 3);
+        history.abort(job);
+        history.collect().await;
+        assert_eq!(history.rows(), ["committed", "hot"]);
+        assert_eq!(history.versions(ORDERS), 2);
+    });
+}
+
+#[test]
+fn an_aborted_write_that_was_swept_does_not_haunt_later_compactions() {
+    for seed in 0..50 {
+        simulated(seed, async |rig| {
+            let mut history = History::new(rig.create());
+            history.small(insert(0..1, "committed"));
+            let job = history.begin();
+            history.stage(job, update(0..1, "aborted"));
+            history.store.flush().unwrap();
+            history.abort(job);
+            history.store.flush().unwrap();
+            history.store.sweep().await.unwrap();
+            assert_eq!(history.store.staged(job), None);
+            for _ in 0..20 {
+                history.reserve(1);
+                history.publish();
+                history.store.flush().unwrap();
+            }
+            assert_eq!(history.rows(), ["committed"]);
+        });
+    }
+}
+
+#[test]
+fn disk_use_is_flat_night_after_night_whether_the_job_commits_or_not() {
+    on_both_engines(async |rig| {
+        let (mut history, row) = (History::new(rig.create()), "a row of some length ".repeat(10));
+        history.small(insert(0..10_000, &row));
+        history.collect().await;
+        let before = history.store.status().disk_bytes;
+        for commits in [true, false, true, true] {
+            let job = history.begin();
+            history.stage(job, update(0..5_000, &row));
+            let savepoint = history.stage(job, delete(5_000..6_000));
+            history.cut(job, savepoint);
+            history.stage(job, update(5_000..10_000, &row));
+            if commits {
+                history.commit(job)
+            } else {
+                history.abort(job)
+            }
+            history.store.flush().unwrap();
+            history.store.sweep().await.unwrap();
+            let status = history.store.status();
+            assert_eq!((history.versions(ORDERS), status.transactions), (10_000, 0));
+            assert!(status.disk_bytes < before * 3 / 2, "{} bytes, from {before}", status.disk_bytes);
+        }
+    });
+}
+
+#[test]
+fn a_dropped_table_goes_with_its_last_reader() {
+    on_both_engines(async |rig| {
+        let mut history = History::new(rig.create());
+        let table = TableId(history.reserve(1).0);
+        history.small([define("rates", Some(table)), changes(Op::Insert, table, 0..3, "rate")].concat());
+        let reader = history.store.snapshot();
+        let job = history.begin();
+        history.stage(job, define("rates", None));
+        history.collect().await;
+        history.commit(job);
+        history.collect().await;
+        assert_eq!(reader.table("rates").unwrap().unwrap().id, table);
+        assert_eq!(rows_of(&reader, table).len(), 3);
+        drop(reader);
+        history.collect().await;
+        assert_eq!((history.versions(table), history.versions(TableId::CATALOG)), (0, 0));
+    });
+}
+
+#[test]
+fn rows_that_arrive_before_their_tables_definition_are_left_alone() {
+    on_both_engines(async |rig| {
+        let mut history = History::new(rig.create());
+        let [large, small] = [0; 2].map(|_| TableId(history.reserve(1).0));
+        let job = history.begin();
+        history.stage(job, changes(Op::Insert, large, 0..3, "rate"));
+        history.publish();
+
+        let (definition, rows) = (define("small", Some(small)), changes(Op::Insert, small, 0..3, "rate"));
+        let [first, second] = [&definition, &rows].map(|changes| history.reserve(changes.len() + 1));
+        history.store.apply(&[(second, rows.into())]).unwrap();
+        history.collect().await;
+        history.store.apply(&[(first, definition.into())]).unwrap();
+        history.stage(job, define("large", Some(large)));
+        history.commit(job);
+        history.collect().await;
+        assert_eq!((history.versions(large), history.versions(small)), (3, 3));
+    });
+}
+
+#[test]
+fn the_store_flushes_and_sweeps_by_itself_even_for_what_came_before_a_restart() {
+    simulated(1, async |rig| {
+        let mut history = History::new(rig.create());
+        history.small(insert(0..10, "row"));
+        history.small(delete(0..5));
+        let (job, other) = (history.begin(), TableId(3));
+        history.stage(job, changes(Op::Insert, other, 0..10, "aborted"));
+        history.abort(job);
+        tokio::time::sleep(Duration::from_secs(9)).await;
+        assert_eq!(history.store.flushed().applied, history.end);
+
+        let history = History::new(rig.crash(history.store));
+        assert_eq!(history.store.status().transactions, 1);
+        tokio::time::sleep(Duration::from_secs(11)).await;
+        assert_eq!((history.versions(ORDERS), history.versions(other)), (5, 0));
+        assert_eq!(history.store.status().transactions, 0);
+    });
+}
