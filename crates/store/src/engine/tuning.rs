@@ -18,8 +18,6 @@ const MB: u64 = 1 << 20;
 /// is to outgrow the budget, and it takes a disk that is slower than the small transactions alone.
 const MEMTABLES_MAX: u64 = 5;
 const OPEN_FILES_MAX: i32 = 400;
-/// RocksDB gives a quarter of them to flushes, and the rest to compactions.
-const BACKGROUND_JOBS: i32 = 6;
 /// Compactions give way, but not by much: each file that they leave unmerged slows every read.
 const COMPACTION_NICENESS: i32 = 5;
 
@@ -32,6 +30,10 @@ pub const BULK_LIMITS: [(&str, u64); 3] = [
 
 pub struct Budget {
     memtable_bytes: u64,
+    /// A compaction holds the index and filter of the file that it is writing, outside the cache.
+    file_bytes: u64,
+    /// One flush, and the rest compactions.
+    background_jobs: i32,
     pub cache: Cache,
 }
 
@@ -39,7 +41,12 @@ impl Budget {
     pub fn new(memory_bytes: u64) -> Budget {
         let memtable_bytes = (memory_bytes * 2 / 5 / MEMTABLES_MAX).clamp(MB / 4, 64 * MB);
         let cache_bytes = (memory_bytes / 4 * 3).saturating_sub(memtable_bytes * MEMTABLES_MAX).max(MB);
-        Budget { memtable_bytes, cache: Cache::new_hyper_clock_cache(cache_bytes as usize, 0) }
+        Budget {
+            memtable_bytes,
+            file_bytes: (memory_bytes / 8).clamp(8 * MB, 64 * MB),
+            background_jobs: (memory_bytes / (64 * MB)).clamp(3, 6) as i32,
+            cache: Cache::new_hyper_clock_cache(cache_bytes as usize, 0),
+        }
     }
 
     /// Enough to read the files.
@@ -86,13 +93,13 @@ impl Budget {
         options.set_delayed_write_rate(16 << 30);
 
         options.set_compression_type(DBCompressionType::Lz4);
-        options.set_target_file_size_base(64 * MB);
-        options.set_max_bytes_for_level_base((4 * self.memtable_bytes).max(64 * MB));
+        options.set_target_file_size_base(self.file_bytes);
+        options.set_max_bytes_for_level_base(4 * self.memtable_bytes);
         options.set_compaction_readahead_size(MB as usize / 4);
         options.set_bytes_per_sync(MB);
         options.set_max_manifest_file_size(16 * MB as usize);
 
-        options.set_max_background_jobs(BACKGROUND_JOBS);
+        options.set_max_background_jobs(self.background_jobs);
         options
     }
 }
