@@ -9,6 +9,8 @@
 //! All that it holds can be read again from the primary. So when its files are damaged, or too old
 //! for the primary's log to continue, it empties them and refills itself.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod decoding;
 mod reorder_buffer;
 mod sealers;

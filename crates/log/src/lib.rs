@@ -4,11 +4,14 @@
 //! - [`Env`] is all that a node touches outside its memory. [`Env::system`] is the real thing, and
 //!   [`sim`] a world of machines that fail on demand.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
+
 pub mod control;
 pub mod env;
 mod envelope;
 mod log;
 pub mod sim;
+#[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "this is what the seams stand for")]
 mod system;
 
 pub use env::Env;

@@ -10,6 +10,8 @@
 //! small commit frees them once it has its place in the log, and leaves its rows in the
 //! [overlay](locks::rows) for the next locker, whose replies are held back instead.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod applier;
 mod budget;
 mod catalog;

@@ -10,6 +10,8 @@
 //! return, after a start it answers only once it has reached a position that the primary gave after
 //! that start: whatever it lost, nobody sees it go back in time.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod applier;
 mod folder;
 mod life;

@@ -15,6 +15,8 @@
 //! The engine has no log of its own. A crash loses the writes since some instant, and the rows that
 //! describe the store (`system`) are ordered so that what is left is truthful at every such instant.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod background;
 mod catalog;
 mod cuts;

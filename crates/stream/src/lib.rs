@@ -10,6 +10,8 @@
 //! large transaction's changes are in a spool of its own. Both are addressed by positions in the
 //! primary's log, never by file offsets, so a follower can resume from any upstream.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod checkpoint;
 mod feed;
 pub mod lanes;
