@@ -2,31 +2,51 @@
 //! group while the next is being synced. Runs are left to the [stagers](crate::stager), so a small
 //! commit never waits for them here.
 
+use bytes::Bytes;
 use freshet_store::Store;
 use freshet_types::change::positioned;
-use freshet_types::{Fault, Located, Progress, Record, Xid};
-use tokio::sync::mpsc;
+use freshet_types::{Fault, Located, Lsn, Progress, Record, Xid};
+use tokio::sync::{mpsc, oneshot};
 
+use crate::crew::{self, Crew};
 use crate::locks::RowId;
 use crate::node::{Node, Running};
 
 /// Their bytes are bounded by [`Budget::backlog_bytes`](crate::budget::Budget::backlog_bytes).
 pub const GROUPS_QUEUED_MAX: usize = 1024;
+/// Fewer commits than this are not worth handing to another thread.
+const COMMITS_SHARED_MIN: usize = 32;
 
 pub async fn apply_groups(node: Running, mut synced: mpsc::Receiver<Vec<Located>>) -> Result<(), Fault> {
-    let mut groups = Vec::new();
+    let (mut groups, mut crew) = (Vec::new(), Crew::start(&node.env, "applier-crew"));
     while synced.recv_many(&mut groups, GROUPS_QUEUED_MAX).await > 0 {
-        apply(&node, &groups.drain(..).flatten().collect::<Vec<_>>())?;
+        let records: Vec<_> = groups.drain(..).flatten().collect();
+        let end = records.last().expect("no group is empty").end();
+        apply_shared(&node.store, &records, &mut crew).await?;
+        node.store.publish(end, node.wal.replay_from(end))?;
+        node.applied.advance_with(end, &mut crew);
+        free_applied(&node, &records)?;
     }
     Ok(())
 }
 
-fn apply(node: &Node, records: &[Located]) -> Result<(), Fault> {
-    let end = records.last().expect("no group is empty").end();
-    apply_to_store(&node.store, records)?;
-    node.store.publish(end, node.wal.replay_from(end))?;
-    node.applied.advance(end);
+async fn apply_shared(store: &Store, records: &[Located], crew: &mut Crew) -> Result<(), Fault> {
+    let mut shares = crew::shares(apply_fates(store, records)?, COMMITS_SHARED_MIN);
+    let (own, mut outcomes) = (shares.pop(), Vec::new());
+    for share in shares {
+        let (store, (done, outcome)) = (store.clone(), oneshot::channel());
+        crew.give(move || drop(done.send(store.apply(&share))));
+        outcomes.push(outcome);
+    }
+    own.map_or(Ok(()), |share| store.apply(&share))?;
+    for outcome in outcomes {
+        outcome.await.map_err(|_| Fault::Stopping)??;
+    }
+    Ok(())
+}
 
+/// Tells the lockers what the store now holds.
+fn free_applied(node: &Node, records: &[Located]) -> Result<(), Fault> {
     for located in records {
         match &located.record {
             Record::Commit { changes } => {
@@ -46,6 +66,11 @@ fn apply(node: &Node, records: &[Located]) -> Result<(), Fault> {
 /// Does what each record asks, except `Changes`. Every run before a transaction's `Cut` or
 /// `StreamCommit` must be staged already.
 pub fn apply_to_store(store: &Store, records: &[Located]) -> Result<(), Fault> {
+    store.apply(&apply_fates(store, records)?)
+}
+
+/// Applies the records of large transactions, and returns the small commits, which need no order.
+fn apply_fates(store: &Store, records: &[Located]) -> Result<Vec<(Lsn, Bytes)>, Fault> {
     let mut commits = Vec::with_capacity(records.len());
     for located in records {
         match located.record {
@@ -60,5 +85,5 @@ pub fn apply_to_store(store: &Store, records: &[Located]) -> Result<(), Fault> {
             Record::Changes { .. } | Record::Heartbeat { .. } | Record::Running { .. } => {}
         }
     }
-    if commits.is_empty() { Ok(()) } else { store.apply(&commits) }
+    Ok(commits)
 }

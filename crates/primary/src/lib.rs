@@ -15,6 +15,7 @@
 mod applier;
 mod budget;
 mod catalog;
+mod crew;
 mod large;
 mod locks;
 mod node;

@@ -9,13 +9,18 @@ use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
-type Waiters = BTreeMap<Lsn, SmallVec<[oneshot::Sender<()>; 1]>>;
+use crate::crew::{self, Crew};
+
+const WAKES_SHARED_MIN: usize = 4;
+
+/// Dropping it wakes the waiter, who then looks at the position.
+type Waiter = oneshot::Sender<()>;
 
 pub struct Watermark {
     /// Both change only while `waiters` is locked.
     position: AtomicU64,
     closed: AtomicBool,
-    waiters: Mutex<Waiters>,
+    waiters: Mutex<BTreeMap<Lsn, SmallVec<[Waiter; 1]>>>,
 }
 
 impl Watermark {
@@ -28,6 +33,19 @@ impl Watermark {
     }
 
     pub fn advance(&self, to: Lsn) {
+        drop(self.take_satisfied(to));
+    }
+
+    /// Waking a thread takes some microseconds, so hundreds take longer than a sync: a crew does it.
+    pub fn advance_with(&self, to: Lsn, crew: &mut Crew) {
+        let satisfied = self.take_satisfied(to);
+        if satisfied.len() <= WAKES_SHARED_MIN {
+            return drop(satisfied);
+        }
+        crew::shares(satisfied, WAKES_SHARED_MIN).into_iter().for_each(|share| crew.give(|| drop(share)));
+    }
+
+    fn take_satisfied(&self, to: Lsn) -> Vec<Waiter> {
         let satisfied = {
             let mut waiters = self.waiters.lock();
             assert!(to >= self.get(), "a watermark never falls");
@@ -35,9 +53,7 @@ impl Watermark {
             let later = waiters.split_off(&(to + 1));
             std::mem::replace(&mut *waiters, later)
         };
-        for waiter in satisfied.into_values().flatten() {
-            let _ = waiter.send(());
-        }
+        satisfied.into_values().flatten().collect()
     }
 
     /// Fails every wait, now or later, for a position that has not been reached.
@@ -66,6 +82,7 @@ impl Watermark {
             }
             waiters.entry(lsn).or_default().push(waiter);
         }
-        woken.await.map_err(|_| Fault::Stopping)
+        let _ = woken.await;
+        if self.get() >= lsn { Ok(()) } else { Err(Fault::Stopping) }
     }
 }

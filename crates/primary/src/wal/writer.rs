@@ -7,6 +7,7 @@ use freshet_types::{Fault, Frame, FrameBuilder, Located};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
+use crate::crew::Crew;
 use crate::node::Running;
 
 const HEARTBEAT_PERIOD: Duration = Duration::from_millis(50);
@@ -17,6 +18,7 @@ const FRAME_BYTES: usize = 1 << 20;
 /// Hands each group to `synced` once it is durable. The first failure ends the task, and the node.
 pub async fn write_groups(node: Running, mut log: Log, synced: mpsc::Sender<Vec<Located>>) -> Result<(), Fault> {
     let (mut heartbeat_due, mut running_due) = (Instant::now(), Instant::now() + RUNNING_PERIOD);
+    let mut wakers = Crew::start(&node.env, "wal-waker");
     loop {
         let _ = timeout_at(heartbeat_due, node.wal.group_opened.notified()).await;
         // A closed log refuses these two records, but its last group must still be written.
@@ -37,7 +39,7 @@ pub async fn write_groups(node: Running, mut log: Log, synced: mpsc::Sender<Vec<
         log.append(&frames(&group))?;
         let durable = node.log.sync()?;
         node.durable_feed.send_replace(durable);
-        node.durable.advance(durable);
+        node.durable.advance_with(durable, &mut wakers);
         synced.send(group).await.map_err(|_| Fault::Stopping)?;
     }
 }
