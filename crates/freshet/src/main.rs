@@ -1,8 +1,12 @@
-//! The one binary. Each verb has a file in [`commands`].
+//! The one binary. Each verb has a file in [`commands`]; [`node`] is what the three roles share, and
+//! [`cluster`] runs a set of them on one machine.
 
+mod cluster;
 mod commands;
+mod node;
 mod overview;
 mod settings;
+mod signals;
 
 use std::io::{self, IsTerminal};
 use std::path::PathBuf;
@@ -23,8 +27,11 @@ Every flag can also be a variable (--peer-listen is FRESHET_PEER_LISTEN) or a li
 (peer-listen = \"127.0.0.1:7500\"). A flag overrides a variable, which overrides the file.
 
 Examples:
-  freshet bench --primary 127.0.0.1:7400
-  freshet status 127.0.0.1:7600";
+  freshet demo
+  freshet cluster up --dir /tmp/freshet --detach
+  psql postgres://freshet@127.0.0.1:7400/freshet
+  freshet status
+  freshet cluster down --dir /tmp/freshet";
 
 /// Keeps SQL replicas fresh and exact while the primary runs huge transactions
 #[derive(Parser)]

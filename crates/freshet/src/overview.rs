@@ -29,9 +29,13 @@ impl Sighting {
         Sighting { name: name.to_owned(), http: http.to_owned(), status, error }
     }
 
+    pub fn is_ready(&self) -> bool {
+        self.status.as_ref().is_some_and(|status| status.ready)
+    }
+
     /// Why the node is silent, not ready or behind.
     pub fn trouble(&self) -> Option<&str> {
-        self.error.as_deref().or(self.status.as_ref()?.cause.as_deref())
+        self.error.as_deref().or_else(|| self.status.as_ref()?.cause.as_deref())
     }
 
     fn cells(&self) -> Vec<String> {

@@ -66,8 +66,14 @@ fn find(path: &Path, files: &mut Vec<(PathBuf, Reader)>) -> io::Result<()> {
         entries.sort();
         return entries.iter().filter(|entry| !entry.ends_with("store")).try_for_each(|entry| find(entry, files));
     }
-    if path.extension().is_some_and(|extension| extension == "log") {
-        files.push((path.to_owned(), freshet_log::inspect_segment));
+    match path.extension().and_then(|extension| extension.to_str()) {
+        Some("log")
+            if path.file_stem().is_some_and(|stem| stem.as_encoded_bytes().iter().all(u8::is_ascii_hexdigit)) =>
+        {
+            files.push((path.to_owned(), freshet_log::inspect_segment));
+        }
+        Some("index") => files.push((path.to_owned(), freshet_stream::inspect_spool)),
+        _ => {}
     }
     Ok(())
 }

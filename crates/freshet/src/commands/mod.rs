@@ -1,13 +1,29 @@
 //! One file for each verb.
 
 mod bench;
+mod cluster;
+mod decoder;
+mod demo;
 mod inspect;
+mod primary;
+mod replica;
 mod status;
 
 use std::process::ExitCode;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Runs the primary, which takes the writes
+    Primary(primary::Args),
+    /// Runs a decoder, which turns the primary's log into a stream for replicas
+    Decoder(decoder::Args),
+    /// Runs a replica, which follows the stream and answers queries
+    Replica(replica::Args),
+    /// Starts or stops a whole cluster on this machine
+    #[command(subcommand)]
+    Cluster(cluster::Command),
+    /// Runs a cluster through a short night of load, and checks the replicas
+    Demo(demo::Args),
     /// Loads any PostgreSQL-speaking primary, and measures its replicas' lag
     Bench(Box<bench::Args>),
     /// Shows each node's role, position, lag, memory, disk and open large transactions
@@ -19,10 +35,27 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         match self {
+            Command::Primary(args) => run_node(primary::run(args))?,
+            Command::Decoder(args) => run_node(decoder::run(args))?,
+            Command::Replica(args) => run_node(replica::run(args))?,
+            Command::Cluster(command) => block_on(cluster::run(command))?,
+            Command::Demo(args) => block_on(demo::run(args))?,
             Command::Bench(args) => return bench::run(*args),
             Command::Status(args) => status::run(args)?,
             Command::Inspect(args) => inspect::run(args)?,
         }
         Ok(ExitCode::SUCCESS)
     }
+}
+
+fn run_node(role: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    block_on(role)?;
+    crate::node::process::exit(0)
+}
+
+/// `work` has the main thread, where it may block. The one worker serves HTTP and signals meanwhile.
+fn block_on(work: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(1).thread_name("http").enable_all().build()?;
+    runtime.block_on(work)
 }

@@ -1,15 +1,20 @@
 //! `freshet status`
 
 use std::io::{self, Write};
+use std::path::PathBuf;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 
+use crate::cluster::{self, Manifest};
 use crate::overview::Overview;
 
 const EXAMPLES: &str = "\
+With neither --dir nor addresses, it shows the cluster that `freshet cluster up` started last.
 It fails only if no node answers.
 
 Examples:
+  freshet status
+  freshet status --dir /tmp/freshet --json
   freshet status 10.0.0.1:7600 10.0.0.2:7611 10.0.0.3:7601";
 
 #[derive(clap::Args)]
@@ -19,13 +24,22 @@ pub struct Args {
     #[arg(value_name = "ADDR", value_delimiter = ',')]
     addresses: Vec<String>,
 
+    /// Ask the nodes of the cluster in this folder
+    #[arg(long, value_name = "DIR")]
+    dir: Option<PathBuf>,
+
     /// Print everything that the nodes say, as JSON
     #[arg(long)]
     json: bool,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let overview = Overview::fetch(args.addresses.iter().map(|address| (address.as_str(), address.as_str())));
+    let overview = if args.addresses.is_empty() {
+        let unknown = "no cluster has been started here; run `freshet cluster up`, or give --dir or HTTP addresses";
+        Manifest::read(&args.dir.or_else(cluster::last_started).context(unknown)?)?.overview()
+    } else {
+        Overview::fetch(args.addresses.iter().map(|address| (address.as_str(), address.as_str())))
+    };
 
     let text = if args.json { serde_json::to_string_pretty(&overview)? } else { overview.to_string() };
     writeln!(io::stdout(), "{}", text.trim_end())?;

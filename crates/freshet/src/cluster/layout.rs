@@ -1,0 +1,154 @@
+//! From a cluster's settings to each node's command line.
+//!
+//! The ports are one unbroken run from `--port`: every SQL port, then a peer port and an HTTP port
+//! for each node.
+
+use std::net::TcpListener;
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use bytesize::ByteSize;
+use freshet_replica::Apply;
+use freshet_types::status::Role;
+
+use super::manifest::{Manifest, Member};
+
+const HOST: &str = "127.0.0.1";
+
+/// Where `--port 0` looks. Linux takes ports for outgoing connections from above here, and one of
+/// those could take a node's port while it restarts.
+const FREE_PORTS: std::ops::Range<usize> = 15_000..20_000;
+
+#[derive(clap::Args)]
+pub struct Layout {
+    /// How many replicas
+    #[arg(long, value_name = "N", default_value_t = 3)]
+    pub replicas: usize,
+
+    /// How many decoders
+    #[arg(long, value_name = "N", default_value_t = 2)]
+    pub decoders: usize,
+
+    /// The primary's SQL port, or 0 to find one. Replica i has this plus i; the nodes' other ports follow
+    #[arg(long, default_value_t = 7400)]
+    pub port: u16,
+
+    #[command(flatten)]
+    pub passed_on: PassedOn,
+}
+
+#[derive(clap::Args, Default)]
+#[command(next_help_heading = "Passed on to the nodes")]
+pub struct PassedOn {
+    /// Each replica's --apply
+    #[arg(long, value_name = "MODE")]
+    pub apply: Option<Apply>,
+
+    /// Every node's --retain
+    #[arg(long, value_name = "SIZE")]
+    pub retain: Option<ByteSize>,
+
+    /// The primary's --memory
+    #[arg(long, value_name = "SIZE")]
+    pub primary_memory: Option<ByteSize>,
+
+    /// Each decoder's --memory
+    #[arg(long, value_name = "SIZE")]
+    pub decoder_memory: Option<ByteSize>,
+
+    /// Each replica's --memory
+    #[arg(long, value_name = "SIZE")]
+    pub replica_memory: Option<ByteSize>,
+
+    /// Each replica's --query-memory
+    #[arg(long, value_name = "SIZE")]
+    pub query_memory: Option<ByteSize>,
+
+    /// The primary's --large-transaction
+    #[arg(long, value_name = "SIZE")]
+    pub large_transaction: Option<ByteSize>,
+
+    /// Each decoder's --chunk-size
+    #[arg(long, value_name = "SIZE")]
+    pub chunk_size: Option<ByteSize>,
+
+    /// Each decoder's --chunk-age
+    #[arg(long, value_name = "TIME")]
+    pub chunk_age: Option<humantime::Duration>,
+
+    /// Every node's --segment-size
+    #[arg(long, value_name = "SIZE")]
+    pub segment_size: Option<ByteSize>,
+}
+
+impl PassedOn {
+    fn flags(&self, role: Role) -> Vec<String> {
+        let bytes = |size: Option<ByteSize>| size.map(|size| size.as_u64().to_string());
+        let mut flags = vec![("--retain", bytes(self.retain)), ("--segment-size", bytes(self.segment_size))];
+        flags.extend(match role {
+            Role::Primary => {
+                vec![("--memory", bytes(self.primary_memory)), ("--large-transaction", bytes(self.large_transaction))]
+            }
+            Role::Decoder => vec![
+                ("--memory", bytes(self.decoder_memory)),
+                ("--chunk-size", bytes(self.chunk_size)),
+                ("--chunk-age", self.chunk_age.map(|age| age.to_string())),
+            ],
+            Role::Replica => vec![
+                ("--memory", bytes(self.replica_memory)),
+                ("--query-memory", bytes(self.query_memory)),
+                ("--apply", self.apply.map(|apply| apply.to_string())),
+            ],
+        });
+        flags.into_iter().filter_map(|(flag, value)| Some([flag.to_owned(), value?])).flatten().collect()
+    }
+}
+
+impl Layout {
+    /// The nodes, none of them started. `dir` is absolute, so their commands work from anywhere.
+    pub fn plan(&self, dir: &Path) -> anyhow::Result<Manifest> {
+        ensure!(self.decoders > 0 || self.replicas == 0, "replicas follow a decoder; pass --decoders 1 or more");
+        let program = std::env::current_exe()?.display().to_string();
+        let first_port = self.first_port()?;
+        let address = |offset: usize| format!("{HOST}:{}", first_port + offset);
+        let peer = |node: usize| address(1 + self.replicas + 2 * node);
+        let http = |node: usize| address(2 + self.replicas + 2 * node);
+
+        let mut nodes = Vec::new();
+        let mut add = |role: Role, name: String, sql: Option<String>, own_flags: &[&str]| {
+            let (data, peer, http) = (dir.join(&name), peer(nodes.len()), http(nodes.len()));
+            let mut argv = vec![program.clone(), role.to_string(), "--data".into(), data.display().to_string()];
+            argv.extend(sql.iter().flat_map(|sql| ["--listen", sql]).map(String::from));
+            argv.extend(["--peer-listen", &peer, "--http", &http].iter().chain(own_flags).map(|word| word.to_string()));
+            argv.extend(self.passed_on.flags(role));
+            let sql = sql.map(|sql| format!("postgres://freshet@{sql}/freshet"));
+            nodes.push(Member { name, role, region: 1, pid: 0, data, sql, peer, http, argv });
+        };
+
+        add(Role::Primary, "primary".into(), Some(address(0)), &["--init", "--commit-copies", "1"]);
+        for number in 1..=self.decoders {
+            add(Role::Decoder, format!("d{number}"), None, &["--source", &peer(0)]);
+        }
+        let mut upstreams: Vec<String> = (1..=self.decoders).map(peer).collect();
+        for number in 1..=self.replicas {
+            add(Role::Replica, format!("r{number}"), Some(address(number)), &["--upstream", &upstreams.join(",")]);
+            upstreams.rotate_left(1);
+        }
+        Ok(Manifest { nodes })
+    }
+
+    fn first_port(&self) -> anyhow::Result<usize> {
+        let count = 3 * (1 + self.replicas) + 2 * self.decoders;
+        if self.port != 0 {
+            let first = usize::from(self.port);
+            ensure!(first + count <= 1 << 16, "this cluster needs {count} ports in a row; pass a lower --port");
+            return Ok(first);
+        }
+        // Two clusters that start at the same moment begin their searches apart.
+        let runs: Vec<usize> = FREE_PORTS.step_by(count).collect();
+        let (before, after) = runs.split_at(std::process::id() as usize % runs.len());
+        let is_free =
+            |&first: &usize| (first..first + count).all(|port| TcpListener::bind(format!("{HOST}:{port}")).is_ok());
+        after.iter().chain(before).copied().find(is_free).context("found no free ports; pass --port")
+    }
+}

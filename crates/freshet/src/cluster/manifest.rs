@@ -1,0 +1,60 @@
+//! `cluster.json`: a local cluster's nodes, for Freshet's own commands and for scripts.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use freshet_types::status::Role;
+use serde::{Deserialize, Serialize};
+
+use crate::overview::Overview;
+
+const FILE: &str = "cluster.json";
+
+#[derive(Serialize, Deserialize)]
+pub struct Manifest {
+    /// The primary, then the decoders, then the replicas.
+    pub nodes: Vec<Member>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Member {
+    pub name: String,
+    pub role: Role,
+    pub region: u16,
+    /// As of `cluster up`. Freshet itself asks who holds the lock on `data` instead.
+    pub pid: u32,
+    pub data: PathBuf,
+    /// A URL for SQL clients.
+    pub sql: Option<String>,
+    pub peer: String,
+    pub http: String,
+    /// Running this starts the node again.
+    pub argv: Vec<String>,
+}
+
+impl Member {
+    pub fn log(&self) -> PathBuf {
+        self.data.with_extension("log")
+    }
+}
+
+impl Manifest {
+    pub fn read(dir: &Path) -> anyhow::Result<Manifest> {
+        let path = dir.join(FILE);
+        let advice = || format!("cannot read {}; give --dir the folder that `freshet cluster up` had", path.display());
+        serde_json::from_slice(&fs::read(&path).with_context(advice)?).with_context(advice)
+    }
+
+    /// A reader sees the old file or the new one, never a part.
+    pub fn write(&self, dir: &Path) -> anyhow::Result<()> {
+        let (path, draft) = (dir.join(FILE), dir.join(FILE).with_extension("new"));
+        fs::write(&draft, serde_json::to_string_pretty(self)? + "\n")
+            .and_then(|()| fs::rename(&draft, &path))
+            .with_context(|| format!("cannot write {}; check the disk and its free space", path.display()))
+    }
+
+    pub fn overview(&self) -> Overview {
+        Overview::fetch(self.nodes.iter().map(|node| (node.name.as_str(), node.http.as_str())))
+    }
+}

@@ -1,0 +1,183 @@
+//! A whole cluster on one machine, each node a process of its own.
+//!
+//! A node is running if its folder is locked, and the process to signal is the one that holds the
+//! lock. So a node that someone restarted by hand is still found, and a recycled id never is.
+
+mod layout;
+mod manifest;
+
+use std::fs::{self, File};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail};
+pub use layout::{Layout, PassedOn};
+pub use manifest::{Manifest, Member};
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::node::folder;
+use crate::overview::Sighting;
+use crate::settings::VARIABLE_PREFIX;
+
+const POLL: Duration = Duration::from_millis(50);
+const NOTICE_EVERY: Duration = Duration::from_secs(10);
+/// How long a node has to stop by itself before it is killed.
+const STOP_GRACE: Duration = Duration::from_secs(30);
+const LOG_LINES_SHOWN: usize = 5;
+
+/// Dropping a cluster stops the nodes that it started.
+pub struct Cluster {
+    pub manifest: Manifest,
+    /// Each with its index in the manifest.
+    children: Vec<(usize, Child)>,
+}
+
+impl Cluster {
+    /// Starts the nodes that are not running already.
+    pub fn start(dir: &Path, layout: &Layout) -> anyhow::Result<Cluster> {
+        let dir = fs::create_dir_all(dir)
+            .and_then(|()| dir.canonicalize())
+            .with_context(|| format!("cannot make {}; give --dir a folder that this user may write", dir.display()))?;
+        let mut cluster = Cluster { manifest: layout.plan(&dir)?, children: Vec::new() };
+
+        for old in Manifest::read(&dir).map_or(Vec::new(), |manifest| manifest.nodes) {
+            if folder::holder(&old.data).is_some() && !cluster.manifest.nodes.iter().any(|new| new.argv == old.argv) {
+                let (name, dir) = (old.name, dir.display());
+                bail!("{name} is running with other settings; run `freshet cluster down --dir {dir}` first");
+            }
+        }
+        for (index, node) in cluster.manifest.nodes.iter_mut().enumerate() {
+            if let Some(pid) = folder::holder(&node.data) {
+                node.pid = pid.as_raw_pid() as u32;
+            } else {
+                let child = spawn(node).with_context(|| format!("cannot start {}", node.name))?;
+                node.pid = child.id();
+                cluster.children.push((index, child));
+            }
+        }
+        cluster.manifest.write(&dir)?;
+        Ok(cluster)
+    }
+
+    /// Waits until every node answers. Seeding can take any time, so there is no deadline; a slow
+    /// node's reason is printed instead.
+    pub async fn ready(&mut self) -> anyhow::Result<()> {
+        let mut noticed = Instant::now();
+        let mut answered = 0;
+        while let Some(node) = self.manifest.nodes.get(answered) {
+            // Without its lock, the answer could be from another cluster on the same ports.
+            let sighting = Sighting::fetch(&node.name, &node.http);
+            if sighting.is_ready() && folder::holder(&node.data).is_some() {
+                answered += 1;
+                continue;
+            }
+            if noticed.elapsed() > NOTICE_EVERY {
+                eprintln!("Waiting for {}: {}", node.name, sighting.trouble().unwrap_or("not ready"));
+                noticed = Instant::now();
+            }
+            self.check()?;
+            tokio::time::sleep(POLL).await;
+        }
+        self.check()
+    }
+
+    /// Fails, once for each, if a node that was started here has exited.
+    fn check(&mut self) -> anyhow::Result<()> {
+        for position in 0..self.children.len() {
+            if let Some(exit) = self.children[position].1.try_wait()? {
+                let node = &self.manifest.nodes[self.children.remove(position).0];
+                let log = fs::read_to_string(node.log()).unwrap_or_default();
+                let lines: Vec<&str> = log.lines().collect();
+                let last = lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..].join("\n  ");
+                bail!("{} has ended ({exit}). The end of {}:\n  {last}", node.name, node.log().display());
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits for a node that was started here to end, and says how it did.
+    pub async fn next_exit(&mut self) -> anyhow::Error {
+        loop {
+            match self.check() {
+                Ok(()) => tokio::time::sleep(POLL).await,
+                Err(ended) => return ended,
+            }
+        }
+    }
+
+    /// Reports each node that ends, and returns when none is left.
+    pub async fn watch(&mut self) {
+        while self.manifest.nodes.iter().any(|node| folder::holder(&node.data).is_some()) {
+            if let Err(ended) = self.check() {
+                eprintln!("{ended}");
+            }
+            tokio::time::sleep(POLL).await;
+        }
+    }
+
+    /// Leaves the nodes running.
+    pub fn detach(mut self) {
+        self.children.clear();
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        stop(self.children.iter().map(|(index, _)| &self.manifest.nodes[*index]));
+        for (_, child) in &mut self.children {
+            // One that is still alive has not yet taken its lock, and so has written nothing.
+            let _ = child.kill();
+            let _ = child.wait();
+        }
+    }
+}
+
+/// The node's command line is all of its settings, so it inherits no variable but the log filter.
+/// It has a process group of its own, so that Ctrl-C reaches only the command that started it.
+fn spawn(node: &Member) -> std::io::Result<Child> {
+    let log = File::options().create(true).append(true).open(node.log())?;
+    let is_setting = |name: &str| name.strip_prefix(VARIABLE_PREFIX).is_some_and(|setting| setting != "LOG");
+    let inherited = std::env::vars_os().filter(|(name, _)| !name.to_str().is_some_and(is_setting));
+    let mut command = Command::new(&node.argv[0]);
+    command.args(&node.argv[1..]).env_clear().envs(inherited).process_group(0);
+    command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn()
+}
+
+/// Stops those of the nodes that are running, and returns how many those were.
+pub fn stop<'a>(nodes: impl IntoIterator<Item = &'a Member>) -> usize {
+    let mut running: Vec<(&Member, Pid)> =
+        nodes.into_iter().filter_map(|node| Some((node, folder::holder(&node.data)?))).collect();
+    let count = running.len();
+    for signals in [&[Signal::TERM, Signal::CONT][..], &[Signal::KILL]] {
+        for (node, pid) in &running {
+            if let Err(cause) = signals.iter().try_for_each(|&signal| kill_process(*pid, signal)) {
+                eprintln!("Cannot signal {}, process {pid}: {cause}", node.name);
+            }
+        }
+        let deadline = Instant::now() + STOP_GRACE;
+        while !running.is_empty() && Instant::now() < deadline {
+            std::thread::sleep(POLL);
+            running.retain(|(node, pid)| folder::holder(&node.data) == Some(*pid));
+        }
+        running.iter().for_each(|(node, _)| eprintln!("{} has not stopped in {STOP_GRACE:?}.", node.name));
+    }
+    count - running.len()
+}
+
+/// Notes the folder for [`last_started`]. That is only a convenience, so it may fail.
+pub fn remember(dir: &Path) {
+    let (Some(note), Ok(dir)) = (last_started_note(), dir.canonicalize()) else { return };
+    let _ = fs::create_dir_all(note.parent().expect("the note is in a folder"));
+    let _ = fs::write(note, dir.as_os_str().as_encoded_bytes());
+}
+
+pub fn last_started() -> Option<PathBuf> {
+    fs::read_to_string(last_started_note()?).ok().map(PathBuf::from)
+}
+
+fn last_started_note() -> Option<PathBuf> {
+    let default = || Some(std::env::home_dir()?.join(".local/state"));
+    Some(std::env::var_os("XDG_STATE_HOME").map(PathBuf::from).or_else(default)?.join("freshet/last-cluster"))
+}

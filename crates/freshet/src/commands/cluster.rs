@@ -1,0 +1,104 @@
+//! `freshet cluster up` and `freshet cluster down`
+
+use std::path::PathBuf;
+
+use anyhow::ensure;
+
+use super::primary::require_one_copy;
+use crate::cluster::{self, Cluster, Layout, Manifest};
+use crate::overview::table;
+use crate::signals::StopSignals;
+
+const UP_EXAMPLES: &str = "\
+Each node keeps its data in DIR/NAME and its log in DIR/NAME.log. DIR/cluster.json lists the nodes, with the
+command that starts each. On a folder that has been used, `up` keeps the data and starts what is not running.
+
+Examples:
+  freshet cluster up --dir /tmp/freshet
+  freshet cluster up --dir /tmp/freshet --replicas 12 --retain 10GB --detach";
+
+const DOWN_EXAMPLES: &str = "\
+Examples:
+  freshet cluster down --dir /tmp/freshet";
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Starts a primary, decoders and replicas, each a process of its own
+    #[command(after_help = UP_EXAMPLES)]
+    Up(Box<UpArgs>),
+    /// Stops them, and keeps their data
+    #[command(after_help = DOWN_EXAMPLES)]
+    Down {
+        /// The folder that was given to `cluster up`
+        #[arg(long, value_name = "DIR")]
+        dir: PathBuf,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct UpArgs {
+    /// The folder for every node's data and log
+    #[arg(long, value_name = "DIR")]
+    dir: PathBuf,
+
+    /// Return once every node answers, instead of staying until Ctrl-C
+    #[arg(long)]
+    detach: bool,
+
+    /// How many regions to spread the replicas over; only 1 so far
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    regions: u16,
+
+    /// How many disks hold a commit before it is acknowledged; only 1 so far
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    commit_copies: u8,
+
+    /// A PostgreSQL server to follow in place of a primary; not supported yet
+    #[arg(long, value_name = "URL")]
+    source: Option<String>,
+
+    #[command(flatten)]
+    layout: Layout,
+}
+
+pub async fn run(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Up(args) => up(*args).await,
+        Command::Down { dir } => {
+            println!("Stopped {} nodes.", cluster::stop(&Manifest::read(&dir)?.nodes));
+            Ok(())
+        }
+    }
+}
+
+async fn up(args: UpArgs) -> anyhow::Result<()> {
+    require_one_copy(args.commit_copies)?;
+    ensure!(args.regions == 1, "a local cluster has only one region so far; leave --regions out");
+    ensure!(args.source.is_none(), "following a PostgreSQL server is not supported yet; leave --source out");
+
+    let mut signals = StopSignals::catch()?.and_hangup()?;
+    let mut cluster = Cluster::start(&args.dir, &args.layout)?;
+    cluster::remember(&args.dir);
+    tokio::select! {
+        ready = cluster.ready() => ready?,
+        () = signals.received() => anyhow::bail!("interrupted before every node answered"),
+    }
+
+    let rows =
+        cluster.manifest.nodes.iter().map(|node| {
+            vec![node.name.clone(), node.sql.clone().unwrap_or("-".into()), format!("http://{}/", node.http)]
+        });
+    println!("{}", table(&["NODE", "SQL", "HTTP"], rows));
+    if args.detach {
+        println!("Stop it with: freshet cluster down --dir {}", args.dir.display());
+        cluster.detach();
+    } else {
+        println!("Stop it with Ctrl-C.");
+        tokio::select! {
+            () = cluster.watch() => {}
+            () = signals.received() => {}
+        }
+        cluster::stop(&cluster.manifest.nodes);
+    }
+    Ok(())
+}

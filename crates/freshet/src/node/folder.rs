@@ -1,0 +1,76 @@
+//! A data folder belongs to one role for good, and to one process at a time.
+//!
+//! The lock is the kernel's, so it goes with its process however that ends, and the kernel can say
+//! who holds it. A process id from here is never a stale one that something else has since taken.
+
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, Write};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use freshet_types::status::Role;
+use rustix::fs::{FlockOperation, fcntl_lock};
+use rustix::io::Errno;
+use rustix::process::{FlockType, Pid, fcntl_getlk};
+
+const LOCK: &str = "lock";
+const ROLE: &str = "role";
+const OWNER_ONLY: u32 = 0o700;
+
+/// A killed process keeps its lock until its memory has been freed.
+const LOCK_WAIT: Duration = Duration::from_secs(2);
+const LOCK_POLL: Duration = Duration::from_millis(20);
+
+/// Makes the folder this process's until it exits.
+pub fn claim(data: &Path, role: Role) -> anyhow::Result<()> {
+    let folder = data.display();
+    let unwritable = || format!("cannot write in {folder}; give --data a folder that this user may write");
+    DirBuilder::new().recursive(true).mode(OWNER_ONLY).create(data).with_context(unwritable)?;
+
+    let lock = File::create(data.join(LOCK)).with_context(unwritable)?;
+    if !acquire(&lock).with_context(unwritable)? {
+        let holder = holder(data).map_or("another process".into(), |pid| format!("process {pid}"));
+        bail!("{folder} is in use by {holder}; stop that node, or give --data another folder");
+    }
+    std::mem::forget(lock);
+
+    let recorded = fs::read_to_string(data.join(ROLE)).unwrap_or_default();
+    match recorded.trim() {
+        "" => record(data, role).with_context(unwritable)?,
+        other => ensure!(
+            other == role.to_string(),
+            "{folder} belongs to a {other}; start `freshet {other}` on it, or give --data another folder"
+        ),
+    }
+    Ok(())
+}
+
+/// The process that is using the folder. Never ask about this process's own: closing any handle on
+/// the lock file would release its lock.
+pub fn holder(data: &Path) -> Option<Pid> {
+    let lock = File::open(data.join(LOCK)).ok()?;
+    fcntl_getlk(&lock, &FlockType::WriteLock.into()).ok()??.pid
+}
+
+fn acquire(lock: &File) -> io::Result<bool> {
+    let deadline = Instant::now() + LOCK_WAIT;
+    loop {
+        match fcntl_lock(lock, FlockOperation::NonBlockingLockExclusive) {
+            Ok(()) => return Ok(true),
+            Err(Errno::AGAIN | Errno::ACCESS) if Instant::now() < deadline => std::thread::sleep(LOCK_POLL),
+            Err(Errno::AGAIN | Errno::ACCESS) => return Ok(false),
+            Err(cause) => return Err(cause.into()),
+        }
+    }
+}
+
+/// The folder may be new, so its own name is made durable too.
+fn record(data: &Path, role: Role) -> io::Result<()> {
+    let mut file = File::create(data.join(ROLE))?;
+    file.write_all(format!("{role}\n").as_bytes())?;
+    file.sync_all()?;
+    let data = data.canonicalize()?;
+    data.ancestors().filter_map(|folder| File::open(folder).ok()).take(2).try_for_each(|folder| folder.sync_all())
+}
