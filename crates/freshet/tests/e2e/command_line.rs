@@ -1,0 +1,158 @@
+//! Settings, refusals and the life of one process.
+
+use std::fs;
+use std::net::TcpListener;
+
+use freshet_types::status::Role;
+use tempfile::TempDir;
+
+use crate::harness::{Node, assert_mentions, error_of, freshet, output_of, sql};
+
+#[test]
+fn every_help_ends_with_examples() {
+    for verb in
+        ["", "primary", "decoder", "replica", "cluster up", "cluster down", "demo", "bench", "status", "inspect"]
+    {
+        let help = output_of(freshet().args(verb.split_whitespace()).arg("--help"));
+        let (_, examples) = help.rsplit_once("Examples:\n").unwrap_or_else(|| panic!("no examples in:\n{help}"));
+        assert!(examples.lines().all(|line| line.starts_with("  ")), "{help}");
+    }
+}
+
+#[tokio::test]
+async fn a_flag_overrides_a_variable_which_overrides_the_file() {
+    let folder = TempDir::new().unwrap();
+    let config = folder.path().join("primary.toml");
+    fs::write(&config, "init = true\nmemory = \"600MB\"\nretain = \"70MB\"\n").unwrap();
+    let mut primary = Node::new(Role::Primary, &["--config", config.to_str().unwrap(), "--retain", "80MB"]);
+    primary.restart().await;
+    let status = primary.status().await;
+    assert_eq!((status.memory.budget_bytes, status.disk.retain_bytes), (600_000_000, 80_000_000));
+
+    // `status` says which folder it was given when that holds no cluster.
+    fs::write(&config, "dir = \"/from-file\"\n").unwrap();
+    let mut status = freshet();
+    assert_mentions(&error_of(status.arg("status").env("FRESHET_CONFIG", &config)), &["/from-file/"]);
+    assert_mentions(&error_of(status.env("FRESHET_DIR", "/from-variable")), &["/from-variable/"]);
+    assert_mentions(&error_of(status.args(["--dir", "/from-flag"])), &["/from-flag/"]);
+}
+
+#[test]
+fn an_unknown_setting_is_refused() {
+    let folder = TempDir::new().unwrap();
+    let config = folder.path().join("primary.toml");
+    fs::write(&config, "memmory = \"2GB\"\n").unwrap();
+    let error = error_of(freshet().arg("primary").arg("--config").arg(&config));
+    assert_mentions(&error, &["primary.toml", "`memmory`", "freshet primary --help"]);
+}
+
+#[test]
+fn what_is_not_supported_yet_is_refused_before_anything_is_written() {
+    let refusals: [(Role, &[&str], &str); 4] = [
+        (Role::Primary, &["--commit-copies", "2"], "pass --commit-copies 1"),
+        (Role::Primary, &["--decoders", "127.0.0.1:1"], "pass --commit-copies 1"),
+        (Role::Primary, &["--lost", "127.0.0.1:1"], "leave it out"),
+        (Role::Decoder, &["--source", "postgres://localhost/orders"], "--peer-listen address"),
+    ];
+    for (role, flags, advice) in refusals {
+        let node = Node::new(role, flags);
+        assert_mentions(&error_of(&mut node.command()), &[advice]);
+        assert!(!node.data.exists());
+    }
+
+    let folder = TempDir::new().unwrap();
+    for flags in [["--commit-copies", "2"], ["--regions", "3"], ["--source", "postgres://localhost/orders"]] {
+        assert_mentions(
+            &error_of(freshet().args(["cluster", "up", "--dir"]).arg(folder.path()).args(flags)),
+            &flags[..1],
+        );
+    }
+    assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 0);
+}
+
+#[tokio::test]
+async fn decoders_may_be_named_with_one_copy() {
+    let primary = Node::primary(&["--decoders", "127.0.0.1:1,127.0.0.1:2", "--commit-copies", "1"]).await;
+    sql(&primary.connect().await, "CREATE TABLE orders (id int PRIMARY KEY)").await;
+}
+
+#[tokio::test]
+async fn listening_beyond_loopback_takes_insecure() {
+    let mut primary = Node::new(Role::Primary, &["--init"]);
+    primary.sql_address = primary.sql_address.replace("127.0.0.1", "0.0.0.0");
+    assert_mentions(&error_of(&mut primary.command()), &["--listen 0.0.0.0", "--insecure"]);
+
+    primary.flags.push("--insecure".into());
+    primary.restart().await;
+}
+
+#[test]
+fn a_port_in_use_is_named() {
+    let primary = Node::new(Role::Primary, &["--init"]);
+    let _squatter = TcpListener::bind(&primary.peer_address).unwrap();
+    assert_mentions(
+        &error_of(&mut primary.command()),
+        &[&primary.peer_address, "in use", "give --peer-listen another port"],
+    );
+}
+
+#[test]
+fn an_empty_folder_needs_init() {
+    assert_mentions(&error_of(&mut Node::new(Role::Primary, &[]).command()), &["--init"]);
+}
+
+#[tokio::test]
+async fn a_folder_has_one_process_and_one_role() {
+    let mut primary = Node::primary(&[]).await;
+    let mut intruder = Node::new(Role::Decoder, &["--source", &primary.peer_address]);
+    intruder.data = primary.data.clone();
+    assert_mentions(&error_of(&mut intruder.command()), &[&format!("in use by process {}", primary.pid()), "--data"]);
+
+    primary.kill();
+    assert_mentions(&error_of(&mut intruder.command()), &["belongs to a primary", "--data"]);
+}
+
+#[tokio::test]
+async fn sigterm_keeps_commits_and_drops_open_transactions() {
+    let mut primary = Node::primary(&["--large-transaction", "1kB"]).await;
+    let (clerk, billing) = (primary.connect().await, primary.connect().await);
+    sql(&clerk, "CREATE TABLE orders (id bigint PRIMARY KEY); INSERT INTO orders VALUES (0)").await;
+    sql(&billing, "BEGIN; INSERT INTO orders SELECT g FROM generate_series(1, 50000) g").await;
+
+    assert!(primary.terminate().await.success());
+    let log = primary.log();
+    assert!(!log.contains("WARN") && !log.contains("ERROR"), "a clean life is a quiet one:\n{log}");
+
+    primary.restart().await;
+    assert_eq!(sql(&primary.connect().await, "SELECT id FROM orders").await, ["0"]);
+}
+
+#[tokio::test]
+async fn http_tells_the_same_facts_four_ways() {
+    let primary = Node::primary(&["--memory", "700MB"]).await;
+    let memory = primary.status().await.memory;
+    assert!(0 < memory.resident_bytes && memory.resident_bytes <= memory.peak_bytes, "{memory:?}");
+
+    assert_eq!(primary.get("/health").await, Some((200, "ready\n".into())));
+    assert_mentions(&primary.get("/").await.unwrap().1, &["primary", "ready", "of 700.0 MB"]);
+    let metrics = ["freshet_memory_budget_bytes{role=\"primary\"} 700000000\n", "freshet_commits_total{", "# EOF"];
+    assert_mentions(&primary.get("/metrics").await.unwrap().1, &metrics);
+}
+
+#[tokio::test]
+async fn nodes_wait_for_their_upstream_and_say_so() {
+    let mut primary = Node::new(Role::Primary, &["--init"]);
+    let mut decoder = Node::new(Role::Decoder, &["--source", &primary.peer_address]);
+    let mut replica = Node::new(Role::Replica, &["--upstream", &decoder.peer_address]);
+    replica.start();
+    assert!(replica.status().await.cause.is_some());
+    assert_eq!(replica.get("/health").await.unwrap().0, 503);
+
+    decoder.start();
+    primary.start();
+    replica.catch_up_with(&primary).await;
+    assert_eq!(replica.get("/health").await.unwrap().0, 200);
+    for node in [&mut decoder, &mut replica, &mut primary] {
+        assert!(node.terminate().await.success(), "the {} stops cleanly", node.role);
+    }
+}

@@ -1,0 +1,84 @@
+//! Starts nodes, breaks them, and waits for what should follow.
+//!
+//! Each [`Node`] has its own folder and ports, so any number of tests can run at once, even from
+//! several checkouts. It is killed when dropped, and shows its log if the test is failing.
+
+mod node;
+mod ports;
+
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+
+pub use node::Node;
+pub use ports::Ports;
+use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
+
+/// Far longer than anything should take, so that only a hang reaches it, and not a busy machine.
+const DEADLINE: Duration = Duration::from_secs(120);
+const POLL: Duration = Duration::from_millis(20);
+
+/// The binary under test, with none of the caller's settings.
+pub fn freshet() -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_freshet"));
+    for (name, _) in std::env::vars().filter(|(name, _)| name.starts_with("FRESHET_") && name != "FRESHET_LOG") {
+        command.env_remove(name);
+    }
+    command.stdin(Stdio::null());
+    command
+}
+
+/// Runs a command that must succeed, and returns what it printed.
+#[track_caller]
+pub fn output_of(command: &mut Command) -> String {
+    let output = command.output().expect("the command starts");
+    let (stdout, stderr) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
+    assert!(output.status.success(), "{command:?}: {}\n{stdout}{stderr}", output.status);
+    stdout.into_owned()
+}
+
+/// Runs a command that must fail, and returns its complaint.
+#[track_caller]
+pub fn error_of(command: &mut Command) -> String {
+    let output = command.output().expect("the command starts");
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert!(matches!(output.status.code(), Some(1..)), "{command:?} should fail: {}\n{stderr}", output.status);
+    stderr.into_owned()
+}
+
+#[track_caller]
+pub fn assert_mentions(text: &str, phrases: &[&str]) {
+    for phrase in phrases {
+        assert!(text.contains(phrase), "expected {phrase:?} in:\n{text}");
+    }
+}
+
+/// Asks `probe` until it has an answer. `what` completes "waiting for ...".
+pub async fn wait_for<T>(what: &str, mut probe: impl AsyncFnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + DEADLINE;
+    loop {
+        if let Ok(Some(answer)) = tokio::time::timeout_at(deadline.into(), probe()).await {
+            return answer;
+        }
+        assert!(Instant::now() < deadline, "gave up waiting for {what}");
+        tokio::time::sleep(POLL).await;
+    }
+}
+
+pub async fn connect(url: &str) -> Result<Client, tokio_postgres::Error> {
+    let (client, connection) = tokio_postgres::connect(url, NoTls).await?;
+    tokio::spawn(connection);
+    Ok(client)
+}
+
+/// Runs statements that must succeed. Returns their rows as `psql -At` prints them: `1|a|`.
+pub async fn sql(client: &Client, statements: &str) -> Vec<String> {
+    let reply = tokio::time::timeout(DEADLINE, client.simple_query(statements)).await;
+    let messages = reply.unwrap_or_else(|_| panic!("{statements}: no reply"));
+    let line = |message| match message {
+        SimpleQueryMessage::Row(row) => {
+            Some((0..row.len()).map(|column| row.get(column).unwrap_or("")).collect::<Vec<_>>().join("|"))
+        }
+        _ => None,
+    };
+    messages.unwrap_or_else(|error| panic!("{statements}: {error:?}")).into_iter().filter_map(line).collect()
+}

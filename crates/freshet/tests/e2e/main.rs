@@ -1,0 +1,8 @@
+//! Tests of the real binary: real processes, sockets and disks, driven from outside. They are one
+//! test program, since each would link all of Freshet again.
+
+mod cluster;
+mod command_line;
+mod demo;
+mod harness;
+mod primary_crash;
