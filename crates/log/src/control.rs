@@ -24,13 +24,14 @@ pub fn write<T: Serialize>(env: &Env, path: &Path, value: &T) -> Result<(), Faul
     env.disk.rename(&draft, path).and_then(|()| env.disk.sync_dir(folder_of(path))).map_err(Fault::disk(path))
 }
 
-/// `None` if there is no such file.
+/// `None` if there is no such file. The value is durable, even if its writer died before it returned.
 pub fn read<T: DeserializeOwned>(env: &Env, path: &Path) -> Result<Option<T>, Fault> {
     let damaged = |cause| Fault::damaged(path, 0)(Malformed(cause));
     let file = match env.disk.open(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         opened => opened.map_err(Fault::disk(path))?,
     };
+    env.disk.sync_dir(folder_of(path)).map_err(Fault::disk(path))?;
     let size = file.size().map_err(Fault::disk(path))?;
     if size > (VALUE_BYTES_MAX + ENVELOPE_BYTES) as u64 {
         return Err(damaged("the file is too long"));

@@ -117,3 +117,23 @@ impl SegmentId {
 fn lsn(cursor: &mut Cursor) -> Result<Lsn, Malformed> {
     cursor.array().map(u64::from_le_bytes).map(Lsn)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_frame_is_valid_only_in_the_place_that_it_was_written_for() {
+        let (id, mut bytes) = (SegmentId { salt: *b"salt", start: Lsn(100) }, Vec::new());
+        id.encode_frame(
+            64,
+            &Frame { start: Lsn(200), end: Lsn(210), payload: [].as_slice().into() },
+            Lsn(0),
+            &mut bytes,
+        );
+        assert!(id.decode_frame_header(64, &bytes).is_ok());
+        assert!(id.decode_frame_header(65, &bytes).is_err());
+        assert!(SegmentId { start: Lsn(101), ..id }.decode_frame_header(64, &bytes).is_err());
+        assert!(SegmentId { salt: *b"else", ..id }.decode_frame_header(64, &bytes).is_err());
+    }
+}

@@ -170,3 +170,19 @@ fn a_control_file_holds_the_old_value_or_the_new() {
         });
     }
 }
+
+#[test]
+fn a_control_value_that_was_read_after_a_kill_outlives_a_power_cut() {
+    for seed in 0..200 {
+        World::run(seed, async |world| {
+            let (machine, path) = (world.machine("a"), Path::new("control"));
+            machine.kill_after(1 + seed % 5);
+            control::write(&machine.env(), path, &7).unwrap_err();
+            machine.restart();
+            let seen: Option<i32> = control::read(&machine.env(), path).unwrap();
+            machine.power_cut();
+            machine.restart();
+            assert_eq!(control::read(&machine.env(), path).unwrap(), seen);
+        });
+    }
+}
