@@ -23,10 +23,12 @@ mod execution;
 mod insert;
 mod load;
 mod modify;
+mod order;
 mod output;
 mod rows;
 mod select;
 mod shape;
+mod source;
 mod subquery;
 mod target;
 

@@ -46,10 +46,6 @@ pub fn bind_items(items: &[SelectItem], binder: &mut Binder<'_>) -> SqlResult<Ve
         };
         bound.push(Item { name, value: binder.bind(expr)? });
     }
-    if bound.len() > OUTPUT_COLUMNS_MAX {
-        let message = format!("target lists can have at most {OUTPUT_COLUMNS_MAX} entries");
-        return Err(SqlError::new(SqlState::TOO_MANY_COLUMNS, message));
-    }
     Ok(bound)
 }
 
@@ -62,6 +58,10 @@ fn all(columns: &[Column]) -> impl Iterator<Item = Item> {
 }
 
 pub fn settle(items: Vec<Item>, binder: &mut Binder<'_>) -> SqlResult<(Vec<Expr>, Vec<OutputColumn>)> {
+    if items.len() > OUTPUT_COLUMNS_MAX {
+        let message = format!("target lists can have at most {OUTPUT_COLUMNS_MAX} entries");
+        return Err(SqlError::new(SqlState::TOO_MANY_COLUMNS, message));
+    }
     let settled = items
         .into_iter()
         .map(|Item { name, value }| binder.settle(value).map(|(expr, ty)| (expr, OutputColumn { name, ty })));

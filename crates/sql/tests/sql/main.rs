@@ -5,5 +5,7 @@ mod copy;
 mod durability;
 mod extended;
 mod node;
+mod plans;
+mod scripts;
 mod transactions;
 mod wire;

@@ -181,7 +181,7 @@ impl<'a> Binder<'a> {
         match literal {
             Null => Ok(Typed::open(Expr::Constant(Value::Null))),
             Boolean(value) => Ok(Typed::constant(Value::Bool(*value), Type::Bool)),
-            Number(digits, _) => number(digits),
+            Number(digits, _) => Ok(number(digits)),
             SingleQuotedString(text)
             | EscapedStringLiteral(text)
             | UnicodeStringLiteral(text)
@@ -211,6 +211,12 @@ impl<'a> Binder<'a> {
 
     pub fn coerce(&mut self, value: Typed, to: Type, coercion: Coercion) -> SqlResult<Expr> {
         let (expr, from) = match value {
+            Typed { expr: Expr::Cast { ref value, from: Type::Text, to: Type::Numeric(None), .. }, .. }
+                if matches!(to, Type::Float4 | Type::Float8)
+                    && let Expr::Constant(Value::Text(wide)) = &**value =>
+            {
+                (Expr::Constant(parse_text(wide, to)?), to)
+            }
             Typed { expr, ty: Some(ty) } => (expr, ty),
             Typed { expr: Expr::Parameter(index), .. } => {
                 (Expr::Parameter(index), *self.parameters[index].get_or_insert(unbounded(to)))
@@ -263,13 +269,19 @@ impl<'a> Binder<'a> {
     }
 }
 
-/// An int if it fits, else a bigint, else a numeric.
-fn number(digits: &str) -> SqlResult<Typed> {
-    Ok(match digits.parse::<i64>() {
+/// An int if it fits, else a bigint, else a numeric. One that is too wide even for that stays as text,
+/// since it may yet be wanted as a float.
+fn number(digits: &str) -> Typed {
+    const NUMERIC: Type = Type::Numeric(None);
+    match digits.parse::<i64>() {
         Ok(value) if i32::try_from(value).is_ok() => Typed::constant(Value::Int(value), Type::Int4),
         Ok(value) => Typed::constant(Value::Int(value), Type::Int8),
-        Err(_) => Typed::constant(parse_text(digits, Type::Numeric(None))?, Type::Numeric(None)),
-    })
+        Err(_) if let Ok(value) = parse_text(digits, NUMERIC) => Typed::constant(value, NUMERIC),
+        Err(_) => {
+            let value = Box::new(Expr::Constant(Value::Text(digits.to_owned())));
+            Typed::new(Expr::Cast { value, from: Type::Text, to: NUMERIC, coercion: Coercion::Explicit }, NUMERIC)
+        }
+    }
 }
 
 fn condition(expr: Expr, negated: bool) -> Typed {

@@ -12,10 +12,14 @@ impl Binder<'_> {
     pub(super) fn unary(&mut self, operator: &UnaryOperator, value: &ast::Expr) -> SqlResult<Typed> {
         match (operator, value) {
             (UnaryOperator::Not, _) => Ok(condition(self.argument(value, Type::Bool, "NOT")?, true)),
+            // The parser reads this as -(a ^ b), and PostgreSQL as (-a) ^ b.
+            (UnaryOperator::Minus, ast::Expr::BinaryOp { op: BinaryOperator::PGExp, .. }) => {
+                Err(SqlError::unsupported("-a ^ b without parentheses"))
+            }
             (
                 UnaryOperator::Minus,
                 ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), .. }),
-            ) => number(&format!("-{digits}")),
+            ) => Ok(number(&format!("-{digits}"))),
             (UnaryOperator::Minus | UnaryOperator::Plus, _) => match self.bind(value)? {
                 value if value.ty.is_none() => Err(ambiguous(&format!("{operator} unknown"))),
                 value if value.ty.and_then(category) != Some(Category::Number) => {

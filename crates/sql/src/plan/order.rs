@@ -1,0 +1,90 @@
+//! ORDER BY: whether the key already gives it, and a bounded sort for when it does not.
+
+use std::cmp::Ordering;
+
+use datafusion::sql::sqlparser::ast::{self, OrderBySort};
+use freshet_types::database::KeyedRow;
+use freshet_types::{SqlError, SqlResult, SqlState, Table, Value};
+
+use super::access::Access;
+use super::cursor::{Cursor, Filter};
+use super::execution::Execution;
+use super::output::{Item, footprint};
+use super::refuse;
+use super::rows::{BATCH_ROWS_MAX, fields};
+use crate::scalar::{Binder, Expr, Scope, compare, comparison_type, identifier};
+
+/// For the rows that SELECT FOR UPDATE sorts before it locks any.
+const SORT_BYTES_MAX: usize = 64 << 20;
+
+pub struct SortKey {
+    value: Expr,
+    descending: bool,
+    nulls_first: bool,
+}
+
+impl SortKey {
+    /// A bare name or number means an output column, if there is one.
+    pub fn bind(key: &ast::OrderByExpr, items: &[Item], binder: &mut Binder<'_>) -> SqlResult<SortKey> {
+        let descending = key.options.sort == Some(OrderBySort::Desc);
+        refuse(&[(key.with_fill.is_some() || matches!(key.options.sort, Some(OrderBySort::Using(_))), "this order")])?;
+        let named = |name| items.iter().filter(move |item| item.name == identifier(name));
+        let value = match &key.expr {
+            ast::Expr::Identifier(name) if named(name).count() > 1 => {
+                return Err(SqlError::unsupported("ORDER BY a name that two columns have"));
+            }
+            ast::Expr::Identifier(name) if let Some(item) = named(name).next() => item.value.clone(),
+            ast::Expr::Value(position) => {
+                let item = position.to_string().parse::<usize>().ok().and_then(|n| items.get(n.checked_sub(1)?));
+                item.ok_or_else(|| SqlError::unsupported(format_args!("ORDER BY {position}")))?.value.clone()
+            }
+            expr => binder.bind(expr)?,
+        };
+        let ty = comparison_type([&value])?;
+        let nulls_first = key.options.nulls_first.unwrap_or(descending);
+        Ok(SortKey { value: binder.comparable(value, ty)?, descending, nulls_first })
+    }
+
+    fn compare(&self, left: &Value, right: &Value) -> Ordering {
+        let order = compare(left.into(), right.into());
+        let reversed = if left.is_null() || right.is_null() { self.nulls_first } else { self.descending };
+        if reversed { order.reverse() } else { order }
+    }
+}
+
+/// Whether rows in the order of their keys are in this order too.
+pub fn is_key_order(order: &[SortKey], table: &Table, access: &Access) -> bool {
+    let (constant, varying) = table.primary_key.split_at(access.constant_columns());
+    let is_constant = |key: &&SortKey| matches!(key.value, Expr::Column(index) if constant.contains(&index));
+    let mut pairs = order.iter().filter(|key| !is_constant(key)).zip(varying);
+    let ascends =
+        |(key, column): (&SortKey, &usize)| !key.descending && matches!(key.value, Expr::Column(i) if i == *column);
+    order.is_empty() || !table.primary_key.is_empty() && pairs.all(ascends)
+}
+
+pub async fn sorted(
+    mut cursor: Cursor<'_>,
+    order: &[SortKey],
+    filter: Filter<'_>,
+    execution: &mut Execution<'_>,
+) -> SqlResult<Vec<KeyedRow>> {
+    let (mut all, mut bytes) = (Vec::new(), 0);
+    while let Some(rows) = cursor.next(BATCH_ROWS_MAX, execution).await? {
+        for row in rows {
+            let scope = Scope { row: &fields(filter.columns, &row.row)?, ..filter.scope };
+            let values = order.iter().map(|key| key.value.value(&scope)).collect::<SqlResult<Vec<_>>>()?;
+            bytes +=
+                size_of::<KeyedRow>() + row.key.len() + row.row.len() + values.iter().map(footprint).sum::<usize>();
+            if bytes > SORT_BYTES_MAX {
+                return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "too many rows to sort for FOR UPDATE")
+                    .with_hint("Narrow the WHERE clause, or order by the primary key."));
+            }
+            all.push((values, row));
+        }
+    }
+    all.sort_by(|(left, _), (right, _)| {
+        let mut orders = order.iter().zip(left.iter().zip(right)).map(|(key, (left, right))| key.compare(left, right));
+        orders.find(|order| order.is_ne()).unwrap_or(Ordering::Equal)
+    });
+    Ok(all.into_iter().map(|(_, row)| row).collect())
+}

@@ -1,0 +1,101 @@
+//! Where a query's rows come from, and the two functions that can stand in for a table.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use datafusion::sql::sqlparser::ast::{self, FunctionArg, FunctionArgExpr, FunctionArguments, ObjectName, SelectItem};
+use freshet_types::{Column, SqlError, SqlResult, Table, Type, Value};
+
+use super::access::Access;
+use super::order::SortKey;
+use super::output::{Item, bind_items};
+use super::shape::Shape;
+use super::target::Named;
+use crate::scalar::{Binder, Coercion, Expr, Relation, Typed, identifier, name_in_schema};
+
+const SERIES: &str = "generate_series";
+
+pub enum Source {
+    /// One row of no columns.
+    Nothing,
+    /// The same, after so many seconds: `SELECT pg_sleep(...)`.
+    Sleep(Expr),
+    /// The first value, the last and the step.
+    Series(Box<[Expr; 3]>, Column),
+    Table {
+        table: Arc<Table>,
+        access: Access,
+        locking: bool,
+        sort: Vec<SortKey>,
+    },
+}
+
+pub fn in_from<'a>(named: Named<'a>, arguments: &[FunctionArg], binder: &mut Binder<'a>) -> SqlResult<Source> {
+    let name = named.alias.map_or(Cow::Borrowed(SERIES), |alias| identifier(&alias.name));
+    let column_name = match named.alias.map_or(&[][..], |alias| &alias.columns) {
+        [] if is_named(named.name, SERIES) => name.clone(),
+        [ast::TableAliasColumnDef { name, data_type: None }] if is_named(named.name, SERIES) => identifier(name),
+        _ => return Err(SqlError::unsupported(format_args!("this call of {}", named.name))),
+    };
+    let (bounds, column) = series(arguments, &column_name, binder)?;
+    binder.relations.push(Relation { name, columns: Cow::Owned(vec![column.clone()]) });
+    Ok(Source::Series(bounds, column))
+}
+
+/// A query with no FROM. An expression can neither wait nor give several rows, so `pg_sleep` and
+/// `generate_series` work only as a whole item of such a query, and only once in it.
+pub fn in_select_list(shape: &Shape<'_>, binder: &mut Binder<'_>) -> SqlResult<(Source, Vec<Item>)> {
+    let (mut source, mut items) = (Source::Nothing, Vec::new());
+    for item in shape.items {
+        let call = plain_call(item).filter(|_| matches!(source, Source::Nothing) && shape.filter.is_none());
+        match call {
+            Some((function, arguments, alias)) if is_named(function, SERIES) => {
+                let (bounds, column) = series(arguments, alias.as_deref().unwrap_or(SERIES), binder)?;
+                items.push(Item { name: column.name.clone(), value: Typed::new(Expr::Column(0), column.ty) });
+                source = Source::Series(bounds, column);
+            }
+            Some((function, [FunctionArg::Unnamed(FunctionArgExpr::Expr(seconds))], alias))
+                if is_named(function, "pg_sleep") =>
+            {
+                let value = Typed::new(Expr::Constant(Value::Text(String::new())), Type::Text);
+                items.push(Item { name: alias.as_deref().unwrap_or("pg_sleep").to_owned(), value });
+                source = Source::Sleep(binder.argument(seconds, Type::Float8, "pg_sleep")?);
+            }
+            _ => items.extend(bind_items(std::slice::from_ref(item), binder)?),
+        }
+    }
+    Ok((source, items))
+}
+
+fn is_named(name: &ObjectName, function: &str) -> bool {
+    name_in_schema(name, "pg_catalog").is_some_and(|name| name == function)
+}
+
+/// The function, its arguments and the item's alias.
+fn plain_call(item: &SelectItem) -> Option<(&ObjectName, &[FunctionArg], Option<Cow<'_, str>>)> {
+    let (call, alias) = match item {
+        SelectItem::UnnamedExpr(ast::Expr::Function(call)) => (call, None),
+        SelectItem::ExprWithAlias { expr: ast::Expr::Function(call), alias } => (call, Some(identifier(alias))),
+        _ => return None,
+    };
+    let FunctionArguments::List(list) = &call.args else { return None };
+    let plain = call.over.is_none() && call.filter.is_none() && list.duplicate_treatment.is_none();
+    plain.then_some((&call.name, &list.args, alias))
+}
+
+fn series(arguments: &[FunctionArg], name: &str, binder: &mut Binder<'_>) -> SqlResult<(Box<[Expr; 3]>, Column)> {
+    let refused = || SqlError::unsupported("generate_series of anything but two or three integers");
+    let arguments = binder.arguments(arguments)?;
+    let types: Vec<_> = arguments.iter().filter_map(|argument| argument.ty).collect();
+    if types.is_empty() || types.iter().any(|ty| !matches!(ty, Type::Int2 | Type::Int4 | Type::Int8)) {
+        return Err(refused());
+    }
+    let ty = if types.contains(&Type::Int8) { Type::Int8 } else { Type::Int4 };
+    let bounds = arguments.into_iter().map(|argument| binder.coerce(argument, ty, Coercion::Implicit));
+    let mut bounds = bounds.collect::<SqlResult<Vec<_>>>()?;
+    if bounds.len() == 2 {
+        bounds.push(Expr::Constant(Value::Int(1)));
+    }
+    let column = Column { name: name.to_owned(), ty, not_null: true, default: None, missing: Value::Null };
+    Ok((bounds.try_into().map_err(|_| refused())?, column))
+}
