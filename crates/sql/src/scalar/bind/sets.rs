@@ -8,7 +8,7 @@ use freshet_types::{SqlError, SqlResult, SqlState, Type};
 
 use super::operators::comparison_type;
 use super::{Binder, Typed};
-use crate::scalar::{Comparison, Expr};
+use crate::scalar::{Coercion, Comparison, Expr, common, unbounded};
 use crate::statement::OutputColumn;
 
 /// A query within a statement, which refers to none of that statement's rows.
@@ -36,14 +36,17 @@ impl Binder<'_> {
     pub(super) fn in_list(&mut self, value: &ast::Expr, list: &[ast::Expr]) -> SqlResult<Expr> {
         let (before, value) = (self.nodes, self.bind(value)?);
         let value_nodes = self.nodes - before;
-        let members = list.iter().map(|member| self.bind(member)).collect::<SqlResult<Vec<_>>>()?;
-        // PostgreSQL takes a list of several numbers as reals if the value is one.
-        let ty = match comparison_type([&value].into_iter().chain(&members))? {
-            Type::Float8 if members.len() > 1 && members.iter().chain([&value]).all(|v| v.ty != Some(Type::Float8)) => {
-                Type::Float4
-            }
-            ty => ty,
-        };
+        let mut members = list.iter().map(|member| self.bind(member)).collect::<SqlResult<Vec<_>>>()?;
+        // PostgreSQL makes an array of several constants, in the type that they and the value have in common.
+        let mut known = [&value].into_iter().chain(&members).filter_map(|member| member.ty);
+        if let Some(ty) = known.next().and_then(|first| known.try_fold(first, common)).map(unbounded)
+            && members.len() > 1
+            && members.iter().all(|member| member.expr.is_fixed())
+        {
+            let converted = members.into_iter().map(|member| self.coerce(member, ty, Coercion::Implicit));
+            members = converted.map(|member| Ok(Typed::new(member?, ty))).collect::<SqlResult<_>>()?;
+        }
+        let ty = comparison_type([&value].into_iter().chain(&members))?;
         let value = self.comparable(value, ty)?;
         let members = members.into_iter().map(|member| self.comparable(member, ty)).collect::<SqlResult<Vec<_>>>()?;
         if members.len() > 1 && members.iter().all(Expr::is_fixed) {

@@ -60,6 +60,7 @@ SELECT 1e-308::float8 * 1e-30
 SELECT -2 ^ 2
 !> ERROR 0A000
 SELECT 1e308::float8, 1e-300 * 1::float8
+=> (1e+308,1e-300); SELECT 1
 SELECT 1e39::real
 => ERROR 22003
 SELECT 'NaN'::float8::int
