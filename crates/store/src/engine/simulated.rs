@@ -1,8 +1,8 @@
 //! A small merge tree for the simulator: a memtable over sorted runs, all in memory, with each run
 //! also in a file on [`Env::disk`].
 //!
-//! It takes every liberty that the real engine may, and far more often. It flushes after any write,
-//! merges runs from the middle of the pile, and changes filters between two versions of a row.
+//! It takes every liberty that the real engine may, and far more often. It flushes or compacts after
+//! any write, merges runs from the middle of the pile, and changes filters in the middle of a row.
 
 use std::collections::BTreeMap;
 use std::ops::{Bound, Range};
@@ -108,11 +108,12 @@ impl Simulated {
         let top = tree.runs.len();
         self.install(tree, top..top, tree.memtable.clone())?;
         tree.memtable.clear();
-        if tree.runs.len() > RUNS_MAX {
-            let first = self.below(top as u64) as usize;
-            self.merge(tree, first..first + 2, None)?;
-        }
-        Ok(())
+        if tree.runs.len() > RUNS_MAX { self.merge_any_two(tree) } else { Ok(()) }
+    }
+
+    fn merge_any_two(&self, tree: &mut Tree) -> Result<(), Fault> {
+        let first = self.below(tree.runs.len() as u64 - 1) as usize;
+        self.merge(tree, first..first + 2, None)
     }
 
     /// A span that was asked for has one filter from end to end, as it has in RocksDB.
@@ -145,7 +146,11 @@ impl Engine for Simulated {
             tree.show(&key, &value);
             tree.memtable.insert(key, value);
         }
-        if self.below(WRITES_PER_FLUSH) == 0 { self.flush_tree(&mut tree) } else { Ok(()) }
+        match self.below(WRITES_PER_FLUSH) {
+            0 => self.flush_tree(&mut tree),
+            1 if tree.runs.len() > 1 => self.merge_any_two(&mut tree),
+            _ => Ok(()),
+        }
     }
 
     fn delete_span(&self, span: &Span) -> Result<(), Fault> {

@@ -194,3 +194,22 @@ fn the_store_flushes_and_sweeps_by_itself_even_for_what_came_before_a_restart() 
         assert_eq!(history.store.status().transactions, 0);
     });
 }
+
+#[test]
+fn a_compaction_keeps_the_version_that_a_crash_would_go_back_to() {
+    for seed in 0..50 {
+        simulated(seed, async |rig| {
+            let mut history = History::new(rig.create());
+            history.small(insert(0..1, "old"));
+            let (before, changes) = (history.end, update(0..1, "new"));
+            let start = history.reserve(changes.len() + 1);
+            history.store.apply(&[(start, changes.into())]).unwrap();
+            history.store.flush().unwrap();
+            // The files hold both versions. They may be merged before they hold any of these marks.
+            (0..100).for_each(|_| history.publish());
+
+            let history = History::new(rig.crash(history.store));
+            assert_eq!(history.rows(), [if history.end == before { "old" } else { "new" }]);
+        });
+    }
+}
