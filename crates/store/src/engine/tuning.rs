@@ -1,10 +1,8 @@
 //! RocksDB's settings, and how one memory budget is shared among its parts.
 //!
-//! | Part | Share |
-//! |---|---|
-//! | memtables | two fifths at most; bulk writers stop well short of that |
-//! | block cache, which holds every index and filter too | what is left |
-//! | table readers, compaction buffers, the transaction table, the allocator's slack | a quarter |
+//! A reserve is set aside for what RocksDB does not count: table readers, compaction buffers, the
+//! transaction table, and what the allocator has not yet given back. Half of the rest is for memtables.
+//! The other half is the block cache, which holds every index and filter too, in partitions.
 
 use rust_rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, Cache, DBCompressionType, LogLevel, Options, SliceTransform,
@@ -17,6 +15,8 @@ const MB: u64 = 1 << 20;
 /// With this many in memory every writer waits. It is the one stall left on, since the alternative
 /// is to outgrow the budget, and it takes a disk that is slower than the small transactions alone.
 const MEMTABLES_MAX: u64 = 5;
+/// The part of the reserve that follows the rate of writing, and so does not shrink with the budget.
+const RESERVE_BYTES: u64 = 44 * MB;
 const OPEN_FILES_MAX: i32 = 400;
 /// Compactions give way, but not by much: each file that they leave unmerged slows every read.
 const COMPACTION_NICENESS: i32 = 5;
@@ -39,8 +39,10 @@ pub struct Budget {
 
 impl Budget {
     pub fn new(memory_bytes: u64) -> Budget {
-        let memtable_bytes = (memory_bytes * 2 / 5 / MEMTABLES_MAX).clamp(MB / 4, 64 * MB);
-        let cache_bytes = (memory_bytes / 4 * 3).saturating_sub(memtable_bytes * MEMTABLES_MAX).max(MB);
+        let reserve_bytes = (RESERVE_BYTES + memory_bytes / 6).min(memory_bytes / 3 * 2);
+        let counted_bytes = memory_bytes - reserve_bytes;
+        let memtable_bytes = (counted_bytes / 2 / MEMTABLES_MAX).clamp(MB / 4, 64 * MB);
+        let cache_bytes = counted_bytes.saturating_sub(memtable_bytes * MEMTABLES_MAX).max(MB);
         Budget {
             memtable_bytes,
             file_bytes: (memory_bytes / 8).clamp(8 * MB, 64 * MB),
