@@ -183,10 +183,11 @@ fn main() -> Result<(), Box<dyn Error>> {
     load.job("load customers", Op::Insert, CUSTOMERS, CUSTOMER_ROWS, in_order, false);
     load.job("load orders", Op::Insert, ORDERS, rows, in_order, false);
     load.settle();
-    repeat("apply, 1 thread", 1, 120, |random| load.small_transactions(random));
     let is_done = AtomicBool::new(false);
     thread::scope(|scope| {
         scope.spawn(|| load.paced(&is_done));
+        // Until the hot rows have versions in several files.
+        thread::sleep(2 * PHASE);
         repeat("find hot rows as they change, 8 threads", 8, 1, |random| {
             let key = load.hot_customer(random);
             load.find(CUSTOMERS, key..key + 1);
@@ -197,6 +198,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         load.scan("scan hot rows as they change", CUSTOMERS);
         is_done.store(true, Ordering::SeqCst);
     });
+    repeat("apply, 1 thread", 1, 120, |random| load.small_transactions(random));
     repeat("snapshots, 8 threads", 8, 1, |_| drop(load.store.snapshot()));
     repeat("find 500 adjacent rows, 1 thread", 1, 500, |random| {
         let first = random.random_range(0..rows - 500);

@@ -19,6 +19,7 @@ use crate::system::{self, Account, Key};
 
 #[derive(Default)]
 pub struct Books {
+    pub staged_below: Lsn,
     pub accounts: BTreeMap<Xid, Account>,
     /// The delete markers that no large transaction answers for.
     pub markers: BTreeMap<TableId, Litter>,
@@ -70,14 +71,15 @@ impl<'a> Ledger<'a> {
         self.set_fate(xid, Fate::Open)
     }
 
-    /// Accounts for versions that are about to be staged. Without a hold they must be discarded.
-    pub fn admit(&mut self, xid: Xid, litter: BTreeMap<TableId, Litter>) -> Result<Option<Hold>, Fault> {
+    /// Accounts for versions about to be staged, all before `end`. Without a hold they must be discarded.
+    pub fn admit(&mut self, xid: Xid, end: Lsn, litter: BTreeMap<TableId, Litter>) -> Result<Option<Hold>, Fault> {
         let Some(transaction) = self.fates.open(xid) else { return Ok(None) };
         let hold = transaction.hold();
         if !transaction.writes_catalog && litter.contains_key(&TableId::CATALOG) {
             self.change_fates(|fates| fates.entry(xid).writes_catalog = true);
         }
-        let mut batch = Batch::default();
+        self.books.staged_below = self.books.staged_below.max(end);
+        let mut batch = Key::StagedBelow.set(&self.books.staged_below);
         for (table, litter) in litter {
             Key::Litter(xid, table).put(&mut batch, merge(&mut self.account(xid).litter, table, litter));
         }

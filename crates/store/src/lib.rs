@@ -35,6 +35,8 @@ mod split;
 mod store;
 mod sweeper;
 mod system;
+mod waterline;
+mod writer;
 
 pub use engine::EngineKind;
 pub use newest::{Head, Newest, Version};

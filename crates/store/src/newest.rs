@@ -39,6 +39,8 @@ pub struct Head {
 pub struct Newest {
     shared: Arc<Shared>,
     table: TableId,
+    /// Sees only the memtables, and so is to be believed only above this waterline.
+    recent: Option<(Reading, Lsn)>,
     /// Skips the files that lack a row, but must seek for each.
     lookup: Option<Reading>,
     /// Steps from row to row. With it is the key at or before which it is of no use without a seek.
@@ -49,7 +51,7 @@ pub struct Newest {
 
 impl Newest {
     pub(crate) fn new(shared: Arc<Shared>, table: TableId) -> Newest {
-        Newest { shared, table, lookup: None, walk: None, lookups_left: LOOKUPS_AT_FIRST, far_moves: 0 }
+        Newest { shared, table, recent: None, lookup: None, walk: None, lookups_left: LOOKUPS_AT_FIRST, far_moves: 0 }
     }
 
     /// Cheapest for keys that ascend and lie close together.
@@ -57,9 +59,7 @@ impl Newest {
         let target = Target::new(self.table, key, Lsn::MAX);
         if self.lookups_left > 0 {
             self.lookups_left -= 1;
-            let reading = self.lookup.get_or_insert_with(|| self.shared.read(Access::Row));
-            reading.cursor.seek(target.bytes());
-            return head(&self.shared, reading, target.prefix());
+            return self.look_up(&target);
         }
 
         let (mut reading, is_ahead) = match self.walk.take() {
@@ -77,6 +77,18 @@ impl Newest {
         let head = head(&self.shared, &mut reading, target.prefix())?;
         self.walk = Some((reading, target));
         Ok(head)
+    }
+
+    fn look_up(&mut self, target: &Target) -> Result<Head, Fault> {
+        let (recent, waterline) = self.recent.get_or_insert_with(|| self.shared.read_recent());
+        recent.cursor.seek(target.bytes());
+        let found = head(&self.shared, recent, target.prefix())?;
+        if found.committed.as_ref().is_some_and(|(_, version)| version.position > *waterline) {
+            return Ok(found);
+        }
+        let reading = self.lookup.get_or_insert_with(|| self.shared.read(Access::Row));
+        reading.cursor.seek(target.bytes());
+        head(&self.shared, reading, target.prefix())
     }
 }
 

@@ -4,7 +4,7 @@
 //! holds a page, and no memtable or file. Pages start small, for a query that wants a few rows.
 
 use freshet_types::database::Scan;
-use freshet_types::{Fault, Lsn, SqlResult};
+use freshet_types::{Fault, Lsn, Op, SqlResult};
 
 use crate::engine::Access;
 use crate::layout::{self, Span, Target};
@@ -50,6 +50,9 @@ impl RowScan {
             }
             target.move_to_row(layout::prefix_of(key));
             self.snapshot.find(&mut reading, &mut target, |version| {
+                if version.op == Op::Delete {
+                    return;
+                }
                 let (key, row) = (self.page.len(), self.page.len() + version.key().len());
                 self.page.extend_from_slice(version.key());
                 self.page.extend_from_slice(version.row);

@@ -13,6 +13,7 @@ use crate::garbage::{Collector, Sight};
 use crate::ledger::{Books, Ledger};
 use crate::readers::{Bounds, Pin, Readers};
 use crate::system::{self, Flushed, Key};
+use crate::waterline::Waterline;
 
 pub struct Shared {
     pub engine: Box<dyn Engine>,
@@ -26,6 +27,7 @@ pub struct Shared {
 pub struct Visibility {
     pub fates: ArcSwap<Fates>,
     pub readers: Readers,
+    pub waterline: Arc<Waterline>,
     flushed: Mutex<Flushed>,
     /// The last commit known to write the catalog.
     catalog_commit: AtomicU64,
@@ -70,6 +72,11 @@ impl Shared {
     pub fn read(&self, access: Access) -> Reading {
         let judge = Judge::new(self.visibility.fates.load_full());
         Reading { judge, cursor: self.engine.cursor(access) }
+    }
+
+    /// A row's cursor over the memtables, and the position above which it misses nothing.
+    pub fn read_recent(&self) -> (Reading, Lsn) {
+        (self.read(Access::RecentRow), self.visibility.waterline.level())
     }
 
     /// For an id that a reader's fates did not know: it must have begun since.

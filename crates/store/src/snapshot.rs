@@ -66,8 +66,8 @@ impl Snapshot {
         self.own.as_ref().map_or(self.pin.lsn, |own| own.before.max(self.pin.lsn))
     }
 
-    /// Walks down the target's row from the cursor, and hands over the version that shows, unless
-    /// there is none or it is a delete marker. The cursor is left within the row, or just after it.
+    /// Walks down the target's row from the cursor, and hands over the version that shows, which
+    /// may be a delete marker. The cursor is left within the row, or just after it.
     #[inline]
     pub(crate) fn find<T>(
         &self,
@@ -88,7 +88,7 @@ impl Snapshot {
             }
             let standing = judge.standing(&version);
             if is_visible(&version, standing, self.pin.lsn, self.own.as_deref()) {
-                return Ok((version.op != Op::Delete).then(|| found(&version)));
+                return Ok(Some(found(&version)));
             }
             match (standing, version.origin) {
                 (Standing::Later(xid), _) => self.shared.check_begun(xid)?,
@@ -102,9 +102,19 @@ impl Snapshot {
     }
 
     fn row(&self, table: TableId, key: &[u8]) -> Result<Option<Vec<u8>>, Fault> {
-        let (mut reading, mut target) = (self.read(Access::Row), Target::new(table, key, self.ceiling()));
-        reading.cursor.seek(target.bytes());
-        self.find(&mut reading, &mut target, |version| version.row.to_vec())
+        let mut target = Target::new(table, key, self.ceiling());
+        let mut look = |mut reading: Reading| {
+            target.move_to_position(self.ceiling());
+            reading.cursor.seek(target.bytes());
+            self.find(&mut reading, &mut target, |version| {
+                (version.position, (version.op != Op::Delete).then(|| version.row.to_vec()))
+            })
+        };
+        let (recent, waterline) = self.shared.read_recent();
+        match look(recent)? {
+            Some((position, row)) if position > waterline => Ok(row),
+            _ => Ok(look(self.read(Access::Row))?.and_then(|(_, row)| row)),
+        }
     }
 }
 

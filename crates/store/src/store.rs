@@ -1,7 +1,6 @@
 //! The store's front: opening it, writing to it, and moving its snapshot.
 
 use std::collections::BTreeMap;
-use std::mem::replace;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
@@ -10,23 +9,22 @@ use std::time::Duration;
 use bytes::Bytes;
 use freshet_log::Env;
 use freshet_types::change::positioned;
-use freshet_types::{Change, FORMAT_VERSION, Fault, Lsn, Malformed, Op, Progress, RecoveryPoint, TableId, Xid};
+use freshet_types::{Change, FORMAT_VERSION, Fault, Lsn, Op, Progress, RecoveryPoint, TableId, Xid};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 
 use crate::background::Background;
-use crate::engine::{self, Access, Batch, Engine, EngineKind, Filters, Setup};
+use crate::engine::{self, Access, Engine, EngineKind, Filters, Setup};
 use crate::fates::Fate;
 use crate::garbage::Sight;
-use crate::layout::{self, Origin, SYSTEM};
+use crate::layout::{self, Origin};
 use crate::ledger::Books;
 use crate::litter::Litter;
 use crate::shared::{Shared, Visibility};
 use crate::system::{self, Flushed, Key, Recovered};
+use crate::writer::VersionWriter;
 use crate::{Newest, Snapshot, sweeper};
 
-/// A full memtable is switched only between batches, and every writer waits for that.
-const BATCH_BYTES: usize = 256 << 10;
 const ADMISSION_POLL: Duration = Duration::from_millis(2);
 
 #[derive(Clone, Copy, Debug)]
@@ -80,16 +78,19 @@ impl Store {
     }
 
     fn recover(env: &Env, engine: Box<dyn Engine>, visibility: Arc<Visibility>) -> Result<Store, Fault> {
-        let Recovered { mark, fates, accounts, markers } =
+        let Recovered { mark, staged_below, fates, accounts, markers } =
             Recovered::read(engine.cursor(Access::Bulk(&system::span().end)))?;
         for transaction in fates.transactions.values().filter(|transaction| transaction.writes_catalog) {
             if let Fate::Committed(at) = transaction.fate {
                 visibility.note_catalog_commit(at);
             }
         }
+        // The files may hold later small transactions too, but those are written again before they show.
+        visibility.waterline.before_write(staged_below.max(mark.applied));
+        visibility.waterline.before_flush();
         visibility.fates.store(Arc::new(fates));
         visibility.publish(mark.applied);
-        let books = Mutex::new(Books { accounts, markers, ..Books::default() });
+        let books = Mutex::new(Books { staged_below, accounts, markers, ..Books::default() });
         let shared = Arc::new(Shared { engine, visibility, books });
         shared.note_flushes()?;
         Ok(Store(Arc::new(Inner {
@@ -106,7 +107,7 @@ impl Store {
     pub fn apply(&self, commits: &[(Lsn, Bytes)]) -> Result<(), Fault> {
         let shared = &self.0.shared;
         let pin = shared.visibility.readers.pin();
-        let mut writer = VersionWriter::new(&*shared.engine, commits.iter().map(|(_, changes)| changes.len()).sum());
+        let mut writer = VersionWriter::new(shared, commits.iter().map(|(_, changes)| changes.len()).sum());
         let mut markers = BTreeMap::new();
         for (start, changes) in commits {
             let at = *start + changes.len() as u64 + 1;
@@ -154,9 +155,9 @@ impl Store {
         }
         // Should the transaction end meanwhile, these keep collection behind this write.
         let _pin = shared.visibility.readers.pin();
-        let Some(_hold) = shared.ledger().admit(xid, litter)? else { return Ok(()) };
+        let Some(_hold) = shared.ledger().admit(xid, start + changes.len() as u64, litter)? else { return Ok(()) };
 
-        let mut writer = VersionWriter::new(&*shared.engine, changes.len());
+        let mut writer = VersionWriter::new(shared, changes.len());
         for change in positioned(start, changes) {
             let (position, change) = change?;
             writer.put(position, Origin::Staged(xid), &change)?;
@@ -289,37 +290,11 @@ fn open_engine(
         let visibility = visibility.clone();
         Arc::new(move || visibility.collector(Sight::Partial).into_filter())
     };
-    let setup = Setup { kind: options.engine, dir, create, memory_bytes: options.memory_bytes, filters };
+    let waterline = visibility.waterline.clone();
+    let setup = Setup { kind: options.engine, dir, create, memory_bytes: options.memory_bytes, filters, waterline };
     Ok((engine::open(env, setup)?, visibility))
 }
 
 fn note_litter(litter: &mut BTreeMap<TableId, Litter>, change: &Change, since: Lsn) {
     litter.entry(change.table).or_insert_with(|| Litter::at(change.key, since)).add(change, since);
-}
-
-/// Writes versions in batches of bounded size.
-struct VersionWriter<'a> {
-    engine: &'a dyn Engine,
-    batch: Batch,
-}
-
-impl VersionWriter<'_> {
-    fn new(engine: &dyn Engine, change_bytes: usize) -> VersionWriter<'_> {
-        VersionWriter { engine, batch: Batch::with_capacity(2 * change_bytes.min(BATCH_BYTES)) }
-    }
-
-    fn put(&mut self, position: Lsn, origin: Origin, change: &Change) -> Result<(), Fault> {
-        if change.table == SYSTEM {
-            return Err(Malformed("a change names a reserved table").into());
-        }
-        if self.batch.bytes() >= BATCH_BYTES {
-            self.engine.write(replace(&mut self.batch, Batch::with_capacity(2 * BATCH_BYTES)))?;
-        }
-        layout::put_version(&mut self.batch, position, origin, change);
-        Ok(())
-    }
-
-    fn finish(self) -> Result<(), Fault> {
-        if self.batch.is_empty() { Ok(()) } else { self.engine.write(self.batch) }
-    }
 }

@@ -32,6 +32,8 @@ pub enum Key {
     Mark,
     /// [`Retired`](crate::fates::Retired).
     Retired,
+    /// An LSN above every position that has been staged.
+    StagedBelow,
     /// The [`Litter`] of small transactions' deletes.
     Markers(TableId),
     /// Nothing.
@@ -52,6 +54,7 @@ impl Key {
             Key::Format => words(&[0]),
             Key::Mark => words(&[1]),
             Key::Retired => words(&[2]),
+            Key::StagedBelow => words(&[5]),
             Key::Markers(table) => words(&[3, table.0]),
             Key::Cut(xid, range) => words(&[TRANSACTION, xid.0.0, 0, range.start.0, range.end.0]),
             Key::Litter(xid, table) => words(&[TRANSACTION, xid.0.0, 1, table.0]),
@@ -69,6 +72,7 @@ impl Key {
             [_, 0] => Key::Format,
             [_, 1] => Key::Mark,
             [_, 2] => Key::Retired,
+            [_, 5] => Key::StagedBelow,
             [_, 3, table] => Key::Markers(TableId(table)),
             [_, TRANSACTION, xid, 0, start, end] => Key::Cut(Xid(Lsn(xid)), Lsn(start)..Lsn(end)),
             [_, TRANSACTION, xid, 1, table] => Key::Litter(Xid(Lsn(xid)), TableId(table)),
@@ -118,6 +122,7 @@ pub struct Account {
 #[derive(Default)]
 pub struct Recovered {
     pub mark: Flushed,
+    pub staged_below: Lsn,
     pub fates: Fates,
     pub accounts: BTreeMap<Xid, Account>,
     pub markers: BTreeMap<TableId, Litter>,
@@ -140,6 +145,7 @@ impl Recovered {
                 Key::Format => {}
                 Key::Mark => all.mark = value(bytes)?,
                 Key::Retired => all.fates.retired = value(bytes)?,
+                Key::StagedBelow => all.staged_below = value(bytes)?,
                 Key::Markers(table) => drop(all.markers.insert(table, value(bytes)?)),
                 Key::Cut(xid, range) => all.fates.entry(xid).cuts.insert(range),
                 Key::Litter(xid, table) => {

@@ -23,6 +23,7 @@ use freshet_log::Env;
 use freshet_types::Fault;
 
 use crate::layout::Span;
+use crate::waterline::Waterline;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum EngineKind {
@@ -43,6 +44,8 @@ pub struct Setup<'a> {
     pub create: bool,
     pub memory_bytes: u64,
     pub filters: Filters,
+    /// Told of each flush, once its memtables are full and before their file can be seen.
+    pub waterline: Arc<Waterline>,
 }
 
 pub fn open(env: &Env, setup: Setup) -> Result<Box<dyn Engine>, Fault> {
@@ -57,6 +60,8 @@ pub fn open(env: &Env, setup: Setup) -> Result<Box<dyn Engine>, Fault> {
 pub enum Access<'a> {
     /// Each seek is to a version key, and the cursor ends with that row. Files without it are skipped.
     Row,
+    /// The same, in the memtables only.
+    RecentRow,
     /// The cursor ends before this key.
     Until(&'a [u8]),
     /// The same, but over so much that it should not push other blocks out of the cache.
@@ -105,7 +110,7 @@ pub trait Cursor: Send {
     /// Moves to the first entry at or after `key`.
     fn seek(&mut self, key: &[u8]);
 
-    /// Not for [`Access::Row`].
+    /// Not for a row's cursor.
     fn seek_last(&mut self);
 
     /// The cursor must be at an entry.

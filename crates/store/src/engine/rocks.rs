@@ -8,6 +8,7 @@ use freshet_types::Fault;
 use rust_rocksdb::checkpoint::Checkpoint;
 use rust_rocksdb::compaction_filter::{CompactionFilter, Decision};
 use rust_rocksdb::compaction_filter_factory::{CompactionFilterContext, CompactionFilterFactory};
+use rust_rocksdb::event_listener::{EventListener, FlushJobInfo};
 use rust_rocksdb::{
     BottommostLevelCompaction, CompactOptions, DB, DBRawIterator, FlushOptions, Range, ReadOptions, ReadTier,
     SizeApproximationOptions, WriteBatch, WriteOptions,
@@ -16,6 +17,7 @@ use rust_rocksdb::{
 use super::tuning::{BULK_LIMITS, Budget, give_way};
 use super::{Access, Batch, Cursor, Engine, Entry, Filter, Filters, Setup, Usage};
 use crate::layout::Span;
+use crate::waterline::Waterline;
 
 /// The most that RocksDB adds to each key and value in a batch.
 const WRITE_OVERHEAD_BYTES: usize = 12;
@@ -36,6 +38,7 @@ impl Rocks {
         let mut options = budget.writing();
         options.create_if_missing(setup.create);
         options.set_compaction_filter_factory(Factory(setup.filters));
+        options.add_event_listener(Flushes(setup.waterline));
         let mut unlogged = WriteOptions::default();
         unlogged.disable_wal(true);
         unlogged.set_memtable_insert_hint_per_batch(true);
@@ -144,6 +147,10 @@ fn cursor(db: Arc<DB>, access: Access) -> Box<dyn Cursor> {
     let mut options = ReadOptions::default();
     match access {
         Access::Row => options.set_prefix_same_as_start(true),
+        Access::RecentRow => {
+            options.set_prefix_same_as_start(true);
+            options.set_read_tier(ReadTier::Memtable);
+        }
         Access::Until(end) | Access::Bulk(end) => {
             options.set_total_order_seek(true);
             options.set_iterate_upper_bound(end);
@@ -172,6 +179,14 @@ impl Cursor for RocksCursor {
             None => iterator.status().map(|()| None).map_err(failed),
             entry => Ok(entry),
         }
+    }
+}
+
+struct Flushes(Arc<Waterline>);
+
+impl EventListener for Flushes {
+    fn on_flush_begin(&self, _: &FlushJobInfo) {
+        self.0.before_flush();
     }
 }
 

@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 
 use super::{Access, Batch, Cursor, Engine, Entry, Filters, Setup, Usage};
 use crate::layout::{self, Span};
+use crate::waterline::Waterline;
 
 const MANIFEST: &str = "MANIFEST";
 const RUNS_MAX: usize = 4;
@@ -30,6 +31,7 @@ pub struct Simulated {
     env: Env,
     dir: PathBuf,
     filters: Filters,
+    waterline: Arc<Waterline>,
     tree: Mutex<Tree>,
 }
 
@@ -40,19 +42,21 @@ struct Tree {
     runs: Vec<(u64, Arc<Run>)>,
     /// What cursors see: the memtable and the runs, merged.
     live: OrdMap<Bytes, Bytes>,
+    /// The part of that which is in the memtable.
+    recent: OrdMap<Bytes, Bytes>,
 }
 
 impl Tree {
-    fn show(&mut self, key: &Bytes, value: &Option<Bytes>) {
-        match value {
-            Some(value) => self.live.insert(key.clone(), value.clone()),
-            None => self.live.remove(key),
-        };
-    }
-
     fn next_number(&self) -> u64 {
         self.runs.iter().map(|(number, _)| number + 1).max().unwrap_or(0)
     }
+}
+
+fn show(entries: &mut OrdMap<Bytes, Bytes>, key: &Bytes, value: &Option<Bytes>) {
+    match value {
+        Some(value) => entries.insert(key.clone(), value.clone()),
+        None => entries.remove(key),
+    };
 }
 
 fn run_path(dir: &Path, number: u64) -> PathBuf {
@@ -74,10 +78,16 @@ impl Simulated {
         for number in control::read::<Vec<u64>>(env, &manifest)?.ok_or_else(|| missing(&manifest))? {
             let path = run_path(setup.dir, number);
             let run: Run = control::read(env, &path)?.ok_or_else(|| missing(&path))?;
-            run.iter().for_each(|(key, value)| tree.show(key, value));
+            run.iter().for_each(|(key, value)| show(&mut tree.live, key, value));
             tree.runs.push((number, Arc::new(run)));
         }
-        Ok(Simulated { env: env.clone(), dir: setup.dir.to_owned(), filters: setup.filters, tree: Mutex::new(tree) })
+        Ok(Simulated {
+            env: env.clone(),
+            dir: setup.dir.to_owned(),
+            filters: setup.filters,
+            waterline: setup.waterline,
+            tree: Mutex::new(tree),
+        })
     }
 
     fn below(&self, bound: u64) -> u64 {
@@ -105,9 +115,11 @@ impl Simulated {
         if tree.memtable.is_empty() {
             return Ok(());
         }
+        self.waterline.before_flush();
         let top = tree.runs.len();
         self.install(tree, top..top, tree.memtable.clone())?;
         tree.memtable.clear();
+        tree.recent.clear();
         if tree.runs.len() > RUNS_MAX { self.merge_any_two(tree) } else { Ok(()) }
     }
 
@@ -133,7 +145,7 @@ impl Simulated {
         }
         let above = &tree.runs[inputs.end..];
         dropped.retain(|key| !tree.memtable.contains_key(key) && above.iter().all(|(_, run)| !run.contains_key(key)));
-        dropped.iter().for_each(|key| tree.show(key, &None));
+        dropped.iter().for_each(|key| show(&mut tree.live, key, &None));
         self.install(tree, inputs, merged)
     }
 }
@@ -143,7 +155,8 @@ impl Engine for Simulated {
         let mut tree = self.tree.lock();
         for (key, value) in batch.sorted() {
             let (key, value) = (Bytes::copy_from_slice(key), value.map(Bytes::copy_from_slice));
-            tree.show(&key, &value);
+            show(&mut tree.live, &key, &value);
+            show(&mut tree.recent, &key, &value);
             tree.memtable.insert(key, value);
         }
         match self.below(WRITES_PER_FLUSH) {
@@ -160,7 +173,9 @@ impl Engine for Simulated {
     }
 
     fn cursor(&self, access: Access) -> Box<dyn Cursor> {
-        Box::new(MapCursor::new(self.tree.lock().live.clone(), access))
+        let tree = self.tree.lock();
+        let entries = if matches!(access, Access::RecentRow) { &tree.recent } else { &tree.live };
+        Box::new(MapCursor::new(entries.clone(), access))
     }
 
     fn get_flushed(&self, key: &[u8]) -> Result<Option<Vec<u8>>, Fault> {
@@ -222,7 +237,7 @@ struct MapCursor {
 impl MapCursor {
     fn new(live: OrdMap<Bytes, Bytes>, access: Access) -> MapCursor {
         let end = match access {
-            Access::Row => None,
+            Access::Row | Access::RecentRow => None,
             Access::Until(end) | Access::Bulk(end) => Some(end.to_vec()),
         };
         MapCursor { live, end, here: None }

@@ -22,7 +22,11 @@ impl Rig {
         let dir = self.root.join(name);
         self.env.disk.create_dir(&dir).unwrap();
         let filters: Filters = Arc::new(|| Box::new(|_, value| value != b"garbage"));
-        open(&self.env, Setup { kind: self.kind, dir: &dir, create, memory_bytes: 8 << 20, filters }).unwrap()
+        open(
+            &self.env,
+            Setup { kind: self.kind, dir: &dir, create, memory_bytes: 8 << 20, filters, waterline: Arc::default() },
+        )
+        .unwrap()
     }
 }
 
@@ -72,6 +76,7 @@ fn cursors_merge_files_and_memtable_and_keep_to_their_bounds() {
         assert_eq!(values(&*engine), ["a-new", "a-old", "c", "d"]);
         assert_eq!(values_from(engine.cursor(Access::Row), &key(1, 99)), ["a-new", "a-old"]);
         assert_eq!(values_from(engine.cursor(Access::Row), &key(1, 8)), ["a-old"]);
+        assert_eq!(values_from(engine.cursor(Access::RecentRow), &key(1, 99)), ["a-new"]);
         assert!(values_from(engine.cursor(Access::Row), &key(2, 99)).is_empty());
 
         let mut bounded = engine.cursor(Access::Bulk(&key(4, 99)));

@@ -126,3 +126,25 @@ fn parts_cover_their_range_and_are_of_like_size_however_the_keys_cluster() {
         part_sizes(&history, &KeyRange { start: key(2_000), end: Some(key((1 << 60) + 30_000)) });
     });
 }
+
+#[test]
+fn an_older_version_written_late_does_not_hide_a_newer_one_in_the_files() {
+    for restarts in [false, true] {
+        on_both_engines(async |rig| {
+            let mut history = History::new(rig.create());
+            let job = history.begin();
+            history.publish();
+            let older = insert(0..1, "older");
+            let start = history.reserve(older.len() + 1);
+            history.stage(job, update(0..1, "newer"));
+            history.store.flush().unwrap();
+            if restarts {
+                history.store = rig.crash(history.store);
+            }
+            history.store.apply(&[(start, older.into())]).unwrap();
+            assert_eq!(history.store.newest(ORDERS).find(&key(0)).unwrap().open.unwrap().0, job);
+            history.commit(job);
+            assert_eq!(history.store.snapshot().get(ORDERS, &key(0)).unwrap().unwrap(), b"newer");
+        });
+    }
+}
