@@ -44,6 +44,12 @@ fn floats_change_to_an_exponent_where_postgresql_does() {
 }
 
 #[test]
+fn floats_avoid_digits_that_are_halfway_and_break_ties_to_even() {
+    reads(Type::Float8, &[("1e23", "9.999999999999999e+22"), ("1e22", "1e+22")]);
+    reads(Type::Float4, &[("4.15e9", "4.1500001e+09"), ("262144.125", "262144.12")]);
+}
+
+#[test]
 fn numerics_keep_their_scale_and_never_lose_a_digit_in_silence() {
     reads(NUMERIC, &[("1.50", "1.50"), ("-.05", "-0.05"), ("1.5e3", "1500"), ("15e-3", "0.015"), ("-0.0", "0.0")]);
     reads(NUMERIC, &[("1e38", "22003"), ("1e-39", "22003"), (".", "22P02"), ("1e", "22P02"), ("NaN", "0A000")]);
