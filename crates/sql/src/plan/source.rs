@@ -72,7 +72,9 @@ fn is_named(name: &ObjectName, function: &str) -> bool {
 }
 
 /// The function, its arguments and the item's alias.
-fn plain_call(item: &SelectItem) -> Option<(&ObjectName, &[FunctionArg], Option<Cow<'_, str>>)> {
+type Call<'a> = (&'a ObjectName, &'a [FunctionArg], Option<Cow<'a, str>>);
+
+fn plain_call(item: &SelectItem) -> Option<Call<'_>> {
     let (call, alias) = match item {
         SelectItem::UnnamedExpr(ast::Expr::Function(call)) => (call, None),
         SelectItem::ExprWithAlias { expr: ast::Expr::Function(call), alias } => (call, Some(identifier(alias))),

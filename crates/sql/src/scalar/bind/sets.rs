@@ -38,7 +38,7 @@ impl Binder<'_> {
         let value_nodes = self.nodes - before;
         let mut members = list.iter().map(|member| self.bind(member)).collect::<SqlResult<Vec<_>>>()?;
         // PostgreSQL makes an array of several constants, in the type that they and the value have in common.
-        let mut known = [&value].into_iter().chain(&members).filter_map(|member| member.ty);
+        let mut known = std::iter::once(&value).chain(&members).filter_map(|member| member.ty);
         if let Some(ty) = known.next().and_then(|first| known.try_fold(first, common)).map(unbounded)
             && members.len() > 1
             && members.iter().all(|member| member.expr.is_fixed())
