@@ -12,6 +12,9 @@ use super::files::{Contents, Folder, Node};
 use super::machine::Life;
 use crate::env::{Disk, File};
 
+/// What a sync that was made to fail says.
+pub const FAILED_SYNC: &str = "the disk failed to write";
+
 pub struct Drive {
     pub root: Node,
     pub capacity_bytes: Option<u64>,
@@ -205,7 +208,7 @@ impl File for OpenFile {
         self.change(|drive, contents| {
             if take(&mut drive.fail_next_sync) {
                 contents.lock().fail_sync();
-                return Err(io::Error::other("the disk failed to write"));
+                return Err(io::Error::other(FAILED_SYNC));
             }
             contents.lock().sync();
             Ok(())

@@ -100,6 +100,12 @@ impl Machine {
         self.doom(disk_writes, Crash::Kill);
     }
 
+    /// Calls off any crash or failed sync that has been ordered and has not happened yet.
+    pub fn reprieve(&self) {
+        self.0.process.lock().doom = None;
+        self.0.drive.lock().fail_next_sync = false;
+    }
+
     /// How many calls have changed or synced the disk, in all lives.
     pub fn disk_writes(&self) -> u64 {
         self.0.process.lock().disk_writes

@@ -20,6 +20,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dice::Dice;
+pub use disk::FAILED_SYNC;
 use fabric::Fabric;
 pub use files::DiskImage;
 pub use machine::Machine;

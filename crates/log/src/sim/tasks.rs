@@ -9,6 +9,7 @@ use std::time::Duration;
 use freshet_types::Fault;
 use futures::future::BoxFuture;
 use tokio::time::sleep;
+use tracing::{Instrument, info_span};
 
 use super::machine::Life;
 use crate::env::{Priority, Tasks};
@@ -19,15 +20,16 @@ const DELAY_CHANCE: f64 = 1.0 / 32.0;
 impl Tasks for Life {
     fn start(&self, _name: &str, priority: Priority, work: BoxFuture<'static, ()>) {
         if self.check().is_ok() {
+            let span = info_span!(parent: None, "on", host = %self.machine.host());
             let tasks = &mut self.machine.0.process.lock().tasks;
             while tasks.try_join_next().is_some() {}
-            tasks.spawn_on(self.clone().schedule(priority, work), &self.commons().runtime);
+            tasks.spawn_on(self.clone().schedule(priority, work).instrument(span), &self.commons().runtime);
         }
     }
 
     fn halt(&self, fault: Fault) {
         if self.check().is_ok() {
-            tracing::error!(host = self.machine.host(), "halting: {fault}");
+            tracing::error!("halting: {fault}");
             self.machine.0.process.lock().halted = Some(fault.to_string());
             self.machine.kill();
         }
