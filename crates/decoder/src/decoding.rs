@@ -8,6 +8,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use freshet_log::Env;
 use freshet_log::env::Task;
@@ -56,6 +57,8 @@ pub(crate) struct Decoding {
     /// The end of what has been read.
     position: Lsn,
     buffer: ReorderBuffer,
+    /// The buffer's size, for the node's status.
+    buffered_bytes: Arc<AtomicU64>,
     sealers: Sealers,
     /// Every record before this is in the stream, or in the sealers' queues.
     handed_over: Arc<Mutex<Lsn>>,
@@ -63,8 +66,16 @@ pub(crate) struct Decoding {
 }
 
 impl Decoding {
-    pub fn start(env: &Env, options: &DecoderOptions, stream: Stream, resume: Lsn) -> Decoding {
-        let share = (options.memory_bytes.saturating_sub(OVERHEAD_BYTES) / 3).max(QUEUE_BYTES_MIN);
+    pub fn start(
+        env: &Env,
+        options: &DecoderOptions,
+        stream: Stream,
+        resume: Lsn,
+        buffered_bytes: Arc<AtomicU64>,
+    ) -> Decoding {
+        let share = (options.memory_bytes.saturating_sub(OVERHEAD_BYTES) / 3)
+            .max(QUEUE_BYTES_MIN)
+            .min(options.memory_bytes / 3);
         let limits = Limits { budget_bytes: share, chunk_bytes: options.chunk_bytes, chunk_age: options.chunk_age };
         let (sealers, mut tasks) = Sealers::start(env, &stream, share);
         let handed_over = Arc::new(Mutex::new(resume));
@@ -76,7 +87,15 @@ impl Decoding {
                 Marks { needed: Lsn::MAX, resume: unsealed.oldest().map_or(handed_over, |it| it.min(handed_over)) }
             }
         }));
-        Decoding { stream, position: resume, buffer: ReorderBuffer::new(limits), sealers, handed_over, tasks }
+        Decoding {
+            stream,
+            position: resume,
+            buffer: ReorderBuffer::new(limits),
+            buffered_bytes,
+            sealers,
+            handed_over,
+            tasks,
+        }
     }
 
     pub async fn stop(self) {
@@ -167,6 +186,7 @@ impl Decoding {
         for evicted in self.buffer.poll_evicted(now) {
             self.sealers.seal(evicted).await?;
         }
+        self.buffered_bytes.store(self.buffer.memory_bytes(), Relaxed);
         Ok(())
     }
 }

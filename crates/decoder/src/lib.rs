@@ -17,6 +17,7 @@ mod sealers;
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -71,6 +72,8 @@ struct Node {
     /// Outlives a refill, so that a decoder never changes database by itself.
     database: Mutex<Option<DatabaseId>>,
     stream: Mutex<Option<Stream>>,
+    buffered_bytes: Arc<AtomicU64>,
+    refills: AtomicU64,
     trouble: Trouble,
     stopping: CancellationToken,
 }
@@ -82,6 +85,8 @@ impl Decoder {
             options,
             database: Mutex::default(),
             stream: Mutex::default(),
+            buffered_bytes: Arc::default(),
+            refills: AtomicU64::new(0),
             trouble: Trouble::default(),
             stopping: CancellationToken::new(),
         });
@@ -99,6 +104,8 @@ impl Decoder {
         status.ready = status.cause.is_none();
         status.upstream = Some(options.source.clone());
         status.memory.budget_bytes = options.memory_bytes;
+        status.memory.buffered_bytes = self.node.buffered_bytes.load(Relaxed);
+        status.totals.refills = self.node.refills.load(Relaxed);
         status
     }
 
@@ -125,6 +132,7 @@ impl Node {
                 }
             };
             self.trouble.report(format!("refilling from the primary, because {reason}"));
+            self.refills.fetch_add(1, Relaxed);
             Stream::destroy(&self.env, &dir)?;
             self.unless_stopping(tokio::time::sleep(RETRY_PAUSE)).await?;
         }
@@ -140,7 +148,8 @@ impl Node {
         *self.database.lock() = Some(stream.database());
         *self.stream.lock() = Some(stream.clone());
 
-        let mut decoding = Decoding::start(&self.env, &self.options, stream.clone(), resume);
+        let mut decoding =
+            Decoding::start(&self.env, &self.options, stream.clone(), resume, self.buffered_bytes.clone());
         let following = async {
             loop {
                 match decoding.follow(&self.env, &self.options.source, &self.trouble).await {

@@ -102,6 +102,10 @@ impl ReorderBuffer {
         std::mem::take(&mut self.due)
     }
 
+    pub fn memory_bytes(&self) -> u64 {
+        self.memory_bytes
+    }
+
     /// The position of the oldest record that is only here.
     pub fn oldest(&self) -> Option<Lsn> {
         self.arrivals.first().map(|&(first, _)| first)

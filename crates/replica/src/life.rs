@@ -30,6 +30,7 @@ pub(crate) async fn run(node: Arc<Node>) -> Result<(), Fault> {
         let mut attempt = Attempt { node: node.clone(), tasks: Vec::new() };
         let ended = node.stopping.run_until_cancelled(attempt.run(start)).await;
         let (ended, store) = attempt.end(ended.unwrap_or(Fault::Stopping.into())).await;
+        let is_refill = !matches!(ended, Broken::Peer(_));
         let reason;
         (start, reason) = match ended {
             Broken::Peer(why) => (Start::Seed, format!("the seed was interrupted: {why}")),
@@ -48,6 +49,7 @@ pub(crate) async fn run(node: Arc<Node>) -> Result<(), Fault> {
             Broken::Local(Fault::Stopping) => return store.map_or(Ok(()), |store| store.flush()),
             Broken::Local(fault) => return Err(fault),
         };
+        node.activity.lock().refills += u64::from(is_refill);
         node.trouble.report(reason);
         tokio::time::sleep(node.env.jittered(RETRY_PAUSE)).await;
     }

@@ -47,6 +47,7 @@ pub(crate) struct Activity {
     pub upstream: Option<String>,
     pub seed: Option<SeedStatus>,
     pub seeds: u64,
+    pub refills: u64,
     /// The last that was applied.
     pub heartbeat: Option<Timestamp>,
     /// The commit that the applier is waiting at, and where its spool ends.
@@ -97,6 +98,7 @@ impl Node {
         status.cause = self.trouble.latest().filter(|_| activity.seed.is_none()).or(delay);
         (status.role, status.ready, status.position) = (Role::Replica, is_ready, applied);
         (status.upstream, status.seed, status.totals.seeds) = (activity.upstream, activity.seed, activity.seeds);
+        status.totals.refills = activity.refills;
         status.memory.budget_bytes = self.options.memory_bytes;
         status.disk.store_bytes = store_status.disk_bytes;
         status

@@ -20,7 +20,7 @@ pub(crate) const HOPS_MAX: u8 = 8;
 /// Rounds in which nobody served us and somebody said we were too far behind, before we believe it.
 /// Another upstream, which could serve us, may be restarting.
 const ROUNDS_BEFORE_SEED: u32 = 5;
-/// However small `--retain` is, this much may wait to be applied.
+/// However small `--retain` is, this much may wait to be applied, unless the whole node is smaller still.
 const BACKLOG_BYTES_MIN: u64 = 64 << 20;
 
 /// Follows for ever, unless the replica needs a new seed: that is reported as [`Fault::Refused`].
@@ -70,7 +70,7 @@ pub(crate) async fn ask_position(node: &Node, database: DatabaseId, hops: u8) ->
 
 impl Node {
     fn backlog_bytes_max(&self) -> u64 {
-        self.options.retain_bytes.max(BACKLOG_BYTES_MIN)
+        self.options.retain_bytes.max(BACKLOG_BYTES_MIN.min(self.options.memory_bytes))
     }
 }
 

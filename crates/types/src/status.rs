@@ -60,6 +60,8 @@ pub struct MemoryStatus {
     pub budget_bytes: u64,
     pub resident_bytes: u64,
     pub peak_bytes: u64,
+    /// Open transactions' changes in a decoder's reorder buffer.
+    pub buffered_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -99,4 +101,6 @@ pub struct Totals {
     pub received_bytes: u64,
     pub sent_bytes: u64,
     pub seeds: u64,
+    /// Times that the stream was thrown away, to be fetched again.
+    pub refills: u64,
 }

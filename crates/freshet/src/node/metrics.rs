@@ -37,6 +37,7 @@ pub fn encode(status: &NodeStatus) -> String {
         ("received_bytes", "Bytes from the upstream", totals.received_bytes),
         ("sent_bytes", "Bytes to followers", totals.sent_bytes),
         ("seeds", "Times that the node has filled itself from a checkpoint", totals.seeds),
+        ("refills", "Times that the node has thrown its stream away, to fetch it again", totals.refills),
     ];
 
     let role = ("role".into(), status.role.to_string().into());

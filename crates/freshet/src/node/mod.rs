@@ -85,7 +85,8 @@ impl<R: Send + Sync + 'static> Node<R> {
         http::serve(listener, move || {
             let idle = || NodeStatus { role, cause: Some("starting or stopping".into()), ..NodeStatus::default() };
             let status = running.read().expect("a panic aborts").as_ref().map_or_else(idle, status);
-            NodeStatus { memory: MemoryStatus { budget_bytes: budget.as_u64(), ..process::memory() }, ..status }
+            let (budget_bytes, buffered_bytes) = (budget.as_u64(), status.memory.buffered_bytes);
+            NodeStatus { memory: MemoryStatus { budget_bytes, buffered_bytes, ..process::memory() }, ..status }
         })?;
         Ok(node)
     }
