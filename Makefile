@@ -1,7 +1,7 @@
 # One profile and one set of features for everything, so that RocksDB and DataFusion are built once.
 CARGO_FLAGS := --release --workspace --locked
 
-.PHONY: build test demo
+.PHONY: build test simulate demo
 
 ## Leaves the binary at target/release/freshet.
 build:
@@ -18,3 +18,8 @@ test:
 ## A cluster on this machine, a night of load in about a minute, and a verdict.
 demo: build
 	@target/release/freshet demo
+
+## Whole clusters under faults, one for each seed: make simulate SEEDS=0..100000
+SEEDS ?= 0..10000
+simulate: build
+	target/release/freshet-sim --seeds $(SEEDS)

@@ -1,0 +1,72 @@
+//! Promise 3. Every commit acknowledged as durable reaches every replica, once it is reachable,
+//! exactly once. So it survives the primary's crashes; and once the faults are over, every node moves
+//! on, and ends with the history's last state.
+
+use freshet_primary::Primary;
+use freshet_types::Lsn;
+use freshet_types::database::{Database, Isolation};
+
+use super::{Verdict, ensure, violation};
+use crate::Event;
+use crate::cluster::Cluster;
+use crate::history::Commit;
+use crate::node::Node;
+use crate::scene::Scene;
+use crate::state::{Stamp, State};
+use crate::statements::RECEIPTS;
+
+/// Learns from the receipts which commits a primary that has just started still has.
+pub async fn settle_doubts(scene: &Scene, primary: &Primary) -> Verdict {
+    let read = async { State::read(&*primary.begin(Isolation::ReadCommitted)?.view(Lsn::ZERO).await?) };
+    let recovered = read.await.map_err(|error| violation!("the primary cannot be read after its start: {error}"))?;
+    let has_receipt = |commit: &Commit| {
+        let receipt = recovered.get(RECEIPTS, &[commit.client]).and_then(|row| Stamp::of(row));
+        receipt.is_some_and(|receipt| receipt.transaction >= commit.transaction)
+    };
+    let (mut history, shown) = (scene.history.lock(), scene.floors.lock().highest());
+    let (kept, lost) = history.commits().split_at(history.commits().iter().take_while(|it| has_receipt(it)).count());
+    for Commit { at, acknowledged, .. } in lost {
+        ensure!(acknowledged.is_none(), "the primary has lost the commit at {at}, which it had acknowledged");
+        ensure!(*at > shown, "the primary has lost the commit at {at}, which a reader had seen");
+        scene.count(Event::DoubtfulCommitLost);
+    }
+    let found: Vec<_> = kept.iter().filter(|commit| commit.acknowledged.is_none()).map(|it| it.transaction).collect();
+    let kept = kept.len();
+    history.truncate(kept);
+    for transaction in found {
+        history.acknowledge(transaction, scene.now());
+        scene.count(Event::DoubtfulCommitKept);
+    }
+    let difference = recovered.difference(history.state_at(Lsn::MAX));
+    difference.map_or(Ok(()), |difference| Err(violation!("after the primary's recovery, {difference}")))
+}
+
+pub fn is_ready(node: &Node) -> Verdict {
+    has_passed(node, Lsn::ZERO)
+}
+
+pub fn has_passed(node: &Node, target: Lsn) -> Verdict {
+    let host = &node.plan.host;
+    let status = node.status().filter(|_| node.machine.is_up()).ok_or_else(|| violation!("{host} is not running"))?;
+    let (position, cause) = (status.position, status.cause.unwrap_or_default());
+    ensure!(status.ready, "{host} is still not ready, at {position}: {cause}");
+    ensure!(position > target, "{host} is still at {position}, and not past {target}: {cause}");
+    Ok(())
+}
+
+pub fn has_served_its_clients(node: &Node) -> Verdict {
+    ensure!(!node.has_clients(), "a client of {} is still waiting", node.plan.host);
+    Ok(())
+}
+
+/// Every read is compared with the history, so a read past the last commit finds the last state.
+pub async fn check_all_equal(cluster: &mut Cluster) -> Verdict {
+    let last = cluster.scene.history.lock().commits().last().map_or(Lsn::ZERO, |commit| commit.at);
+    cluster.demand(|_, node| has_passed(node, last)).await?;
+    let readers = cluster.nodes.iter().filter_map(Node::reader).collect::<Vec<_>>();
+    for reader in readers {
+        let view = reader.read().await?;
+        ensure!(view.is_some_and(|view| view.lsn() >= last), "{} does not show the commit at {last}", reader.host);
+    }
+    Ok(())
+}

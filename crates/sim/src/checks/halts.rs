@@ -1,0 +1,30 @@
+//! A node may halt when its disk fails a sync or is full. Nothing else may stop it, make it panic or
+//! make it fail a query: not a lost peer, not a crash, and not damage to what it can fetch again.
+
+use std::io::ErrorKind;
+
+use freshet_log::sim::{FAILED_SYNC, Machine};
+use freshet_types::SqlError;
+
+use super::{Verdict, Violation, violation};
+use crate::Event;
+use crate::scene::Scene;
+
+/// For a machine that has been found down.
+pub fn check(scene: &Scene, machine: &Machine) -> Verdict {
+    match machine.halted() {
+        None => {}
+        Some(why) if why.contains(FAILED_SYNC) => scene.count(Event::HaltOnFailedSync),
+        Some(why) if why.contains(&ErrorKind::StorageFull.to_string()) => scene.count(Event::HaltOnFullDisk),
+        Some(why) => return Err(violation!("{} halted: {why}", machine.host())),
+    }
+    Ok(())
+}
+
+pub fn refused(host: &str, error: &SqlError) -> Verdict {
+    Err(violation!("a statement failed on {host}: {error}"))
+}
+
+pub fn panicked() -> Violation {
+    violation!("a task panicked")
+}

@@ -1,0 +1,54 @@
+//! One check for each promise, and two for what goes without saying.
+//!
+//! | Check | Holds that |
+//! |---|---|
+//! | [`atomicity`] | 1. only committed changes are shown, and each transaction whole or not at all |
+//! | [`prefix`] | 2. what is shown is the state after some prefix of the commits |
+//! | [`delivery`] | 3. an acknowledged commit reaches every replica, exactly once |
+//! | [`freshness`] | 4. when healthy it does so promptly, whatever else is open |
+//! | [`budgets`] | 5. memory and disk stay within bounds |
+//! | [`monotonic`] | 6. no node goes back in time |
+//! | [`halts`] | no node halts, panics or fails a query, unless its disk has failed |
+//! | [`refetch`] | no node throws away what it could have gone on from |
+
+pub mod atomicity;
+pub mod budgets;
+pub mod delivery;
+pub mod freshness;
+pub mod halts;
+pub mod monotonic;
+pub mod prefix;
+pub mod refetch;
+
+use std::fmt;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Violation {
+    pub check: &'static str,
+    pub detail: String,
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}: {}", self.check, self.detail)
+    }
+}
+
+pub type Verdict<T = ()> = Result<T, Violation>;
+
+/// A violation of the check whose file this is used in.
+macro_rules! violation {
+    ($($detail:tt)*) => {
+        $crate::Violation { check: module_path!().rsplit("::").next().unwrap_or_default(), detail: format!($($detail)*) }
+    };
+}
+
+macro_rules! ensure {
+    ($holds:expr, $($detail:tt)*) => {
+        if !$holds {
+            return Err($crate::checks::violation!($($detail)*));
+        }
+    };
+}
+
+use {ensure, violation};

@@ -1,0 +1,61 @@
+//! Promise 2. What a node shows is the primary's state after some prefix of its commits, in commit
+//! order. A view names its position, so it is held to that very prefix.
+
+use freshet_types::Lsn;
+use freshet_types::database::View;
+
+use super::{Verdict, ensure, violation};
+use crate::history::History;
+use crate::scene::Scene;
+use crate::state::{State, Write, describe};
+use crate::statements::TABLES;
+
+pub fn check(history: &History, host: &str, lsn: Lsn, shown: &State) -> Verdict {
+    shown
+        .difference(history.state_at(lsn))
+        .map_or(Ok(()), |difference| Err(violation!("on {host} at {lsn}, {difference}")))
+}
+
+/// A transaction sees its own writes on top of such a prefix.
+pub fn check_own(history: &History, lsn: Lsn, writes: &[Write], shown: &State) -> Verdict {
+    let mut expected = history.state_at(lsn).clone();
+    writes.iter().for_each(|write| expected.apply(write));
+    shown.difference(&expected).map_or(Ok(()), |difference| Err(violation!("for a writer at {lsn}, {difference}")))
+}
+
+/// Finding a table by name and a row by key agrees with listing them.
+pub fn check_lookups(scene: &Scene, host: &str, view: &dyn View, shown: &State) -> Verdict {
+    let (name, key, lsn) = (scene.pick(&TABLES), [scene.below(16) as u8], view.lsn());
+    ensure!(
+        view.table(name) == Ok(shown.table(name).cloned()),
+        "on {host} at {lsn}, {name} is not found as it is listed"
+    );
+    if let Some(table) = shown.table(name) {
+        let listed = shown.get(name, &key).map(|row| row.to_vec());
+        ensure!(
+            view.get(table.id, &key) == Ok(listed),
+            "on {host} at {lsn}, {name}{key:?} is not found as it is listed"
+        );
+    }
+    Ok(())
+}
+
+/// The state after a new commit. Commit order must explain what its writer found in each row that
+/// it changed, or an update has been lost.
+pub fn next_state(history: &History, at: Lsn, writes: &[Write]) -> Verdict<State> {
+    ensure!(history.commits().last().is_none_or(|last| last.at < at), "the commit at {at} is out of order");
+    let mut state = history.state_at(Lsn::MAX).clone();
+    for write in writes {
+        if let Write::Row { table, key, before, .. } = write {
+            let (found, due) = (before.as_ref(), state.get(table, key));
+            ensure!(
+                found == due,
+                "the commit at {at} found {} in {table}[{key:x}], and not {}",
+                describe(found),
+                describe(due)
+            );
+        }
+        state.apply(write);
+    }
+    Ok(state)
+}

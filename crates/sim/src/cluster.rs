@@ -1,0 +1,71 @@
+//! The nodes of one run, and the passing of time.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::sleep;
+
+use crate::checks::{Verdict, refetch};
+use crate::node::Node;
+use crate::scene::Scene;
+
+const TICK_MAX: Duration = Duration::from_millis(150);
+/// How long a cluster with no faults left may take over anything that is asked of it.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+pub struct Cluster {
+    pub scene: Arc<Scene>,
+    pub nodes: Vec<Node>,
+    /// Some disk has been emptied, swapped or damaged.
+    pub has_lost_data: bool,
+}
+
+impl Cluster {
+    pub fn new(scene: &Arc<Scene>) -> Cluster {
+        let nodes = scene.plan.nodes.iter().map(|plan| Node::new(scene, plan.clone())).collect();
+        let cluster = Cluster { scene: scene.clone(), nodes, has_lost_data: false };
+        for (a, b) in cluster.links() {
+            cluster.mend(&a, &b);
+        }
+        cluster
+    }
+
+    /// The pairs of hosts that may talk to each other.
+    pub fn links(&self) -> Vec<(String, String)> {
+        let nodes = self.scene.plan.nodes.iter();
+        nodes.flat_map(|node| node.upstreams.iter().map(|upstream| (node.host.clone(), upstream.clone()))).collect()
+    }
+
+    /// Makes a link healthy.
+    pub fn mend(&self, a: &str, b: &str) {
+        let Scene { world, plan, .. } = &*self.scene;
+        world.heal(a, b);
+        world.cap(a, b, None);
+        world.delay(a, b, self.scene.up_to(plan.distance));
+    }
+
+    pub fn is_storm(&self) -> bool {
+        self.scene.now() < self.scene.plan.storm
+    }
+
+    /// Lets a moment pass.
+    pub async fn tick(&mut self) -> Verdict {
+        let is_storm = self.is_storm();
+        self.nodes.iter_mut().try_for_each(|node| node.tend(is_storm))?;
+        refetch::check(self)?;
+        sleep(self.scene.up_to(TICK_MAX)).await;
+        self.scene.verdict()
+    }
+
+    /// Waits until every node meets the demand at once. If that never happens, says what was lacking.
+    pub async fn demand(&mut self, demand: impl Fn(&Scene, &Node) -> Verdict) -> Verdict {
+        let deadline = self.scene.now() + PATIENCE;
+        loop {
+            self.tick().await?;
+            let verdict = self.nodes.iter().try_for_each(|node| demand(&self.scene, node));
+            if verdict.is_ok() || self.scene.now() > deadline {
+                return verdict;
+            }
+        }
+    }
+}

@@ -1,0 +1,214 @@
+//! Deals the faults. They overlap freely, and each is undone in its own time or when the storm ends.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::time::Duration;
+
+use freshet_log::sim::{DiskImage, Machine};
+use freshet_types::status::Role;
+use tracing::info;
+
+use crate::cluster::Cluster;
+use crate::node::{DATA, Node, files};
+use crate::scene::Scene;
+
+/// A doomed process dies within this many writes to its disk.
+const DOOM_WRITES_MAX: u64 = 40;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Blow {
+    Stop,
+    Kill,
+    KillAtWrite,
+    PowerCut,
+    PowerCutAtWrite,
+    /// Of every machine at once.
+    Blackout,
+    Pause,
+    ClockJump,
+    FailedSync,
+    FullDisk,
+    EmptyDisk,
+    OldDisk,
+    FlippedBit,
+    Cut,
+    OneWayCut,
+    Reset,
+    SlowLink,
+    ThinLink,
+}
+
+impl Blow {
+    pub const ALL: [Blow; 18] = {
+        use Blow::*;
+        [
+            Stop,
+            Kill,
+            KillAtWrite,
+            PowerCut,
+            PowerCutAtWrite,
+            Blackout,
+            Pause,
+            ClockJump,
+            FailedSync,
+            FullDisk,
+            EmptyDisk,
+            OldDisk,
+            FlippedBit,
+            Cut,
+            OneWayCut,
+            Reset,
+            SlowLink,
+            ThinLink,
+        ]
+    };
+
+    /// Recovery takes no simulated time, so a crash within it has to be arranged beforehand.
+    pub(crate) fn strike_recovery(scene: &Scene, machine: &Machine) {
+        let strikes = |blow| scene.plan.blows.contains(&blow) && scene.chance(0.15);
+        if strikes(Blow::PowerCutAtWrite) {
+            machine.power_cut_after(1 + scene.world.random(DOOM_WRITES_MAX));
+        } else if strikes(Blow::KillAtWrite) {
+            machine.kill_after(1 + scene.world.random(DOOM_WRITES_MAX));
+        }
+    }
+
+    /// With one copy of each commit, the primary cannot survive these.
+    fn loses_data(self) -> bool {
+        matches!(self, Blow::EmptyDisk | Blow::OldDisk | Blow::FlippedBit)
+    }
+}
+
+enum Remedy {
+    Resume(Machine),
+    MakeRoom(Machine),
+    Mend(String, String),
+}
+
+#[derive(Default)]
+pub struct Nemesis {
+    next_blow: Duration,
+    remedies: Vec<(Duration, Remedy)>,
+    /// A backup for each host that has had one made.
+    images: BTreeMap<String, DiskImage>,
+}
+
+impl Nemesis {
+    pub fn act(&mut self, cluster: &mut Cluster) {
+        let scene = cluster.scene.clone();
+        self.remedy(cluster, scene.now());
+        while self.next_blow <= scene.now() && !scene.plan.blows.is_empty() {
+            self.next_blow += scene.up_to(2 * scene.plan.blow_gap);
+            let remedy = match scene.pick(&scene.plan.blows) {
+                blow @ (Blow::Cut | Blow::OneWayCut | Blow::Reset | Blow::SlowLink | Blow::ThinLink) => {
+                    strike_link(&scene, blow, scene.pick(&cluster.links()))
+                }
+                Blow::Blackout => {
+                    info!("Blackout");
+                    cluster.nodes.iter().for_each(|node| node.machine.power_cut());
+                    None
+                }
+                blow => {
+                    let victims =
+                        cluster.nodes.iter().filter(|node| node.plan.role != Role::Primary || !blow.loses_data());
+                    let victim = cluster.nodes.len() - 1 - scene.below(victims.count());
+                    cluster.has_lost_data |= blow.loses_data();
+                    self.strike_node(&scene, blow, &mut cluster.nodes[victim])
+                }
+            };
+            self.remedies.extend(remedy.map(|remedy| (scene.now() + scene.outage(), remedy)));
+        }
+    }
+
+    pub fn heal(&mut self, cluster: &Cluster) {
+        self.remedy(cluster, Duration::MAX);
+        cluster.nodes.iter().for_each(|node| node.machine.reprieve());
+    }
+
+    fn remedy(&mut self, cluster: &Cluster, through: Duration) {
+        for (_, remedy) in self.remedies.extract_if(.., |(due, _)| *due <= through) {
+            match remedy {
+                Remedy::Resume(machine) => {
+                    info!("{} resumes", machine.host());
+                    machine.resume();
+                }
+                Remedy::MakeRoom(machine) => {
+                    info!("{} has room again", machine.host());
+                    machine.set_disk_capacity(None);
+                }
+                Remedy::Mend(a, b) => {
+                    info!("the link between {a} and {b} is mended");
+                    cluster.mend(&a, &b);
+                }
+            }
+        }
+    }
+
+    fn strike_node(&mut self, scene: &Scene, blow: Blow, node: &mut Node) -> Option<Remedy> {
+        let (machine, writes) = (node.machine.clone(), 1 + scene.world.random(DOOM_WRITES_MAX));
+        let host = machine.host();
+        info!("{blow:?} strikes {host}");
+        match blow {
+            Blow::Stop => node.stop(),
+            Blow::Kill => machine.kill(),
+            Blow::KillAtWrite => machine.kill_after(writes),
+            Blow::PowerCut => machine.power_cut(),
+            Blow::PowerCutAtWrite => machine.power_cut_after(writes),
+            Blow::Pause => {
+                machine.pause();
+                return Some(Remedy::Resume(machine));
+            }
+            Blow::ClockJump => machine.jump_clock(scene.pick(&[-86_400, -5, 5, 86_400])),
+            Blow::FailedSync => {
+                machine.fail_next_sync();
+                // What the failed sync left only in the cache shows once the power goes too.
+                if scene.chance(0.3) {
+                    machine.power_cut_after(4 * writes);
+                }
+            }
+            Blow::FullDisk => {
+                machine.set_disk_capacity(Some(machine.disk_used_bytes() + scene.world.random(4096)));
+                return Some(Remedy::MakeRoom(machine));
+            }
+            Blow::EmptyDisk => machine.wipe(),
+            Blow::OldDisk => match self.images.get(host).filter(|_| scene.chance(0.7)) {
+                Some(image) => machine.restore_disk(image),
+                None => drop(self.images.insert(host.into(), machine.save_disk())),
+            },
+            Blow::FlippedBit => flip_bit(scene, &machine),
+            _ => unreachable!("{blow:?} does not strike one node"),
+        }
+        None
+    }
+}
+
+fn strike_link(scene: &Scene, blow: Blow, (a, b): (String, String)) -> Option<Remedy> {
+    let (world, (a, b)) = (&scene.world, if scene.chance(0.5) { (a, b) } else { (b, a) });
+    info!("{blow:?} strikes the link from {a} to {b}");
+    match blow {
+        Blow::Cut => world.cut(&a, &b),
+        Blow::OneWayCut => world.cut_one_way(&a, &b),
+        Blow::SlowLink => world.delay(&a, &b, scene.up_to(Duration::from_secs(1))),
+        Blow::ThinLink => world.cap(&a, &b, Some(scene.pick(&[500, 3000, 20_000]))),
+        _ => {
+            world.reset(&a, &b);
+            return None;
+        }
+    }
+    Some(Remedy::Mend(a, b))
+}
+
+/// Most files are read only after a start, or for a follower that is behind.
+fn flip_bit(scene: &Scene, machine: &Machine) {
+    let mut files = files(machine, Path::new(DATA));
+    files.retain(|(_, size)| *size > 0);
+    if !files.is_empty() {
+        let (path, size) = scene.pick(&files);
+        let offset = scene.world.random(size);
+        info!("a bit flips in {} at offset {offset}", path.display());
+        machine.flip_bit(&path, offset, scene.below(8) as u8);
+        if scene.chance(0.5) {
+            machine.kill();
+        }
+    }
+}

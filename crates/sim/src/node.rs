@@ -1,0 +1,204 @@
+//! One machine, and the process that is started on it again whenever it is found down.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_decoder::{Decoder, DecoderOptions};
+use freshet_log::env::{Priority, Task};
+use freshet_log::sim::Machine;
+use freshet_log::{Env, LogOptions};
+use freshet_primary::{Primary, PrimaryOptions};
+use freshet_replica::{Replica, ReplicaOptions};
+use freshet_store::EngineKind;
+use freshet_types::Fault;
+use freshet_types::status::{NodeStatus, Role};
+use parking_lot::Mutex;
+use tracing::info;
+
+use crate::checks::{Verdict, budgets, delivery, halts};
+use crate::client::Client;
+use crate::coverage::Watcher;
+use crate::reader::Reader;
+use crate::scene::Scene;
+use crate::{Blow, NodePlan};
+
+pub const DATA: &str = "/data";
+
+pub struct Node {
+    pub plan: NodePlan,
+    pub machine: Machine,
+    pub watcher: Watcher,
+    scene: Arc<Scene>,
+    /// `None` while it is starting or stopping.
+    process: Arc<Mutex<Option<Process>>>,
+    /// Those that start and stop the process.
+    tasks: Vec<Task>,
+    /// While it is down.
+    starts_at: Option<Duration>,
+}
+
+struct Process {
+    server: Server,
+    reader: Option<Reader>,
+    clients: Vec<Task>,
+    _tasks: Vec<Task>,
+}
+
+enum Server {
+    Primary(Primary),
+    Decoder(Decoder),
+    Replica(Replica),
+}
+
+impl Node {
+    pub fn new(scene: &Arc<Scene>, plan: NodePlan) -> Node {
+        let machine = scene.world.machine(&plan.host);
+        machine.kill();
+        let (starts_at, watcher) = (Some(plan.joins_at), Watcher::default());
+        Node { plan, machine, watcher, scene: scene.clone(), process: Arc::default(), tasks: Vec::new(), starts_at }
+    }
+
+    /// Looks at the process, notices if it has ended, and starts another once that is due.
+    pub fn tend(&mut self, is_storm: bool) -> Verdict {
+        self.observe()?;
+        if self.machine.is_up() {
+            return Ok(());
+        }
+        if self.starts_at.is_none() {
+            info!("{} is down", self.plan.host);
+            halts::check(&self.scene, &self.machine)?;
+            self.watcher.note_crash(&self.scene);
+            (self.process, self.tasks) = Default::default();
+            self.starts_at = Some(self.scene.now() + self.scene.outage());
+        }
+        if self.starts_at.take_if(|&mut at| at <= self.scene.now() || !is_storm).is_some() {
+            self.start(is_storm);
+        }
+        Ok(())
+    }
+
+    fn observe(&mut self) -> Verdict {
+        let Some(status) = self.status() else { return Ok(()) };
+        budgets::check_memory(&self.plan, &status)?;
+        self.watcher.observe(&self.scene, &self.machine, status);
+        Ok(())
+    }
+
+    fn start(&mut self, is_storm: bool) {
+        info!("{} starts", self.plan.host);
+        self.machine.restart();
+        if is_storm {
+            Blow::strike_recovery(&self.scene, &self.machine);
+        }
+        let (env, scene, plan, slot) =
+            (self.machine.env(), self.scene.clone(), self.plan.clone(), self.process.clone());
+        self.spawn(async move {
+            let process = Process::start(&env, scene, plan).await?;
+            *slot.lock() = Some(process);
+            Ok(())
+        });
+    }
+
+    /// As SIGTERM does.
+    pub fn stop(&mut self) {
+        let Some(process) = self.process.lock().take() else { return };
+        let machine = self.machine.clone();
+        self.spawn(async move {
+            match process.server {
+                Server::Primary(primary) => primary.stop().await?,
+                Server::Decoder(decoder) => decoder.stop().await?,
+                Server::Replica(replica) => replica.stop().await?,
+            }
+            machine.kill();
+            Ok(())
+        });
+    }
+
+    fn spawn(&mut self, work: impl Future<Output = Result<(), Fault>> + Send + 'static) {
+        self.tasks.push(self.machine.env().spawn("main", Priority::Normal, work));
+    }
+
+    pub fn status(&self) -> Option<NodeStatus> {
+        self.process.lock().as_ref().map(|process| match &process.server {
+            Server::Primary(primary) => primary.status(),
+            Server::Decoder(decoder) => decoder.status(),
+            Server::Replica(replica) => replica.status(),
+        })
+    }
+
+    pub fn reader(&self) -> Option<Reader> {
+        self.process.lock().as_ref()?.reader.clone()
+    }
+
+    pub fn has_clients(&self) -> bool {
+        self.process.lock().iter().flat_map(|process| &process.clients).any(|client| !client.has_ended())
+    }
+}
+
+/// Every file at or under `path`, with its size. The machine must be up.
+pub fn files(machine: &Machine, path: &Path) -> Vec<(PathBuf, u64)> {
+    let disk = machine.env().disk;
+    match disk.list(path) {
+        Ok(names) => names.iter().flat_map(|name| files(machine, &path.join(name))).collect(),
+        Err(_) => {
+            disk.open(path).and_then(|file| file.size()).map(|size| (path.to_owned(), size)).into_iter().collect()
+        }
+    }
+}
+
+impl Process {
+    async fn start(env: &Env, scene: Arc<Scene>, plan: NodePlan) -> Result<Process, Fault> {
+        let address = |host: &String| format!("{host}:1");
+        let listen = || env.network.listen(&address(&plan.host)).map_err(Fault::Network);
+        let (data, upstreams) = (PathBuf::from(DATA), plan.upstreams.iter().map(address).collect::<Vec<_>>());
+        let (retain_bytes, log) = (scene.plan.retain_bytes(&plan), LogOptions { segment_bytes: plan.segment_bytes });
+        let NodePlan { memory_bytes, chunk_bytes, chunk_age, apply, .. } = plan;
+        let (engine, large_bytes) = (EngineKind::Simulated, scene.plan.large_bytes);
+
+        let (mut clients, mut tasks) = (Vec::new(), Vec::new());
+        let (server, database) = match plan.role {
+            Role::Primary => {
+                let options = PrimaryOptions {
+                    init: true,
+                    memory_bytes,
+                    retain_bytes,
+                    engine,
+                    large_bytes,
+                    log,
+                    ..PrimaryOptions::new(data)
+                };
+                let primary = Primary::start(env, options).await?;
+                scene.report(delivery::settle_doubts(&scene, &primary).await);
+                tasks.push(primary.serve_peers(listen()?));
+                let client = |number| Client { scene: scene.clone(), primary: primary.clone(), number };
+                if scene.history.lock().commits().is_empty() {
+                    scene.report(client(0).create_tables().await.or_else(|error| halts::refused("primary", &error)));
+                }
+                clients.extend((0..scene.plan.clients).map(|number| client(number).start(env)));
+                (Server::Primary(primary.clone()), Some(Arc::new(primary) as _))
+            }
+            Role::Decoder => {
+                let defaults = DecoderOptions::new(data, upstreams[0].clone());
+                let options = DecoderOptions { memory_bytes, retain_bytes, chunk_bytes, chunk_age, log, ..defaults };
+                (Server::Decoder(Decoder::start(env, options, listen()?)?), None)
+            }
+            Role::Replica => {
+                let options = ReplicaOptions {
+                    memory_bytes,
+                    retain_bytes,
+                    apply,
+                    engine,
+                    log,
+                    ..ReplicaOptions::new(data, upstreams)
+                };
+                let replica = Replica::start(env, options, listen()?)?;
+                let database = replica.database();
+                (Server::Replica(replica), Some(database))
+            }
+        };
+        let reader = database.map(|database| Reader { scene, host: plan.host, database });
+        tasks.extend(reader.clone().map(|reader| reader.start(env)));
+        Ok(Process { server, reader, clients, _tasks: tasks })
+    }
+}

@@ -1,0 +1,139 @@
+//! What a seed decides before its run begins: the cluster's shape, its budgets, and which kinds of
+//! fault it will meet. Each seed leaves out many kinds, so that the others strike often and together.
+//!
+//! Budgets are mostly tiny, so that a few rows take the path of a huge transaction.
+
+use std::fmt;
+use std::time::Duration;
+
+use freshet_replica::Apply;
+use freshet_types::status::Role;
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+
+use crate::Blow;
+
+const AMPLE_BYTES: u64 = 1 << 30;
+
+#[derive(Clone, Debug)]
+pub struct Plan {
+    pub seed: u64,
+    /// The primary, then the decoders, then the replicas.
+    pub nodes: Vec<NodePlan>,
+    pub retention: Retention,
+    pub large_bytes: u64,
+    pub clients: u8,
+    /// The longest that a client rests between transactions.
+    pub think: Duration,
+    /// The longest one-way delay of a healthy link.
+    pub distance: Duration,
+    pub blows: Vec<Blow>,
+    /// The mean time between two blows.
+    pub blow_gap: Duration,
+    pub storm: Duration,
+    pub calm: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Retention {
+    /// Nothing is ever trimmed.
+    Ample,
+    /// Each node keeps its own `retain_bytes`: seconds of the log, or less.
+    Tight,
+}
+
+#[derive(Clone, Debug)]
+pub struct NodePlan {
+    pub host: String,
+    pub role: Role,
+    /// Hosts, in order of preference.
+    pub upstreams: Vec<String>,
+    pub joins_at: Duration,
+    pub memory_bytes: u64,
+    pub retain_bytes: u64,
+    pub segment_bytes: u64,
+    pub chunk_bytes: u64,
+    pub chunk_age: Duration,
+    pub apply: Apply,
+}
+
+impl Plan {
+    pub fn draw(seed: u64) -> Plan {
+        let dice = &mut StdRng::seed_from_u64(!seed);
+        let storm = Duration::from_secs(pick(dice, &[3, 6, 6, 12, 24]));
+        let share_of_blows = pick(dice, &[0.0, 0.15, 0.15, 0.3, 0.3, 0.3, 0.5, 0.5, 1.0]);
+        Plan {
+            seed,
+            nodes: draw_nodes(dice, storm),
+            retention: pick(dice, &[Retention::Ample, Retention::Ample, Retention::Tight]),
+            large_bytes: pick(dice, &[1, 100, 100, 300, 300, 1000]),
+            clients: dice.random_range(1..=4),
+            think: Duration::from_millis(pick(dice, &[100, 300, 600])),
+            distance: Duration::from_millis(pick(dice, &[0, 5, 40])),
+            blows: Blow::ALL.into_iter().filter(|_| dice.random_bool(share_of_blows)).collect(),
+            blow_gap: Duration::from_millis(pick(dice, &[200, 600, 600, 2000])),
+            storm,
+            calm: Duration::from_secs(3),
+        }
+    }
+
+    pub(crate) fn retain_bytes(&self, node: &NodePlan) -> u64 {
+        match self.retention {
+            Retention::Ample => AMPLE_BYTES,
+            Retention::Tight => node.retain_bytes,
+        }
+    }
+}
+
+fn pick<T: Copy>(dice: &mut StdRng, choices: &[T]) -> T {
+    *choices.choose(dice).expect("there is a choice")
+}
+
+fn draw_nodes(dice: &mut StdRng, storm: Duration) -> Vec<NodePlan> {
+    let decoders = (1..=dice.random_range(1..=2)).map(|number| (format!("d{number}"), Role::Decoder));
+    let replicas = (1..=dice.random_range(1..=4)).map(|number| (format!("r{number}"), Role::Replica));
+    let feeders: Vec<_> = decoders.chain(replicas).collect();
+
+    let mut nodes = vec![NodePlan::draw(dice, "primary", Role::Primary, Vec::new())];
+    for (index, (host, role)) in feeders.iter().enumerate() {
+        let upstreams =
+            if *role == Role::Decoder { vec!["primary".into()] } else { draw_upstreams(dice, &feeders, index) };
+        let joins_at = if dice.random_bool(0.3) { storm.mul_f64(dice.random()) } else { Duration::ZERO };
+        nodes.push(NodePlan { joins_at, ..NodePlan::draw(dice, host, *role, upstreams) });
+    }
+    nodes
+}
+
+/// One is always nearer to the primary, so there is a way to it. The rest may form cycles.
+fn draw_upstreams(dice: &mut StdRng, feeders: &[(String, Role)], follower: usize) -> Vec<String> {
+    let nearer = dice.random_range(0..follower);
+    let chosen = (0..feeders.len()).filter(|&index| index == nearer || index != follower && dice.random_bool(0.4));
+    let mut upstreams: Vec<_> = chosen.map(|index| feeders[index].0.clone()).collect();
+    upstreams.shuffle(dice);
+    upstreams
+}
+
+impl NodePlan {
+    fn draw(dice: &mut StdRng, host: &str, role: Role, upstreams: Vec<String>) -> NodePlan {
+        NodePlan {
+            host: host.into(),
+            role,
+            upstreams,
+            joins_at: Duration::ZERO,
+            memory_bytes: pick(dice, &[2 << 10, 16 << 10, 256 << 20]),
+            retain_bytes: pick(dice, &[8 << 10, 32 << 10, 256 << 10, 1 << 20]),
+            segment_bytes: pick(dice, &[512, 2 << 10, 8 << 10]),
+            chunk_bytes: pick(dice, &[1, 200, 1000, 1 << 20]),
+            chunk_age: Duration::from_millis(pick(dice, &[0, 20, 200, 2000])),
+            apply: pick(dice, &[Apply::AtCommit]),
+        }
+    }
+}
+
+impl fmt::Display for Plan {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{:?}", Plan { nodes: Vec::new(), ..self.clone() })?;
+        self.nodes.iter().try_for_each(|node| writeln!(f, "{node:?}"))
+    }
+}
