@@ -37,7 +37,11 @@ pub fn output_name(expr: &ast::Expr) -> String {
 /// A name that comes from a column or a function, and survives a cast.
 fn own_name(mut expr: &ast::Expr) -> Option<Cow<'_, str>> {
     use ast::Expr::*;
-    while let Nested(inner) | Cast { expr: inner, .. } | Case { else_result: Some(inner), .. } = expr {
+    while let Nested(inner)
+    | Cast { expr: inner, .. }
+    | Collate { expr: inner, .. }
+    | Case { else_result: Some(inner), .. } = expr
+    {
         expr = inner;
     }
     Some(Cow::Borrowed(match expr {

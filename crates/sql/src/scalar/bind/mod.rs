@@ -5,6 +5,8 @@
 
 mod calls;
 mod operators;
+mod positions;
+mod rows;
 mod sets;
 
 use std::borrow::Cow;
@@ -15,7 +17,8 @@ pub use operators::comparison_type;
 pub use sets::{SetSource, Subquery, SubqueryUse};
 
 use super::cast::{can_cast, cannot_cast, changes_nothing};
-use super::{Coercion, Expr, cast, identifier, type_of, unbounded};
+use super::types::is_string;
+use super::{Coercion, Expr, cast, identifier, name_in_schema, type_of, unbounded};
 use crate::format::{parse_text, type_name};
 
 /// Binding and evaluation recurse, and must fit a thread's stack. Chains of AND, OR and `||` count as one level.
@@ -89,7 +92,7 @@ impl<'a> Binder<'a> {
     }
 
     pub fn bind(&mut self, expr: &ast::Expr) -> SqlResult<Typed> {
-        if self.depth == DEPTH_MAX {
+        if self.depth >= DEPTH_MAX {
             return Err(SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, "expression is nested too deeply")
                 .with_hint(format!("Keep it within {DEPTH_MAX} levels.")));
         }
@@ -135,6 +138,13 @@ impl<'a> Binder<'a> {
             UnaryOp { op, expr } => self.unary(op, expr),
             BinaryOp { left, op, right } => self.binary(left, op, right),
             InList { expr, list, negated } => Ok(condition(self.in_list(expr, list)?, *negated)),
+            AnyOp { left, compare_op: ast::BinaryOperator::Eq, right, .. }
+                if let Array(ast::Array { elem: list, named: true }) = &**right
+                    && !list.is_empty() =>
+            {
+                Ok(condition(self.in_list(left, list)?, false))
+            }
+            Collate { expr, collation } => self.collate(expr, collation),
             InSubquery { expr, subquery, negated } => Ok(condition(self.in_subquery(expr, subquery)?, *negated)),
             Exists { subquery, negated } => Ok(condition(self.exists(subquery)?, *negated)),
             Subquery(query) => self.scalar_subquery(query),
@@ -201,7 +211,23 @@ impl<'a> Binder<'a> {
         }
     }
 
+    /// Text always sorts bytewise, so naming that order changes nothing.
+    fn collate(&mut self, value: &ast::Expr, collation: &ast::ObjectName) -> SqlResult<Typed> {
+        if !name_in_schema(collation, "pg_catalog").is_some_and(|name| name == "C" || name == "POSIX") {
+            return Err(SqlError::unsupported(format_args!("the collation {collation}")));
+        }
+        let value = self.bind(value)?;
+        if value.ty.is_some_and(|ty| !is_string(ty)) {
+            let message = format!("collations are not supported by type {}", value.type_name());
+            return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message));
+        }
+        Ok(value)
+    }
+
     fn explicit_cast(&mut self, value: Typed, data_type: &ast::DataType) -> SqlResult<Typed> {
+        if positions::is_position_type(data_type) {
+            return self.call("pg_lsn", vec![value]);
+        }
         let ty = type_of(data_type)?;
         if value.ty == Some(Type::Jsonb) && !can_cast(Type::Jsonb, ty, Coercion::Explicit) {
             return Err(SqlError::unsupported(format_args!("a cast from jsonb to {}", type_name(ty))));

@@ -3,6 +3,7 @@
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, UnaryOperator};
 use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
 
+use super::positions::is_position;
 use super::{Binder, Typed, condition, number, unsupported};
 use crate::scalar::interval::Interval;
 use crate::scalar::types::{Category, category, is_string, operand};
@@ -50,26 +51,27 @@ impl Binder<'_> {
             Plus if let Some(interval) = interval_term(left) => return self.shift(right, interval, false),
             _ => {}
         }
+        if let (Some(comparison), ast::Expr::Tuple(left), ast::Expr::Tuple(right)) = (comparison(operator), left, right)
+        {
+            return Ok(condition(self.compare_rows(left, comparison, right)?, false));
+        }
         let (left, right) = (self.bind(left)?, self.bind(right)?);
-        let comparison = match operator {
-            Eq => Comparison::Equal,
-            NotEq => Comparison::NotEqual,
-            Lt => Comparison::Less,
-            LtEq => Comparison::LessOrEqual,
-            Gt => Comparison::Greater,
-            GtEq => Comparison::GreaterOrEqual,
-            Plus => return self.arithmetic(Arithmetic::Add, "+", left, right),
-            Minus => return self.arithmetic(Arithmetic::Subtract, "-", left, right),
-            Multiply => return self.arithmetic(Arithmetic::Multiply, "*", left, right),
-            Divide => return self.arithmetic(Arithmetic::Divide, "/", left, right),
-            Modulo => return self.arithmetic(Arithmetic::Modulo, "%", left, right),
-            PGExp => return self.call("power", vec![left, right]),
-            BitwiseAnd | BitwiseOr | PGBitwiseXor | PGBitwiseShiftLeft | PGBitwiseShiftRight => {
-                return self.operator_call(&operator.to_string(), left, right);
+        match operator {
+            _ if let Some(comparison) = comparison(operator) => {
+                Ok(condition(self.compare(left, comparison, right)?, false))
             }
-            _ => return Err(SqlError::unsupported(format_args!("operator {operator}"))),
-        };
-        Ok(condition(self.compare(left, comparison, right)?, false))
+            Minus if is_position(&left) || is_position(&right) => self.distance(left, right),
+            Plus => self.arithmetic(Arithmetic::Add, "+", left, right),
+            Minus => self.arithmetic(Arithmetic::Subtract, "-", left, right),
+            Multiply => self.arithmetic(Arithmetic::Multiply, "*", left, right),
+            Divide => self.arithmetic(Arithmetic::Divide, "/", left, right),
+            Modulo => self.arithmetic(Arithmetic::Modulo, "%", left, right),
+            PGExp => self.call("power", vec![left, right]),
+            BitwiseAnd | BitwiseOr | PGBitwiseXor | PGBitwiseShiftLeft | PGBitwiseShiftRight => {
+                self.operator_call(&operator.to_string(), left, right)
+            }
+            _ => Err(SqlError::unsupported(format_args!("operator {operator}"))),
+        }
     }
 
     fn connective(&mut self, left: &ast::Expr, operator: &BinaryOperator, right: &ast::Expr) -> SqlResult<Typed> {
@@ -218,10 +220,14 @@ impl Binder<'_> {
     }
 
     pub(super) fn compare(&mut self, left: Typed, comparison: Comparison, right: Typed) -> SqlResult<Expr> {
+        if is_position(&left) || is_position(&right) {
+            let distance = self.distance(left, right)?;
+            return self.compare(distance, comparison, number("0"));
+        }
         Ok(Expr::Compare { comparison, operands: self.comparable_pair(left, right)? })
     }
 
-    fn comparable_pair(&mut self, left: Typed, right: Typed) -> SqlResult<Box<[Expr; 2]>> {
+    pub(super) fn comparable_pair(&mut self, left: Typed, right: Typed) -> SqlResult<Box<[Expr; 2]>> {
         let ty = comparison_type([&left, &right])?;
         Ok(Box::new([self.comparable(left, ty)?, self.comparable(right, ty)?]))
     }
@@ -249,6 +255,18 @@ pub fn comparison_type<'v>(values: impl IntoIterator<Item = &'v Typed>) -> SqlRe
         Type::Varchar(_) => Ok(Type::Text),
         ty => Ok(unbounded(ty)),
     }
+}
+
+fn comparison(operator: &BinaryOperator) -> Option<Comparison> {
+    Some(match operator {
+        BinaryOperator::Eq => Comparison::Equal,
+        BinaryOperator::NotEq => Comparison::NotEqual,
+        BinaryOperator::Lt => Comparison::Less,
+        BinaryOperator::LtEq => Comparison::LessOrEqual,
+        BinaryOperator::Gt => Comparison::Greater,
+        BinaryOperator::GtEq => Comparison::GreaterOrEqual,
+        _ => return None,
+    })
 }
 
 /// The operands of `a op b op c ...`, which the parser nests to the left as deep as it is long.

@@ -1,9 +1,9 @@
 //! Functions that ask about the node, or draw on its randomness. A position in the log is given as text.
 
 use freshet_types::Type::{Bool, Float8, Text, Uuid};
-use freshet_types::{SqlError, SqlResult, SqlState, Value};
+use freshet_types::{Lsn, Numeric, SqlError, SqlResult, SqlState, Value};
 
-use super::{Arguments, Function, stable, text, volatile};
+use super::{Arguments, Function, NUMERIC, immutable, stable, text, volatile};
 
 pub(super) static FUNCTIONS: &[Function] = &[
     volatile("random", Float8, |a| Ok(Value::Float((a.context.random.next_u64() >> 11) as f64 / (1_u64 << 53) as f64))),
@@ -19,6 +19,8 @@ pub(super) static FUNCTIONS: &[Function] = &[
     volatile("pg_current_wal_lsn", Text, primary_position),
     volatile("pg_current_wal_flush_lsn", Text, primary_position),
     volatile("pg_last_wal_replay_lsn", Text, replica_position),
+    immutable("pg_lsn", &[Text], Text, |a| text(position(a, 0)?.to_string())),
+    immutable("pg_wal_lsn_diff", &[Text, Text], NUMERIC, distance),
 ];
 
 fn random_uuid(a: Arguments<'_>) -> SqlResult<Value> {
@@ -38,4 +40,18 @@ fn primary_position(a: Arguments<'_>) -> SqlResult<Value> {
 
 fn replica_position(a: Arguments<'_>) -> SqlResult<Value> {
     if a.context.database.is_replica() { text(a.context.database.position().to_string()) } else { Ok(Value::Null) }
+}
+
+fn position(a: Arguments<'_>, index: usize) -> SqlResult<Lsn> {
+    let text = a.text(index)?;
+    text.parse().map_err(|_| {
+        SqlError::new(
+            SqlState::INVALID_TEXT_REPRESENTATION,
+            format!("invalid input syntax for type pg_lsn: \"{text}\""),
+        )
+    })
+}
+
+fn distance(a: Arguments<'_>) -> SqlResult<Value> {
+    Ok(Value::Numeric(Numeric { digits: i128::from(position(a, 0)?.0) - i128::from(position(a, 1)?.0), scale: 0 }))
 }

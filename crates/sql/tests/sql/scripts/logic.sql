@@ -27,3 +27,21 @@ SELECT CASE WHEN true THEN 1 ELSE 'a'::text END
 => ERROR 42804
 SELECT coalesce(NULL, 2, 1 / 0), nullif(1, 1), nullif(1, 2.5), greatest(1, NULL, 2.5), least('b', 'a'), least(NULL, NULL)
 => (2,null,1,2.5,a,null); SELECT 1
+
+-- Rows compare from the left.
+SELECT (1, 2) = (1, 2.0), (1, NULL) = (2, 2), (1, NULL) <> (1, 2), (1, 2, 3) < (1, 2, 4), (1, 9) >= (2, 0), (1, 2) <= (1, 2)
+=> (t,f,null,t,f,t); SELECT 1
+SELECT (1, NULL) < (2, 0), (1, NULL) < (1, 0), (NULL::int, 1) < (1, 0), (NULL::int, 0) < (1, 1)
+=> (t,null,null,null); SELECT 1
+SELECT (1, 2) = (1, 2, 3)
+=> ERROR 42601
+SELECT 2 = ANY (ARRAY[1, 2]), 3 = ANY (ARRAY[1, NULL]), 'a '::varchar IN ('a', 'b'::char(2)), 'B' < 'a' COLLATE "C"
+=> (t,null,f,t); SELECT 1
+
+-- Positions in the log compare as numbers.
+SELECT '0/a'::pg_lsn, '0/A'::pg_lsn < '0/10', '1/0'::pg_lsn - '0/FFFFFFFF', pg_wal_lsn_diff('0/0', '0/10')
+=> (0/A,t,1,-16); SELECT 1
+SELECT pg_current_wal_lsn() > '0/0', pg_last_wal_replay_lsn() > '0/0', pg_is_in_recovery()
+=> (t,null,f); SELECT 1
+SELECT 'soon'::pg_lsn
+=> ERROR 22P02
