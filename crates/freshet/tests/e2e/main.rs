@@ -5,4 +5,5 @@ mod cluster;
 mod command_line;
 mod demo;
 mod harness;
+mod oracle;
 mod primary_crash;

@@ -5,16 +5,18 @@
 
 mod node;
 mod ports;
+mod postgres;
 
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 pub use node::Node;
 pub use ports::Ports;
+pub use postgres::Postgres;
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 
 /// Far longer than anything should take, so that only a hang reaches it, and not a busy machine.
-const DEADLINE: Duration = Duration::from_secs(120);
+pub const DEADLINE: Duration = Duration::from_secs(120);
 const POLL: Duration = Duration::from_millis(20);
 
 /// The binary under test, with none of the caller's settings.
