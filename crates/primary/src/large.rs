@@ -16,13 +16,21 @@ pub struct Large {
     pub locker: Arc<Locker>,
     /// The end of its last cut that the store has applied. Closed once the store has its fate.
     pub freed: Watermark,
+    /// Where `freed` is bound to get without its session's doing any more.
+    freeing: Mutex<Lsn>,
     pub status: Mutex<TransactionStatus>,
 }
 
 impl Large {
-    /// Whether it may have let go of a row since the store had `applied` that much.
-    pub fn has_freed_since(&self, applied: Lsn) -> bool {
-        self.freed.get() > applied || self.freed.is_closed()
+    /// Its session has logged a cut that ends `at`, or (with `Lsn::MAX`) the transaction's fate.
+    pub fn let_go(&self, at: Lsn) {
+        *self.freeing.lock() = at;
+    }
+
+    /// Whether it may have let go of a row since the store had `applied` that much, even if the store
+    /// does not show that yet.
+    pub fn has_let_go_since(&self, applied: Lsn) -> bool {
+        *self.freeing.lock() > applied
     }
 
     pub async fn frees_after(&self, applied: Lsn) {
@@ -36,7 +44,8 @@ pub struct LargeTransactions(RwLock<BTreeMap<Xid, Arc<Large>>>);
 impl LargeTransactions {
     pub fn insert(&self, xid: Xid, locker: Arc<Locker>) -> Arc<Large> {
         let status = Mutex::new(TransactionStatus { xid, received_bytes: 0, staged_bytes: 0, cut_bytes: 0 });
-        let large = Arc::new(Large { xid, locker, freed: Watermark::new(Lsn::ZERO), status });
+        let (freed, freeing) = (Watermark::new(Lsn::ZERO), Mutex::new(Lsn::ZERO));
+        let large = Arc::new(Large { xid, locker, freed, freeing, status });
         self.0.write().insert(xid, large.clone());
         large
     }

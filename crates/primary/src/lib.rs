@@ -132,6 +132,7 @@ impl Primary {
                 store_bytes: store.disk_bytes,
                 ..Default::default()
             },
+            lock_waits: locks::deadlock::count_blocked(node),
             open_transactions: node.large.status(),
             totals: node.wal.totals(),
             ..Default::default()

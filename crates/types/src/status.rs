@@ -45,6 +45,8 @@ pub struct NodeStatus {
     pub seed: Option<SeedStatus>,
     pub memory: MemoryStatus,
     pub disk: DiskStatus,
+    /// Transactions on a primary that another's lock has held up for more than a moment.
+    pub lock_waits: u64,
     pub open_transactions: Vec<TransactionStatus>,
     pub totals: Totals,
 }

@@ -22,6 +22,7 @@ pub fn encode(status: &NodeStatus) -> String {
         ("log_bytes", "The size of the WAL or the commit log", disk.log_bytes),
         ("spool_bytes", "The size of all spools", disk.spool_bytes),
         ("store_bytes", "The size of the store", disk.store_bytes),
+        ("lock_waits", "Transactions that are waiting for another's lock", status.lock_waits),
         ("open_transactions", "Large transactions that are open", status.open_transactions.len() as u64),
         ("open_received_bytes", "Their changes that have arrived", open(|transaction| transaction.received_bytes)),
         ("open_staged_bytes", "Their changes that are in the store", open(|transaction| transaction.staged_bytes)),

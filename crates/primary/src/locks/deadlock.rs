@@ -58,6 +58,14 @@ pub async fn wait(node: &Node, waiter: LockerId, wanted: Wanted, granted: impl F
     outcome.flatten().map(drop).ok_or_else(|| Fault::Stopping.into())
 }
 
+/// How many transactions in the graph cannot go on until another does something. One that has only
+/// to be woken does not count.
+pub fn count_blocked(node: &Node) -> u64 {
+    let graph = node.waits_for.0.lock();
+    let blocked = graph.iter().filter(|&(&id, wanted)| !blockers(node, id, wanted, Behind::HoldersAndQueue).is_empty());
+    blocked.count() as u64
+}
+
 /// A cycle that runs through a queue needs no victim: the sharer goes first after all.
 fn jump_queue(node: &Node, request: &Request) -> bool {
     let graph = node.waits_for.0.lock();
@@ -92,16 +100,21 @@ impl Drop for Noted<'_> {
 fn is_in_cycle(node: &Node, graph: &BTreeMap<LockerId, Wanted>, start: LockerId, behind: Behind) -> bool {
     let (mut unvisited, mut reached) = (vec![start], BTreeSet::new());
     while let Some(waiter) = unvisited.pop() {
-        let blockers = match graph.get(&waiter) {
-            Some(Wanted::Entry(row)) => Vec::from_iter(node.overlay.holder(row).filter(|&holder| holder != waiter)),
-            Some(Wanted::Version(large, applied)) if !large.has_freed_since(*applied) => vec![large.locker.id],
-            Some(Wanted::Table(request)) => node.table_locks.blockers(request, behind),
-            _ => continue,
-        };
+        let Some(wanted) = graph.get(&waiter) else { continue };
+        let blockers = blockers(node, waiter, wanted, behind);
         if blockers.contains(&start) {
             return true;
         }
         unvisited.extend(blockers.into_iter().filter(|&blocker| reached.insert(blocker)));
     }
     false
+}
+
+fn blockers(node: &Node, waiter: LockerId, wanted: &Wanted, behind: Behind) -> Vec<LockerId> {
+    match wanted {
+        Wanted::Entry(row) => Vec::from_iter(node.overlay.holder(row).filter(|&holder| holder != waiter)),
+        Wanted::Version(large, applied) if large.has_let_go_since(*applied) => Vec::new(),
+        Wanted::Version(large, _) => vec![large.locker.id],
+        Wanted::Table(request) => node.table_locks.blockers(request, behind),
+    }
 }

@@ -189,8 +189,9 @@ impl Changes {
     /// Rolls back whatever has not been committed, and frees every lock.
     pub fn abandon(&mut self) {
         let node = &self.node;
-        if let Some(xid) = self.xid() {
-            node.wal.abort(xid);
+        if let Some(stream) = &self.stream {
+            node.wal.abort(stream.large.xid);
+            stream.large.let_go(Lsn::MAX);
         }
         if self.open_count > 0 || self.stream.is_some() {
             let writes = self.locker.writes.lock().clone();

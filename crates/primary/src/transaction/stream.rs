@@ -71,6 +71,7 @@ impl Stream {
         let kept = savepoint.change_bytes;
         let (before, start) = self.runs[self.runs.partition_point(|&(before, _)| before <= kept) - 1];
         self.last_cut = node.wal.cut(self.large.xid, start + (kept - before), savepoint.checksum)?;
+        self.large.let_go(self.last_cut);
         self.runs.truncate(self.runs.partition_point(|&(before, _)| before < kept));
         self.large.status.lock().cut_bytes += self.sent_bytes - kept;
         self.sent_bytes = kept;
