@@ -1,12 +1,13 @@
 //! The one task that carries durable records into the store and moves its snapshot. It works on one
-//! group while the next is being synced. Runs are left to the [stagers](crate::stager), so a small
+//! group while the next is being synced. Runs are left to the [stager](crate::stager), so a small
 //! commit never waits for them here.
 
 use bytes::Bytes;
+use freshet_log::env::Priority;
 use freshet_store::Store;
 use freshet_types::change::positioned;
 use freshet_types::{Fault, Located, Lsn, Progress, Record, Xid};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::mpsc;
 
 use crate::crew::{self, Crew};
 use crate::locks::RowId;
@@ -18,29 +19,28 @@ pub const GROUPS_QUEUED_MAX: usize = 1024;
 const COMMITS_SHARED_MIN: usize = 32;
 
 pub async fn apply_groups(node: Running, mut synced: mpsc::Receiver<Vec<Located>>) -> Result<(), Fault> {
-    let (mut groups, mut crew) = (Vec::new(), Crew::start(&node.env, "applier-crew"));
+    let (mut groups, crew) = (Vec::new(), Crew::start(&node.env, "applier-crew", Priority::Normal));
     while synced.recv_many(&mut groups, GROUPS_QUEUED_MAX).await > 0 {
         let records: Vec<_> = groups.drain(..).flatten().collect();
         let end = records.last().expect("no group is empty").end();
-        apply_shared(&node.store, &records, &mut crew).await?;
+        apply_shared(&node.store, &records, &crew).await?;
         node.store.publish(end, node.wal.replay_from(end))?;
-        node.applied.advance_with(end, &mut crew);
+        node.applied.advance_with(end, &crew);
         free_applied(&node, &records)?;
     }
     Ok(())
 }
 
-async fn apply_shared(store: &Store, records: &[Located], crew: &mut Crew) -> Result<(), Fault> {
+async fn apply_shared(store: &Store, records: &[Located], crew: &Crew) -> Result<(), Fault> {
     let mut shares = crew::shares(apply_fates(store, records)?, COMMITS_SHARED_MIN);
     let (own, mut outcomes) = (shares.pop(), Vec::new());
     for share in shares {
-        let (store, (done, outcome)) = (store.clone(), oneshot::channel());
-        crew.give(move || drop(done.send(store.apply(&share))));
-        outcomes.push(outcome);
+        let store = store.clone();
+        outcomes.push(crew.run(move || store.apply(&share)));
     }
     own.map_or(Ok(()), |share| store.apply(&share))?;
     for outcome in outcomes {
-        outcome.await.map_err(|_| Fault::Stopping)??;
+        outcome.await?;
     }
     Ok(())
 }

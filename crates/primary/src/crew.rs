@@ -1,21 +1,24 @@
 //! A few tasks among which one task shares out work that it has no time for.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
+
 use freshet_log::Env;
 use freshet_log::env::{Priority, Task};
-use tokio::sync::mpsc;
+use freshet_types::Fault;
+use tokio::sync::{mpsc, oneshot};
 
 const CREW_SIZE: usize = 4;
-const CHORES_QUEUED_MAX: usize = 64;
+const CHORES_QUEUED_MAX: usize = 256;
 
 type Chore = Box<dyn FnOnce() + Send>;
 
 pub struct Crew {
     members: Vec<(mpsc::Sender<Chore>, Task)>,
-    next: usize,
+    given: AtomicUsize,
 }
 
 impl Crew {
-    pub fn start(env: &Env, name: &str) -> Crew {
+    pub fn start(env: &Env, name: &str, priority: Priority) -> Crew {
         let member = |_| {
             let (queue, mut chores) = mpsc::channel::<Chore>(CHORES_QUEUED_MAX);
             let work = async move {
@@ -24,17 +27,27 @@ impl Crew {
                 }
                 Ok(())
             };
-            (queue, env.spawn(name, Priority::Normal, work))
+            (queue, env.spawn(name, priority, work))
         };
-        Crew { members: (0..CREW_SIZE).map(member).collect(), next: 0 }
+        Crew { members: (0..CREW_SIZE).map(member).collect(), given: AtomicUsize::new(0) }
     }
 
     /// If the next member has no room for the chore, it is done here.
-    pub fn give(&mut self, chore: impl FnOnce() + Send + 'static) {
-        self.next = (self.next + 1) % CREW_SIZE;
-        if let Err(refused) = self.members[self.next].0.try_send(Box::new(chore)) {
+    pub fn give(&self, chore: impl FnOnce() + Send + 'static) {
+        let (queue, _) = &self.members[self.given.fetch_add(1, Ordering::Relaxed) % CREW_SIZE];
+        if let Err(refused) = queue.try_send(Box::new(chore)) {
             refused.into_inner()();
         }
+    }
+
+    /// Gives the chore at once, and returns its outcome to be awaited.
+    pub fn run<T: Send + 'static>(
+        &self,
+        chore: impl FnOnce() -> Result<T, Fault> + Send + 'static,
+    ) -> impl Future<Output = Result<T, Fault>> {
+        let (done, outcome) = oneshot::channel();
+        self.give(move || drop(done.send(chore())));
+        async { outcome.await.unwrap_or(Err(Fault::Stopping)) }
     }
 }
 

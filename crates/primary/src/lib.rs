@@ -42,7 +42,6 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 
 use crate::node::Node;
-use crate::stager::Stagers;
 use crate::transaction::OpenTransaction;
 
 #[derive(Clone, Debug)]
@@ -85,17 +84,15 @@ impl Primary {
     /// Returns once the database is recovered.
     pub async fn start(env: &Env, options: PrimaryOptions) -> Result<Primary, Fault> {
         let (database, log, store) = recovery::recover(env, &options).await?;
-        let (stagers, queues) = Stagers::new();
-        let node = Arc::new(Node::new(env, options, database, log.handle(), store, stagers)?);
+        let (to_stage, jobs) = mpsc::unbounded_channel();
+        let node = Arc::new(Node::new(env, options, database, log.handle(), store, to_stage)?);
         let (synced, to_apply) = mpsc::channel(applier::GROUPS_QUEUED_MAX);
-        let mut tasks = vec![
+        let tasks = vec![
             env.spawn("wal", Priority::Normal, wal::write_groups(node.running(), log, synced)),
             env.spawn("applier", Priority::Normal, applier::apply_groups(node.running(), to_apply)),
+            env.spawn("stager", Priority::Normal, stager::stage_batches(node.running(), jobs)),
             env.spawn("wal-recycler", Priority::Bulk, wal::recycle(node.running())),
         ];
-        for queue in queues {
-            tasks.push(env.spawn("stager", Priority::Bulk, stager::stage_batches(node.running(), queue)));
-        }
         Ok(Primary { node, tasks: Arc::new(Mutex::new(tasks)) })
     }
 

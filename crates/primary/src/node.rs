@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use freshet_log::{Env, LogHandle};
 use freshet_store::Store;
 use freshet_types::{DatabaseId, Fault, Lsn};
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 use tokio_util::sync::CancellationToken;
 
 use crate::PrimaryOptions;
@@ -19,7 +19,7 @@ use crate::locks::rows::Overlay;
 use crate::locks::tables::TableLocks;
 use crate::locks::{Locker, LockerId};
 use crate::pace::Pace;
-use crate::stager::Stagers;
+use crate::stager::Job;
 use crate::wal::Wal;
 use crate::watermark::Watermark;
 
@@ -43,7 +43,8 @@ pub struct Node {
     pub catalog: Catalog,
 
     pub large: LargeTransactions,
-    pub stagers: Stagers,
+    /// Bounded by [`Budget::admit`].
+    pub to_stage: mpsc::UnboundedSender<Job>,
     pub budget: Budget,
     pub pace: Pace,
 
@@ -62,7 +63,7 @@ impl Node {
         database: DatabaseId,
         log: LogHandle,
         store: Store,
-        stagers: Stagers,
+        to_stage: mpsc::UnboundedSender<Job>,
     ) -> Result<Node, Fault> {
         let end = log.end();
         let applied = Arc::new(Watermark::new(end));
@@ -80,7 +81,7 @@ impl Node {
             catalog: Catalog::load(&store.snapshot())?,
             store,
             large: LargeTransactions::default(),
-            stagers,
+            to_stage,
             budget: Budget::new(&options),
             options,
             pace: Pace::default(),

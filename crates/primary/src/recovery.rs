@@ -84,9 +84,7 @@ async fn replay(data: &Path, log: &Log, store: &Store) -> Result<Vec<Xid>, Fault
             Next::Trimmed => return Err(gap()),
         };
         store.admit_bulk().await;
-        for located in frame.records()? {
-            replay.record(located)?;
-        }
+        replay.frame(frame.records()?)?;
         if frame.end > store.applied() {
             store.publish(frame.end, frame.end)?;
         }
@@ -101,6 +99,14 @@ struct Replay<'a> {
 }
 
 impl Replay<'_> {
+    fn frame(&mut self, records: Vec<Located>) -> Result<(), Fault> {
+        let is_small = |located: &Located| matches!(located.record, Record::Commit { .. });
+        let (mut small, rest): (Vec<_>, Vec<_>) = records.into_iter().partition(is_small);
+        small.retain(|commit| commit.end() > self.applied);
+        apply_to_store(self.store, &small)?;
+        rest.into_iter().try_for_each(|located| self.record(located))
+    }
+
     fn record(&mut self, located: Located) -> Result<(), Fault> {
         let through = located.end();
         if let Some(xid) = located.record.spool() {

@@ -1,27 +1,29 @@
-//! The tasks that carry large transactions' batches to the store, while their sessions go on.
+//! The task that carries large transactions' batches to the store, while their sessions go on.
 //!
 //! A batch is packed into a run, logged, and staged once it is durable; then its versions are its
-//! locks, and its overlay entries go. Several batches of one transaction are under way at once, on
-//! different tasks. Two steps must happen in order, logging and finishing, and each batch waits for
-//! a [`Signal`] from the one before it to take them.
+//! locks, and its overlay entries go. Several batches of one transaction are under way at once. Two
+//! steps must happen in order, logging and finishing, and for those each batch waits its [`Turn`].
+//!
+//! Packing and staging go to a crew that yields the processor to small commits. The rest stays here,
+//! since it takes locks that small commits need, and must not lose the processor while it holds one.
 //!
 //! Every throttle comes before a batch is handed over, none after. So COMMIT and ROLLBACK TO, which
 //! wait for the batches under way, never wait for compaction or for a decoder.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 
+use freshet_log::env::Priority;
 use freshet_types::{Fault, Lsn, Progress, Run};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
+use crate::crew::Crew;
 use crate::large::Large;
 use crate::locks::RowId;
 use crate::node::{Node, Running};
 use crate::transaction::SharedBatch;
 
-const STAGERS: usize = 6;
 /// Large transactions' share of the WAL that is not yet durable, and so of any one group.
 const UNSYNCED_PACKED_BYTES_MAX: usize = 1 << 20;
 
@@ -63,28 +65,9 @@ pub struct Job {
     pub room: Option<OwnedSemaphorePermit>,
 }
 
-pub struct Stagers {
-    /// Bounded by [`Budget::admit`](crate::budget::Budget::admit).
-    queues: Vec<mpsc::UnboundedSender<Job>>,
-    submitted: AtomicUsize,
-    unsynced: Semaphore,
-}
-
-impl Stagers {
-    /// Each queue needs a task that runs [`stage_batches`].
-    pub fn new() -> (Stagers, Vec<mpsc::UnboundedReceiver<Job>>) {
-        let (queues, receivers) = (0..STAGERS).map(|_| mpsc::unbounded_channel()).unzip();
-        let unsynced = Semaphore::new(UNSYNCED_PACKED_BYTES_MAX);
-        (Stagers { queues, submitted: AtomicUsize::new(0), unsynced }, receivers)
-    }
-
-    /// If the node has halted, the job is dropped, and that is what its session hears.
-    pub fn submit(&self, job: Job) {
-        let _ = self.queues[self.submitted.fetch_add(1, Ordering::Relaxed) % STAGERS].send(job);
-    }
-}
-
-pub async fn stage_batches(node: Running, mut queue: mpsc::UnboundedReceiver<Job>) -> Result<(), Fault> {
+pub async fn stage_batches(node: Running, mut jobs: mpsc::UnboundedReceiver<Job>) -> Result<(), Fault> {
+    let crew = Crew::start(&node.env, "stager-crew", Priority::Bulk);
+    let stager = Stager { node: &node, crew, unsynced: Semaphore::new(UNSYNCED_PACKED_BYTES_MAX) };
     let mut under_way = FuturesUnordered::new();
     loop {
         tokio::select! {
@@ -94,44 +77,54 @@ pub async fn stage_batches(node: Running, mut queue: mpsc::UnboundedReceiver<Job
                 Err(Fault::Stopping) => {}
                 outcome => outcome?,
             },
-            job = queue.recv() => under_way.push(carry(&node, job.ok_or(Fault::Stopping)?)),
+            job = jobs.recv() => under_way.push(stager.carry(job.ok_or(Fault::Stopping)?)),
         }
     }
 }
 
-async fn carry(node: &Node, job: Job) -> Result<(), Fault> {
-    let Job { large, batch, to_log, mut to_finish, finished, room: _room } = job;
-    let run = Run::pack(batch.read().bytes())?;
-    let Some((start, progress)) = log(node, &large, run, to_log).await? else { return Ok(()) };
-
-    // Past the applier, the store knows the transaction and holds every commit that the run builds on.
-    node.applied.reached(progress.through).await?;
-    node.store.stage(large.xid, start, batch.read().bytes())?;
-    for change in batch.read().changes() {
-        node.overlay.release(&RowId::of(&change), large.locker.id);
-    }
-
-    if to_finish.comes().await {
-        node.store.mark_staged(large.xid, progress)?;
-        node.wal.staged(start);
-        large.locker.writes.lock().retire_oldest(progress.through);
-        large.status.lock().staged_bytes += progress.through - start;
-        to_finish.pass();
-        let _ = finished.send(start);
-    }
-    Ok(())
+struct Stager<'a> {
+    node: &'a Node,
+    crew: Crew,
+    unsynced: Semaphore,
 }
 
-/// Returns once the run is durable, or with `None` if its transaction has been aborted.
-async fn log(node: &Node, large: &Large, run: Run, mut turn: Turn) -> Result<Option<(Lsn, Progress)>, Fault> {
-    if !turn.comes().await {
-        return Ok(None);
+impl Stager<'_> {
+    async fn carry(&self, job: Job) -> Result<(), Fault> {
+        let (node, Job { large, batch, to_log, mut to_finish, finished, room: _room }) = (self.node, job);
+        let to_pack = batch.clone();
+        let run = self.crew.run(move || Ok(Run::pack(to_pack.read().bytes())?)).await?;
+        let Some((start, progress)) = self.log(&large, run, to_log).await? else { return Ok(()) };
+
+        // Past the applier, the store knows the transaction and holds every commit that the run builds on.
+        node.applied.reached(progress.through).await?;
+        let (store, xid, to_stage) = (node.store.clone(), large.xid, batch.clone());
+        self.crew.run(move || store.stage(xid, start, to_stage.read().bytes())).await?;
+        for change in batch.read().changes() {
+            node.overlay.release(&RowId::of(&change), large.locker.id);
+        }
+
+        if to_finish.comes().await {
+            node.store.mark_staged(large.xid, progress)?;
+            node.wal.staged(start);
+            large.locker.writes.lock().retire_oldest(progress.through);
+            large.status.lock().staged_bytes += progress.through - start;
+            to_finish.pass();
+            let _ = finished.send(start);
+        }
+        Ok(())
     }
-    let share = run.packed.len().min(UNSYNCED_PACKED_BYTES_MAX) as u32;
-    let _share = node.stagers.unsynced.acquire_many(share).await.expect("the semaphore is never closed");
-    let Some((start, progress)) = node.wal.append_run(large.xid, run)? else { return Ok(None) };
-    turn.pass();
-    large.status.lock().received_bytes += progress.through - start;
-    node.durable.reached(progress.through).await?;
-    Ok(Some((start, progress)))
+
+    /// Returns once the run is durable, or with `None` if its transaction has been aborted.
+    async fn log(&self, large: &Large, run: Run, mut turn: Turn) -> Result<Option<(Lsn, Progress)>, Fault> {
+        if !turn.comes().await {
+            return Ok(None);
+        }
+        let share = run.packed.len().min(UNSYNCED_PACKED_BYTES_MAX) as u32;
+        let _share = self.unsynced.acquire_many(share).await.expect("the semaphore is never closed");
+        let Some((start, progress)) = self.node.wal.append_run(large.xid, run)? else { return Ok(None) };
+        turn.pass();
+        large.status.lock().received_bytes += progress.through - start;
+        self.node.durable.reached(progress.through).await?;
+        Ok(Some((start, progress)))
+    }
 }

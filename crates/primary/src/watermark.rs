@@ -37,7 +37,7 @@ impl Watermark {
     }
 
     /// Waking a thread takes some microseconds, so hundreds take longer than a sync: a crew does it.
-    pub fn advance_with(&self, to: Lsn, crew: &mut Crew) {
+    pub fn advance_with(&self, to: Lsn, crew: &Crew) {
         let satisfied = self.take_satisfied(to);
         if satisfied.len() <= WAKES_SHARED_MIN {
             return drop(satisfied);

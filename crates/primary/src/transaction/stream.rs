@@ -49,7 +49,8 @@ impl Stream {
         self.in_flight.push_back((self.sent_bytes, start));
         self.sent_bytes += batch.read().bytes().len() as u64;
         let (to_log, to_finish) = (Turn::after(&mut self.last_logged), Turn::after(&mut self.last_finished));
-        node.stagers.submit(Job { large: self.large.clone(), batch, to_log, to_finish, finished, room });
+        // If the node has halted, the job is dropped, and that is what the session hears.
+        let _ = node.to_stage.send(Job { large: self.large.clone(), batch, to_log, to_finish, finished, room });
     }
 
     /// Waits until at most `left` batches are under way.

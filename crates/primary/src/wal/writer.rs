@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use freshet_log::Log;
+use freshet_log::env::Priority;
 use freshet_types::{Fault, Frame, FrameBuilder, Located};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
@@ -18,7 +19,7 @@ const FRAME_BYTES: usize = 1 << 20;
 /// Hands each group to `synced` once it is durable. The first failure ends the task, and the node.
 pub async fn write_groups(node: Running, mut log: Log, synced: mpsc::Sender<Vec<Located>>) -> Result<(), Fault> {
     let (mut heartbeat_due, mut running_due) = (Instant::now(), Instant::now() + RUNNING_PERIOD);
-    let mut wakers = Crew::start(&node.env, "wal-waker");
+    let wakers = Crew::start(&node.env, "wal-waker", Priority::Normal);
     loop {
         let _ = timeout_at(heartbeat_due, node.wal.group_opened.notified()).await;
         // A closed log refuses these two records, but its last group must still be written.
@@ -39,7 +40,7 @@ pub async fn write_groups(node: Running, mut log: Log, synced: mpsc::Sender<Vec<
         log.append(&frames(&group))?;
         let durable = node.log.sync()?;
         node.durable_feed.send_replace(durable);
-        node.durable.advance_with(durable, &mut wakers);
+        node.durable.advance_with(durable, &wakers);
         synced.send(group).await.map_err(|_| Fault::Stopping)?;
     }
 }
