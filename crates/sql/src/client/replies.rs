@@ -47,7 +47,22 @@ pub struct Replies {
 #[derive(Default)]
 struct Gathering {
     batch: Batch,
+    /// From this offset on, it is not yet known what the batch rests on.
+    withheld: Option<usize>,
     scratch: BytesMut,
+}
+
+impl Gathering {
+    /// Moves all that is not withheld to `sent`, whose memory is used again.
+    fn hand_over(&mut self, sent: &mut Batch) {
+        sent.bytes.clear();
+        sent.bytes.shrink_to(2 * BATCH_BYTES_MAX);
+        if let Some(offset) = &mut self.withheld {
+            sent.bytes.extend(self.batch.bytes.drain(std::mem::take(offset)..));
+        }
+        std::mem::swap(&mut sent.bytes, &mut self.batch.bytes);
+        sent.rests_on = self.batch.rests_on;
+    }
 }
 
 struct Sending {
@@ -65,12 +80,19 @@ impl Replies {
 
     /// Holds back every reply from here on until `lsn` is durable.
     pub fn rest_on(&self, lsn: Lsn) {
-        let batch = &mut self.gathering.lock().batch;
-        batch.rests_on = batch.rests_on.max(lsn);
+        let Gathering { batch, withheld, .. } = &mut *self.gathering.lock();
+        (batch.rests_on, *withheld) = (batch.rests_on.max(lsn), None);
+    }
+
+    /// Holds back every reply from here on until the next [`rest_on`](Replies::rest_on). It is for
+    /// what a statement says before its rows, while only its transaction knows what that rests on.
+    pub fn withhold(&self) {
+        let Gathering { batch, withheld, .. } = &mut *self.gathering.lock();
+        withheld.get_or_insert(batch.bytes.len());
     }
 
     pub fn send(&self, message: impl Message) {
-        let Gathering { batch, scratch } = &mut *self.gathering.lock();
+        let Gathering { batch, scratch, .. } = &mut *self.gathering.lock();
         message.encode(scratch).expect("our messages are within the protocol's limits");
         batch.bytes.extend_from_slice(scratch);
         scratch.clear();
@@ -121,12 +143,8 @@ impl Replies {
         let Sending { batch, written, durable, socket } = &mut *self.sending.lock().await;
         loop {
             if *written == batch.bytes.len() {
-                batch.bytes.clear();
-                batch.bytes.shrink_to(2 * BATCH_BYTES_MAX);
+                self.gathering.lock().hand_over(batch);
                 *written = 0;
-                let gathered = &mut self.gathering.lock().batch;
-                std::mem::swap(&mut batch.bytes, &mut gathered.bytes);
-                batch.rests_on = gathered.rests_on;
             }
             if batch.bytes.is_empty() {
                 return socket.flush().await.map_err(connection_lost);

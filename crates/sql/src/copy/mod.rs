@@ -130,6 +130,7 @@ impl RowSink for CopyWriter<'_> {
         self.encoder = Encoder::new(self.options, columns);
         let Ok(encoder) = &mut self.encoder else { return };
         let (format, formats) = format_codes(self.options, columns);
+        self.replies.withhold();
         self.replies.send(CopyOutResponse::new(format, formats.len() as i16, formats));
         if encoder.has_header() {
             self.replies.append(|out| put_message(out, b'd', |out| encoder.header(out)));

@@ -79,6 +79,7 @@ impl<'a> RowWriter<'a> {
 impl RowSink for RowWriter<'_> {
     fn describe(&mut self, columns: &[OutputColumn]) {
         if self.announces {
+            self.replies.withhold();
             self.replies.send(description(columns, self.formats));
             self.columns = columns.to_vec().into();
         }
@@ -96,6 +97,7 @@ impl RowSink for RowWriter<'_> {
 
     fn notice(&mut self, message: String) {
         if self.notices {
+            self.replies.withhold();
             self.replies.report(Severity::Notice, &SqlError::new(SqlState::SUCCESSFUL_COMPLETION, message));
         }
     }

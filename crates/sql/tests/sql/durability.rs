@@ -68,6 +68,17 @@ async fn replies_wait_for_the_log_while_later_transactions_run() {
 }
 
 #[tokio::test]
+async fn a_notice_stays_behind_while_its_statement_waits() {
+    let node = Node::start().await;
+    let (mut holder, mut wire) = (node.wire().await, node.wire().await);
+    holder.says("BEGIN; DELETE FROM t", "BEGIN; DELETE 3; open").await;
+    wire.says("BEGIN; DROP TABLE IF EXISTS absent, t", "BEGIN").await;
+    assert_eq!(wire.socket.try_read(&mut [0]).unwrap_err().kind(), ErrorKind::WouldBlock);
+    holder.says("COMMIT", "COMMIT; idle").await;
+    wire.hears("NOTICE 00000; DROP TABLE; open").await;
+}
+
+#[tokio::test]
 async fn a_commit_that_may_not_be_durable_gets_no_answer() {
     let node = Node::start().await;
     let (gate, _front, mut wire) = gated(&node).await;
