@@ -1,11 +1,13 @@
 //! A primary with a SQL front, in a temporary folder.
 
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 
-use freshet_log::env::{Env, Task};
+use freshet_log::env::{Env, Priority, Task, Tasks};
 use freshet_primary::{Primary, PrimaryOptions};
 use freshet_sql::{SqlOptions, serve};
+use freshet_types::Fault;
 use freshet_types::database::Database;
+use futures::future::BoxFuture;
 use tempfile::TempDir;
 use tokio_postgres::NoTls;
 
@@ -17,6 +19,7 @@ pub struct Node {
     pub front: Front,
     pub primary: Primary,
     env: Env,
+    _tasks: AllEnded,
     folder: TempDir,
 }
 
@@ -28,10 +31,10 @@ pub struct Front {
 impl Node {
     /// With the table `t (k int PRIMARY KEY, v text)`, which holds the keys 1 to 3.
     pub async fn start() -> Node {
-        let (env, folder) = (Env::system(), TempDir::new().unwrap());
+        let ((env, _tasks), folder) = (watched_env(), TempDir::new().unwrap());
         let options = PrimaryOptions { init: true, ..PrimaryOptions::new(folder.path().join("data")) };
         let primary = Primary::start(&env, options).await.unwrap();
-        let node = Node { front: Front::start(&env, &folder, Arc::new(primary.clone())), primary, env, folder };
+        let node = Node { front: Front::start(&env, &folder, Arc::new(primary.clone())), primary, env, _tasks, folder };
         let setup = "CREATE TABLE t (k int PRIMARY KEY, v text); INSERT INTO t VALUES (1, 'a'), (2, 'b'), (3, 'c')";
         node.wire().await.says(setup, "CREATE TABLE; INSERT 0 3; idle").await;
         node
@@ -63,4 +66,34 @@ impl Front {
             SqlOptions { query_memory_bytes: 64 << 20, query_threads: 2, spill_dir, connections_max: CONNECTIONS_MAX };
         Front { task: serve(env, listener, database, options).unwrap(), address }
     }
+}
+
+/// Waits, when dropped, until no task and no copy of the `Env` is left. A store that is still
+/// closing when the process exits would abort it.
+struct AllEnded(mpsc::Receiver<()>);
+
+impl Drop for AllEnded {
+    fn drop(&mut self) {
+        let _ = self.0.recv();
+    }
+}
+
+struct WatchedTasks {
+    tasks: Arc<dyn Tasks>,
+    _alive: mpsc::Sender<()>,
+}
+
+impl Tasks for WatchedTasks {
+    fn start(&self, name: &str, priority: Priority, work: BoxFuture<'static, ()>) {
+        self.tasks.start(name, priority, work);
+    }
+
+    fn halt(&self, fault: Fault) {
+        self.tasks.halt(fault);
+    }
+}
+
+fn watched_env() -> (Env, AllEnded) {
+    let (system, (_alive, ended)) = (Env::system(), mpsc::channel());
+    (Env { tasks: Arc::new(WatchedTasks { tasks: system.tasks, _alive }), ..system }, AllEnded(ended))
 }

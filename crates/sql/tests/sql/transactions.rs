@@ -37,7 +37,11 @@ async fn an_error_undoes_only_the_innermost_savepoint() {
     wire.says("DELETE FROM t WHERE k = 2; SELECT 1/0", "DELETE 1; ERROR 22012; failed").await;
     other.says("UPDATE t SET v = 'other' WHERE k = 2", "UPDATE 1; idle").await;
     wire.says("RELEASE a", "ERROR 25P02; failed").await;
-    wire.says("ROLLBACK TO a; COMMIT; SELECT * FROM t", "ROLLBACK; COMMIT; (2,other); (3,c); SELECT 2; idle").await;
+    wire.says(
+        "ROLLBACK TO a; COMMIT; SELECT * FROM t ORDER BY k",
+        "ROLLBACK; COMMIT; (2,other); (3,c); SELECT 2; idle",
+    )
+    .await;
 }
 
 #[tokio::test]
