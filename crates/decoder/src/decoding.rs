@@ -164,6 +164,7 @@ impl Decoding {
                 commits.push(std::mem::replace(&mut building, next).finish().compressed());
             }
             self.position = frame.end;
+            self.stream.count(|totals| totals.received_bytes += frame.payload.len() as u64);
         }
         self.seal_evicted(now).await?;
         if !building.is_empty() {

@@ -218,7 +218,7 @@ impl Stream {
         pins.iter().filter_map(|pin| Some(*pin.upgrade()?.lock())).min().unwrap_or(Lsn::MAX)
     }
 
-    pub(crate) fn count(&self, update: impl FnOnce(&mut Totals)) {
+    pub fn count(&self, update: impl FnOnce(&mut Totals)) {
         update(&mut self.0.totals.lock());
     }
 

@@ -7,3 +7,5 @@ mod demo;
 mod harness;
 mod oracle;
 mod primary_crash;
+mod resuming;
+mod streaming;

@@ -3,6 +3,7 @@
 //! Each [`Node`] has its own folder and ports, so any number of tests can run at once, even from
 //! several checkouts. It is killed when dropped, and shows its log if the test is failing.
 
+mod chain;
 mod node;
 mod ports;
 mod postgres;
@@ -10,6 +11,7 @@ mod postgres;
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
+pub use chain::{Budgets, Chain};
 pub use node::Node;
 pub use ports::Ports;
 pub use postgres::Postgres;
