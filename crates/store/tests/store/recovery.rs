@@ -4,7 +4,7 @@ use freshet_types::database::View;
 use freshet_types::{Checksum, Fault, Lsn, Progress, RecoveryPoint, Xid};
 
 use crate::history::{History, ORDERS, delete, insert, update};
-use crate::rig::{on_both_engines, simulated};
+use crate::rig::{on_both_engines, on_rocks, simulated};
 
 #[test]
 fn the_recovery_point_lists_every_transaction_that_had_not_ended_by_it() {
@@ -102,5 +102,26 @@ fn a_snapshot_outlives_its_store() {
         let snapshot = history.store.snapshot();
         drop(history);
         assert_eq!(snapshot.get(ORDERS, &0u64.to_be_bytes()).unwrap().unwrap(), b"row");
+    });
+}
+
+#[test]
+fn a_million_cuts_survive_a_restart_and_are_retired() {
+    on_rocks(async |rig| {
+        let mut history = History::new(rig.create());
+        let job = history.begin();
+        history.stage(job, insert(0..1, "kept"));
+        for count in 0..1_000_000 {
+            let savepoint =
+                if count % 1_000 == 0 { history.stage(job, update(0..1, "cut")) } else { history.reserve(9) };
+            history.cut(job, savepoint);
+        }
+        history.publish();
+        history.store.flush().unwrap();
+        let mut history = History::new(rig.crash(history.store));
+        history.commit(job);
+        assert_eq!(history.rows(), ["kept"]);
+        history.collect().await;
+        assert_eq!((history.versions(ORDERS), history.store.status().transactions), (1, 0));
     });
 }
