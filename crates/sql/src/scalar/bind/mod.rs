@@ -152,6 +152,11 @@ impl<'a> Binder<'a> {
                 self.case(operand.as_deref(), conditions, else_result.as_deref())
             }
             Function(function) => self.function(function),
+            Extract { field, syntax: ast::ExtractSyntax::From, expr } => {
+                let arguments =
+                    vec![Typed::constant(freshet_types::Value::Text(field.to_string()), Type::Text), self.bind(expr)?];
+                self.call("extract", arguments)
+            }
             Ceil { .. } | Floor { .. } | Position { .. } | Substring { .. } | Trim { .. } => self.keyword_call(expr),
             _ => self.predicate(expr),
         }

@@ -4,9 +4,9 @@ use std::time::SystemTime;
 
 use chrono::{DateTime, Datelike, Days, NaiveTime};
 use freshet_types::Type::{Date, Float8, Int4, Int8, Text, Timestamp, TimestampTz};
-use freshet_types::{SqlError, SqlResult, SqlState, Value};
+use freshet_types::{Numeric, SqlError, SqlResult, SqlState, Value};
 
-use super::{Arguments, Function, immutable, lacking, stable, volatile};
+use super::{Arguments, Function, NUMERIC, immutable, lacking, stable, volatile};
 use crate::format::{MICROS_PER_DAY, checked_date};
 use crate::scalar::interval::Interval;
 
@@ -22,6 +22,11 @@ pub(super) static FUNCTIONS: &[Function] = &[
     lacking("localtimestamp", &[Int4]),
     immutable("date_trunc", &[Text, TimestampTz], TimestampTz, truncate),
     immutable("date_trunc", &[Text, Timestamp], Timestamp, truncate),
+    immutable("extract", &[Text, TimestampTz], NUMERIC, |a| time_field(a).map(Value::Numeric)),
+    immutable("extract", &[Text, Timestamp], NUMERIC, |a| time_field(a).map(Value::Numeric)),
+    immutable("extract", &[Text, Date], NUMERIC, |a| date_field(a.text(0)?, a.date(1)?.into()).map(Value::Numeric)),
+    immutable("date_part", &[Text, TimestampTz], Float8, date_part),
+    immutable("date_part", &[Text, Timestamp], Float8, date_part),
     immutable("+", &[Date, Int4], Date, |a| add_days(a.date(0)?, a.integer(1)?)),
     immutable("+", &[Int4, Date], Date, |a| add_days(a.date(1)?, a.integer(0)?)),
     immutable("-", &[Date, Date], Int4, |a| Ok(Value::Int(i64::from(a.date(0)?) - i64::from(a.date(1)?)))),
@@ -71,4 +76,44 @@ fn truncate(a: Arguments<'_>) -> SqlResult<Value> {
         _ => None,
     };
     truncated.map(Value::Timestamp).ok_or_else(|| SqlError::unsupported(format_args!("date_trunc to \"{unit}\"")))
+}
+
+fn date_part(a: Arguments<'_>) -> SqlResult<Value> {
+    time_field(a).map(|field| Value::Float(field.digits as f64 / 10_f64.powi(field.scale.into())))
+}
+
+fn time_field(a: Arguments<'_>) -> SqlResult<Numeric> {
+    let (field, micros) = (a.text(0)?, a.integer(1)?);
+    let of_day = micros.rem_euclid(MICROS_PER_DAY);
+    let (digits, scale) = match field.to_ascii_lowercase().as_str() {
+        "epoch" => (micros, 6),
+        "hour" => (of_day / 3_600_000_000, 0),
+        "minute" => (of_day / 60_000_000 % 60, 0),
+        "second" => (of_day % 60_000_000, 6),
+        "milliseconds" => (of_day % 60_000_000, 3),
+        "microseconds" => (of_day % 60_000_000, 0),
+        _ => return date_field(field, micros.div_euclid(MICROS_PER_DAY)),
+    };
+    Ok(Numeric { digits: digits.into(), scale })
+}
+
+fn date_field(field: &str, days: i64) -> SqlResult<Numeric> {
+    let refuse = || SqlError::unsupported(format_args!("the field \"{field}\" of this value"));
+    let date = DateTime::from_timestamp(days * 86_400, 0).ok_or_else(refuse)?;
+    // There is no year 0.
+    let year = |year: i32| i64::from(if year > 0 { year } else { year - 1 });
+    let value = match field.to_ascii_lowercase().as_str() {
+        "epoch" => days * 86_400,
+        "year" => year(date.year()),
+        "isoyear" => year(date.iso_week().year()),
+        "quarter" => (date.month0() / 3 + 1).into(),
+        "month" => date.month().into(),
+        "week" => date.iso_week().week().into(),
+        "day" => date.day().into(),
+        "doy" => date.ordinal().into(),
+        "dow" => date.weekday().num_days_from_sunday().into(),
+        "isodow" => date.weekday().number_from_monday().into(),
+        _ => return Err(refuse()),
+    };
+    Ok(Numeric { digits: value.into(), scale: 0 })
 }
