@@ -21,6 +21,8 @@ mod operation;
 mod ranges;
 mod scan;
 mod table;
+#[cfg(test)]
+mod tests;
 
 use std::ops::Range;
 use std::path::Path;

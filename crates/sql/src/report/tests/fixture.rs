@@ -1,0 +1,201 @@
+//! A real store, and reports over its snapshots.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use async_trait::async_trait;
+use datafusion::sql::sqlparser::ast::Statement;
+use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+use datafusion::sql::sqlparser::parser::Parser;
+use freshet_log::env::Env;
+use freshet_store::{EngineKind, Snapshot, Store, StoreOptions};
+use freshet_types::database::{Database, Isolation, Scan, Transaction, View};
+use freshet_types::{
+    Change, Column, KeyRange, Lsn, Op, SqlError, SqlResult, Table, TableId, Timestamp, Type, Value, row,
+};
+use tempfile::TempDir;
+
+use crate::format::write_text;
+use crate::report::{Reports, Rows};
+use crate::statement::{Context, Interrupt};
+
+pub struct Fixture {
+    pub store: Store,
+    pub context: Context,
+    /// Rows that queries have read from the store.
+    pub read: Arc<AtomicUsize>,
+    pub folder: TempDir,
+}
+
+impl Fixture {
+    pub fn new(query_memory_bytes: u64) -> Fixture {
+        let (env, folder) = (Env::system(), TempDir::new().unwrap());
+        let options = StoreOptions { memory_bytes: 256 << 20, engine: EngineKind::Rocks };
+        let store = Store::create(&env, &folder.path().join("store"), Lsn::FIRST, options).unwrap();
+        let context = Context {
+            transaction_time: Timestamp(1_700_000_000_000_000),
+            statement_time: Timestamp(1_700_000_001_000_000),
+            random: env.random.clone(),
+            database: Arc::new(Standby),
+            interrupt: Interrupt::default(),
+            reports: Arc::new(Reports::new(query_memory_bytes, 4, &folder.path().join("spill")).unwrap()),
+            read_only: true,
+            after: Lsn::FIRST,
+        };
+        Fixture { store, context, read: Arc::default(), folder }
+    }
+
+    /// Defines a table whose first `key_columns` are its primary key.
+    pub fn table(&self, name: &str, columns: &[(&str, Type)], key_columns: usize) -> Table {
+        let column = |(index, &(name, ty)): (usize, &(&str, Type))| Column {
+            name: name.to_owned(),
+            ty,
+            not_null: index < key_columns,
+            default: None,
+            missing: Value::Null,
+        };
+        let table = Table {
+            id: TableId(self.store.applied().0),
+            name: name.to_owned(),
+            columns: columns.iter().enumerate().map(column).collect(),
+            primary_key: (0..key_columns).collect(),
+        };
+        self.define(&table);
+        table
+    }
+
+    pub fn define(&self, table: &Table) {
+        self.commit(TableId::CATALOG, [(Table::catalog_key(&table.name), table.to_catalog_row())]);
+    }
+
+    pub fn insert(&self, table: &Table, rows: impl IntoIterator<Item = Vec<Value>>) {
+        let encode = |values: Vec<Value>| {
+            let mut bytes = Vec::new();
+            row::encode(&values, &mut bytes);
+            (table.key_of(&values), bytes)
+        };
+        self.commit(table.id, rows.into_iter().map(encode));
+    }
+
+    fn commit(&self, table: TableId, rows: impl IntoIterator<Item = (Vec<u8>, Vec<u8>)>) {
+        let mut changes = Vec::new();
+        rows.into_iter()
+            .for_each(|(key, row)| Change { op: Op::Insert, table, key: &key, row: &row }.encode(&mut changes));
+        let start = self.store.applied();
+        let end = Lsn(start.0 + changes.len() as u64 + 1);
+        self.store.apply(&[(start, changes.into())]).unwrap();
+        self.store.publish(end, end).unwrap();
+    }
+
+    pub fn view(&self) -> Arc<dyn View> {
+        Arc::new(Watched { view: self.store.snapshot(), read: self.read.clone() })
+    }
+
+    pub async fn start(&self, sql: &str, parameters: &[(Type, Value)]) -> SqlResult<Rows> {
+        self.context.reports.run(&parse(sql), parameters, self.view(), &self.context).await
+    }
+
+    pub async fn try_query(&self, sql: &str, parameters: &[(Type, Value)]) -> SqlResult<Vec<String>> {
+        let (mut rows, mut lines) = (self.start(sql, parameters).await?, Vec::new());
+        while let Some(batch) = rows.next().await? {
+            for row in batch {
+                let cells = row.iter().zip(rows.columns()).map(|(value, column)| text(value, column.ty));
+                lines.push(cells.collect::<Vec<_>>().join("|"));
+            }
+        }
+        Ok(lines)
+    }
+
+    pub async fn query(&self, sql: &str) -> Vec<String> {
+        self.try_query(sql, &[]).await.unwrap_or_else(|error| panic!("{sql}: {error:?}"))
+    }
+
+    pub async fn error(&self, sql: &str) -> SqlError {
+        self.try_query(sql, &[]).await.expect_err(sql)
+    }
+
+    /// How many rows were read since the last call.
+    pub fn take_read(&self) -> usize {
+        self.read.swap(0, Ordering::Relaxed)
+    }
+}
+
+pub fn parse(sql: &str) -> Statement {
+    Parser::parse_sql(&PostgreSqlDialect {}, sql).unwrap().remove(0)
+}
+
+fn text(value: &Value, ty: Type) -> String {
+    let mut text = Vec::new();
+    if !value.is_null() {
+        write_text(value, ty, &mut text);
+    }
+    String::from_utf8(text).unwrap()
+}
+
+/// Counts the rows that are read, and panics at one that holds this text.
+struct Watched<T> {
+    view: T,
+    read: Arc<AtomicUsize>,
+}
+
+pub const POISON: &str = "poison";
+
+impl View for Watched<Snapshot> {
+    fn lsn(&self) -> Lsn {
+        self.view.lsn()
+    }
+
+    fn table(&self, name: &str) -> SqlResult<Option<Arc<Table>>> {
+        self.view.table(name)
+    }
+
+    fn tables(&self) -> SqlResult<Vec<Arc<Table>>> {
+        self.view.tables()
+    }
+
+    fn get(&self, table: TableId, key: &[u8]) -> SqlResult<Option<Vec<u8>>> {
+        self.view.get(table, key)
+    }
+
+    fn scan(&self, table: TableId, range: &KeyRange) -> SqlResult<Box<dyn Scan>> {
+        Ok(Box::new(Watched { view: self.view.scan(table, range)?, read: self.read.clone() }))
+    }
+
+    fn split(&self, table: TableId, range: &KeyRange, parts: usize) -> Vec<KeyRange> {
+        self.view.split(table, range, parts)
+    }
+
+    fn estimate_bytes(&self, table: TableId, range: &KeyRange) -> u64 {
+        self.view.estimate_bytes(table, range)
+    }
+}
+
+impl Scan for Watched<Box<dyn Scan>> {
+    fn next(&mut self) -> SqlResult<Option<(&[u8], &[u8])>> {
+        let next = self.view.next()?;
+        assert!(!next.is_some_and(|(_, row)| row.ends_with(POISON.as_bytes())), "poisoned");
+        self.read.fetch_add(next.is_some().into(), Ordering::Relaxed);
+        Ok(next)
+    }
+}
+
+struct Standby;
+
+#[async_trait]
+impl Database for Standby {
+    fn begin(&self, _: Isolation) -> SqlResult<Box<dyn Transaction>> {
+        Err(SqlError::unsupported("a transaction"))
+    }
+
+    fn is_replica(&self) -> bool {
+        true
+    }
+
+    fn position(&self) -> Lsn {
+        Lsn::FIRST
+    }
+
+    async fn durable(&self, _: Lsn) -> SqlResult<()> {
+        Ok(())
+    }
+}
