@@ -1,9 +1,11 @@
 //! Optimises and runs logical plans, on niced threads and within one pool of memory.
 //!
 //! A query is as wide as its input is worth, and narrower when others are running, so that the
-//! batches in flight, which the pool does not see, do not grow with the number of queries. A hash
-//! join cannot spill: a query that runs out of memory before its first row is tried once more in one
-//! partition, with joins that sort and so can.
+//! batches in flight, which the pool does not see, do not grow with the number of queries.
+//!
+//! Until a query has given its first row it can start again, and does so for two reasons. A hash join
+//! cannot spill, so one that runs out of memory is tried with joins that sort. And DataFusion sizes its
+//! batches in rows, so a scan that meets wide rows asks for smaller ones.
 
 use std::panic::AssertUnwindSafe;
 use std::path::Path;
@@ -25,7 +27,8 @@ use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 
 use super::error::{Explained, panicked};
-use super::scan::BATCH_ROWS_MAX;
+use super::retained::charge_windows;
+use super::scan::{BATCH_ROWS_MAX, BatchSizing};
 use super::table::{PARTITION_BYTES_MIN, StoredTable};
 
 const NICENESS: i32 = 10;
@@ -35,6 +38,9 @@ const STACK_BYTES: usize = 64 << 20;
 
 /// Batches computed ahead of the client.
 const BATCHES_AHEAD_MAX: usize = 1;
+
+/// For a query that has run out of memory once. Merging spilled runs takes a batch of each.
+const BATCH_ROWS_FRUGAL: usize = 512;
 
 /// The budget that pays for each partition of a query.
 const PARTITION_MEMORY_BYTES: u64 = 16 << 20;
@@ -46,9 +52,16 @@ pub struct Engine {
 }
 
 struct Planners {
-    /// For 1, 2, 4, … partitions.
-    by_width: Vec<SessionState>,
-    frugal: SessionState,
+    /// It has no catalog, functions or file formats: a plan brings all that it uses.
+    template: SessionState,
+    width_max: usize,
+}
+
+#[derive(Clone, Copy)]
+struct Tuning {
+    width: usize,
+    batch_rows: usize,
+    hash_joins: bool,
 }
 
 /// A running query. Dropping it stops the query.
@@ -95,9 +108,8 @@ impl Engine {
             .build()
             .map_err(|cause| cannot_start(&cause))?;
         let width_max = threads.min((memory_bytes / PARTITION_MEMORY_BYTES) as usize).max(1);
-        let planner = |width, hash_joins| planner(&shared, pool_bytes, width, hash_joins);
-        let by_width = (0..=width_max.ilog2()).map(|power| planner(1 << power, true)).collect();
-        Ok(Engine { runtime: Some(runtime), planners: Arc::new(Planners { by_width, frugal: planner(1, false) }) })
+        let planners = Arc::new(Planners { template: template(shared, pool_bytes), width_max });
+        Ok(Engine { runtime: Some(runtime), planners })
     }
 
     pub fn start(&self, plan: LogicalPlan) -> Batches {
@@ -128,9 +140,19 @@ impl Planners {
         plan: &LogicalPlan,
         out: &mpsc::Sender<SqlResult<Option<RecordBatch>>>,
     ) -> SqlResult<()> {
-        let (mut batch, mut stream) = match first_batch(self.choose(plan)?, plan).await {
-            Err(error) if error.state == SqlState::OUT_OF_MEMORY => first_batch(&self.frugal, plan).await?,
-            started => started?,
+        let mut tuning = Tuning { width: self.width(plan)?, batch_rows: BATCH_ROWS_MAX, hash_joins: true };
+        let (mut batch, mut stream) = loop {
+            let sizing = Arc::new(BatchSizing::default());
+            let started = self.first_batch(plan, tuning, &sizing).await;
+            match (started, sizing.settle()) {
+                (Err(_), Some(batch_rows)) => tuning.batch_rows = batch_rows,
+                (Err(error), None) if error.state == SqlState::OUT_OF_MEMORY && tuning.hash_joins => {
+                    // In one partition DataFusion plans only hash joins.
+                    tuning =
+                        Tuning { width: 2, batch_rows: tuning.batch_rows.min(BATCH_ROWS_FRUGAL), hash_joins: false };
+                }
+                (started, _) => break started?,
+            }
         };
         while batch.is_some() && out.send(Ok(batch)).await.is_ok() {
             batch = stream.try_next().await.explained()?;
@@ -138,22 +160,28 @@ impl Planners {
         Ok(())
     }
 
-    fn choose(self: &Arc<Self>, plan: &LogicalPlan) -> SqlResult<&SessionState> {
+    fn width(self: &Arc<Self>, plan: &LogicalPlan) -> SqlResult<usize> {
         // The engine holds one reference, and each query another.
         let running = Arc::strong_count(self).saturating_sub(1).max(1);
-        let share = (1 << (self.by_width.len() - 1)) / running;
         let worth = (largest_table_bytes(plan)? / PARTITION_BYTES_MIN) as usize;
-        Ok(&self.by_width[share.min(worth).max(1).ilog2() as usize])
+        Ok((self.width_max / running).min(worth).max(1))
     }
-}
 
-async fn first_batch(
-    planner: &SessionState,
-    plan: &LogicalPlan,
-) -> SqlResult<(Option<RecordBatch>, SendableRecordBatchStream)> {
-    let physical = planner.create_physical_plan(plan).await.explained()?;
-    let mut stream = execute_stream(physical, planner.task_ctx()).explained()?;
-    Ok((stream.try_next().await.explained()?, stream))
+    async fn first_batch(
+        &self,
+        plan: &LogicalPlan,
+        tuning: Tuning,
+        sizing: &Arc<BatchSizing>,
+    ) -> SqlResult<(Option<RecordBatch>, SendableRecordBatchStream)> {
+        let mut planner = self.template.clone();
+        let config = planner.config_mut();
+        *config = config.clone().with_target_partitions(tuning.width).with_batch_size(tuning.batch_rows);
+        config.set_extension(sizing.clone());
+        config.options_mut().optimizer.prefer_hash_join = tuning.hash_joins;
+        let physical = planner.create_physical_plan(plan).await.and_then(charge_windows).explained()?;
+        let mut stream = execute_stream(physical, planner.task_ctx()).explained()?;
+        Ok((stream.try_next().await.explained()?, stream))
+    }
 }
 
 fn largest_table_bytes(plan: &LogicalPlan) -> SqlResult<u64> {
@@ -169,18 +197,13 @@ fn largest_table_bytes(plan: &LogicalPlan) -> SqlResult<u64> {
     visited.explained().map(|_| largest)
 }
 
-/// It has no catalog, functions or file formats: a plan brings all that it uses.
-fn planner(shared: &Arc<RuntimeEnv>, pool_bytes: usize, width: usize, hash_joins: bool) -> SessionState {
+fn template(shared: Arc<RuntimeEnv>, pool_bytes: usize) -> SessionState {
     let mut config = SessionConfig::new()
         .with_create_default_catalog_and_schema(false)
-        .with_target_partitions(width)
-        .with_batch_size(BATCH_ROWS_MAX)
         .with_sort_spill_reservation_bytes(pool_bytes / 256)
         .with_round_robin_repartition(false);
-    let options = config.options_mut();
-    options.optimizer.prefer_hash_join = hash_joins;
-    options.explain.physical_plan_only = true;
-    SessionStateBuilder::new().with_config(config).with_runtime_env(shared.clone()).build()
+    config.options_mut().explain.physical_plan_only = true;
+    SessionStateBuilder::new().with_config(config).with_runtime_env(shared).build()
 }
 
 fn lower_priority() {

@@ -2,6 +2,7 @@
 //! since its planner must understand them to find joins and key ranges. Whatever computes a value
 //! becomes an [`Operation`].
 
+use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::expr::Case;
 use datafusion::logical_expr::{Expr, Operator, binary_expr, lit, when};
 use freshet_types::{SqlError, SqlResult, Type, Value};
@@ -216,13 +217,12 @@ fn may_join(node: &Node) -> bool {
 }
 
 /// Whether a copy of it gives the same value, and costs little.
-pub fn is_repeatable(expr: &Expr) -> bool {
-    use datafusion::common::tree_node::TreeNode;
+fn is_repeatable(expr: &Expr) -> bool {
     const NODES_MAX: usize = 100;
     let mut nodes = 0;
     let costly = expr.exists(|node| {
         nodes += 1;
-        let is_subquery = matches!(node, Expr::ScalarSubquery(_) | Expr::Exists(_) | Expr::InSubquery(_));
+        let is_subquery = matches!(node, Expr::ScalarSubquery(_) | Expr::Exists(_) | Expr::SetComparison(_));
         Ok(nodes > NODES_MAX || is_subquery || node.is_volatile_node())
     });
     matches!(costly, Ok(false))

@@ -7,7 +7,8 @@
 //! ```text
 //! statement ─bind→ logical plan ─engine→ Arrow batches ─Rows→ values
 //!                   ↑ leaves: table, scan, ranges
-//!                   ↑ expressions: lower, operation, comparable, exact
+//!                   ↑ expressions: lower, operation, comparable
+//!                   ↑ aggregates: exact, refold
 //! ```
 
 mod bind;
@@ -17,8 +18,11 @@ mod engine;
 mod error;
 mod exact;
 mod lower;
+mod only;
 mod operation;
 mod ranges;
+mod refold;
+mod retained;
 mod scan;
 mod table;
 #[cfg(test)]

@@ -1,7 +1,7 @@
 //! Turns a scan's filters into ranges of the primary key: equalities on its leading columns, then
 //! bounds on the next one. The ranges hold every row that passes, and the filters are still applied.
 
-use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
+use datafusion::logical_expr::{BinaryExpr, Expr, Operator, lit};
 use freshet_types::{KeyRange, Table, Type, key};
 
 use super::comparable;
@@ -58,6 +58,8 @@ impl KeyColumn<'_> {
     /// The only values that `filter` lets through, if it names them.
     fn values(&self, filter: &Expr) -> Option<Vec<Vec<u8>>> {
         match filter {
+            Expr::Column(_) if self.is(filter) => Some(vec![self.encode(&lit(true))?]),
+            Expr::Not(column) if self.is(column) => Some(vec![self.encode(&lit(false))?]),
             Expr::InList(test) if !test.negated && self.is(&test.expr) => {
                 test.list.iter().map(|item| self.encode(item)).collect()
             }

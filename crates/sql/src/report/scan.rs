@@ -4,6 +4,7 @@
 //! A scan yields its thread after every batch, which is where queries take turns and where a
 //! cancelled one stops. Batches start small and double, so that a LIMIT reads little more than it needs.
 
+use std::sync::Arc;
 use std::vec;
 
 use datafusion::arrow::array::{Array, RecordBatch, RecordBatchOptions};
@@ -11,14 +12,16 @@ use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::execution::SendableRecordBatchStream;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
+use datafusion::prelude::SessionConfig;
 use freshet_types::database::Scan;
 use freshet_types::row::Field;
 use freshet_types::wire::Cursor;
 use freshet_types::{KeyRange, SqlResult};
 use futures::stream;
+use parking_lot::Mutex;
 
 use super::columns::Builder;
-use super::error::{Explained, external};
+use super::error::{Explained, external, out_of_memory};
 use super::table::{StoredTable, TableScan};
 
 const BATCH_ROWS_FIRST: usize = 128;
@@ -27,7 +30,61 @@ pub const BATCH_ROWS_MAX: usize = 4096;
 /// A batch ends with the row that takes it past this.
 const BATCH_BYTES_MAX: usize = 256 << 10;
 
-pub fn batches(plan: &TableScan, partition: usize) -> SendableRecordBatchStream {
+/// Operators gather rows into batches of a set number. When that many rows weigh more than this, the
+/// number is too high. No one batch of a scan counts for more than half, so a lone huge row is let by.
+const GATHERED_BYTES_MAX: usize = 4 << 20;
+
+/// How scans ask for their query to be started again with smaller batches.
+#[derive(Default)]
+pub struct BatchSizing(Mutex<Sizing>);
+
+#[derive(Default)]
+struct Sizing {
+    settled: bool,
+    wanted_rows: Option<usize>,
+}
+
+impl BatchSizing {
+    /// Takes no more requests, and returns the one that there was.
+    pub fn settle(&self) -> Option<usize> {
+        let mut sizing = self.0.lock();
+        sizing.settled = true;
+        sizing.wanted_rows
+    }
+
+    fn request(&self, rows: usize) -> SqlResult<()> {
+        let mut sizing = self.0.lock();
+        if sizing.settled {
+            return Ok(());
+        }
+        sizing.wanted_rows = Some(rows);
+        Err(out_of_memory())
+    }
+}
+
+/// Weighs the rows that an operator might gather into one batch.
+struct Scales {
+    sizing: Arc<BatchSizing>,
+    batch_rows: usize,
+    rows: usize,
+    bytes: usize,
+}
+
+impl Scales {
+    fn add(&mut self, rows: usize, bytes: usize) -> SqlResult<()> {
+        if self.rows >= self.batch_rows {
+            (self.rows, self.bytes) = (0, 0);
+        }
+        self.rows += rows;
+        self.bytes += bytes.min(GATHERED_BYTES_MAX / 2);
+        if self.bytes <= GATHERED_BYTES_MAX {
+            return Ok(());
+        }
+        self.sizing.request((self.rows.min(self.batch_rows) / 4).max(1))
+    }
+}
+
+pub fn batches(plan: &TableScan, partition: usize, config: &SessionConfig) -> SendableRecordBatchStream {
     let decoded = plan.projection.iter().max().map_or(0, |last| last + 1);
     let reader = Reader {
         source: plan.source.clone(),
@@ -36,6 +93,12 @@ pub fn batches(plan: &TableScan, partition: usize) -> SendableRecordBatchStream 
         outputs: (0..decoded).map(|index| plan.projection.iter().position(|&read| read == index)).collect(),
         ranges: plan.partitions[partition].clone().into_iter(),
         scan: None,
+        scales: Scales {
+            sizing: config.get_extension().unwrap_or_default(),
+            batch_rows: config.batch_size(),
+            rows: 0,
+            bytes: 0,
+        },
         batch_rows: BATCH_ROWS_FIRST,
         rows_left: plan.limit.unwrap_or(usize::MAX),
     };
@@ -54,6 +117,7 @@ struct Reader {
     outputs: Vec<Option<usize>>,
     ranges: vec::IntoIter<KeyRange>,
     scan: Option<Box<dyn Scan>>,
+    scales: Scales,
     batch_rows: usize,
     rows_left: usize,
 }
@@ -61,7 +125,7 @@ struct Reader {
 impl Reader {
     fn next_batch(&mut self) -> SqlResult<Option<RecordBatch>> {
         let StoredTable { view, table } = &self.source;
-        let wanted = self.batch_rows.min(self.rows_left);
+        let wanted = self.batch_rows.min(self.scales.batch_rows).min(self.rows_left);
         let mut builders: Vec<_> =
             self.projection.iter().map(|&index| Builder::new(table.columns[index].ty, wanted)).collect();
         let (mut rows, mut bytes) = (0, 0);
@@ -86,7 +150,8 @@ impl Reader {
             return Ok(None);
         }
         self.rows_left -= rows;
-        self.batch_rows = (2 * rows).min(BATCH_ROWS_MAX);
+        self.batch_rows = 2 * rows;
+        self.scales.add(rows, bytes)?;
         let mut arrays: Vec<_> = builders.into_iter().map(Builder::finish).collect();
         // Operators that keep a batch are charged for its capacity.
         arrays.iter_mut().for_each(Array::shrink_to_fit);

@@ -170,7 +170,7 @@ impl ExecutionPlan for TableScan {
         Ok(Arc::new(unknown.with_num_rows(Precision::Inexact(rows)).with_total_byte_size(Precision::Inexact(bytes))))
     }
 
-    fn execute(&self, partition: usize, _: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        Ok(scan::batches(self, partition))
+    fn execute(&self, partition: usize, task: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
+        Ok(scan::batches(self, partition, task.session_config()))
     }
 }

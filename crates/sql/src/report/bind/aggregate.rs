@@ -9,7 +9,7 @@ use datafusion::functions_aggregate::{
     average, bit_and_or_xor, bool_and_or, count, min_max, stddev, string_agg, sum, variance,
 };
 use datafusion::logical_expr::expr::AggregateFunction;
-use datafusion::logical_expr::{AggregateUDF, Expr, SortExpr, lit, when};
+use datafusion::logical_expr::{AggregateUDF, Expr, SortExpr, cast, lit, when};
 use datafusion::sql::sqlparser::ast::{self, DuplicateTreatment, FunctionArg, FunctionArgExpr, FunctionArgumentClause};
 use freshet_types::{SqlError, SqlResult, SqlState, Type};
 
@@ -18,12 +18,16 @@ use super::scope::Clause;
 use super::window::{self, Window};
 use super::{Binder, refuse};
 use crate::format::type_name;
+use crate::report::columns::data_type;
 use crate::report::comparable::{comparable, sort_key};
 use crate::report::error::Explained;
 use crate::report::exact::Fold;
+use crate::report::refold::refold;
 use crate::scalar::{self, Arithmetic, unbounded};
 
 const NUMERIC: Type = Type::Numeric(None);
+
+const IN_AGGREGATE: &str = "aggregate functions";
 
 const AGGREGATES: [&str; 17] = [
     "count",
@@ -59,6 +63,9 @@ impl Binder<'_> {
         let Some(name) = scalar::name_in_schema(&call.name, "pg_catalog") else { return Ok(None) };
         let is_aggregate = AGGREGATES.contains(&&*name);
         let ast::FunctionArguments::List(list) = &call.args else { return Ok(None) };
+        if name == "grouping" {
+            return self.grouping(&positional(&list.args)?).map(Some);
+        }
         if !is_aggregate && !window::FUNCTIONS.contains(&&*name) {
             return Ok(None);
         }
@@ -76,13 +83,17 @@ impl Binder<'_> {
             (Clause::Output, Some(_)) => Clause::WindowArgument,
             (Clause::Having, Some(_)) => return Err(window::misplaced("HAVING")),
             (Clause::WindowArgument, Some(_)) => return Err(window::misplaced("window functions")),
+            (Clause::Rows(IN_AGGREGATE), Some(_)) => {
+                let message = "aggregate function calls cannot contain window function calls";
+                return Err(SqlError::new(SqlState::GROUPING_ERROR, message));
+            }
             (Clause::Rows(clause), Some(_)) => return Err(window::misplaced(clause)),
             _ if !is_aggregate => {
                 let message = format!("window function {name} requires an OVER clause");
                 return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message));
             }
             (Clause::Rows(clause), None) => return Err(misplaced(clause)),
-            (_, None) => Clause::Rows("aggregate functions"),
+            (_, None) => Clause::Rows(IN_AGGREGATE),
         };
         self.in_clause(inner, |binder| {
             let window = call.over.as_ref().map(|over| binder.window(over)).transpose()?;
@@ -156,7 +167,8 @@ impl Binder<'_> {
             ("string_agg", Text | Varchar(_) | Char(_), [separator]) if separator.ty == Text => {
                 refuse(separator.expr.as_literal().is_none(), "a separator that varies")?;
                 let args = vec![self.cast(value.clone(), Text)?, separator.expr.clone()];
-                Ok(self.fold(string_agg::string_agg_udaf(), args, Text, &feed))
+                let joined = self.fold(string_agg::string_agg_udaf(), args, Text, &feed).expr;
+                Ok(Typed { expr: cast(joined, data_type(Text)), ty: Text })
             }
             _ => Err(no_such_function(name, args)),
         }
@@ -202,6 +214,9 @@ impl Binder<'_> {
     fn fold(&mut self, function: Arc<AggregateUDF>, args: Vec<Expr>, ty: Type, feed: &Feed) -> Typed {
         let filter = feed.filter.clone().map(Box::new);
         if let Some(window) = &feed.window {
+            let retracts =
+                matches!(function.name(), "count" | "exact_sum" | "min" | "max" | "sum") && ty != Type::Float8;
+            let function = if window.slides() && !retracts { refold(function) } else { function };
             return self.result_of(window.call(function.into(), args, filter), ty);
         }
         let order = if function.name() == "string_agg" { feed.order.clone() } else { Vec::new() };

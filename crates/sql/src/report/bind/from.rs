@@ -7,13 +7,12 @@ use datafusion::catalog::TableProvider;
 use datafusion::common::{Column, JoinType, TableReference};
 use datafusion::datasource::provider_as_source;
 use datafusion::functions_table::generate_series::{GenSeriesArgs, GenerateSeriesTable};
-use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Operator, binary_expr, when};
+use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
 use datafusion::sql::sqlparser::ast::{self, JoinConstraint, JoinOperator, TableFactor};
 use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
 
-use super::relation::{Attribute, Relation, Typed, build, extend};
-use super::scope::{Clause, ambiguous, visible};
-use super::{Binder, identifier, object_name, refuse, syntax_error};
+use super::relation::{Relation, Typed};
+use super::{Binder, identifier, object_name, refuse};
 use crate::report::error::Explained;
 use crate::report::table::StoredTable;
 
@@ -24,8 +23,16 @@ impl Binder<'_> {
         };
         let mut product = self.joined(first)?;
         for item in rest {
-            let next = self.joined(item)?;
-            product = self.join(product, next, JoinType::Inner, None)?;
+            product = if is_lateral(&item.relation) && item.joins.is_empty() {
+                self.lateral(product, &item.relation, JoinType::Inner, None)?
+            } else {
+                refuse(
+                    is_lateral(&item.relation) || item.joins.iter().any(|join| is_lateral(&join.relation)),
+                    "LATERAL in a JOIN after a comma",
+                )?;
+                let next = self.joined(item)?;
+                self.join(product, next, JoinType::Inner, None)?
+            };
         }
         Ok(product)
     }
@@ -41,13 +48,17 @@ impl Binder<'_> {
                 JoinOperator::CrossJoin(JoinConstraint::None) => (JoinType::Inner, None),
                 _ => return Err(SqlError::unsupported("this kind of join")),
             };
-            let right = self.factor(&join.relation)?;
-            left = self.join(left, right, kind, constraint)?;
+            left = if is_lateral(&join.relation) {
+                self.lateral(left, &join.relation, kind, constraint)?
+            } else {
+                let right = self.factor(&join.relation)?;
+                self.join(left, right, kind, constraint)?
+            };
         }
         Ok(left)
     }
 
-    fn factor(&mut self, factor: &TableFactor) -> SqlResult<Relation> {
+    pub fn factor(&mut self, factor: &TableFactor) -> SqlResult<Relation> {
         match factor {
             TableFactor::Table { name, alias, args, with_ordinality: false, sample: None, with_hints, .. }
                 if with_hints.is_empty() =>
@@ -65,14 +76,13 @@ impl Binder<'_> {
                 relation.attributes.iter_mut().for_each(|attribute| attribute.table = Some(table.clone()));
                 relation.aliased(alias.as_ref())
             }
-            TableFactor::Derived { lateral: false, subquery, alias, sample: None } => {
+            TableFactor::Derived { subquery, alias, sample: None, .. } => {
                 let relation = self.query(subquery)?;
                 self.renumber(relation)?.aliased(alias.as_ref())
             }
             TableFactor::NestedJoin { table_with_joins, alias } => {
                 self.joined(table_with_joins)?.aliased(alias.as_ref())
             }
-            TableFactor::Derived { lateral: true, .. } => Err(SqlError::unsupported("LATERAL")),
             _ => Err(SqlError::unsupported(format!("FROM {factor}"))),
         }
     }
@@ -143,90 +153,8 @@ impl Binder<'_> {
         let column = alias.map_or(name.to_owned(), |alias| identifier(&alias.name));
         self.scan(name, Arc::new(GenerateSeriesTable::new(schema, args)), [(column, ty)].into_iter())
     }
-
-    fn join(
-        &mut self,
-        left: Relation,
-        right: Relation,
-        kind: JoinType,
-        constraint: Option<&JoinConstraint>,
-    ) -> SqlResult<Relation> {
-        let mut tables = right.attributes.iter().filter_map(|attribute| attribute.table.as_deref());
-        if let Some(table) = tables.find(|table| visible(&left.attributes, Some(table)).next().is_some()) {
-            let message = format!("table name \"{table}\" specified more than once");
-            return Err(SqlError::new(SqlState::DUPLICATE_ALIAS, message));
-        }
-        let attributes = [&left.attributes[..], &right.attributes].concat();
-        let plan = match constraint {
-            None => build(left.plan, |plan| plan.cross_join(right.plan))?,
-            Some(JoinConstraint::On(on)) => {
-                let clause = Clause::Rows("JOIN conditions");
-                let on = self.in_scope(attributes.clone(), clause, |binder| binder.condition(on, "JOIN/ON"))?;
-                build(left.plan, |plan| plan.join_on(right.plan, kind, [on]))?
-            }
-            Some(JoinConstraint::Using(names)) => {
-                let names = names.iter().map(object_name).collect::<SqlResult<_>>()?;
-                return self.join_using(left, right, kind, names);
-            }
-            Some(JoinConstraint::Natural) => {
-                let shared = |name: &String| visible(&right.attributes, None).any(|other| other.name == *name);
-                let names = visible(&left.attributes, None).map(|column| column.name.clone()).filter(shared).collect();
-                return self.join_using(left, right, kind, names);
-            }
-            Some(JoinConstraint::None) => return Err(syntax_error("a JOIN needs ON or USING")),
-        };
-        Ok(Relation { plan, attributes })
-    }
-
-    fn join_using(
-        &mut self,
-        mut left: Relation,
-        mut right: Relation,
-        kind: JoinType,
-        names: Vec<String>,
-    ) -> SqlResult<Relation> {
-        let (mut on, mut attributes, mut merged) = (Vec::new(), Vec::new(), Vec::new());
-        for name in names {
-            let (ours, theirs) = (merge(&mut left, &name, "left")?, merge(&mut right, &name, "right")?);
-            let keys = self.comparables(ours.typed(), theirs.typed())?;
-            on.push(binary_expr(keys.0, Operator::Eq, keys.1));
-            let ty = super::expr::common_type([ours.ty, theirs.ty], "JOIN/USING")?;
-            let (first, second) = (self.cast(ours.typed(), ty)?, self.cast(theirs.typed(), ty)?);
-            let value = match kind {
-                JoinType::Right => second,
-                JoinType::Full => when(first.clone().is_null(), second).otherwise(first).explained()?,
-                _ => first,
-            };
-            // Where the merged column is one side's own, grouping by either name allows both.
-            let attribute = match value.try_as_col() {
-                Some(id) => Attribute { table: None, ty, ..if *id == ours.id { ours } else { theirs } },
-                None => {
-                    let attribute = self.attribute(&name, ty);
-                    merged.push(attribute.defined_as(value));
-                    attribute
-                }
-            };
-            attributes.push(attribute);
-        }
-        attributes.extend(left.attributes.into_iter().chain(right.attributes));
-        on.push(datafusion::logical_expr::lit(true));
-        let plan = build(left.plan, |plan| plan.join_on(right.plan, kind, on))?;
-        Ok(Relation { plan: extend(plan, merged)?, attributes })
-    }
 }
 
-fn merge(relation: &mut Relation, name: &str, side: &str) -> SqlResult<Attribute> {
-    let mut named = relation.attributes.iter_mut().filter(|attribute| !attribute.merged && attribute.name == name);
-    match (named.next(), named.next()) {
-        (Some(attribute), None) => {
-            let found = attribute.clone();
-            attribute.merged = true;
-            Ok(found)
-        }
-        (Some(_), Some(_)) => Err(ambiguous(name)),
-        (None, _) => {
-            let message = format!("column \"{name}\" specified in USING clause does not exist in {side} table");
-            Err(SqlError::new(SqlState::UNDEFINED_COLUMN, message))
-        }
-    }
+fn is_lateral(factor: &TableFactor) -> bool {
+    matches!(factor, TableFactor::Derived { lateral: true, .. })
 }

@@ -6,58 +6,111 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::functions_aggregate::count::count;
 use datafusion::functions_aggregate::first_last::first_value;
 use datafusion::logical_expr::{Expr, LogicalPlan, lit};
-use freshet_types::{SqlError, SqlResult, SqlState, Type};
+use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
 
-use super::Binder;
-use super::relation::{Attribute, Relation, Typed, build, extend};
+use super::keys::GroupKeys;
+use super::query::is_volatile;
+use super::relation::{Attribute, Relation, build, extend};
 use super::window::row_number;
+use super::{Binder, refuse};
+use crate::report::columns;
 use crate::report::comparable::{sort_key, sorts_as_stored};
 use crate::report::error::{Explained, external};
 
 /// How to ask of a group what was asked of a row.
 pub struct Grouping {
-    keys: Vec<(Expr, Column)>,
+    keys: Vec<(Expr, Attribute)>,
     ungrouped: Vec<Attribute>,
 }
 
 impl Binder<'_> {
     /// Groups `plan`, and computes the aggregates of the current scope.
-    pub fn group(&mut self, plan: LogicalPlan, values: Vec<Typed>) -> SqlResult<(LogicalPlan, Grouping)> {
-        let (mut keys, mut columns, mut computed) = (Vec::<(Expr, Column)>::new(), Vec::new(), Vec::new());
-        for value in values {
-            if keys.iter().any(|(known, _)| *known == value.expr) {
-                continue;
-            }
+    pub fn group(&mut self, plan: LogicalPlan, by: GroupKeys) -> SqlResult<(LogicalPlan, Grouping)> {
+        let (mut keys, mut computed) = (Vec::new(), Vec::new());
+        for value in by.values {
             let mut column = self.attribute("key", value.ty);
             match &value.expr {
                 Expr::Column(id) => column.id = id.clone(),
                 expr => computed.push(column.defined_as(expr.clone())),
             }
-            keys.push((value.expr, column.id.clone()));
-            columns.push(column);
+            keys.push((value.expr, column));
         }
-        let (mut plan, group_by, mut aggregates) = self.keyed(extend(plan, computed)?, &columns)?;
+        let plan = extend(plan, computed)?;
+        refuse(by.sets.len() > 1 && is_volatile(&plan)?, "random() under several grouping sets")?;
 
+        let position = |id: &Column| keys.iter().position(|(_, key)| key.id == *id);
+        let in_every_set =
+            |id: &Column| position(id).is_some_and(|index| by.sets.iter().all(|set| set.contains(&index)));
+        let mut others = self.scope().attributes.clone();
+        others.retain(|column| position(&column.id).is_none());
+        let is_determined = |column: &&Attribute| column.key.as_ref().is_some_and(|key| key.iter().all(&in_every_set));
+        let (mut carried, ungrouped): (Vec<_>, Vec<_>) = others.iter().partition(is_determined);
+        carried.sort_by_key(|column| &column.id);
+        carried.dedup_by_key(|column| &column.id);
+
+        let mut all = self.group_once(plan.clone(), &keys, &by.sets[0], &carried)?;
+        for set in &by.sets[1..] {
+            self.count_copy(&plan)?;
+            let next = self.group_once(plan.clone(), &keys, set, &carried)?;
+            all = build(all, |plan| plan.union(next))?;
+        }
+        Ok((all, Grouping { ungrouped: ungrouped.into_iter().cloned().collect(), keys }))
+    }
+
+    /// Groups by the keys in `set`, and shows NULL for the others.
+    fn group_once(
+        &mut self,
+        plan: LogicalPlan,
+        keys: &[(Expr, Attribute)],
+        set: &[usize],
+        carried: &[&Attribute],
+    ) -> SqlResult<LogicalPlan> {
+        let (mut grouped, mut shown) = (Vec::new(), Vec::new());
+        for (index, (_, key)) in keys.iter().enumerate() {
+            if set.contains(&index) {
+                grouped.push(key.clone());
+                shown.push(key.expr());
+            } else {
+                shown.push(key.defined_as(lit(columns::scalar(&Value::Null, key.ty)?)));
+            }
+        }
+        let (mut plan, group_by, mut aggregates) = self.keyed(plan, &grouped)?;
         let scope = self.scope();
         for (repeat, values) in &scope.repeats {
             let numbered = row_number([&group_by[..], values].concat(), Vec::new());
             plan = build(plan, |plan| plan.window([repeat.defined_as(numbered)]))?;
         }
-        aggregates.extend(scope.aggregates.iter().map(|(result, call)| result.defined_as(call.clone())));
-        let is_key = |id: &Column| columns.iter().any(|column| column.id == *id);
-        let (mut ungrouped, mut carried) = (Vec::new(), Vec::new());
-        for column in scope.attributes.iter().filter(|column| !is_key(&column.id)) {
-            if !column.key.as_ref().is_some_and(|key| key.iter().all(is_key)) {
-                ungrouped.push(column.clone());
-            } else if !carried.contains(&&column.id) {
-                carried.push(&column.id);
-                aggregates.push(any_value(column));
-            }
+        for (result, call) in &scope.aggregates {
+            aggregates.push(result.defined_as(call.clone()));
+            shown.push(result.expr());
+        }
+        for column in carried {
+            aggregates.push(any_value(column));
+            shown.push(column.expr());
+        }
+        for (result, args) in &scope.groupings {
+            let bit = |bits: i64, arg: &Expr| {
+                Some(bits << 1 | i64::from(!set.contains(&keys.iter().position(|(key, _)| key == arg)?)))
+            };
+            let message = "arguments to GROUPING must be grouping expressions of the associated query level";
+            let bits = args.iter().try_fold(0, bit).ok_or_else(|| SqlError::new(SqlState::GROUPING_ERROR, message))?;
+            shown.push(result.defined_as(lit(bits)));
+        }
+        // DataFusion's count(DISTINCT x) cannot spill, and grouping by x can.
+        if let ([(result, Expr::AggregateFunction(call))], [_]) = (&scope.aggregates.clone()[..], &aggregates[..])
+            && call.params.distinct
+            && call.params.filter.is_none()
+        {
+            let value = self.attribute("value", Type::Bytea);
+            let with_value = [&group_by[..], &[value.expr()]].concat();
+            plan = extend(plan, vec![value.defined_as(call.params.args[0].clone())])?;
+            plan = build(plan, |plan| plan.aggregate(with_value, Vec::<Expr>::new()))?;
+            aggregates = vec![result.defined_as(count(value.expr()))];
         }
         if group_by.is_empty() && aggregates.is_empty() {
             aggregates.push(count(lit(1)));
         }
-        Ok((build(plan, |plan| plan.aggregate(group_by, aggregates))?, Grouping { keys, ungrouped }))
+        build(plan, |plan| plan.aggregate(group_by, aggregates)?.project(shown))
     }
 
     pub fn distinct(&mut self, relation: Relation) -> SqlResult<Relation> {
@@ -92,12 +145,12 @@ impl Grouping {
     pub fn rewrite(&self, expr: Expr) -> SqlResult<Expr> {
         let rewritten = expr.transform_down(|expr| {
             if let Some((_, column)) = self.keys.iter().find(|(key, _)| *key == expr) {
-                return Ok(Transformed::new(Expr::Column(column.clone()), true, TreeNodeRecursion::Jump));
+                return Ok(Transformed::new(column.expr(), true, TreeNodeRecursion::Jump));
             }
             let used = match &expr {
                 Expr::ScalarSubquery(subquery) => &subquery.outer_ref_columns[..],
                 Expr::Exists(test) => &test.subquery.outer_ref_columns,
-                Expr::InSubquery(test) => &test.subquery.outer_ref_columns,
+                Expr::SetComparison(test) => &test.subquery.outer_ref_columns,
                 _ => std::slice::from_ref(&expr),
             };
             used.iter().try_for_each(|used| self.check(used)).map_err(external)?;

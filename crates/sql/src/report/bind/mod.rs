@@ -4,15 +4,19 @@
 //! can narrow a key range.
 
 mod aggregate;
+mod domain;
 mod expr;
 mod from;
 mod group;
+mod join;
+mod keys;
 mod query;
 mod relation;
 mod scope;
 mod select;
 mod set;
 mod subquery;
+mod unnest;
 mod window;
 
 use std::fmt::Display;
@@ -95,14 +99,15 @@ impl<'a> Binder<'a> {
             ast::Statement::Query(query) => {
                 let relation = self.query(query)?;
                 let columns = relation.attributes.into_iter().map(|it| OutputColumn { name: it.name, ty: it.ty });
-                Ok(Report { plan: relation.plan, columns: columns.collect(), explains: false })
+                Ok(Report { plan: self.unnest(relation.plan)?, columns: columns.collect(), explains: false })
             }
             ast::Statement::Explain { analyze, statement, format: None, options, .. } => {
                 let ast::Statement::Query(query) = &**statement else {
                     return Err(SqlError::unsupported("EXPLAIN of anything but a query"));
                 };
                 let analyze = *analyze || options.as_deref().map_or(Ok(false), asks_to_analyze)?;
-                let plan = build(self.query(query)?.plan, |plan| plan.explain(false, analyze))?;
+                let plan = self.query(query)?.plan;
+                let plan = build(self.unnest(plan)?, |plan| plan.explain(false, analyze))?;
                 let columns = vec![OutputColumn { name: "QUERY PLAN".to_owned(), ty: Type::Text }];
                 Ok(Report { plan, columns, explains: true })
             }

@@ -25,8 +25,6 @@ pub struct CommonTable {
     name: String,
     relation: Relation,
     uses: usize,
-    /// How many relations its plan has.
-    size: usize,
 }
 
 impl Binder<'_> {
@@ -83,10 +81,9 @@ impl Binder<'_> {
                 let message = format!("WITH query name \"{name}\" specified more than once");
                 return Err(SqlError::new(SqlState::DUPLICATE_ALIAS, message));
             }
-            let before = self.relations;
             let recursive = if with.recursive { self.recursive(cte)? } else { None };
             let relation = recursive.map_or_else(|| self.query(&cte.query), Ok)?.aliased(Some(&cte.alias))?;
-            self.common_tables.push(CommonTable { name, relation, uses: 0, size: self.relations - before });
+            self.common_tables.push(CommonTable { name, relation, uses: 0 });
         }
         Ok(())
     }
@@ -107,7 +104,7 @@ impl Binder<'_> {
         let schema = Arc::new(Schema::new(start.attributes.iter().map(field).collect::<Vec<_>>()));
         let columns = start.attributes.iter().map(|column| (column.name.clone(), column.ty));
         let relation = self.scan(&work_name, Arc::new(CteWorkTable::new(&work_name, schema)), columns)?;
-        self.common_tables.push(CommonTable { name: name.clone(), relation, uses: 0, size: 0 });
+        self.common_tables.push(CommonTable { name: name.clone(), relation, uses: 0 });
         let step = self.body(right)?;
         match self.common_tables.pop().map_or(0, |table| table.uses) {
             0 => return Ok(None),
@@ -141,10 +138,20 @@ impl Binder<'_> {
     pub fn common_table(&mut self, name: &str) -> SqlResult<Option<Relation>> {
         let Some(table) = self.common_tables.iter_mut().rfind(|table| table.name == name) else { return Ok(None) };
         table.uses += 1;
-        let (relation, size) = (table.relation.clone(), if table.uses > 1 { table.size } else { 0 });
+        let relation = table.relation.clone();
         refuse(table.uses > 1 && is_volatile(&relation.plan)?, "using a WITH query that calls random() twice")?;
-        self.count_relations(size)?;
+        self.count_copy(&relation.plan)?;
         self.renumber(relation).map(Some)
+    }
+
+    /// Accounts for one more use of a plan that is already in the query.
+    pub fn count_copy(&mut self, plan: &LogicalPlan) -> SqlResult<()> {
+        let mut leaves = 0;
+        let counted = plan.apply_with_subqueries(|node| {
+            leaves += usize::from(node.inputs().is_empty());
+            Ok(TreeNodeRecursion::Continue)
+        });
+        counted.explained().and_then(|_| self.count_relations(leaves))
     }
 
     pub fn count_relations(&mut self, more: usize) -> SqlResult<()> {
@@ -227,7 +234,7 @@ fn keeps_duplicates(quantifier: SetQuantifier) -> SqlResult<bool> {
     }
 }
 
-fn is_volatile(plan: &LogicalPlan) -> SqlResult<bool> {
+pub fn is_volatile(plan: &LogicalPlan) -> SqlResult<bool> {
     let visit =
         |expr: &Expr| Ok(if expr.is_volatile() { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue });
     Ok(plan.apply_with_subqueries(|node| node.apply_expressions(visit)).explained()? == TreeNodeRecursion::Stop)

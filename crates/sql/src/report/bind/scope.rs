@@ -27,6 +27,8 @@ pub struct Scope {
     /// The calls met so far, each with the column that will hold its result.
     pub aggregates: Vec<(Attribute, Expr)>,
     pub windows: Vec<(Attribute, Expr)>,
+    /// The arguments of each call of `grouping`.
+    pub groupings: Vec<(Attribute, Vec<Expr>)>,
     /// For DISTINCT aggregates: a column that numbers the repeats of these values within a group.
     pub repeats: Vec<(Attribute, Vec<Expr>)>,
 }
@@ -42,8 +44,8 @@ impl Binder<'_> {
         clause: Clause,
         bind: impl FnOnce(&mut Self) -> SqlResult<T>,
     ) -> SqlResult<T> {
-        let (named_windows, aggregates, windows, repeats) = Default::default();
-        self.scopes.push(Scope { attributes, clause, named_windows, aggregates, windows, repeats });
+        let (named_windows, aggregates, windows, groupings, repeats) = Default::default();
+        self.scopes.push(Scope { attributes, clause, named_windows, aggregates, windows, groupings, repeats });
         let bound = bind(self);
         self.scopes.pop();
         bound

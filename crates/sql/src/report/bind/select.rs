@@ -1,10 +1,11 @@
 //! SELECT. Its clauses are all bound against FROM's columns first; only then is it known whether the
 //! query groups, and the plan is stacked: filter, group, having, windows, outputs, distinct, sort.
 
-use datafusion::logical_expr::{Expr, SortExpr, lit};
-use datafusion::sql::sqlparser::ast::{self, Distinct, GroupByExpr, SelectItem, SelectItemQualifiedWildcardKind};
+use datafusion::logical_expr::{SortExpr, lit};
+use datafusion::sql::sqlparser::ast::{self, Distinct, SelectItem, SelectItemQualifiedWildcardKind};
 use freshet_types::{SqlError, SqlResult, SqlState, Type};
 
+use super::keys::GroupKeys;
 use super::relation::{Attribute, Relation, Typed, build};
 use super::scope::{Clause, missing_table, visible};
 use super::window::row_number;
@@ -50,8 +51,9 @@ impl Binder<'_> {
 
             let keys = binder.group_keys(&select.group_by, &outputs.values[..outputs.shown])?;
             let mut windows = std::mem::take(&mut binder.scope().windows);
-            if keys.is_some() || having.is_some() || !binder.scope().aggregates.is_empty() {
-                let (grouped, grouping) = binder.group(plan, keys.unwrap_or_default())?;
+            let aggregates = !binder.scope().aggregates.is_empty() || !binder.scope().groupings.is_empty();
+            if keys.is_some() || having.is_some() || aggregates {
+                let (grouped, grouping) = binder.group(plan, keys.unwrap_or_else(GroupKeys::none))?;
                 plan = grouped;
                 if let Some(having) = having {
                     let having = grouping.rewrite(having)?;
@@ -163,38 +165,6 @@ impl Binder<'_> {
             }
             _ => self.expr(expr),
         }
-    }
-
-    /// `None` if there is no GROUP BY. There, a bare name is a column's before it is an output's.
-    fn group_keys(&mut self, group_by: &GroupByExpr, outputs: &[(String, Typed)]) -> SqlResult<Option<Vec<Typed>>> {
-        let exprs = match group_by {
-            GroupByExpr::Expressions(exprs, modifiers) if modifiers.is_empty() => exprs,
-            _ => return Err(SqlError::unsupported(group_by)),
-        };
-        let flattened = exprs.iter().flat_map(|expr| match expr {
-            ast::Expr::Tuple(exprs) => exprs,
-            _ => std::slice::from_ref(expr),
-        });
-        let mut keys = Vec::new();
-        for expr in flattened {
-            let sets = matches!(expr, ast::Expr::Rollup(_) | ast::Expr::Cube(_) | ast::Expr::GroupingSets(_));
-            refuse(sets, "GROUP BY ROLLUP, CUBE or GROUPING SETS")?;
-            let is_column = matches!(expr, ast::Expr::Identifier(name)
-                if self.scope().attributes.iter().any(|column| column.name == identifier(name)));
-            let key = self.in_clause(Clause::Rows("GROUP BY"), |binder| {
-                binder.output_or_expr(expr, if is_column { &[] } else { outputs }, "GROUP BY")
-            })?;
-            let uses =
-                |calls: &[(Attribute, Expr)]| calls.iter().any(|call| key.expr.column_refs().contains(&call.0.id));
-            if uses(&self.scope().aggregates) {
-                return Err(super::aggregate::misplaced("GROUP BY"));
-            }
-            if uses(&self.scope().windows) {
-                return Err(super::window::misplaced("GROUP BY"));
-            }
-            keys.push(key);
-        }
-        Ok((!exprs.is_empty()).then_some(keys))
     }
 
     fn distinct_on(

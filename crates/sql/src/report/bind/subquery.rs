@@ -1,9 +1,9 @@
-//! Subqueries in expressions. DataFusion turns each into a join, or runs it once if it stands alone.
+//! Subqueries in expressions. They stay subqueries until [`unnest`](super::unnest) makes joins of them.
 
 use std::sync::Arc;
 
 use datafusion::logical_expr::expr::{SetComparison, SetQuantifier};
-use datafusion::logical_expr::{Expr, Operator, Subquery, exists, in_subquery, scalar_subquery};
+use datafusion::logical_expr::{Expr, Operator, Subquery, exists, scalar_subquery};
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator};
 use freshet_types::{SqlError, SqlResult, Type};
 
@@ -25,7 +25,7 @@ impl Binder<'_> {
             }
             _ => return Ok(None),
         };
-        Ok(Some(Typed { expr: if negated { !test } else { test }, ty: Type::Bool }))
+        Ok(Some(Typed { expr: if negated { Expr::Not(Box::new(test)) } else { test }, ty: Type::Bool }))
     }
 
     fn scalar_subquery(&mut self, query: &ast::Query) -> SqlResult<Typed> {
@@ -41,9 +41,6 @@ impl Binder<'_> {
         let (value, member) = self.comparables(value, member)?;
         let member = self.attribute("member", Type::Bool).defined_as(member);
         let plan = Arc::new(build(rows.plan, |plan| plan.project([member]))?);
-        if operator == Operator::Eq {
-            return Ok(in_subquery(value, plan));
-        }
         let subquery =
             Subquery { outer_ref_columns: plan.all_out_ref_exprs(), subquery: plan, spans: Default::default() };
         Ok(Expr::SetComparison(SetComparison::new(Box::new(value), subquery, operator, SetQuantifier::Any)))

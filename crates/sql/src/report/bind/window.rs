@@ -37,6 +37,11 @@ pub struct Window {
 }
 
 impl Window {
+    /// Whether rows leave the frame as well as enter it.
+    pub fn slides(&self) -> bool {
+        !self.frame.start_bound.is_unbounded()
+    }
+
     pub fn call(&self, fun: WindowFunctionDefinition, args: Vec<Expr>, filter: Option<Box<Expr>>) -> Expr {
         let params = WindowFunctionParams {
             args,

@@ -1,0 +1,129 @@
+//! Joins two relations, and works out which names the result has.
+
+use datafusion::common::JoinType;
+use datafusion::logical_expr::{Expr, Operator, binary_expr, lit, when};
+use datafusion::sql::sqlparser::ast::{self, JoinConstraint, TableFactor};
+use freshet_types::{SqlError, SqlResult, SqlState};
+
+use super::relation::{Attribute, Relation, build, extend};
+use super::scope::{Clause, ambiguous, visible};
+use super::{Binder, object_name, refuse, syntax_error};
+use crate::report::error::Explained;
+
+impl Binder<'_> {
+    pub fn join(
+        &mut self,
+        left: Relation,
+        right: Relation,
+        kind: JoinType,
+        constraint: Option<&JoinConstraint>,
+    ) -> SqlResult<Relation> {
+        let attributes = both(&left.attributes, &right.attributes)?;
+        let plan = match constraint {
+            None => build(left.plan, |plan| plan.cross_join(right.plan))?,
+            Some(JoinConstraint::On(on)) => {
+                let on = self.on(on, &attributes)?;
+                build(left.plan, |plan| plan.join_on(right.plan, kind, [on]))?
+            }
+            Some(JoinConstraint::Using(names)) => {
+                let names = names.iter().map(object_name).collect::<SqlResult<_>>()?;
+                return self.join_using(left, right, kind, names);
+            }
+            Some(JoinConstraint::Natural) => {
+                let shared = |name: &String| visible(&right.attributes, None).any(|other| other.name == *name);
+                let names = visible(&left.attributes, None).map(|column| column.name.clone()).filter(shared).collect();
+                return self.join_using(left, right, kind, names);
+            }
+            Some(JoinConstraint::None) => return Err(syntax_error("a JOIN needs ON or USING")),
+        };
+        Ok(Relation { plan, attributes })
+    }
+
+    pub fn lateral(
+        &mut self,
+        left: Relation,
+        right: &TableFactor,
+        kind: JoinType,
+        constraint: Option<&JoinConstraint>,
+    ) -> SqlResult<Relation> {
+        refuse(!matches!(kind, JoinType::Inner | JoinType::Left), "LATERAL in a RIGHT or FULL JOIN")?;
+        let right = self.in_scope(left.attributes.clone(), Clause::Rows("FROM"), |binder| binder.factor(right))?;
+        let inner = self.unnest(right.plan)?;
+        let (inner, mut conditions) = self.for_each_row(&left.plan, inner)?;
+        let attributes = both(&left.attributes, &right.attributes)?;
+        match constraint {
+            None => {}
+            Some(JoinConstraint::On(on)) => conditions.push(self.on(on, &attributes)?),
+            Some(_) => return Err(SqlError::unsupported("a LATERAL join without ON")),
+        }
+        Ok(Relation { plan: build(left.plan, |plan| plan.join_on(inner, kind, conditions))?, attributes })
+    }
+
+    fn on(&mut self, condition: &ast::Expr, attributes: &[Attribute]) -> SqlResult<Expr> {
+        self.in_scope(attributes.to_vec(), Clause::Rows("JOIN conditions"), |binder| {
+            binder.condition(condition, "JOIN/ON")
+        })
+    }
+
+    fn join_using(
+        &mut self,
+        mut left: Relation,
+        mut right: Relation,
+        kind: JoinType,
+        names: Vec<String>,
+    ) -> SqlResult<Relation> {
+        let (mut on, mut attributes, mut merged) = (Vec::new(), Vec::new(), Vec::new());
+        for name in names {
+            let (ours, theirs) = (merge(&mut left, &name, "left")?, merge(&mut right, &name, "right")?);
+            let keys = self.comparables(ours.typed(), theirs.typed())?;
+            on.push(binary_expr(keys.0, Operator::Eq, keys.1));
+            let ty = super::expr::common_type([ours.ty, theirs.ty], "JOIN/USING")?;
+            let (first, second) = (self.cast(ours.typed(), ty)?, self.cast(theirs.typed(), ty)?);
+            let value = match kind {
+                JoinType::Right => second,
+                JoinType::Full => when(first.clone().is_null(), second).otherwise(first).explained()?,
+                _ => first,
+            };
+            // Where the merged column is one side's own, grouping by either name allows both.
+            let attribute = match value.try_as_col() {
+                Some(id) => Attribute { table: None, ty, ..if *id == ours.id { ours } else { theirs } },
+                None => {
+                    let attribute = self.attribute(&name, ty);
+                    merged.push(attribute.defined_as(value));
+                    attribute
+                }
+            };
+            attributes.push(attribute);
+        }
+        attributes.extend(left.attributes.into_iter().chain(right.attributes));
+        on.push(lit(true));
+        let plan = build(left.plan, |plan| plan.join_on(right.plan, kind, on))?;
+        Ok(Relation { plan: extend(plan, merged)?, attributes })
+    }
+}
+
+fn both(left: &[Attribute], right: &[Attribute]) -> SqlResult<Vec<Attribute>> {
+    let mut tables = right.iter().filter_map(|attribute| attribute.table.as_deref());
+    match tables.find(|table| visible(left, Some(table)).next().is_some()) {
+        Some(table) => {
+            Err(SqlError::new(SqlState::DUPLICATE_ALIAS, format!("table name \"{table}\" specified more than once")))
+        }
+        None => Ok([left, right].concat()),
+    }
+}
+
+fn merge(relation: &mut Relation, name: &str, side: &str) -> SqlResult<Attribute> {
+    let mut named = relation.attributes.iter_mut().filter(|attribute| !attribute.merged && attribute.name == name);
+    match (named.next(), named.next()) {
+        (Some(attribute), None) => {
+            let found = attribute.clone();
+            attribute.merged = true;
+            Ok(found)
+        }
+        (Some(_), Some(_)) => Err(ambiguous(name)),
+        (None, _) => {
+            let message = format!("column \"{name}\" specified in USING clause does not exist in {side} table");
+            Err(SqlError::new(SqlState::UNDEFINED_COLUMN, message))
+        }
+    }
+}
