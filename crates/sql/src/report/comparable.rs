@@ -13,6 +13,7 @@ use datafusion::logical_expr::{
 use freshet_types::{Numeric, SqlError, SqlResult, SqlState, Type, Value};
 
 use super::columns;
+use super::operation::check_typed;
 use crate::format::type_name;
 
 const SCALE: u8 = Numeric::PRECISION_MAX;
@@ -94,6 +95,7 @@ impl ScalarUDFImpl for Comparable {
     }
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        check_typed(&call)?;
         let values = call.args[0].to_array(call.number_rows)?;
         let keys: ArrayRef = match values.data_type() {
             DataType::Float64 => {

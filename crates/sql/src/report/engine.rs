@@ -29,6 +29,7 @@ use tokio::task::AbortHandle;
 use super::error::{Explained, panicked};
 use super::retained::charge_windows;
 use super::scan::{BATCH_ROWS_MAX, BatchSizing};
+use super::stop::{Stop, yield_after_joins};
 use super::table::{PARTITION_BYTES_MIN, StoredTable};
 
 const NICENESS: i32 = 10;
@@ -57,6 +58,11 @@ struct Planners {
     width_max: usize,
 }
 
+struct Query {
+    plan: LogicalPlan,
+    stop: Stop,
+}
+
 #[derive(Clone, Copy)]
 struct Tuning {
     width: usize,
@@ -68,6 +74,7 @@ struct Tuning {
 pub struct Batches {
     batches: mpsc::Receiver<SqlResult<Option<RecordBatch>>>,
     task: AbortHandle,
+    stop: Stop,
 }
 
 impl Batches {
@@ -80,6 +87,7 @@ impl Batches {
 impl Drop for Batches {
     fn drop(&mut self) {
         self.task.abort();
+        self.stop.raise();
     }
 }
 
@@ -114,14 +122,15 @@ impl Engine {
 
     pub fn start(&self, plan: LogicalPlan) -> Batches {
         let (sender, batches) = mpsc::channel(BATCHES_AHEAD_MAX);
-        let planners = self.planners.clone();
+        let (planners, stop) = (self.planners.clone(), Stop::default());
+        let query = Query { plan, stop: stop.clone() };
         let task = self.runtime.as_ref().expect("present until dropped").spawn(async move {
-            let outcome = AssertUnwindSafe(planners.run(&plan, &sender)).catch_unwind().await;
+            let outcome = AssertUnwindSafe(planners.run(&query, &sender)).catch_unwind().await;
             // The query has given up its snapshot by the time that its client hears of the end.
-            drop((plan, planners));
+            drop((query, planners));
             let _ = sender.send(outcome.unwrap_or_else(|panic| Err(panicked(panic))).map(|()| None)).await;
         });
-        Batches { batches, task: task.abort_handle() }
+        Batches { batches, task: task.abort_handle(), stop }
     }
 }
 
@@ -135,15 +144,11 @@ impl Drop for Engine {
 }
 
 impl Planners {
-    async fn run(
-        self: &Arc<Self>,
-        plan: &LogicalPlan,
-        out: &mpsc::Sender<SqlResult<Option<RecordBatch>>>,
-    ) -> SqlResult<()> {
-        let mut tuning = Tuning { width: self.width(plan)?, batch_rows: BATCH_ROWS_MAX, hash_joins: true };
+    async fn run(self: &Arc<Self>, query: &Query, out: &mpsc::Sender<SqlResult<Option<RecordBatch>>>) -> SqlResult<()> {
+        let mut tuning = Tuning { width: self.width(&query.plan)?, batch_rows: BATCH_ROWS_MAX, hash_joins: true };
         let (mut batch, mut stream) = loop {
             let sizing = Arc::new(BatchSizing::default());
-            let started = self.first_batch(plan, tuning, &sizing).await;
+            let started = self.first_batch(query, tuning, &sizing).await;
             match (started, sizing.settle()) {
                 (Err(_), Some(batch_rows)) => tuning.batch_rows = batch_rows,
                 (Err(error), None) if error.state == SqlState::OUT_OF_MEMORY && tuning.hash_joins => {
@@ -169,7 +174,7 @@ impl Planners {
 
     async fn first_batch(
         &self,
-        plan: &LogicalPlan,
+        query: &Query,
         tuning: Tuning,
         sizing: &Arc<BatchSizing>,
     ) -> SqlResult<(Option<RecordBatch>, SendableRecordBatchStream)> {
@@ -178,7 +183,9 @@ impl Planners {
         *config = config.clone().with_target_partitions(tuning.width).with_batch_size(tuning.batch_rows);
         config.set_extension(sizing.clone());
         config.options_mut().optimizer.prefer_hash_join = tuning.hash_joins;
-        let physical = planner.create_physical_plan(plan).await.and_then(charge_windows).explained()?;
+        let logical = planner.optimize(&query.plan).and_then(|plan| query.stop.watch_joins(plan)).explained()?;
+        let physical = planner.query_planner().create_physical_plan(&logical, &planner).await;
+        let physical = physical.and_then(charge_windows).and_then(yield_after_joins).explained()?;
         let mut stream = execute_stream(physical, planner.task_ctx()).explained()?;
         Ok((stream.try_next().await.explained()?, stream))
     }
@@ -202,7 +209,14 @@ fn template(shared: Arc<RuntimeEnv>, pool_bytes: usize) -> SessionState {
         .with_create_default_catalog_and_schema(false)
         .with_sort_spill_reservation_bytes(pool_bytes / 256)
         .with_round_robin_repartition(false);
-    config.options_mut().explain.physical_plan_only = true;
+    let options = config.options_mut();
+    options.explain.physical_plan_only = true;
+    // Its two planners can disagree on whether a CASE may be NULL.
+    options.execution.skip_physical_aggregate_schema_check = true;
+    // A scan here could do nothing with them.
+    options.optimizer.enable_join_dynamic_filter_pushdown = false;
+    options.optimizer.enable_topk_dynamic_filter_pushdown = false;
+    options.optimizer.enable_aggregate_dynamic_filter_pushdown = false;
     SessionStateBuilder::new().with_config(config).with_runtime_env(shared).build()
 }
 

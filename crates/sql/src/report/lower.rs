@@ -12,6 +12,7 @@ use super::columns;
 use super::comparable::comparable;
 use super::error::Explained;
 use super::operation::Operation;
+use super::same::same;
 use crate::format::type_name;
 use crate::scalar::{Arithmetic, Comparison, Expr as Node, SetSource};
 use crate::statement::Context;
@@ -36,7 +37,13 @@ impl Lowering<'_> {
             }
             Node::Column(index) => self.columns[*index].expr.clone(),
             Node::Compare { comparison, operands } => self.compare(operands, operator(*comparison))?,
-            Node::IsDistinct(operands) => self.compare(operands, Operator::IsDistinctFrom)?,
+            Node::IsDistinct(operands) if operands.iter().any(Node::is_fixed) => {
+                self.compare(operands, Operator::IsDistinctFrom)?
+            }
+            Node::IsDistinct(operands) => {
+                let ty = self.common_type(&**operands);
+                !same(vec![self.key(&operands[0], ty)?], vec![self.key(&operands[1], ty)?])
+            }
             Node::IsNull(value) => self.lower(value, self.common_type([&**value]))?.is_null(),
             Node::Not(condition) => Expr::Not(boxed(condition, Type::Bool)?),
             Node::And(conditions) => self.connect(conditions, Operator::And)?,

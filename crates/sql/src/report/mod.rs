@@ -7,7 +7,7 @@
 //! ```text
 //! statement ─bind→ logical plan ─engine→ Arrow batches ─Rows→ values
 //!                   ↑ leaves: table, scan, ranges
-//!                   ↑ expressions: lower, operation, comparable
+//!                   ↑ expressions: lower, operation, comparable, same, only
 //!                   ↑ aggregates: exact, refold
 //! ```
 
@@ -23,7 +23,9 @@ mod operation;
 mod ranges;
 mod refold;
 mod retained;
+mod same;
 mod scan;
+mod stop;
 mod table;
 #[cfg(test)]
 mod tests;

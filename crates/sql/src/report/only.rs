@@ -9,6 +9,7 @@ use datafusion::logical_expr::{
 };
 
 use super::error::{external, too_many_rows};
+use super::operation::check_typed;
 
 pub fn only(first: Expr, rows: Expr) -> Expr {
     ScalarUDF::from(Only(Signature::any(2, Volatility::Immutable))).call(vec![first, rows])
@@ -31,6 +32,7 @@ impl ScalarUDFImpl for Only {
     }
 
     fn invoke_with_args(&self, mut call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        check_typed(&call)?;
         let rows = call.args[1].to_array(call.number_rows)?;
         if rows.as_primitive::<Int64Type>().iter().any(|rows| rows > Some(1)) {
             return Err(external(too_many_rows()));

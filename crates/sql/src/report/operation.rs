@@ -5,7 +5,7 @@ use std::fmt;
 use std::hash::{Hash, Hasher};
 
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::{Result, ScalarValue};
+use datafusion::common::{Result, ScalarValue, internal_err};
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility, lit,
 };
@@ -89,6 +89,7 @@ impl ScalarUDFImpl for Operation {
     }
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        check_typed(&call)?;
         // A constant is read from the same row every time.
         let stride = |operand: &ColumnarValue| usize::from(matches!(operand, ColumnarValue::Array(_)));
         let arrays = call.args.iter().map(|operand| operand.to_array(1)).collect::<Result<Vec<_>>>()?;
@@ -104,6 +105,15 @@ impl ScalarUDFImpl for Operation {
             }
         }
         Ok(results.finish().into())
+    }
+}
+
+/// The optimiser tries conditions on NULLs that have no type, to see whether they can pass. It takes an
+/// error for "maybe".
+pub fn check_typed(call: &ScalarFunctionArgs) -> Result<()> {
+    match call.args.iter().any(|operand| operand.data_type().is_null()) {
+        true => internal_err!("an operand has no type"),
+        false => Ok(()),
     }
 }
 

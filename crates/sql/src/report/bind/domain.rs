@@ -8,9 +8,7 @@
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, JoinType};
-use datafusion::logical_expr::{
-    Aggregate, Expr, FetchType, Join, Limit, LogicalPlan, Operator, SkipType, binary_expr, lit, when,
-};
+use datafusion::logical_expr::{Aggregate, Expr, FetchType, Join, Limit, LogicalPlan, SkipType, lit, when};
 use freshet_types::{SqlError, SqlResult, Type};
 
 use super::query::is_volatile;
@@ -18,6 +16,7 @@ use super::relation::build;
 use super::window::row_number;
 use super::{Binder, refuse};
 use crate::report::error::Explained;
+use crate::report::same::same;
 
 struct Domain {
     /// The outer columns.
@@ -56,7 +55,7 @@ impl Binder<'_> {
         let values = build(outer.clone(), |plan| plan.aggregate(exprs(&ids), Vec::<Expr>::new()))?;
         let domain = Domain { ids, values };
         let Keyed { plan, keys } = self.push(&domain, &inner)?;
-        Ok((plan, same(&domain.ids, &keys)))
+        Ok((plan, same_values(&domain.ids, &keys)))
     }
 
     fn copy(&mut self, domain: &Domain) -> SqlResult<Keyed> {
@@ -159,7 +158,7 @@ impl Binder<'_> {
                 _ => value,
             });
         }
-        let on = same(&all.keys, &keys);
+        let on = same_values(&all.keys, &keys);
         let plan = build(all.plan, |plan| plan.join_on(grouped, JoinType::Left, on)?.project(columns))?;
         Ok(Keyed { plan, keys: all.keys })
     }
@@ -170,7 +169,7 @@ impl Binder<'_> {
         let left = self.push(domain, &join.left)?;
         let (right, keys) = if domain.is_used_by(&join.right) || join.join_type == JoinType::Right {
             let right = self.push(domain, &join.right)?;
-            on.extend(same(&left.keys, &right.keys));
+            on.extend(same_values(&left.keys, &right.keys));
             (right.plan, if join.join_type == JoinType::Right { right.keys } else { left.keys })
         } else {
             ((*join.right).clone(), left.keys)
@@ -213,6 +212,6 @@ fn renamed(from: &[Column], to: &[Column]) -> Vec<Expr> {
     exprs(from).into_iter().zip(to).map(|(column, id)| column.alias(&id.name)).collect()
 }
 
-fn same(left: &[Column], right: &[Column]) -> Vec<Expr> {
-    exprs(left).into_iter().zip(exprs(right)).map(|(a, b)| binary_expr(a, Operator::IsNotDistinctFrom, b)).collect()
+fn same_values(left: &[Column], right: &[Column]) -> Vec<Expr> {
+    vec![same(exprs(left), exprs(right))]
 }

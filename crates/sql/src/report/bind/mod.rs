@@ -22,7 +22,8 @@ mod window;
 use std::fmt::Display;
 use std::sync::Arc;
 
-use datafusion::logical_expr::LogicalPlan;
+use datafusion::common::tree_node::Transformed;
+use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder};
 use datafusion::sql::sqlparser::ast;
 use freshet_types::database::View;
 use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
@@ -31,6 +32,7 @@ use self::query::CommonTable;
 pub use self::relation::Typed;
 use self::relation::build;
 use self::scope::Scope;
+use super::error::Explained;
 use crate::scalar;
 use crate::statement::{Context, OutputColumn, Signature};
 
@@ -99,7 +101,7 @@ impl<'a> Binder<'a> {
             ast::Statement::Query(query) => {
                 let relation = self.query(query)?;
                 let columns = relation.attributes.into_iter().map(|it| OutputColumn { name: it.name, ty: it.ty });
-                Ok(Report { plan: self.unnest(relation.plan)?, columns: columns.collect(), explains: false })
+                Ok(Report { plan: self.finish(relation.plan)?, columns: columns.collect(), explains: false })
             }
             ast::Statement::Explain { analyze, statement, format: None, options, .. } => {
                 let ast::Statement::Query(query) = &**statement else {
@@ -107,12 +109,24 @@ impl<'a> Binder<'a> {
                 };
                 let analyze = *analyze || options.as_deref().map_or(Ok(false), asks_to_analyze)?;
                 let plan = self.query(query)?.plan;
-                let plan = build(self.unnest(plan)?, |plan| plan.explain(false, analyze))?;
+                let plan = build(self.finish(plan)?, |plan| plan.explain(false, analyze))?;
                 let columns = vec![OutputColumn { name: "QUERY PLAN".to_owned(), ty: Type::Text }];
                 Ok(Report { plan, columns, explains: true })
             }
             _ => Err(SqlError::unsupported("this statement")),
         }
+    }
+
+    /// DataFusion moves a filter that uses no column below an aggregate, even one that then makes a
+    /// row out of nothing. It moves none past a limit.
+    fn finish(&mut self, plan: LogicalPlan) -> SqlResult<LogicalPlan> {
+        let fenced = self.unnest(plan)?.transform_up_with_subqueries(|node| match &node {
+            LogicalPlan::Aggregate(aggregate) if aggregate.group_expr.is_empty() => {
+                LogicalPlanBuilder::from(node).limit(0, Some(1))?.build().map(Transformed::yes)
+            }
+            _ => Ok(Transformed::no(node)),
+        });
+        Ok(fenced.explained()?.data)
     }
 }
 

@@ -1,7 +1,7 @@
 //! VALUES, UNION, INTERSECT and EXCEPT: where several sources must agree on each column's type.
 
 use datafusion::common::JoinType;
-use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Operator, binary_expr};
+use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
 use datafusion::sql::sqlparser::ast::{self, SetOperator};
 use freshet_types::{SqlError, SqlResult, Type};
 
@@ -12,6 +12,7 @@ use super::window::row_number;
 use super::{Binder, syntax_error};
 use crate::report::comparable::sort_key;
 use crate::report::error::Explained;
+use crate::report::same::same;
 use crate::scalar::unbounded;
 
 impl Binder<'_> {
@@ -70,9 +71,10 @@ impl Binder<'_> {
                 let right = self.convert(right, &others)?;
                 let (left, ours) = self.match_keys(left, &attributes, all)?;
                 let (right, theirs) = self.match_keys(right, &others, all)?;
-                let same = ours.into_iter().zip(theirs).map(|(a, b)| binary_expr(a, Operator::IsNotDistinctFrom, b));
                 let kind = if op == SetOperator::Intersect { JoinType::LeftSemi } else { JoinType::LeftAnti };
-                build(left, |plan| plan.join_on(right, kind, same)?.project(attributes.iter().map(Attribute::expr)))?
+                build(left, |plan| {
+                    plan.join_on(right, kind, [same(ours, theirs)])?.project(attributes.iter().map(Attribute::expr))
+                })?
             }
             SetOperator::Minus => return Err(SqlError::unsupported("MINUS").with_hint("Write EXCEPT.")),
         };

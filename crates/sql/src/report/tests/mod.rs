@@ -4,6 +4,7 @@
 mod fixture;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use freshet_types::{SqlState, Type, Value};
@@ -148,19 +149,27 @@ async fn a_query_that_cannot_fit_fails_alone_and_names_the_setting() {
 
 #[tokio::test]
 async fn dropping_the_rows_stops_a_query_that_would_never_end() {
-    let fixture = events(64 * MB, 10_000);
-    for sql in [
-        "SELECT count(*) FROM events, generate_series(1, 9000000000000) g WHERE g + id < 0",
-        "SELECT count(*) FROM events a, events b, events c WHERE a.id + b.id + c.id < 0",
-        "WITH RECURSIVE t (n) AS (SELECT id FROM events UNION ALL SELECT n FROM t) SELECT count(*) FROM t",
+    let fixture = events(64 * MB, 100_000);
+    // Each is deep in its loop once it has read that many rows.
+    for (rows_first, sql) in [
+        (100_001, "SELECT count(*) FROM events a, events b WHERE md5(a.note || b.note) = ''"),
+        (100_000, "SELECT count(*) FROM events, generate_series(1, 9000000000000) g WHERE g + id < 0"),
+        (
+            100_001,
+            "SELECT sum(a.id + b.id) FROM events a JOIN events b ON a.kind / 7 = b.kind / 7, generate_series(1, 9) g",
+        ),
+        (
+            100_000,
+            "WITH RECURSIVE t (n) AS (SELECT min(id) FROM events UNION ALL SELECT n FROM t) SELECT count(*) FROM t",
+        ),
     ] {
         let rows = fixture.start(sql, &[]).await.unwrap();
-        wait_until(|| fixture.take_read() > 0).await;
+        wait_until(|| fixture.read.load(Ordering::Relaxed) >= rows_first).await;
         drop(rows);
         wait_until(|| Arc::strong_count(&fixture.read) == 1).await;
         fixture.take_read();
     }
-    assert_eq!(fixture.query("SELECT count(*) FROM events").await, ["10000"]);
+    assert_eq!(fixture.query("SELECT count(*) FROM events").await, ["100000"]);
 }
 
 async fn wait_until(condition: impl Fn() -> bool) {
