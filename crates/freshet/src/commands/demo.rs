@@ -1,6 +1,5 @@
 //! `freshet demo`: `cluster up`, `bench` and `cluster down` in one, with nothing to decide.
 
-use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
@@ -8,6 +7,7 @@ use bytesize::ByteSize;
 use freshet_bench::{BenchArgs, Phase, Progress, Report};
 use freshet_replica::Apply;
 use indicatif::{ProgressBar, ProgressStyle};
+use parking_lot::Mutex;
 use tempfile::TempDir;
 
 use crate::cluster::{Cluster, Layout, Manifest, PassedOn};
@@ -107,16 +107,16 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     };
     println!("\n{}\n", cluster.manifest.overview().to_string().trim_end());
     report.nights.iter().for_each(|night| println!("{night}"));
-    ensure!(report.passed(), "a replica gave a wrong answer; please report this, with the output above");
-    println!("PASSED: all {replicas} replicas agree with the primary, and none ever showed a part of the job.");
+    ensure!(report.passed(), "the night FAILED its checks; please report this, with the output above");
+    println!("PASSED: all {replicas} replicas agree with the primary, and no report saw a part of the job.");
     Ok(())
 }
 
 async fn run_night(cluster: &mut Cluster, night: &Night) -> anyhow::Result<Report> {
     cluster.ready().await?;
     let args = night.bench_args(&cluster.manifest)?;
-    let display = Display::new()?;
-    let show = |progress: &Progress| display.show(progress);
+    let display = Mutex::new(Display::new()?);
+    let show = |progress: &Progress| display.lock().show(progress);
     tokio::select! {
         biased;
         ended = cluster.next_exit() => Err(ended),
@@ -124,24 +124,27 @@ async fn run_night(cluster: &mut Cluster, night: &Night) -> anyhow::Result<Repor
     }
 }
 
-/// Prints a line every few seconds; between lines, a terminal shows the present one live.
+/// Prints a line every few seconds, with the worst lag since the line before, so that no spike is
+/// missed. Between lines, a terminal shows the present moment.
 struct Display {
     live: ProgressBar,
-    printed: Mutex<Option<(Phase, Instant)>>,
+    printed: Option<(Phase, Instant)>,
+    lag_max: Option<Duration>,
 }
 
 impl Display {
     fn new() -> anyhow::Result<Display> {
         let live = ProgressBar::new_spinner().with_style(ProgressStyle::with_template("{wide_msg}")?);
-        Ok(Display { live, printed: Mutex::new(None) })
+        Ok(Display { live, printed: None, lag_max: None })
     }
 
-    fn show(&self, progress: &Progress) {
+    fn show(&mut self, progress: &Progress) {
         self.live.set_message(progress.to_string());
-        let mut printed = self.printed.lock().expect("printing does not panic");
-        if printed.is_none_or(|(phase, at)| phase != progress.phase || at.elapsed() >= LINE_EVERY) {
-            self.live.suspend(|| println!("{progress}"));
-            *printed = Some((progress.phase, Instant::now()));
+        self.lag_max = progress.lags.iter().copied().chain(self.lag_max).max();
+        if self.printed.is_none_or(|(phase, at)| phase != progress.phase || at.elapsed() >= LINE_EVERY) {
+            let line = Progress { lags: self.lag_max.take().into_iter().collect(), ..progress.clone() };
+            self.live.suspend(|| println!("{line}"));
+            self.printed = Some((progress.phase, Instant::now()));
         }
     }
 }

@@ -11,7 +11,7 @@ pub mod process;
 use std::io;
 use std::net::ToSocketAddrs;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, RwLock};
+use std::sync::Arc;
 
 use anyhow::{Context, anyhow, ensure};
 use bytesize::ByteSize;
@@ -19,6 +19,7 @@ use freshet_log::env::Listener;
 use freshet_log::{Env, LogOptions};
 use freshet_sql::SqlOptions;
 use freshet_types::status::{MemoryStatus, NodeStatus, Role};
+use parking_lot::RwLock;
 use tracing::info;
 
 use crate::signals::StopSignals;
@@ -84,7 +85,7 @@ impl<R: Send + Sync + 'static> Node<R> {
         let listener = node.bind("--http", &args.http, std::net::TcpListener::bind)?;
         http::serve(listener, move || {
             let idle = || NodeStatus { role, cause: Some("starting or stopping".into()), ..NodeStatus::default() };
-            let status = running.read().expect("a panic aborts").as_ref().map_or_else(idle, status);
+            let status = running.read().as_ref().map_or_else(idle, status);
             let (budget_bytes, buffered_bytes) = (budget.as_u64(), status.memory.buffered_bytes);
             NodeStatus { memory: MemoryStatus { budget_bytes, buffered_bytes, ..process::memory() }, ..status }
         })?;
@@ -119,7 +120,7 @@ impl<R: Send + Sync + 'static> Node<R> {
 
     /// Reports on the role until the process is asked to stop, then hands it back to be stopped.
     pub async fn run_until_signal(mut self, handle: R) -> R {
-        *self.running.write().expect("a panic aborts") = Some(handle);
+        *self.running.write() = Some(handle);
         info!("the {} has started", self.role);
         self.signals.received().await;
         info!("the {} is stopping", self.role);
@@ -129,7 +130,7 @@ impl<R: Send + Sync + 'static> Node<R> {
             // Every role recovers from a crash, so a second request need not wait.
             process::exit(1)
         });
-        self.running.write().expect("a panic aborts").take().expect("it was put there above")
+        self.running.write().take().expect("it was put there above")
     }
 }
 
