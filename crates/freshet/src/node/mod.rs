@@ -20,6 +20,7 @@ use freshet_log::{Env, LogOptions};
 use freshet_sql::SqlOptions;
 use freshet_types::status::{MemoryStatus, NodeStatus, Role};
 use parking_lot::RwLock;
+use tokio::sync::oneshot;
 use tracing::info;
 
 use crate::signals::StopSignals;
@@ -66,7 +67,7 @@ pub struct Node<R> {
     insecure: bool,
     /// `None` while the role starts or stops.
     running: Arc<RwLock<Option<R>>>,
-    signals: StopSignals,
+    asked_to_stop: oneshot::Receiver<()>,
 }
 
 impl<R: Send + Sync + 'static> Node<R> {
@@ -78,8 +79,9 @@ impl<R: Send + Sync + 'static> Node<R> {
         status: fn(&R) -> NodeStatus,
     ) -> anyhow::Result<Node<R>> {
         process::abort_on_panic();
-        let (signals, running) = (StopSignals::catch()?, Arc::new(RwLock::new(None)));
-        let node = Node { env: Env::system(), role, insecure: args.insecure, running: running.clone(), signals };
+        let (running, (ask_to_stop, asked_to_stop)) = (Arc::new(RwLock::new(None)), oneshot::channel());
+        tokio::spawn(obey(StopSignals::catch()?, running.clone(), ask_to_stop));
+        let node = Node { env: Env::system(), role, insecure: args.insecure, running: running.clone(), asked_to_stop };
         folder::claim(&args.data, role)?;
 
         let listener = node.bind("--http", &args.http, std::net::TcpListener::bind)?;
@@ -119,19 +121,25 @@ impl<R: Send + Sync + 'static> Node<R> {
     }
 
     /// Reports on the role until the process is asked to stop, then hands it back to be stopped.
-    pub async fn run_until_signal(mut self, handle: R) -> R {
+    pub async fn run_until_signal(self, handle: R) -> R {
         *self.running.write() = Some(handle);
         info!("the {} has started", self.role);
-        self.signals.received().await;
+        let _ = self.asked_to_stop.await;
         info!("the {} is stopping", self.role);
-        tokio::spawn(async move {
-            let mut signals = self.signals;
-            signals.received().await;
-            // Every role recovers from a crash, so a second request need not wait.
-            process::exit(1)
-        });
         self.running.write().take().expect("it was put there above")
     }
+}
+
+/// Every role recovers from a crash. So a signal need not wait for a long recovery to end, nor a
+/// second one for a slow stop.
+async fn obey<R>(mut signals: StopSignals, running: Arc<RwLock<Option<R>>>, ask_to_stop: oneshot::Sender<()>) {
+    signals.received().await;
+    if running.read().is_none() {
+        process::exit(0);
+    }
+    let _ = ask_to_stop.send(());
+    signals.received().await;
+    process::exit(1);
 }
 
 pub fn sql_options(data: &Path, query_memory: ByteSize) -> SqlOptions {
