@@ -110,7 +110,8 @@ impl Binder<'_> {
             (Some(own @ (Type::Int2 | Type::Int4)), Type::Int4 | Type::Int8)
             | (Some(own @ Type::Float4), _)
             | (Some(own @ (Type::Date | Type::Timestamp)), _)
-            | (Some(own @ Type::Char(_)), Type::Char(_)) => own,
+            | (Some(own @ Type::Char(Some(_))), Type::Char(_)) => own,
+            (_, Type::Char(_)) => return Err(SqlError::unsupported("NULLIF of a character of no fixed length")),
             _ => ty,
         };
         let expr = Expr::NullIf(Box::new([self.comparable(value, ty)?, self.comparable(other, ty)?]));
