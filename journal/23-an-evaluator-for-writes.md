@@ -1,7 +1,7 @@
 # 23. Writes have an evaluator of their own
 
-DataFusion is in the binary for reports, and it has expressions. Using them for `UPDATE ... SET` would have saved about
-2,500 lines. We wrote `crates/sql/src/scalar` instead, and reports ended up binding with it too.
+DataFusion is in the binary for reports, and it has expressions. Using them for `UPDATE ... SET` would have saved most of
+2,900 lines. We wrote `crates/sql/src/scalar` instead, and reports ended up binding with it too.
 
 ## The problem
 
@@ -55,8 +55,9 @@ began, so we did not. Letting the lock reuse the view's search is the thing to t
 
 The scripts in `crates/sql/tests/sql/scripts` hold answers recorded from PostgreSQL. We also sent both systems 80,000
 random expressions from a throwaway generator, and compared column names, types, values and SQLSTATEs. 79,533 agreed
-outright. Nearly all the rest were refusals, numerics past 38 digits, and syntax that only we accept. Six gave different
-answers. What the two checks found:
+outright. Of the rest, we refused 235, and 30 passed our 38 digits; 169 failed only on PostgreSQL (those that we looked
+at were syntax that only we accept), 17 failed only here, and 10 failed differently. Six gave different answers. What the
+two checks found:
 
 - `-2 ^ 2` was -4, and is 4 in PostgreSQL. The parser binds the minus less tightly, so we now ask for parentheses.
 - `1e-50::float8` failed, because a literal is a numeric first and ours has 38 digits. Two other cases in the script had
