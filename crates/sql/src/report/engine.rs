@@ -14,7 +14,6 @@ use std::sync::Arc;
 use datafusion::arrow::array::RecordBatch;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::datasource::source_as_provider;
-use datafusion::execution::memory_pool::FairSpillPool;
 use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use datafusion::execution::{SendableRecordBatchStream, SessionState, SessionStateBuilder};
 use datafusion::logical_expr::LogicalPlan;
@@ -23,10 +22,11 @@ use datafusion::prelude::SessionConfig;
 use freshet_types::{Fault, KeyRange, SqlResult, SqlState};
 use futures::{FutureExt, TryStreamExt};
 use tokio::runtime::Runtime;
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 use tokio::task::AbortHandle;
 
 use super::error::{Explained, panicked};
+use super::pool::Pool;
 use super::retained::charge_windows;
 use super::scan::{BATCH_ROWS_MAX, BatchSizing};
 use super::stop::{Stop, yield_after_joins};
@@ -43,6 +43,9 @@ const BATCHES_AHEAD_MAX: usize = 1;
 /// For a query that has run out of memory once. Merging spilled runs takes a batch of each.
 const BATCH_ROWS_FRUGAL: usize = 512;
 
+/// Queries that have run out of memory once take turns, until their first row, lest they do so together again.
+const SECOND_TRIES_MAX: usize = 2;
+
 /// The budget that pays for each partition of a query.
 const PARTITION_MEMORY_BYTES: u64 = 16 << 20;
 
@@ -56,6 +59,7 @@ struct Planners {
     /// It has no catalog, functions or file formats: a plan brings all that it uses.
     template: SessionState,
     width_max: usize,
+    second_tries: Semaphore,
 }
 
 struct Query {
@@ -102,7 +106,7 @@ impl Engine {
         // The rest of the budget is for what the pool does not see.
         let pool_bytes = (memory_bytes / 4 * 3) as usize;
         let shared = RuntimeEnvBuilder::new()
-            .with_memory_pool(Arc::new(FairSpillPool::new(pool_bytes)))
+            .with_memory_pool(Arc::new(Pool::new(pool_bytes)))
             .with_temp_file_path(spill_dir)
             .build_arc()
             .map_err(|cause| cannot_start(&cause))?;
@@ -116,7 +120,8 @@ impl Engine {
             .build()
             .map_err(|cause| cannot_start(&cause))?;
         let width_max = threads.min((memory_bytes / PARTITION_MEMORY_BYTES) as usize).max(1);
-        let planners = Arc::new(Planners { template: template(shared, pool_bytes), width_max });
+        let second_tries = Semaphore::new(SECOND_TRIES_MAX);
+        let planners = Arc::new(Planners { template: template(shared, pool_bytes), width_max, second_tries });
         Ok(Engine { runtime: Some(runtime), planners })
     }
 
@@ -147,6 +152,7 @@ impl Planners {
     async fn run(self: &Arc<Self>, query: &Query, out: &mpsc::Sender<SqlResult<Option<RecordBatch>>>) -> SqlResult<()> {
         let mut tuning = Tuning { width: self.width(&query.plan)?, batch_rows: BATCH_ROWS_MAX, hash_joins: true };
         let (mut batch, mut stream) = loop {
+            let _turn = if tuning.hash_joins { None } else { self.second_tries.acquire().await.ok() };
             let sizing = Arc::new(BatchSizing::default());
             let started = self.first_batch(query, tuning, &sizing).await;
             match (started, sizing.settle()) {

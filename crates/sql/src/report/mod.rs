@@ -20,6 +20,7 @@ mod exact;
 mod lower;
 mod only;
 mod operation;
+mod pool;
 mod ranges;
 mod refold;
 mod retained;

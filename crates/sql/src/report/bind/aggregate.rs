@@ -167,6 +167,7 @@ impl Binder<'_> {
             ("string_agg", Text | Varchar(_) | Char(_), [separator]) if separator.ty == Text => {
                 refuse(separator.expr.as_literal().is_none(), "a separator that varies")?;
                 let args = vec![self.cast(value.clone(), Text)?, separator.expr.clone()];
+                self.scope().follows_input_order |= feed.order.is_empty() && feed.window.is_none();
                 let joined = self.fold(string_agg::string_agg_udaf(), args, Text, &feed).expr;
                 Ok(Typed { expr: cast(joined, data_type(Text)), ty: Text })
             }

@@ -20,6 +20,9 @@ use crate::report::error::Explained;
 /// Planning cannot be cancelled, and WITH queries that use each other twice double a plan at each step.
 const RELATIONS_MAX: usize = 500;
 
+/// As good as no limit, with room left for adding an offset.
+pub const ROWS_MAX: usize = 1 << 48;
+
 /// A WITH query. Each use runs it again.
 pub struct CommonTable {
     name: String,
@@ -219,8 +222,7 @@ impl Binder<'_> {
         let (value, ty) = self.constant(expr, Type::Int8, clause)?;
         match crate::scalar::cast(value, ty, Type::Int8, crate::scalar::Coercion::Assignment)? {
             Value::Int(count) if count < 0 => Err(SqlError::new(state, format!("{clause} must not be negative"))),
-            // Room is left for adding an offset to a limit.
-            Value::Int(count) => Ok(Some(count.min(i64::MAX / 4) as usize)),
+            Value::Int(count) => Ok(Some(ROWS_MAX.min(count as usize))),
             _ => Ok(None),
         }
     }

@@ -23,6 +23,8 @@ pub enum Clause {
 pub struct Scope {
     pub attributes: Vec<Attribute>,
     pub clause: Clause,
+    /// It has a `string_agg` or a window that names no order.
+    pub follows_input_order: bool,
     pub named_windows: Vec<ast::NamedWindowDefinition>,
     /// The calls met so far, each with the column that will hold its result.
     pub aggregates: Vec<(Attribute, Expr)>,
@@ -44,8 +46,17 @@ impl Binder<'_> {
         clause: Clause,
         bind: impl FnOnce(&mut Self) -> SqlResult<T>,
     ) -> SqlResult<T> {
-        let (named_windows, aggregates, windows, groupings, repeats) = Default::default();
-        self.scopes.push(Scope { attributes, clause, named_windows, aggregates, windows, groupings, repeats });
+        let (follows_input_order, named_windows, aggregates, windows, groupings, repeats) = Default::default();
+        self.scopes.push(Scope {
+            attributes,
+            clause,
+            follows_input_order,
+            named_windows,
+            aggregates,
+            windows,
+            groupings,
+            repeats,
+        });
         let bound = bind(self);
         self.scopes.pop();
         bound

@@ -1,16 +1,18 @@
 //! SELECT. Its clauses are all bound against FROM's columns first; only then is it known whether the
 //! query groups, and the plan is stacked: filter, group, having, windows, outputs, distinct, sort.
 
-use datafusion::logical_expr::{SortExpr, lit};
+use datafusion::logical_expr::{LogicalPlan, SortExpr, lit};
 use datafusion::sql::sqlparser::ast::{self, Distinct, SelectItem, SelectItemQualifiedWildcardKind};
 use freshet_types::{SqlError, SqlResult, SqlState, Type};
 
 use super::keys::GroupKeys;
+use super::query::ROWS_MAX;
 use super::relation::{Attribute, Relation, Typed, build};
 use super::scope::{Clause, missing_table, visible};
 use super::window::row_number;
 use super::{Binder, identifier, object_name, refuse, syntax_error};
 use crate::report::comparable::sort_key;
+use crate::report::error::Explained;
 use crate::scalar::output_name;
 
 /// What a SELECT computes. The first `shown` values are its answer; the rest only order it.
@@ -50,6 +52,9 @@ impl Binder<'_> {
             };
 
             let keys = binder.group_keys(&select.group_by, &outputs.values[..outputs.shown])?;
+            if binder.scope().follows_input_order {
+                plan = keep_order(plan)?;
+            }
             let mut windows = std::mem::take(&mut binder.scope().windows);
             let aggregates = !binder.scope().aggregates.is_empty() || !binder.scope().groupings.is_empty();
             if keys.is_some() || having.is_some() || aggregates {
@@ -193,6 +198,18 @@ pub fn sort(value: Typed, item: &ast::OrderByExpr) -> SqlResult<SortExpr> {
         Some(ast::OrderBySort::Using(_)) => return Err(SqlError::unsupported("ORDER BY … USING")),
     };
     Ok(sort_key(value.expr, value.ty)?.sort(!descending, item.options.nulls_first.unwrap_or(descending)))
+}
+
+/// DataFusion drops a subquery's ORDER BY unless it has a limit. SQL allows that, but PostgreSQL's
+/// manual offers a sorted subquery as a way to order an aggregate's input.
+fn keep_order(plan: LogicalPlan) -> SqlResult<LogicalPlan> {
+    match &plan {
+        LogicalPlan::Sort(_) => build(plan, |plan| plan.limit(0, Some(ROWS_MAX))),
+        LogicalPlan::Projection(_) | LogicalPlan::Filter(_) => {
+            plan.with_new_exprs(plan.expressions(), vec![keep_order(plan.inputs()[0].clone())?]).explained()
+        }
+        _ => Ok(plan),
+    }
 }
 
 /// The parser knows other databases' clauses too.

@@ -79,6 +79,7 @@ impl Binder<'_> {
             order_types.push(value.ty);
             order_by.push(super::select::sort(value, item)?);
         }
+        self.scope().follows_input_order |= order_by.is_empty();
         let start = ast::WindowFrameBound::Preceding(None);
         let default = ast::WindowFrame { units: ast::WindowFrameUnits::Range, start_bound: start, end_bound: None };
         let frame = self.frame(spec.window_frame.as_ref().unwrap_or(&default), &order_types)?;
