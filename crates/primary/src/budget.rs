@@ -50,6 +50,12 @@ impl Budget {
         }
     }
 
+    /// How much a batch that holds `batch_bytes` may take before it is counted again; zero if it is full.
+    pub fn room_bytes(&self, batch_bytes: usize) -> usize {
+        let room = self.large_bytes.saturating_sub(batch_bytes);
+        if self.open_bytes.load(Ordering::Relaxed) < self.open_bytes_max { room } else { room.min(STEP_BYTES / 2) }
+    }
+
     /// Notes that a transaction which was counted at `counted` bytes now takes `bytes`. Returns whether
     /// it must hand them on to keep all transactions within their share.
     pub fn recount(&self, counted: &mut usize, bytes: usize) -> bool {

@@ -80,7 +80,7 @@ impl Changes {
 
     /// How much may be written before [`Changes::make_room`] is due.
     pub fn room_bytes(&self) -> usize {
-        self.node.budget.large_bytes.saturating_sub(self.open_bytes)
+        self.node.budget.room_bytes(self.open_bytes)
     }
 
     /// To be called before more locks are taken: those taken so far are not about to be written.
