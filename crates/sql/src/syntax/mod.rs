@@ -92,6 +92,9 @@ fn parse(statement: &str) -> SqlResult<Command> {
         command
     } else if words.take("copy") {
         copy::parse(&mut words)?
+    } else if words.take("table") {
+        let rest = &statement["table".len()..];
+        return parse(&format!("SELECT * FROM {rest}"));
     } else if let Some(name) = UNSUPPORTED.iter().find(|name| words.take(name)) {
         return Err(SqlError::unsupported(name));
     } else {
