@@ -12,13 +12,13 @@
 
 mod client;
 mod copy;
-pub mod format;
-pub mod plan;
-pub mod report;
-pub mod scalar;
+mod format;
+mod plan;
+mod report;
+mod scalar;
 mod server;
 mod session;
-pub mod statement;
+mod statement;
 mod syntax;
 
 pub use server::{SqlOptions, serve};

@@ -18,7 +18,7 @@ mod numeric;
 mod types;
 
 pub use arithmetic::Arithmetic;
-pub use bind::{Binder, Relation, Resolver, SetSource, Subquery, SubqueryUse, Typed, comparison_type};
+pub use bind::{Binder, Relation, SetSource, Subquery, SubqueryUse, Typed, comparison_type};
 pub use cast::{Coercion, cast};
 pub use compare::{Comparison, ValueSet, compare};
 pub use expr::{Expr, Scope};

@@ -20,7 +20,8 @@ fn a_semicolon_ends_a_statement_only_outside_quotes_and_comments() {
 
 #[test]
 fn forms_that_sqlparser_lacks_are_read() {
-    let accepted = "copy t from stdin with (freeze on); vacuum analyze t; checkpoint; TABLE t; abort work; end and chain;
+    let accepted =
+        "copy t from stdin with (freeze on); vacuum analyze t; checkpoint; TABLE t; abort work; end and chain;
         select * from t for no key update; copy t (a, \"B\") to stdout with csv header force quote a null as '';
         set session characteristics as transaction isolation level repeatable read, read only; release savepoint";
     assert_eq!(state_of(accepted), "ok");
