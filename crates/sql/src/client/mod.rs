@@ -8,7 +8,6 @@ mod requests;
 
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
-use std::time::Duration;
 
 use freshet_log::env::Connection;
 use freshet_types::database::Database;
@@ -18,10 +17,6 @@ pub use replies::{Replies, Severity, put_message};
 pub use requests::{MESSAGE_BYTES_MAX, Request, Requests};
 
 use crate::statement::Interrupt;
-
-/// How long a statement may wait before earlier replies leave without it. Most waits for a row are
-/// shorter, and cost no extra write.
-const PATIENCE: Duration = Duration::from_millis(1);
 
 pub struct Client {
     pub requests: Requests,
@@ -45,7 +40,8 @@ impl Client {
     }
 }
 
-/// Runs a statement's work until it ends, it is interrupted, or its client vanishes.
+/// Runs a statement's work until it ends, it is interrupted, or its client vanishes. While it waits,
+/// earlier replies leave: the client may need them to end the wait.
 pub async fn attend<T>(
     requests: &mut Requests,
     replies: &Replies,
@@ -53,16 +49,12 @@ pub async fn attend<T>(
     work: impl Future<Output = SqlResult<T>>,
 ) -> SqlResult<T> {
     interrupt.check()?;
-    let send_earlier_replies = async {
-        tokio::time::sleep(PATIENCE).await;
-        replies.flush().await
-    };
     tokio::select! {
         biased;
         outcome = AssertUnwindSafe(work).catch_unwind() => outcome.unwrap_or_else(|_| Err(panicked())),
         error = interrupt.raised() => Err(error),
         error = requests.closed() => Err(error),
-        Err(error) = send_earlier_replies => Err(error),
+        Err(error) = replies.flush() => Err(error),
     }
 }
 
