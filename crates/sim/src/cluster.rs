@@ -31,7 +31,7 @@ impl Cluster {
     }
 
     /// The pairs of hosts that may talk to each other.
-    pub fn links(&self) -> Vec<(String, String)> {
+    fn links(&self) -> Vec<(String, String)> {
         let nodes = self.scene.plan.nodes.iter();
         nodes.flat_map(|node| node.upstreams.iter().map(|upstream| (node.host.clone(), upstream.clone()))).collect()
     }

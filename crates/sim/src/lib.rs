@@ -33,7 +33,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 pub use checks::Violation;
 pub use coverage::{Coverage, Event};
 use freshet_log::sim::World;
-pub use nemesis::Blow;
+pub use nemesis::{Blow, Cue};
 use parking_lot::Mutex;
 pub use plan::{NodePlan, Plan, Retention};
 

@@ -5,7 +5,6 @@ use std::path::Path;
 use std::time::Duration;
 
 use freshet_log::sim::{DiskImage, Machine};
-use freshet_types::status::Role;
 use tracing::info;
 
 use crate::cluster::Cluster;
@@ -77,6 +76,19 @@ impl Blow {
     fn loses_data(self) -> bool {
         matches!(self, Blow::EmptyDisk | Blow::OldDisk | Blow::FlippedBit)
     }
+
+    fn strikes_a_link(self) -> bool {
+        matches!(self, Blow::Cut | Blow::OneWayCut | Blow::Reset | Blow::SlowLink | Blow::ThinLink)
+    }
+}
+
+/// A blow in a script. One that is for a link strikes between the host and one of its upstreams.
+#[derive(Clone, Copy, Debug)]
+pub struct Cue {
+    pub at: Duration,
+    pub blow: Blow,
+    pub host: &'static str,
+    pub lasts: Duration,
 }
 
 enum Remedy {
@@ -87,6 +99,8 @@ enum Remedy {
 
 #[derive(Default)]
 pub struct Nemesis {
+    /// How many of the script's have been dealt.
+    cues: usize,
     next_blow: Duration,
     remedies: Vec<(Duration, Remedy)>,
     /// A backup for each host that has had one made.
@@ -97,27 +111,34 @@ impl Nemesis {
     pub fn act(&mut self, cluster: &mut Cluster) {
         let scene = cluster.scene.clone();
         self.remedy(cluster, scene.now());
+        while let Some(cue) = scene.plan.script.get(self.cues).filter(|cue| cue.at <= scene.now()) {
+            self.cues += 1;
+            let victim = cluster.nodes.iter().position(|node| node.plan.host == cue.host);
+            self.strike(cluster, cue.blow, victim.expect("the script names a host of the plan"), cue.lasts);
+        }
         while self.next_blow <= scene.now() && !scene.plan.blows.is_empty() {
             self.next_blow += scene.up_to(2 * scene.plan.blow_gap);
-            let remedy = match scene.pick(&scene.plan.blows) {
-                blow @ (Blow::Cut | Blow::OneWayCut | Blow::Reset | Blow::SlowLink | Blow::ThinLink) => {
-                    strike_link(&scene, blow, scene.pick(&cluster.links()))
-                }
-                Blow::Blackout => {
-                    info!("Blackout");
-                    cluster.nodes.iter().for_each(|node| node.machine.power_cut());
-                    None
-                }
-                blow => {
-                    let victims =
-                        cluster.nodes.iter().filter(|node| node.plan.role != Role::Primary || !blow.loses_data());
-                    let victim = cluster.nodes.len() - 1 - scene.below(victims.count());
-                    cluster.has_lost_data |= blow.loses_data();
-                    self.strike_node(&scene, blow, &mut cluster.nodes[victim])
-                }
-            };
-            self.remedies.extend(remedy.map(|remedy| (scene.now() + scene.outage(), remedy)));
+            let blow = scene.pick(&scene.plan.blows);
+            let first = usize::from(blow.loses_data() || blow.strikes_a_link());
+            self.strike(cluster, blow, first + scene.below(cluster.nodes.len() - first), scene.outage());
         }
+    }
+
+    fn strike(&mut self, cluster: &mut Cluster, blow: Blow, victim: usize, lasts: Duration) {
+        let scene = cluster.scene.clone();
+        cluster.has_lost_data |= blow.loses_data();
+        let node = &mut cluster.nodes[victim];
+        let remedy = if blow.strikes_a_link() {
+            strike_link(&scene, blow, (node.plan.host.clone(), scene.pick(&node.plan.upstreams)))
+        } else if blow == Blow::Blackout {
+            info!("Blackout");
+            cluster.nodes.iter().for_each(|node| node.machine.power_cut());
+            None
+        } else {
+            node.downtime = Some(lasts);
+            self.strike_node(&scene, blow, node)
+        };
+        self.remedies.extend(remedy.map(|remedy| (scene.now() + lasts, remedy)));
     }
 
     pub fn heal(&mut self, cluster: &Cluster) {

@@ -29,6 +29,8 @@ pub struct Node {
     pub plan: NodePlan,
     pub machine: Machine,
     pub watcher: Watcher,
+    /// How long it will stay down, when next it goes down.
+    pub downtime: Option<Duration>,
     scene: Arc<Scene>,
     /// `None` while it is starting or stopping.
     process: Arc<Mutex<Option<Process>>>,
@@ -56,7 +58,16 @@ impl Node {
         let machine = scene.world.machine(&plan.host);
         machine.kill();
         let (starts_at, watcher) = (Some(plan.joins_at), Watcher::default());
-        Node { plan, machine, watcher, scene: scene.clone(), process: Arc::default(), tasks: Vec::new(), starts_at }
+        Node {
+            plan,
+            machine,
+            watcher,
+            downtime: None,
+            scene: scene.clone(),
+            process: Arc::default(),
+            tasks: Vec::new(),
+            starts_at,
+        }
     }
 
     /// Looks at the process, notices if it has ended, and starts another once that is due.
@@ -70,7 +81,7 @@ impl Node {
             halts::check(&self.scene, &self.machine)?;
             self.watcher.note_crash(&self.scene);
             (self.process, self.tasks) = Default::default();
-            self.starts_at = Some(self.scene.now() + self.scene.outage());
+            self.starts_at = Some(self.scene.now() + self.downtime.take().unwrap_or_else(|| self.scene.outage()));
         }
         if self.starts_at.take_if(|&mut at| at <= self.scene.now() || !is_storm).is_some() {
             self.start(is_storm);

@@ -12,7 +12,7 @@ use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 
-use crate::Blow;
+use crate::{Blow, Cue};
 
 const AMPLE_BYTES: u64 = 1 << 30;
 
@@ -31,6 +31,8 @@ pub struct Plan {
     pub blows: Vec<Blow>,
     /// The mean time between two blows.
     pub blow_gap: Duration,
+    /// Blows that are not left to chance, in order of time.
+    pub script: Vec<Cue>,
     pub storm: Duration,
     pub calm: Duration,
 }
@@ -73,9 +75,32 @@ impl Plan {
             distance: Duration::from_millis(pick(dice, &[0, 5, 40])),
             blows: Blow::ALL.into_iter().filter(|_| dice.random_bool(share_of_blows)).collect(),
             blow_gap: Duration::from_millis(pick(dice, &[200, 600, 600, 2000])),
+            script: Vec::new(),
             storm,
             calm: Duration::from_secs(3),
         }
+    }
+
+    /// For a story about one cluster: each host after the primary, with its upstreams. All join at
+    /// once, nothing is trimmed and nothing strikes; the rest is drawn.
+    pub fn shaped(seed: u64, hosts: &[(&str, &[&str])]) -> Plan {
+        let dice = &mut StdRng::seed_from_u64(seed);
+        let mut nodes = vec![NodePlan::draw(dice, "primary", Role::Primary, Vec::new())];
+        for &(host, upstreams) in hosts {
+            let role = if upstreams == ["primary"] { Role::Decoder } else { Role::Replica };
+            nodes.push(NodePlan::draw(dice, host, role, upstreams.iter().map(|&host| host.into()).collect()));
+        }
+        Plan {
+            nodes,
+            retention: Retention::Ample,
+            blows: Vec::new(),
+            storm: Duration::from_secs(12),
+            ..Plan::draw(seed)
+        }
+    }
+
+    pub fn node(&mut self, host: &str) -> &mut NodePlan {
+        self.nodes.iter_mut().find(|node| node.host == host).expect("the plan has that host")
     }
 
     pub(crate) fn retain_bytes(&self, node: &NodePlan) -> u64 {
