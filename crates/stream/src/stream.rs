@@ -255,7 +255,8 @@ impl Stream {
             ledger.unfinished(Lsn::ZERO).chain(&ledger.discarded).cloned().collect()
         };
         spools.iter().for_each(|spool| spool.close());
-        self.0.fault.lock().take()
+        // A task that finds another already stopped is no reason for the owner to stop too.
+        self.0.fault.lock().take().filter(|fault| !matches!(fault, Fault::Stopping))
     }
 
     /// The stream's part of a node's status. `applied` and `staged` say how far its own reader is.
@@ -275,5 +276,27 @@ impl Stream {
         status.disk.spool_bytes = all.iter().map(|spool| spool.stored_bytes()).sum();
         status.totals = *self.0.totals.lock();
         status
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_log::sim::World;
+    use freshet_types::RecoveryPoint;
+
+    use super::*;
+    use crate::Marks;
+
+    #[test]
+    fn stopping_its_tasks_one_by_one_is_not_a_fault_of_the_stream() {
+        World::run(1, async |world| {
+            let options = StreamOptions { retain_bytes: 0, log: LogOptions { segment_bytes: 1024 } };
+            let (env, at) = (world.machine("replica").env(), RecoveryPoint { applied: Lsn::FIRST, unfinished: vec![] });
+            let stream = Stream::create(&env, Path::new("/stream"), options, DatabaseId(1), &at).unwrap();
+            let [mut checkpointer, reclaimer] = stream.maintain(|| Marks { needed: Lsn::FIRST, resume: Lsn::FIRST });
+            reclaimer.stop().await;
+            checkpointer.join().await;
+            assert!(stream.close().is_none());
+        });
     }
 }
