@@ -159,11 +159,15 @@ impl Node {
                 tokio::time::sleep(self.env.jittered(RETRY_PAUSE)).await;
             }
         };
-        let ended = tokio::select! {
+        let mut ended = tokio::select! {
             biased;
             () = stream.failed() => Fault::Stopping.into(),
             ended = self.unless_stopping(following) => ended.unwrap_or_else(Broken::from),
         };
+        // At once, so that the other tasks' failures, which follow from this one, do not take its place.
+        if let Broken::Local(fault) = &mut ended {
+            stream.fail(std::mem::replace(fault, Fault::Stopping));
+        }
         *self.stream.lock() = None;
         decoding.stop().await;
         stream.close().map_or(ended, Broken::from)

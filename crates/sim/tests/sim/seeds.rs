@@ -1,17 +1,8 @@
 //! A few hundred whole clusters. `make simulate` runs many more.
 
-use std::num::NonZero;
+use freshet_sim::{Event, Plan, simulate};
 
-use freshet_sim::{Batch, Event, Plan, simulate, simulate_many};
-
-fn run(seeds: u64, plan: impl Fn(u64) -> Plan + Sync) -> Batch {
-    let threads = std::thread::available_parallelism().map_or(1, NonZero::get).min(8);
-    let batch = simulate_many(0..seeds, threads, 1, plan);
-    if let Some((seed, violation)) = batch.failures.first() {
-        panic!("seed {seed}: {violation}");
-    }
-    batch
-}
+use crate::run;
 
 #[test]
 fn without_faults_every_promise_holds() {

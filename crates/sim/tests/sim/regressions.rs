@@ -1,0 +1,24 @@
+//! The bugs that the simulator has found. Any change to the code gives a seed a different run, so
+//! each is pinned by its circumstances instead, and told with several seeds.
+
+use std::time::Duration;
+
+use freshet_sim::{Blow, Cue, Event, Plan, Retention};
+
+use crate::run;
+
+const DECODER: (&str, &[&str]) = ("d1", &["primary"]);
+/// Each of the two replicas can feed the other, and only the first can reach the decoder.
+const CYCLE: [(&str, &[&str]); 3] = [DECODER, ("r1", &["r2", "d1"]), ("r2", &["r1"])];
+
+fn cue(at_seconds: u64, blow: Blow, host: &'static str, lasts_seconds: u64) -> Cue {
+    Cue { at: Duration::from_secs(at_seconds), blow, host, lasts: Duration::from_secs(lasts_seconds) }
+}
+
+#[test]
+fn a_decoder_halts_with_the_failed_sync_and_not_with_its_echo() {
+    run(60, |seed| {
+        let script = (0..40).map(|second| cue(second, Blow::FailedSync, "d1", 0)).collect();
+        Plan { script, storm: Duration::from_secs(40), clients: 1, ..Plan::shaped(seed, &[DECODER]) }
+    });
+}
