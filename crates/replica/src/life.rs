@@ -93,13 +93,13 @@ impl Attempt {
         };
         *self.node.database.lock() = Some(copy.database);
         let stream = folder.open_stream(copy, &store)?;
-        self.follow(&stream, store.flushed().applied);
+        self.follow(&stream, store.flushed().applied, None);
         Ok((stream, store))
     }
 
     async fn seed(&mut self) -> Result<(Stream, Store), Broken> {
         let node = self.node.clone();
-        let incoming = upstreams::request_seed(&node).await;
+        let (incoming, seeder) = upstreams::request_seed(&node).await;
         let (database, point) = (incoming.database, incoming.manifest.point.clone());
         let total_bytes = incoming.manifest.total_bytes();
         info!(%database, at = %point.applied, bytes = total_bytes, "copying a seed");
@@ -108,7 +108,7 @@ impl Attempt {
 
         let copy = node.folder.clear(database)?;
         let stream = node.folder.create_stream(database, &point)?;
-        self.follow(&stream, point.applied);
+        self.follow(&stream, point.applied, Some(seeder));
         let into = node.folder.store(copy);
         let count = |bytes| node.activity.lock().seed.iter_mut().for_each(|seed| seed.copied_bytes += bytes);
         tokio::select! {
@@ -124,7 +124,7 @@ impl Attempt {
     }
 
     /// Starts receiving. The stream keeps all after `start` until the store has flushed past it.
-    fn follow(&mut self, stream: &Stream, start: Lsn) {
+    fn follow(&mut self, stream: &Stream, start: Lsn, seeder: Option<usize>) {
         self.node.unapplied_bytes.store(0, Relaxed);
         self.node.parts.write().stream = Some(stream.clone());
         let node = self.node.clone();
@@ -132,7 +132,7 @@ impl Attempt {
             let needed = node.parts.read().store.as_ref().map_or(start, |store| store.flushed().applied);
             Marks { needed, resume: needed }
         }));
-        self.spawn("commit lane", stream, upstreams::follow(self.node.clone(), stream.clone()));
+        self.spawn("commit lane", stream, upstreams::follow(self.node.clone(), stream.clone(), seeder));
     }
 
     fn spawn(&mut self, name: &str, stream: &Stream, work: impl Future<Output = Result<(), Fault>> + Send + 'static) {

@@ -2,8 +2,10 @@
 //! fails or goes silent is left for the next. The stream resumes by position, so a change costs
 //! nothing but the new connections.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use freshet_store::Store;
 use freshet_stream::Stream;
@@ -18,42 +20,54 @@ use crate::node::Node;
 /// The longest chain of nodes from a replica to the primary.
 pub(crate) const HOPS_MAX: u8 = 8;
 /// Rounds in which nobody served us and somebody said we were too far behind, before we believe it.
-/// Another upstream, which could serve us, may be restarting.
 const ROUNDS_BEFORE_SEED: u32 = 5;
+/// Unless all say so, we must also have gone unserved for this long. One that could serve us may be
+/// restarting, and a seed costs far more than the wait.
+const PATIENCE: Duration = Duration::from_secs(30);
 /// However small `--retain` is, this much may wait to be applied, unless the whole node is smaller still.
 const BACKLOG_BYTES_MIN: u64 = 64 << 20;
 
 /// Follows for ever, unless the replica needs a new seed: that is reported as [`Fault::Refused`].
-pub(crate) async fn follow(node: Arc<Node>, stream: Stream) -> Result<(), Fault> {
-    let mut refused_rounds = 0;
+///
+/// `seeder` is the upstream that has just given a seed. It is asked first, while it is sure to hold
+/// what comes next; and until anyone has served us, its word is enough.
+pub(crate) async fn follow(node: Arc<Node>, stream: Stream, mut seeder: Option<usize>) -> Result<(), Fault> {
+    let upstreams = &node.options.upstreams;
+    let (mut first, mut refused_rounds, mut served_at) = (seeder.unwrap_or(0), 0, Instant::now());
     loop {
-        let mut too_old = None;
-        for address in &node.options.upstreams {
+        let mut refusals = BTreeMap::new();
+        for (index, address) in upstreams.iter().enumerate().skip(std::mem::take(&mut first)) {
             node.activity.lock().upstream = Some(address.clone());
-            let began = Instant::now();
+            let (began, whole) = (Instant::now(), stream.holdings().whole);
             match lanes::follow(&stream, address, node.clone()).await {
                 Broken::Local(fault) => return Err(fault),
-                Broken::TooOld(why) => too_old = Some(format!("{address} cannot serve this replica: {why}")),
+                Broken::TooOld(why) => {
+                    drop(refusals.insert(index, format!("{address} cannot serve this replica: {why}")))
+                }
                 Broken::Peer(why) => node.trouble.report(format!("cannot follow {address}: {why}")),
             }
-            if began.elapsed() > SILENCE_MAX {
-                (too_old, refused_rounds) = (None, 0);
+            if began.elapsed() > SILENCE_MAX || !refusals.contains_key(&index) && stream.holdings().whole > whole {
+                (refusals, refused_rounds, served_at, seeder) = (BTreeMap::new(), 0, Instant::now(), None);
             }
         }
-        refused_rounds = if too_old.is_some() { refused_rounds + 1 } else { 0 };
-        if let Some(why) = too_old.filter(|_| refused_rounds == ROUNDS_BEFORE_SEED) {
+        refused_rounds = if refusals.is_empty() { 0 } else { refused_rounds + 1 };
+        let is_hopeless = refusals.len() == upstreams.len()
+            || seeder.is_some_and(|seeder| refusals.contains_key(&seeder))
+            || served_at.elapsed() > PATIENCE;
+        if let Some((_, why)) = refusals.pop_first().filter(|_| refused_rounds >= ROUNDS_BEFORE_SEED && is_hopeless) {
             return Err(Fault::Refused(why));
         }
         tokio::time::sleep(node.env.jittered(RETRY_PAUSE)).await;
     }
 }
 
-pub(crate) async fn request_seed(node: &Node) -> Incoming {
+/// Returns the seed, and which upstream is sending it.
+pub(crate) async fn request_seed(node: &Node) -> (Incoming, usize) {
     loop {
-        for address in &node.options.upstreams {
+        for (index, address) in node.options.upstreams.iter().enumerate() {
             let database = *node.database.lock();
             match Incoming::request(&node.env, address, database).await {
-                Ok(incoming) => return incoming,
+                Ok(incoming) => return (incoming, index),
                 Err(broken) => node.trouble.report(format!("cannot get a seed from {address}: {broken}")),
             }
         }

@@ -16,6 +16,15 @@ fn cue(at_seconds: u64, blow: Blow, host: &'static str, lasts_seconds: u64) -> C
 }
 
 #[test]
+fn a_replica_waits_for_a_restarting_upstream_though_another_says_it_is_too_far_behind() {
+    run(5, |seed| {
+        let mut plan = Plan::shaped(seed, &[DECODER, ("r1", &["d1", "r2"]), ("r2", &["d1"])]);
+        plan.node("r2").joins_at = Duration::from_secs(3);
+        Plan { script: vec![cue(2, Blow::Kill, "r1", 4), cue(5, Blow::Kill, "d1", 5)], ..plan }
+    });
+}
+
+#[test]
 fn a_decoder_halts_with_the_failed_sync_and_not_with_its_echo() {
     run(60, |seed| {
         let script = (0..40).map(|second| cue(second, Blow::FailedSync, "d1", 0)).collect();
