@@ -13,6 +13,7 @@ use freshet_log::Next;
 use freshet_store::Store;
 use freshet_stream::Stream;
 use freshet_types::{Fault, Frame, Located, Lsn, Progress, Record, Timestamp, Xid};
+use tokio::time::Instant;
 
 use crate::node::Node;
 use crate::staging::Staging;
@@ -100,6 +101,7 @@ impl Applier {
         if self.end > self.store.applied() {
             self.store.apply(&self.batch)?;
             self.store.publish(self.end, self.end)?;
+            *self.node.moved_at.lock() = Instant::now();
             self.batch.clear();
             self.bytes = 0;
         }

@@ -5,11 +5,12 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use async_trait::async_trait;
 use freshet_log::Env;
 use freshet_store::Store;
-use freshet_stream::peer::{Broken, Link, Message, Request, Service};
+use freshet_stream::peer::{Broken, Link, Message, Request, STALE_AFTER, Service};
 use freshet_stream::{Stream, Trouble, lanes, seed};
 use freshet_types::status::{NodeStatus, Role, SeedStatus};
 use freshet_types::{DatabaseId, Lsn, Timestamp, Xid};
 use parking_lot::{Mutex, RwLock};
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::folder::Folder;
@@ -28,6 +29,8 @@ pub(crate) struct Node {
     pub activity: Mutex<Activity>,
     /// Of the commit log.
     pub unapplied_bytes: AtomicU64,
+    /// When the snapshot last moved. The primary's heartbeats keep it moving.
+    pub moved_at: Mutex<Instant>,
     pub trouble: Trouble,
     pub stopping: CancellationToken,
 }
@@ -64,9 +67,17 @@ impl Node {
             parts: RwLock::default(),
             activity: Mutex::default(),
             unapplied_bytes: AtomicU64::new(0),
+            moved_at: Mutex::new(Instant::now()),
             trouble: Trouble::default(),
             stopping: CancellationToken::new(),
         }
+    }
+
+    /// The store, if it is fit to seed another. A stale one may be too old for any upstream to
+    /// continue, and two replicas could then seed each other from it for ever.
+    fn current_store(&self) -> Option<Store> {
+        let parts = self.parts.read();
+        parts.store.clone().filter(|_| parts.is_ready && self.moved_at.lock().elapsed() < STALE_AFTER)
     }
 
     pub fn status(&self) -> NodeStatus {
@@ -118,7 +129,7 @@ impl Service for Node {
             Request::Commits { after } => lanes::send_commits(&stream, after, link).await,
             Request::Spools(holdings) => lanes::send_spools(&stream, holdings, link).await,
             Request::Seed => {
-                let store = self.parts.read().store.clone().ok_or_else(empty)?;
+                let store = self.current_store().ok_or_else(|| Broken::Peer("it is not up to date itself".into()))?;
                 seed::send(&self.env, &self.folder.seeds(), link, move |into| store.checkpoint(into)).await
             }
             Request::Position { hops } => {
