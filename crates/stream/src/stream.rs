@@ -194,6 +194,10 @@ impl Stream {
         Holdings { whole, known: ledger.received, held }
     }
 
+    pub(crate) fn lacks_committed_chunks(&self) -> bool {
+        self.ledger().committed.iter().any(|committed| !committed.is_whole())
+    }
+
     /// Bytes in whole spools that wait behind the first to commit after `applied`. Zero while that one
     /// is still arriving, so that holding back the bulk lane on this figure cannot starve it.
     pub fn spooled_backlog(&self, applied: Lsn) -> u64 {

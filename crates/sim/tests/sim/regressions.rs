@@ -35,6 +35,18 @@ fn a_replica_that_is_too_far_behind_takes_no_seed_from_its_own_stale_follower() 
 }
 
 #[test]
+fn a_replica_with_a_full_backlog_leaves_an_upstream_that_lacks_the_rows_it_waits_for() {
+    run(5, |seed| {
+        let mut plan = Plan::shaped(seed, &CYCLE);
+        // The decoder has room for the commits that r1 misses, but for no finished spool.
+        (plan.node("primary").retain_bytes, plan.node("d1").retain_bytes) = (1 << 20, 120 << 10);
+        (plan.node("r1").retain_bytes, plan.node("r1").memory_bytes) = (8 << 10, 2 << 10);
+        let (script, think) = (vec![cue(3, Blow::Kill, "r1", 3)], Duration::from_millis(100));
+        Plan { retention: Retention::Tight, script, think, clients: 4, large_bytes: 300, ..plan }
+    });
+}
+
+#[test]
 fn a_decoder_halts_with_the_failed_sync_and_not_with_its_echo() {
     run(60, |seed| {
         let script = (0..40).map(|second| cue(second, Blow::FailedSync, "d1", 0)).collect();

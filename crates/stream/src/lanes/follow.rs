@@ -93,7 +93,7 @@ pub fn continuing(held: Lsn, message: Message) -> Result<Frame, Broken> {
 }
 
 async fn receive_chunks(stream: &Stream, mut link: Link, intake: &dyn Intake) -> Ended {
-    let mut pinged = Instant::now();
+    let (mut pinged, mut satisfied) = (Instant::now(), Instant::now());
     loop {
         let reply = tokio::select! {
             biased;
@@ -105,9 +105,18 @@ async fn receive_chunks(stream: &Stream, mut link: Link, intake: &dyn Intake) ->
                 Message::Chunk { xid, frame } => {
                     stream.count(|totals| totals.received_bytes += frame.payload.len() as u64);
                     stream.spool(xid).map_or(Ok(()), |spool| stream.append_chunk(&spool, frame))?;
+                    satisfied = Instant::now();
                     Message::ChunkTaken
                 }
-                Message::Ping => continue,
+                // The commit lane cannot notice a stale upstream while its backlog holds it back.
+                Message::Ping => {
+                    if !stream.lacks_committed_chunks() {
+                        satisfied = Instant::now();
+                    } else if satisfied.elapsed() > 2 * STALE_AFTER {
+                        return Err(Broken::Peer("it does not have the rows of a committed transaction yet".into()));
+                    }
+                    continue;
+                }
                 other => return Err(Broken::unexpected(&other)),
             },
         };
