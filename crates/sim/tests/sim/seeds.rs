@@ -17,3 +17,10 @@ fn one_seed_gives_one_run() {
     assert_eq!(here, elsewhere);
     assert!(here.windows(2).all(|pair| pair[0] != pair[1]));
 }
+
+#[test]
+fn under_faults_every_promise_holds_and_every_situation_arises() {
+    let batch = run(500, Plan::draw);
+    let missed: Vec<_> = Event::ALL.iter().filter(|&&event| batch.coverage.count(event) < 5).collect();
+    assert!(missed.is_empty(), "too few runs reached {missed:?}:\n{}", batch.coverage);
+}
