@@ -77,7 +77,9 @@ fn a_deep_cut_writes_a_few_bytes_and_gives_segments_back_once_it_is_synced() {
     World::run(1, async |world| {
         let machine = world.machine("decoder");
         let (spool, mut writer) = (new_spool(&machine), Writer::new());
-        (0..200).for_each(|_| drop(spool.append(writer.write(10)).unwrap()));
+        for _ in 0..200 {
+            spool.append(writer.write(10)).unwrap();
+        }
         spool.sync().unwrap();
         let before = files(&machine);
 
@@ -96,9 +98,13 @@ fn a_follower_that_is_behind_never_fetches_what_is_cut() {
     World::run(1, async |world| {
         let (upstream, follower) = (new_spool(&world.machine("a")), new_spool(&world.machine("b")));
         let mut writer = Writer::new();
-        (0..3).for_each(|_| drop(upstream.append(writer.write(10)).unwrap()));
+        for _ in 0..3 {
+            upstream.append(writer.write(10)).unwrap();
+        }
         assert_eq!(relay(&upstream, &follower), 3);
-        (0..50).for_each(|_| drop(upstream.append(writer.write(10)).unwrap()));
+        for _ in 0..50 {
+            upstream.append(writer.write(10)).unwrap();
+        }
         upstream.append(writer.roll_back_to(400)).unwrap();
         upstream.append(writer.roll_back_to(15)).unwrap();
         upstream.append(writer.write(10)).unwrap();
