@@ -22,3 +22,6 @@ pipelined statement would then delay strangers' replies.
 
 **What is left.** Seven tenths of the processor time is in the sessions. The largest part of that is opening a cursor on
 the store for each row that is locked.
+
+Through SQL, with 128 connections and the machine's load at 55 to 70, we saw 16,000 to 27,600 transactions a second with a
+skewed choice of customer, and 28,400 to 37,400 with an even one. The target of 40,000 has yet to be measured on a quiet machine.
