@@ -64,8 +64,12 @@ fn new_spool(machine: &Machine) -> Spool {
 
 /// Copies what a follower would fetch, and returns the number of chunks.
 fn relay(from: &Spool, to: &Spool) -> usize {
-    let next = || from.chunk_after(to.progress().through).unwrap();
-    std::iter::from_fn(next).map(|chunk| to.append(from.read(&chunk).unwrap().unwrap()).unwrap()).count()
+    let mut chunks = 0;
+    while let Some(chunk) = from.chunk_after(to.progress().through).unwrap() {
+        to.append(from.read(&chunk).unwrap().unwrap()).unwrap();
+        chunks += 1;
+    }
+    chunks
 }
 
 fn files(machine: &Machine) -> usize {
