@@ -37,9 +37,7 @@ fn explain(error: &DataFusionError) -> SqlError {
                 .with_hint("Check the data folder's disk and its free space, or raise --query-memory.")
         }
         DataFusionError::NotImplemented(_) | DataFusionError::Plan(_) | DataFusionError::SchemaError(..) => {
-            SqlError::unsupported("a query of this shape")
-                .with_detail(error.message())
-                .with_hint("If it has a correlated subquery, write that as a join.")
+            SqlError::unsupported("a query of this shape").with_detail(error.message())
         }
         _ => SqlError::new(SqlState::INTERNAL_ERROR, format!("the query failed: {}", error.message())),
     }

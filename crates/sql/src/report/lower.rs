@@ -2,10 +2,12 @@
 //! since its planner must understand them to find joins and key ranges. Whatever computes a value
 //! becomes an [`Operation`].
 
+use std::cell::Cell;
+
 use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::expr::Case;
 use datafusion::logical_expr::{Expr, Operator, binary_expr, lit, when};
-use freshet_types::{SqlError, SqlResult, Type, Value};
+use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
 
 use super::bind::Typed;
 use super::columns;
@@ -17,6 +19,9 @@ use crate::format::type_name;
 use crate::scalar::{Arithmetic, Comparison, Expr as Node, SetSource};
 use crate::statement::Context;
 
+/// DataFusion's time to plan an expression grows with the cube of its depth, and cannot be cancelled.
+const DEPTH_MAX: usize = 100;
+
 pub struct Lowering<'a> {
     /// What each [`Node::Column`] stands for.
     pub columns: &'a [Typed],
@@ -25,6 +30,8 @@ pub struct Lowering<'a> {
     pub parameter_types: &'a [Option<Type>],
     pub sets: &'a [SetSource],
     pub context: &'a Context,
+    /// How many operations enclose the node that is being lowered.
+    pub depth: Cell<usize>,
 }
 
 impl Lowering<'_> {
@@ -110,8 +117,14 @@ impl Lowering<'_> {
         operands: impl IntoIterator<Item = (&'n Node, Type)>,
         returns: Type,
     ) -> SqlResult<Expr> {
+        if self.depth.get() == DEPTH_MAX {
+            return Err(SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, "expression is nested too deeply")
+                .with_hint(format!("Keep it within {DEPTH_MAX} levels.")));
+        }
+        self.depth.update(|depth| depth + 1);
         let lowered = operands.into_iter().map(|(operand, ty)| Ok((self.lower(operand, ty)?, ty)));
         let (operands, inputs) = lowered.collect::<SqlResult<_>>()?;
+        self.depth.update(|depth| depth - 1);
         Ok(Operation::new(name.into(), node, inputs, returns, self.context).call(operands))
     }
 

@@ -9,6 +9,7 @@ use datafusion::common::{Result, ScalarValue, internal_err};
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility, lit,
 };
+use freshet_types::change::ROW_BYTES_MAX;
 use freshet_types::row::Field;
 use freshet_types::{SqlResult, Type, Value};
 
@@ -21,6 +22,7 @@ use crate::statement::Context;
 const FOLDED_BYTES_MAX: usize = 4096;
 
 /// `repeat` can make any batch large, and the memory pool does not see one that is being built.
+/// A query's partitions share this, though each may make a batch as large as a row.
 const RESULT_BYTES_MAX: usize = 128 << 20;
 
 pub struct Operation {
@@ -96,11 +98,12 @@ impl ScalarUDFImpl for Operation {
         let readers = arrays.iter().zip(&self.inputs).map(|(array, ty)| Reader::new(array, *ty));
         let readers: Vec<_> = readers.zip(call.args.iter().map(stride)).collect();
         let (mut results, mut bytes) = (Builder::new(self.returns, call.number_rows), 0);
+        let bytes_max = (RESULT_BYTES_MAX / call.config_options.execution.target_partitions).max(ROW_BYTES_MAX);
         let mut fields = vec![Field::Null; readers.len()];
         for row in 0..call.number_rows {
             fields.iter_mut().zip(&readers).for_each(|(field, (reader, stride))| *field = reader.field(row * stride));
             bytes += results.push((&self.evaluate(&fields).map_err(external)?).into()).map_err(external)?;
-            if bytes > RESULT_BYTES_MAX {
+            if bytes > bytes_max {
                 return Err(external(out_of_memory().with_hint(format!("Make the results of {} shorter.", self.name))));
             }
         }

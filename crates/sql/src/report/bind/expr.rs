@@ -99,7 +99,8 @@ impl Binder<'_> {
         drop(binder);
         self.learn_parameters(inferred)?;
         let Binder { parameters, parameter_types, context, .. } = self;
-        let lowering = Lowering { columns: &columns, parameters, parameter_types, sets: &sets, context };
+        let lowering =
+            Lowering { columns: &columns, parameters, parameter_types, sets: &sets, context, depth: 0.into() };
         Ok(bound.map(|(node, ty)| Ok(Typed { expr: lower(&lowering, &node, ty)?, ty })))
     }
 

@@ -154,6 +154,8 @@ fn local_name(path: &[ast::Ident]) -> SqlResult<String> {
 }
 
 fn object_name(name: &ast::ObjectName) -> SqlResult<String> {
+    let is_catalog = ["pg_catalog", "information_schema"].map(|schema| scalar::name_in_schema(name, schema).is_some());
+    refuse(name.0.len() > 1 && is_catalog.contains(&true), format_args!("the system table {name}"))?;
     let missing = || SqlError::new(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist"));
     Ok(scalar::name_in_schema(name, "public").ok_or_else(missing)?.into_owned())
 }

@@ -182,6 +182,16 @@ async fn wait_until(condition: impl Fn() -> bool) {
 }
 
 #[tokio::test]
+async fn a_query_that_would_take_too_long_to_plan_is_refused() {
+    let fixture = events(64 * MB, 1);
+    let double = |level| format!(", t{} AS (SELECT * FROM t{level} UNION ALL SELECT * FROM t{level})", level + 1);
+    let doubled = format!("WITH t0 AS (SELECT 1){} SELECT * FROM t40", (0..40).map(double).collect::<String>());
+    for sql in [doubled, format!("SELECT id{} FROM events", " + 1".repeat(120))] {
+        assert_eq!(fixture.error(&sql).await.state, SqlState::STATEMENT_TOO_COMPLEX);
+    }
+}
+
+#[tokio::test]
 async fn a_panic_fails_only_its_query() {
     let fixture = Fixture::new(64 * MB);
     let table = fixture.table("t", &[("id", Type::Int4), ("body", Type::Text)], 1);
