@@ -23,7 +23,7 @@ down, which takes nearly any shape and gave `LATERAL` too. It reads the outer ro
 
 ## What comparing with PostgreSQL 15 found
 
-202 written queries first gave 10 disagreements, nearly all ours. The worst: negating DataFusion's `EXISTS` sets a flag
+202 written queries first gave 10 disagreements, most of them our own slips. The worst: negating DataFusion's `EXISTS` sets a flag
 rather than adding a `NOT`, and we ignored the flag. They are now `report_*.slt`.
 
 With those put right we guessed that little was left, and were wrong. A throwaway generator of random joins, subqueries,
