@@ -24,6 +24,8 @@ pub enum Blow {
     /// Of every machine at once.
     Blackout,
     Pause,
+    /// Of single tasks, while the others run on.
+    Stall,
     ClockJump,
     FailedSync,
     FullDisk,
@@ -38,7 +40,7 @@ pub enum Blow {
 }
 
 impl Blow {
-    pub const ALL: [Blow; 18] = {
+    pub const ALL: [Blow; 19] = {
         use Blow::*;
         [
             Stop,
@@ -48,6 +50,7 @@ impl Blow {
             PowerCutAtWrite,
             Blackout,
             Pause,
+            Stall,
             ClockJump,
             FailedSync,
             FullDisk,
@@ -93,6 +96,7 @@ pub struct Cue {
 
 enum Remedy {
     Resume(Machine),
+    Unstall(Machine),
     MakeRoom(Machine),
     Mend(String, String),
 }
@@ -128,6 +132,7 @@ impl Nemesis {
         let scene = cluster.scene.clone();
         cluster.has_lost_data |= blow.loses_data();
         let node = &mut cluster.nodes[victim];
+        node.may_be_damaged |= blow == Blow::FlippedBit;
         let remedy = if blow.strikes_a_link() {
             strike_link(&scene, blow, (node.plan.host.clone(), scene.pick(&node.plan.upstreams)))
         } else if blow == Blow::Blackout {
@@ -152,6 +157,10 @@ impl Nemesis {
                 Remedy::Resume(machine) => {
                     info!("{} resumes", machine.host());
                     machine.resume();
+                }
+                Remedy::Unstall(machine) => {
+                    info!("{} runs smoothly again", machine.host());
+                    machine.stall_tasks(Duration::ZERO);
                 }
                 Remedy::MakeRoom(machine) => {
                     info!("{} has room again", machine.host());
@@ -178,6 +187,10 @@ impl Nemesis {
             Blow::Pause => {
                 machine.pause();
                 return Some(Remedy::Resume(machine));
+            }
+            Blow::Stall => {
+                machine.stall_tasks(Duration::from_millis(scene.pick(&[100, 1000])));
+                return Some(Remedy::Unstall(machine));
             }
             Blow::ClockJump => machine.jump_clock(scene.pick(&[-86_400, -5, 5, 86_400])),
             Blow::FailedSync => {

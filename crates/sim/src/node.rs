@@ -16,7 +16,7 @@ use freshet_types::status::{NodeStatus, Role};
 use parking_lot::Mutex;
 use tracing::info;
 
-use crate::checks::{Verdict, budgets, delivery, halts};
+use crate::checks::{Verdict, budgets, delivery, halts, refetch};
 use crate::client::Client;
 use crate::coverage::Watcher;
 use crate::reader::Reader;
@@ -29,6 +29,7 @@ pub struct Node {
     pub plan: NodePlan,
     pub machine: Machine,
     pub watcher: Watcher,
+    pub may_be_damaged: bool,
     /// How long it will stay down, when next it goes down.
     pub downtime: Option<Duration>,
     scene: Arc<Scene>,
@@ -62,6 +63,7 @@ impl Node {
             plan,
             machine,
             watcher,
+            may_be_damaged: false,
             downtime: None,
             scene: scene.clone(),
             process: Arc::default(),
@@ -92,6 +94,7 @@ impl Node {
     fn observe(&mut self) -> Verdict {
         let Some(status) = self.status() else { return Ok(()) };
         budgets::check_memory(&self.plan, &status)?;
+        refetch::check_cause(self, &status)?;
         self.watcher.observe(&self.scene, &self.machine, status);
         Ok(())
     }

@@ -7,6 +7,7 @@ use std::mem::take;
 use std::path::Path;
 use std::sync::Arc;
 use std::task::Waker;
+use std::time::Duration;
 
 use freshet_types::Timestamp;
 use parking_lot::{Mutex, MutexGuard};
@@ -40,6 +41,7 @@ pub(super) struct Process {
     pub tasks: JoinSet<()>,
     /// While the process is paused, the tasks that would have run.
     pub paused: Option<Vec<Waker>>,
+    pub stall_max: Duration,
     clock_error_micros: i64,
     disk_writes: u64,
     /// The number of the disk write that this life will not survive.
@@ -127,6 +129,12 @@ impl Machine {
     pub fn resume(&self) {
         let waiting = self.0.process.lock().paused.take();
         waiting.into_iter().flatten().for_each(Waker::wake);
+    }
+
+    /// Holds up single tasks for as long as this, now and then, as a slow disk or a busy processor
+    /// would. The others run on. Zero ends it.
+    pub fn stall_tasks(&self, longest: Duration) {
+        self.0.process.lock().stall_max = longest;
     }
 
     /// Moves the wall clock. Timers do not notice.

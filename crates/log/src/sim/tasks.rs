@@ -16,6 +16,7 @@ use crate::env::{Priority, Tasks};
 
 const YIELD_CHANCE: f64 = 1.0 / 4.0;
 const DELAY_CHANCE: f64 = 1.0 / 32.0;
+const STALL_CHANCE: f64 = 1.0 / 8.0;
 
 impl Tasks for Life {
     fn start(&self, _name: &str, priority: Priority, work: BoxFuture<'static, ()>) {
@@ -43,7 +44,10 @@ impl Life {
             Priority::Bulk => 20,
         };
         loop {
-            if self.dice().chance(DELAY_CHANCE) {
+            let stall_max = self.machine.0.process.lock().stall_max;
+            if !stall_max.is_zero() && self.dice().chance(STALL_CHANCE) {
+                sleep(Duration::from_micros(self.dice().below(stall_max.as_micros() as u64 + 1))).await;
+            } else if self.dice().chance(DELAY_CHANCE) {
                 sleep(Duration::from_millis(1 + self.dice().below(delay_ms_max))).await;
             } else if self.dice().chance(YIELD_CHANCE) {
                 tokio::task::yield_now().await;
