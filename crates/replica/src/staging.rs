@@ -56,6 +56,8 @@ impl Staging {
                 spools.changed().await.map_err(|_| Fault::Stopping)?;
                 continue;
             };
+            // Here, so that a simulation too sees chunks overtaken, cut and aborted once claimed.
+            tokio::task::yield_now().await;
             self.stage(&due)?;
             let xid = due.spool.xid();
             let mark = self.marks.lock().finish(xid, due.chunk.progress.through);
@@ -63,7 +65,6 @@ impl Staging {
                 self.store.mark_staged(xid, progress)?;
                 self.moved.send_replace(());
             }
-            tokio::task::yield_now().await;
         }
     }
 
