@@ -146,13 +146,16 @@ impl Decoding {
                 }
                 let is_new = located.start >= received;
                 match located.record {
-                    Record::StreamCommit { xid, last } if is_new => {
+                    Record::StreamCommit { xid, last } => {
+                        // Even for a commit that we hold: damage may have cost its spool the tail.
                         if let Some(tail) = self.buffer.take(xid) {
                             self.sealers.seal(tail).await?;
                         }
-                        finishing.push(self.sealers.finish(xid, last).await?);
+                        if is_new {
+                            finishing.push(self.sealers.finish(xid, last).await?);
+                        }
                     }
-                    Record::StreamCommit { xid, .. } | Record::StreamAbort { xid } => drop(self.buffer.take(xid)),
+                    Record::StreamAbort { xid } => drop(self.buffer.take(xid)),
                     _ => {}
                 }
                 if is_new {
