@@ -5,7 +5,7 @@
 //! | What happened | What goes |
 //! |---|---|
 //! | the link broke during a seed | the seed |
-//! | a file of the stream is damaged | the stream, which restarts from the store |
+//! | a file of the stream is damaged | the stream, which restarts from the store; that goes on answering |
 //! | no upstream goes back far enough, or the data contradicts itself | everything |
 //! | the disk fails | nothing: the node halts |
 
@@ -29,7 +29,13 @@ pub(crate) async fn run(node: Arc<Node>) -> Result<(), Fault> {
     loop {
         let mut attempt = Attempt { node: node.clone(), tasks: Vec::new() };
         let ended = node.stopping.run_until_cancelled(attempt.run(start)).await;
-        let (ended, store) = attempt.end(ended.unwrap_or(Fault::Stopping.into())).await;
+        let ended = attempt.end(ended.unwrap_or(Fault::Stopping.into())).await;
+        let store = match &ended {
+            Broken::Local(Fault::Damaged { path, .. }) if path.starts_with(node.folder.stream()) => {
+                node.parts.read().store.clone()
+            }
+            _ => std::mem::take(&mut *node.parts.write()).store,
+        };
         let is_refill = !matches!(ended, Broken::Peer(_));
         let reason;
         (start, reason) = match ended {
@@ -99,6 +105,7 @@ impl Attempt {
 
     async fn seed(&mut self) -> Result<(Stream, Store), Broken> {
         let node = self.node.clone();
+        *node.parts.write() = Parts::default();
         let (incoming, seeder) = upstreams::request_seed(&node).await;
         let (database, point) = (incoming.database, incoming.manifest.point.clone());
         let total_bytes = incoming.manifest.total_bytes();
@@ -139,15 +146,14 @@ impl Attempt {
         self.tasks.push(self.node.env.spawn(name, Priority::Normal, stream.clone().supervise(work)));
     }
 
-    /// Stops answering, then stops all work. Returns the first thing that went wrong, and the store.
-    async fn end(mut self, ended: Broken) -> (Broken, Option<Store>) {
-        self.node.parts.write().is_ready = false;
+    /// Stops all work on the stream, and returns the first thing that went wrong.
+    async fn end(mut self, ended: Broken) -> Broken {
         while let Some(task) = self.tasks.pop() {
             task.stop().await;
         }
-        let Parts { stream, store, .. } = std::mem::take(&mut *self.node.parts.write());
+        let stream = self.node.parts.write().stream.take();
         self.node.activity.lock().seed = None;
-        (stream.and_then(|stream| stream.close()).map_or(ended, Broken::from), store)
+        stream.and_then(|stream| stream.close()).map_or(ended, Broken::from)
     }
 }
 
