@@ -95,7 +95,11 @@ impl Node {
         let Some(status) = self.status() else { return Ok(()) };
         budgets::check_memory(&self.plan, &status)?;
         refetch::check_cause(self, &status)?;
+        let refills = self.watcher.refills;
         self.watcher.observe(&self.scene, &self.machine, status);
+        if self.may_be_damaged && self.watcher.refills > refills && self.scene.healthy_since.get().is_some() {
+            self.scene.relapsed.get_or_init(|| ());
+        }
         Ok(())
     }
 

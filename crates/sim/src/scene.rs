@@ -21,6 +21,8 @@ pub struct Scene {
     pub coverage: Mutex<Coverage>,
     /// When the faults were over and every replica had caught up.
     pub healthy_since: OnceLock<Duration>,
+    /// Set if a node has since come upon a bit that was flipped in the storm.
+    pub relapsed: OnceLock<()>,
     /// Set when clients are to begin nothing more.
     pub closing: OnceLock<()>,
     violation: OnceLock<Violation>,
@@ -36,6 +38,7 @@ impl Scene {
             floors: Mutex::default(),
             coverage: Mutex::default(),
             healthy_since: OnceLock::new(),
+            relapsed: OnceLock::new(),
             closing: OnceLock::new(),
             violation: OnceLock::new(),
             digest: Mutex::default(),
