@@ -9,7 +9,7 @@ use rustix::process::{Pid, Signal, geteuid, kill_process};
 use tempfile::TempDir;
 use tokio_postgres::Client;
 
-use super::{Ports, connect, output_of, wait_for};
+use super::{Ports, connect, output_of, sql, wait_for};
 
 const SETTINGS: [&str; 7] = [
     "listen_addresses=127.0.0.1",
@@ -53,6 +53,10 @@ impl Postgres {
 
     pub async fn connect(&self) -> Client {
         connect(&self.url()).await.unwrap()
+    }
+
+    pub async fn create_database(&self, name: &str) {
+        sql(&self.connect().await, &format!("CREATE DATABASE \"{name}\"")).await;
     }
 
     fn url(&self) -> String {

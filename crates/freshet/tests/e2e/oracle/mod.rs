@@ -3,8 +3,11 @@
 //! Everything runs on two primaries. On one, transactions of a few rows stay in memory, as usual. On the
 //! other they grow large at once, so the same few rows take the path of a nightly job.
 
+mod lockstep;
+mod random;
 mod scripts;
 mod session;
+mod stories;
 
 use std::path::{Path, PathBuf};
 

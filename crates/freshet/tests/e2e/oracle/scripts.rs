@@ -19,7 +19,7 @@ use tokio_postgres::types::Type;
 
 use super::session::{Refusal, Reply, Session};
 use super::{files_in, primaries};
-use crate::harness::{Postgres, sql};
+use crate::harness::Postgres;
 
 const SCRIPTS_AT_ONCE: usize = 4;
 
@@ -82,7 +82,7 @@ fn runner(
 
 async fn new_database(postgres: &Postgres, script: &Path, purpose: &str) -> String {
     let name = format!("{purpose} {}", script.file_stem().unwrap().display());
-    sql(&postgres.connect().await, &format!("CREATE DATABASE \"{name}\"")).await;
+    postgres.create_database(&name).await;
     name
 }
 

@@ -10,6 +10,8 @@ use tokio_postgres::fallible_iterator::FallibleIterator;
 use crate::harness::DEADLINE;
 
 pub struct Session {
+    pub process_id: i32,
+    secret_key: i32,
     socket: TcpStream,
     received: BytesMut,
     reply: Reply,
@@ -38,7 +40,7 @@ impl Session {
     pub async fn open(address: &str, database: &str) -> Session {
         let socket = TcpStream::connect(address).await.unwrap();
         socket.set_nodelay(true).unwrap();
-        let mut session = Session { socket, received: BytesMut::new(), reply: Reply::default() };
+        let mut session = Session { process_id: 0, secret_key: 0, socket, received: BytesMut::new(), reply: Reply::default() };
         let mut login = BytesMut::new();
         frontend::startup_message([("user", "freshet"), ("database", database)], &mut login).unwrap();
         session.socket.write_all(&login).await.unwrap();
@@ -57,6 +59,15 @@ impl Session {
         self.socket.write_all(&query).await.unwrap();
     }
 
+    /// Returns once the server has passed the request on, which it shows by hanging up.
+    pub async fn cancel(&self) {
+        let mut request = BytesMut::new();
+        frontend::cancel_request(self.process_id, self.secret_key, &mut request);
+        let mut socket = TcpStream::connect(self.socket.peer_addr().unwrap()).await.unwrap();
+        socket.write_all(&request).await.unwrap();
+        socket.read_to_end(&mut Vec::new()).await.unwrap();
+    }
+
     /// Loses nothing if it is dropped and called again.
     pub async fn reply(&mut self) -> Reply {
         loop {
@@ -66,6 +77,7 @@ impl Session {
                 continue;
             };
             match message {
+                Message::BackendKeyData(key) => (self.process_id, self.secret_key) = (key.process_id(), key.secret_key()),
                 Message::RowDescription(description) => {
                     let columns = description.fields().map(|field| Ok((field.name().to_owned(), field.type_oid())));
                     self.reply = Reply { columns: Some(columns.collect().unwrap()), ..Reply::default() };
