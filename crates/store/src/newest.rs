@@ -79,6 +79,29 @@ impl Newest {
         Ok(head)
     }
 
+    /// The oldest committed delete of `key` among the newest versions, for as long as `is_news` holds of
+    /// their commits and positions. One that is shadowed may have been collected already.
+    pub fn first_delete(&self, key: &[u8], is_news: impl Fn(Lsn, Lsn) -> bool) -> Result<Option<Version>, Fault> {
+        let (target, mut first) = (Target::new(self.table, key, Lsn::MAX), None);
+        let Reading { judge, cursor } = &mut self.shared.read(Access::Row);
+        cursor.seek(target.bytes());
+        while let Some(entry) = cursor.entry()? {
+            let stored = Stored::decode(entry)?;
+            if stored.prefix != target.prefix() {
+                break;
+            }
+            match judge.standing(&stored) {
+                Standing::Committed(at) | Standing::Retired(at) if !is_news(at, stored.position) => break,
+                Standing::Committed(_) | Standing::Retired(_) if stored.op == Op::Delete => {
+                    first = Some(Version { op: stored.op, position: stored.position, row: stored.row.to_vec() });
+                }
+                _ => {}
+            }
+            cursor.step();
+        }
+        Ok(first)
+    }
+
     fn look_up(&mut self, target: &Target) -> Result<Head, Fault> {
         let (recent, waterline) = self.recent.get_or_insert_with(|| self.shared.read_recent());
         recent.cursor.seek(target.bytes());

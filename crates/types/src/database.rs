@@ -150,6 +150,10 @@ pub trait Writer: Send {
     /// that an open transaction has inserted or deleted is waited for.
     async fn insert(&mut self, table: TableId, rows: &[KeyedRow]) -> SqlResult<Vec<usize>>;
 
+    /// [`Writer::insert`] for ON CONFLICT, which goes on to act on the row that is in the way. Under
+    /// REPEATABLE READ it fails with `40001` if the snapshot does not show that row as it is.
+    async fn offer(&mut self, table: TableId, rows: &[KeyedRow]) -> SqlResult<Vec<usize>>;
+
     /// Replaces rows that this transaction has locked.
     async fn update(&mut self, table: TableId, rows: &[KeyedRow]) -> SqlResult<()>;
 

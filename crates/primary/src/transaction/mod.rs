@@ -166,7 +166,7 @@ impl Writer for OpenTransaction {
 
     async fn lock_key(&mut self, table: TableId, key: &[u8], qualifies: Qualifies<'_>) -> SqlResult<Option<KeyedRow>> {
         self.fix_snapshot().await?;
-        let mut candidate = Candidate { key: key.to_vec(), seen: Seen::Nothing, row: None, follow: false };
+        let mut candidate = Candidate { key: key.to_vec(), seen: Seen::Nothing, row: None };
         if let Some(snapshot) = self.snapshot.clone() {
             let view = self.with_own_writes(snapshot);
             match view.get(table, key)? {
@@ -174,7 +174,7 @@ impl Writer for OpenTransaction {
                 _ => return Ok(None),
             }
         }
-        Ok(self.lock_candidates(table, [candidate].into(), qualifies).await?.pop())
+        Ok(self.lock_candidates(table, [candidate].into(), qualifies).await?.pop().filter(|found| found.key == key))
     }
 
     async fn lock_rows(
@@ -184,12 +184,17 @@ impl Writer for OpenTransaction {
         rows: Vec<KeyedRow>,
         qualifies: Qualifies<'_>,
     ) -> SqlResult<Vec<KeyedRow>> {
-        let candidate = |KeyedRow { key, row }| Candidate { key, seen: Seen::AsOf(seen), row: Some(row), follow: true };
+        let candidate = |KeyedRow { key, row }| Candidate { key, seen: Seen::AsOf(seen), row: Some(row) };
         self.lock_candidates(table, rows.into_iter().map(candidate).collect(), qualifies).await
     }
 
     async fn insert(&mut self, table: TableId, rows: &[KeyedRow]) -> SqlResult<Vec<usize>> {
-        self.insert_rows(table, rows).await
+        self.insert_rows(table, rows, Lsn::MAX).await
+    }
+
+    async fn offer(&mut self, table: TableId, rows: &[KeyedRow]) -> SqlResult<Vec<usize>> {
+        self.fix_snapshot().await?;
+        self.insert_rows(table, rows, self.snapshot.as_ref().map_or(Lsn::MAX, Snapshot::lsn)).await
     }
 
     async fn update(&mut self, table: TableId, rows: &[KeyedRow]) -> SqlResult<()> {

@@ -18,6 +18,7 @@ use super::OpenTransaction;
 use super::changes::check_size;
 use super::survey::{Hold, Sight, Surveyor};
 use crate::locks::RowId;
+use crate::locks::rows::Committed;
 
 const WINDOW_ROWS_MAX: usize = 512;
 
@@ -27,8 +28,6 @@ pub struct Candidate {
     pub seen: Seen,
     /// The row as it then was, if it qualified at this key.
     pub row: Option<Vec<u8>>,
-    /// Whether the statement would still want it at another key.
-    pub follow: bool,
 }
 
 /// What the statement has seen of a row.
@@ -39,6 +38,18 @@ pub enum Seen {
     AsOf(Lsn),
     /// The version at this position.
     Version(Lsn),
+    /// Only that it left another key for this one, by the delete at this position.
+    Arrival(Lsn),
+}
+
+impl Seen {
+    fn is_before(self, commit: Lsn, position: Lsn) -> bool {
+        match self {
+            Seen::Nothing => false,
+            Seen::AsOf(seen) => commit > seen,
+            Seen::Version(seen) | Seen::Arrival(seen) => position > seen,
+        }
+    }
 }
 
 enum Verdict {
@@ -47,8 +58,8 @@ enum Verdict {
     LockAndSkip,
     Skip,
     Wait,
-    /// The candidate now names its new key.
-    Moved,
+    /// The key's newest version, which is this, may not be of the same row.
+    Trace(Committed),
 }
 
 impl OpenTransaction {
@@ -64,15 +75,16 @@ impl OpenTransaction {
         let (mut locked, mut window, mut granted) = (Vec::with_capacity(candidates.len()), WINDOW_ROWS_MAX, None);
         while !candidates.is_empty() {
             let keys = candidates.iter().take(window).map(|candidate| &candidate.key[..]);
-            let mut obstacle = None;
+            let (mut obstacle, mut astray) = (None, None);
             for mut sight in surveyor.survey(self.changes.xid(), keys, granted.take())? {
                 let verdict = self.judge(&mut candidates[0], &mut sight, qualifies)?;
                 match (&verdict, sight.hold) {
                     (Verdict::Lock(_) | Verdict::LockAndSkip, Hold::Taken(ticket)) => self.changes.keep(ticket),
                     (Verdict::Wait, Hold::Blocked(blocker)) => obstacle = Some((blocker, sight.id)),
+                    (Verdict::Trace(newest), _) => astray = Some(newest.clone()),
                     _ => {}
                 }
-                if matches!(verdict, Verdict::Wait | Verdict::Moved) {
+                if matches!(verdict, Verdict::Wait | Verdict::Trace(_)) {
                     window = 0;
                     break;
                 }
@@ -84,9 +96,32 @@ impl OpenTransaction {
             if let Some((blocker, row)) = obstacle {
                 granted = blocker.wait(&node, &surveyor.locker, row).await?;
             }
+            if let Some(newest) = astray
+                && !self.trace(table, &mut candidates[0], newest).await?
+            {
+                candidates.pop_front();
+            }
             window = (window * 2).clamp(1, WINDOW_ROWS_MAX);
         }
         Ok(locked)
+    }
+
+    /// Takes the candidate one step along its row's history, which only the store has. Returns whether
+    /// the row may still exist.
+    async fn trace(&self, table: TableId, candidate: &mut Candidate, newest: Committed) -> SqlResult<bool> {
+        let (node, seen) = (&self.changes.node, candidate.seen);
+        node.applied.reached(newest.at).await?;
+        candidate.row = None;
+        match node.store.newest(table).first_delete(&candidate.key, |at, position| seen.is_before(at, position))? {
+            Some(delete) if delete.row.is_empty() => return Ok(false),
+            Some(delete) => (candidate.key, candidate.seen) = (delete.row, Seen::Arrival(delete.position)),
+            None if newest.op != Op::Delete && matches!(seen, Seen::Arrival(_)) => {
+                candidate.seen = Seen::Version(newest.position);
+            }
+            // Garbage collection has taken the trail.
+            None => return Err(concurrent_update()),
+        }
+        Ok(true)
     }
 
     fn judge(&mut self, candidate: &mut Candidate, sight: &mut Sight, qualifies: Qualifies) -> SqlResult<Verdict> {
@@ -113,20 +148,15 @@ impl OpenTransaction {
                 (candidate.seen, candidate.row) = (Seen::Version(newest.position), Some(newest.row.to_vec()));
                 false
             }
-            Seen::AsOf(commit) => newest.at > commit,
-            Seen::Version(position) => newest.position != position,
+            Seen::Arrival(_) => return Ok(Verdict::Trace(newest.clone())),
+            seen => seen.is_before(newest.at, newest.position),
         };
         if changed && self.snapshot.is_some() {
-            let message = "could not serialize access due to concurrent update";
-            return Err(SqlError::new(SqlState::SERIALIZATION_FAILURE, message).with_hint("Run the transaction again."));
+            return Err(concurrent_update());
         }
         Ok(match newest.op {
-            Op::Delete if candidate.follow && !newest.row.is_empty() => {
-                (candidate.key, candidate.seen, candidate.row) = (newest.row.to_vec(), Seen::AsOf(newest.at), None);
-                Verdict::Moved
-            }
+            Op::Insert | Op::Delete if changed => Verdict::Trace(newest.clone()),
             Op::Delete => Verdict::Skip,
-            Op::Insert if changed => Verdict::Skip,
             _ if blocked => Verdict::Wait,
             _ => match candidate.row.take() {
                 Some(row) if !changed => Verdict::Lock(row),
@@ -136,7 +166,8 @@ impl OpenTransaction {
         })
     }
 
-    pub(super) async fn insert_rows(&mut self, table: TableId, rows: &[KeyedRow]) -> SqlResult<Vec<usize>> {
+    /// Fails if a row that is in the way was committed after `seen`.
+    pub(super) async fn insert_rows(&mut self, table: TableId, rows: &[KeyedRow], seen: Lsn) -> SqlResult<Vec<usize>> {
         rows.iter().try_for_each(|row| check_size(&row.key, &row.row))?;
         let node = self.changes.node.clone();
         let surveyor = Surveyor { node: &node, locker: self.changes.locker.clone(), table };
@@ -145,11 +176,15 @@ impl OpenTransaction {
             let keys = self.window(&rows[next..], window).iter().map(|row| &row.key[..]);
             let mut obstacle = None;
             for sight in surveyor.survey(self.changes.xid(), keys, granted.take())? {
-                let exists = self.exists(&sight);
+                let own = self.own_op(&sight);
+                let exists = own.or_else(|| self.committed_op(&sight)).is_some_and(|op| op != Op::Delete);
                 match sight.hold {
                     Hold::Blocked(holder) if !exists || holder.is_committing() || holder.has_written(&sight.id) => {
                         (obstacle, window) = (Some((holder, sight.id)), 0);
                         break;
+                    }
+                    _ if exists && own.is_none() && sight.committed.is_some_and(|newest| newest.at > seen) => {
+                        return Err(concurrent_update());
                     }
                     _ if exists => duplicates.push(next),
                     Hold::Taken(ticket) => self.changes.push(&ticket.keep(), Op::Insert, &rows[next].row),
@@ -166,16 +201,16 @@ impl OpenTransaction {
         Ok(duplicates)
     }
 
-    fn exists(&mut self, sight: &Sight) -> bool {
+    fn own_op(&self, sight: &Sight) -> Option<Op> {
         // An earlier row of the same window may have had this key.
         let own = matches!(sight.hold, Hold::Mine).then(|| self.changes.locker.writes.lock().last_op(&sight.id));
-        let own = own.flatten().filter(|&op| op != Op::Lock).or(sight.own.as_ref().map(|(op, _)| *op));
-        let newest = own.or_else(|| {
-            let newest = sight.committed.as_ref()?;
-            self.rests_on = self.rests_on.max(newest.at);
-            Some(newest.op)
-        });
-        newest.is_some_and(|op| op != Op::Delete)
+        own.flatten().filter(|&op| op != Op::Lock).or(sight.own.as_ref().map(|(op, _)| *op))
+    }
+
+    fn committed_op(&mut self, sight: &Sight) -> Option<Op> {
+        let newest = sight.committed.as_ref()?;
+        self.rests_on = self.rests_on.max(newest.at);
+        Some(newest.op)
     }
 
     pub(super) async fn update_rows(&mut self, table: TableId, mut rows: &[KeyedRow]) -> SqlResult<()> {
@@ -223,4 +258,9 @@ impl OpenTransaction {
         });
         &rows[..filled.map_or(count.min(rows.len()), |last| last + 1)]
     }
+}
+
+fn concurrent_update() -> SqlError {
+    SqlError::new(SqlState::SERIALIZATION_FAILURE, "could not serialize access due to concurrent update")
+        .with_hint("Run the transaction again.")
 }

@@ -94,7 +94,7 @@ impl Upsert {
     ) -> SqlResult<()> {
         let existing = loop {
             let writer = execution.txn.writer()?;
-            if writer.insert(table.id, std::slice::from_ref(proposed)).await?.is_empty() {
+            if writer.offer(table.id, std::slice::from_ref(proposed)).await?.is_empty() {
                 written.add(&proposed.key);
                 return output.push(&proposed.row, execution).await;
             }

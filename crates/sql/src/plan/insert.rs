@@ -273,7 +273,12 @@ impl<'a> Inserter<'a> {
                 Box::pin(upsert.apply(table, row, &mut self.written, self.scope, &mut self.output, execution)).await?;
             }
         } else if !rows.is_empty() {
-            let mut taken = execution.txn.writer()?.insert(table.id, rows).await?.into_iter().peekable();
+            let writer = execution.txn.writer()?;
+            let taken = match self.on_conflict {
+                OnConflict::Fail => writer.insert(table.id, rows).await?,
+                _ => writer.offer(table.id, rows).await?,
+            };
+            let mut taken = taken.into_iter().peekable();
             if let (OnConflict::Fail, Some(&index)) = (self.on_conflict, taken.peek()) {
                 return Err(duplicate_key(table, &rows[index].row));
             }
