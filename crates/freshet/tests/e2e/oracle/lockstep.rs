@@ -3,10 +3,13 @@
 //! A step is over when each statement under way has either been answered or is blocked, and it is the
 //! server that says so: PostgreSQL through `pg_blocking_pids`, a primary through `lock_waits` in its status.
 //! Nothing is concluded from how long an answer takes.
+//!
+//! Which session a deadlock falls on is a matter of chance. So every system must find the deadlock, with one
+//! victim, and then all that is open is rolled back.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::future::{join_all, select_all};
 use tokio::time::timeout;
@@ -19,7 +22,7 @@ pub const SESSIONS: [char; 3] = ['a', 'b', 'c'];
 const POLL: Duration = Duration::from_millis(4);
 
 /// Which rows a statement holds when it blocks depends on the order that it visits them in. Ours is key order.
-const IN_KEY_ORDER: &str = "SET enable_seqscan = off; SET enable_bitmapscan = off";
+const SETTINGS: &str = "SET enable_seqscan = off; SET enable_bitmapscan = off; SET deadlock_timeout = 10";
 
 /// What a step has brought about.
 #[derive(Default)]
@@ -28,9 +31,19 @@ pub struct Outcome {
     pub blocked: BTreeSet<char>,
 }
 
+impl Outcome {
+    pub fn is_deadlock(&self) -> bool {
+        let errors = self.replies.values().filter_map(|reply| reply.error.as_ref());
+        errors.filter(|error| error.sqlstate == "40P01").count() == 1
+    }
+}
+
 /// As in `a: COMMIT; b: (1,90) UPDATE 1; c: blocked`.
 impl fmt::Display for Outcome {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.is_deadlock() {
+            return f.write_str("deadlock");
+        }
         let replies = self.replies.iter().map(|(name, Reply { rows, tag, error, .. })| {
             let rows: String = rows.iter().map(|row| format!("({}) ", row.join(","))).collect();
             format!("{name}: {rows}{}", error.as_ref().map_or(tag, |error| &error.sqlstate))
@@ -64,7 +77,7 @@ impl<'a> System<'a> {
         for name in SESSIONS {
             let mut session = Session::open(address, database).await;
             if let Server::Postgres(_) = server {
-                session.ask(IN_KEY_ORDER).await;
+                session.ask(SETTINGS).await;
             }
             sessions.insert(name, session);
         }
@@ -75,23 +88,16 @@ impl<'a> System<'a> {
         let (session, mut replies) = (self.sessions.get_mut(&name).unwrap(), BTreeMap::new());
         match action {
             Action::Send(statement) => {
-                if let Server::Postgres(_) = self.server {
-                    // Whoever looks for a deadlock first is its victim. Here that is the last to wait, as on a primary.
-                    let patience = if self.under_way.is_empty() { "1h" } else { "1ms" };
-                    session.ask(&format!("SET deadlock_timeout = '{patience}'")).await;
-                }
                 assert!(self.under_way.insert(name), "{name} is blocked, and cannot send {statement}");
                 session.send(statement).await;
             }
             Action::Cancel => {
                 session.cancel().await;
-                replies.insert(name, timeout(DEADLINE, session.reply()).await.expect("a cancel ends a wait"));
+                replies.insert(name, session.reply().await);
                 self.under_way.remove(&name);
             }
         }
-        let deadline = Instant::now() + DEADLINE;
         while !self.under_way.is_empty() {
-            assert!(Instant::now() < deadline, "{}: {:?} neither answered nor blocked", self.name, self.under_way);
             if let Ok((name, reply)) = timeout(POLL, self.next_reply()).await {
                 self.under_way.remove(&name);
                 replies.insert(name, reply);
@@ -100,6 +106,14 @@ impl<'a> System<'a> {
             }
         }
         Outcome { replies, blocked: self.under_way.clone() }
+    }
+
+    /// One session may be blocked, and goes last.
+    async fn roll_back(&mut self) {
+        let (blocked, free): (Vec<_>, Vec<_>) = SESSIONS.iter().partition(|name| self.under_way.contains(name));
+        for name in free.into_iter().chain(blocked) {
+            self.step(name, Action::Send("ROLLBACK")).await;
+        }
     }
 
     async fn next_reply(&mut self) -> (char, Reply) {
@@ -146,11 +160,21 @@ impl<'a> Lockstep<'a> {
 
     /// Fails, and tells the story so far, unless every system does what PostgreSQL does.
     pub async fn step(&mut self, name: char, action: Action<'_>) -> Outcome {
-        let mut outcomes = join_all(self.systems.iter_mut().map(|system| system.step(name, action))).await;
         let words = if let Action::Send(statement) = action { statement } else { "cancel" };
-        self.history += &format!("{name}: {words}\n=> {}\n", outcomes[0]);
+        self.history += &format!("{name}: {words}\n");
+        let steps = timeout(DEADLINE, join_all(self.systems.iter_mut().map(|system| system.step(name, action))));
+        let mut outcomes = steps.await.unwrap_or_else(|_| panic!("\n{}is neither answered nor blocked", self.history));
+        self.history += &format!("=> {}\n", outcomes[0]);
         for (system, outcome) in self.systems.iter().zip(&outcomes) {
-            assert!(outcome.to_string() == outcomes[0].to_string(), "\n{}but {} gives\n=> {outcome}", self.history, system.name);
+            assert!(
+                outcome.to_string() == outcomes[0].to_string(),
+                "\n{}but {} gives\n=> {outcome}",
+                self.history,
+                system.name
+            );
+        }
+        if outcomes[0].is_deadlock() {
+            join_all(self.systems.iter_mut().map(System::roll_back)).await;
         }
         outcomes.swap_remove(0)
     }

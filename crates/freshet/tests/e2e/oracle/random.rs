@@ -2,6 +2,7 @@
 //!
 //! PostgreSQL's answer must not be a matter of chance. So a second session that blocks is cancelled at once,
 //! and no two race for a lock; and a statement changes at most one key, so the order of rows decides nothing.
+//! Two known differences, both in `docs/sql.md`, are stepped around by the rules in [`Author::statement`].
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -25,6 +26,10 @@ const KEYS: i32 = 8;
 struct Actor {
     state: Option<char>,
     savepoints: usize,
+    /// Its last statement, which it may still be waiting for.
+    statement: String,
+    repeatable_read: bool,
+    has_made_key: bool,
 }
 
 struct Author {
@@ -34,9 +39,32 @@ struct Author {
 }
 
 impl Author {
-    fn statement(&mut self, actor: &mut Actor) -> String {
+    /// `waiting` is the statement that another session is blocked in.
+    fn statement(&mut self, actor: &mut Actor, waiting: Option<&str>) -> String {
+        let writes_many = |sql: &str| !sql.starts_with("SELECT") && (sql.contains("BETWEEN") || sql.contains(" IN "));
+        let makes_key = |sql: &str| sql.starts_with("INSERT") || sql.contains("SET k");
+        let (statement, savepoints) = loop {
+            let (statement, savepoints) = self.any_statement(actor);
+            // PostgreSQL writes each row before it locks the next, so an insert may wait where ours fails at once.
+            let races = makes_key(&statement) && waiting.is_some_and(writes_many);
+            // PostgreSQL's snapshot may show a deleted row beside the new one that has its key.
+            let sees_double = actor.repeatable_read && actor.has_made_key && statement.contains(" t");
+            if !races && !sees_double {
+                break (statement, savepoints);
+            }
+        };
+        if actor.state.is_none_or(|state| state == 'I') {
+            (actor.repeatable_read, actor.has_made_key) = (statement.contains("REPEATABLE"), false);
+        }
+        actor.has_made_key |= makes_key(&statement);
+        (actor.statement, actor.savepoints) = (statement.clone(), savepoints);
+        statement
+    }
+
+    /// Also returns how many savepoints it leaves.
+    fn any_statement(&mut self, actor: &Actor) -> (String, usize) {
         let savepoint = self.dice.random_range(0..actor.savepoints.max(1));
-        let (statement, savepoints) = match (actor.state, self.dice.random_range(0..100)) {
+        match (actor.state, self.dice.random_range(0..100)) {
             (Some('T'), 0..10) => ("COMMIT".into(), 0),
             (Some('T'), 10..14) => ("ROLLBACK".into(), 0),
             (Some('T'), 14..28) => (format!("SAVEPOINT s{}", actor.savepoints), actor.savepoints + 1),
@@ -49,9 +77,7 @@ impl Author {
             (_, 0..50) => ("BEGIN".into(), 0),
             (_, 50..75) => ("BEGIN ISOLATION LEVEL REPEATABLE READ".into(), 0),
             _ => (self.work(), 0),
-        };
-        actor.savepoints = savepoints;
-        statement
+        }
     }
 
     fn work(&mut self) -> String {
@@ -65,8 +91,12 @@ impl Author {
             55..65 => format!("UPDATE t SET k = {key} WHERE k = {} RETURNING k, v", self.key()),
             65..75 => format!("DELETE FROM t WHERE {rows} RETURNING k, v"),
             75..85 => format!("INSERT INTO t VALUES {new_row}"),
-            85..92 => format!("INSERT INTO t VALUES {new_row}, ({}, 0, '') ON CONFLICT DO NOTHING RETURNING k", self.key()),
-            _ => format!("INSERT INTO t VALUES {new_row} ON CONFLICT (k) DO UPDATE SET v = t.v + excluded.v RETURNING v"),
+            85..92 => {
+                format!("INSERT INTO t VALUES {new_row}, ({}, 0, '') ON CONFLICT DO NOTHING RETURNING k", self.key())
+            }
+            _ => {
+                format!("INSERT INTO t VALUES {new_row} ON CONFLICT (k) DO UPDATE SET v = t.v + excluded.v RETURNING v")
+            }
         }
     }
 
@@ -97,17 +127,23 @@ async fn play(lockstep: &mut Lockstep<'_>, seed: u64, tally: &mut BTreeMap<Strin
     lockstep.begin_story(&format!("seed {seed}"));
     let mut last = lockstep.step('a', Action::Send(&setup)).await;
     let (mut author, mut actors) = (Author { dice, padding }, BTreeMap::<char, Actor>::new());
-    let free = |outcome: &Outcome| SESSIONS.into_iter().filter(|name| !outcome.blocked.contains(name)).collect::<Vec<_>>();
+    let free =
+        |outcome: &Outcome| SESSIONS.into_iter().filter(|name| !outcome.blocked.contains(name)).collect::<Vec<_>>();
 
     for _ in 0..STEPS {
         let name = *free(&last).choose(&mut author.dice).unwrap();
-        last = lockstep.step(name, Action::Send(&author.statement(actors.entry(name).or_default()))).await;
+        let waiting = last.blocked.first().map(|name| actors[name].statement.clone());
+        let statement = author.statement(actors.entry(name).or_default(), waiting.as_deref());
+        last = lockstep.step(name, Action::Send(&statement)).await;
         if last.blocked.len() > 1 {
             last = lockstep.step(name, Action::Cancel).await;
         }
         for (name, reply) in &last.replies {
             actors.entry(*name).or_default().state = Some(reply.state);
             reply.error.iter().for_each(|error| *tally.entry(error.sqlstate.clone()).or_default() += 1);
+        }
+        if last.is_deadlock() {
+            return;
         }
     }
     for name in free(&last).into_iter().chain(last.blocked) {

@@ -40,7 +40,8 @@ impl Session {
     pub async fn open(address: &str, database: &str) -> Session {
         let socket = TcpStream::connect(address).await.unwrap();
         socket.set_nodelay(true).unwrap();
-        let mut session = Session { process_id: 0, secret_key: 0, socket, received: BytesMut::new(), reply: Reply::default() };
+        let mut session =
+            Session { process_id: 0, secret_key: 0, socket, received: BytesMut::new(), reply: Reply::default() };
         let mut login = BytesMut::new();
         frontend::startup_message([("user", "freshet"), ("database", database)], &mut login).unwrap();
         session.socket.write_all(&login).await.unwrap();
@@ -77,7 +78,9 @@ impl Session {
                 continue;
             };
             match message {
-                Message::BackendKeyData(key) => (self.process_id, self.secret_key) = (key.process_id(), key.secret_key()),
+                Message::BackendKeyData(key) => {
+                    (self.process_id, self.secret_key) = (key.process_id(), key.secret_key())
+                }
                 Message::RowDescription(description) => {
                     let columns = description.fields().map(|field| Ok((field.name().to_owned(), field.type_oid())));
                     self.reply = Reply { columns: Some(columns.collect().unwrap()), ..Reply::default() };
