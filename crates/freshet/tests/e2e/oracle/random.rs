@@ -71,7 +71,8 @@ impl Author {
             (Some('T'), 28..40) | (Some('E'), 0..85) if actor.savepoints > 0 => {
                 (format!("ROLLBACK TO s{savepoint}"), savepoint + 1)
             }
-            (Some('T'), 40..43) if actor.savepoints > 0 => (format!("RELEASE s{savepoint}"), savepoint),
+            // Only the outermost: PostgreSQL keeps waiters waiting if what was released is then rolled back.
+            (Some('T'), 40..43) if actor.savepoints > 0 => ("RELEASE s0".into(), 0),
             (Some('T'), _) => (self.work(), actor.savepoints),
             (Some('E'), _) => ("COMMIT".into(), 0),
             (_, 0..50) => ("BEGIN".into(), 0),
