@@ -6,6 +6,7 @@
 mod control;
 mod copy;
 mod depth;
+mod dialect;
 mod split;
 mod words;
 
@@ -14,8 +15,7 @@ use std::sync::Arc;
 pub use control::{Control, Modes};
 use datafusion::sql::sqlparser::ast;
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
-use datafusion::sql::sqlparser::keywords::Keyword;
-use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer, Whitespace};
+use datafusion::sql::sqlparser::tokenizer::Tokenizer;
 use freshet_types::{SqlError, SqlResult, SqlState};
 use words::Words;
 
@@ -86,7 +86,7 @@ fn parse(statement: &str) -> SqlResult<Command> {
     let tokens = Tokenizer::new(&PostgreSqlDialect {}, statement).tokenize_with_location();
     let mut tokens = tokens.map_err(|cause| SqlError::new(SqlState::SYNTAX_ERROR, format!("syntax error: {cause}")))?;
     let maybe_deep = depth::check_tokens(&tokens)?;
-    simplify_lock_strengths(&mut tokens);
+    dialect::respell(&mut tokens)?;
     let mut words = Words::new(tokens);
     let command = if let Some(command) = control::parse(&mut words)? {
         command
@@ -98,7 +98,7 @@ fn parse(statement: &str) -> SqlResult<Command> {
     } else if let Some(name) = UNSUPPORTED.iter().find(|name| words.take(name)) {
         return Err(SqlError::unsupported(name));
     } else {
-        Command::Data(Arc::new(words.statement()?))
+        Command::Data(Arc::new(words.statement().map_err(|error| dialect::other_ddl(statement).unwrap_or(error))?))
     };
     words.end()?;
     match &command {
@@ -107,22 +107,6 @@ fn parse(statement: &str) -> SqlResult<Command> {
         _ => {}
     }
     Ok(command)
-}
-
-/// `FOR NO KEY UPDATE` becomes `FOR UPDATE`, and `FOR KEY SHARE` becomes `FOR SHARE`. The weaker
-/// locks exist for the sake of foreign keys, and sqlparser does not know them.
-fn simplify_lock_strengths(tokens: &mut [TokenWithSpan]) {
-    let mut after_for = false;
-    for TokenWithSpan { token, .. } in tokens {
-        match token {
-            Token::Word(word) if after_for && matches!(word.keyword, Keyword::NO | Keyword::KEY) => {
-                *token = Token::Whitespace(Whitespace::Space);
-            }
-            Token::Word(word) => after_for = word.keyword == Keyword::FOR,
-            Token::Whitespace(_) => {}
-            _ => after_for = false,
-        }
-    }
 }
 
 #[cfg(test)]

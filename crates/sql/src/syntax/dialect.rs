@@ -1,0 +1,90 @@
+//! Where sqlparser's reading of PostgreSQL is not PostgreSQL's own. Left alone, it would refuse some of
+//! these spellings, and take others for an alias.
+
+use datafusion::sql::sqlparser::keywords::Keyword;
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Whitespace};
+use freshet_types::{SqlError, SqlResult};
+
+/// What PostgreSQL can create, alter and drop, and sqlparser cannot always read.
+const OTHER_OBJECTS: [&str; 24] = [
+    "AGGREGATE",
+    "CAST",
+    "COLLATION",
+    "DATABASE",
+    "DOMAIN",
+    "EXTENSION",
+    "FOREIGN",
+    "FUNCTION",
+    "INDEX",
+    "OPERATOR",
+    "POLICY",
+    "PROCEDURE",
+    "PUBLICATION",
+    "ROLE",
+    "RULE",
+    "SCHEMA",
+    "SEQUENCE",
+    "STATISTICS",
+    "SUBSCRIPTION",
+    "SYSTEM",
+    "TABLESPACE",
+    "TRIGGER",
+    "TYPE",
+    "VIEW",
+];
+
+/// - `FOR NO KEY UPDATE` becomes `FOR UPDATE`, and `FOR KEY SHARE` becomes `FOR SHARE`. The weaker locks
+///   exist for the sake of foreign keys.
+/// - `FROM ONLY t` becomes `FROM t`, since no table inherits.
+/// - `x ISNULL` becomes `x IS NULL`.
+pub fn respell(tokens: &mut Vec<TokenWithSpan>) -> SqlResult<()> {
+    let (mut last_keyword, mut after_string, mut null_tests) = (Keyword::NoKeyword, false, Vec::new());
+    for (index, TokenWithSpan { token, .. }) in tokens.iter_mut().enumerate() {
+        let keyword = match token {
+            Token::Whitespace(_) => continue,
+            Token::SingleQuotedString(_) if after_string => {
+                return Err(SqlError::unsupported("a string in several parts").with_hint("Join the parts with ||."));
+            }
+            Token::Word(word) => {
+                let is_name = word.quote_style.is_some() || last_keyword == Keyword::AS;
+                if !is_name && word.value.eq_ignore_ascii_case("isnull") {
+                    null_tests.push(index);
+                }
+                word.keyword
+            }
+            _ => Keyword::NoKeyword,
+        };
+        after_string = matches!(token, Token::SingleQuotedString(_) | Token::EscapedStringLiteral(_));
+        match (last_keyword, keyword) {
+            (Keyword::FOR, Keyword::NO | Keyword::KEY)
+            | (Keyword::FROM | Keyword::JOIN | Keyword::UPDATE, Keyword::ONLY) => {
+                *token = Token::Whitespace(Whitespace::Space);
+            }
+            _ => last_keyword = keyword,
+        }
+    }
+    if !null_tests.is_empty() {
+        *tokens = spell_out_null_tests(std::mem::take(tokens), &null_tests);
+    }
+    Ok(())
+}
+
+fn spell_out_null_tests(tokens: Vec<TokenWithSpan>, indexes: &[usize]) -> Vec<TokenWithSpan> {
+    let mut spelt = Vec::with_capacity(tokens.len() + indexes.len());
+    for (index, token) in tokens.into_iter().enumerate() {
+        if indexes.binary_search(&index).is_ok() {
+            spelt.extend(["IS", "NULL"].map(|word| TokenWithSpan::new(Token::make_keyword(word), token.span)));
+        } else {
+            spelt.push(token);
+        }
+    }
+    spelt
+}
+
+/// The error to give in place of a syntax error, if the statement is DDL for anything but a table.
+pub fn other_ddl(statement: &str) -> Option<SqlError> {
+    let mut words = statement.split_whitespace().take(4).map(str::to_ascii_uppercase);
+    let verb = words.next().filter(|verb| ["CREATE", "ALTER", "DROP"].contains(&verb.as_str()))?;
+    let object = words.take_while(|word| word != "TABLE").find(|word| OTHER_OBJECTS.contains(&word.as_str()))?;
+    Some(SqlError::unsupported(format_args!("{verb} {object}")))
+}
