@@ -2,7 +2,7 @@
 //!
 //! PostgreSQL's answer must not be a matter of chance. So a second session that blocks is cancelled at once,
 //! and no two race for a lock; and a statement changes at most one key, so the order of rows decides nothing.
-//! Two known differences, both in `docs/sql.md`, are stepped around by the rules in [`Author::statement`].
+//! Three known differences, all in `docs/sql.md`, are stepped around by the rules in [`Author::statement`].
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -49,7 +49,10 @@ impl Author {
             let races = makes_key(&statement) && waiting.is_some_and(writes_many);
             // PostgreSQL's snapshot may show a deleted row beside the new one that has its key.
             let sees_double = actor.repeatable_read && actor.has_made_key && statement.contains(" t");
-            if !races && !sees_double {
+            // PostgreSQL waits for a row's lock before it says that the row is too new. We say so at once.
+            let may_be_late =
+                actor.repeatable_read && !actor.statement.starts_with("BEGIN") && statement.contains("DO UPDATE");
+            if !(races || sees_double || may_be_late) {
                 break (statement, savepoints);
             }
         };

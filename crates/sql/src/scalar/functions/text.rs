@@ -3,6 +3,7 @@
 use freshet_types::Type::{Bool, Bytea, Char, Int4, Int8, Text};
 use freshet_types::{SqlError, SqlResult, SqlState, Value};
 use md5::{Digest, Md5};
+use rustc_hash::FxHashSet;
 
 use super::{Arguments, Function, immutable, lacking, text};
 use crate::scalar::check_length;
@@ -79,7 +80,8 @@ fn at_least_zero(count: i64) -> usize {
 }
 
 fn one_of(characters: &str) -> impl Fn(char) -> bool {
-    move |character| characters.contains(character)
+    let characters: FxHashSet<char> = characters.chars().collect();
+    move |character| characters.contains(&character)
 }
 
 /// The byte at which the character with this index starts, or the end.
