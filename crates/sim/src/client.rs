@@ -63,7 +63,7 @@ impl Client {
         if scene.chance(0.3) {
             session.leave_receipt().await?;
         }
-        let is_job = scene.chance(0.15);
+        let is_job = scene.chance(scene.plan.share_of_jobs);
         let steps = if is_job { 4 + scene.below(28) } else { 1 + scene.below(2) };
         let pause = Duration::from_millis(if is_job { scene.pick(&[0, 20, 100, 400]) } else { 0 });
 

@@ -24,6 +24,8 @@ pub struct Plan {
     pub retention: Retention,
     pub large_bytes: u64,
     pub clients: u8,
+    /// Of the clients' transactions, how many are jobs.
+    pub share_of_jobs: f64,
     /// The longest that a client rests between transactions.
     pub think: Duration,
     /// The longest one-way delay of a healthy link.
@@ -71,6 +73,7 @@ impl Plan {
             retention: pick(dice, &[Retention::Ample, Retention::Ample, Retention::Tight]),
             large_bytes: pick(dice, &[1, 100, 100, 300, 300, 1000]),
             clients: dice.random_range(1..=4),
+            share_of_jobs: pick(dice, &[0.15, 0.15, 0.15, 0.7]),
             think: Duration::from_millis(pick(dice, &[100, 300, 600])),
             distance: Duration::from_millis(pick(dice, &[0, 5, 40])),
             blows: Blow::ALL.into_iter().filter(|_| dice.random_bool(share_of_blows)).collect(),

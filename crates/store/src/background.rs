@@ -16,7 +16,6 @@ use crate::sweeper;
 const FLUSH_POLL: Duration = Duration::from_millis(100);
 /// A write waits about this long at most for a flush to begin, which bounds a restart's replay.
 const FLUSH_AGE_MAX: Duration = Duration::from_secs(8);
-const SWEEP_PAUSE: Duration = Duration::from_secs(10);
 
 /// A task's access to the store, one bounded step at a time. Once revoked, no task holds the engine,
 /// so the folder can be opened again at once.
@@ -74,7 +73,7 @@ async fn keep_flushing(lease: Lease) -> Result<(), Fault> {
 
 async fn keep_sweeping(lease: Lease, turn: Arc<tokio::sync::Semaphore>) -> Result<(), Fault> {
     loop {
-        sleep(SWEEP_PAUSE).await;
+        sleep(lease.with(|shared| Ok(shared.engine.sweep_pause()))?).await;
         let _turn = turn.acquire().await;
         sweeper::sweep(&lease).await?;
     }

@@ -17,6 +17,7 @@ mod tuning;
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 pub use batch::Batch;
 use freshet_log::Env;
@@ -97,6 +98,9 @@ pub trait Engine: Send + Sync {
 
     /// Whether flushes or compactions are so far behind that bulk writers should wait.
     fn is_behind(&self) -> bool;
+
+    /// How long to rest before the next sweep.
+    fn sweep_pause(&self) -> Duration;
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -3,6 +3,7 @@
 use std::ffi::CStr;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshet_types::Fault;
 use rust_rocksdb::checkpoint::Checkpoint;
@@ -21,6 +22,7 @@ use crate::waterline::Waterline;
 
 /// The most that RocksDB adds to each key and value in a batch.
 const WRITE_OVERHEAD_BYTES: usize = 12;
+const SWEEP_PAUSE: Duration = Duration::from_secs(10);
 
 pub struct Rocks {
     db: Arc<DB>,
@@ -132,6 +134,10 @@ impl Engine for Rocks {
 
     fn is_behind(&self) -> bool {
         BULK_LIMITS.iter().any(|&(name, limit)| self.property(name) >= limit)
+    }
+
+    fn sweep_pause(&self) -> Duration {
+        SWEEP_PAUSE
     }
 }
 

@@ -3,11 +3,13 @@
 //!
 //! It takes every liberty that the real engine may, and far more often. It flushes or compacts after
 //! any write, merges runs from the middle of the pile, and changes filters in the middle of a row.
+//! It holds bulk writers up for no reason, and is swept often enough for a short run to see it.
 
 use std::collections::BTreeMap;
 use std::ops::{Bound, Range};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_log::{Env, control};
@@ -22,6 +24,8 @@ use crate::waterline::Waterline;
 const MANIFEST: &str = "MANIFEST";
 const RUNS_MAX: usize = 4;
 const WRITES_PER_FLUSH: u64 = 200;
+const LOOKS_PER_BACKLOG: u64 = 16;
+const SWEEP_PAUSE_MS_MAX: u64 = 3000;
 const ENTRIES_PER_FILTER: u64 = 16;
 
 /// `None` is a tombstone.
@@ -219,7 +223,11 @@ impl Engine for Simulated {
     }
 
     fn is_behind(&self) -> bool {
-        false
+        self.below(LOOKS_PER_BACKLOG) == 0
+    }
+
+    fn sweep_pause(&self) -> Duration {
+        Duration::from_millis(self.below(SWEEP_PAUSE_MS_MAX))
     }
 }
 
