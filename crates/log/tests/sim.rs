@@ -75,7 +75,7 @@ fn one_seed_gives_one_run() {
 }
 
 #[test]
-#[should_panic(expected = "a spawned task panicked")]
+#[should_panic(expected = "on purpose")]
 fn a_panic_in_any_task_fails_the_run() {
     World::run(0, async |world| {
         let _task = world.machine("a").env().spawn("doomed", Priority::Bulk, async { panic!("on purpose") });

@@ -47,7 +47,7 @@ pub struct Outcome {
 
 pub fn simulate(plan: Plan) -> Result<Outcome, Violation> {
     let run = AssertUnwindSafe(|| World::run(plan.seed, async |world| story::tell(world, plan).await));
-    catch_unwind(run).unwrap_or_else(|_| Err(checks::halts::panicked()))
+    catch_unwind(run).unwrap_or_else(|panic| Err(checks::halts::panicked(&*panic)))
 }
 
 #[derive(Debug, Default)]

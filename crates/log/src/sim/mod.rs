@@ -14,6 +14,7 @@ mod machine;
 mod network;
 mod tasks;
 
+use std::any::Any;
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
@@ -26,6 +27,7 @@ pub use files::DiskImage;
 pub use machine::Machine;
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, RngSeed, UnhandledPanic};
+use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
 
 /// In simulated time. A story that is still going by then is taken to be stuck.
@@ -43,6 +45,9 @@ struct Commons {
     fabric: Mutex<Fabric>,
     runtime: Handle,
     began: Instant,
+    /// Takes a task's panic to the story. Tokio would drop the other tasks in the middle of
+    /// scheduling, where their destructors abort the process before the seed is printed.
+    panics: mpsc::Sender<Box<dyn Any + Send>>,
 }
 
 impl World {
@@ -57,9 +62,14 @@ impl World {
             .expect("a runtime without I/O needs nothing of the system");
         let told = async {
             let (dice, fabric) = (Dice::new(seed), Mutex::default());
-            let commons = Arc::new(Commons { dice, fabric, runtime: Handle::current(), began: Instant::now() });
+            let (panics, mut panicked) = mpsc::channel(1);
+            let commons = Arc::new(Commons { dice, fabric, runtime: Handle::current(), began: Instant::now(), panics });
             let story = Box::pin(story(World { commons, machines: Arc::default() }));
-            timeout(STORY_DURATION_MAX, story).await.expect("the story is stuck")
+            tokio::select! {
+                biased;
+                Some(panic) = panicked.recv() => resume_unwind(panic),
+                ending = timeout(STORY_DURATION_MAX, story) => ending.expect("the story is stuck"),
+            }
         };
         catch_unwind(AssertUnwindSafe(|| runtime.block_on(told))).unwrap_or_else(|panic| {
             eprintln!("the simulation failed with seed {seed}");

@@ -2,11 +2,13 @@
 //! different seeds try different orders.
 
 use std::future::poll_fn;
+use std::panic::AssertUnwindSafe;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use freshet_types::Fault;
+use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::time::sleep;
 use tracing::{Instrument, info_span};
@@ -53,8 +55,10 @@ impl Life {
                 tokio::task::yield_now().await;
             }
             poll_fn(|cx| self.poll_unpaused(cx)).await;
-            if step(work.as_mut()).await.is_ready() {
-                return;
+            match AssertUnwindSafe(step(work.as_mut())).catch_unwind().await {
+                Ok(Poll::Pending) => {}
+                Ok(Poll::Ready(())) => return,
+                Err(panic) => return drop(self.commons().panics.try_send(panic)),
             }
         }
     }

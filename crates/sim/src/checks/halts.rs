@@ -1,6 +1,7 @@
 //! A node may halt when its disk fails a sync or is full. Nothing else may stop it, make it panic or
 //! make it fail a query: not a lost peer, not a crash, and not damage to what it can fetch again.
 
+use std::any::Any;
 use std::io::ErrorKind;
 
 use freshet_log::sim::{FAILED_SYNC, Machine};
@@ -25,6 +26,7 @@ pub fn refused(host: &str, error: &SqlError) -> Verdict {
     Err(violation!("a statement failed on {host}: {error}"))
 }
 
-pub fn panicked() -> Violation {
-    violation!("a task panicked")
+pub fn panicked(panic: &dyn Any) -> Violation {
+    let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+    violation!("a task panicked: {}", message.unwrap_or_default())
 }
