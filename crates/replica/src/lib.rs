@@ -65,14 +65,17 @@ impl ReplicaOptions {
 /// When a large transaction's rows are written to the store.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Apply {
-    /// Once it has committed. Every later commit waits meanwhile.
+    /// As they arrive, so that its commit has nothing left to do.
     #[default]
+    Eager,
+    /// Once it has committed. Every later commit waits meanwhile.
     AtCommit,
 }
 
 impl fmt::Display for Apply {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
+            Apply::Eager => "eager",
             Apply::AtCommit => "at-commit",
         })
     }
@@ -83,8 +86,9 @@ impl FromStr for Apply {
 
     fn from_str(text: &str) -> Result<Apply, String> {
         match text {
+            "eager" => Ok(Apply::Eager),
             "at-commit" => Ok(Apply::AtCommit),
-            _ => Err("expected at-commit".into()),
+            _ => Err("expected eager or at-commit".into()),
         }
     }
 }

@@ -31,6 +31,7 @@ pub(crate) struct Staging {
 impl Staging {
     pub fn start(node: &Node, stream: &Stream, store: &Store) -> (Arc<Staging>, Vec<Task>) {
         let scope = match node.options.apply {
+            Apply::Eager => Scope::All,
             Apply::AtCommit => Scope::Committed,
         };
         let feed = Mutex::new(Feed::new(stream, Holdings::from(&store.recovery_point()), scope));

@@ -7,7 +7,7 @@ use freshet_types::status::NodeStatus;
 
 use super::{Node, sql, wait_for};
 
-pub const APPLY_MODES: [&str; 1] = ["at-commit"];
+pub const APPLY_MODES: [&str; 2] = ["eager", "at-commit"];
 
 /// Flags for each role.
 #[derive(Clone, Copy, Default)]
