@@ -154,7 +154,7 @@ impl NodePlan {
             segment_bytes: pick(dice, &[512, 2 << 10, 8 << 10]),
             chunk_bytes: pick(dice, &[1, 200, 1000, 1 << 20]),
             chunk_age: Duration::from_millis(pick(dice, &[0, 20, 200, 2000])),
-            apply: pick(dice, &[Apply::AtCommit]),
+            apply: pick(dice, &[Apply::Eager, Apply::Eager, Apply::AtCommit]),
         }
     }
 }
