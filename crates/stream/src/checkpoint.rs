@@ -14,6 +14,7 @@ use freshet_log::{Env, Log, Next, control};
 use freshet_types::{DatabaseId, Fault, Lsn, Progress, RecoveryPoint, Xid};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
+use tokio::task::yield_now;
 
 use crate::ledger::{Ledger, Needs};
 use crate::spool::{Holes, owner};
@@ -40,8 +41,11 @@ struct Listed {
     xid: Xid,
     origin: Progress,
     synced: Lsn,
-    committed: Option<(Lsn, Progress)>,
+    committed: Option<Commit>,
 }
+
+/// Where a transaction committed, and how far its spool goes.
+type Commit = (Lsn, Progress);
 
 /// The owner's positions, asked for at the start of each checkpoint.
 #[derive(Clone, Copy)]
@@ -50,6 +54,16 @@ pub struct Marks {
     pub needed: Lsn,
     /// Every record up to here has been appended. [`Stream::open`] hands this back.
     pub resume: Lsn,
+}
+
+/// The ledger at one moment, on its way to becoming a checkpoint.
+struct Draft {
+    marks: Marks,
+    received: Lsn,
+    floor: Lsn,
+    /// Each with its commit, if it has one.
+    spools: Vec<(Arc<Spool>, Option<Commit>)>,
+    discarded: Vec<Arc<Spool>>,
 }
 
 struct Garbage {
@@ -132,7 +146,12 @@ impl Stream {
             loop {
                 stream.0.log.maintain()?;
                 tokio::time::sleep(INTERVAL).await;
-                garbage.send(stream.take_checkpoint(marks())?).await.map_err(|_| Fault::Stopping)?;
+                // The lanes run on between these steps. Yielding lets them do so in a simulation too.
+                let draft = stream.draft(marks());
+                yield_now().await;
+                stream.save(&draft)?;
+                yield_now().await;
+                garbage.send(stream.let_go(draft)?).await.map_err(|_| Fault::Stopping)?;
             }
         };
         let stream = self.clone();
@@ -150,22 +169,25 @@ impl Stream {
 
     /// One checkpoint, now. Not while the tasks of [`Stream::maintain`] run.
     pub fn checkpoint(&self, marks: Marks) -> Result<(), Fault> {
-        self.delete(self.take_checkpoint(marks)?)
+        let draft = self.draft(marks);
+        self.save(&draft)?;
+        self.delete(self.let_go(draft)?)
     }
 
-    fn take_checkpoint(&self, marks: Marks) -> Result<Garbage, Fault> {
-        let (log, cap) = (&self.0.log, self.0.options.retain_bytes / 2);
-        let needs = Needs { own: marks.needed, followers: self.slowest_pin(), log_start: log.start() };
+    fn draft(&self, marks: Marks) -> Draft {
+        let needs = Needs { own: marks.needed, followers: self.slowest_pin(), log_start: self.0.log.start() };
         let mut ledger = self.ledger();
-        ledger.retain(cap, &needs);
+        ledger.retain(self.0.options.retain_bytes / 2, &needs);
         let committed = ledger.committed.iter().map(|entry| (entry.spool.clone(), Some((entry.at, entry.last))));
         let spools: Vec<_> = committed.chain(ledger.open.values().map(|spool| (spool.clone(), None))).collect();
-        let (received, floor, discarded) = (ledger.received, ledger.floor, std::mem::take(&mut ledger.discarded));
-        drop(ledger);
+        let discarded = std::mem::take(&mut ledger.discarded);
+        Draft { marks, received: ledger.received, floor: ledger.floor, spools, discarded }
+    }
 
-        log.sync()?;
+    fn save(&self, &Draft { marks, received, floor, ref spools, .. }: &Draft) -> Result<(), Fault> {
+        self.0.log.sync()?;
         let mut listed = Vec::with_capacity(spools.len());
-        for (spool, committed) in &spools {
+        for (spool, committed) in spools {
             self.sync_spool(spool)?;
             listed.push(Listed {
                 xid: spool.xid(),
@@ -175,9 +197,12 @@ impl Stream {
             });
         }
         let saved = Checkpoint { database: self.database(), received, floor, resume: marks.resume, spools: listed };
-        control::write(&self.0.env, &self.0.dir.join(FILE), &saved)?;
+        control::write(&self.0.env, &self.0.dir.join(FILE), &saved)
+    }
 
-        log.trim(cap, marks.needed.min(received))?;
+    /// Gives up what the saved draft does without.
+    fn let_go(&self, Draft { marks, received, spools, discarded, .. }: Draft) -> Result<Garbage, Fault> {
+        self.0.log.trim(self.0.options.retain_bytes / 2, marks.needed.min(received))?;
         discarded.iter().for_each(|spool| spool.close());
         let holes = spools.into_iter().map(|(spool, _)| (spool.clone(), spool.take_holes()));
         Ok(Garbage { spools: discarded, holes: holes.filter(|(_, holes)| !holes.is_empty()).collect() })
