@@ -144,7 +144,10 @@ impl Stream {
         let stream = self.clone();
         let checkpointer = async move {
             loop {
-                stream.0.log.maintain()?;
+                // Preparing segments writes them twice, which pays only where commits wait for a sync.
+                if stream.totals().log_syncs > 0 {
+                    stream.0.log.maintain()?;
+                }
                 tokio::time::sleep(INTERVAL).await;
                 // The lanes run on between these steps. Yielding lets them do so in a simulation too.
                 let draft = stream.draft(marks());

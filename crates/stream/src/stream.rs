@@ -222,6 +222,10 @@ impl Stream {
         pins.iter().filter_map(|pin| Some(*pin.upgrade()?.lock())).min().unwrap_or(Lsn::MAX)
     }
 
+    pub fn totals(&self) -> Totals {
+        *self.0.totals.lock()
+    }
+
     pub fn count(&self, update: impl FnOnce(&mut Totals)) {
         update(&mut self.0.totals.lock());
     }
@@ -278,7 +282,7 @@ impl Stream {
         status.disk.retain_bytes = self.0.options.retain_bytes;
         status.disk.log_bytes = self.0.log.bytes();
         status.disk.spool_bytes = all.iter().map(|spool| spool.stored_bytes()).sum();
-        status.totals = *self.0.totals.lock();
+        status.totals = self.totals();
         status
     }
 }

@@ -6,6 +6,7 @@ mod cluster;
 mod command_line;
 mod demo;
 mod harness;
+mod night;
 mod oracle;
 mod primary_crash;
 mod resuming;

@@ -7,6 +7,7 @@ mod chain;
 mod node;
 mod ports;
 mod postgres;
+mod tap;
 
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
@@ -15,6 +16,7 @@ pub use chain::{Budgets, Chain};
 pub use node::Node;
 pub use ports::Ports;
 pub use postgres::Postgres;
+pub use tap::Tap;
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 
 /// Far longer than anything should take, so that only a hang reaches it, and not a busy machine.
