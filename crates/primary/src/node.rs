@@ -20,6 +20,7 @@ use crate::locks::tables::TableLocks;
 use crate::locks::{Locker, LockerId};
 use crate::pace::Pace;
 use crate::stager::Job;
+use crate::transaction::Moves;
 use crate::wal::Wal;
 use crate::watermark::Watermark;
 
@@ -40,6 +41,7 @@ pub struct Node {
     pub overlay: Overlay,
     pub table_locks: TableLocks,
     pub waits_for: WaitsFor,
+    pub moves: Moves,
     pub catalog: Catalog,
 
     pub large: LargeTransactions,
@@ -78,6 +80,7 @@ impl Node {
             applied,
             table_locks: TableLocks::new(),
             waits_for: WaitsFor::default(),
+            moves: Moves::default(),
             catalog: Catalog::load(&store.snapshot())?,
             store,
             large: LargeTransactions::default(),

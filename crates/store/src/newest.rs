@@ -79,9 +79,14 @@ impl Newest {
         Ok(head)
     }
 
-    /// The oldest committed delete of `key` among the newest versions, for as long as `is_news` holds of
-    /// their commits and positions. One that is shadowed may have been collected already.
-    pub fn first_delete(&self, key: &[u8], is_news: impl Fn(Lsn, Lsn) -> bool) -> Result<Option<Version>, Fault> {
+    /// Goes back through the versions of `key` that were committed by `through`, for as long as `is_news` holds of
+    /// their commits and positions, and returns the oldest delete. One that is shadowed may have been collected.
+    pub fn first_delete(
+        &self,
+        key: &[u8],
+        through: Lsn,
+        is_news: impl Fn(Lsn, Lsn) -> bool,
+    ) -> Result<Option<Version>, Fault> {
         let (target, mut first) = (Target::new(self.table, key, Lsn::MAX), None);
         let Reading { judge, cursor } = &mut self.shared.read(Access::Row);
         cursor.seek(target.bytes());
@@ -91,6 +96,7 @@ impl Newest {
                 break;
             }
             match judge.standing(&stored) {
+                Standing::Committed(at) if at > through => {}
                 Standing::Committed(at) | Standing::Retired(at) if !is_news(at, stored.position) => break,
                 Standing::Committed(_) | Standing::Retired(_) if stored.op == Op::Delete => {
                     first = Some(Version { op: stored.op, position: stored.position, row: stored.row.to_vec() });

@@ -8,6 +8,7 @@
 //! what it holds, and `drop` never waits.
 
 mod changes;
+mod moves;
 mod rows;
 mod stream;
 mod survey;
@@ -21,9 +22,11 @@ use async_trait::async_trait;
 use freshet_store::Snapshot;
 use freshet_types::database::{Isolation, KeyedRow, Qualifies, Savepoint, TableLock, Transaction, View, Writer};
 use freshet_types::{Lsn, Op, SqlError, SqlResult, SqlState, Table, TableId};
+pub use moves::Moves;
 pub use write_set::{SharedBatch, WriteSet};
 
 use self::changes::{Changes, check_size};
+use self::moves::Mover;
 use self::rows::{Candidate, Seen};
 use self::tables::TableSteps;
 use crate::locks::RowId;
@@ -36,12 +39,13 @@ pub struct OpenTransaction {
     rests_on: Lsn,
     changes: Changes,
     tables: TableSteps,
+    mover: Option<Mover>,
 }
 
 impl OpenTransaction {
     pub fn new(node: Arc<Node>, isolation: Isolation) -> OpenTransaction {
         let (changes, tables) = (Changes::new(node), TableSteps::default());
-        OpenTransaction { isolation, snapshot: None, rests_on: Lsn::ZERO, changes, tables }
+        OpenTransaction { isolation, snapshot: None, rests_on: Lsn::ZERO, changes, tables, mover: None }
     }
 
     async fn statement_snapshot(&mut self, after: Lsn) -> SqlResult<Snapshot> {
@@ -204,6 +208,9 @@ impl Writer for OpenTransaction {
     async fn delete(&mut self, table: TableId, key: &[u8], moved_to: Option<&[u8]>) -> SqlResult<()> {
         let (id, moved_to) = (RowId::new(table, key), moved_to.unwrap_or_default());
         check_size(moved_to, &[])?;
+        if !moved_to.is_empty() {
+            self.mover.get_or_insert_with(|| Mover::new(self.changes.node.clone()));
+        }
         self.changes.take_bare_lock(&id);
         self.changes.push(&id, Op::Delete, moved_to);
         Ok(self.changes.make_room().await?)

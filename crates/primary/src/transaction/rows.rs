@@ -18,7 +18,6 @@ use super::OpenTransaction;
 use super::changes::check_size;
 use super::survey::{Hold, Sight, Surveyor};
 use crate::locks::RowId;
-use crate::locks::rows::Committed;
 
 const WINDOW_ROWS_MAX: usize = 512;
 
@@ -43,7 +42,7 @@ pub enum Seen {
 }
 
 impl Seen {
-    fn is_before(self, commit: Lsn, position: Lsn) -> bool {
+    pub fn is_before(self, commit: Lsn, position: Lsn) -> bool {
         match self {
             Seen::Nothing => false,
             Seen::AsOf(seen) => commit > seen,
@@ -58,8 +57,8 @@ enum Verdict {
     LockAndSkip,
     Skip,
     Wait,
-    /// The key's newest version, which is this, may not be of the same row.
-    Trace(Committed),
+    /// What is at the key may be another row. With it is the last commit's doing, unless it is our own.
+    Trace(Option<Op>),
 }
 
 impl OpenTransaction {
@@ -81,7 +80,7 @@ impl OpenTransaction {
                 match (&verdict, sight.hold) {
                     (Verdict::Lock(_) | Verdict::LockAndSkip, Hold::Taken(ticket)) => self.changes.keep(ticket),
                     (Verdict::Wait, Hold::Blocked(blocker)) => obstacle = Some((blocker, sight.id)),
-                    (Verdict::Trace(newest), _) => astray = Some(newest.clone()),
+                    (Verdict::Trace(newest), _) => astray = Some(*newest),
                     _ => {}
                 }
                 if matches!(verdict, Verdict::Wait | Verdict::Trace(_)) {
@@ -106,24 +105,6 @@ impl OpenTransaction {
         Ok(locked)
     }
 
-    /// Takes the candidate one step along its row's history, which only the store has. Returns whether
-    /// the row may still exist.
-    async fn trace(&self, table: TableId, candidate: &mut Candidate, newest: Committed) -> SqlResult<bool> {
-        let (node, seen) = (&self.changes.node, candidate.seen);
-        node.applied.reached(newest.at).await?;
-        candidate.row = None;
-        match node.store.newest(table).first_delete(&candidate.key, |at, position| seen.is_before(at, position))? {
-            Some(delete) if delete.row.is_empty() => return Ok(false),
-            Some(delete) => (candidate.key, candidate.seen) = (delete.row, Seen::Arrival(delete.position)),
-            None if newest.op != Op::Delete && matches!(seen, Seen::Arrival(_)) => {
-                candidate.seen = Seen::Version(newest.position);
-            }
-            // Garbage collection has taken the trail.
-            None => return Err(concurrent_update()),
-        }
-        Ok(true)
-    }
-
     fn judge(&mut self, candidate: &mut Candidate, sight: &mut Sight, qualifies: Qualifies) -> SqlResult<Verdict> {
         if let Some((op, row)) = sight.own.take() {
             // A write that the statement has not seen is the statement's own, and once is enough.
@@ -133,7 +114,11 @@ impl OpenTransaction {
                 } else {
                     candidate.row.as_ref() == Some(&row)
                 };
-            return Ok(if wanted { Verdict::Lock(row) } else { Verdict::Skip });
+            return Ok(match wanted {
+                true => Verdict::Lock(row),
+                false if candidate.seen != Seen::Nothing && self.may_have_moved(candidate) => Verdict::Trace(None),
+                false => Verdict::Skip,
+            });
         }
         let blocked = match &sight.hold {
             Hold::Blocked(blocker) if blocker.is_committing() => return Ok(Verdict::Wait),
@@ -148,15 +133,18 @@ impl OpenTransaction {
                 (candidate.seen, candidate.row) = (Seen::Version(newest.position), Some(newest.row.to_vec()));
                 false
             }
-            Seen::Arrival(_) => return Ok(Verdict::Trace(newest.clone())),
+            Seen::Arrival(_) => return Ok(Verdict::Trace(Some(newest.op))),
             seen => seen.is_before(newest.at, newest.position),
         };
         if changed && self.snapshot.is_some() {
             return Err(concurrent_update());
         }
+        // A statement on one key may as well have come later, so a hot row need never wait for a trace.
+        let is_hot = |op| op == Op::Update && matches!(candidate.seen, Seen::Version(_));
         Ok(match newest.op {
-            Op::Insert | Op::Delete if changed => Verdict::Trace(newest.clone()),
+            op if changed && !is_hot(op) && self.may_have_moved(candidate) => Verdict::Trace(Some(op)),
             Op::Delete => Verdict::Skip,
+            Op::Insert if changed => Verdict::Skip,
             _ if blocked => Verdict::Wait,
             _ => match candidate.row.take() {
                 Some(row) if !changed => Verdict::Lock(row),
@@ -164,6 +152,10 @@ impl OpenTransaction {
                 _ => Verdict::LockAndSkip,
             },
         })
+    }
+
+    fn may_have_moved(&self, candidate: &Candidate) -> bool {
+        self.changes.node.moves.since(candidate.seen)
     }
 
     /// Fails if a row that is in the way was committed after `seen`.
@@ -260,7 +252,7 @@ impl OpenTransaction {
     }
 }
 
-fn concurrent_update() -> SqlError {
+pub fn concurrent_update() -> SqlError {
     SqlError::new(SqlState::SERIALIZATION_FAILURE, "could not serialize access due to concurrent update")
         .with_hint("Run the transaction again.")
 }
