@@ -171,7 +171,9 @@ impl OpenTransaction {
                 let own = self.own_op(&sight);
                 let exists = own.or_else(|| self.committed_op(&sight)).is_some_and(|op| op != Op::Delete);
                 match sight.hold {
-                    Hold::Blocked(holder) if !exists || holder.is_committing() || holder.has_written(&sight.id) => {
+                    Hold::Blocked(holder)
+                        if !exists || holder.is_committing() || holder.has_written(&node, &sight.id)? =>
+                    {
                         (obstacle, window) = (Some((holder, sight.id)), 0);
                         break;
                     }

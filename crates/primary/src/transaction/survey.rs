@@ -48,11 +48,16 @@ impl Blocker {
         !matches!(self, Blocker::Entry(_)) && self.locker().is_none_or(Locker::is_committing)
     }
 
-    /// Whether the holder has changed the row, rather than only locked it.
-    pub fn has_written(&self, row: &RowId) -> bool {
+    /// Whether the holder has changed the row, rather than only locked it. A write may have left the
+    /// holder's write set since the survey, so the store is read again after that.
+    pub fn has_written(&self, node: &Node, row: &RowId) -> Result<bool, Fault> {
         let unstaged = self.locker().and_then(|locker| locker.writes.lock().last_op(row));
-        let staged = if let Blocker::Version { op, .. } = self { Some(*op) } else { None };
-        unstaged.or(staged).is_some_and(|op| op != Op::Lock)
+        let op = match (unstaged, self) {
+            (None, Blocker::Version { op, .. }) if *op != Op::Lock => Some(*op),
+            (None, _) => node.store.newest(row.table).find(&row.key)?.open.map(|(_, staged)| staged.op),
+            _ => unstaged,
+        };
+        Ok(op.is_some_and(|op| op != Op::Lock))
     }
 
     /// Waits until the row is worth another survey, which must be given the ticket at once.
