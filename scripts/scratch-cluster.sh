@@ -1,0 +1,30 @@
+# Sourced by the scenario scripts: a cluster in a scratch folder that goes when the script ends.
+#
+# FRESHET  the binary (target/release/freshet)    PORT  the primary's (7400)    TMPDIR  where the data lives
+# shellcheck shell=bash
+
+freshet=${FRESHET:-$(dirname "$(realpath "${BASH_SOURCE[0]}")")/../target/release/freshet}
+port=${PORT:-7400}
+scratch=$(mktemp -d -t freshet.XXXXXX)
+dir=$scratch/nodes
+
+remove_cluster() {
+    jobs -p | xargs -r kill 2>/dev/null || true
+    if [[ -f $dir/cluster.json ]]; then "$freshet" cluster down --dir "$dir" >/dev/null || true; fi
+    rm -rf "$scratch"
+}
+trap remove_cluster EXIT
+trap 'exit 130' INT TERM
+
+start_cluster() { "$freshet" cluster up --dir "$dir" --port "$port" --detach "$@" >/dev/null; }
+
+# url N: node N's SQL address, where 0 is the primary.
+url() { echo "postgres://freshet@127.0.0.1:$((port + $1))/freshet"; }
+
+# node NAME FIELD: from cluster.json.
+node() { jq -r --arg name "$1" ".nodes[] | select(.name == \$name) | .$2" "$dir/cluster.json"; }
+
+# status NAME FILTER: a jq filter over a node's status.
+status() { curl -fsS "http://$(node "$1" http)/status" | jq -r "$2"; }
+
+now_ms() { date +%s%3N; }
