@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use freshet_log::env::Priority;
+use freshet_types::frame::FRAME_BYTES_MAX;
 use freshet_types::{Fault, Frame, Lsn};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -93,7 +94,7 @@ pub fn continuing(held: Lsn, message: Message) -> Result<Frame, Broken> {
 }
 
 async fn receive_chunks(stream: &Stream, mut link: Link, intake: &dyn Intake) -> Ended {
-    let (mut pinged, mut satisfied) = (Instant::now(), Instant::now());
+    let (mut pinged, mut satisfied, mut pieces) = (Instant::now(), Instant::now(), Vec::new());
     loop {
         let reply = tokio::select! {
             biased;
@@ -102,11 +103,20 @@ async fn receive_chunks(stream: &Stream, mut link: Link, intake: &dyn Intake) ->
                 Message::Ping
             }
             message = link.receiver.receive(2 * STALE_AFTER), if intake.has_room_for_chunks() => match message? {
-                Message::Chunk { xid, frame } => {
+                Message::Piece(piece) if pieces.len() + piece.len() <= FRAME_BYTES_MAX => {
+                    pieces.extend_from_slice(&piece);
+                    satisfied = Instant::now();
+                    Message::Receipt
+                }
+                Message::Chunk { xid, mut frame } => {
+                    if !pieces.is_empty() {
+                        pieces.extend_from_slice(&frame.payload);
+                        frame.payload = std::mem::take(&mut pieces).into();
+                    }
                     stream.count(|totals| totals.received_bytes += frame.payload.len() as u64);
                     stream.spool(xid).map_or(Ok(()), |spool| stream.append_chunk(&spool, frame))?;
                     satisfied = Instant::now();
-                    Message::ChunkTaken
+                    Message::Receipt
                 }
                 // The commit lane cannot notice a stale upstream while its backlog holds it back.
                 Message::Ping => {

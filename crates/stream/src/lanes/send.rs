@@ -2,7 +2,7 @@
 //! queue, so a slow or dead follower costs a thread and nothing else.
 
 use freshet_log::{LogReader, Next};
-use freshet_types::{Fault, Frame, Lsn};
+use freshet_types::{Fault, Frame, Lsn, Xid};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
@@ -68,16 +68,16 @@ async fn pings(receiver: &mut Receiver) -> Result<(), Broken> {
 
 /// The bulk lane.
 pub async fn send_spools(stream: &Stream, holdings: Holdings, link: &mut Link) -> Result<(), Broken> {
-    let (mut feed, mut spools) = (Feed::new(stream, holdings, Scope::All), stream.watch_spools());
+    let mut pieces = Pieces { feed: Feed::new(stream, holdings, Scope::All), rest: None };
+    let mut spools = stream.watch_spools();
     let (mut window, mut pinged) = (Window::new(), Instant::now());
     until_failure(stream, async {
         loop {
             spools.mark_unchanged();
             while window.has_room()
-                && let Some(Due { spool, chunk, .. }) = feed.next_chunk()?
+                && let Some(message) = pieces.next(window.piece_bytes())?
             {
-                let Some(frame) = spool.read(&chunk)? else { continue };
-                let bytes = link.sender.queue(&Message::Chunk { xid: spool.xid(), frame }) as u64;
+                let bytes = link.sender.queue(&message) as u64;
                 window.on_sent(bytes, Instant::now());
                 link.sender.flush().await?;
                 stream.count(|totals| totals.sent_bytes += bytes);
@@ -85,7 +85,7 @@ pub async fn send_spools(stream: &Stream, holdings: Holdings, link: &mut Link) -
             tokio::select! {
                 biased;
                 message = link.receiver.receive(SILENCE_MAX) => {
-                    if let Message::ChunkTaken = message? {
+                    if let Message::Receipt = message? {
                         window.on_receipt(Instant::now());
                     }
                 }
@@ -98,6 +98,26 @@ pub async fn send_spools(stream: &Stream, holdings: Holdings, link: &mut Link) -
         }
     })
     .await
+}
+
+struct Pieces {
+    feed: Feed,
+    /// What is left of the chunk that is being sent.
+    rest: Option<(Xid, Frame)>,
+}
+
+impl Pieces {
+    fn next(&mut self, bytes: usize) -> Result<Option<Message>, Broken> {
+        while self.rest.is_none()
+            && let Some(Due { spool, chunk, .. }) = self.feed.next_chunk()?
+        {
+            self.rest = spool.read(&chunk)?.map(|frame| (spool.xid(), frame));
+        }
+        Ok(match &mut self.rest {
+            Some((_, frame)) if frame.payload.len() > bytes => Some(Message::Piece(frame.payload.split_to(bytes))),
+            rest => rest.take().map(|(xid, frame)| Message::Chunk { xid, frame }),
+        })
+    }
 }
 
 /// Serves until the stream is closed. A fault in its files is for its owner to deal with.

@@ -41,16 +41,17 @@ pub enum Message {
     Ping,
     /// Of the WAL or the commit log.
     Frame(Frame),
+    /// Its payload goes on from that of the pieces before it, if there were any.
     Chunk {
         xid: Xid,
         frame: Frame,
     },
-    /// One more chunk has been spooled.
-    ChunkTaken,
+    /// One more piece or chunk has been taken off the bulk lane.
+    Receipt,
     /// The answer to [`Request::Position`]; from a decoder, how far it has room for more.
     Position(Lsn),
     Manifest(Manifest),
-    /// The next bytes of a seed's files, in the manifest's order.
+    /// The next bytes of a chunk, or of a seed's files in the manifest's order.
     Piece(Bytes),
 }
 
@@ -63,10 +64,10 @@ impl Message {
             Message::Ping => "a ping",
             Message::Frame(_) => "a frame",
             Message::Chunk { .. } => "a chunk",
-            Message::ChunkTaken => "a receipt",
+            Message::Receipt => "a receipt",
             Message::Position(_) => "a position",
             Message::Manifest(_) => "a manifest",
-            Message::Piece(_) => "a piece of a seed",
+            Message::Piece(_) => "a piece",
         }
     }
 }
