@@ -42,9 +42,11 @@ two sessions updated all of a 12-row table for five seconds, while four moved ro
 (PostgreSQL's count is low because each deadlock costs it a second. The machine was shared, so compare only the zeros.)
 Older versions can be read only once the log is synced and applied, which would slow a job that meets busy rows. So
 the primary notes when any key last changed, and looks only if that was during the statement. The other options were a new kind of
-change in every format, or `40001` for every row that was replaced; neither was built. What remains is that compaction may
-remove the trail while a statement runs.
+change in every format, or `40001` for every row that was replaced; neither was built. At first garbage collection
+could remove the trail: on two starved cores, a story updated 999 rows of 1,000 in four runs of seven. Now the store keeps
+the delete of a moved row for as long as any reader is older.
 
-After these fixes, 2,400 further seeds agreed with PostgreSQL 19. One run of the usual seeds, on two cores of a busy machine, failed, and its
+After these fixes, 2,400 further seeds agreed with PostgreSQL 19. Two of the seeds from 6000 to 9000 showed a fourth harmless
+difference, an insert that waits too long, which is listed but not avoided. One run of the usual seeds, on two cores of a busy machine, failed, and its
 output was not kept; 44 more such runs passed. Looking for a cause found one race, now closed: an insert could miss a
 holder's write on its way from memory to the store, and report a duplicate instead of waiting. We do not know that this was the cause.

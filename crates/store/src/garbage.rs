@@ -3,6 +3,7 @@
 //! A committed version is seen from its commit up to that of the next one above it. It is garbage if
 //! no reader is in between, so an hour-old reader pins one version of each row, and not an hour's.
 //! A version of an open transaction neither shadows nor is shadowed.
+//! A delete that names the row's new key is kept for every older reader, who may have to follow the row.
 
 use freshet_types::{Lsn, Op, Xid};
 
@@ -58,8 +59,8 @@ impl Collector {
         let verdict = match self.judge.standing(version) {
             Standing::Open(_) | Standing::Later(_) => Verdict::Keep,
             Standing::Void => Verdict::Void,
-            Standing::Committed(at) => self.committed(version.op, at, true),
-            Standing::Retired(by) => self.committed(version.op, by, self.sight == Sight::Whole),
+            Standing::Committed(at) => self.committed(version, at, true),
+            Standing::Retired(by) => self.committed(version, by, self.sight == Sight::Whole),
         };
         match (verdict, version.origin) {
             (Verdict::Keep | Verdict::Marker(_), _) => verdict,
@@ -68,7 +69,7 @@ impl Collector {
         }
     }
 
-    fn committed(&mut self, op: Op, at: Lsn, shadows: bool) -> Verdict {
+    fn committed(&mut self, &Stored { op, row, .. }: &Stored, at: Lsn, shadows: bool) -> Verdict {
         if op == Op::Lock {
             return if at <= self.bounds.horizon { Verdict::Void } else { Verdict::Keep };
         }
@@ -77,6 +78,7 @@ impl Collector {
             self.above = Some(self.above.map_or(at, |above| above.min(at)));
         }
         match op {
+            Op::Delete if !row.is_empty() && at > self.bounds.oldest() => Verdict::Marker(at),
             _ if is_shadowed => Verdict::Shadowed,
             Op::Delete if at <= self.bounds.oldest() => Verdict::SpentMarker,
             Op::Delete => Verdict::Marker(at),

@@ -65,6 +65,22 @@ fn an_old_reader_keeps_what_it_sees_and_nothing_else() {
 }
 
 #[test]
+fn the_trail_of_a_moved_row_lasts_as_long_as_an_older_reader() {
+    on_both_engines(async |rig| {
+        let mut history = History::new(rig.create());
+        history.small(insert(0..1, "first"));
+        let reader = history.store.snapshot();
+        history.small(changes(Op::Delete, ORDERS, 0..1, "elsewhere"));
+        history.small(insert(0..1, "second"));
+        history.collect().await;
+        assert_eq!(history.versions(ORDERS), 3);
+        drop(reader);
+        history.collect().await;
+        assert_eq!((history.rows(), history.versions(ORDERS)), (vec!["second".into()], 1));
+    });
+}
+
+#[test]
 fn an_open_transaction_neither_hides_the_committed_row_nor_holds_garbage() {
     on_both_engines(async |rig| {
         let mut history = History::new(rig.create());
