@@ -7,7 +7,8 @@
 //! ```
 //!
 //! All that it holds can be read again from the primary. So when its files are damaged, or too old
-//! for the primary's log to continue, it empties them and refills itself.
+//! for the primary's log to continue, it empties them and refills itself. When its disk is full it
+//! closes them, opens them again as after a crash, and reads on once there is room.
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
@@ -23,7 +24,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use freshet_log::env::{Listener, Priority, Task};
 use freshet_log::{Env, LogOptions};
-use freshet_stream::peer::{self, Broken, Link, Message, RETRY_PAUSE, Request, Service};
+use freshet_stream::peer::{self, Broken, FULL_DISK_PAUSE, Link, Message, RETRY_PAUSE, Request, Service};
 use freshet_stream::{Stream, StreamOptions, Trouble, lanes, seed};
 use freshet_types::status::{NodeStatus, Role};
 use freshet_types::{DatabaseId, Fault, Lsn};
@@ -100,7 +101,8 @@ impl Decoder {
         let mut status = stream.as_ref().map(|stream| stream.status(Lsn::MAX, |xid| xid.0)).unwrap_or_default();
         status.role = Role::Decoder;
         status.position = stream.as_ref().map_or(Lsn::ZERO, |stream| *stream.watch_released().borrow());
-        status.cause = trouble.latest().or(stream.is_none().then(|| "starting".into()));
+        let full = self.node.env.room.check().err().map(|full| full.to_string());
+        status.cause = full.or(trouble.latest()).or(stream.is_none().then(|| "starting".into()));
         status.ready = status.cause.is_none();
         status.upstream = Some(options.source.clone());
         status.memory.budget_bytes = options.memory_bytes;
@@ -124,6 +126,11 @@ impl Node {
             let reason = match self.run_stream().await {
                 Broken::TooOld(why) => format!("the primary at {} cannot continue: {why}", self.options.source),
                 Broken::Local(fault @ (Fault::Damaged { .. } | Fault::Inconsistent(_))) => fault.to_string(),
+                Broken::Local(fault) if fault.is_full_disk() => {
+                    self.trouble.report(format!("waiting for room on the disk: {fault}"));
+                    self.unless_stopping(tokio::time::sleep(FULL_DISK_PAUSE)).await?;
+                    continue;
+                }
                 Broken::Local(fault) => return Err(fault),
                 Broken::Peer(why) => {
                     self.report(&why);
@@ -131,7 +138,7 @@ impl Node {
                     continue;
                 }
             };
-            self.trouble.report(format!("refilling from the primary, because {reason}"));
+            self.trouble.alarm(format!("refilling from the primary, because {reason}"));
             self.refills.fetch_add(1, Relaxed);
             Stream::destroy(&self.env, &dir)?;
             self.unless_stopping(tokio::time::sleep(RETRY_PAUSE)).await?;
@@ -152,6 +159,7 @@ impl Node {
             Decoding::start(&self.env, &self.options, stream.clone(), resume, self.buffered_bytes.clone());
         let following = async {
             loop {
+                self.env.room.wait().await;
                 match decoding.follow(&self.env, &self.options.source, &self.trouble).await {
                     Broken::Peer(why) => self.report(&why),
                     other => return other,

@@ -83,15 +83,17 @@ pub struct Primary {
 impl Primary {
     /// Returns once the database is recovered.
     pub async fn start(env: &Env, options: PrimaryOptions) -> Result<Primary, Fault> {
-        let (database, log, store) = recovery::recover(env, &options).await?;
+        let (database, log, store) = recovery::recover_when_room(env, &options).await?;
         let (to_stage, jobs) = mpsc::unbounded_channel();
         let node = Arc::new(Node::new(env, options, database, log.handle(), store, to_stage)?);
         let (synced, to_apply) = mpsc::channel(applier::GROUPS_QUEUED_MAX);
+        let watched = node.store.clone();
         let tasks = vec![
             env.spawn("wal", Priority::Normal, wal::write_groups(node.running(), log, synced)),
             env.spawn("applier", Priority::Normal, applier::apply_groups(node.running(), to_apply)),
             env.spawn("stager", Priority::Normal, stager::stage_batches(node.running(), jobs)),
             env.spawn("wal-recycler", Priority::Bulk, wal::recycle(node.running())),
+            env.spawn("store-watch", Priority::Normal, async move { Err(watched.damaged().await) }),
         ];
         Ok(Primary { node, tasks: Arc::new(Mutex::new(tasks)) })
     }
@@ -104,12 +106,13 @@ impl Primary {
         for task in tasks {
             task.stop().await;
         }
-        self.node.store.flush()
+        self.node.store.flush().or_else(Fault::unless_full_disk)
     }
 
     pub fn status(&self) -> NodeStatus {
         let node = &self.node;
         let (store, ready) = (node.store.status(), !node.halted.is_cancelled());
+        let full = node.env.room.check().err().map(|full| full.to_string());
         let causes = [
             (!ready, "the node is stopping"),
             (store.throttled, "large transactions are waiting for compaction"),
@@ -119,7 +122,7 @@ impl Primary {
             role: Role::Primary,
             database: Some(node.database.to_string()),
             ready,
-            cause: causes.into_iter().find_map(|(holds, cause)| holds.then(|| cause.to_owned())),
+            cause: full.or(causes.into_iter().find_map(|(holds, cause)| holds.then(|| cause.to_owned()))),
             position: node.durable.get(),
             followers: node.pace.links(),
             memory: MemoryStatus { budget_bytes: node.options.memory_bytes, ..Default::default() },

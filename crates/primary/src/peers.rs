@@ -64,7 +64,9 @@ impl Service for Primary {
             Request::Position { .. } => link.sender.send(&Message::Position(self.node.durable.get())).await,
             Request::Seed => {
                 let store = self.node.store.clone();
-                seed::send(&self.node.env, &self.seeds(), link, move |into| store.checkpoint(into)).await
+                seed::send(&self.node.env, &self.seeds(), link, move |into| store.checkpoint(into)).await?;
+                // The receiver will refuse a damaged seed and ask again, so we had better know too.
+                Ok(self.node.store.snapshot().scrub()?)
             }
             Request::Commits { .. } | Request::Spools(_) => {
                 Err(Broken::Peer("it is the primary; --upstream must name a decoder or a replica".into()))

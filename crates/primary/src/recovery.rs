@@ -9,6 +9,7 @@ use std::path::Path;
 
 use freshet_log::{Env, Log, Next, control};
 use freshet_store::{Store, StoreOptions};
+use freshet_stream::peer::FULL_DISK_PAUSE;
 use freshet_types::{DatabaseId, Fault, FrameBuilder, Located, Lsn, Progress, Record, Xid};
 use serde::{Deserialize, Serialize};
 
@@ -27,8 +28,18 @@ enum Identity {
     Made(DatabaseId),
 }
 
+/// A recovery that finds the disk full is begun again, as it would be after a crash.
+pub async fn recover_when_room(env: &Env, options: &PrimaryOptions) -> Result<(DatabaseId, Log, Store), Fault> {
+    loop {
+        match recover(env, options).await {
+            Err(fault) if fault.is_full_disk() => tokio::time::sleep(FULL_DISK_PAUSE).await,
+            outcome => return outcome,
+        }
+    }
+}
+
 /// On return the log is durable to its end, the store has applied all of it, and nothing is open.
-pub async fn recover(env: &Env, options: &PrimaryOptions) -> Result<(DatabaseId, Log, Store), Fault> {
+async fn recover(env: &Env, options: &PrimaryOptions) -> Result<(DatabaseId, Log, Store), Fault> {
     let data = &options.data;
     env.disk.create_dir(data).map_err(Fault::disk(data))?;
     let names = env.disk.list(data).map_err(Fault::disk(data))?;

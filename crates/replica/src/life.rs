@@ -6,7 +6,8 @@
 //! |---|---|
 //! | the link broke during a seed | the seed |
 //! | a file of the stream is damaged | the stream, which restarts from the store; that goes on answering |
-//! | no upstream goes back far enough, or the data contradicts itself | everything |
+//! | the disk is full | nothing: the stream is opened again, as after a crash, and waits for room |
+//! | no upstream goes back far enough, the store is damaged, or the data contradicts itself | everything |
 //! | the disk fails | nothing: the node halts |
 
 use std::sync::Arc;
@@ -14,7 +15,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use freshet_log::env::{Priority, Task};
 use freshet_store::Store;
-use freshet_stream::peer::{Broken, RETRY_PAUSE};
+use freshet_stream::peer::{Broken, FULL_DISK_PAUSE, RETRY_PAUSE};
 use freshet_stream::{Marks, Stream};
 use freshet_types::status::SeedStatus;
 use freshet_types::{Fault, Lsn};
@@ -30,6 +31,14 @@ pub(crate) async fn run(node: Arc<Node>) -> Result<(), Fault> {
         let mut attempt = Attempt { node: node.clone(), tasks: Vec::new() };
         let ended = node.stopping.run_until_cancelled(attempt.run(start)).await;
         let ended = attempt.end(ended.unwrap_or(Fault::Stopping.into())).await;
+        if let Broken::Local(fault) = &ended
+            && fault.is_full_disk()
+        {
+            node.trouble.report(format!("waiting for room on the disk: {fault}"));
+            start = node.parts.read().store.clone().map_or(Start::Open, Start::Keep);
+            tokio::time::sleep(FULL_DISK_PAUSE).await;
+            continue;
+        }
         let store = match &ended {
             Broken::Local(Fault::Damaged { path, .. }) if path.starts_with(node.folder.stream()) => {
                 node.parts.read().store.clone()
@@ -48,15 +57,17 @@ pub(crate) async fn run(node: Arc<Node>) -> Result<(), Fault> {
                 let damage = format!("{} is damaged at offset {offset}: {cause}", path.display());
                 (store.map_or(Start::Open, Start::Keep), format!("fetching the stream again, because {damage}"))
             }
-            Broken::Local(fault @ (Fault::Damaged { .. } | Fault::Inconsistent(_))) => {
+            Broken::Local(fault @ (Fault::Damaged { .. } | Fault::DamagedStore(_) | Fault::Inconsistent(_))) => {
                 node.folder.disown()?;
                 (Start::Seed, format!("taking a new seed after this error: {fault}"))
             }
-            Broken::Local(Fault::Stopping) => return store.map_or(Ok(()), |store| store.flush()),
+            Broken::Local(Fault::Stopping) => {
+                return store.map_or(Ok(()), |store| store.flush().or_else(Fault::unless_full_disk));
+            }
             Broken::Local(fault) => return Err(fault),
         };
         node.activity.lock().refills += u64::from(is_refill);
-        node.trouble.report(reason);
+        node.trouble.alarm(reason);
         tokio::time::sleep(node.env.jittered(RETRY_PAUSE)).await;
     }
 }
@@ -85,9 +96,12 @@ impl Attempt {
         let (staging, stagers) = Staging::start(&self.node, &stream, &store);
         self.tasks.extend(stagers);
         self.spawn("applier", &stream, applier::apply(self.node.clone(), stream.clone(), store.clone(), staging));
-        self.spawn("readiness", &stream, become_ready(self.node.clone(), stream.clone(), store));
-        stream.failed().await;
-        Fault::Stopping.into()
+        self.spawn("readiness", &stream, become_ready(self.node.clone(), stream.clone(), store.clone()));
+        tokio::select! {
+            biased;
+            damage = store.damaged() => damage.into(),
+            () = stream.failed() => Fault::Stopping.into(),
+        }
     }
 
     async fn open(&mut self, start: Start) -> Result<(Stream, Store), Broken> {
@@ -114,6 +128,7 @@ impl Attempt {
         node.activity.lock().seed = Some(SeedStatus { copied_bytes: 0, total_bytes });
 
         let copy = node.folder.clear(database)?;
+        node.env.room.check_fits(total_bytes)?;
         let stream = node.folder.create_stream(database, &point)?;
         self.follow(&stream, point.applied, Some(seeder));
         let into = node.folder.store(copy);
@@ -124,6 +139,7 @@ impl Attempt {
             copied = incoming.copy(&node.env, &into, count) => copied?,
         }
         let store = node.folder.open_store(copy)?;
+        store.snapshot().scrub()?;
         node.folder.adopt(copy)?;
         let mut activity = node.activity.lock();
         (activity.seed, activity.seeds) = (None, activity.seeds + 1);

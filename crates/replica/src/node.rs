@@ -106,7 +106,8 @@ impl Node {
             }
             None => Some("commits arrive late; the upstream or the link to it is the limit".into()),
         };
-        status.cause = self.trouble.latest().filter(|_| activity.seed.is_none()).or(delay);
+        let full = self.env.room.check().err().map(|full| full.to_string());
+        status.cause = full.or(self.trouble.latest().filter(|_| activity.seed.is_none())).or(delay);
         (status.role, status.ready, status.position) = (Role::Replica, is_ready, applied);
         (status.upstream, status.seed, status.totals.seeds) = (activity.upstream, activity.seed, activity.seeds);
         status.totals.refills = activity.refills;
@@ -130,7 +131,9 @@ impl Service for Node {
             Request::Spools(holdings) => lanes::send_spools(&stream, holdings, link).await,
             Request::Seed => {
                 let store = self.current_store().ok_or_else(|| Broken::Peer("it is not up to date itself".into()))?;
-                seed::send(&self.env, &self.folder.seeds(), link, move |into| store.checkpoint(into)).await
+                seed::send(&self.env, &self.folder.seeds(), link, move |into| store.checkpoint(into)).await?;
+                // The receiver will refuse a damaged seed and ask again, so we had better know too.
+                Ok(self.current_store().map(|store| store.snapshot()).map_or(Ok(()), |snapshot| snapshot.scrub())?)
             }
             Request::Position { hops } => {
                 let position = upstreams::ask_position(self, stream.database(), hops).await?;

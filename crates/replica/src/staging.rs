@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use freshet_log::env::{Priority, Task};
+use freshet_log::env::{Priority, Room, Task};
 use freshet_store::Store;
 use freshet_stream::{Due, Feed, Holdings, Scope, Stream};
 use freshet_types::{Fault, Lsn, Progress, Record, Xid};
@@ -38,7 +38,7 @@ impl Staging {
         let staging =
             Arc::new(Staging { store: store.clone(), feed, marks: Mutex::default(), moved: Default::default() });
         let stager = |_| {
-            let work = staging.clone().stage_all(stream.watch_spools());
+            let work = staging.clone().stage_all(stream.watch_spools(), node.env.room.clone());
             node.env.spawn("stager", Priority::Bulk, stream.clone().supervise(work))
         };
         let tasks = (0..STAGERS).map(stager).collect();
@@ -49,8 +49,9 @@ impl Staging {
         self.moved.subscribe()
     }
 
-    async fn stage_all(self: Arc<Self>, mut spools: watch::Receiver<()>) -> Result<(), Fault> {
+    async fn stage_all(self: Arc<Self>, mut spools: watch::Receiver<()>, room: Room) -> Result<(), Fault> {
         loop {
+            room.wait().await;
             self.store.admit_bulk().await;
             spools.mark_unchanged();
             let Some(due) = self.claim()? else {

@@ -32,6 +32,7 @@ const BACKLOG_BYTES_MIN: u64 = 64 << 20;
 /// `seeder` is the upstream that has just given a seed. It is asked first, while it is sure to hold
 /// what comes next; and until anyone has served us, its word is enough.
 pub(crate) async fn follow(node: Arc<Node>, stream: Stream, mut seeder: Option<usize>) -> Result<(), Fault> {
+    node.env.room.wait().await;
     let upstreams = &node.options.upstreams;
     let (mut first, mut refused_rounds, mut served_at) = (seeder.unwrap_or(0), 0, Instant::now());
     loop {

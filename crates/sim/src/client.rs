@@ -10,7 +10,7 @@ use freshet_log::Env;
 use freshet_log::env::{Priority, Task};
 use freshet_primary::Primary;
 use freshet_types::database::{Database, Isolation, Savepoint};
-use freshet_types::{SqlResult, SqlState};
+use freshet_types::{SqlError, SqlResult, SqlState};
 use tokio::time::{sleep, timeout};
 use tracing::debug;
 
@@ -39,6 +39,7 @@ impl Client {
                 match self.transaction().await {
                     Ok(()) => sleep(self.scene.up_to(self.scene.plan.think)).await,
                     Err(error) if error.state == SqlState::ADMIN_SHUTDOWN => break,
+                    Err(error) if self.is_for_want_of_room(&error) => sleep(STATEMENT_PATIENCE).await,
                     Err(error) => self.scene.report(halts::refused("primary", &error)),
                 }
             }
@@ -47,9 +48,21 @@ impl Client {
     }
 
     pub async fn create_tables(&self) -> SqlResult<()> {
-        let mut session = self.begin(Isolation::ReadCommitted)?;
-        session.create_tables().await?;
-        self.commit(session).await
+        let create = async || {
+            let mut session = self.begin(Isolation::ReadCommitted)?;
+            session.create_tables().await?;
+            self.commit(session).await
+        };
+        loop {
+            match create().await {
+                Err(error) if self.is_for_want_of_room(&error) => sleep(STATEMENT_PATIENCE).await,
+                outcome => return outcome,
+            }
+        }
+    }
+
+    fn is_for_want_of_room(&self, error: &SqlError) -> bool {
+        error.state == SqlState::DISK_FULL && self.scene.world.machine("primary").is_disk_limited()
     }
 
     fn begin(&self, isolation: Isolation) -> SqlResult<Session> {
@@ -103,6 +116,7 @@ impl Client {
         let failure = match timeout(STATEMENT_PATIENCE, session.any_statement(is_job)).await {
             Ok(Ok(())) => return Ok(true),
             Ok(Err(error)) if CONFLICTS.contains(&error.state) => Event::Conflict,
+            Ok(Err(error)) if self.is_for_want_of_room(&error) => Event::WriteOnFullDisk,
             Ok(Err(error)) => return Err(error),
             Err(_) => Event::CancelledStatement,
         };

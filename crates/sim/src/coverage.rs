@@ -52,7 +52,10 @@ events! {
     /// A decoder or a replica threw its stream away.
     Refill,
     HaltOnFailedSync,
-    HaltOnFullDisk,
+    /// A statement was refused with 53100.
+    WriteOnFullDisk,
+    /// A node said that its disk is full.
+    WaitOnFullDisk,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -21,7 +21,7 @@ use crate::client::Client;
 use crate::coverage::Watcher;
 use crate::reader::Reader;
 use crate::scene::Scene;
-use crate::{Blow, NodePlan};
+use crate::{Blow, Event, NodePlan};
 
 pub const DATA: &str = "/data";
 
@@ -95,6 +95,9 @@ impl Node {
         let Some(status) = self.status() else { return Ok(()) };
         budgets::check_memory(&self.plan, &status)?;
         refetch::check_cause(self, &status)?;
+        if status.cause.as_ref().is_some_and(|cause| cause.contains("is full")) {
+            self.scene.count(Event::WaitOnFullDisk);
+        }
         let refills = self.watcher.refills;
         self.watcher.observe(&self.scene, &self.machine, status);
         if self.may_be_damaged && self.watcher.refills > refills && self.scene.healthy_since.get().is_some() {
@@ -112,6 +115,7 @@ impl Node {
         let (env, scene, plan, slot) =
             (self.machine.env(), self.scene.clone(), self.plan.clone(), self.process.clone());
         self.spawn(async move {
+            let env = env.with_reserve(Path::new("/"), Some(plan.reserve_bytes()))?;
             let process = Process::start(&env, scene, plan).await?;
             *slot.lock() = Some(process);
             Ok(())

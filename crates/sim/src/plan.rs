@@ -143,6 +143,11 @@ fn draw_upstreams(dice: &mut StdRng, feeders: &[(String, Role)], follower: usize
 }
 
 impl NodePlan {
+    /// From so little that most writes meet the very end of a full disk, to more than any leaves free.
+    pub(crate) fn reserve_bytes(&self) -> u64 {
+        self.segment_bytes.pow(2) / 8192
+    }
+
     fn draw(dice: &mut StdRng, host: &str, role: Role, upstreams: Vec<String>) -> NodePlan {
         NodePlan {
             host: host.into(),

@@ -39,17 +39,23 @@ impl Background {
     pub fn start(env: &Env, shared: Arc<Shared>) -> Background {
         let lease = Lease(Arc::new(RwLock::new(Some(shared))));
         let sweep_turn = Arc::new(tokio::sync::Semaphore::new(1));
-        let flusher = env.spawn("store-flush", Priority::Normal, keep_flushing(lease.clone()));
-        let sweeper = env.spawn("store-sweep", Priority::Bulk, keep_sweeping(lease.clone(), sweep_turn.clone()));
+        let flusher = env.spawn("store-flush", Priority::Normal, until_damage(keep_flushing(lease.clone())));
+        let sweeper =
+            env.spawn("store-sweep", Priority::Bulk, until_damage(keep_sweeping(lease.clone(), sweep_turn.clone())));
         Background { lease, sweep_turn, _tasks: [flusher, sweeper] }
     }
 }
 
 impl Drop for Background {
     fn drop(&mut self) {
-        self.lease.0.read().iter().for_each(|shared| shared.engine.stop_compacting());
+        self.lease.0.read().iter().for_each(|shared| shared.engine.stop());
         self.lease.0.write().take();
     }
+}
+
+/// Damage does not halt the node from here: that is for [`Store::damaged`](crate::Store::damaged)'s caller.
+async fn until_damage(work: impl Future<Output = Result<(), Fault>>) -> Result<(), Fault> {
+    work.await.or_else(|fault| if matches!(fault, Fault::DamagedStore(_)) { Ok(()) } else { Err(fault) })
 }
 
 async fn keep_flushing(lease: Lease) -> Result<(), Fault> {
@@ -59,7 +65,7 @@ async fn keep_flushing(lease: Lease) -> Result<(), Fault> {
         lease.with(|shared| {
             let (now, is_due) = (Instant::now(), last.1.elapsed() >= FLUSH_AGE_MAX);
             if is_due && shared.engine.usage().has_unflushed {
-                shared.engine.flush()?;
+                shared.engine.flush().or_else(Fault::unless_full_disk)?;
             }
             shared.note_flushes()?;
             let flushed = shared.visibility.flushed();

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use arc_swap::ArcSwap;
 use freshet_types::{Fault, Lsn, Xid};
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
 use crate::engine::{Access, Cursor, Engine};
 use crate::fates::{Fates, Judge};
@@ -28,6 +29,8 @@ pub struct Visibility {
     pub fates: ArcSwap<Fates>,
     pub readers: Readers,
     pub waterline: Arc<Waterline>,
+    /// The first damage that the engine has found.
+    pub damage: watch::Sender<Option<String>>,
     flushed: Mutex<Flushed>,
     /// The last commit known to write the catalog.
     catalog_commit: AtomicU64,

@@ -57,6 +57,11 @@ impl Snapshot {
         Snapshot { shared: self.shared.clone(), pin: self.pin.clone(), own }
     }
 
+    /// Reads all the store's files, to check their checksums. Blocks.
+    pub fn scrub(&self) -> Result<(), Fault> {
+        self.shared.engine.scrub()
+    }
+
     pub(crate) fn read(&self, access: Access) -> Reading {
         self.shared.read(access)
     }

@@ -235,6 +235,14 @@ impl Store {
         Ok(system::recovery_point(copy.mark.applied, &copy.fates, &copy.accounts))
     }
 
+    /// Waits until anyone finds a file damaged: a reader, a compaction or [`Snapshot::scrub`]. The
+    /// owner must then give the store up.
+    pub async fn damaged(&self) -> Fault {
+        let mut damage = self.0.shared.visibility.damage.subscribe();
+        let found = damage.wait_for(Option::is_some).await.ok().and_then(|what| what.clone());
+        found.map_or(Fault::Stopping, Fault::DamagedStore)
+    }
+
     /// Collects the garbage that is worth it now, as the store does by itself every few seconds.
     pub async fn sweep(&self) -> Result<(), Fault> {
         let _turn = self.0.background.sweep_turn.acquire().await;
@@ -290,8 +298,9 @@ fn open_engine(
         let visibility = visibility.clone();
         Arc::new(move || visibility.collector(Sight::Partial).into_filter())
     };
-    let waterline = visibility.waterline.clone();
-    let setup = Setup { kind: options.engine, dir, create, memory_bytes: options.memory_bytes, filters, waterline };
+    let (waterline, damage) = (visibility.waterline.clone(), visibility.damage.clone());
+    let setup =
+        Setup { kind: options.engine, dir, create, memory_bytes: options.memory_bytes, filters, waterline, damage };
     Ok((engine::open(env, setup)?, visibility))
 }
 

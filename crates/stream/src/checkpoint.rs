@@ -180,7 +180,8 @@ impl Stream {
     fn draft(&self, marks: Marks) -> Draft {
         let needs = Needs { own: marks.needed, followers: self.slowest_pin(), log_start: self.0.log.start() };
         let mut ledger = self.ledger();
-        ledger.retain(self.0.options.retain_bytes / 2, &needs);
+        let cap = self.0.env.room.retention(self.0.options.retain_bytes / 2, ledger.finished_bytes());
+        ledger.retain(cap, &needs);
         let committed = ledger.committed.iter().map(|entry| (entry.spool.clone(), Some((entry.at, entry.last))));
         let spools: Vec<_> = committed.chain(ledger.open.values().map(|spool| (spool.clone(), None))).collect();
         let discarded = std::mem::take(&mut ledger.discarded);
@@ -205,7 +206,8 @@ impl Stream {
 
     /// Gives up what the saved draft does without.
     fn let_go(&self, Draft { marks, received, spools, discarded, .. }: Draft) -> Result<Garbage, Fault> {
-        self.0.log.trim(self.0.options.retain_bytes / 2, marks.needed.min(received))?;
+        let cap = self.0.env.room.retention(self.0.options.retain_bytes / 2, self.0.log.bytes());
+        self.0.log.trim(cap, marks.needed.min(received))?;
         discarded.iter().for_each(|spool| spool.close());
         let holes = spools.into_iter().map(|(spool, _)| (spool.clone(), spool.take_holes()));
         Ok(Garbage { spools: discarded, holes: holes.filter(|(_, holes)| !holes.is_empty()).collect() })

@@ -93,9 +93,13 @@ impl Ledger {
         self.committed_after(lsn).map(|entry| &entry.spool).chain(self.open.values())
     }
 
+    pub fn finished_bytes(&self) -> u64 {
+        self.committed.iter().map(Committed::charge).sum()
+    }
+
     /// Drops the oldest finished spools, and then the oldest part of the next, down to `cap` bytes.
     pub fn retain(&mut self, cap: u64, needs: &Needs) {
-        let mut bytes: u64 = self.committed.iter().map(Committed::charge).sum();
+        let mut bytes = self.finished_bytes();
         while let Some(oldest) = self.committed.front() {
             let awaited = oldest.at > needs.followers && oldest.since.elapsed() < GRACE;
             let useless = oldest.at <= needs.log_start;

@@ -88,6 +88,7 @@ impl Stream {
     /// Appends to the commit log. The frames must go on from [`Stream::received`].
     pub fn append_commits(&self, frames: &[Frame]) -> Result<(), Fault> {
         let records = frames.iter().map(Frame::records).collect::<Result<Vec<_>, _>>()?;
+        self.0.env.room.check()?;
         let mut writer = self.0.writer.lock();
         let log = writer.as_mut().ok_or(Fault::Stopping)?;
         log.append(frames)?;
@@ -159,6 +160,7 @@ impl Stream {
         if *self.0.failed.borrow() {
             return Err(Fault::Stopping);
         }
+        self.0.env.room.check()?;
         let began = Instant::now();
         let appended = spool.append(frame)?;
         self.0.spools.send_replace(());

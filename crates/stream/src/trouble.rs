@@ -1,36 +1,58 @@
 //! Why a follower is not following, for its status and its log. Retries are frequent, so each
-//! distinct reason is logged once, and the log is quiet until something changes.
+//! distinct reason is logged once. A peer that is away for a moment, as at any start or stop of a
+//! cluster, is no cause for a warning: that comes only once the trouble has lasted.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::time::Instant;
 use tracing::{info, warn};
 
 const REMEMBERED_MAX: usize = 8;
+const WARN_AFTER: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
-pub struct Trouble(Mutex<VecDeque<String>>);
+pub struct Trouble(Mutex<Option<Spell>>);
+
+struct Spell {
+    began: Instant,
+    /// Newest first, each with whether it has been warned of.
+    reasons: VecDeque<(String, bool)>,
+}
 
 impl Trouble {
+    /// For what may well pass by itself.
     pub fn report(&self, reason: String) {
-        let mut reasons = self.0.lock();
-        match reasons.iter().position(|known| *known == reason) {
-            Some(known) => drop(reasons.remove(known)),
-            None => warn!("{reason}"),
+        self.note(reason, WARN_AFTER);
+    }
+
+    /// For what a person should hear of in any case.
+    pub fn alarm(&self, reason: String) {
+        self.note(reason, Duration::ZERO);
+    }
+
+    fn note(&self, reason: String, warn_after: Duration) {
+        let mut spell = self.0.lock();
+        let Spell { began, reasons } = spell.get_or_insert(Spell { began: Instant::now(), reasons: VecDeque::new() });
+        let known = reasons.iter().position(|(known, _)| *known == reason).and_then(|index| reasons.remove(index));
+        let is_serious = began.elapsed() >= warn_after;
+        match known {
+            None | Some((_, false)) if is_serious => warn!("{reason}"),
+            None => info!("{reason}"),
+            Some(_) => {}
         }
-        reasons.push_front(reason);
+        reasons.push_front((reason, is_serious));
         reasons.truncate(REMEMBERED_MAX);
     }
 
     pub fn clear(&self) {
-        let mut reasons = self.0.lock();
-        if !reasons.is_empty() {
+        if self.0.lock().take().is_some() {
             info!("following again");
-            reasons.clear();
         }
     }
 
     pub fn latest(&self) -> Option<String> {
-        self.0.lock().front().cloned()
+        self.0.lock().as_ref()?.reasons.front().map(|(reason, _)| reason.clone())
     }
 }

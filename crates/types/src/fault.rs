@@ -14,11 +14,22 @@ pub enum Fault {
     #[error("{}: {cause}; check the disk and its free space, then start the node again", path.display())]
     Disk { path: PathBuf, cause: io::Error },
 
+    #[error(
+        "the disk that holds {} is full; the node goes on by itself once {} MB are free there",
+        path.display(),
+        needed_bytes.div_ceil(1_000_000)
+    )]
+    DiskFull { path: PathBuf, needed_bytes: u64 },
+
     #[error("{} is damaged at offset {offset}: {cause}; restore the folder from another copy", path.display())]
     Damaged { path: PathBuf, offset: u64, cause: Malformed },
 
     #[error("the store failed: {0}; check the disk and its free space, then start the node again")]
     Store(String),
+
+    /// The engine's own words, which name the file.
+    #[error("the store is damaged in {0}; a replica copies it again by itself, and a primary must be restored")]
+    DamagedStore(String),
 
     /// Data that passed its checksums contradicts itself.
     #[error("inconsistent data: {0}")]
@@ -43,6 +54,21 @@ impl Fault {
     /// For `map_err` on a file operation.
     pub fn disk(path: &Path) -> impl FnOnce(io::Error) -> Fault {
         move |cause| Fault::Disk { path: path.to_owned(), cause }
+    }
+
+    /// Nothing is lost, and the same may succeed once there is room. A failed sync never counts.
+    pub fn is_full_disk(&self) -> bool {
+        match self {
+            Fault::Disk { cause, .. } => {
+                matches!(cause.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+            }
+            other => matches!(other, Fault::DiskFull { .. }),
+        }
+    }
+
+    /// For `or_else` on work that can be left for another time.
+    pub fn unless_full_disk(self) -> Result<(), Fault> {
+        if self.is_full_disk() { Ok(()) } else { Err(self) }
     }
 
     /// For `map_err` on decoding what was read from a file.

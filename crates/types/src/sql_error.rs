@@ -38,7 +38,11 @@ impl From<Fault> for SqlError {
     fn from(fault: Fault) -> SqlError {
         let state = match fault {
             Fault::Stopping => SqlState::ADMIN_SHUTDOWN,
-            Fault::Damaged { .. } | Fault::Inconsistent(_) => SqlState::DATA_CORRUPTED,
+            Fault::Damaged { .. } | Fault::DamagedStore(_) | Fault::Inconsistent(_) => SqlState::DATA_CORRUPTED,
+            _ if fault.is_full_disk() => {
+                return SqlError::new(SqlState::DISK_FULL, fault.to_string())
+                    .with_hint("Free some space there, or DROP or TRUNCATE a table. Then run the transaction again.");
+            }
             _ => SqlState::IO_ERROR,
         };
         SqlError::new(state, fault.to_string())

@@ -45,6 +45,10 @@ pub struct NodeArgs {
     #[arg(long, value_name = "SIZE", default_value = "1GB")]
     pub retain: ByteSize,
 
+    /// Take no more writes while less than this is free on the disk [default: 256MB, or 1/8 of a small disk]
+    #[arg(long, value_name = "SIZE")]
+    pub reserve: Option<ByteSize>,
+
     /// Listen beyond loopback, though connections are neither authenticated nor encrypted
     #[arg(long)]
     pub insecure: bool,
@@ -81,12 +85,15 @@ impl<R: Send + Sync + 'static> Node<R> {
         process::abort_on_panic();
         let (running, (ask_to_stop, asked_to_stop)) = (Arc::new(RwLock::new(None)), oneshot::channel());
         tokio::spawn(obey(StopSignals::catch()?, running.clone(), ask_to_stop));
-        let node = Node { env: Env::system(), role, insecure: args.insecure, running: running.clone(), asked_to_stop };
         folder::claim(&args.data, role)?;
+        let env = Env::system().with_reserve(&args.data, args.reserve.map(|size| size.as_u64()))?;
+        let node = Node { env, role, insecure: args.insecure, running: running.clone(), asked_to_stop };
 
         let listener = node.bind("--http", &args.http, std::net::TcpListener::bind)?;
+        let room = node.env.room.clone();
         http::serve(listener, move || {
-            let idle = || NodeStatus { role, cause: Some("starting or stopping".into()), ..NodeStatus::default() };
+            let cause = || room.check().map_or_else(|full| full.to_string(), |()| "starting or stopping".into());
+            let idle = || NodeStatus { role, cause: Some(cause()), ..NodeStatus::default() };
             let status = running.read().as_ref().map_or_else(idle, status);
             let (budget_bytes, buffered_bytes) = (budget.as_u64(), status.memory.buffered_bytes);
             NodeStatus { memory: MemoryStatus { budget_bytes, buffered_bytes, ..process::memory() }, ..status }

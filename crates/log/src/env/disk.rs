@@ -27,6 +27,15 @@ pub trait Disk: Send + Sync {
     fn list(&self, path: &Path) -> io::Result<Vec<String>>;
 
     fn sync_dir(&self, path: &Path) -> io::Result<()>;
+
+    /// Of the file system that holds `path`.
+    fn space(&self, path: &Path) -> io::Result<Space>;
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Space {
+    pub free_bytes: u64,
+    pub total_bytes: u64,
 }
 
 pub trait File: Send + Sync {
@@ -40,6 +49,7 @@ pub trait File: Send + Sync {
     fn set_size(&self, size: u64) -> io::Result<()>;
 
     /// Makes the contents and size durable. After a failure they are unknown: never try again.
+    /// So the error's kind is never one that invites waiting, such as `StorageFull`.
     fn sync(&self) -> io::Result<()>;
 
     /// Gives a range's space back, where the file system can. Its contents are then unspecified.

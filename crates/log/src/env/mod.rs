@@ -5,14 +5,16 @@
 
 mod disk;
 mod network;
+mod room;
 mod tasks;
 
 use std::sync::Arc;
 
 pub(crate) use disk::folder_of;
-pub use disk::{Disk, File};
+pub use disk::{Disk, File, Space};
 use freshet_types::Timestamp;
 pub use network::{Connection, Listener, Network, Socket};
+pub use room::Room;
 pub use tasks::{Priority, Task, Tasks};
 
 #[derive(Clone)]
@@ -22,6 +24,7 @@ pub struct Env {
     pub tasks: Arc<dyn Tasks>,
     pub clock: Arc<dyn Clock>,
     pub random: Arc<dyn Random>,
+    pub room: Room,
 }
 
 pub trait Clock: Send + Sync {

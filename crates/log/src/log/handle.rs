@@ -156,7 +156,7 @@ impl LogHandle {
             state.segments.pop_front();
             state.bytes -= oldest.bytes;
             state.spares.len() < SPARES_MAX
-        };
+        } && self.has_room_for_spare();
         let (path, spare) = (segment_path(dir, oldest.start), self.name_spare(spares_made));
         let retired = if recycle { env.disk.rename(&path, &spare) } else { env.disk.remove(&path) };
         // One at a time, or a power cut could bring back a segment without its successor.
@@ -168,10 +168,15 @@ impl LogHandle {
     /// without it the log is as safe, but slower to sync.
     pub fn maintain(&self) -> Result<(), Fault> {
         let mut spares_made = self.0.spares_made.lock();
-        if !self.0.state.lock().spares.is_empty() {
+        if !self.0.state.lock().spares.is_empty() || !self.has_room_for_spare() {
             return Ok(());
         }
-        self.add_spare(SegmentFile::create(&self.0.env, self.name_spare(&mut spares_made))?)
+        let created = SegmentFile::create(&self.0.env, self.name_spare(&mut spares_made));
+        created.and_then(|spare| self.add_spare(spare)).or_else(Fault::unless_full_disk)
+    }
+
+    fn has_room_for_spare(&self) -> bool {
+        self.0.env.room.check_fits(2 * self.0.options.segment_bytes).is_ok()
     }
 
     fn name_spare(&self, spares_made: &mut u64) -> PathBuf {
@@ -180,7 +185,10 @@ impl LogHandle {
     }
 
     fn add_spare(&self, spare: SegmentFile) -> Result<(), Fault> {
-        spares::fill(&spare, self.0.options.segment_bytes)?;
+        if let Err(fault) = spares::fill(&spare, self.0.options.segment_bytes) {
+            fault.unless_full_disk()?;
+            return self.0.env.disk.remove(&spare.path).map_err(Fault::disk(&spare.path));
+        }
         self.0.state.lock().spares.push(spare);
         Ok(())
     }

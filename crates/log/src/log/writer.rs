@@ -66,18 +66,34 @@ impl Log {
     /// On return readers can read the frames, but they are not durable. After one failure it always
     /// fails, until the log is opened again.
     pub fn append(&mut self, frames: &[Frame]) -> Result<(), Fault> {
+        if self.begin_append(frames)? {
+            let place = self.place(frames)?;
+            self.write(&place, frames)?;
+        }
+        Ok(())
+    }
+
+    /// The same, but it waits while the disk is full. Every try puts the same frames in the same
+    /// place, so it covers whatever part of them the last one left.
+    pub async fn append_when_room(&mut self, frames: &[Frame]) -> Result<(), Fault> {
+        if self.begin_append(frames)? {
+            let room = self.handle.0.env.room.clone();
+            let place = room.insist(|| self.place(frames)).await?;
+            room.insist(|| self.write(&place, frames)).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether there is anything to write. The append counts as failed until that is done.
+    fn begin_append(&mut self, frames: &[Frame]) -> Result<bool, Fault> {
         if self.failed {
             return Err(Fault::disk(&self.handle.0.dir)(io::Error::other("an earlier write failed")));
         }
-        if frames.is_empty() {
-            return Ok(());
-        }
-        self.write(frames).inspect_err(|_| self.failed = true)
+        self.failed = !frames.is_empty();
+        Ok(self.failed)
     }
 
-    fn write(&mut self, frames: &[Frame]) -> Result<(), Fault> {
-        let length: usize = frames.iter().map(|frame| FRAME_HEADER_BYTES + frame.payload.len()).sum();
-        let Place { segment, start, offset } = self.place(length as u64)?;
+    fn write(&mut self, &Place { ref segment, start, offset }: &Place, frames: &[Frame]) -> Result<(), Fault> {
         let Shared { salt, state, .. } = &*self.handle.0;
         let (synced, mut end) = {
             let state = state.lock();
@@ -86,7 +102,7 @@ impl Log {
 
         let id = SegmentId { salt: *salt, start };
         let mut bytes = if offset == 0 { SegmentHeader { id, synced }.encode() } else { Vec::new() };
-        bytes.reserve_exact(length);
+        bytes.reserve_exact(stored_bytes(frames));
         for frame in frames {
             assert!(frame.start == end && frame.end > end, "frame {}..{} cannot follow {end}", frame.start, frame.end);
             id.encode_frame(offset + bytes.len() as u64, frame, synced, &mut bytes);
@@ -97,16 +113,18 @@ impl Log {
         let mut state = state.lock();
         if offset == 0 {
             state.segments.push_back(Segment { start, bytes: 0 });
-            state.unsynced.push(segment);
+            state.unsynced.push(segment.clone());
         }
         state.segments.back_mut().expect("a log has a segment").bytes += bytes.len() as u64;
         state.bytes += bytes.len() as u64;
         state.end = end;
+        self.failed = false;
         Ok(())
     }
 
-    /// The end of the tail if `length` more bytes belong there, and else a new segment.
-    fn place(&mut self, length: u64) -> Result<Place, Fault> {
+    /// The end of the tail if the frames belong there, and else a new segment.
+    fn place(&mut self, frames: &[Frame]) -> Result<Place, Fault> {
+        let length = stored_bytes(frames) as u64;
         let Shared { env, dir, options, state, .. } = &*self.handle.0;
         let mut state = state.lock();
         let tail = *state.segments.back().expect("a log has a segment");
@@ -132,4 +150,8 @@ impl Log {
         self.provisional = false;
         Ok(Place { segment: Arc::new(segment), start, offset: 0 })
     }
+}
+
+fn stored_bytes(frames: &[Frame]) -> usize {
+    frames.iter().map(|frame| FRAME_HEADER_BYTES + frame.payload.len()).sum()
 }

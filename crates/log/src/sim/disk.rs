@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use super::dice::Dice;
 use super::files::{Contents, Folder, Node};
 use super::machine::Life;
-use crate::env::{Disk, File};
+use crate::env::{Disk, File, Space};
 
 /// What a sync that was made to fail says.
 pub const FAILED_SYNC: &str = "the disk failed to write";
@@ -106,8 +106,13 @@ impl Drive {
 
     /// How far the file may grow before the disk is full.
     fn size_max(&self, contents: &Mutex<Contents>) -> u64 {
-        let free = self.capacity_bytes.map_or(u64::MAX, |capacity| capacity.saturating_sub(self.root.used_bytes()));
-        free.saturating_add(contents.lock().cached.len() as u64)
+        self.space().free_bytes.saturating_add(contents.lock().cached.len() as u64)
+    }
+
+    fn space(&self) -> Space {
+        let free_bytes =
+            self.capacity_bytes.map_or(u64::MAX, |capacity| capacity.saturating_sub(self.root.used_bytes()));
+        Space { free_bytes, total_bytes: self.capacity_bytes.unwrap_or(u64::MAX) }
     }
 }
 
@@ -162,6 +167,10 @@ impl Disk for Life {
 
     fn sync_dir(&self, path: &Path) -> io::Result<()> {
         self.write_to_disk(|drive| drive.folder(path).map(|folder| folder.lock().sync()))
+    }
+
+    fn space(&self, _: &Path) -> io::Result<Space> {
+        Ok(self.drive()?.space())
     }
 }
 

@@ -18,7 +18,7 @@ use super::disk::Drive;
 use super::files::Node;
 use super::{Commons, DiskImage};
 use crate::Env;
-use crate::env::{Clock, Random};
+use crate::env::{Clock, Random, Room};
 
 /// What every wall clock shows when the world begins: the start of 2030.
 const FIRST_MICROS: u64 = 1_893_456_000_000_000;
@@ -71,7 +71,14 @@ impl Machine {
     /// For the present life. After a crash, call [`Machine::restart`] first.
     pub fn env(&self) -> Env {
         let life = Arc::new(Life { machine: self.clone(), number: self.0.process.lock().life });
-        Env { disk: life.clone(), network: life.clone(), tasks: life.clone(), clock: life.clone(), random: life }
+        Env {
+            disk: life.clone(),
+            network: life.clone(),
+            tasks: life.clone(),
+            clock: life.clone(),
+            random: life,
+            room: Room::default(),
+        }
     }
 
     pub fn is_up(&self) -> bool {
@@ -169,6 +176,10 @@ impl Machine {
     /// A write that would take the disk past this is cut short, and fails with `StorageFull`.
     pub fn set_disk_capacity(&self, bytes: Option<u64>) {
         self.0.drive.lock().capacity_bytes = bytes;
+    }
+
+    pub fn is_disk_limited(&self) -> bool {
+        self.0.drive.lock().capacity_bytes.is_some()
     }
 
     pub fn disk_used_bytes(&self) -> u64 {

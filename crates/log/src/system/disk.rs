@@ -6,7 +6,7 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::Arc;
 
-use crate::env::{Disk, File, folder_of};
+use crate::env::{Disk, File, Space, folder_of};
 
 pub struct FileSystem;
 
@@ -55,7 +55,15 @@ impl Disk for FileSystem {
     }
 
     fn sync_dir(&self, path: &Path) -> io::Result<()> {
-        fs::File::open(path)?.sync_all()
+        fs::File::open(path)?.sync_all().map_err(io::Error::other)
+    }
+
+    fn space(&self, path: &Path) -> io::Result<Space> {
+        let stats = rustix::fs::statvfs(path)?;
+        let bytes = |blocks: u64| blocks.saturating_mul(stats.f_frsize);
+        // Some file systems keep no count, and call themselves empty.
+        let free_bytes = if stats.f_blocks == 0 { u64::MAX } else { bytes(stats.f_bavail) };
+        Ok(Space { free_bytes, total_bytes: bytes(stats.f_blocks) })
     }
 }
 
@@ -79,7 +87,7 @@ impl File for OpenFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.0.sync_data()
+        self.0.sync_data().map_err(io::Error::other)
     }
 
     #[cfg(target_os = "linux")]

@@ -11,7 +11,7 @@ use freshet_types::Timestamp;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::Env;
-use crate::env::{Clock, Random};
+use crate::env::{Clock, Random, Room};
 
 impl Env {
     /// Call this from a thread of normal priority: tasks start at its priority.
@@ -23,6 +23,7 @@ impl Env {
             tasks: Arc::new(threads::Threads::new()),
             clock: Arc::new(WallClock),
             random: Arc::new(Entropy),
+            room: Room::default(),
         }
     }
 }

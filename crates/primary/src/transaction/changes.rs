@@ -98,6 +98,7 @@ impl Changes {
         if !self.over_budget && self.room_bytes() > 0 {
             return Ok(());
         }
+        self.node.env.room.check()?;
         if let Some(stream) = &mut self.stream {
             stream.drain_to(BATCHES_IN_FLIGHT_MAX - 1).await?;
         }

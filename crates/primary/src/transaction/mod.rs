@@ -128,6 +128,10 @@ impl Transaction for OpenTransaction {
 #[async_trait]
 impl Writer for OpenTransaction {
     async fn lock_table(&mut self, name: &str, lock: TableLock) -> SqlResult<Option<Arc<Table>>> {
+        // DDL is let through a full disk, since it may be what makes room.
+        if lock == TableLock::Shared {
+            self.changes.node.env.room.check()?;
+        }
         self.fix_snapshot().await?;
         if !self.tables.holds(name, lock) {
             let node = &self.changes.node;
@@ -145,7 +149,7 @@ impl Writer for OpenTransaction {
         check_size(&key, &row)?;
         let op = match (self.definition(name)?, &table) {
             (None, None) => return Ok(()),
-            (None, Some(_)) => Op::Insert,
+            (None, Some(_)) => self.changes.node.env.room.check().map(|()| Op::Insert)?,
             (Some(_), Some(_)) => Op::Update,
             (Some(_), None) => Op::Delete,
         };

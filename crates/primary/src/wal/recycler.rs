@@ -10,14 +10,14 @@ use crate::node::Running;
 const PERIOD: Duration = Duration::from_millis(100);
 
 pub async fn recycle(node: Running) -> Result<(), Fault> {
-    let retain_bytes = node.options.retain_bytes;
     loop {
+        let retain_bytes = node.env.room.retention(node.options.retain_bytes, node.log.bytes());
         node.log.maintain()?;
         let replay_from = node.store.flushed().replay_from;
         node.log.trim(retain_bytes, replay_from)?;
         let held_by_recovery = node.applied.get() - replay_from > retain_bytes / 2;
         if node.log.bytes() > retain_bytes && held_by_recovery {
-            node.store.flush()?;
+            node.store.flush().or_else(Fault::unless_full_disk)?;
         }
         tokio::time::sleep(PERIOD).await;
     }

@@ -37,7 +37,7 @@ pub async fn write_groups(node: Running, mut log: Log, synced: mpsc::Sender<Vec<
         if group.is_empty() {
             continue;
         }
-        log.append(&frames(&group))?;
+        log.append_when_room(&frames(&group)).await?;
         let durable = node.log.sync()?;
         node.durable_feed.send_replace(durable);
         node.durable.advance_with(durable, &wakers);

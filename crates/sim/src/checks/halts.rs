@@ -1,8 +1,8 @@
-//! A node may halt when its disk fails a sync or is full. Nothing else may stop it, make it panic or
-//! make it fail a query: not a lost peer, not a crash, and not damage to what it can fetch again.
+//! A node may halt when its disk fails a sync. Nothing else may stop it, make it panic or make it fail
+//! a query: not a lost peer, not a crash, not a full disk, and not damage to what it can fetch again.
+//! Only a write may be refused, and only while the primary's disk is full.
 
 use std::any::Any;
-use std::io::ErrorKind;
 
 use freshet_log::sim::{FAILED_SYNC, Machine};
 use freshet_types::SqlError;
@@ -16,7 +16,6 @@ pub fn check(scene: &Scene, machine: &Machine) -> Verdict {
     match machine.halted() {
         None => {}
         Some(why) if why.contains(FAILED_SYNC) => scene.count(Event::HaltOnFailedSync),
-        Some(why) if why.contains(&ErrorKind::StorageFull.to_string()) => scene.count(Event::HaltOnFullDisk),
         Some(why) => return Err(violation!("{} halted: {why}", machine.host())),
     }
     Ok(())

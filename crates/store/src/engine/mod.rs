@@ -6,9 +6,11 @@
 //! - a crash keeps or loses each batch whole, and if it keeps one, it keeps all that had returned
 //!   before that one began;
 //! - a compaction shows its filter *some* of the entries in key order. It may leave out any of a
-//!   row's versions, and may show one that a later write has deleted.
+//!   row's versions, and may show one that a later write has deleted;
+//! - a full disk fails a flush or a checkpoint, and never a write.
 
 mod batch;
+mod health;
 mod rocks;
 mod simulated;
 #[cfg(test)]
@@ -22,6 +24,7 @@ use std::time::Duration;
 pub use batch::Batch;
 use freshet_log::Env;
 use freshet_types::Fault;
+use tokio::sync::watch;
 
 use crate::layout::Span;
 use crate::waterline::Waterline;
@@ -47,11 +50,13 @@ pub struct Setup<'a> {
     pub filters: Filters,
     /// Told of each flush, once its memtables are full and before their file can be seen.
     pub waterline: Arc<Waterline>,
+    /// Told of the first damage that is found once the engine is open.
+    pub damage: watch::Sender<Option<String>>,
 }
 
 pub fn open(env: &Env, setup: Setup) -> Result<Box<dyn Engine>, Fault> {
     Ok(match setup.kind {
-        EngineKind::Rocks => Box::new(rocks::Rocks::open(setup)?),
+        EngineKind::Rocks => Box::new(rocks::Rocks::open(env, setup)?),
         EngineKind::Simulated => Box::new(simulated::Simulated::open(env, setup)?),
     })
 }
@@ -85,8 +90,11 @@ pub trait Engine: Send + Sync {
     /// Filters and rewrites the span. It may stop short without saying so.
     fn compact(&self, span: &Span) -> Result<(), Fault>;
 
-    /// Makes [`Engine::compact`] return promptly, now and from now on.
-    fn stop_compacting(&self);
+    /// Makes flushes and compactions return promptly, now and from now on. Cursors still work.
+    fn stop(&self);
+
+    /// Reads every file, to check its checksums.
+    fn scrub(&self) -> Result<(), Fault>;
 
     /// Flushes, makes a flat folder that can be opened, and returns a cursor over that copy.
     fn checkpoint(&self, into: &Path, access: Access) -> Result<Box<dyn Cursor>, Fault>;

@@ -3,54 +3,97 @@
 use std::ffi::CStr;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
+use freshet_log::Env;
+use freshet_log::env::Disk;
 use freshet_types::Fault;
 use rust_rocksdb::checkpoint::Checkpoint;
 use rust_rocksdb::compaction_filter::{CompactionFilter, Decision};
 use rust_rocksdb::compaction_filter_factory::{CompactionFilterContext, CompactionFilterFactory};
-use rust_rocksdb::event_listener::{EventListener, FlushJobInfo};
 use rust_rocksdb::{
     BottommostLevelCompaction, CompactOptions, DB, DBRawIterator, FlushOptions, Range, ReadOptions, ReadTier,
     SizeApproximationOptions, WriteBatch, WriteOptions,
 };
 
+use super::health::{Events, Health, is_full};
 use super::tuning::{BULK_LIMITS, Budget, give_way};
 use super::{Access, Batch, Cursor, Engine, Entry, Filter, Filters, Setup, Usage};
 use crate::layout::Span;
-use crate::waterline::Waterline;
 
 /// The most that RocksDB adds to each key and value in a batch.
 const WRITE_OVERHEAD_BYTES: usize = 12;
 const SWEEP_PAUSE: Duration = Duration::from_secs(10);
+const FLUSH_POLL: Duration = Duration::from_millis(1);
+const RESUME_POLL: Duration = Duration::from_millis(100);
 
 pub struct Rocks {
     db: Arc<DB>,
     budget: Budget,
     unlogged: WriteOptions,
+    disk: Arc<dyn Disk>,
+    health: Arc<Health>,
+    is_stopped: AtomicBool,
 }
 
-fn failed(error: rust_rocksdb::Error) -> Fault {
-    Fault::Store(error.into_string())
+#[allow(clippy::disallowed_methods, reason = "RocksDB is never simulated, and its callers expect to block")]
+fn pause(time: Duration) {
+    std::thread::sleep(time);
 }
 
 impl Rocks {
-    pub fn open(setup: Setup) -> Result<Rocks, Fault> {
+    pub fn open(env: &Env, setup: Setup) -> Result<Rocks, Fault> {
+        let health = Arc::new(Health::new(setup.dir, setup.damage));
         let budget = Budget::new(setup.memory_bytes);
         let mut options = budget.writing();
         options.create_if_missing(setup.create);
         options.set_compaction_filter_factory(Factory(setup.filters));
-        options.add_event_listener(Flushes(setup.waterline));
+        options.add_event_listener(Events { health: health.clone(), waterline: setup.waterline });
         let mut unlogged = WriteOptions::default();
         unlogged.disable_wal(true);
         unlogged.set_memtable_insert_hint_per_batch(true);
-        let rocks = Rocks { db: Arc::new(DB::open(&options, setup.dir).map_err(failed)?), budget, unlogged };
+        let db = Arc::new(DB::open(&options, setup.dir).map_err(|error| health.fault_at_open(error))?);
+        let rocks = Rocks { db, budget, unlogged, disk: env.disk.clone(), health, is_stopped: AtomicBool::new(false) };
 
         // Until its first unlogged write has returned, RocksDB takes the memtable to be durable.
         let mut first = Batch::default();
         first.delete(&[]);
         rocks.write(first)?;
         Ok(rocks)
+    }
+
+    /// If the disk had no room even for its manifest, RocksDB turns writes away, whole, until it has
+    /// resumed by itself.
+    fn write_batch(&self, writes: &WriteBatch) -> Result<(), Fault> {
+        loop {
+            match self.db.write_opt(writes, &self.unlogged) {
+                Err(error) if is_full(&error) => self.check_running().map(|()| pause(RESUME_POLL))?,
+                outcome => return outcome.map_err(self.failed()),
+            }
+        }
+    }
+
+    fn check_running(&self) -> Result<(), Fault> {
+        if self.is_stopped.load(SeqCst) { Err(Fault::Stopping) } else { Ok(()) }
+    }
+
+    /// Each flush closes a memtable, and writers wait once too many are closed. So after one has found
+    /// the disk full, the next is tried only when it will fit.
+    fn check_room_to_flush(&self) -> Result<(), Fault> {
+        let Health { dir, is_starved, .. } = &*self.health;
+        if is_starved.load(SeqCst) {
+            let free_bytes = self.disk.space(dir).map_err(Fault::disk(dir))?.free_bytes;
+            if free_bytes < self.property("rocksdb.cur-size-all-mem-tables") {
+                return Err(self.health.full());
+            }
+            is_starved.store(false, SeqCst);
+        }
+        Ok(())
+    }
+
+    fn failed(&self) -> impl Fn(rust_rocksdb::Error) -> Fault {
+        |error| self.health.fault(error)
     }
 
     fn property(&self, name: &str) -> u64 {
@@ -67,32 +110,49 @@ impl Engine for Rocks {
                 None => writes.delete(key),
             }
         }
-        self.db.write_opt(&writes, &self.unlogged).map_err(failed)
+        self.write_batch(&writes)
     }
 
     fn delete_span(&self, span: &Span) -> Result<(), Fault> {
         let mut writes = WriteBatch::default();
         writes.delete_range(&span.start, &span.end);
-        self.db.write_opt(&writes, &self.unlogged).map_err(failed)
+        self.write_batch(&writes)
     }
 
     fn cursor(&self, access: Access) -> Box<dyn Cursor> {
-        cursor(self.db.clone(), access)
+        cursor((self.db.clone(), self.health.clone()), access)
     }
 
     fn get_flushed(&self, key: &[u8]) -> Result<Option<Vec<u8>>, Fault> {
         let mut options = ReadOptions::default();
         options.set_read_tier(ReadTier::Persisted);
-        self.db.get_opt(key, &options).map_err(failed)
+        self.db.get_opt(key, &options).map_err(self.failed())
     }
 
+    /// RocksDB's own wait would not end when a flush is forgiven.
     fn flush(&self) -> Result<(), Fault> {
-        let mut options = FlushOptions::default();
+        self.check_room_to_flush()?;
+        let (sequence, mut options) = (self.db.latest_sequence_number(), FlushOptions::default());
         options.set_allow_write_stall(true);
-        self.db.flush_opt(&options).map_err(failed)
+        options.set_wait(false);
+        self.db.flush_opt(&options).map_err(self.failed())?;
+        let Health { flushed_sequence, is_starved, .. } = &*self.health;
+        while flushed_sequence.load(SeqCst) < sequence && self.property("rocksdb.num-immutable-mem-table") > 0 {
+            self.check_running()?;
+            if is_starved.load(SeqCst) {
+                return Err(self.health.full());
+            }
+            // An empty write fails if the flush has, for any other reason.
+            self.db.write_opt(&WriteBatch::default(), &self.unlogged).map_err(self.failed())?;
+            pause(FLUSH_POLL);
+        }
+        Ok(())
     }
 
     fn compact(&self, span: &Span) -> Result<(), Fault> {
+        if let Err(fault) = self.check_room_to_flush() {
+            return fault.unless_full_disk();
+        }
         let mut options = CompactOptions::default();
         options.set_exclusive_manual_compaction(false);
         options.set_bottommost_level_compaction(BottommostLevelCompaction::ForceOptimized);
@@ -100,17 +160,26 @@ impl Engine for Rocks {
         Ok(())
     }
 
-    fn stop_compacting(&self) {
+    fn stop(&self) {
+        self.is_stopped.store(true, SeqCst);
+        self.db.cancel_all_background_work(false);
         self.db.disable_manual_compaction();
+    }
+
+    fn scrub(&self) -> Result<(), Fault> {
+        let mut options = ReadOptions::default();
+        options.fill_cache(false);
+        self.db.verify_checksum_opt(&options).map_err(self.failed())
     }
 
     fn checkpoint(&self, into: &Path, access: Access) -> Result<Box<dyn Cursor>, Fault> {
         self.flush()?;
-        Checkpoint::new(&*self.db).and_then(|checkpoint| checkpoint.create_checkpoint(into)).map_err(failed)?;
+        Checkpoint::new(&*self.db).and_then(|checkpoint| checkpoint.create_checkpoint(into)).map_err(self.failed())?;
         let mut options = self.budget.reading();
         options.set_max_open_files(32);
         options.set_skip_stats_update_on_db_open(true);
-        Ok(cursor(Arc::new(DB::open_for_read_only(&options, into, false).map_err(failed)?), access))
+        let copy = DB::open_for_read_only(&options, into, false).map_err(self.failed())?;
+        Ok(cursor((Arc::new(copy), self.health.clone()), access))
     }
 
     fn span_bytes(&self, span: &Span) -> u64 {
@@ -141,15 +210,17 @@ impl Engine for Rocks {
     }
 }
 
+type Owner = (Arc<DB>, Arc<Health>);
+
 self_cell::self_cell!(
     struct RocksCursor {
-        owner: Arc<DB>,
+        owner: Owner,
         #[covariant]
         dependent: DBRawIterator,
     }
 );
 
-fn cursor(db: Arc<DB>, access: Access) -> Box<dyn Cursor> {
+fn cursor(owner: Owner, access: Access) -> Box<dyn Cursor> {
     let mut options = ReadOptions::default();
     match access {
         Access::Row => options.set_prefix_same_as_start(true),
@@ -163,7 +234,7 @@ fn cursor(db: Arc<DB>, access: Access) -> Box<dyn Cursor> {
             options.fill_cache(matches!(access, Access::Until(_)));
         }
     }
-    Box::new(RocksCursor::new(db, |db| db.raw_iterator_opt(options)))
+    Box::new(RocksCursor::new(owner, |(db, _)| db.raw_iterator_opt(options)))
 }
 
 impl Cursor for RocksCursor {
@@ -182,17 +253,9 @@ impl Cursor for RocksCursor {
     fn entry(&self) -> Result<Option<Entry<'_>>, Fault> {
         let iterator = self.borrow_dependent();
         match iterator.item() {
-            None => iterator.status().map(|()| None).map_err(failed),
+            None => iterator.status().map(|()| None).map_err(|error| self.borrow_owner().1.fault(error)),
             entry => Ok(entry),
         }
-    }
-}
-
-struct Flushes(Arc<Waterline>);
-
-impl EventListener for Flushes {
-    fn on_flush_begin(&self, _: &FlushJobInfo) {
-        self.0.before_flush();
     }
 }
 

@@ -149,8 +149,9 @@ impl Simulated {
         }
         let above = &tree.runs[inputs.end..];
         dropped.retain(|key| !tree.memtable.contains_key(key) && above.iter().all(|(_, run)| !run.contains_key(key)));
+        self.install(tree, inputs, merged)?;
         dropped.iter().for_each(|key| show(&mut tree.live, key, &None));
-        self.install(tree, inputs, merged)
+        Ok(())
     }
 }
 
@@ -168,6 +169,7 @@ impl Engine for Simulated {
             1 if tree.runs.len() > 1 => self.merge_any_two(&mut tree),
             _ => Ok(()),
         }
+        .or_else(Fault::unless_full_disk)
     }
 
     fn delete_span(&self, span: &Span) -> Result<(), Fault> {
@@ -193,12 +195,19 @@ impl Engine for Simulated {
 
     fn compact(&self, span: &Span) -> Result<(), Fault> {
         let mut tree = self.tree.lock();
-        self.flush_tree(&mut tree)?;
-        let all = 0..tree.runs.len();
-        self.merge(&mut tree, all, Some(span))
+        let compacted = self.flush_tree(&mut tree).and_then(|()| {
+            let all = 0..tree.runs.len();
+            self.merge(&mut tree, all, Some(span))
+        });
+        compacted.or_else(Fault::unless_full_disk)
     }
 
-    fn stop_compacting(&self) {}
+    fn stop(&self) {}
+
+    /// Files are read only by `open`, which checks them.
+    fn scrub(&self) -> Result<(), Fault> {
+        Ok(())
+    }
 
     fn checkpoint(&self, into: &Path, access: Access) -> Result<Box<dyn Cursor>, Fault> {
         let mut tree = self.tree.lock();

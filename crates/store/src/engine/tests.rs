@@ -24,7 +24,15 @@ impl Rig {
         let filters: Filters = Arc::new(|| Box::new(|_, value| value != b"garbage"));
         open(
             &self.env,
-            Setup { kind: self.kind, dir: &dir, create, memory_bytes: 8 << 20, filters, waterline: Arc::default() },
+            Setup {
+                kind: self.kind,
+                dir: &dir,
+                create,
+                memory_bytes: 8 << 20,
+                filters,
+                waterline: Arc::default(),
+                damage: Default::default(),
+            },
         )
         .unwrap()
     }

@@ -21,6 +21,8 @@ pub const SILENCE_MAX: Duration = Duration::from_secs(10);
 pub const STALE_AFTER: Duration = Duration::from_millis(1500);
 /// The pause between attempts to reach a peer.
 pub const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// The pause before a follower that found its disk full opens its stream again.
+pub const FULL_DISK_PAUSE: Duration = Duration::from_secs(1);
 
 /// Why an exchange with a peer ended.
 #[derive(Debug, thiserror::Error)]

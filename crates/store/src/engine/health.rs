@@ -1,0 +1,93 @@
+//! What RocksDB's errors mean to a node, whether a call returns them or a background job meets them.
+//!
+//! Damage is announced, so that the store's owner hears of it whoever found it.
+//!
+//! A flush that finds the disk full is forgiven. RocksDB would refuse every write until there is room,
+//! and a primary could then not show commits that it has acknowledged. The memtable stays, and the
+//! store's next flush takes it along.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+
+use freshet_types::Fault;
+use rust_rocksdb::event_listener::{DBBackgroundErrorReason, EventListener, FlushJobInfo, MutableStatus};
+use rust_rocksdb::{Error, ErrorKind};
+use tokio::sync::watch;
+
+use crate::waterline::Waterline;
+
+pub struct Health {
+    pub dir: PathBuf,
+    damage: watch::Sender<Option<String>>,
+    /// The last flush found the disk full.
+    pub is_starved: AtomicBool,
+    /// RocksDB's number for the last write that is in a file.
+    pub flushed_sequence: AtomicU64,
+}
+
+impl Health {
+    pub fn new(dir: &Path, damage: watch::Sender<Option<String>>) -> Health {
+        Health { dir: dir.to_owned(), damage, is_starved: AtomicBool::new(false), flushed_sequence: AtomicU64::new(0) }
+    }
+
+    pub fn fault(&self, error: Error) -> Fault {
+        match error.kind() {
+            _ if is_full(&error) => self.full(),
+            ErrorKind::Corruption => self.damaged(error),
+            ErrorKind::ShutdownInProgress => Fault::Stopping,
+            _ => Fault::Store(error.into_string()),
+        }
+    }
+
+    /// The files that name the others have fields with no checksum, so damage takes many forms here.
+    pub fn fault_at_open(&self, error: Error) -> Fault {
+        match error.kind() {
+            ErrorKind::IOError if !error.as_ref().contains("No such file") => self.fault(error),
+            _ => self.damaged(error),
+        }
+    }
+
+    pub fn full(&self) -> Fault {
+        Fault::disk(&self.dir)(io::ErrorKind::StorageFull.into())
+    }
+
+    fn damaged(&self, error: Error) -> Fault {
+        let what = format!("{}: {error}", self.dir.display());
+        self.damage.send_if_modified(|first| first.is_none() && first.replace(what.clone()).is_none());
+        Fault::DamagedStore(what)
+    }
+}
+
+pub fn is_full(error: &Error) -> bool {
+    error.as_ref().starts_with("IO error: No space left")
+}
+
+pub struct Events {
+    pub health: Arc<Health>,
+    pub waterline: Arc<Waterline>,
+}
+
+impl EventListener for Events {
+    fn on_flush_begin(&self, _: &FlushJobInfo) {
+        self.waterline.before_flush();
+    }
+
+    fn on_flush_completed(&self, flush: &FlushJobInfo) {
+        self.health.flushed_sequence.fetch_max(flush.largest_seqno(), SeqCst);
+        self.health.is_starved.store(false, SeqCst);
+    }
+
+    fn on_background_error(&self, reason: DBBackgroundErrorReason, status: MutableStatus) {
+        let is_flush = matches!(reason, DBBackgroundErrorReason::KFlush | DBBackgroundErrorReason::KFlushNoWAL);
+        match status.result() {
+            Err(error) if is_flush && is_full(error) => {
+                self.health.is_starved.store(true, SeqCst);
+                status.reset();
+            }
+            Err(error) => drop(self.health.fault(error.clone())),
+            Ok(()) => {}
+        }
+    }
+}
