@@ -56,7 +56,7 @@ fn free_applied(node: &Node, records: &[Located]) -> Result<(), Fault> {
                 }
             }
             Record::Cut { xid, .. } => node.large.note_cut(*xid, located.end()),
-            Record::StreamCommit { xid, .. } | Record::StreamAbort { xid } => node.large.note_end(*xid),
+            Record::StreamCommit { xid, .. } | Record::StreamAbort { xid } => node.large.note_end(*xid, located.end()),
             _ => {}
         }
     }

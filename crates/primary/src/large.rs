@@ -3,11 +3,13 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use freshet_types::status::TransactionStatus;
-use freshet_types::{Lsn, Xid};
+use freshet_types::{Lsn, TableId, Xid};
 use parking_lot::{Mutex, RwLock};
 
+use crate::footprints::Extents;
 use crate::locks::Locker;
 use crate::watermark::Watermark;
 
@@ -18,6 +20,7 @@ pub struct Large {
     pub freed: Watermark,
     /// Where `freed` is bound to get without its session's doing any more.
     freeing: Mutex<Lsn>,
+    pub extents: Mutex<Extents>,
     pub status: Mutex<TransactionStatus>,
 }
 
@@ -39,31 +42,48 @@ impl Large {
 }
 
 #[derive(Default)]
-pub struct LargeTransactions(RwLock<BTreeMap<Xid, Arc<Large>>>);
+pub struct LargeTransactions {
+    open: RwLock<BTreeMap<Xid, Arc<Large>>>,
+    /// The end of the last one to end, which stands for the extents of all that have.
+    last_end: AtomicU64,
+}
 
 impl LargeTransactions {
     pub fn insert(&self, xid: Xid, locker: Arc<Locker>) -> Arc<Large> {
         let status = Mutex::new(TransactionStatus { xid, received_bytes: 0, staged_bytes: 0, cut_bytes: 0 });
         let (freed, freeing) = (Watermark::new(Lsn::ZERO), Mutex::new(Lsn::ZERO));
-        let large = Arc::new(Large { xid, locker, freed, freeing, status });
-        self.0.write().insert(xid, large.clone());
+        let large = Arc::new(Large { xid, locker, freed, freeing, extents: Mutex::default(), status });
+        self.open.write().insert(xid, large.clone());
         large
     }
 
     pub fn get(&self, xid: Xid) -> Option<Arc<Large>> {
-        self.0.read().get(&xid).cloned()
+        self.open.read().get(&xid).cloned()
     }
 
     pub fn note_cut(&self, xid: Xid, end: Lsn) {
         self.get(xid).expect("a cut comes before its transaction's end").freed.advance(end);
     }
 
-    pub fn note_end(&self, xid: Xid) {
-        let large = self.0.write().remove(&xid);
+    /// Whether the store may have a large transaction's version between two keys that a locker would
+    /// have to heed, though its view at `seen` showed it the rows as they are.
+    pub fn may_have_touched(&self, table: TableId, keys: [&[u8]; 2], seen: Lsn, own: Option<Xid>) -> bool {
+        let overlaps = |large: &Arc<Large>| {
+            let extents = large.extents.lock();
+            let extent = if Some(large.xid) == own { &extents.added_or_removed } else { &extents.changed };
+            extent.overlaps(table, keys)
+        };
+        let is_open_there = self.open.read().values().any(overlaps);
+        is_open_there || self.last_end.load(Ordering::SeqCst) > seen.0
+    }
+
+    pub fn note_end(&self, xid: Xid, end: Lsn) {
+        self.last_end.store(end.0, Ordering::SeqCst);
+        let large = self.open.write().remove(&xid);
         large.expect("a transaction ends once").freed.close();
     }
 
     pub fn status(&self) -> Vec<TransactionStatus> {
-        self.0.read().values().map(|large| *large.status.lock()).collect()
+        self.open.read().values().map(|large| *large.status.lock()).collect()
     }
 }

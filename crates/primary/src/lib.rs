@@ -16,6 +16,7 @@ mod applier;
 mod budget;
 mod catalog;
 mod crew;
+mod footprints;
 mod large;
 mod locks;
 mod node;

@@ -13,6 +13,7 @@ use tokio_util::sync::CancellationToken;
 use crate::PrimaryOptions;
 use crate::budget::Budget;
 use crate::catalog::Catalog;
+use crate::footprints::Stamps;
 use crate::large::LargeTransactions;
 use crate::locks::deadlock::WaitsFor;
 use crate::locks::rows::Overlay;
@@ -39,6 +40,7 @@ pub struct Node {
     pub applied: Arc<Watermark>,
 
     pub overlay: Overlay,
+    pub stamps: Stamps,
     pub table_locks: TableLocks,
     pub waits_for: WaitsFor,
     pub moves: Moves,
@@ -78,6 +80,7 @@ impl Node {
             durable_feed: watch::Sender::new(end),
             overlay: Overlay::new(applied.clone()),
             applied,
+            stamps: Stamps::default(),
             table_locks: TableLocks::new(),
             waits_for: WaitsFor::default(),
             moves: Moves::default(),

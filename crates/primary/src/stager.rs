@@ -99,6 +99,10 @@ impl Stager<'_> {
         node.applied.reached(progress.through).await?;
         let (store, xid, to_stage) = (node.store.clone(), large.xid, batch.clone());
         self.crew.run(move || store.stage(xid, start, to_stage.read().bytes())).await?;
+        {
+            let mut extents = large.extents.lock();
+            batch.read().changes().for_each(|change| extents.add(&change));
+        }
         for change in batch.read().changes() {
             node.overlay.release(&RowId::of(&change), large.locker.id);
         }

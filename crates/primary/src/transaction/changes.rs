@@ -178,7 +178,9 @@ impl Changes {
             for (offset, change) in in_order.iter().rev() {
                 let (position, row) = (place.start + offset.0, changes.slice_ref(change.row));
                 let version = Committed { at: place.end, position, op: change.op, row };
-                node.overlay.commit(&RowId::of(change), self.locker.id, version);
+                let id = RowId::of(change);
+                node.stamps.note(&id, place.end);
+                node.overlay.commit(&id, self.locker.id, version);
             }
             Ok::<_, Fault>(place.end)
         })?;

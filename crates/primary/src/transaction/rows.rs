@@ -74,8 +74,13 @@ impl OpenTransaction {
         let (mut locked, mut window, mut granted) = (Vec::with_capacity(candidates.len()), WINDOW_ROWS_MAX, None);
         while !candidates.is_empty() {
             let keys = candidates.iter().take(window).map(|candidate| &candidate.key[..]);
+            // Only the first candidate can have been followed beyond the view.
+            let seen = match candidates[0] {
+                Candidate { seen: Seen::AsOf(seen), row: Some(_), .. } => Some(seen),
+                _ => None,
+            };
             let (mut obstacle, mut astray) = (None, None);
-            for mut sight in surveyor.survey(self.changes.xid(), keys, granted.take())? {
+            for mut sight in surveyor.survey(self.changes.xid(), keys, seen, granted.take())? {
                 let verdict = self.judge(&mut candidates[0], &mut sight, qualifies)?;
                 match (&verdict, sight.hold) {
                     (Verdict::Lock(_) | Verdict::LockAndSkip, Hold::Taken(ticket)) => self.changes.keep(ticket),
@@ -106,6 +111,9 @@ impl OpenTransaction {
     }
 
     fn judge(&mut self, candidate: &mut Candidate, sight: &mut Sight, qualifies: Qualifies) -> SqlResult<Verdict> {
+        if let Some(row) = candidate.row.take_if(|_| sight.is_as_seen) {
+            return Ok(Verdict::Lock(row));
+        }
         if let Some((op, row)) = sight.own.take() {
             // A write that the statement has not seen is the statement's own, and once is enough.
             let wanted = op != Op::Delete
@@ -167,7 +175,7 @@ impl OpenTransaction {
         while next < rows.len() {
             let keys = self.window(&rows[next..], window).iter().map(|row| &row.key[..]);
             let mut obstacle = None;
-            for sight in surveyor.survey(self.changes.xid(), keys, granted.take())? {
+            for sight in surveyor.survey(self.changes.xid(), keys, None, granted.take())? {
                 let own = self.own_op(&sight);
                 let exists = own.or_else(|| self.committed_op(&sight)).is_some_and(|op| op != Op::Delete);
                 match sight.hold {
@@ -234,7 +242,7 @@ impl OpenTransaction {
     fn update_again(&mut self, table: TableId, rows: &[&KeyedRow]) -> SqlResult<()> {
         let node = self.changes.node.clone();
         let surveyor = Surveyor { node: &node, locker: self.changes.locker.clone(), table };
-        let sights = surveyor.survey(self.changes.xid(), rows.iter().map(|row| &row.key[..]), None)?;
+        let sights = surveyor.survey(self.changes.xid(), rows.iter().map(|row| &row.key[..]), None, None)?;
         for (sight, row) in sights.iter().zip(rows) {
             assert!(matches!(sight.hold, Hold::Mine), "a row is locked before it is updated");
             let op = if matches!(sight.own, Some((Op::Insert, _))) { Op::Insert } else { Op::Update };

@@ -2,7 +2,9 @@
 //!
 //! A write moves from the write set to the store, a lock from the overlay to the store, and a commit
 //! from the overlay to the store; each is in its new place before it leaves the old. So a survey reads
-//! the write set, then the overlay, and only then opens its one cursor on the store.
+//! the write set, then the overlay, and only then opens its one cursor on the store. It spares
+//! itself that last step for rows that the statement has read already, and that lie in no
+//! [footprint](crate::footprints).
 
 use std::sync::Arc;
 
@@ -21,6 +23,8 @@ pub struct Sight<'a> {
     /// The surveyor's own last write. If there is one, `committed` is not looked for.
     pub own: Option<(Op, Vec<u8>)>,
     pub committed: Option<Committed>,
+    /// The row was free, and is as the statement's view showed it. If so, nothing more is looked for.
+    pub is_as_seen: bool,
 }
 
 pub enum Hold<'a> {
@@ -52,7 +56,7 @@ impl Blocker {
     /// holder's write set since the survey, so the store is read again after that.
     pub fn has_written(&self, node: &Node, row: &RowId) -> Result<bool, Fault> {
         let unstaged = self.locker().and_then(|locker| locker.writes.lock().last_op(row));
-        let op = match (unstaged, self) {
+        let op = match (unstaged.filter(|&op| op != Op::Lock), self) {
             (None, Blocker::Version { op, .. }) if *op != Op::Lock => Some(*op),
             (None, _) => node.store.newest(row.table).find(&row.key)?.open.map(|(_, staged)| staged.op),
             _ => unstaged,
@@ -93,16 +97,18 @@ pub struct Surveyor<'a> {
 }
 
 impl<'a> Surveyor<'a> {
-    /// One sight for each key. `granted` is for the first key. The caller must drop or keep every
-    /// ticket before it waits for anything: until then it may be in the way of the row's true holder.
+    /// One sight for each key. `seen` is the view that showed them all, if one did, and `granted` is for
+    /// the first key. The caller must drop or keep every ticket before it waits for anything: until then
+    /// it may be in the way of the row's true holder.
     pub fn survey<'k>(
         &self,
         xid: Option<Xid>,
         keys: impl Iterator<Item = &'k [u8]>,
+        seen: Option<Lsn>,
         mut granted: Option<Ticket<'a>>,
     ) -> Result<Vec<Sight<'a>>, Fault> {
-        let sight = |key| Sight { id: RowId::new(self.table, key), hold: Hold::Mine, own: None, committed: None };
-        let mut sights: Vec<_> = keys.map(sight).collect();
+        let sight = |id| Sight { id, hold: Hold::Mine, own: None, committed: None, is_as_seen: false };
+        let mut sights: Vec<_> = keys.map(|key| sight(RowId::new(self.table, key))).collect();
         self.read_write_set(&mut sights);
 
         for sight in &mut sights {
@@ -114,10 +120,16 @@ impl<'a> Surveyor<'a> {
             }
         }
 
+        if let Some(seen) = seen {
+            self.read_footprints(&mut sights, seen, xid);
+        }
+
         // Nothing is staged over a commit before that is applied, so the overlay's word is final.
         let applied = self.node.applied.get();
         let mut cursor = None;
-        for sight in sights.iter_mut().filter(|sight| sight.own.is_none() && sight.committed.is_none()) {
+        for sight in
+            sights.iter_mut().filter(|sight| sight.own.is_none() && sight.committed.is_none() && !sight.is_as_seen)
+        {
             let head = cursor.get_or_insert_with(|| self.node.store.newest(self.table)).find(&sight.id.key)?;
             self.read_head(sight, head, xid, applied);
         }
@@ -151,6 +163,17 @@ impl<'a> Surveyor<'a> {
             Attempt::Held(holder) if holder.id == self.locker.id => granted.map_or(Hold::Mine, Hold::Taken),
             Attempt::Held(holder) => Hold::Blocked(Blocker::Entry(holder)),
         };
+    }
+
+    fn read_footprints(&self, sights: &mut [Sight], seen: Lsn, xid: Option<Xid>) {
+        let keys = || sights.iter().map(|sight| &sight.id.key[..]);
+        let (Some(first), Some(last)) = (keys().min(), keys().max()) else { return };
+        if self.node.large.may_have_touched(self.table, [first, last], seen, xid) {
+            return;
+        }
+        for sight in sights {
+            sight.is_as_seen = matches!(sight.hold, Hold::Taken(_)) && !self.node.stamps.may_be_after(&sight.id, seen);
+        }
     }
 
     /// A version in the store overrules the overlay, whose entry was then only another surveyor's.
