@@ -10,6 +10,7 @@ use freshet_types::{Lsn, SqlError, SqlResult, SqlState, Timestamp, Type, Value};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use crate::plan::Helpers;
 use crate::report::Reports;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -35,6 +36,7 @@ pub struct Context {
     pub database: Arc<dyn Database>,
     pub interrupt: Interrupt,
     pub reports: Arc<Reports>,
+    pub helpers: Arc<Helpers>,
     pub read_only: bool,
     /// The session's last commit, which its views must show even before it is acknowledged.
     pub after: Lsn,

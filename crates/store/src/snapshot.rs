@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use freshet_types::database::{Scan, View};
+use freshet_types::database::{Finder, Scan, View};
 use freshet_types::{Fault, KeyRange, Lsn, Op, SqlResult, Table, TableId, Xid};
 
 use crate::engine::Access;
@@ -147,6 +147,16 @@ impl View for Snapshot {
 
     fn get(&self, table: TableId, key: &[u8]) -> SqlResult<Option<Vec<u8>>> {
         Ok(self.row(table, key)?)
+    }
+
+    fn finder(&self, table: TableId) -> Finder<'_> {
+        let mut reading = self.read(Access::Row);
+        Box::new(move |key| {
+            let mut target = Target::new(table, key, self.ceiling());
+            reading.cursor.seek(target.bytes());
+            let row = |version: &Stored| (version.op != Op::Delete).then(|| version.row.to_vec());
+            Ok(self.find(&mut reading, &mut target, row)?.flatten())
+        })
     }
 
     fn scan(&self, table: TableId, range: &KeyRange) -> SqlResult<Box<dyn Scan>> {

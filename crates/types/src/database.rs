@@ -44,6 +44,11 @@ pub trait View: Send + Sync {
 
     fn get(&self, table: TableId, key: &[u8]) -> SqlResult<Option<Vec<u8>>>;
 
+    /// Does what [`View::get`] does, and is cheaper over many keys. It must not be kept across a wait.
+    fn finder(&self, table: TableId) -> Finder<'_> {
+        Box::new(move |key| self.get(table, key))
+    }
+
     /// The scan keeps the snapshot alive by itself.
     fn scan(&self, table: TableId, range: &KeyRange) -> SqlResult<Box<dyn Scan>>;
 
@@ -53,6 +58,8 @@ pub trait View: Send + Sync {
     /// A rough size, for planning.
     fn estimate_bytes(&self, table: TableId, range: &KeyRange) -> u64;
 }
+
+pub type Finder<'a> = Box<dyn FnMut(&[u8]) -> SqlResult<Option<Vec<u8>>> + 'a>;
 
 /// Rows in key order.
 pub trait Scan: Send {

@@ -5,7 +5,7 @@ use std::iter::Peekable;
 use std::sync::Arc;
 
 use freshet_store::Snapshot;
-use freshet_types::database::{Scan, View};
+use freshet_types::database::{Finder, Scan, View};
 use freshet_types::{Change, KeyRange, Lsn, Op, SqlResult, Table, TableId, Xid};
 
 use super::SharedBatch;
@@ -76,6 +76,11 @@ impl View for OwnView {
 
     fn get(&self, table: TableId, key: &[u8]) -> SqlResult<Option<Vec<u8>>> {
         self.written(table, key).map_or_else(|| self.stored.get(table, key), Ok)
+    }
+
+    fn finder(&self, table: TableId) -> Finder<'_> {
+        let mut stored = self.stored.finder(table);
+        Box::new(move |key| self.written(table, key).map_or_else(|| stored(key), Ok))
     }
 
     fn scan(&self, table: TableId, range: &KeyRange) -> SqlResult<Box<dyn Scan>> {

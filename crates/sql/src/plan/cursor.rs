@@ -12,11 +12,13 @@ use freshet_types::{Column, KeyRange, SqlResult, Table, TableId};
 
 use super::access::{Access, Keys};
 use super::execution::Execution;
-use super::rows::{Batch, fields};
+use super::rows::{BATCH_BYTES_MAX, fields};
 use crate::scalar::{Expr, Scope};
 
 /// A batch closes after this many rows have been looked at, so that a search can be cancelled.
 const EXAMINED_ROWS_MAX: usize = 4096;
+/// Fewer keys than this are got one by one, which is the faster way for rows that are written often.
+const KEYS_TOGETHER_MIN: usize = 16;
 
 #[derive(Clone, Copy)]
 pub struct Filter<'a> {
@@ -98,30 +100,63 @@ impl<'a> Cursor<'a> {
         if std::mem::replace(&mut self.started, true) {
             execution.pause().await?;
         }
-        let (mut batch, mut examined) = (Batch::default(), 0);
-        loop {
-            if batch.is_full() || batch.rows.len() >= rows_max || examined == EXAMINED_ROWS_MAX {
-                self.feed = Some(feed);
-                break;
+        let (rows, has_more) = match &mut feed {
+            Feed::Keys(view, table, keys) if keys.len().min(rows_max) >= KEYS_TOGETHER_MIN => {
+                (look_up(&**view, *table, keys, rows_max, filter)?, keys.len() > 0)
             }
-            match feed.step(filter)? {
-                Step::Found(row) => batch.push(row),
-                Step::Skipped => {}
-                Step::End => break,
-            }
-            examined += 1;
-        }
+            feed => feed.steps(rows_max, filter)?,
+        };
+        self.feed = has_more.then_some(feed);
         match self.locks {
-            Some(table) if !batch.rows.is_empty() => {
+            Some(table) if !rows.is_empty() => {
                 let seen = execution.view().await?.lsn();
-                execution.txn.writer()?.lock_rows(table, seen, batch.rows, &qualifies).await.map(Some)
+                execution.txn.writer()?.lock_rows(table, seen, rows, &qualifies).await.map(Some)
             }
-            _ => Ok(Some(batch.rows)),
+            _ => Ok(Some(rows)),
         }
     }
 }
 
+/// Takes keys from the front of the list, and shares them out: a cold key costs far more than a scanned row.
+fn look_up(
+    view: &dyn View,
+    table: TableId,
+    keys: &mut vec::IntoIter<Vec<u8>>,
+    rows_max: usize,
+    filter: &Filter<'_>,
+) -> SqlResult<Vec<KeyedRow>> {
+    let wanted = &keys.as_slice()[..keys.len().min(rows_max)];
+    let bytes = |row: &Option<Vec<u8>>| row.as_ref().map_or(0, Vec::len);
+    let found = filter.scope.context.helpers.team(wanted.len()).map(wanted, bytes, || {
+        let mut find = view.finder(table);
+        move |key: &Vec<u8>| match find(key)? {
+            Some(row) if filter.passes(&row)? => Ok(Some(row)),
+            _ => Ok(None),
+        }
+    })?;
+    Ok(found.into_iter().zip(keys).filter_map(|(row, key)| Some(KeyedRow { key, row: row? })).collect())
+}
+
 impl Feed {
+    /// The next rows, and whether there may be more.
+    fn steps(&mut self, rows_max: usize, filter: &Filter<'_>) -> SqlResult<(Vec<KeyedRow>, bool)> {
+        let (mut rows, mut bytes) = (Vec::new(), 0);
+        for _ in 0..EXAMINED_ROWS_MAX {
+            if rows.len() >= rows_max || bytes >= BATCH_BYTES_MAX {
+                break;
+            }
+            match self.step(filter)? {
+                Step::Found(row) => {
+                    bytes += row.key.len() + row.row.len();
+                    rows.push(row);
+                }
+                Step::Skipped => {}
+                Step::End => return Ok((rows, false)),
+            }
+        }
+        Ok((rows, true))
+    }
+
     fn step(&mut self, filter: &Filter<'_>) -> SqlResult<Step> {
         let offer = |row: KeyedRow| Ok(if filter.passes(&row.row)? { Step::Found(row) } else { Step::Skipped });
         match self {

@@ -31,10 +31,12 @@ mod shape;
 mod source;
 mod subquery;
 mod target;
+mod team;
 
 use std::fmt;
 use std::sync::Arc;
 
+pub use self::team::Helpers;
 use datafusion::sql::sqlparser::ast::Statement;
 use freshet_types::database::Transaction;
 use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};

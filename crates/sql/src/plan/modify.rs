@@ -11,7 +11,7 @@ use super::assignment::Assignments;
 use super::cursor::{Cursor, Filter};
 use super::execution::Execution;
 use super::output::{Output, bind_returning};
-use super::rows::{BATCH_ROWS_MAX, Batch, RowBuilder, duplicate_key, fields, key_of};
+use super::rows::{Batch, RowBuilder, duplicate_key, fields, key_of};
 use super::target::{Named, relation};
 use super::{Tag, refuse};
 use crate::scalar::{Binder, Expr, Scope};
@@ -89,7 +89,11 @@ impl Modify {
         let filter = Filter { columns: &table.columns, condition: self.filter.as_ref(), scope };
         let mut cursor = Cursor::open(table, &self.access, filter, true, execution).await?;
         let mut updater = Updater::new(table);
-        while let Some(rows) = cursor.next(BATCH_ROWS_MAX, execution).await? {
+        while let Some(rows) = cursor.next(scope.context.helpers.batch_rows(), execution).await? {
+            if let Some(assignments) = self.assignments.as_ref().filter(|set| !set.touches_key && rows.len() > 1) {
+                Box::pin(updater.update_together(rows, &assignments.values, scope, &mut output, execution)).await?;
+                continue;
+            }
             for KeyedRow { key, row } in rows {
                 let Some(assignments) = &self.assignments else {
                     execution.txn.writer()?.delete(table.id, &key, None).await?;
@@ -145,6 +149,29 @@ impl<'a> Updater<'a> {
         }
         output.push(&moved.row, execution).await?;
         Ok(Some(moved.key))
+    }
+
+    /// Rows that keep their keys depend on nothing but themselves, so they can be built side by side.
+    async fn update_together(
+        &mut self,
+        rows: Vec<KeyedRow>,
+        values: &[Expr],
+        scope: Scope<'_>,
+        output: &mut Output<'_>,
+        execution: &mut Execution<'_>,
+    ) -> SqlResult<()> {
+        let (table, mut rows) = (self.table, rows.into_iter());
+        while rows.len() > 0 {
+            let built = scope.context.helpers.team(rows.len()).map(rows.as_slice(), Vec::len, || {
+                let mut builder = RowBuilder::default();
+                move |old: &KeyedRow| {
+                    builder.build(table, values, &Scope { row: &fields(&table.columns, &old.row)?, ..scope })
+                }
+            })?;
+            built.into_iter().zip(&mut rows).for_each(|(row, old)| self.batch.push(KeyedRow { row, ..old }));
+            self.flush(output, execution).await?;
+        }
+        Ok(())
     }
 
     pub async fn flush(&mut self, output: &mut Output<'_>, execution: &mut Execution<'_>) -> SqlResult<()> {

@@ -15,6 +15,7 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use crate::client::{Client, Severity};
+use crate::plan::Helpers;
 use crate::report::Reports;
 use crate::session::Session;
 use crate::statement::{Context, Interrupt};
@@ -43,7 +44,9 @@ pub fn serve(
     options: SqlOptions,
 ) -> Result<Task, Fault> {
     let reports = Arc::new(Reports::new(options.query_memory_bytes, options.query_threads, &options.spill_dir)?);
-    let server = Server { env: env.clone(), database, reports, registry: Registry::new(options.connections_max) };
+    let helpers = Arc::new(Helpers::new(options.query_threads));
+    let server =
+        Server { env: env.clone(), database, reports, helpers, registry: Registry::new(options.connections_max) };
     let connections_max = options.connections_max + SPARE_CONNECTIONS;
     Ok(env.spawn("sql-listener", Priority::Normal, Arc::new(server).accept(listener, connections_max)))
 }
@@ -52,6 +55,7 @@ struct Server {
     env: Env,
     database: Arc<dyn Database>,
     reports: Arc<Reports>,
+    helpers: Arc<Helpers>,
     registry: Registry,
 }
 
@@ -104,6 +108,7 @@ impl Server {
             database: self.database.clone(),
             interrupt,
             reports: self.reports.clone(),
+            helpers: self.helpers.clone(),
             read_only: false,
             after: Lsn::ZERO,
         }

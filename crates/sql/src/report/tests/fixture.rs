@@ -16,6 +16,7 @@ use freshet_types::{
 use tempfile::TempDir;
 
 use crate::format::write_text;
+use crate::plan::Helpers;
 use crate::report::{Reports, Rows};
 use crate::statement::{Context, Interrupt};
 
@@ -39,6 +40,7 @@ impl Fixture {
             database: Arc::new(Standby),
             interrupt: Interrupt::default(),
             reports: Arc::new(Reports::new(query_memory_bytes, 4, &folder.path().join("spill")).unwrap()),
+            helpers: Arc::new(Helpers::new(1)),
             read_only: true,
             after: Lsn::FIRST,
         };

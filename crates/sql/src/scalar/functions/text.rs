@@ -86,6 +86,10 @@ fn one_of(characters: &str) -> impl Fn(char) -> bool {
 
 /// The byte at which the character with this index starts, or the end.
 fn offset(text: &str, characters: usize) -> usize {
+    let ascii_end = characters.min(text.len());
+    if text.as_bytes()[..ascii_end].is_ascii() {
+        return ascii_end;
+    }
     text.char_indices().nth(characters).map_or(text.len(), |(offset, _)| offset)
 }
 
