@@ -7,6 +7,7 @@ mod control;
 mod copy;
 mod depth;
 mod dialect;
+mod lists;
 mod split;
 mod words;
 
@@ -17,6 +18,7 @@ use datafusion::sql::sqlparser::ast;
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::tokenizer::Tokenizer;
 use freshet_types::{SqlError, SqlResult, SqlState};
+use lists::NumberLists;
 use words::Words;
 
 use crate::copy::Options;
@@ -87,6 +89,7 @@ fn parse(statement: &str) -> SqlResult<Command> {
     let mut tokens = tokens.map_err(|cause| SqlError::new(SqlState::SYNTAX_ERROR, format!("syntax error: {cause}")))?;
     let maybe_deep = depth::check_tokens(&tokens)?;
     dialect::respell(&mut tokens)?;
+    let lists = NumberLists::set_aside(&mut tokens);
     let mut words = Words::new(tokens);
     let command = if let Some(command) = control::parse(&mut words)? {
         command
@@ -98,13 +101,17 @@ fn parse(statement: &str) -> SqlResult<Command> {
     } else if let Some(name) = UNSUPPORTED.iter().find(|name| words.take(name)) {
         return Err(SqlError::unsupported(name));
     } else {
-        Command::Data(Arc::new(words.statement().map_err(|error| dialect::other_ddl(statement).unwrap_or(error))?))
+        let mut tree = words.statement().map_err(|error| dialect::other_ddl(statement).unwrap_or(error))?;
+        words.end()?;
+        if maybe_deep {
+            depth::check_tree(&tree)?;
+        }
+        lists.put_back(&mut tree);
+        return Ok(Command::Data(Arc::new(tree)));
     };
     words.end()?;
-    match &command {
-        Command::Data(statement) if maybe_deep => depth::check_tree(statement)?,
-        Command::CopyTo(copy) if maybe_deep => depth::check_tree(&copy.query)?,
-        _ => {}
+    if let (Command::CopyTo(copy), true) = (&command, maybe_deep) {
+        depth::check_tree(&copy.query)?;
     }
     Ok(command)
 }

@@ -28,6 +28,18 @@ fn forms_that_sqlparser_lacks_are_read() {
 }
 
 #[test]
+fn long_lists_of_numbers_are_read_as_the_parser_would_read_them() {
+    let list = |from: u32| (from..from + 50).map(|number| number.to_string()).collect::<Vec<_>>().join(", ");
+    let (first, second) = (list(0), list(1000));
+    let text = format!(
+        "DELETE FROM t WHERE a NOT IN ({first}) AND b IN (SELECT c FROM u WHERE c IN ({second})) AND d IN ({first}, e)"
+    );
+    let Ok(Command::Data(statement)) = parse(&text) else { panic!("the statement is refused") };
+    assert_eq!(statement.to_string(), text);
+    assert_eq!(state_of(&format!("SELECT 1 IN ({first},)")), "42601");
+}
+
+#[test]
 fn bad_syntax_and_missing_features_are_told_apart() {
     for text in ["selec 1", "select 1 1", "select 'open", "select 1 /* open", "begin read", "rollback to", "set a"] {
         assert_eq!(state_of(text), "42601", "{text}");
