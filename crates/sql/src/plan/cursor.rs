@@ -19,6 +19,8 @@ use crate::scalar::{Expr, Scope};
 const EXAMINED_ROWS_MAX: usize = 4096;
 /// Fewer keys than this are got one by one, which is the faster way for rows that are written often.
 const KEYS_TOGETHER_MIN: usize = 16;
+/// Enough to be worth waking a thread for.
+const KEYS_FOR_A_THREAD: usize = 48;
 
 #[derive(Clone, Copy)]
 pub struct Filter<'a> {
@@ -127,7 +129,7 @@ fn look_up(
 ) -> SqlResult<Vec<KeyedRow>> {
     let wanted = &keys.as_slice()[..keys.len().min(rows_max)];
     let bytes = |row: &Option<Vec<u8>>| row.as_ref().map_or(0, Vec::len);
-    let found = filter.scope.context.helpers.team(wanted.len()).map(wanted, bytes, || {
+    let found = filter.scope.context.helpers.team(wanted.len() / KEYS_FOR_A_THREAD).map(wanted, bytes, || {
         let mut find = view.finder(table);
         move |key: &Vec<u8>| match find(key)? {
             Some(row) if filter.passes(&row)? => Ok(Some(row)),

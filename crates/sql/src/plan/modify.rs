@@ -17,6 +17,9 @@ use super::{Tag, refuse};
 use crate::scalar::{Binder, Expr, Scope};
 use crate::statement::{OutputColumn, RowSink};
 
+/// Enough to be worth waking a thread for.
+const ROWS_FOR_A_THREAD: usize = 200;
+
 pub struct Modify {
     table: Arc<Table>,
     access: Access,
@@ -162,12 +165,13 @@ impl<'a> Updater<'a> {
     ) -> SqlResult<()> {
         let (table, mut rows) = (self.table, rows.into_iter());
         while rows.len() > 0 {
-            let built = scope.context.helpers.team(rows.len()).map(rows.as_slice(), Vec::len, || {
-                let mut builder = RowBuilder::default();
-                move |old: &KeyedRow| {
-                    builder.build(table, values, &Scope { row: &fields(&table.columns, &old.row)?, ..scope })
-                }
-            })?;
+            let built =
+                scope.context.helpers.team(rows.len() / ROWS_FOR_A_THREAD).map(rows.as_slice(), Vec::len, || {
+                    let mut builder = RowBuilder::default();
+                    move |old: &KeyedRow| {
+                        builder.build(table, values, &Scope { row: &fields(&table.columns, &old.row)?, ..scope })
+                    }
+                })?;
             built.into_iter().zip(&mut rows).for_each(|(row, old)| self.batch.push(KeyedRow { row, ..old }));
             self.flush(output, execution).await?;
         }

@@ -15,8 +15,10 @@ use super::rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX};
 const THREADS_MAX: usize = 16;
 /// Expressions are evaluated by recursion.
 const STACK_BYTES: usize = 64 << 20;
-/// Fewer rows than this for each thread are not worth waking it.
-const SHARE_ROWS_MIN: usize = 128;
+/// A batch grows by this much for each helper that is idle.
+const ROWS_FOR_A_HELPER: usize = 128;
+/// They give way to sessions, but not so far that the one which waits for them is starved.
+const NICENESS: i32 = 5;
 
 pub struct Helpers {
     pool: Option<ThreadPool>,
@@ -24,17 +26,18 @@ pub struct Helpers {
 }
 
 impl Helpers {
-    /// Takes half of the cores at most. If the threads cannot be started, statements do without.
+    /// If the threads cannot be started, statements do without.
     pub fn new(cores: usize) -> Helpers {
-        let threads = (cores / 2).clamp(1, THREADS_MAX) - 1;
-        let builder = ThreadPoolBuilder::new().num_threads(threads).stack_size(STACK_BYTES);
+        let threads = cores.clamp(1, THREADS_MAX) - 1;
+        let builder =
+            ThreadPoolBuilder::new().num_threads(threads).stack_size(STACK_BYTES).start_handler(|_| give_way());
         let pool = (threads > 0).then(|| builder.thread_name(|_| "session-helper".into()).build().ok()).flatten();
         Helpers { idle: AtomicUsize::new(pool.as_ref().map_or(0, ThreadPool::current_num_threads)), pool }
     }
 
-    /// The caller, and as many idle helpers as `rows` rows can occupy.
-    pub fn team(&self, rows: usize) -> Team<'_> {
-        let wanted = (rows / SHARE_ROWS_MIN).saturating_sub(1);
+    /// The caller and idle helpers, `threads` in all at most.
+    pub fn team(&self, threads: usize) -> Team<'_> {
+        let wanted = threads.saturating_sub(1);
         if wanted == 0 {
             return Team { from: self, helpers: 0 };
         }
@@ -45,7 +48,13 @@ impl Helpers {
 
     /// How many rows a statement should take at a time, to keep busy the helpers that it may get.
     pub fn batch_rows(&self) -> usize {
-        BATCH_ROWS_MAX.max(SHARE_ROWS_MIN * (1 + self.idle.load(Ordering::Relaxed)))
+        BATCH_ROWS_MAX.max(ROWS_FOR_A_HELPER * (1 + self.idle.load(Ordering::Relaxed)))
+    }
+}
+
+fn give_way() {
+    if let Err(cause) = rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICENESS) {
+        tracing::debug!("a helper runs at normal priority: {cause}");
     }
 }
 
@@ -113,7 +122,7 @@ mod tests {
 
     #[test]
     fn outcomes_come_in_order_and_stop_when_they_fill_a_batch() {
-        let (helpers, inputs) = (Helpers::new(8), (0..5000).collect::<Vec<usize>>());
+        let (helpers, inputs) = (Helpers::new(4), (0..5000).collect::<Vec<usize>>());
         let map =
             |bytes: usize| helpers.team(inputs.len()).map(&inputs, |_| bytes, || |&input: &usize| Ok(input)).unwrap();
         assert_eq!(map(1), inputs);
@@ -123,7 +132,7 @@ mod tests {
 
     #[test]
     fn the_error_is_that_of_the_first_input_to_fail() {
-        let (helpers, inputs) = (Helpers::new(8), (0..5000).collect::<Vec<usize>>());
+        let (helpers, inputs) = (Helpers::new(4), (0..5000).collect::<Vec<usize>>());
         let fail_late = |&input: &usize| if input < 3000 { Ok(()) } else { Err(SqlError::unsupported(input)) };
         let error = helpers.team(inputs.len()).map(&inputs, |()| 1, || fail_late).unwrap_err();
         assert_eq!(error.message, SqlError::unsupported(3000).message);
@@ -131,10 +140,10 @@ mod tests {
 
     #[test]
     fn a_statement_takes_only_helpers_that_are_idle() {
-        let helpers = Helpers::new(8);
+        let helpers = Helpers::new(4);
         let first = helpers.team(usize::MAX);
         assert_eq!((first.helpers, helpers.team(usize::MAX).helpers), (3, 0));
         drop(first);
-        assert_eq!((helpers.team(10).helpers, helpers.team(usize::MAX).helpers), (0, 3));
+        assert_eq!((helpers.team(1).helpers, helpers.team(usize::MAX).helpers), (0, 3));
     }
 }
