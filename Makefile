@@ -1,7 +1,7 @@
 # One profile and one set of features for everything, so that RocksDB and DataFusion are built once.
 CARGO_FLAGS := --release --workspace --locked
 
-.PHONY: build test simulate demo
+.PHONY: build test simulate faults fuzz demo
 
 ## Leaves the binary at target/release/freshet.
 build:
@@ -23,3 +23,15 @@ demo: build
 SEEDS ?= 0..10000
 simulate: build
 	target/release/freshet-sim --seeds $(SEEDS)
+
+## The fault suite of `make test`, for about half a minute a deck: make faults DECKS=100 SEED=7
+DECKS ?= 20
+SEED ?= $(shell date +%s)
+faults: build
+	FAULT_DECKS=$(DECKS) FAULT_SEED=$(SEED) cargo test $(CARGO_FLAGS) --test e2e faults -- --nocapture
+
+## Every parser of bytes under libFuzzer: make fuzz FUZZ_SECONDS=60 TARGETS="frame sql"
+FUZZ_SECONDS ?= 600
+fuzz:
+	@scripts/install-dependencies build
+	scripts/fuzz $(FUZZ_SECONDS) $(TARGETS)

@@ -17,6 +17,10 @@ pub(crate) const ENVELOPE_BYTES: usize = 8 + 2 + 4;
 
 /// The CRC-32C of the parts, as if they were one.
 pub fn checksum(parts: &[&[u8]]) -> u32 {
+    if cfg!(fuzzing) {
+        // A fuzzer could not otherwise get changed bytes to the code that parses them.
+        return 0;
+    }
     if let [whole] = parts {
         return crc_fast::crc32_iscsi(whole);
     }

@@ -5,6 +5,7 @@ mod clients;
 mod cluster;
 mod command_line;
 mod demo;
+mod faults;
 mod harness;
 mod night;
 mod oracle;

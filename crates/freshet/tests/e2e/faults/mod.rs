@@ -1,0 +1,112 @@
+//! The fault suite: real processes are broken under load while `freshet_audit` records what their
+//! clients see, and that record is then held to every promise.
+//!
+//! Each test deals a shuffled deck of faults, two at a time. `FAULT_DECKS` deals it more than once, and
+//! `FAULT_SEED` shuffles it otherwise. The seed fixes the faults and the statements, but not their timing.
+
+mod cluster;
+mod link;
+
+use std::ops::Range;
+use std::path::Path;
+use std::time::Duration;
+
+use cluster::{Cluster, DECODERS, Fault, PRIMARY, REPLICAS};
+use freshet_audit::{Options, Recorder, check};
+use link::State;
+use rand::prelude::*;
+use tokio::time::sleep;
+
+use crate::harness::{Budgets, DEADLINE, wait_for};
+
+const NODES: Range<usize> = PRIMARY.start..REPLICAS.end;
+
+/// Each fault, and the nodes of which it strikes one.
+const DECK: [(Fault, Range<usize>); 22] = [
+    (Fault::Kill, PRIMARY),
+    (Fault::Kill, PRIMARY),
+    (Fault::Kill, DECODERS),
+    (Fault::Kill, DECODERS),
+    (Fault::Kill, REPLICAS),
+    (Fault::Kill, REPLICAS),
+    (Fault::Terminate, NODES),
+    (Fault::Pause, PRIMARY),
+    (Fault::Pause, DECODERS),
+    (Fault::Pause, REPLICAS),
+    (Fault::Wipe, DECODERS),
+    (Fault::Wipe, REPLICAS),
+    (Fault::Wipe, REPLICAS),
+    (Fault::Restore, DECODERS),
+    (Fault::Restore, REPLICAS),
+    (Fault::Restore, REPLICAS),
+    (Fault::FirstLink(State::Cut), DECODERS),
+    (Fault::FirstLink(State::CutDownwards), REPLICAS),
+    (Fault::FirstLink(State::CutUpwards), REPLICAS),
+    (Fault::FirstLink(State::Reset), REPLICAS),
+    (Fault::AllLinks(State::Reset), DECODERS),
+    (Fault::AllLinks(State::Cut), REPLICAS),
+];
+
+/// Followers give an upstream up after 1.5 s of silence, so some faults end before that and some after.
+const FAULT_MILLISECONDS: Range<u64> = 0..2500;
+const RESPITE_MILLISECONDS: Range<u64> = 0..1500;
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_promises_hold_with_ordinary_budgets() {
+    storm("ordinary", Cluster::start(Budgets::default(), &[]).await, 4000).await;
+}
+
+/// Nearly every statement of a job is several chunks, and a follower that was away has to start anew.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_promises_hold_with_tiny_budgets() {
+    storm("tiny", Cluster::start(Budgets::TINY, &["--retain", "1MB"]).await, 1000).await;
+}
+
+async fn storm(name: &str, mut cluster: Cluster, job_rows: i64) {
+    let setting = |name| std::env::var(name).map_or(1, |value| value.parse().expect("a number"));
+    let (seed, decks) = (setting("FAULT_SEED"), setting("FAULT_DECKS"));
+    let (urls, timeout, patience) = (cluster.urls(), DEADLINE, DEADLINE);
+    cluster.back_up().await;
+    let options = Options { urls, seed, small_writers: 4, job_writers: 2, job_rows, timeout, patience };
+    let recorder = Recorder::start(options).await.unwrap();
+
+    let mut dice = StdRng::seed_from_u64(seed + job_rows as u64);
+    for round in (0..decks).flat_map(|_| deal(&mut dice)).collect::<Vec<_>>() {
+        sleep(Duration::from_millis(dice.random_range(RESPITE_MILLISECONDS))).await;
+        for (fault, node) in round {
+            cluster.inflict(fault, node, &recorder).await;
+        }
+        sleep(Duration::from_millis(dice.random_range(FAULT_MILLISECONDS))).await;
+        cluster.mend(&recorder);
+        // Otherwise the next faults may strike in the middle of recovery.
+        if dice.random() {
+            cluster.until_ready().await;
+        }
+    }
+    wait_for("enough to have happened", async || recorder.tally().is_enough().then_some(())).await;
+    NODES.for_each(|node| cluster.weigh(node, &recorder));
+
+    let history = recorder.finish().await;
+    let verdict = check(&history);
+    println!("{verdict}");
+    if !verdict.passes() {
+        let path = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("history-{name}-{seed}.jsonl"));
+        history.save(&path).unwrap();
+        panic!("with seed {seed}, a promise was broken; the record is in {}", path.display());
+    }
+}
+
+/// Rounds of faults that strike together, each at another node. One of them kills every node.
+fn deal(dice: &mut StdRng) -> Vec<Vec<(Fault, usize)>> {
+    let (mut deck, mut rounds) = (DECK, Vec::<Vec<_>>::new());
+    deck.shuffle(dice);
+    for (fault, nodes) in deck {
+        let node = dice.random_range(nodes);
+        match rounds.last_mut() {
+            Some(round) if matches!(round[..], [(_, other)] if other != node) => round.push((fault, node)),
+            _ => rounds.push(vec![(fault, node)]),
+        }
+    }
+    rounds.insert(dice.random_range(1..rounds.len()), NODES.map(|node| (Fault::Kill, node)).collect());
+    rounds
+}
