@@ -1,4 +1,4 @@
-//! Damage that must land on one very byte, and so cannot be left to a seed.
+//! Damage that must land on one very byte or write, and so cannot be left to a seed.
 
 use std::path::Path;
 use std::time::Duration;
@@ -18,10 +18,14 @@ const LOG: LogOptions = LogOptions { segment_bytes: 4096 };
 
 const SPOOLS: &str = "/data/stream/spools";
 
+fn primary_options() -> PrimaryOptions {
+    let engine = EngineKind::Simulated;
+    PrimaryOptions { init: true, large_bytes: 1, log: LOG, engine, ..PrimaryOptions::new("/data") }
+}
+
 async fn start_primary(world: &World) -> (Primary, Task) {
-    let (env, engine) = (world.machine("primary").env(), EngineKind::Simulated);
-    let options = PrimaryOptions { init: true, large_bytes: 1, log: LOG, engine, ..PrimaryOptions::new("/data") };
-    let primary = Primary::start(&env, options).await.unwrap();
+    let env = world.machine("primary").env();
+    let primary = Primary::start(&env, primary_options()).await.unwrap();
     let peers = primary.serve_peers(env.network.listen("primary:1").unwrap());
     (primary, peers)
 }
@@ -96,4 +100,20 @@ fn a_replica_goes_on_answering_while_it_fetches_a_damaged_stream_again() {
         .await;
         assert_eq!((replica.status().totals.refills, replica.status().totals.seeds), (1, 1));
     });
+}
+
+#[test]
+fn a_database_that_has_served_is_never_made_again_wherever_its_making_was_killed() {
+    for seed in 0..1000 {
+        World::run(seed, async |world| {
+            let machine = world.machine("primary");
+            machine.kill_after(1 + seed % 50);
+            let _killed = Primary::start(&machine.env(), primary_options()).await;
+            machine.restart();
+            let (served, _peers) = start_primary(&world).await;
+            machine.power_cut();
+            machine.restart();
+            assert_eq!(start_primary(&world).await.0.database(), served.database());
+        });
+    }
 }
