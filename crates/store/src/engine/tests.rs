@@ -147,3 +147,16 @@ fn a_checkpoint_is_a_flat_folder_that_later_writes_leave_alone() {
         assert_eq!(values(&*rig.open("copy", false)), ["a", "garbage"]);
     });
 }
+
+#[test]
+fn a_compaction_with_no_room_hides_nothing_that_its_files_still_hold() {
+    World::run(1, async |world| {
+        let machine = world.machine("node");
+        let engine = Rig { env: machine.env(), kind: EngineKind::Simulated, root: "/data".into() }.open("tree", true);
+        put(&*engine, &[(1, 5, "garbage")]);
+        engine.flush().unwrap();
+        machine.set_disk_capacity(Some(0));
+        engine.compact(&layout::table_span(TABLE)).unwrap();
+        assert_eq!(values(&*engine), ["garbage"]);
+    });
+}
