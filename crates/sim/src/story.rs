@@ -23,9 +23,7 @@ pub async fn tell(world: World, plan: Plan) -> Verdict<Outcome> {
 
     info!("all is healed");
     nemesis.heal(&cluster);
-    cluster.demand(|_, node| delivery::is_ready(node)).await?;
-    let position = cluster.nodes[0].status().unwrap_or_default().position;
-    cluster.demand(|_, node| delivery::has_passed(node, position)).await?;
+    delivery::check_all_catch_up(&mut cluster).await?;
 
     info!("all have caught up");
     let since = *scene.healthy_since.get_or_init(|| scene.now());

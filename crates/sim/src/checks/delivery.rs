@@ -7,13 +7,16 @@ use freshet_types::Lsn;
 use freshet_types::database::{Database, Isolation};
 
 use super::{Verdict, ensure, violation};
-use crate::Event;
 use crate::cluster::Cluster;
 use crate::history::Commit;
 use crate::node::Node;
 use crate::scene::Scene;
 use crate::state::{Stamp, State};
 use crate::statements::RECEIPTS;
+use crate::{Event, Retention};
+
+/// One for each node that a chain of followers may have.
+const FILL_ROUNDS_MAX: usize = 7;
 
 /// Learns from the receipts which commits a primary that has just started still has.
 pub async fn settle_doubts(scene: &Scene, primary: &Primary) -> Verdict {
@@ -41,11 +44,30 @@ pub async fn settle_doubts(scene: &Scene, primary: &Primary) -> Verdict {
     difference.map_or(Ok(()), |difference| Err(violation!("after the primary's recovery, {difference}")))
 }
 
-pub fn is_ready(node: &Node) -> Verdict {
-    has_passed(node, Lsn::ZERO)
+/// A node that was filled in the middle of a transaction cannot pass its start on, so a follower may
+/// look well and yet need a seed. All have caught up only once such transactions have been applied.
+pub async fn check_all_catch_up(cluster: &mut Cluster) -> Verdict {
+    let fills = |cluster: &Cluster| cluster.nodes.iter().map(|it| it.watcher.seeds + it.watcher.refills).sum::<u64>();
+    for _ in 0..FILL_ROUNDS_MAX {
+        cluster.demand(|_, node| has_passed(node, Lsn::ZERO)).await?;
+        cluster.tick().await?;
+        let (filled, position) = (fills(cluster), cluster.nodes[0].status().unwrap_or_default().position);
+        cluster
+            .demand(|_, node| has_passed(node, position).and_then(|()| has_ended_all_before(node, position)))
+            .await?;
+        if fills(cluster) == filled || cluster.scene.plan.retention == Retention::Tight {
+            return Ok(());
+        }
+    }
+    Err(violation!("with no fault left, nodes are still filling themselves again and again"))
 }
 
-pub fn has_passed(node: &Node, target: Lsn) -> Verdict {
+fn has_ended_all_before(node: &Node, position: Lsn) -> Verdict {
+    let old = node.status().unwrap_or_default().open_transactions.into_iter().find(|open| open.xid.0 < position);
+    old.map_or(Ok(()), |old| Err(violation!("{} still has {old:?} open", node.plan.host)))
+}
+
+fn has_passed(node: &Node, target: Lsn) -> Verdict {
     let host = &node.plan.host;
     let status = node.status().filter(|_| node.machine.is_up()).ok_or_else(|| violation!("{host} is not running"))?;
     let (position, cause) = (status.position, status.cause.unwrap_or_default());
