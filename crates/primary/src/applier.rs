@@ -5,12 +5,10 @@
 use bytes::Bytes;
 use freshet_log::env::Priority;
 use freshet_store::Store;
-use freshet_types::change::positioned;
 use freshet_types::{Fault, Located, Lsn, Progress, Record, Xid};
 use tokio::sync::mpsc;
 
 use crate::crew::{self, Crew};
-use crate::locks::RowId;
 use crate::node::{Node, Running};
 
 /// Their bytes are bounded by [`Budget::backlog_bytes`](crate::budget::Budget::backlog_bytes).
@@ -26,7 +24,8 @@ pub async fn apply_groups(node: Running, mut synced: mpsc::Receiver<Vec<Located>
         apply_shared(&node.store, &records, &crew).await?;
         node.store.publish(end, node.wal.replay_from(end))?;
         node.applied.advance_with(end, &crew);
-        free_applied(&node, &records)?;
+        free_applied(&node, &records);
+        node.overlay.trim(end);
     }
     Ok(())
 }
@@ -46,21 +45,14 @@ async fn apply_shared(store: &Store, records: &[Located], crew: &Crew) -> Result
 }
 
 /// Tells the lockers what the store now holds.
-fn free_applied(node: &Node, records: &[Located]) -> Result<(), Fault> {
+fn free_applied(node: &Node, records: &[Located]) {
     for located in records {
         match &located.record {
-            Record::Commit { changes } => {
-                for change in positioned(located.start, changes) {
-                    let (_, change) = change?;
-                    node.overlay.forget_applied(&RowId::of(&change));
-                }
-            }
             Record::Cut { xid, .. } => node.large.note_cut(*xid, located.end()),
             Record::StreamCommit { xid, .. } | Record::StreamAbort { xid } => node.large.note_end(*xid, located.end()),
             _ => {}
         }
     }
-    Ok(())
 }
 
 /// Does what each record asks, except `Changes`. Every run before a transaction's `Cut` or

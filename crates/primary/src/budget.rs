@@ -4,6 +4,7 @@
 //! |-------|--------------------------------------------------------------------------|
 //! | 1/2   | the store                                                                |
 //! | 1/8   | open transactions' changes and locks; beyond it, they grow large sooner  |
+//! | 1/12  | recent commits, kept in the overlay for the next locker                  |
 //! | 1/64  | batches on their way to the store, and a few times that for their copies |
 //! | 1/64  | commits that are not yet applied, and a few times that for the overlay   |
 //!
@@ -25,6 +26,10 @@ const STEP_BYTES: usize = 16 << 10;
 
 pub fn store_bytes(options: &PrimaryOptions) -> u64 {
     options.memory_bytes / 2
+}
+
+pub fn recent_bytes(options: &PrimaryOptions) -> usize {
+    options.memory_bytes as usize / 12
 }
 
 pub struct Budget {

@@ -11,7 +11,7 @@ use tokio::sync::{mpsc, watch};
 use tokio_util::sync::CancellationToken;
 
 use crate::PrimaryOptions;
-use crate::budget::Budget;
+use crate::budget::{self, Budget};
 use crate::catalog::Catalog;
 use crate::footprints::Stamps;
 use crate::large::LargeTransactions;
@@ -37,7 +37,7 @@ pub struct Node {
     pub durable_feed: watch::Sender<Lsn>,
     pub store: Store,
     /// Every record through here has had its effect on the store, except that runs are staged later.
-    pub applied: Arc<Watermark>,
+    pub applied: Watermark,
 
     pub overlay: Overlay,
     pub stamps: Stamps,
@@ -70,7 +70,6 @@ impl Node {
         to_stage: mpsc::UnboundedSender<Job>,
     ) -> Result<Node, Fault> {
         let end = log.end();
-        let applied = Arc::new(Watermark::new(end));
         Ok(Node {
             env: env.clone(),
             database,
@@ -78,8 +77,8 @@ impl Node {
             log,
             durable: Watermark::new(end),
             durable_feed: watch::Sender::new(end),
-            overlay: Overlay::new(applied.clone()),
-            applied,
+            overlay: Overlay::new(budget::recent_bytes(&options)),
+            applied: Watermark::new(end),
             stamps: Stamps::default(),
             table_locks: TableLocks::new(),
             waits_for: WaitsFor::default(),

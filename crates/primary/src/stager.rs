@@ -20,7 +20,6 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 use crate::crew::Crew;
 use crate::large::Large;
-use crate::locks::RowId;
 use crate::node::{Node, Running};
 use crate::transaction::SharedBatch;
 
@@ -103,9 +102,7 @@ impl Stager<'_> {
             let mut extents = large.extents.lock();
             batch.read().changes().for_each(|change| extents.add(&change));
         }
-        for change in batch.read().changes() {
-            node.overlay.release(&RowId::of(&change), large.locker.id);
-        }
+        node.overlay.hand_to_store(batch.read().changes(), large.locker.id);
 
         if to_finish.comes().await {
             node.store.mark_staged(large.xid, progress)?;

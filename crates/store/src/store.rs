@@ -17,7 +17,7 @@ use crate::background::Background;
 use crate::engine::{self, Access, Engine, EngineKind, Filters, Setup};
 use crate::fates::Fate;
 use crate::garbage::Sight;
-use crate::layout::{self, Origin};
+use crate::layout::{self, Origin, Stored};
 use crate::ledger::Books;
 use crate::litter::Litter;
 use crate::shared::{Shared, Visibility};
@@ -280,6 +280,14 @@ impl Store {
     /// At [`Store::applied`].
     pub fn snapshot(&self) -> Snapshot {
         Snapshot::new(self.0.shared.clone())
+    }
+
+    /// The highest key with any version, visible or not.
+    pub fn last_key(&self, table: TableId) -> Result<Option<Vec<u8>>, Fault> {
+        let mut cursor = self.0.shared.engine.cursor(Access::Until(&layout::table_span(table).end));
+        cursor.seek_last();
+        let last = cursor.entry()?.filter(|(key, _)| layout::table_of(key) == Some(table));
+        Ok(last.map(Stored::decode).transpose()?.map(|version| version.key().to_vec()))
     }
 
     pub fn newest(&self, table: TableId) -> Newest {

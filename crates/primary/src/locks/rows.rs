@@ -1,9 +1,10 @@
-//! The overlay: for each row in use, who holds it, who is next, and its newest commit if the store
-//! does not have that yet.
+//! The overlay: for each row in use, who holds it and who is next; and the [newest commits](super::recent)
+//! of small transactions.
 //!
-//! A commit puts its version in and lets go of the lock in one step, and the version counts until
-//! `applied` passes it. So whoever reads an entry, and only then opens a cursor on the store, sees
-//! the row's newest commit in one or the other.
+//! A commit puts its version in and lets go of the lock in one step, and the version stays at least until
+//! it is applied. So whoever reads an entry, and only then opens a cursor on the store, sees the row's
+//! newest commit in one or the other. A version that is here is always the newest: a large transaction
+//! holds each row here until it is staged, and takes the version away as it lets go.
 //!
 //! A released lock goes straight to the first in its queue, and wakes no one else.
 
@@ -11,56 +12,44 @@ use std::collections::VecDeque;
 use std::collections::hash_map::Entry as Slot;
 use std::sync::Arc;
 
-use bytes::Bytes;
-use freshet_types::{Lsn, Op};
+use freshet_types::{Change, Lsn};
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
+use super::frontier::Frontiers;
+pub use super::recent::Committed;
+use super::recent::Recent;
 use super::{Locker, LockerId, RowId};
-use crate::watermark::Watermark;
 
 const SHARDS: usize = 512;
 
-/// A row's state as some transaction committed it.
-#[derive(Clone)]
-pub struct Committed {
-    pub at: Lsn,
-    pub position: Lsn,
-    pub op: Op,
-    pub row: Bytes,
-}
-
 pub struct Overlay {
-    shards: Box<[Shard]>,
-    applied: Arc<Watermark>,
+    shards: Box<[Aligned]>,
+    /// For the versions in each shard, beyond those that are not yet applied.
+    shard_bytes_max: usize,
+    /// The shards that are over that, each listed once.
+    overfull: Mutex<Vec<usize>>,
+    pub frontiers: Frontiers,
 }
 
 #[derive(Default)]
 #[repr(align(64))]
-struct Shard(Mutex<FxHashMap<RowId, Entry>>);
+struct Aligned(Mutex<Shard>);
 
 #[derive(Default)]
+struct Shard {
+    locks: FxHashMap<RowId, Entry>,
+    recent: Recent,
+}
+
+type Grant = oneshot::Sender<()>;
+type Queue = VecDeque<(Arc<Locker>, Grant)>;
+
 struct Entry {
-    holder: Option<Arc<Locker>>,
-    rest: Option<Box<Contended>>,
-}
-
-/// What a large transaction's many entries seldom need.
-#[derive(Default)]
-struct Contended {
-    committed: Option<Committed>,
-    queue: VecDeque<(Arc<Locker>, oneshot::Sender<()>)>,
-}
-
-impl Entry {
-    fn is_held_by(&self, locker: LockerId) -> bool {
-        self.holder.as_ref().is_some_and(|holder| holder.id == locker)
-    }
-
-    fn committed_after(&self, applied: Lsn) -> Option<&Committed> {
-        self.rest.as_ref()?.committed.as_ref().filter(|committed| committed.at > applied)
-    }
+    holder: Arc<Locker>,
+    /// Boxed, since a large transaction's many entries seldom have one.
+    queue: Option<Box<Queue>>,
 }
 
 pub enum Attempt<'a> {
@@ -70,93 +59,119 @@ pub enum Attempt<'a> {
 }
 
 impl Overlay {
-    pub fn new(applied: Arc<Watermark>) -> Overlay {
-        Overlay { shards: (0..SHARDS).map(|_| Shard::default()).collect(), applied }
+    pub fn new(recent_bytes_max: usize) -> Overlay {
+        Overlay {
+            shards: (0..SHARDS).map(|_| Aligned::default()).collect(),
+            shard_bytes_max: recent_bytes_max / SHARDS,
+            overfull: Mutex::default(),
+            frontiers: Frontiers::default(),
+        }
     }
 
-    /// Takes the row if it is free. Either way, returns its newest commit if that is not in the store.
+    /// Takes the row if it is free. Either way, returns its newest commit if that is here.
     pub fn try_take(&self, row: &RowId, locker: &Arc<Locker>) -> (Attempt<'_>, Option<Committed>) {
         let mut shard = self.shard(row);
-        let entry = shard.entry(row.clone()).or_default();
-        let attempt = match &entry.holder {
-            Some(holder) => Attempt::Held(holder.clone()),
-            None => {
-                entry.holder = Some(locker.clone());
-                Attempt::Taken(self.ticket(row, locker))
-            }
+        let attempt = match shard.take_if_free(row, locker) {
+            Some(entry) => Attempt::Held(entry.holder.clone()),
+            None => Attempt::Taken(self.ticket(row, locker)),
         };
-        (attempt, entry.committed_after(self.applied.get()).cloned())
+        (attempt, shard.recent.get(row))
     }
 
     /// Joins the row's queue. The row is the locker's once the signal comes.
     pub fn enqueue(&self, row: &RowId, locker: &Arc<Locker>) -> (Ticket<'_>, oneshot::Receiver<()>) {
         let (grant, granted) = oneshot::channel();
-        let mut shard = self.shard(row);
-        let entry = shard.entry(row.clone()).or_default();
-        if entry.holder.is_some() {
-            entry.rest.get_or_insert_default().queue.push_back((locker.clone(), grant));
-        } else {
-            entry.holder = Some(locker.clone());
-            let _ = grant.send(());
+        match self.shard(row).take_if_free(row, locker) {
+            Some(entry) => entry.queue.get_or_insert_default().push_back((locker.clone(), grant)),
+            None => drop(grant.send(())),
         }
         (self.ticket(row, locker), granted)
     }
 
     pub fn holder(&self, row: &RowId) -> Option<LockerId> {
-        Some(self.shard(row).get(row)?.holder.as_ref()?.id)
+        Some(self.shard(row).locks.get(row)?.holder.id)
     }
 
-    /// The row's newest commit, if that is not in the store.
+    /// The row's newest commit, if that is here.
     pub fn committed(&self, row: &RowId) -> Option<Committed> {
-        self.shard(row).get(row)?.committed_after(self.applied.get()).cloned()
+        self.shard(row).recent.get(row)
     }
 
     /// Does nothing unless the locker holds the row.
     pub fn release(&self, row: &RowId, locker: LockerId) {
-        self.update(row, |entry| entry.is_held_by(locker));
+        self.release_after(row, locker, |_| {});
     }
 
     /// Leaves a version for the next holder, and releases. Does nothing unless the locker holds the row.
-    pub fn commit(&self, row: &RowId, locker: LockerId, version: Committed) {
-        self.update(row, |entry| {
-            let held = entry.is_held_by(locker);
-            if held {
-                entry.rest.get_or_insert_default().committed = Some(version);
+    pub fn commit(&self, change: &Change, locker: LockerId, at: Lsn, position: Lsn) {
+        let row = RowId::of(change);
+        self.release_after(&row, locker, |recent| {
+            let was_over = recent.is_over(self.shard_bytes_max);
+            recent.put(&row, at, position, change);
+            if !was_over && recent.is_over(self.shard_bytes_max) {
+                self.overfull.lock().push(shard_of(&row));
             }
-            held
         });
     }
 
-    /// Drops the entry if all that it held is now in the store.
-    pub fn forget_applied(&self, row: &RowId) {
-        self.update(row, |_| false);
+    /// Releases rows that a large transaction has staged: from now on only the store speaks for them.
+    pub fn hand_to_store<'c>(&self, changes: impl Iterator<Item = Change<'c>> + Clone, locker: LockerId) {
+        self.frontiers.pass(changes.clone().map(|change| (change.table, change.key)));
+        for row in changes.map(|change| RowId::of(&change)) {
+            self.release_after(&row, locker, |recent| recent.forget(&row));
+        }
     }
 
-    /// Changes an entry, passes it on if `change` says that its holder lets go, and drops it if it is
-    /// left with nothing to say.
-    fn update(&self, row: &RowId, change: impl FnOnce(&mut Entry) -> bool) {
+    /// Drops versions that there is no room for, of those that are `applied`.
+    pub fn trim(&self, applied: Lsn) {
+        let overfull = std::mem::take(&mut *self.overfull.lock());
+        for index in overfull {
+            let recent = &mut self.shards[index].0.lock().recent;
+            recent.age(applied, |rows| self.frontiers.pass(rows.map(|row| (row.table, &row.key[..]))));
+            if recent.is_over(self.shard_bytes_max) {
+                self.overfull.lock().push(index);
+            }
+        }
+    }
+
+    /// If the locker holds the row, does `last_act` and passes the row on, in one step.
+    fn release_after(&self, row: &RowId, locker: LockerId, last_act: impl FnOnce(&mut Recent)) {
         let mut shard = self.shard(row);
-        let Slot::Occupied(mut slot) = shard.entry(row.clone()) else { return };
-        let entry = slot.get_mut();
-        let mut grant = None;
-        if change(entry) {
-            (entry.holder, grant) = entry.rest.as_mut().and_then(|rest| rest.queue.pop_front()).unzip();
-        }
-        if entry.holder.is_none() && entry.committed_after(self.applied.get()).is_none() {
-            slot.remove();
-        }
+        let Shard { locks, recent } = &mut *shard;
+        let Some(entry) = locks.get_mut(row).filter(|entry| entry.holder.id == locker) else { return };
+        last_act(recent);
+        let Some((next, grant)) = entry.queue.as_mut().and_then(|queue| queue.pop_front()) else {
+            locks.remove(row);
+            return;
+        };
+        entry.holder = next;
         drop(shard);
-        if let Some(grant) = grant {
-            let _ = grant.send(());
-        }
+        let _ = grant.send(());
     }
 
-    fn shard(&self, row: &RowId) -> MutexGuard<'_, FxHashMap<RowId, Entry>> {
-        self.shards[row.hash as usize % SHARDS].0.lock()
+    fn shard(&self, row: &RowId) -> MutexGuard<'_, Shard> {
+        self.shards[shard_of(row)].0.lock()
     }
 
     fn ticket(&self, row: &RowId, locker: &Locker) -> Ticket<'_> {
         Ticket { overlay: self, row: Some(row.clone()), locker: locker.id }
+    }
+}
+
+fn shard_of(row: &RowId) -> usize {
+    row.hash as usize % SHARDS
+}
+
+impl Shard {
+    /// Returns the entry if the row was held already.
+    fn take_if_free(&mut self, row: &RowId, locker: &Arc<Locker>) -> Option<&mut Entry> {
+        match self.locks.entry(row.clone()) {
+            Slot::Occupied(held) => Some(held.into_mut()),
+            Slot::Vacant(free) => {
+                free.insert(Entry { holder: locker.clone(), queue: None });
+                None
+            }
+        }
     }
 }
 
@@ -177,12 +192,10 @@ impl Ticket<'_> {
 impl Drop for Ticket<'_> {
     fn drop(&mut self) {
         let Some(row) = &self.row else { return };
-        self.overlay.update(row, |entry| {
-            let held = entry.is_held_by(self.locker);
-            if !held && let Some(rest) = &mut entry.rest {
-                rest.queue.retain(|(waiter, _)| waiter.id != self.locker);
-            }
-            held
-        });
+        // Once out of the queue it cannot be granted the row, so the release misses nothing.
+        if let Some(Entry { queue: Some(queue), .. }) = self.overlay.shard(row).locks.get_mut(row) {
+            queue.retain(|(waiter, _)| waiter.id != self.locker);
+        }
+        self.overlay.release(row, self.locker);
     }
 }

@@ -16,7 +16,7 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use super::stream::Stream;
 use crate::budget::{BATCH_BYTES_MAX, ROW_OVERHEAD_BYTES};
-use crate::locks::rows::{Committed, Ticket};
+use crate::locks::rows::Ticket;
 use crate::locks::{Locker, RowId};
 use crate::node::Node;
 
@@ -176,11 +176,8 @@ impl Changes {
             let place = node.wal.commit_small(changes.clone())?;
             // Backwards, so that a row's last change is the one that finds it still held.
             for (offset, change) in in_order.iter().rev() {
-                let (position, row) = (place.start + offset.0, changes.slice_ref(change.row));
-                let version = Committed { at: place.end, position, op: change.op, row };
-                let id = RowId::of(change);
-                node.stamps.note(&id, place.end);
-                node.overlay.commit(&id, self.locker.id, version);
+                node.stamps.note(&RowId::of(change), place.end);
+                node.overlay.commit(change, self.locker.id, place.end, place.start + offset.0);
             }
             Ok::<_, Fault>(place.end)
         })?;

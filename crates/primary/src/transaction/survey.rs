@@ -124,12 +124,14 @@ impl<'a> Surveyor<'a> {
             self.read_footprints(&mut sights, seen, xid);
         }
 
-        // Nothing is staged over a commit before that is applied, so the overlay's word is final.
+        // The overlay's word is final, and so is its silence about a key beyond the frontier.
+        let is_unknown = |sight: &Sight| sight.own.is_none() && sight.committed.is_none() && !sight.is_as_seen;
+        if !sights.iter().any(is_unknown) {
+            return Ok(sights);
+        }
         let applied = self.node.applied.get();
-        let mut cursor = None;
-        for sight in
-            sights.iter_mut().filter(|sight| sight.own.is_none() && sight.committed.is_none() && !sight.is_as_seen)
-        {
+        let (mut cursor, frontier) = (None, self.node.overlay.frontiers.get(self.table, &self.node.store)?);
+        for sight in sights.iter_mut().filter(|sight| is_unknown(sight) && sight.id.key[..] <= frontier[..]) {
             let head = cursor.get_or_insert_with(|| self.node.store.newest(self.table)).find(&sight.id.key)?;
             self.read_head(sight, head, xid, applied);
         }

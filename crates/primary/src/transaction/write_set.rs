@@ -41,7 +41,7 @@ impl Batch {
         self.links.len()
     }
 
-    pub fn changes(&self) -> impl DoubleEndedIterator<Item = Change<'_>> {
+    pub fn changes(&self) -> impl DoubleEndedIterator<Item = Change<'_>> + Clone {
         self.links.iter().map(|link| self.change(link))
     }
 

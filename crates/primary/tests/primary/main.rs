@@ -4,6 +4,7 @@ mod bank;
 mod crashes;
 mod harness;
 mod limits;
+mod recent_rows;
 mod row_locks;
 mod savepoints;
 mod table_locks;
