@@ -13,7 +13,8 @@ use crate::crew::{self, Crew};
 
 const WAKES_SHARED_MIN: usize = 4;
 
-/// Dropping it wakes the waiter, who then looks at the position.
+/// Dropping it wakes the waiter, who then looks at the position. It may do that at once, on the thread
+/// that wakes it, so none is dropped under the lock.
 type Waiter = oneshot::Sender<()>;
 
 pub struct Watermark {
@@ -60,7 +61,9 @@ impl Watermark {
     pub fn close(&self) {
         let mut waiters = self.waiters.lock();
         self.closed.store(true, Ordering::SeqCst);
-        waiters.clear();
+        let failed = std::mem::take(&mut *waiters);
+        drop(waiters);
+        drop(failed);
     }
 
     pub fn is_closed(&self) -> bool {

@@ -3,6 +3,7 @@
 //! Replies gather for as long as there is input to work on. They leave when the session has to wait,
 //! for input or in a statement, so a pipelined transaction costs one read and one write.
 
+mod outbox;
 mod replies;
 mod requests;
 
@@ -34,7 +35,7 @@ impl Client {
     pub async fn exchange(&mut self) -> SqlResult<()> {
         tokio::select! {
             biased;
-            Err(error) = self.replies.flush() => Err(error),
+            Err(error) = self.replies.flush_meanwhile() => Err(error),
             outcome = self.requests.read() => outcome,
         }
     }
@@ -54,7 +55,7 @@ pub async fn attend<T>(
         outcome = AssertUnwindSafe(work).catch_unwind() => outcome.unwrap_or_else(|_| Err(panicked())),
         error = interrupt.raised() => Err(error),
         error = requests.closed() => Err(error),
-        Err(error) = replies.flush() => Err(error),
+        Err(error) = replies.flush_meanwhile() => Err(error),
     }
 }
 

@@ -3,9 +3,10 @@
 //! Invariant: no byte reaches the socket before [`Database::durable`] has returned for every LSN
 //! given to [`Replies::rest_on`] before that byte was added.
 //!
-//! There are two batches. One gathers replies while the other waits for the log and the socket, so a
+//! There are two batches. One gathers replies while the other waits in the [outbox](super::outbox), so a
 //! steady stream of new commits never puts off the replies to earlier ones.
 
+use std::future::poll_fn;
 use std::sync::Arc;
 
 use bytes::BytesMut;
@@ -15,9 +16,9 @@ use freshet_types::{Lsn, SqlError, SqlResult};
 use parking_lot::Mutex;
 use pgwire::messages::Message;
 use pgwire::messages::response::{ErrorResponse, NoticeResponse};
-use tokio::io::{AsyncWriteExt, WriteHalf};
+use tokio::io::WriteHalf;
 
-use super::connection_lost;
+use super::outbox::{Batch, Outbox};
 
 /// A session stops to send once it has gathered this much. One long row may overshoot.
 const BATCH_BYTES_MAX: usize = 64 << 10;
@@ -31,17 +32,10 @@ pub enum Severity {
     Fatal,
 }
 
-#[derive(Default)]
-struct Batch {
-    bytes: Vec<u8>,
-    rests_on: Lsn,
-}
-
 /// A statement adds rows while its session sends, though on one task: the locks are never contended.
 pub struct Replies {
     gathering: Mutex<Gathering>,
-    sending: tokio::sync::Mutex<Sending>,
-    database: Arc<dyn Database>,
+    outbox: Arc<Outbox>,
 }
 
 #[derive(Default)]
@@ -65,17 +59,9 @@ impl Gathering {
     }
 }
 
-struct Sending {
-    batch: Batch,
-    written: usize,
-    durable: Lsn,
-    socket: WriteHalf<Connection>,
-}
-
 impl Replies {
     pub fn new(socket: WriteHalf<Connection>, database: Arc<dyn Database>) -> Replies {
-        let sending = Sending { batch: Batch::default(), written: 0, durable: Lsn::ZERO, socket };
-        Replies { gathering: Mutex::default(), sending: sending.into(), database }
+        Replies { gathering: Mutex::default(), outbox: Outbox::new(socket, database) }
     }
 
     /// Holds back every reply from here on until `lsn` is durable.
@@ -140,24 +126,14 @@ impl Replies {
     /// Sends all that has gathered. Safe to cancel. After an error the connection is of no more use:
     /// the client must be left in doubt about a commit that may not be durable.
     pub async fn flush(&self) -> SqlResult<()> {
-        let Sending { batch, written, durable, socket } = &mut *self.sending.lock().await;
-        loop {
-            if *written == batch.bytes.len() {
-                self.gathering.lock().hand_over(batch);
-                *written = 0;
-            }
-            if batch.bytes.is_empty() {
-                return socket.flush().await.map_err(connection_lost);
-            }
-            if batch.rests_on > *durable {
-                self.database.durable(batch.rests_on).await.map_err(connection_lost)?;
-                *durable = batch.rests_on;
-            }
-            match socket.write(&batch.bytes[*written..]).await.map_err(connection_lost)? {
-                0 => return Err(connection_lost("the client has gone")),
-                count => *written += count,
-            }
-        }
+        poll_fn(|cx| self.outbox.poll_send(cx, |sent| self.gathering.lock().hand_over(sent), || true)).await
+    }
+
+    /// [`Replies::flush`] for a session that is waiting for something else, and is not to be woken merely
+    /// to learn that all has gone well.
+    pub async fn flush_meanwhile(&self) -> SqlResult<()> {
+        let has_more = || !self.gathering.lock().batch.bytes.is_empty();
+        poll_fn(|cx| self.outbox.poll_send(cx, |sent| self.gathering.lock().hand_over(sent), has_more)).await
     }
 }
 

@@ -1,0 +1,135 @@
+//! The one batch of replies that is waiting for the log, and then for the socket.
+//!
+//! Waking a thread costs more than a small transaction's statements do. So a session is not woken to
+//! send its replies: the thread that finds the log durable writes them, as a [`Courier`], and the session
+//! sleeps on until its client says more. The courier never blocks. Whatever it cannot do at once, it
+//! wakes the session for.
+
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::sync::{Arc, Weak};
+use std::task::{Context, Poll, Wake, Waker, ready};
+
+use freshet_log::env::Connection;
+use freshet_types::database::Database;
+use freshet_types::{Lsn, SqlResult};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use futures::task::AtomicWaker;
+use parking_lot::Mutex;
+use tokio::io::{AsyncWrite, WriteHalf};
+
+use super::connection_lost;
+
+/// A longer batch would hold up the courier's other deliveries.
+const COURIER_BYTES_MAX: usize = 8 << 10;
+
+#[derive(Default)]
+pub struct Batch {
+    pub bytes: Vec<u8>,
+    pub rests_on: Lsn,
+}
+
+pub struct Outbox {
+    sending: Mutex<Sending>,
+    session: AtomicWaker,
+}
+
+struct Sending {
+    batch: Batch,
+    written: usize,
+    durable: Lsn,
+    /// Ends when the batch may leave.
+    wait: Option<BoxFuture<'static, SqlResult<()>>>,
+    /// The session has something to do once the batch has left.
+    awaited: bool,
+    socket: WriteHalf<Connection>,
+    database: Arc<dyn Database>,
+    courier: Waker,
+}
+
+impl Outbox {
+    pub fn new(socket: WriteHalf<Connection>, database: Arc<dyn Database>) -> Arc<Outbox> {
+        Arc::new_cyclic(|outbox| {
+            let (batch, courier) = (Batch::default(), Arc::new(Courier(outbox.clone())).into());
+            let sending = Sending {
+                batch,
+                written: 0,
+                durable: Lsn::ZERO,
+                wait: None,
+                awaited: false,
+                socket,
+                database,
+                courier,
+            };
+            Outbox { sending: Mutex::new(sending), session: AtomicWaker::new() }
+        })
+    }
+
+    /// Sends batches until `refill`, which is given one that has left, empties it. The caller is woken when
+    /// a batch leaves only if `is_awaited`, which is asked once that batch is in place.
+    pub fn poll_send(
+        &self,
+        cx: &mut Context,
+        mut refill: impl FnMut(&mut Batch),
+        is_awaited: impl Fn() -> bool,
+    ) -> Poll<SqlResult<()>> {
+        self.session.register(cx.waker());
+        let sending = &mut *self.sending.lock();
+        loop {
+            if sending.written == sending.batch.bytes.len() {
+                refill(&mut sending.batch);
+                (sending.written, sending.awaited) = (0, false);
+            }
+            if sending.batch.bytes.is_empty() {
+                return Pin::new(&mut sending.socket).poll_flush(cx).map_err(connection_lost);
+            }
+            sending.awaited |= is_awaited();
+            ready!(sending.poll_batch(cx))?;
+        }
+    }
+}
+
+impl Sending {
+    /// The log wakes the courier, and the socket wakes `cx`. An error is met again by the next call.
+    fn poll_batch(&mut self, cx: &mut Context) -> Poll<SqlResult<()>> {
+        if self.batch.rests_on > self.durable {
+            let wait = self.wait.get_or_insert_with(|| {
+                let (database, lsn) = (self.database.clone(), self.batch.rests_on);
+                Box::pin(async move { database.durable(lsn).await })
+            });
+            let outcome = ready!(wait.poll_unpin(&mut Context::from_waker(&self.courier)));
+            self.wait = None;
+            outcome.map_err(connection_lost)?;
+            self.durable = self.batch.rests_on;
+        }
+        while self.written < self.batch.bytes.len() {
+            let rest = &self.batch.bytes[self.written..];
+            match ready!(Pin::new(&mut self.socket).poll_write(cx, rest)).map_err(connection_lost)? {
+                0 => return Poll::Ready(Err(connection_lost("the client has gone"))),
+                count => self.written += count,
+            }
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    /// Returns whether the session may sleep on.
+    fn deliver(&mut self) -> bool {
+        if self.wait.is_none() || self.batch.bytes.len() > COURIER_BYTES_MAX {
+            return false;
+        }
+        let sent = tokio::task::unconstrained(poll_fn(|cx| self.poll_batch(cx))).now_or_never();
+        matches!(sent, Some(Ok(()))) && !self.awaited
+    }
+}
+
+struct Courier(Weak<Outbox>);
+
+impl Wake for Courier {
+    fn wake(self: Arc<Self>) {
+        let Some(outbox) = self.0.upgrade() else { return };
+        if !outbox.sending.try_lock().is_some_and(|mut sending| sending.deliver()) {
+            outbox.session.wake();
+        }
+    }
+}
