@@ -24,5 +24,10 @@ replica. Nearly all were a node that never came back, or came back the expensive
   and by then the seed's source had trimmed what came next: another 30 s. Now it follows that source first. These two
   left 6 failures in 6,000 seeds, and then none.
 
-**Still open.** RocksDB reports a damaged file as a plain failure of the store, so a real replica halts or fails the
-query where a simulated one takes a new seed.
+**Then 100,000 seeds**, with eager staging too, took 765 s on 12 threads of a machine with a load of about 100. Three failed.
+
+- One showed a **rolled-back row**. On a full disk the simulated engine's compaction failed, after it had hidden its
+  garbage from cursors. The sweeper saw nothing to delete and retired the transaction; a seed then copied the files.
+  The fault was the stand-in's and not RocksDB's.
+- Two were the judge's. A follower of a replica that has just seeded mid-transaction can look caught up and still need a
+  seed itself. The cluster now counts as healthy only once such transactions are applied everywhere.
