@@ -31,3 +31,5 @@ replica. Nearly all were a node that never came back, or came back the expensive
   The fault was the stand-in's and not RocksDB's.
 - Two were the judge's. A follower of a replica that has just seeded mid-transaction can look caught up and still need a
   seed itself. The cluster now counts as healthy only once such transactions are applied everywhere.
+
+After that, seeds 0 to 45,000 passed, with a full disk no longer allowed to halt a node.
