@@ -7,6 +7,7 @@ mod node;
 mod overview;
 mod settings;
 mod signals;
+mod verify;
 
 use std::io::{self, IsTerminal};
 use std::path::PathBuf;

@@ -1,6 +1,7 @@
 //! Nodes' statuses, fetched over HTTP and laid out for a person.
 
 use std::fmt::{self, Display};
+use std::net::SocketAddr;
 
 use bytesize::ByteSize;
 use freshet_types::status::NodeStatus;
@@ -31,6 +32,17 @@ impl Sighting {
 
     pub fn is_ready(&self) -> bool {
         self.status.as_ref().is_some_and(|status| status.ready)
+    }
+
+    /// A node that listens on every address is reached on the host that its status came from.
+    pub fn peer_address(&self) -> Option<String> {
+        let listens = self.status.as_ref()?.peer.clone()?;
+        match listens.parse::<SocketAddr>() {
+            Ok(any) if any.ip().is_unspecified() => {
+                Some(format!("{}:{}", authority(&self.http).rsplit_once(':')?.0, any.port()))
+            }
+            _ => Some(listens),
+        }
     }
 
     /// Why the node is silent, not ready or behind.
@@ -80,8 +92,12 @@ impl Sighting {
     }
 }
 
+fn authority(http: &str) -> &str {
+    http.trim_start_matches("http://").trim_end_matches('/')
+}
+
 fn fetch_status(http: &str) -> anyhow::Result<NodeStatus> {
-    let host = http.trim_start_matches("http://").trim_end_matches('/');
+    let host = authority(http);
     let response = minreq::get(format!("http://{host}/status")).with_timeout(ANSWER_SECONDS_MAX).send()?;
     Ok(serde_json::from_slice(response.as_bytes())?)
 }

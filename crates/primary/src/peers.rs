@@ -7,7 +7,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use freshet_log::env::{Listener, Task};
 use freshet_stream::peer::{self, Broken, Link, Message, Request, SILENCE_MAX, Service};
-use freshet_stream::{lanes, seed};
+use freshet_stream::{lanes, seed, verify};
 use freshet_types::{DatabaseId, Fault, Frame, Lsn};
 
 use crate::Primary;
@@ -67,6 +67,10 @@ impl Service for Primary {
                 seed::send(&self.node.env, &self.seeds(), link, move |into| store.checkpoint(into)).await?;
                 // The receiver will refuse a damaged seed and ask again, so we had better know too.
                 Ok(self.node.store.snapshot().scrub()?)
+            }
+            Request::Verify => {
+                let vantage = self.node.store.vantage();
+                verify::answer(&self.node.env, link, vantage.earliest(), |at| vantage.snapshot_at(at)).await
             }
             Request::Commits { .. } | Request::Spools(_) => {
                 Err(Broken::Peer("it is the primary; --upstream must name a decoder or a replica".into()))

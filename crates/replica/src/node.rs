@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use freshet_log::Env;
 use freshet_store::Store;
 use freshet_stream::peer::{Broken, Link, Message, Request, STALE_AFTER, Service};
-use freshet_stream::{Stream, Trouble, lanes, seed};
+use freshet_stream::{Stream, Trouble, lanes, seed, verify};
 use freshet_types::status::{NodeStatus, Role, SeedStatus};
 use freshet_types::{DatabaseId, Lsn, Timestamp, Xid};
 use parking_lot::{Mutex, RwLock};
@@ -138,6 +138,10 @@ impl Service for Node {
             Request::Position { hops } => {
                 let position = upstreams::ask_position(self, stream.database(), hops).await?;
                 link.sender.send(&Message::Position(position)).await
+            }
+            Request::Verify => {
+                let vantage = self.parts.read().store.as_ref().map(Store::vantage).ok_or_else(empty)?;
+                verify::answer(&self.env, link, vantage.earliest(), |at| vantage.snapshot_at(at)).await
             }
             Request::Wal { .. } => Err(Broken::Peer("it is a replica; --source must name the primary".into())),
         }

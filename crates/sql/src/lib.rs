@@ -14,6 +14,7 @@ mod client;
 mod copy;
 mod format;
 mod plan;
+mod quote;
 mod report;
 mod scalar;
 mod server;
@@ -21,4 +22,5 @@ mod session;
 mod statement;
 mod syntax;
 
+pub use quote::{quote_name, quote_value};
 pub use server::{SqlOptions, serve};

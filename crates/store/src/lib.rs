@@ -35,6 +35,7 @@ mod split;
 mod store;
 mod sweeper;
 mod system;
+mod vantage;
 mod waterline;
 mod writer;
 
@@ -43,3 +44,4 @@ pub use newest::{Head, Newest, Version};
 pub use snapshot::Snapshot;
 pub use store::{Store, StoreOptions, StoreStatus};
 pub use system::Flushed;
+pub use vantage::Vantage;

@@ -1,7 +1,8 @@
 //! Who is reading, and at which commits.
 //!
 //! Each published commit has one [`Pin`], which all its snapshots share. A pin is listed before it
-//! can be taken, and only the newest can be taken, so no snapshot slips past a collector's [`Bounds`].
+//! can be taken, and only the newest can be taken unless the horizon is being held back, so no
+//! snapshot slips past a collector's [`Bounds`].
 
 use std::ops::Range;
 use std::sync::{Arc, Weak};
@@ -22,8 +23,9 @@ pub struct Pin {
 #[derive(Default)]
 pub struct Readers {
     newest: ArcSwap<Pin>,
-    /// Ascending.
     pins: Mutex<Vec<Weak<Pin>>>,
+    /// The horizon passes none of these.
+    floors: Mutex<Vec<Weak<Lsn>>>,
 }
 
 impl Readers {
@@ -44,12 +46,30 @@ impl Readers {
         self.newest.store(pin);
     }
 
+    /// While the floor is held, [`Readers::pin_past`] may be given any commit from there on.
+    pub fn hold_horizon(&self) -> Arc<Lsn> {
+        let mut floors = self.floors.lock();
+        let floor = Arc::new(self.applied());
+        floors.retain(|floor| floor.strong_count() > 0);
+        floors.push(Arc::downgrade(&floor));
+        floor
+    }
+
+    pub fn pin_past(&self, lsn: Lsn) -> Arc<Pin> {
+        let pin = Arc::new(Pin { lsn, definitions: Arc::default() });
+        self.pins.lock().push(Arc::downgrade(&pin));
+        pin
+    }
+
     /// `flushed` is the commit that a crash would go back to.
     pub fn bounds(&self, flushed: Lsn) -> Bounds {
-        let pins = self.pins.lock();
-        let horizon = flushed.min(self.applied());
+        let (pins, floors) = (self.pins.lock(), self.floors.lock());
+        let floors = floors.iter().filter_map(Weak::upgrade);
+        let horizon = floors.fold(flushed.min(self.applied()), |horizon, floor| horizon.min(*floor));
         let held = pins.iter().filter_map(Weak::upgrade).map(|pin| pin.lsn);
-        Bounds { horizon, readers: held.filter(|&lsn| lsn < horizon).collect() }
+        let mut readers: Vec<_> = held.filter(|&lsn| lsn < horizon).collect();
+        readers.sort();
+        Bounds { horizon, readers }
     }
 }
 

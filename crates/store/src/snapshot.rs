@@ -47,6 +47,10 @@ impl Snapshot {
         Snapshot { pin: shared.visibility.readers.pin(), shared, own: None }
     }
 
+    pub(crate) fn pinned(shared: Arc<Shared>, pin: Arc<Pin>) -> Snapshot {
+        Snapshot { shared, pin, own: None }
+    }
+
     /// Also shows the versions that `xid` staged at positions before `before`, and has not cut by now.
     pub fn with_own(&self, xid: Xid, before: Lsn) -> Snapshot {
         // The hold comes first: a collector that knows of a cut which this view does not, sees it.

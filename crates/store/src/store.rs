@@ -23,7 +23,7 @@ use crate::litter::Litter;
 use crate::shared::{Shared, Visibility};
 use crate::system::{self, Flushed, Key, Recovered};
 use crate::writer::VersionWriter;
-use crate::{Newest, Snapshot, sweeper};
+use crate::{Newest, Snapshot, Vantage, sweeper};
 
 const ADMISSION_POLL: Duration = Duration::from_millis(2);
 
@@ -288,6 +288,10 @@ impl Store {
         cursor.seek_last();
         let last = cursor.entry()?.filter(|(key, _)| layout::table_of(key) == Some(table));
         Ok(last.map(Stored::decode).transpose()?.map(|version| version.key().to_vec()))
+    }
+
+    pub fn vantage(&self) -> Vantage {
+        Vantage::new(self.0.shared.clone(), self.watch_applied())
     }
 
     pub fn newest(&self, table: TableId) -> Newest {

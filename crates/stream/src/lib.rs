@@ -21,6 +21,7 @@ pub mod seed;
 mod spool;
 mod stream;
 mod trouble;
+pub mod verify;
 
 pub use checkpoint::Marks;
 pub use feed::{Due, Feed, Holdings, Scope};

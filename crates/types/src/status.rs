@@ -31,6 +31,8 @@ impl fmt::Display for Role {
 pub struct NodeStatus {
     pub role: Role,
     pub database: Option<String>,
+    /// Its `--peer-listen`.
+    pub peer: Option<String>,
     pub ready: bool,
     /// In plain words, why the node is not ready or is behind.
     pub cause: Option<String>,

@@ -8,6 +8,7 @@ mod inspect;
 mod primary;
 mod replica;
 mod status;
+mod verify;
 
 use std::process::ExitCode;
 
@@ -28,6 +29,8 @@ pub enum Command {
     Bench(Box<bench::Args>),
     /// Shows each node's role, position, lag, memory, disk and open large transactions
     Status(status::Args),
+    /// Compares replicas with the primary at one commit, while writes go on
+    Verify(verify::Args),
     /// Prints a log or a spool for a person
     Inspect(inspect::Args),
 }
@@ -42,6 +45,7 @@ impl Command {
             Command::Demo(args) => block_on(demo::run(args))?,
             Command::Bench(args) => return bench::run(*args),
             Command::Status(args) => status::run(args)?,
+            Command::Verify(args) => block_on(verify::run(args))?,
             Command::Inspect(args) => inspect::run(args)?,
         }
         Ok(ExitCode::SUCCESS)

@@ -4,6 +4,7 @@ use std::io::{self, Write};
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
+use freshet_types::status::Role;
 
 use crate::cluster::{self, Manifest};
 use crate::overview::Overview;
@@ -20,6 +21,16 @@ Examples:
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
+    #[command(flatten)]
+    nodes: Nodes,
+
+    /// Print everything that the nodes say, as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(clap::Args)]
+pub struct Nodes {
     /// The --http addresses of the nodes to ask
     #[arg(value_name = "ADDR", value_delimiter = ',')]
     addresses: Vec<String>,
@@ -27,20 +38,23 @@ pub struct Args {
     /// Ask the nodes of the cluster in this folder
     #[arg(long, value_name = "DIR")]
     dir: Option<PathBuf>,
+}
 
-    /// Print everything that the nodes say, as JSON
-    #[arg(long)]
-    json: bool,
+impl Nodes {
+    /// `is_wanted` can leave out members of a local cluster, whose roles are known without asking.
+    pub fn overview(self, is_wanted: impl Fn(Role) -> bool) -> anyhow::Result<Overview> {
+        if !self.addresses.is_empty() {
+            return Ok(Overview::fetch(self.addresses.iter().map(|address| (address.as_str(), address.as_str()))));
+        }
+        let unknown = "no cluster has been started here; run `freshet cluster up`, or give --dir or HTTP addresses";
+        let mut manifest = Manifest::read(&self.dir.or_else(cluster::last_started).context(unknown)?)?;
+        manifest.nodes.retain(|node| is_wanted(node.role));
+        Ok(manifest.overview())
+    }
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let overview = if args.addresses.is_empty() {
-        let unknown = "no cluster has been started here; run `freshet cluster up`, or give --dir or HTTP addresses";
-        Manifest::read(&args.dir.or_else(cluster::last_started).context(unknown)?)?.overview()
-    } else {
-        Overview::fetch(args.addresses.iter().map(|address| (address.as_str(), address.as_str())))
-    };
-
+    let overview = args.nodes.overview(|_| true)?;
     let text = if args.json { serde_json::to_string_pretty(&overview)? } else { overview.to_string() };
     writeln!(io::stdout(), "{}", text.trim_end())?;
     ensure!(

@@ -90,13 +90,14 @@ impl<R: Send + Sync + 'static> Node<R> {
         let node = Node { env, role, insecure: args.insecure, running: running.clone(), asked_to_stop };
 
         let listener = node.bind("--http", &args.http, std::net::TcpListener::bind)?;
-        let room = node.env.room.clone();
+        let (room, peer) = (node.env.room.clone(), Some(args.peer_listen.clone()));
         http::serve(listener, move || {
             let cause = || room.check().map_or_else(|full| full.to_string(), |()| "starting or stopping".into());
             let idle = || NodeStatus { role, cause: Some(cause()), ..NodeStatus::default() };
             let status = running.read().as_ref().map_or_else(idle, status);
             let (budget_bytes, buffered_bytes) = (budget.as_u64(), status.memory.buffered_bytes);
-            NodeStatus { memory: MemoryStatus { budget_bytes, buffered_bytes, ..process::memory() }, ..status }
+            let memory = MemoryStatus { budget_bytes, buffered_bytes, ..process::memory() };
+            NodeStatus { memory, peer: peer.clone(), ..status }
         })?;
         Ok(node)
     }

@@ -10,9 +10,19 @@ use crate::harness::{Node, assert_mentions, error_of, freshet, output_of, sql};
 
 #[test]
 fn every_help_ends_with_examples() {
-    for verb in
-        ["", "primary", "decoder", "replica", "cluster up", "cluster down", "demo", "bench", "status", "inspect"]
-    {
+    for verb in [
+        "",
+        "primary",
+        "decoder",
+        "replica",
+        "cluster up",
+        "cluster down",
+        "demo",
+        "bench",
+        "status",
+        "verify",
+        "inspect",
+    ] {
         let help = output_of(freshet().args(verb.split_whitespace()).arg("--help"));
         let (_, examples) = help.rsplit_once("Examples:\n").unwrap_or_else(|| panic!("no examples in:\n{help}"));
         assert!(examples.lines().all(|line| line.starts_with("  ")), "{help}");

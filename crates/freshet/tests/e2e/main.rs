@@ -4,11 +4,14 @@
 mod clients;
 mod cluster;
 mod command_line;
+mod damage;
 mod demo;
 mod faults;
+mod full_disk;
 mod harness;
 mod night;
 mod oracle;
 mod primary_crash;
 mod resuming;
 mod streaming;
+mod verify;

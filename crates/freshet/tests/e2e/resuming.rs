@@ -1,10 +1,13 @@
 //! A node that dies in the middle of a stream goes on from its own files, and one with no files, or
 //! with files that are too old, fills itself.
 
+use std::path::PathBuf;
+use std::process::Command;
+
 use freshet_types::status::Role;
 use tokio_postgres::Client;
 
-use crate::harness::{Budgets, Chain, Node, assert_mentions, connect, sql, wait_for};
+use crate::harness::{Budgets, Chain, Node, assert_mentions, connect, output_of, sql, wait_for};
 
 const TOTALS: &str = "SELECT count(*), sum(id), sum(length(v)), min(v), max(v) FROM t";
 /// Of changes, for each thousand rows from [`insert`].
@@ -36,20 +39,11 @@ async fn finish(chain: &Chain, job: &Client) {
     assert!(chain.agree_on(TOTALS).await[0].starts_with("150000|11249925000|"));
 }
 
-/// The second checkpoint from now began after all that the node has received so far.
-async fn synced(node: &Node) {
-    for _ in 0..2 {
-        let read = || std::fs::read(node.data.join("stream/checkpoint")).unwrap();
-        let before = read();
-        wait_for("a checkpoint", async || (read() != before).then_some(())).await;
-    }
-}
-
 #[tokio::test]
 async fn a_killed_replica_fetches_only_what_it_had_not_synced() {
     let (mut chain, job) = halfway(Budgets::default()).await;
     for replica in &mut chain.replicas {
-        synced(replica).await;
+        replica.synced().await;
         replica.restart().await;
     }
     finish(&chain, &job).await;
@@ -62,7 +56,7 @@ async fn a_killed_replica_fetches_only_what_it_had_not_synced() {
 #[tokio::test]
 async fn a_killed_decoder_reads_again_only_what_it_had_not_synced() {
     let (mut chain, job) = halfway(Budgets::default()).await;
-    synced(&chain.decoder).await;
+    chain.decoder.synced().await;
     chain.decoder.restart().await;
     finish(&chain, &job).await;
     let totals = chain.decoder.status().await.totals;
@@ -88,6 +82,72 @@ async fn followers_killed_again_and_again_as_rows_flow_lose_and_double_nothing()
     }
     sql(&job, "COMMIT").await;
     assert!(chain.agree_on(TOTALS).await[0].starts_with("800000|"));
+}
+
+/// Stops the node, and copies its folder aside.
+fn back_up(node: &mut Node) -> PathBuf {
+    node.kill();
+    let backup = node.data.with_extension("backup");
+    output_of(Command::new("cp").arg("-a").arg(&node.data).arg(&backup));
+    backup
+}
+
+/// Stops the node, and gives it the backup, or else an empty disk.
+fn swap_disk(node: &mut Node, backup: Option<PathBuf>) {
+    node.wipe();
+    backup.iter().for_each(|backup| std::fs::rename(backup, &node.data).unwrap());
+}
+
+#[tokio::test]
+async fn a_decoder_with_an_old_or_empty_disk_refills_itself_in_the_middle_of_a_transaction() {
+    let (mut chain, job) = halfway(Budgets::default()).await;
+    let backup = back_up(&mut chain.decoder);
+    chain.decoder.restart().await;
+    for (disk, thousands) in [(Some(backup), 200..240), (None, 240..280)] {
+        insert(&job, thousands).await;
+        chain.streamed().await;
+        swap_disk(&mut chain.decoder, disk);
+        chain.decoder.restart().await;
+        chain.streamed().await;
+    }
+    finish(&chain, &job).await;
+    for replica in &chain.replicas {
+        assert_eq!(replica.status().await.totals.seeds, 1);
+    }
+}
+
+#[tokio::test]
+async fn an_emptied_decoder_joins_a_transaction_whose_start_the_primary_no_longer_has() {
+    const CAPPED: &[&str] = &["--retain", "8MB", "--segment-size", "200kB"];
+    let (mut chain, job) = halfway(Budgets { primary: CAPPED, ..Budgets::default() }).await;
+    chain.primary.wait_until("has trimmed its log", |status| status.disk.log_bytes <= 8_000_000).await;
+    swap_disk(&mut chain.decoder, None);
+    chain.decoder.restart().await;
+    chain.decoder.catch_up_with(&chain.primary).await;
+    finish(&chain, &job).await;
+}
+
+#[tokio::test]
+async fn a_replica_with_an_old_or_empty_disk_refuses_queries_until_it_has_caught_up() {
+    let (mut chain, job) = halfway(Budgets::default()).await;
+    let backup = back_up(&mut chain.replicas[0]);
+    chain.replicas[0].restart().await;
+    finish(&chain, &job).await;
+
+    for disk in [Some(backup), None] {
+        let replica = &mut chain.replicas[0];
+        swap_disk(replica, disk);
+        chain.decoder.pause();
+        replica.start();
+        let code = |refusal: tokio_postgres::Error| refusal.code().map(|code| code.code().to_owned());
+        assert_eq!(wait_for("a refusal", async || code(connect(&replica.url()).await.unwrap_err())).await, "57P03");
+
+        chain.decoder.resume();
+        let first = wait_for("an answer", async || {
+            connect(&replica.url()).await.map_err(|refusal| assert_eq!(code(refusal).unwrap(), "57P03")).ok()
+        });
+        assert_eq!(sql(&first.await, "SELECT count(*) FROM t").await, ["150000"]);
+    }
 }
 
 #[tokio::test]

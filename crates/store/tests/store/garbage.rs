@@ -46,6 +46,27 @@ fn a_repeated_write_does_not_bring_back_a_collected_row() {
 }
 
 #[test]
+fn a_vantage_can_show_a_commit_that_has_been_passed_and_then_keeps_only_that() {
+    on_both_engines(async |rig| {
+        let mut history = History::new(rig.create());
+        history.small(insert(0..2, "first"));
+        let vantage = history.store.vantage();
+        history.small(update(0..1, "wanted"));
+        let job = history.begin();
+        history.stage(job, update(1..2, "too late"));
+        let wanted = history.store.applied();
+        history.commit(job);
+        history.small(update(0..1, "passed"));
+        history.small(delete(0..1));
+        history.collect().await;
+
+        let snapshot = vantage.snapshot_at(wanted).await.unwrap();
+        history.collect().await;
+        assert_eq!((rows(&snapshot), history.versions(ORDERS)), (vec!["wanted".into(), "first".into()], 4));
+    });
+}
+
+#[test]
 fn an_old_reader_keeps_what_it_sees_and_nothing_else() {
     on_both_engines(async |rig| {
         let mut history = History::new(rig.create());

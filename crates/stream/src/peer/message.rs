@@ -1,11 +1,12 @@
 //! Everything that one node can say to another. Variants are only ever added at the end.
 
 use bytes::Bytes;
-use freshet_types::{DatabaseId, Frame, Lsn, Xid};
+use freshet_types::{DatabaseId, Frame, Lsn, Table, Xid};
 use serde::{Deserialize, Serialize};
 
 use crate::Holdings;
 use crate::seed::Manifest;
+use crate::verify::{Sum, Summed};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
@@ -19,6 +20,8 @@ pub enum Request {
     Position { hops: u8 },
     /// A copy of the nearest store.
     Seed,
+    /// Checksums of the node's own store: see [`crate::verify`].
+    Verify,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -53,6 +56,10 @@ pub enum Message {
     Manifest(Manifest),
     /// The next bytes of a chunk, or of a seed's files in the manifest's order.
     Piece(Bytes),
+    VerifyAt(Lsn),
+    Tables(Vec<Table>),
+    Sum(Sum),
+    Summed(Summed),
 }
 
 impl Message {
@@ -68,6 +75,10 @@ impl Message {
             Message::Position(_) => "a position",
             Message::Manifest(_) => "a manifest",
             Message::Piece(_) => "a piece",
+            Message::VerifyAt(_) => "a commit to verify",
+            Message::Tables(_) => "a list of tables",
+            Message::Sum(_) => "a range to sum",
+            Message::Summed(_) => "a checksum",
         }
     }
 }

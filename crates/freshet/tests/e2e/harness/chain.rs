@@ -73,6 +73,15 @@ impl Chain {
 }
 
 impl Node {
+    /// The second checkpoint from now began after all that the node has received so far.
+    pub async fn synced(&self) {
+        for _ in 0..2 {
+            let read = || fs::read(self.data.join("stream/checkpoint")).unwrap();
+            let before = read();
+            wait_for("a checkpoint", async || (read() != before).then_some(())).await;
+        }
+    }
+
     pub fn spool_files(&self) -> Vec<PathBuf> {
         let entries = fs::read_dir(self.data.join("stream/spools")).unwrap();
         entries.map(|entry| entry.unwrap().path()).collect()

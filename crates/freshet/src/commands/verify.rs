@@ -1,0 +1,42 @@
+//! `freshet verify`
+
+use std::io::{self, Write};
+
+use anyhow::ensure;
+use freshet_types::status::Role;
+
+use super::status::Nodes;
+use crate::verify::verify;
+
+const EXAMPLES: &str = "\
+With neither --dir nor addresses, it checks the cluster that `freshet cluster up` started last.
+It reads every row on every node, at low priority, and needs to reach their --peer-listen ports too.
+It fails if any replica differs, or cannot be compared.
+
+Examples:
+  freshet verify
+  freshet verify --dir /tmp/freshet --json
+  freshet verify 10.0.0.1:7600 10.0.0.3:7601 10.0.0.4:7601";
+
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    #[command(flatten)]
+    nodes: Nodes,
+
+    /// How long a replica that is behind may take to reach the commit
+    #[arg(long, value_name = "TIME", default_value = "60s")]
+    wait: humantime::Duration,
+
+    /// Print the findings as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let report = verify(&args.nodes.overview(|role| role != Role::Decoder)?, args.wait.into()).await?;
+    let text = if args.json { serde_json::to_string_pretty(&report)? } else { report.to_string() };
+    writeln!(io::stdout(), "{}", text.trim_end())?;
+    ensure!(report.all_agree(), "not every replica was found to agree with the primary");
+    Ok(())
+}

@@ -1,0 +1,150 @@
+//! Compares replicas with the primary at one commit, while writes go on.
+//!
+//! The primary's rows divide each table into pieces, and every node sums each piece. One that differs
+//! is divided again, down to single rows. Only checksums and the borders of pieces cross the network,
+//! and nothing is kept of a piece that agrees, so no table is too large.
+
+mod report;
+mod witness;
+
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use freshet_log::Env;
+use freshet_stream::verify::{Border, Summed};
+use freshet_types::Table;
+use freshet_types::status::Role;
+use futures::future::join_all;
+pub use report::Report;
+use report::{Difference, ReplicaReport, TableReport};
+use witness::Witness;
+
+use crate::overview::{Overview, Sighting};
+
+const PIECE_ROWS: u64 = 32 * 32 * 32;
+const PARTS: u64 = 32;
+/// For one table on one replica. After this many, a piece that differs is named whole.
+const DIVISIONS_MAX: u32 = 60;
+
+/// From `start` up to, but without, `end`. A side that is missing is open.
+#[derive(Clone, Default)]
+struct Span {
+    start: Option<Border>,
+    end: Option<Border>,
+    /// How many of the primary's rows come before it.
+    offset: u64,
+}
+
+/// A span, and what the primary has there.
+struct Piece {
+    span: Span,
+    summed: Summed,
+}
+
+/// Cuts the next piece off `rest`, which is `None` once there are no more.
+async fn cut(
+    primary: &mut Witness,
+    table: &Table,
+    rest: &mut Option<Span>,
+    rows: u64,
+) -> anyhow::Result<Option<Piece>> {
+    let Some(mut span) = rest.take() else { return Ok(None) };
+    let mut summed = primary.sum(table, &span, rows).await.context("the primary failed")?;
+    if let Some(next) = summed.next.take() {
+        *rest = Some(Span { start: Some(next.clone()), end: span.end.replace(next), offset: span.offset + rows });
+    }
+    Ok(Some(Piece { span, summed }))
+}
+
+struct Replica {
+    /// `None` once it has failed, which does not stop the others.
+    witness: Option<Witness>,
+    report: ReplicaReport,
+    divisions_left: u32,
+}
+
+impl Replica {
+    async fn summon(env: &Env, node: &Sighting, primary: &Witness) -> Replica {
+        let report = ReplicaReport { name: node.name.clone(), ..ReplicaReport::default() };
+        let mut replica = Replica { witness: None, report, divisions_left: 0 };
+        let summoned = Witness::summon(env, node, Some(primary.database)).await;
+        replica.witness = replica.unless_failed(summoned);
+        replica
+    }
+
+    fn unless_failed<T>(&mut self, outcome: anyhow::Result<T>) -> Option<T> {
+        outcome.map_err(|error| (self.witness, self.report.error) = (None, Some(format!("{error:#}")))).ok()
+    }
+
+    /// How many rows it has in the piece, if they differ from the primary's.
+    async fn check(&mut self, table: &Table, piece: &Piece) -> Option<u64> {
+        let summed =
+            self.witness.as_mut().filter(|witness| witness.has(table))?.sum(table, &piece.span, u64::MAX).await;
+        let Summed { rows, checksum, .. } = self.unless_failed(summed)?;
+        ((rows, checksum) != (piece.summed.rows, piece.summed.checksum)).then_some(rows)
+    }
+
+    /// Reports the parts of a piece that differs.
+    async fn narrow(&mut self, primary: &mut Witness, table: &Table, piece: &Piece, rows: u64) -> anyhow::Result<()> {
+        if piece.summed.rows <= 1 || self.divisions_left == 0 {
+            self.report.add(Difference::in_rows(table, &piece.span, piece.summed.rows, rows));
+            return Ok(());
+        }
+        self.divisions_left -= 1;
+        let mut rest = Some(piece.span.clone());
+        while let Some(part) = cut(primary, table, &mut rest, piece.summed.rows.div_ceil(PARTS)).await? {
+            if let Some(rows) = self.check(table, &part).await {
+                Box::pin(self.narrow(primary, table, &part, rows)).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// `wait` is how long a replica may take to reach the commit.
+pub async fn verify(overview: &Overview, wait: Duration) -> anyhow::Result<Report> {
+    let (env, role) = (Env::system(), |node: &Sighting| node.status.as_ref().map(|status| status.role));
+    let absent = "no primary answers; start it, or give its --http address along with the replicas'";
+    let source = overview.nodes.iter().find(|node| role(node) == Some(Role::Primary)).context(absent)?;
+    let mut primary = Witness::summon(&env, source, None).await.context("the primary failed")?;
+
+    let others = overview.nodes.iter().filter(|node| role(node).is_none_or(|role| role == Role::Replica));
+    let mut replicas = join_all(others.map(|node| Replica::summon(&env, node, &primary))).await;
+    ensure!(!replicas.is_empty(), "there is no replica to compare; give the replicas' --http addresses too");
+
+    let acknowledged = source.status.iter().map(|status| status.position);
+    let earliest = replicas.iter().flat_map(|replica| &replica.witness).map(|witness| witness.earliest);
+    let at = earliest.chain(acknowledged).fold(primary.earliest, Ord::max);
+    primary.go_to(at, wait).await.context("the primary failed")?;
+    let arrivals = replicas.iter_mut().map(async |replica| {
+        let arrived = replica.witness.as_mut()?.go_to(at, wait).await;
+        replica.unless_failed(arrived)?;
+        replica.report.compare_definitions(&primary, replica.witness.as_ref()?);
+        Some(())
+    });
+    join_all(arrivals).await;
+
+    let mut tables = Vec::new();
+    for table in primary.tables.clone() {
+        tables.push(compare(&mut primary, &mut replicas, &table).await?);
+    }
+    Ok(Report { commit: at.to_string(), tables, replicas: replicas.into_iter().map(|it| it.report).collect() })
+}
+
+async fn compare(primary: &mut Witness, replicas: &mut [Replica], table: &Table) -> anyhow::Result<TableReport> {
+    replicas.iter_mut().for_each(|replica| replica.divisions_left = DIVISIONS_MAX);
+    let (mut rest, mut whole) = (Some(Span::default()), Summed::default());
+    let mut next = cut(primary, table, &mut rest, PIECE_ROWS).await?;
+    while let Some(piece) = next {
+        let checks = join_all(replicas.iter_mut().map(|replica| replica.check(table, &piece)));
+        let (ahead, checked) = tokio::join!(cut(primary, table, &mut rest, PIECE_ROWS), checks);
+        for (replica, rows) in replicas.iter_mut().zip(checked) {
+            if let Some(rows) = rows {
+                replica.narrow(primary, table, &piece, rows).await?;
+            }
+        }
+        (whole.rows, whole.checksum) = (whole.rows + piece.summed.rows, whole.checksum + piece.summed.checksum);
+        next = ahead?;
+    }
+    Ok(TableReport { name: table.name.clone(), rows: whole.rows, checksum: format!("{:016x}", whole.checksum.0) })
+}

@@ -1,0 +1,131 @@
+//! What a comparison found, for a person or as JSON.
+
+use std::collections::BTreeSet;
+use std::fmt::{self, Display};
+
+use freshet_stream::verify::Border;
+use freshet_types::Table;
+use serde::Serialize;
+
+use super::{Span, Witness};
+use crate::overview::table;
+
+#[derive(Serialize)]
+pub struct Report {
+    pub commit: String,
+    /// As the primary has them.
+    pub tables: Vec<TableReport>,
+    pub replicas: Vec<ReplicaReport>,
+}
+
+#[derive(Serialize)]
+pub struct TableReport {
+    pub name: String,
+    pub rows: u64,
+    pub checksum: String,
+}
+
+#[derive(Default, Serialize)]
+pub struct ReplicaReport {
+    pub name: String,
+    /// Why it could not be compared to the end.
+    pub error: Option<String>,
+    pub differences: Vec<Difference>,
+}
+
+#[derive(Serialize)]
+pub struct Difference {
+    table: String,
+    /// `None` if the table is missing, extra or differently defined.
+    range: Option<Range>,
+}
+
+#[derive(Serialize)]
+struct Range {
+    /// Conditions in SQL. A side that is missing is open; a table with no primary key has neither.
+    from: Option<String>,
+    to: Option<String>,
+    /// How many of the primary's rows come before it, in the order of their keys.
+    offset: u64,
+    primary_rows: u64,
+    replica_rows: u64,
+}
+
+impl Difference {
+    pub(super) fn in_rows(table: &Table, span: &Span, primary_rows: u64, replica_rows: u64) -> Difference {
+        let side = |operator, border: &Option<Border>| {
+            border.as_ref().filter(|_| !table.primary_key.is_empty()).map(|border| condition(table, operator, border))
+        };
+        let (from, to) = (side(">=", &span.start), side("<", &span.end));
+        let range = Range { from, to, offset: span.offset, primary_rows, replica_rows };
+        Difference { table: table.name.clone(), range: Some(range) }
+    }
+}
+
+fn condition(table: &Table, operator: &str, border: &Border) -> String {
+    let columns = || table.primary_key.iter().map(|&index| &table.columns[index]);
+    let names: Vec<_> = columns().map(|column| freshet_sql::quote_name(&column.name)).collect();
+    let values = columns().zip(&border.values).map(|(column, value)| freshet_sql::quote_value(value, column.ty));
+    match (names.join(", "), values.collect::<Vec<_>>().join(", ")) {
+        (name, value) if names.len() == 1 => format!("{name} {operator} {value}"),
+        (names, values) => format!("({names}) {operator} ({values})"),
+    }
+}
+
+impl ReplicaReport {
+    /// A range that begins where the last one ends is joined to it.
+    pub(super) fn add(&mut self, difference: Difference) {
+        let last = self.differences.last_mut().filter(|last| last.table == difference.table);
+        match (last.and_then(|last| last.range.as_mut()), difference.range) {
+            (Some(last), Some(next)) if last.offset + last.primary_rows == next.offset => {
+                last.to = next.to;
+                last.primary_rows += next.primary_rows;
+                last.replica_rows += next.replica_rows;
+            }
+            (_, range) => self.differences.push(Difference { range, ..difference }),
+        }
+    }
+
+    pub(super) fn compare_definitions(&mut self, primary: &Witness, replica: &Witness) {
+        let unmatched = primary.tables.iter().chain(&replica.tables).filter(|it| !primary.has(it) || !replica.has(it));
+        let names: BTreeSet<_> = unmatched.map(|table| table.name.clone()).collect();
+        self.differences.extend(names.into_iter().map(|table| Difference { table, range: None }));
+    }
+}
+
+impl Report {
+    pub fn all_agree(&self) -> bool {
+        self.replicas.iter().all(|replica| replica.error.is_none() && replica.differences.is_empty())
+    }
+}
+
+impl Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let cells = |it: &TableReport| vec![it.name.clone(), it.rows.to_string(), it.checksum.clone()];
+        writeln!(f, "The primary at commit {}:\n", self.commit)?;
+        writeln!(f, "{}", table(&["TABLE", "ROWS", "CHECKSUM"], self.tables.iter().map(cells)))?;
+        for ReplicaReport { name, error, differences } in &self.replicas {
+            match error {
+                Some(error) => writeln!(f, "{name} could not be compared: {error}")?,
+                None if differences.is_empty() => writeln!(f, "{name} agrees")?,
+                None => writeln!(f, "{name} differs; stop it, empty its folder and start it again")?,
+            }
+            differences.iter().try_for_each(|difference| writeln!(f, "  {difference}"))?;
+        }
+        Ok(())
+    }
+}
+
+impl Display for Difference {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(&freshet_sql::quote_name(&self.table))?;
+        let Some(Range { from, to, offset, primary_rows, replica_rows }) = &self.range else {
+            return f.write_str(" is missing, extra or differently defined");
+        };
+        match [from, to].into_iter().flatten().map(String::as_str).collect::<Vec<_>>().join(" AND ") {
+            open if open.is_empty() => write!(f, " OFFSET {offset} LIMIT {primary_rows}")?,
+            conditions => write!(f, " WHERE {conditions}")?,
+        }
+        write!(f, "  -- rows: {primary_rows} on the primary, {replica_rows} here")
+    }
+}

@@ -1,0 +1,62 @@
+//! One node that is being asked what it holds. The other end is [`freshet_stream::verify`].
+
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, bail};
+use freshet_log::Env;
+use freshet_stream::peer::{self, Broken, Link, Message, Request, SILENCE_MAX};
+use freshet_stream::verify::{PATIENCE, Sum, Summed};
+use freshet_types::{DatabaseId, Lsn, Table};
+
+use super::Span;
+use crate::overview::Sighting;
+
+pub struct Witness {
+    link: Link,
+    pub database: DatabaseId,
+    /// It can show any commit from here on.
+    pub earliest: Lsn,
+    /// As of the commit that it shows.
+    pub tables: Vec<Table>,
+}
+
+impl Witness {
+    pub async fn summon(env: &Env, node: &Sighting, database: Option<DatabaseId>) -> anyhow::Result<Witness> {
+        let address =
+            node.peer_address().with_context(|| node.trouble().unwrap_or("it has no peer port").to_owned())?;
+        let (mut link, database) = peer::dial(env, &address, database, Request::Verify).await?;
+        match link.receiver.receive(SILENCE_MAX).await? {
+            Message::Position(earliest) => Ok(Witness { link, database, earliest, tables: Vec::new() }),
+            other => bail!(Broken::unexpected(&other)),
+        }
+    }
+
+    pub async fn go_to(&mut self, at: Lsn, wait: Duration) -> anyhow::Result<()> {
+        let late = |_| anyhow!("it has not reached {at}; see why with `freshet status`, or give a longer --wait");
+        match tokio::time::timeout(wait, self.ask(Message::VerifyAt(at))).await.map_err(late)?? {
+            Message::Tables(tables) => self.tables = tables,
+            other => bail!(Broken::unexpected(&other)),
+        }
+        Ok(())
+    }
+
+    /// Whether it has this table, with this very definition.
+    pub fn has(&self, table: &Table) -> bool {
+        self.tables.iter().any(|own| own.name == table.name && own.to_catalog_row() == table.to_catalog_row())
+    }
+
+    /// Sums the first `rows_max` rows of the span.
+    pub async fn sum(&mut self, table: &Table, span: &Span, rows_max: u64) -> anyhow::Result<Summed> {
+        let table = self.tables.iter().position(|own| own.id == table.id).context("it lacks the table")?;
+        let [start, end] = [&span.start, &span.end].map(|border| border.as_ref().map(|border| border.key.clone()));
+        match self.ask(Message::Sum(Sum { table, start: start.unwrap_or_default(), end, rows_max })).await? {
+            Message::Summed(summed) => Ok(summed),
+            other => bail!(Broken::unexpected(&other)),
+        }
+    }
+
+    async fn ask(&mut self, question: Message) -> Result<Message, Broken> {
+        self.link.sender.send(&question).await?;
+        self.link.receiver.receive(PATIENCE).await
+    }
+}

@@ -1,0 +1,55 @@
+//! What clients and operators see of a full disk. A reserve that no disk can meet stands in for one,
+//! since a really small file system takes root: `scripts/full-disk.sh` uses those, and the simulator
+//! fills disks at every kind of write.
+
+use crate::harness::{Budgets, Chain, Node, assert_mentions, sql};
+
+const RESERVE: [&str; 2] = ["--reserve", "1000PB"];
+
+async fn restart_without_room(node: &mut Node) {
+    node.kill();
+    node.flags.extend(RESERVE.map(String::from));
+    node.start();
+    node.wait_until("names the cause", |status| status.cause.iter().any(|cause| cause.contains("is full"))).await;
+}
+
+async fn restart_with_room(node: &mut Node) {
+    node.flags.truncate(node.flags.len() - RESERVE.len());
+    node.restart().await;
+}
+
+#[tokio::test]
+async fn a_full_primary_refuses_writes_but_answers_reads_and_lets_a_table_be_dropped() {
+    let mut primary = Node::primary(&[]).await;
+    let setup = "CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE old (id int); INSERT INTO t VALUES (1)";
+    sql(&primary.connect().await, setup).await;
+    restart_without_room(&mut primary).await;
+    primary.wait_until("is ready", |status| status.ready).await;
+
+    let client = primary.connect().await;
+    for write in ["INSERT INTO t VALUES (2)", "UPDATE t SET id = 3", "DELETE FROM t", "CREATE TABLE new (id int)"] {
+        let refusal = client.simple_query(write).await.unwrap_err();
+        let refusal = refusal.as_db_error().unwrap();
+        assert_eq!(refusal.code().code(), "53100", "{write}");
+        assert_mentions(refusal.message(), &[primary.data.to_str().unwrap(), "is full"]);
+        assert_mentions(refusal.hint().unwrap(), &["Free some space"]);
+    }
+    assert_eq!(sql(&client, "SELECT * FROM t").await, ["1"]);
+    sql(&client, "TRUNCATE old; DROP TABLE old").await;
+}
+
+#[tokio::test]
+async fn a_full_follower_waits_and_holds_up_nobody_else() {
+    let mut chain = Chain::start(Budgets::TINY).await;
+    let client = chain.primary.connect().await;
+    sql(&client, "CREATE TABLE t (id int PRIMARY KEY)").await;
+    restart_without_room(&mut chain.replicas[0]).await;
+    restart_without_room(&mut chain.decoder).await;
+    sql(&client, "INSERT INTO t SELECT g FROM generate_series(1, 10000) g").await;
+
+    restart_with_room(&mut chain.decoder).await;
+    chain.replicas[1].catch_up_with(&chain.primary).await;
+    assert!(!chain.replicas[0].status().await.ready);
+    restart_with_room(&mut chain.replicas[0]).await;
+    assert_eq!(chain.agree_on("SELECT count(*) FROM t").await, ["10000"]);
+}

@@ -1,0 +1,26 @@
+//! Names and values as they must be written in a statement.
+
+use datafusion::sql::sqlparser::keywords::{RESERVED_FOR_COLUMN_ALIAS, RESERVED_FOR_TABLE_ALIAS};
+use freshet_types::{Type, Value};
+
+use crate::format::write_text;
+
+pub fn quote_name(name: &str) -> String {
+    let mut reserved = RESERVED_FOR_COLUMN_ALIAS.iter().chain(RESERVED_FOR_TABLE_ALIAS);
+    let is_plain = name.starts_with(|first: char| first.is_ascii_lowercase())
+        && name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'))
+        && name != "user"
+        && !reserved.any(|word| format!("{word:?}").eq_ignore_ascii_case(name));
+    if is_plain { name.to_owned() } else { format!("\"{}\"", name.replace('"', "\"\"")) }
+}
+
+/// For a place where the type is known, such as beside a column. The value must not be NULL.
+pub fn quote_value(value: &Value, ty: Type) -> String {
+    let mut text = Vec::new();
+    write_text(value, ty, &mut text);
+    let text = String::from_utf8_lossy(&text);
+    match value {
+        Value::Int(_) | Value::Numeric(_) => text.into_owned(),
+        _ => format!("'{}'", text.replace('\'', "''")),
+    }
+}
