@@ -13,6 +13,10 @@ use crate::scan::RowScan;
 use crate::shared::{Reading, Shared};
 use crate::split;
 
+/// Of many keys, only one in so many leaves its blocks in the cache. Blocks of the index serve thousands of rows
+/// each, and soon get in. Blocks of rows would otherwise push out the index, and what everyone else is reading.
+const KEYS_FOR_ONE_CACHED: usize = 16;
+
 /// It is never cancelled, and keeps only the versions that it can see.
 #[derive(Clone)]
 pub struct Snapshot {
@@ -154,12 +158,17 @@ impl View for Snapshot {
     }
 
     fn finder(&self, table: TableId) -> Finder<'_> {
-        let mut reading = self.read(Access::Row);
+        let (mut passing, mut caching, mut count) = (None, None, 0);
         Box::new(move |key| {
+            count += 1;
+            let reading = match count % KEYS_FOR_ONE_CACHED {
+                0 => caching.get_or_insert_with(|| self.read(Access::Row)),
+                _ => passing.get_or_insert_with(|| self.read(Access::PassingRow)),
+            };
             let mut target = Target::new(table, key, self.ceiling());
             reading.cursor.seek(target.bytes());
             let row = |version: &Stored| (version.op != Op::Delete).then(|| version.row.to_vec());
-            Ok(self.find(&mut reading, &mut target, row)?.flatten())
+            Ok(self.find(reading, &mut target, row)?.flatten())
         })
     }
 

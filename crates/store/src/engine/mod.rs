@@ -66,6 +66,8 @@ pub fn open(env: &Env, setup: Setup) -> Result<Box<dyn Engine>, Fault> {
 pub enum Access<'a> {
     /// Each seek is to a version key, and the cursor ends with that row. Files without it are skipped.
     Row,
+    /// The same, but what it reads is not kept in the cache.
+    PassingRow,
     /// The same, in the memtables only.
     RecentRow,
     /// The cursor ends before this key.

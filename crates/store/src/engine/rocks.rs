@@ -224,6 +224,10 @@ fn cursor(owner: Owner, access: Access) -> Box<dyn Cursor> {
     let mut options = ReadOptions::default();
     match access {
         Access::Row => options.set_prefix_same_as_start(true),
+        Access::PassingRow => {
+            options.set_prefix_same_as_start(true);
+            options.fill_cache(false);
+        }
         Access::RecentRow => {
             options.set_prefix_same_as_start(true);
             options.set_read_tier(ReadTier::Memtable);

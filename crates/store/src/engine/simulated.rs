@@ -254,7 +254,7 @@ struct MapCursor {
 impl MapCursor {
     fn new(live: OrdMap<Bytes, Bytes>, access: Access) -> MapCursor {
         let end = match access {
-            Access::Row | Access::RecentRow => None,
+            Access::Row | Access::PassingRow | Access::RecentRow => None,
             Access::Until(end) | Access::Bulk(end) => Some(end.to_vec()),
         };
         MapCursor { live, end, here: None }

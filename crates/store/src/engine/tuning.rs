@@ -62,12 +62,15 @@ impl Budget {
         table.set_partition_filters(true);
         table.set_cache_index_and_filter_blocks(true);
         table.set_pin_top_level_index_and_filter(true);
+        table.set_pin_l0_filter_and_index_blocks_in_cache(true);
         table.set_enable_index_compression(false);
 
         let has_row = |key: &[u8]| key.len() >= TABLE_BYTES + POSITION_BYTES;
         let mut options = Options::default();
         options.set_block_based_table_factory(&table);
         options.set_prefix_extractor(SliceTransform::create("freshet.row", layout::prefix_of, Some(has_row)));
+        // Nearly every row is in the last level, so a filter there would take much of the cache to say little.
+        options.set_optimize_filters_for_hits(true);
         options.set_max_open_files(OPEN_FILES_MAX);
         options.set_table_cache_num_shard_bits(2);
         options.set_max_file_opening_threads(1);
