@@ -184,6 +184,12 @@ impl View for Snapshot {
         starts.zip(keys().map(Some).chain([range.end.clone()])).map(|(start, end)| KeyRange { start, end }).collect()
     }
 
+    fn tail(&self, table: TableId, range: &KeyRange, rows: usize) -> SqlResult<KeyRange> {
+        let border = split::tail(&*self.shared.engine, &layout::span(table, range), rows)?;
+        let start = border.map_or_else(|| range.start.clone(), |prefix| prefix[TABLE_BYTES..].to_vec());
+        Ok(KeyRange { start, end: range.end.clone() })
+    }
+
     fn estimate_bytes(&self, table: TableId, range: &KeyRange) -> u64 {
         if range.is_empty() { 0 } else { self.shared.engine.span_bytes(&layout::span(table, range)) }
     }

@@ -10,6 +10,7 @@ use crate::layout::{self, Span};
 const PART_BYTES_MIN: u64 = 32 << 10;
 /// A border may be off by a part's size divided by this.
 const PRECISION: u64 = 8;
+const TAIL_BYTES_MAX: usize = 1 << 20;
 
 /// The rows that begin the second and later parts, ascending. There are fewer than `parts`.
 pub fn borders(engine: &dyn Engine, span: &Span, parts: usize) -> Result<Vec<Vec<u8>>, Fault> {
@@ -49,6 +50,20 @@ pub fn slices(engine: &dyn Engine, span: &Span, bytes: u64) -> Result<Vec<Span>,
     let borders = borders(engine, span, engine.span_bytes(span).div_ceil(bytes) as usize)?;
     let starts = [&span.start].into_iter().chain(&borders);
     Ok(starts.zip(borders.iter().chain([&span.end])).map(|(start, end)| start.clone()..end.clone()).collect())
+}
+
+/// The row in which the span's last `entries` entries begin, or `None` if they take in all of it.
+pub fn tail(engine: &dyn Engine, span: &Span, entries: usize) -> Result<Option<Vec<u8>>, Fault> {
+    let (mut cursor, mut count, mut bytes) = (engine.cursor(Access::Until(&span.end)), 0, 0);
+    cursor.seek_last();
+    while let Some((key, value)) = cursor.entry()?.filter(|(key, _)| layout::prefix_of(key) > &span.start[..]) {
+        (count, bytes) = (count + 1, bytes + key.len() + value.len());
+        if count >= entries || bytes >= TAIL_BYTES_MAX {
+            return row_at(&*cursor);
+        }
+        cursor.step_back();
+    }
+    Ok(None)
 }
 
 fn row_at(cursor: &dyn Cursor) -> Result<Option<Vec<u8>>, Fault> {

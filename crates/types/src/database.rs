@@ -55,6 +55,10 @@ pub trait View: Send + Sync {
     /// Splits `range` into at most `parts` ranges of about equal size, in key order.
     fn split(&self, table: TableId, range: &KeyRange, parts: usize) -> Vec<KeyRange>;
 
+    /// The end of `range`, which holds at most about `rows` rows and a megabyte. It is never empty unless
+    /// `range` is, so a reader can go backwards by taking one tail after another.
+    fn tail(&self, table: TableId, range: &KeyRange, rows: usize) -> SqlResult<KeyRange>;
+
     /// A rough size, for planning.
     fn estimate_bytes(&self, table: TableId, range: &KeyRange) -> u64;
 }

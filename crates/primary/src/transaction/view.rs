@@ -96,6 +96,10 @@ impl View for OwnView {
         self.stored.split(table, range, parts)
     }
 
+    fn tail(&self, table: TableId, range: &KeyRange, rows: usize) -> SqlResult<KeyRange> {
+        self.stored.tail(table, range, rows)
+    }
+
     fn estimate_bytes(&self, table: TableId, range: &KeyRange) -> u64 {
         self.stored.estimate_bytes(table, range)
     }

@@ -2,6 +2,7 @@
 
 mod bank;
 mod crashes;
+mod footprints;
 mod harness;
 mod limits;
 mod recent_rows;

@@ -19,6 +19,8 @@ pub struct Access {
     /// On the column after those.
     bounds: Vec<(Type, Comparison, Expr)>,
     covers_key: bool,
+    /// The order in which a cursor is to visit the keys.
+    pub descending: bool,
 }
 
 enum Candidates {

@@ -11,6 +11,7 @@ use freshet_types::row::Field;
 use freshet_types::{Column, KeyRange, SqlResult, Table, TableId};
 
 use super::access::{Access, Keys};
+use super::backwards::Backwards;
 use super::execution::Execution;
 use super::rows::{BATCH_BYTES_MAX, fields};
 use crate::scalar::{Expr, Scope};
@@ -50,6 +51,7 @@ enum Feed {
     LockedKey(TableId, Vec<u8>),
     Keys(Arc<dyn View>, TableId, vec::IntoIter<Vec<u8>>),
     Ranges(Arc<dyn View>, TableId, vec::IntoIter<KeyRange>, Option<Box<dyn Scan>>),
+    Backwards(Box<Backwards>),
     Series {
         next: Option<i64>,
         last: i64,
@@ -75,6 +77,12 @@ impl<'a> Cursor<'a> {
         let feed = match access.keys(&filter.scope)? {
             Keys::One(key) if locking => Feed::LockedKey(table.id, key),
             Keys::One(key) => Feed::Keys(execution.view().await?, table.id, vec![key].into_iter()),
+            Keys::List(keys) if access.descending => {
+                Feed::Keys(execution.view().await?, table.id, keys.into_iter().rev().collect::<Vec<_>>().into_iter())
+            }
+            Keys::Ranges(ranges) if access.descending => {
+                Feed::Backwards(Box::new(Backwards::new(execution.view().await?, table.id, ranges)))
+            }
             Keys::List(keys) => Feed::Keys(execution.view().await?, table.id, keys.into_iter()),
             Keys::Ranges(ranges) => Feed::Ranges(execution.view().await?, table.id, ranges.into_iter(), None),
         };
@@ -178,6 +186,8 @@ impl Feed {
                 *scan = Some(view.scan(*table, &range)?);
                 Ok(Step::Skipped)
             }
+            Feed::Backwards(rows) if rows.has_ended() => Ok(Step::End),
+            Feed::Backwards(rows) => rows.next()?.map_or(Ok(Step::Skipped), offer),
             Feed::Series { next, last, step } => {
                 let within = |value: &i64| if *step > 0 { value <= last } else { value >= last };
                 let Some(value) = next.filter(within) else { return Ok(Step::End) };

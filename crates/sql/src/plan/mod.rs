@@ -15,6 +15,7 @@
 
 mod access;
 mod assignment;
+mod backwards;
 mod bound;
 mod conflict;
 mod cursor;

@@ -52,14 +52,16 @@ impl SortKey {
     }
 }
 
-/// Whether rows in the order of their keys are in this order too.
-pub fn is_key_order(order: &[SortKey], table: &Table, access: &Access) -> bool {
+/// If the keys, taken forwards or backwards, give rows in this order: whether it is backwards.
+pub fn key_direction(order: &[SortKey], table: &Table, access: &Access) -> Option<bool> {
     let (constant, varying) = table.primary_key.split_at(access.constant_columns());
     let is_constant = |key: &&SortKey| matches!(key.value, Expr::Column(index) if constant.contains(&index));
-    let mut pairs = order.iter().filter(|key| !is_constant(key)).zip(varying);
-    let ascends =
-        |(key, column): (&SortKey, &usize)| !key.descending && matches!(key.value, Expr::Column(i) if i == *column);
-    order.is_empty() || !table.primary_key.is_empty() && pairs.all(ascends)
+    let mut pairs = order.iter().filter(|key| !is_constant(key)).zip(varying).peekable();
+    let descending = pairs.peek().is_some_and(|(key, _)| key.descending);
+    let agrees = |(key, column): (&SortKey, &usize)| {
+        key.descending == descending && matches!(key.value, Expr::Column(index) if index == *column)
+    };
+    (order.is_empty() || !table.primary_key.is_empty() && pairs.all(agrees)).then_some(descending)
 }
 
 pub async fn sorted(

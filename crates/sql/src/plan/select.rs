@@ -1,16 +1,19 @@
-//! The queries that need no planner: of nothing, of `generate_series`, or of one table in key order.
+//! The queries that need no planner: of nothing, of `generate_series`, or of one table in key order,
+//! forwards or backwards. `min` or `max` of the key is the first row of such a query.
 //! SELECT FOR UPDATE has nowhere else to go, so it alone may search a whole table, or sort.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use datafusion::sql::sqlparser::ast::{FunctionArg, FunctionArgExpr};
+use freshet_types::Type::{Date, Int2, Int4, Int8, Text, Timestamp, TimestampTz};
 use freshet_types::database::KeyedRow;
 use freshet_types::{Column, SqlError, SqlResult, SqlState, Table, Type, Value};
 
 use super::access::Access;
 use super::cursor::{Cursor, Filter};
 use super::execution::Execution;
-use super::order::{SortKey, is_key_order, sorted};
+use super::order::{SortKey, key_direction, sorted};
 use super::output::{self, Item, Output};
 use super::shape::{Origin, Shape};
 use super::source::{self, Source};
@@ -22,6 +25,8 @@ use crate::statement::{OutputColumn, RowSink};
 pub struct Select {
     selection: Selection,
     items: Vec<Expr>,
+    /// An aggregate of no rows is a NULL.
+    is_aggregate: bool,
 }
 
 /// All of a query but its select list.
@@ -38,9 +43,11 @@ impl Select {
         table: Option<&'a Arc<Table>>,
         binder: &mut Binder<'a>,
     ) -> SqlResult<(Select, Vec<OutputColumn>)> {
-        let (selection, items) = Selection::bind(shape, table, binder)?;
+        let extreme = Selection::extreme(shape, table, binder)?;
+        let is_aggregate = extreme.is_some();
+        let (selection, items) = extreme.map_or_else(|| Selection::bind(shape, table, binder), Ok)?;
         let (items, columns) = output::settle(items, binder)?;
-        Ok((Select { selection, items }, columns))
+        Ok((Select { selection, items, is_aggregate }, columns))
     }
 
     pub async fn execute(
@@ -49,14 +56,18 @@ impl Select {
         execution: &mut Execution<'_>,
         sink: &mut dyn RowSink,
     ) -> SqlResult<Tag> {
-        let mut output = Output::new(self.selection.columns(), Some((&self.items, sink)), scope);
+        let mut output = Output::new(self.selection.columns(), Some((&self.items, &mut *sink)), scope);
         let mut reader = self.selection.open(scope, execution).await?;
         while let Some(rows) = reader.next(execution).await? {
             for row in rows {
                 output.push(&row.row, execution).await?;
             }
         }
-        Ok(Tag::counted("SELECT", output.flush(execution).await?))
+        let count = output.flush(execution).await?;
+        if self.is_aggregate && count == 0 {
+            sink.rows(&[vec![Value::Null]], execution.txn.rests_on()).await?;
+        }
+        Ok(Tag::counted("SELECT", count.max(self.is_aggregate.into())))
     }
 }
 
@@ -67,8 +78,7 @@ impl Selection {
         table: Option<&'a Arc<Table>>,
         binder: &mut Binder<'a>,
     ) -> SqlResult<(Selection, Vec<Item>)> {
-        let mut count =
-            |expr: Option<_>, clause| expr.map(|expr| binder.argument(expr, Type::Int8, clause)).transpose();
+        let mut count = |expr: Option<_>, clause| expr.map(|expr| binder.argument(expr, Int8, clause)).transpose();
         let (limit, offset) = (count(shape.limit, "LIMIT")?, count(shape.offset, "OFFSET")?);
         let (mut source, items) = match (shape.origin, table) {
             (Origin::Nothing, _) => source::in_select_list(shape, binder)?,
@@ -86,8 +96,9 @@ impl Selection {
         let order = shape.order.iter().map(|key| SortKey::bind(key, &items, binder)).collect::<SqlResult<Vec<_>>>()?;
         if let Source::Table { table, access, locking, sort } = &mut source {
             *access = Access::plan(table, filter.as_ref());
-            if !is_key_order(&order, table, access) {
-                *sort = order;
+            match key_direction(&order, table, access) {
+                Some(descending) => access.descending = descending,
+                None => *sort = order,
             }
             let searches = access.is_full_scan() && filter.is_some();
             refuse(&[(!*locking && (searches || !sort.is_empty()), "a search or a sort here")])?;
@@ -95,6 +106,37 @@ impl Selection {
             refuse(&[(!order.is_empty(), "ORDER BY here")])?;
         }
         Ok((Selection { source, filter, limit, offset }, items))
+    }
+
+    /// `None` unless the query is a lone `min` or `max` of a table.
+    fn extreme<'a>(
+        shape: &Shape<'a>,
+        table: Option<&'a Arc<Table>>,
+        binder: &mut Binder<'a>,
+    ) -> SqlResult<Option<(Selection, Vec<Item>)>> {
+        let Shape { items: [item], order: [], limit: None, offset: None, locking: false, .. } = shape else {
+            return Ok(None);
+        };
+        let Some((function, [FunctionArg::Unnamed(FunctionArgExpr::Expr(argument))], alias)) = source::plain_call(item)
+        else {
+            return Ok(None);
+        };
+        let Some(function) = ["min", "max"].into_iter().find(|name| source::is_named(function, name)) else {
+            return Ok(None);
+        };
+        let (mut selection, _) = Selection::bind(&Shape { items: &[], ..*shape }, table, binder)?;
+        let value = binder.bind(argument)?;
+        let keeps_type = matches!(value.ty, Some(Int2 | Int4 | Int8 | Text | Date | Timestamp | TimestampTz));
+        match (&mut selection.source, &value.expr) {
+            (Source::Table { table, access, .. }, Expr::Column(index))
+                if keeps_type && table.primary_key.get(access.constant_columns()) == Some(index) =>
+            {
+                access.descending = function == "max";
+            }
+            _ => return Err(SqlError::unsupported("an aggregate here")),
+        }
+        selection.limit = Some(Expr::Constant(Value::Int(1)));
+        Ok(Some((selection, vec![Item { name: alias.as_deref().unwrap_or(function).to_owned(), value }])))
     }
 
     /// Those of the rows that a [`Reader`] gives.

@@ -67,14 +67,14 @@ pub fn in_select_list(shape: &Shape<'_>, binder: &mut Binder<'_>) -> SqlResult<(
     Ok((source, items))
 }
 
-fn is_named(name: &ObjectName, function: &str) -> bool {
+pub fn is_named(name: &ObjectName, function: &str) -> bool {
     name_in_schema(name, "pg_catalog").is_some_and(|name| name == function)
 }
 
 /// The function, its arguments and the item's alias.
 type Call<'a> = (&'a ObjectName, &'a [FunctionArg], Option<Cow<'a, str>>);
 
-fn plain_call(item: &SelectItem) -> Option<Call<'_>> {
+pub fn plain_call(item: &SelectItem) -> Option<Call<'_>> {
     let (call, alias) = match item {
         SelectItem::UnnamedExpr(ast::Expr::Function(call)) => (call, None),
         SelectItem::ExprWithAlias { expr: ast::Expr::Function(call), alias } => (call, Some(identifier(alias))),
@@ -82,6 +82,7 @@ fn plain_call(item: &SelectItem) -> Option<Call<'_>> {
     };
     let FunctionArguments::List(list) = &call.args else { return None };
     let plain = call.over.is_none() && call.filter.is_none() && list.duplicate_treatment.is_none();
+    let plain = plain && list.clauses.is_empty() && call.within_group.is_empty();
     plain.then_some((&call.name, &list.args, alias))
 }
 

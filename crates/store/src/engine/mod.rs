@@ -130,6 +130,9 @@ pub trait Cursor: Send {
     /// The cursor must be at an entry.
     fn step(&mut self);
 
+    /// The same. Not for a row's cursor.
+    fn step_back(&mut self);
+
     fn entry(&self) -> Result<Option<Entry<'_>>, Fault>;
 }
 

@@ -254,6 +254,10 @@ impl Cursor for RocksCursor {
         self.with_dependent_mut(|_, iterator| iterator.next());
     }
 
+    fn step_back(&mut self) {
+        self.with_dependent_mut(|_, iterator| iterator.prev());
+    }
+
     fn entry(&self) -> Result<Option<Entry<'_>>, Fault> {
         let iterator = self.borrow_dependent();
         match iterator.item() {

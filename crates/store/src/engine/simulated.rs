@@ -283,6 +283,12 @@ impl Cursor for MapCursor {
         self.move_to(Bound::Excluded(&key), layout::prefix_of(&key));
     }
 
+    fn step_back(&mut self) {
+        let (key, _) = self.here.take().expect("only a cursor at an entry can step");
+        let before = self.live.range::<_, [u8]>((Bound::Unbounded, Bound::Excluded(&*key))).next_back();
+        self.here = before.map(|(key, value)| (key.clone(), value.clone()));
+    }
+
     fn entry(&self) -> Result<Option<Entry<'_>>, Fault> {
         Ok(self.here.as_ref().map(|(key, value)| (&**key, &**value)))
     }

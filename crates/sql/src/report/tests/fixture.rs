@@ -167,6 +167,10 @@ impl View for Watched<Snapshot> {
         self.view.split(table, range, parts)
     }
 
+    fn tail(&self, table: TableId, range: &KeyRange, rows: usize) -> SqlResult<KeyRange> {
+        self.view.tail(table, range, rows)
+    }
+
     fn estimate_bytes(&self, table: TableId, range: &KeyRange) -> u64 {
         self.view.estimate_bytes(table, range)
     }
