@@ -21,6 +21,10 @@ const OPEN_FILES_MAX: i32 = 400;
 /// Compactions give way, but not by much: each file that they leave unmerged slows every read.
 const COMPACTION_NICENESS: i32 = 5;
 
+/// How much larger each level is than the one above. Ten would take a tenth less disk, but a job in random order
+/// would rewrite half as much again, on every node.
+const LEVEL_GROWTH: f64 = 5.0;
+
 /// Bulk writers wait while any of these is reached.
 pub const BULK_LIMITS: [(&str, u64); 3] = [
     ("rocksdb.num-immutable-mem-table", 2),
@@ -100,11 +104,14 @@ impl Budget {
         options.set_compression_type(DBCompressionType::Lz4);
         options.set_target_file_size_base(self.file_bytes);
         options.set_max_bytes_for_level_base(4 * self.memtable_bytes);
+        options.set_max_bytes_for_level_multiplier(LEVEL_GROWTH);
         options.set_compaction_readahead_size(MB as usize / 4);
         options.set_bytes_per_sync(MB);
         options.set_max_manifest_file_size(16 * MB as usize);
 
         options.set_max_background_jobs(self.background_jobs);
+        // Only one compaction at a time can empty the first level, and bulk writers wait for that one.
+        options.set_max_subcompactions(self.background_jobs as u32 / 3);
         options
     }
 }
