@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use freshet_log::env::{Priority, Task};
 use freshet_log::{Env, Log, Next, control};
-use freshet_types::{DatabaseId, Fault, Lsn, Progress, RecoveryPoint, Xid};
+use freshet_types::{DatabaseId, Fault, Lsn, Malformed, Progress, RecoveryPoint, Xid};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio::task::yield_now;
@@ -102,6 +102,9 @@ impl Stream {
     /// The stream that an earlier run left, if any, and its last [`Marks::resume`].
     pub fn open(env: &Env, dir: &Path, options: StreamOptions) -> Result<Option<(Stream, Lsn)>, Fault> {
         let Some(saved) = control::read::<Checkpoint>(env, &dir.join(FILE))? else { return Ok(None) };
+        if saved.spools.iter().any(|listed| listed.committed.is_some_and(|(at, _)| at <= listed.xid.0)) {
+            return Err(Fault::damaged(&dir.join(FILE), 0)(Malformed("a transaction commits before it begins")));
+        }
         let log = Log::open(env, &dir.join("commits"), options.log)?;
         let stream = Stream::assemble(env, dir, options, saved.database, log, Ledger::new(saved.received, saved.floor));
 
@@ -232,5 +235,27 @@ impl Stream {
         let dir = self.spools_dir();
         let names = self.0.env.disk.list(&dir).map_err(Fault::disk(&dir))?;
         Ok(names.into_iter().filter_map(|name| Some((owner(&name)?, name))).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_log::LogOptions;
+    use freshet_log::sim::World;
+
+    use super::*;
+
+    #[test]
+    fn a_checkpoint_with_an_impossible_commit_is_damaged() {
+        World::run(1, async |world| {
+            let (env, dir, xid) = (world.machine("replica").env(), Path::new("/stream"), Xid(Lsn::FIRST));
+            let options = StreamOptions { retain_bytes: 0, log: LogOptions { segment_bytes: 1024 } };
+            let at = RecoveryPoint { applied: Lsn::FIRST + 1, unfinished: vec![(xid, Progress::none(xid))] };
+            Stream::create(&env, dir, options, DatabaseId(1), &at).unwrap();
+            let mut saved: Checkpoint = control::read(&env, &dir.join(FILE)).unwrap().unwrap();
+            saved.spools[0].committed = Some((Lsn::ZERO, Progress::none(xid)));
+            control::write(&env, &dir.join(FILE), &saved).unwrap();
+            assert!(matches!(Stream::open(&env, dir, options), Err(Fault::Damaged { .. })));
+        });
     }
 }
