@@ -122,6 +122,27 @@ fn one_crash_after_another_also_during_recovery_and_after_failed_syncs() {
     }
 }
 
+/// The test above strikes only recovery's first writes, and a long unsynced tail takes many more.
+#[test]
+fn a_power_cut_at_every_write_of_a_long_recovery() {
+    let interrupts = |fatal_write: u64, round: u64| {
+        World::run(fatal_write * 1000 + round, async |world| {
+            let (mut witness, mut log) = Witness::new(&world);
+            witness.play(&mut log, "asbs bbbb bbbb bbbb").unwrap();
+            witness.machine.restart();
+            witness.machine.power_cut_after(fatal_write);
+            let is_interrupted = Log::open(&witness.machine.env(), dir(), OPTIONS).is_err();
+            let mut log = witness.recover();
+            witness.play(&mut log, "as").unwrap();
+            witness.machine.power_cut();
+            witness.recover();
+            is_interrupted
+        })
+    };
+    let writes = (1..).take_while(|&write| (0..50).all(|round| interrupts(write, round))).count();
+    assert!(writes > 12, "recovery took only {writes} writes");
+}
+
 fn open_unless_the_disk_fails(machine: &Machine) {
     if let Err(fault) = Log::open(&machine.env(), dir(), OPTIONS) {
         assert!(matches!(fault, Fault::Disk { .. }), "{fault}");
