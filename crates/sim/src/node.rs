@@ -101,7 +101,7 @@ impl Node {
         let refills = self.watcher.refills;
         self.watcher.observe(&self.scene, &self.machine, status);
         if self.may_be_damaged && self.watcher.refills > refills && self.scene.healthy_since.get().is_some() {
-            self.scene.relapsed.get_or_init(|| ());
+            *self.scene.last_relapse.lock() = Some(self.scene.now());
         }
         Ok(())
     }

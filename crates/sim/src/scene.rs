@@ -21,8 +21,8 @@ pub struct Scene {
     pub coverage: Mutex<Coverage>,
     /// When the faults were over and every replica had caught up.
     pub healthy_since: OnceLock<Duration>,
-    /// Set if a node has since come upon a bit that was flipped in the storm.
-    pub relapsed: OnceLock<()>,
+    /// When a node has since come upon a bit that was flipped in the storm.
+    pub last_relapse: Mutex<Option<Duration>>,
     /// Set when clients are to begin nothing more.
     pub closing: OnceLock<()>,
     violation: OnceLock<Violation>,
@@ -38,7 +38,7 @@ impl Scene {
             floors: Mutex::default(),
             coverage: Mutex::default(),
             healthy_since: OnceLock::new(),
-            relapsed: OnceLock::new(),
+            last_relapse: Mutex::default(),
             closing: OnceLock::new(),
             violation: OnceLock::new(),
             digest: Mutex::default(),

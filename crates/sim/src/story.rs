@@ -5,7 +5,7 @@ use std::sync::Arc;
 use freshet_log::sim::World;
 use tracing::info;
 
-use crate::checks::{Verdict, budgets, delivery};
+use crate::checks::{Verdict, budgets, delivery, freshness};
 use crate::cluster::Cluster;
 use crate::nemesis::Nemesis;
 use crate::scene::Scene;
@@ -27,7 +27,7 @@ pub async fn tell(world: World, plan: Plan) -> Verdict<Outcome> {
 
     info!("all have caught up");
     let since = *scene.healthy_since.get_or_init(|| scene.now());
-    while scene.now() < since + scene.plan.calm {
+    while scene.now() < freshness::recovered_at(&scene, since) + scene.plan.calm {
         cluster.tick().await?;
     }
 

@@ -3,8 +3,8 @@
 //!
 //! The promise allows ten seconds. Here computing takes no time and links are short, so we allow
 //! one: less than the clients keep their jobs open. A node whose retention is tighter than one burst
-//! of commits is not healthy, so such plans are not held to it. Nor is a cluster in which a node has
-//! just found a damaged file, and is fetching it again.
+//! of commits is not healthy, so such plans are not held to it. When a node finds a damaged file
+//! and fetches it again, the replicas have the promise's ten seconds, and must go on answering.
 
 use std::time::Duration;
 
@@ -15,17 +15,21 @@ use crate::scene::Scene;
 use crate::{Event, Retention};
 
 const LAG_MAX: Duration = Duration::from_secs(1);
+const RELAPSE_MAX: Duration = Duration::from_secs(10);
+
+/// From when on no commit may be late.
+pub fn recovered_at(scene: &Scene, healthy_since: Duration) -> Duration {
+    scene.last_relapse.lock().map_or(healthy_since, |at| at + RELAPSE_MAX - LAG_MAX)
+}
 
 pub fn check(scene: &Scene, host: &str, shown: Lsn) -> Verdict {
     let Some(&healthy_since) = scene.healthy_since.get().filter(|_| scene.plan.retention == Retention::Ample) else {
         return Ok(());
     };
     // A relapse excuses lateness, but not a refusal to answer.
-    if scene.relapsed.get().is_some() && shown > Lsn::ZERO {
-        return Ok(());
-    }
+    let since = if shown > Lsn::ZERO { recovered_at(scene, healthy_since) } else { healthy_since };
     for commit in scene.history.lock().after(shown) {
-        let lag = commit.acknowledged.map_or(Duration::ZERO, |at| scene.now() - at.max(healthy_since));
+        let lag = commit.acknowledged.map_or(Duration::ZERO, |at| scene.now().saturating_sub(at.max(since)));
         ensure!(lag <= LAG_MAX, "{host} does not show the commit at {} after {lag:?}", commit.at);
     }
     scene.count(Event::FreshRead);
