@@ -64,10 +64,16 @@ impl Chunk {
     pub(super) fn decode(cursor: &mut Cursor) -> Result<Chunk, Malformed> {
         let body = cursor.counted()?;
         let intact = cursor.array()? == checksum(&[body]).to_le_bytes();
-        match postcard::from_bytes(body) {
-            Ok((FORMAT_VERSION, chunk)) if intact => Ok(chunk),
+        match postcard::from_bytes::<(u16, Chunk)>(body) {
+            Ok((FORMAT_VERSION, chunk)) if intact && chunk.is_possible() => Ok(chunk),
             _ => Err(Malformed("an entry of a spool's index fails its checksum")),
         }
+    }
+
+    /// Whether the next chunk's figures can be worked out from these without overflow.
+    fn is_possible(&self) -> bool {
+        let bytes = [self.place.offset, self.totals.received, self.totals.surviving];
+        self.place.segment < u32::MAX && bytes.into_iter().all(|bytes| i64::try_from(bytes).is_ok())
     }
 }
 
@@ -157,10 +163,43 @@ impl Index {
         for Chunk { place, .. } in self.live.drain(entries) {
             self.stored_bytes -= u64::from(place.length);
             match holes.last_mut() {
-                Some(hole) if hole.segment == place.segment => hole.bytes.end = place.end(),
+                Some(hole) if hole.segment == place.segment && hole.bytes.end <= place.offset => {
+                    hole.bytes.end = place.end()
+                }
                 _ => holes.push(Hole { segment: place.segment, bytes: place.offset..place.end() }),
             }
         }
         holes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn chunk(start: u64, offset: u64) -> Chunk {
+        Chunk {
+            start: Lsn(start),
+            progress: Progress { through: Lsn(start + 1), checksum: Checksum::default() },
+            cuts_from: None,
+            checksum_before: Checksum::default(),
+            place: Place { offset, length: 10, ..Place::default() },
+            totals: Totals::default(),
+        }
+    }
+
+    #[test]
+    fn places_out_of_order_make_no_hole_that_ends_before_it_starts() {
+        let mut index = Index::new(chunk(0, 0).progress);
+        index.push(chunk(1, 50));
+        index.push(chunk(2, 0));
+        assert_eq!(index.trim(index.progress()), [50..60, 0..10].map(|bytes| Hole { segment: 0, bytes }));
+    }
+
+    #[test]
+    fn an_entry_beyond_any_disk_is_refused() {
+        let mut bytes = Vec::new();
+        chunk(1, u64::MAX).encode(&mut bytes);
+        assert!(Chunk::decode(&mut Cursor(&bytes)).is_err());
     }
 }
