@@ -65,6 +65,8 @@ pub struct Interrupt {
 #[derive(Default)]
 struct Signal {
     raised: AtomicBool,
+    /// Never cleared.
+    stopping: AtomicBool,
     waiters: Notify,
 }
 
@@ -72,6 +74,10 @@ impl Interrupt {
     #[inline]
     pub fn check(&self) -> SqlResult<()> {
         let cancelled = |cause| SqlError::new(SqlState::QUERY_CANCELED, format!("canceling statement due to {cause}"));
+        if self.signal.stopping.load(Ordering::Acquire) {
+            return Err(SqlError::new(SqlState::ADMIN_SHUTDOWN, "the node is stopping")
+                .with_hint("Connect again once it has started, or use another node."));
+        }
         if self.signal.raised.load(Ordering::Acquire) {
             return Err(cancelled("user request"));
         }
@@ -83,6 +89,12 @@ impl Interrupt {
 
     pub fn raise(&self) {
         self.signal.raised.store(true, Ordering::Release);
+        self.signal.waiters.notify_waiters();
+    }
+
+    /// Ends this statement and every later one, with an error that tells the client to reconnect.
+    pub fn stop(&self) {
+        self.signal.stopping.store(true, Ordering::Release);
         self.signal.waiters.notify_waiters();
     }
 

@@ -124,7 +124,7 @@ struct Connections {
 impl Drop for Connections {
     fn drop(&mut self) {
         let stopped = futures::future::join_all(self.tasks.drain(..).map(Task::stop));
-        let interrupt_the_busy = async { self.server.registry.interrupt_all() };
+        let interrupt_the_busy = async { self.server.registry.stop_all() };
         futures::executor::block_on(tokio::task::unconstrained(futures::future::join(stopped, interrupt_the_busy)));
     }
 }

@@ -52,8 +52,8 @@ impl Registry {
         self.sessions.lock().get(&key).inspect(|interrupt| interrupt.raise());
     }
 
-    pub fn interrupt_all(&self) {
-        self.sessions.lock().values().for_each(Interrupt::raise);
+    pub fn stop_all(&self) {
+        self.sessions.lock().values().for_each(Interrupt::stop);
     }
 }
 
@@ -66,5 +66,21 @@ impl Seat<'_> {
 impl Drop for Seat<'_> {
     fn drop(&mut self) {
         self.registry.sessions.lock().remove(&self.key);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_log::Env;
+
+    use super::*;
+
+    #[test]
+    fn a_stopping_node_does_not_say_that_the_user_cancelled() {
+        let registry = Registry::new(1);
+        let seat = registry.admit(&*Env::system().random).unwrap();
+        registry.stop_all();
+        seat.interrupt().clear();
+        assert_eq!(seat.interrupt().check().unwrap_err().state, SqlState::ADMIN_SHUTDOWN);
     }
 }
