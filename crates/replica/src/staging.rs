@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use freshet_log::env::{Priority, Room, Task};
+use freshet_log::env::{Priority, Task};
 use freshet_store::Store;
 use freshet_stream::{Due, Feed, Holdings, Scope, Stream};
 use freshet_types::{Fault, Lsn, Progress, Record, Xid};
@@ -19,6 +19,11 @@ use crate::Apply;
 use crate::node::Node;
 
 const STAGERS: usize = 4;
+/// A job that runs flat out goes as fast as the primary's compactions allow. With the same limit, ours
+/// would hold us to that speed at best, and whatever we fell behind would still be there at the commit.
+const SLACK: u64 = 2;
+/// Once a commit is waiting, slower reports for a while are better than stale ones.
+const SLACK_AT_COMMIT: u64 = 3;
 
 pub(crate) struct Staging {
     store: Store,
@@ -29,7 +34,7 @@ pub(crate) struct Staging {
 }
 
 impl Staging {
-    pub fn start(node: &Node, stream: &Stream, store: &Store) -> (Arc<Staging>, Vec<Task>) {
+    pub fn start(node: &Arc<Node>, stream: &Stream, store: &Store) -> (Arc<Staging>, Vec<Task>) {
         let scope = match node.options.apply {
             Apply::Eager => Scope::All,
             Apply::AtCommit => Scope::Committed,
@@ -38,7 +43,7 @@ impl Staging {
         let staging =
             Arc::new(Staging { store: store.clone(), feed, marks: Mutex::default(), moved: Default::default() });
         let stager = |_| {
-            let work = staging.clone().stage_all(stream.watch_spools(), node.env.room.clone());
+            let work = staging.clone().stage_all(stream.watch_spools(), node.clone());
             node.env.spawn("stager", Priority::Bulk, stream.clone().supervise(work))
         };
         let tasks = (0..STAGERS).map(stager).collect();
@@ -49,10 +54,12 @@ impl Staging {
         self.moved.subscribe()
     }
 
-    async fn stage_all(self: Arc<Self>, mut spools: watch::Receiver<()>, room: Room) -> Result<(), Fault> {
+    async fn stage_all(self: Arc<Self>, mut spools: watch::Receiver<()>, node: Arc<Node>) -> Result<(), Fault> {
         loop {
-            room.wait().await;
-            self.store.admit_bulk().await;
+            node.env.room.wait().await;
+            self.store
+                .admit_bulk_with_slack(|| if node.activity.lock().awaited.is_some() { SLACK_AT_COMMIT } else { SLACK })
+                .await;
             spools.mark_unchanged();
             let Some(due) = self.claim()? else {
                 spools.changed().await.map_err(|_| Fault::Stopping)?;

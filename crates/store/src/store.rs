@@ -136,10 +136,15 @@ impl Store {
 
     /// Waits until flushes and compactions have room for more. It comes before each [`Store::stage`].
     pub async fn admit_bulk(&self) {
+        self.admit_bulk_with_slack(|| 1).await;
+    }
+
+    /// The same, but compactions may be `slack` times as far behind. Memory allows no such slack.
+    pub async fn admit_bulk_with_slack(&self, slack: impl Fn() -> u64) {
         let engine = &self.0.shared.engine;
-        if engine.is_behind() {
+        if engine.is_behind(slack()) {
             let _first_in_line = self.0.admission.acquire().await;
-            while engine.is_behind() {
+            while engine.is_behind(slack()) {
                 tokio::time::sleep(ADMISSION_POLL).await;
             }
         }

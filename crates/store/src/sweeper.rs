@@ -55,7 +55,7 @@ pub async fn sweep(lease: &Lease) -> Result<(), Fault> {
 /// Takes one step, once the engine has room for it.
 async fn step<T>(lease: &Lease, work: impl FnOnce(&Shared) -> Result<T, Fault>) -> Result<T, Fault> {
     yield_now().await;
-    while lease.with(|shared| Ok(shared.engine.is_behind()))? {
+    while lease.with(|shared| Ok(shared.engine.is_behind(1)))? {
         sleep(BEHIND_PAUSE).await;
     }
     lease.with(work)

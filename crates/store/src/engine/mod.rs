@@ -106,8 +106,9 @@ pub trait Engine: Send + Sync {
 
     fn usage(&self) -> Usage;
 
-    /// Whether flushes or compactions are so far behind that bulk writers should wait.
-    fn is_behind(&self) -> bool;
+    /// Whether flushes or compactions are so far behind that bulk writers should wait. `slack`
+    /// multiplies the limits on compactions.
+    fn is_behind(&self, slack: u64) -> bool;
 
     /// How long to rest before the next sweep.
     fn sweep_pause(&self) -> Duration;

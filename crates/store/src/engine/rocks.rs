@@ -18,7 +18,7 @@ use rust_rocksdb::{
 };
 
 use super::health::{Events, Health, is_full};
-use super::tuning::{BULK_LIMITS, Budget, give_way};
+use super::tuning::{Budget, bulk_limits, give_way};
 use super::{Access, Batch, Cursor, Engine, Entry, Filter, Filters, Setup, Usage};
 use crate::layout::Span;
 
@@ -201,8 +201,8 @@ impl Engine for Rocks {
         }
     }
 
-    fn is_behind(&self) -> bool {
-        BULK_LIMITS.iter().any(|&(name, limit)| self.property(name) >= limit)
+    fn is_behind(&self, slack: u64) -> bool {
+        bulk_limits(slack).into_iter().any(|(name, limit)| self.property(name) >= limit)
     }
 
     fn sweep_pause(&self) -> Duration {

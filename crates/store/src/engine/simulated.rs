@@ -231,7 +231,7 @@ impl Engine for Simulated {
         }
     }
 
-    fn is_behind(&self) -> bool {
+    fn is_behind(&self, _slack: u64) -> bool {
         self.below(LOOKS_PER_BACKLOG) == 0
     }
 

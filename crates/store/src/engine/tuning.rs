@@ -26,11 +26,13 @@ const COMPACTION_NICENESS: i32 = 5;
 const LEVEL_GROWTH: f64 = 5.0;
 
 /// Bulk writers wait while any of these is reached.
-pub const BULK_LIMITS: [(&str, u64); 3] = [
-    ("rocksdb.num-immutable-mem-table", 2),
-    ("rocksdb.num-files-at-level0", 16),
-    ("rocksdb.estimate-pending-compaction-bytes", 16 << 30),
-];
+pub fn bulk_limits(slack: u64) -> [(&'static str, u64); 3] {
+    [
+        ("rocksdb.num-immutable-mem-table", 2),
+        ("rocksdb.num-files-at-level0", 16 * slack),
+        ("rocksdb.estimate-pending-compaction-bytes", (16 << 30) * slack),
+    ]
+}
 
 pub struct Budget {
     memtable_bytes: u64,
