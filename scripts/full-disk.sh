@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Gives each role a small file system of its own, and fills it while writes flow: first from outside, each role in
-# turn, and then with the database's own rows. It mounts tmpfs, so it needs root.
+# turn, running and starting, and then with the database's own rows. It mounts tmpfs, so it needs root.
 set -euo pipefail
 # shellcheck source=scripts/scratch-cluster.sh
 source "$(dirname "$(realpath "$0")")/scratch-cluster.sh"
@@ -50,6 +50,18 @@ for name in "${roles[@]}"; do
     for node in 0 1; do timeout 10 psql "$(url $node)" -qAtXc 'SELECT count(*) FROM counted' >/dev/null || fail "a read"; done
     touch "$scratch/stop" && sleep 0.1 && rm "$dir/$name/filler"
     wait
+    await "it takes writes" has_room
+    await "the replica has caught up" agree
+done
+
+for name in "${roles[@]}"; do
+    echo "$name starts on a disk that is full"
+    kill -9 "$(node "$name" pid)" && sleep 0.5
+    while :; do cat /dev/zero >>"$dir/$name/filler" 2>/dev/null || sleep 0.01; done &
+    filler=$! && sleep 1
+    eval "setsid --fork $(node "$name" 'argv | @sh')" >>"$dir/$name.log" 2>&1
+    await "status names the cause" "says_full $name"
+    sleep 3 && kill "$filler" && sleep 0.1 && rm "$dir/$name/filler"
     await "it takes writes" has_room
     await "the replica has caught up" agree
 done

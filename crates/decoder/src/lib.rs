@@ -127,7 +127,7 @@ impl Node {
                 Broken::TooOld(why) => format!("the primary at {} cannot continue: {why}", self.options.source),
                 Broken::Local(fault @ (Fault::Damaged { .. } | Fault::Inconsistent(_))) => fault.to_string(),
                 Broken::Local(fault) if fault.is_full_disk() => {
-                    self.trouble.report(format!("waiting for room on the disk: {fault}"));
+                    self.trouble.report_full_disk(&fault);
                     self.unless_stopping(tokio::time::sleep(FULL_DISK_PAUSE)).await?;
                     continue;
                 }

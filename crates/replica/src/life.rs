@@ -34,7 +34,7 @@ pub(crate) async fn run(node: Arc<Node>) -> Result<(), Fault> {
         if let Broken::Local(fault) = &ended
             && fault.is_full_disk()
         {
-            node.trouble.report(format!("waiting for room on the disk: {fault}"));
+            node.trouble.report_full_disk(fault);
             start = node.parts.read().store.clone().map_or(Start::Open, Start::Keep);
             tokio::time::sleep(FULL_DISK_PAUSE).await;
             continue;
@@ -128,7 +128,14 @@ impl Attempt {
         node.activity.lock().seed = Some(SeedStatus { copied_bytes: 0, total_bytes });
 
         let copy = node.folder.clear(database)?;
-        node.env.room.check_fits(total_bytes)?;
+        if let Err(full) = node.env.room.check_fits(total_bytes) {
+            // Each request costs the donor a flush, so the next is made only when it can succeed.
+            drop(incoming);
+            node.activity.lock().seed = None;
+            node.trouble.report_full_disk(&full);
+            node.env.room.insist(|| node.env.room.check_fits(total_bytes)).await?;
+            return Err(full.into());
+        }
         let stream = node.folder.create_stream(database, &point)?;
         self.follow(&stream, point.applied, Some(seeder));
         let into = node.folder.store(copy);

@@ -5,6 +5,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use freshet_types::Fault;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use tracing::{info, warn};
@@ -25,6 +26,14 @@ impl Trouble {
     /// For what may well pass by itself.
     pub fn report(&self, reason: String) {
         self.note(reason, WARN_AFTER);
+    }
+
+    /// A failed write's own advice would be to start the node again.
+    pub fn report_full_disk(&self, fault: &Fault) {
+        self.report(match fault {
+            Fault::DiskFull { .. } => fault.to_string(),
+            _ => "the disk is full; the node goes on by itself once there is room".into(),
+        });
     }
 
     /// For what a person should hear of in any case.

@@ -60,8 +60,9 @@ impl Health {
     }
 }
 
+/// The cause may be quoted within another error, as when there is no room for the options file.
 pub fn is_full(error: &Error) -> bool {
-    error.as_ref().starts_with("IO error: No space left")
+    error.as_ref().contains("No space left on device")
 }
 
 pub struct Events {
