@@ -14,9 +14,9 @@ use rustc_hash::FxBuildHasher;
 
 use crate::locks::RowId;
 
-const STAMPS: usize = 1 << 17;
+const STAMPS: usize = 1 << 18;
 /// Each table keeps to one stretch, so that a busy one seldom covers the rows of a quiet one.
-const STAMPS_OF_A_TABLE: usize = 1 << 10;
+const STAMPS_OF_A_TABLE: usize = 1 << 13;
 
 /// The footprint of small transactions: by a row's hash, the last commit that may have written it.
 pub struct Stamps(Box<[AtomicU64]>);
