@@ -13,7 +13,8 @@ use freshet_types::{Column, KeyRange, SqlResult, Table, TableId};
 use super::access::{Access, Keys};
 use super::backwards::Backwards;
 use super::execution::Execution;
-use super::rows::{BATCH_BYTES_MAX, fields};
+use super::rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, fields};
+use super::team::WideBatches;
 use crate::scalar::{Expr, Scope};
 
 /// A batch closes after this many rows have been looked at, so that a search can be cancelled.
@@ -43,6 +44,7 @@ pub struct Cursor<'a> {
     feed: Option<Feed>,
     /// The table whose rows are to be locked.
     locks: Option<TableId>,
+    wide: Option<WideBatches<'a>>,
     started: bool,
 }
 
@@ -86,17 +88,28 @@ impl<'a> Cursor<'a> {
             Keys::List(keys) => Feed::Keys(execution.view().await?, table.id, keys.into_iter()),
             Keys::Ranges(ranges) => Feed::Ranges(execution.view().await?, table.id, ranges.into_iter(), None),
         };
-        Ok(Cursor { filter, feed: Some(feed), locks: locking.then_some(table.id), started: false })
+        let may_be_long = match &feed {
+            Feed::Keys(.., keys) => keys.len() > BATCH_ROWS_MAX,
+            feed => locking && matches!(feed, Feed::Ranges(..)),
+        };
+        let wide = may_be_long.then(|| filter.scope.context.helpers.wide_batches()).flatten();
+        Ok(Cursor { filter, feed: Some(feed), locks: locking.then_some(table.id), wide, started: false })
     }
 
     /// Rows of one integer, and no key.
     pub fn series(first: i64, last: i64, step: i64, filter: Filter<'a>) -> Cursor<'a> {
-        Cursor { filter, feed: Some(Feed::Series { next: Some(first), last, step }), locks: None, started: false }
+        Cursor {
+            filter,
+            feed: Some(Feed::Series { next: Some(first), last, step }),
+            locks: None,
+            wide: None,
+            started: false,
+        }
     }
 
     /// Rows that are already in hand. Any that are to be locked must be from the statement's view.
     pub fn listed(rows: Vec<KeyedRow>, locks: Option<TableId>, filter: Filter<'a>) -> Cursor<'a> {
-        Cursor { filter, feed: Some(Feed::Listed(rows.into_iter())), locks, started: false }
+        Cursor { filter, feed: Some(Feed::Listed(rows.into_iter())), locks, wide: None, started: false }
     }
 
     /// At most `rows_max` rows, and perhaps none, until the end.
@@ -110,6 +123,7 @@ impl<'a> Cursor<'a> {
         if std::mem::replace(&mut self.started, true) {
             execution.pause().await?;
         }
+        let rows_max = rows_max.min(self.wide.as_ref().map_or(BATCH_ROWS_MAX, |wide| wide.rows));
         let (rows, has_more) = match &mut feed {
             Feed::Keys(view, table, keys) if keys.len().min(rows_max) >= KEYS_TOGETHER_MIN => {
                 (look_up(&**view, *table, keys, rows_max, filter)?, keys.len() > 0)

@@ -92,7 +92,7 @@ impl Modify {
         let filter = Filter { columns: &table.columns, condition: self.filter.as_ref(), scope };
         let mut cursor = Cursor::open(table, &self.access, filter, true, execution).await?;
         let mut updater = Updater::new(table);
-        while let Some(rows) = cursor.next(scope.context.helpers.batch_rows(), execution).await? {
+        while let Some(rows) = cursor.next(usize::MAX, execution).await? {
             if let Some(assignments) = self.assignments.as_ref().filter(|set| !set.touches_key && rows.len() > 1) {
                 Box::pin(updater.update_together(rows, &assignments.values, scope, &mut output, execution)).await?;
                 continue;

@@ -196,11 +196,7 @@ impl Reader<'_> {
         if self.take == 0 {
             return Ok(None);
         }
-        let Some(mut rows) = self
-            .cursor
-            .next(self.skip.saturating_add(self.take).min(execution.context.helpers.batch_rows()), execution)
-            .await?
-        else {
+        let Some(mut rows) = self.cursor.next(self.skip.saturating_add(self.take), execution).await? else {
             return Ok(None);
         };
         self.skip -= rows.drain(..self.skip.min(rows.len())).count();

@@ -9,13 +9,15 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use freshet_types::SqlResult;
 use parking_lot::Mutex;
 use rayon_core::{ThreadPool, ThreadPoolBuilder};
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX};
 
 const THREADS_MAX: usize = 16;
 /// Expressions are evaluated by recursion.
 const STACK_BYTES: usize = 64 << 20;
-/// A batch grows by this much for each helper that is idle.
+const WIDE_STATEMENTS_MAX: usize = 4;
+/// What a wide batch has for each thread.
 const ROWS_FOR_A_HELPER: usize = 128;
 /// They give way to sessions, but not so far that the one which waits for them is starved.
 const NICENESS: i32 = 5;
@@ -23,6 +25,7 @@ const NICENESS: i32 = 5;
 pub struct Helpers {
     pool: Option<ThreadPool>,
     idle: AtomicUsize,
+    wide: Semaphore,
 }
 
 impl Helpers {
@@ -32,7 +35,11 @@ impl Helpers {
         let builder =
             ThreadPoolBuilder::new().num_threads(threads).stack_size(STACK_BYTES).start_handler(|_| give_way());
         let pool = (threads > 0).then(|| builder.thread_name(|_| "session-helper".into()).build().ok()).flatten();
-        Helpers { idle: AtomicUsize::new(pool.as_ref().map_or(0, ThreadPool::current_num_threads)), pool }
+        Helpers {
+            idle: AtomicUsize::new(pool.as_ref().map_or(0, ThreadPool::current_num_threads)),
+            wide: Semaphore::new(WIDE_STATEMENTS_MAX),
+            pool,
+        }
     }
 
     /// The caller and idle helpers, `threads` in all at most.
@@ -46,10 +53,18 @@ impl Helpers {
         Team { from: self, helpers: idle.map_or(0, |idle| idle.min(wanted)) }
     }
 
-    /// How many rows a statement should take at a time, to keep busy the helpers that it may get.
-    pub fn batch_rows(&self) -> usize {
-        BATCH_ROWS_MAX.max(ROWS_FOR_A_HELPER * (1 + self.idle.load(Ordering::Relaxed)))
+    /// Leave to take batches large enough to occupy every helper. Few statements have it at once,
+    /// since it is memory that no budget counts.
+    pub fn wide_batches(&self) -> Option<WideBatches<'_>> {
+        let threads = 1 + self.pool.as_ref()?.current_num_threads();
+        let rows = BATCH_ROWS_MAX.max(ROWS_FOR_A_HELPER * threads);
+        self.wide.try_acquire().ok().map(|_permit| WideBatches { rows, _permit })
     }
+}
+
+pub struct WideBatches<'a> {
+    pub rows: usize,
+    _permit: SemaphorePermit<'a>,
 }
 
 fn give_way() {
