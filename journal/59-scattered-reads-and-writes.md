@@ -1,0 +1,38 @@
+# The store under a job in random order
+
+The setting is that of [58](58-borrowed-threads.md): 10M rows, `--memory 300MB`, an overloaded machine. Each figure is
+from one run.
+
+## Reads
+
+A cold lookup needs a filter and a piece of the index for each level, and one block of rows. The blocks of rows are never
+wanted again, yet they pushed the rest out of the cache.
+
+| Change, each on top of the last | Helpers, µs a row |
+|---|---|
+| None | 34.7 |
+| No filter in the last level; the first level's index and filters pinned | 27.1; 29.2 over a longer run |
+| Only one key in sixteen leaves its blocks in the cache | 22.2 over a longer run |
+
+RocksDB cannot be told to cache the index but not the rows; one in sixteen does the same by odds. Without the last filter,
+inserting a key among old ones costs a block read. Smaller blocks were not tried: they would double an index that
+only just fits.
+
+## Writes
+
+Compactions then cost nearly as much as lookups. For 3M rows, which are 0.54 GB when first flushed:
+
+| Levels grow by | Base level, and files that start a compaction | Written | Compaction, µs a row |
+|---|---|---|---|
+| 10 | as before, 4 | 6.4 GB | 15.8 |
+| 10 | about twice that, 6 | 5.3 GB | 12.2 |
+| 5 | about twice that, 6 | 3.8 GB | 9.4 |
+
+Fivefold growth was kept. Part of its gain is only put off, since a quarter of the data may stay above the last level,
+against a ninth; it adds 1.8 µs to a lookup. The larger base was not kept, because it would leave hot rows in more files.
+Tiered compaction writes less still, but the sweeper compacts a range at a time, which there means everything.
+
+## The cost to small transactions
+
+At 15,000 orders a second for 20 s, the primary used 55.4 and 61.4 s of processor time with the old settings, and 58.5 and
+60.3 s with the new. No difference can be told from that.
