@@ -25,6 +25,7 @@ mod peers;
 mod recovery;
 mod stager;
 mod transaction;
+mod turns;
 mod wal;
 mod watermark;
 

@@ -4,7 +4,7 @@
 //! holds a page, and no memtable or file. Pages start small, for a query that wants a few rows.
 
 use freshet_types::database::Scan;
-use freshet_types::{Fault, Lsn, Op, SqlResult};
+use freshet_types::{Fault, Lsn, Op, SqlResult, TableId};
 
 use crate::engine::Access;
 use crate::layout::{self, Span, Target};
@@ -17,6 +17,7 @@ const PAGE_ROWS_MAX: usize = 16 << 10;
 
 pub struct RowScan {
     snapshot: Snapshot,
+    table: TableId,
     /// What is not yet in a page.
     rest: Span,
     page_bytes: usize,
@@ -28,8 +29,16 @@ pub struct RowScan {
 }
 
 impl RowScan {
-    pub fn new(snapshot: Snapshot, span: Span) -> RowScan {
-        RowScan { snapshot, rest: span, page_bytes: PAGE_BYTES_MIN, page: Vec::new(), rows: Vec::new(), returned: 0 }
+    pub fn new(snapshot: Snapshot, table: TableId, span: Span) -> RowScan {
+        RowScan {
+            snapshot,
+            table,
+            rest: span,
+            page_bytes: PAGE_BYTES_MIN,
+            page: Vec::new(),
+            rows: Vec::new(),
+            returned: 0,
+        }
     }
 
     fn read_page(&mut self) -> Result<(), Fault> {
@@ -77,5 +86,16 @@ impl Scan for RowScan {
         let [key, row, end] = self.rows[self.returned];
         self.returned += 1;
         Ok(Some((&self.page[key..row], &self.page[row..end])))
+    }
+
+    fn rest(&mut self) {
+        if self.page.capacity() <= 2 * PAGE_BYTES_MIN {
+            self.page_bytes = PAGE_BYTES_MIN;
+            return;
+        }
+        if let Some(&[key, row, _]) = self.rows.get(self.returned) {
+            self.rest.start = [&self.table.0.to_be_bytes(), &self.page[key..row]].concat();
+        }
+        *self = RowScan::new(self.snapshot.clone(), self.table, std::mem::take(&mut self.rest));
     }
 }

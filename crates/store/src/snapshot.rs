@@ -173,7 +173,7 @@ impl View for Snapshot {
     }
 
     fn scan(&self, table: TableId, range: &KeyRange) -> SqlResult<Box<dyn Scan>> {
-        Ok(Box::new(RowScan::new(self.clone(), layout::span(table, range))))
+        Ok(Box::new(RowScan::new(self.clone(), table, layout::span(table, range))))
     }
 
     fn split(&self, table: TableId, range: &KeyRange, parts: usize) -> Vec<KeyRange> {

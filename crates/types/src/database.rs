@@ -69,6 +69,9 @@ pub type Finder<'a> = Box<dyn FnMut(&[u8]) -> SqlResult<Option<Vec<u8>>> + 'a>;
 pub trait Scan: Send {
     /// The next key and row.
     fn next(&mut self) -> SqlResult<Option<(&[u8], &[u8])>>;
+
+    /// Lets go of the rows that it has read ahead, since it may have long to wait.
+    fn rest(&mut self) {}
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -141,6 +144,17 @@ pub trait Writer: Send {
 
     /// A key for a row of a table that has no primary key.
     fn new_hidden_key(&mut self) -> Vec<u8>;
+
+    /// Only a few statements work on full batches of rows at once, which bounds their memory. One asks
+    /// for its turn before each batch. It loses the turn by waiting for a lock, or by rolling back.
+    fn try_turn(&mut self) -> bool;
+
+    /// Returns false at once in a small transaction, which never waits behind large ones: it may go on
+    /// a few rows at a time.
+    async fn await_turn(&mut self) -> bool;
+
+    /// Must come before the statement ends, or waits for its client.
+    fn end_turn(&mut self);
 
     /// Finds the row at `key`, and locks and returns it if it qualifies. Needs no view.
     async fn lock_key(&mut self, table: TableId, key: &[u8], qualifies: Qualifies<'_>) -> SqlResult<Option<KeyedRow>>;

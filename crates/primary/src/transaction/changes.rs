@@ -21,6 +21,7 @@ use crate::locks::{Locker, RowId};
 use crate::node::Node;
 
 const BATCHES_IN_FLIGHT_MAX: usize = 8;
+const BARE_LOCKS_KEPT: usize = 16;
 /// What a lock is taken to weigh, in deciding whether there are too many bare ones.
 const LOCK_BYTES: usize = 64;
 
@@ -94,6 +95,10 @@ impl Changes {
 
     /// Sends a full batch on its way, as soon as every throttle allows.
     pub async fn make_room(&mut self) -> Result<(), Fault> {
+        if self.bare_locks.is_empty() {
+            // The room that a batch's locks took is not counted once they are written.
+            self.bare_locks.shrink_to(BARE_LOCKS_KEPT);
+        }
         self.recount();
         if !self.over_budget && self.room_bytes() > 0 {
             return Ok(());

@@ -31,6 +31,7 @@ use self::rows::{Candidate, Seen};
 use self::tables::TableSteps;
 use crate::locks::RowId;
 use crate::node::Node;
+use crate::turns::Turn;
 
 pub struct OpenTransaction {
     isolation: Isolation,
@@ -39,13 +40,14 @@ pub struct OpenTransaction {
     rests_on: Lsn,
     changes: Changes,
     tables: TableSteps,
+    turn: Option<Turn>,
     mover: Option<Mover>,
 }
 
 impl OpenTransaction {
     pub fn new(node: Arc<Node>, isolation: Isolation) -> OpenTransaction {
         let (changes, tables) = (Changes::new(node), TableSteps::default());
-        OpenTransaction { isolation, snapshot: None, rests_on: Lsn::ZERO, changes, tables, mover: None }
+        OpenTransaction { isolation, turn: None, snapshot: None, rests_on: Lsn::ZERO, changes, tables, mover: None }
     }
 
     async fn statement_snapshot(&mut self, after: Lsn) -> SqlResult<Snapshot> {
@@ -109,6 +111,7 @@ impl Transaction for OpenTransaction {
     }
 
     async fn rollback_to(&mut self, savepoint: Savepoint) -> SqlResult<()> {
+        self.end_turn();
         self.changes.rollback_to(savepoint).await?;
         self.tables.truncate(&self.changes.node, savepoint.table_steps);
         Ok(())
@@ -170,6 +173,22 @@ impl Writer for OpenTransaction {
 
     fn new_hidden_key(&mut self) -> Vec<u8> {
         self.changes.node.new_hidden_key()
+    }
+
+    fn try_turn(&mut self) -> bool {
+        self.turn = self.changes.node.budget.turns.renew(self.turn.take());
+        self.turn.is_some()
+    }
+
+    async fn await_turn(&mut self) -> bool {
+        if self.turn.is_none() && self.changes.xid().is_some() {
+            self.turn = Some(self.changes.node.budget.turns.next().await);
+        }
+        self.turn.is_some()
+    }
+
+    fn end_turn(&mut self) {
+        self.turn = None;
     }
 
     async fn lock_key(&mut self, table: TableId, key: &[u8], qualifies: Qualifies<'_>) -> SqlResult<Option<KeyedRow>> {

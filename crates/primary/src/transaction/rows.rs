@@ -98,6 +98,7 @@ impl OpenTransaction {
                 }
             }
             if let Some((blocker, row)) = obstacle {
+                self.turn = None;
                 granted = blocker.wait(&node, &surveyor.locker, row).await?;
             }
             if let Some(newest) = astray
@@ -196,6 +197,7 @@ impl OpenTransaction {
             }
             self.changes.make_room().await?;
             if let Some((blocker, row)) = obstacle {
+                self.turn = None;
                 granted = blocker.wait(&node, &surveyor.locker, row).await?;
             }
             window = (window * 2).clamp(1, WINDOW_ROWS_MAX);

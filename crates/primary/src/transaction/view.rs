@@ -132,4 +132,8 @@ impl Scan for Merge {
         };
         Ok(Some((&self.current.0, &self.current.1)))
     }
+
+    fn rest(&mut self) {
+        self.stored.iter_mut().for_each(|stored| stored.rest());
+    }
 }

@@ -124,6 +124,7 @@ impl<'a> Cursor<'a> {
             execution.pause().await?;
         }
         let rows_max = rows_max.min(self.wide.as_ref().map_or(BATCH_ROWS_MAX, |wide| wide.rows));
+        let rows_max = rows_max.min(execution.take_turn(|| feed.rest()).await?);
         let (rows, has_more) = match &mut feed {
             Feed::Keys(view, table, keys) if keys.len().min(rows_max) >= KEYS_TOGETHER_MIN => {
                 (look_up(&**view, *table, keys, rows_max, filter)?, keys.len() > 0)
@@ -162,6 +163,12 @@ fn look_up(
 }
 
 impl Feed {
+    fn rest(&mut self) {
+        if let Feed::Ranges(.., Some(scan)) = self {
+            scan.rest();
+        }
+    }
+
     /// The next rows, and whether there may be more.
     fn steps(&mut self, rows_max: usize, filter: &Filter<'_>) -> SqlResult<(Vec<KeyedRow>, bool)> {
         let (mut rows, mut bytes) = (Vec::new(), 0);

@@ -10,17 +10,20 @@ use crate::report::Rows;
 use crate::scalar::{Scope, ValueSet};
 use crate::statement::Context;
 
+const ROWS_OUT_OF_TURN_MAX: usize = 16;
+
 pub struct Execution<'a> {
     pub txn: &'a mut dyn Transaction,
     pub context: &'a Context,
     parameter_types: &'a [Type],
     parameters: &'a [Value],
     view: Option<Arc<dyn View>>,
+    writes_rows: bool,
 }
 
 impl<'a> Execution<'a> {
     pub fn new(txn: &'a mut dyn Transaction, context: &'a Context) -> Execution<'a> {
-        Execution { txn, context, parameter_types: &[], parameters: &[], view: None }
+        Execution { txn, context, parameter_types: &[], parameters: &[], view: None, writes_rows: false }
     }
 
     pub fn with_parameters(self, parameter_types: &'a [Type], parameters: &'a [Value]) -> Execution<'a> {
@@ -50,7 +53,24 @@ impl<'a> Execution<'a> {
             let message = format!("cannot execute {command} in a read-only transaction");
             return Err(SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, message));
         }
+        self.writes_rows = lock == TableLock::Shared;
         self.txn.writer()?.lock_table(name, lock).await
+    }
+
+    /// Returns how many rows the next batch may have. `rest` is called if that is few, or long in coming.
+    pub async fn take_turn(&mut self, rest: impl FnOnce()) -> SqlResult<usize> {
+        if !self.writes_rows || self.txn.writer()?.try_turn() {
+            return Ok(usize::MAX);
+        }
+        rest();
+        Ok(if self.txn.writer()?.await_turn().await { usize::MAX } else { ROWS_OUT_OF_TURN_MAX })
+    }
+
+    pub fn end_turn(&mut self) -> SqlResult<()> {
+        if self.writes_rows {
+            self.txn.writer()?.end_turn();
+        }
+        Ok(())
     }
 
     pub async fn start_report(&mut self, query: &Statement) -> SqlResult<Rows> {
