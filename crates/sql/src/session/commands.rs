@@ -150,11 +150,12 @@ impl Session<'_> {
 
     fn deallocate(&mut self, name: Option<&str>) -> SqlResult<&'static str> {
         let Some(name) = name else {
-            self.statements.retain(|name, _| name.is_empty());
+            self.statements.retain(|name, _| name.is_none());
             return Ok("DEALLOCATE ALL");
         };
-        self.statement(name)?;
-        self.statements.remove(name);
+        let name = Some(name.to_owned());
+        self.statement(&name)?;
+        self.statements.remove(&name);
         Ok("DEALLOCATE")
     }
 }

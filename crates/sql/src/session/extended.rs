@@ -50,9 +50,8 @@ impl Prepared {
 
 impl Session<'_> {
     pub(super) async fn parse(&mut self, Parse { name, query, type_oids, .. }: Parse) -> SqlResult<()> {
-        let name = name.unwrap_or_default();
-        if name.is_empty() {
-            self.statements.remove("");
+        if name.is_none() {
+            self.statements.remove(&None);
         }
         let mut commands = syntax::commands(&query);
         let command = commands.next().transpose()?;
@@ -66,7 +65,7 @@ impl Session<'_> {
         let prepared = self.prepare(command, &declared).await?;
         self.hold_replies();
         if self.statements.contains_key(&name) {
-            let message = format!("prepared statement \"{name}\" already exists");
+            let message = format!("prepared statement \"{}\" already exists", shown(&name));
             return Err(SqlError::new(SqlState::DUPLICATE_PREPARED_STATEMENT, message));
         }
         check_room(self.statements.len(), STATEMENTS_MAX, "prepared statements")?;
@@ -92,22 +91,25 @@ impl Session<'_> {
     }
 
     pub(super) fn bind(&mut self, bind: Bind) -> SqlResult<()> {
-        let statement_name = bind.statement_name.unwrap_or_default();
-        let statement = self.statement(&statement_name)?.clone();
+        let statement = self.statement(&bind.statement_name)?.clone();
         let types = &statement.signature.parameters;
         let parameter_formats = Formats::new(bind.parameter_format_codes, bind.parameters.len(), "parameter")?;
         if bind.parameters.len() != types.len() {
             return Err(protocol_violation(format!(
-                "bind message supplies {} parameters, but prepared statement \"{statement_name}\" requires {}",
+                "bind message supplies {} parameters, but prepared statement \"{}\" requires {}",
                 bind.parameters.len(),
+                shown(&bind.statement_name),
                 types.len()
             )));
         }
         self.start_statement();
         self.enter(statement.ends_failure())?;
-        let name = bind.portal_name.unwrap_or_default();
-        if !name.is_empty() && self.portals.contains_key(&name) {
-            return Err(SqlError::new(SqlState::DUPLICATE_CURSOR, format!("cursor \"{name}\" already exists")));
+        let name = bind.portal_name;
+        if name.is_some() && self.portals.contains_key(&name) {
+            return Err(SqlError::new(
+                SqlState::DUPLICATE_CURSOR,
+                format!("cursor \"{}\" already exists", shown(&name)),
+            ));
         }
         check_room(self.portals.len(), PORTALS_MAX, "portals")?;
         let mut parameters = Vec::with_capacity(types.len());
@@ -124,7 +126,7 @@ impl Session<'_> {
     }
 
     pub(super) async fn execute(&mut self, execute: Execute) -> SqlResult<()> {
-        let name = execute.name.unwrap_or_default();
+        let name = execute.name;
         let mut portal = self.portals.remove(&name).ok_or_else(|| no_portal(&name))?;
         self.start_statement();
         self.enter(portal.statement.ends_failure())?;
@@ -151,7 +153,7 @@ impl Session<'_> {
     }
 
     pub(super) fn describe(&mut self, describe: Describe) -> SqlResult<()> {
-        let name = describe.name.unwrap_or_default();
+        let name = describe.name;
         let (statement, formats) = match describe.target_type {
             b'S' => (self.statement(&name)?, Formats::text()),
             b'P' => self
@@ -176,7 +178,7 @@ impl Session<'_> {
     }
 
     pub(super) fn close(&mut self, close: Close) -> SqlResult<()> {
-        let name = close.name.unwrap_or_default();
+        let name = close.name;
         match close.target_type {
             b'S' => drop(self.statements.remove(&name)),
             b'P' => drop(self.portals.remove(&name)),
@@ -186,9 +188,10 @@ impl Session<'_> {
         Ok(())
     }
 
-    pub(super) fn statement(&self, name: &str) -> SqlResult<&Arc<Prepared>> {
+    pub(super) fn statement(&self, name: &Option<String>) -> SqlResult<&Arc<Prepared>> {
         self.statements.get(name).ok_or_else(|| {
-            SqlError::new(SqlState::INVALID_SQL_STATEMENT_NAME, format!("prepared statement \"{name}\" does not exist"))
+            let message = format!("prepared statement \"{}\" does not exist", shown(name));
+            SqlError::new(SqlState::INVALID_SQL_STATEMENT_NAME, message)
         })
     }
 }
@@ -204,8 +207,12 @@ fn declared_type(oid: u32) -> SqlResult<Option<Type>> {
     }
 }
 
-fn no_portal(name: &str) -> SqlError {
-    SqlError::new(SqlState::INVALID_CURSOR_NAME, format!("portal \"{name}\" does not exist"))
+fn shown(name: &Option<String>) -> &str {
+    name.as_deref().unwrap_or_default()
+}
+
+fn no_portal(name: &Option<String>) -> SqlError {
+    SqlError::new(SqlState::INVALID_CURSOR_NAME, format!("portal \"{}\" does not exist", shown(name)))
 }
 
 fn check_room(count: usize, count_max: usize, what: &str) -> SqlResult<()> {

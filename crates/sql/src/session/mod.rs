@@ -38,9 +38,10 @@ pub struct Session<'a> {
     block: Option<Block>,
     /// Counts up with each transaction and savepoint, which tells what began inside which.
     epoch: u64,
-    /// The unnamed statement and portal have the empty name.
-    statements: FxHashMap<String, Arc<Prepared>>,
-    portals: FxHashMap<String, Portal>,
+    /// The unnamed statement and portal are at `None`. Comparing two empty strings is slow on some
+    /// processors, as it probes an address that is not mapped.
+    statements: FxHashMap<Option<String>, Arc<Prepared>>,
+    portals: FxHashMap<Option<String>, Portal>,
     /// After an error in the extended protocol, all is ignored until the next Sync.
     skipping: bool,
 }

@@ -13,8 +13,8 @@ const PARSED_ONCE_BYTES_MAX: usize = 16 << 10;
 
 impl Session<'_> {
     pub(super) async fn query(&mut self, text: &str) -> SqlResult<()> {
-        self.statements.remove("");
-        self.portals.remove("");
+        self.statements.remove(&None);
+        self.portals.remove(&None);
         let mut commands = syntax::commands(text);
         if text.len() <= PARSED_ONCE_BYTES_MAX {
             let commands = commands.collect::<SqlResult<Vec<_>>>()?;
