@@ -1,6 +1,6 @@
 //! The transaction table as readers see it, and what it makes of a version.
 //!
-//! [`Fates`] is an immutable value, replaced at each change, so readers take no lock. A reader takes
+//! [`Fates`] is an immutable value, replaced at each change, so readers hold no lock. A reader takes
 //! its copy *before* it opens its cursor. Then an id that the copy lacks is one of two things:
 //!
 //! - retired already, so its void versions were deleted before the cursor opened, and what is left

@@ -45,7 +45,7 @@ pub struct Ledger<'a> {
 
 impl<'a> Ledger<'a> {
     pub fn new(engine: &'a dyn Engine, visibility: &'a Visibility, books: MutexGuard<'a, Books>) -> Ledger<'a> {
-        Ledger { engine, visibility, books, fates: visibility.fates.load_full() }
+        Ledger { engine, visibility, books, fates: visibility.fates.load() }
     }
 
     fn change_fates(&mut self, change: impl FnOnce(&mut Fates)) {

@@ -23,6 +23,7 @@ mod cuts;
 mod engine;
 mod fates;
 mod garbage;
+mod latest;
 mod layout;
 mod ledger;
 mod litter;

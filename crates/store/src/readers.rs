@@ -7,11 +7,11 @@
 use std::ops::Range;
 use std::sync::{Arc, Weak};
 
-use arc_swap::ArcSwap;
 use freshet_types::Lsn;
 use parking_lot::Mutex;
 
 use crate::catalog::Definitions;
+use crate::latest::Latest;
 
 /// While it is held, what a snapshot at `lsn` sees is kept.
 #[derive(Default)]
@@ -22,7 +22,7 @@ pub struct Pin {
 
 #[derive(Default)]
 pub struct Readers {
-    newest: ArcSwap<Pin>,
+    newest: Latest<Pin>,
     pins: Mutex<Vec<Weak<Pin>>>,
     /// The horizon passes none of these.
     floors: Mutex<Vec<Weak<Lsn>>>,
@@ -30,7 +30,7 @@ pub struct Readers {
 
 impl Readers {
     pub fn pin(&self) -> Arc<Pin> {
-        self.newest.load_full()
+        self.newest.load()
     }
 
     pub fn applied(&self) -> Lsn {

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use arc_swap::ArcSwap;
 use freshet_types::{Fault, Lsn, Xid};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -11,6 +10,7 @@ use tokio::sync::watch;
 use crate::engine::{Access, Cursor, Engine};
 use crate::fates::{Fates, Judge};
 use crate::garbage::{Collector, Sight};
+use crate::latest::Latest;
 use crate::ledger::{Books, Ledger};
 use crate::readers::{Bounds, Pin, Readers};
 use crate::system::{self, Flushed, Key};
@@ -26,7 +26,7 @@ pub struct Shared {
 /// condemns nothing, which covers compactions that start before recovery has ended.
 #[derive(Default)]
 pub struct Visibility {
-    pub fates: ArcSwap<Fates>,
+    pub fates: Latest<Fates>,
     pub readers: Readers,
     pub waterline: Arc<Waterline>,
     /// The first damage that the engine has found.
@@ -46,7 +46,7 @@ impl Visibility {
     }
 
     pub fn collector(&self, sight: Sight) -> Collector {
-        Collector::new(Judge::new(self.fates.load_full()), self.bounds(), sight)
+        Collector::new(Judge::new(self.fates.load()), self.bounds(), sight)
     }
 
     pub fn note_catalog_commit(&self, at: Lsn) {
@@ -73,7 +73,7 @@ impl Shared {
     }
 
     pub fn read(&self, access: Access) -> Reading {
-        let judge = Judge::new(self.visibility.fates.load_full());
+        let judge = Judge::new(self.visibility.fates.load());
         Reading { judge, cursor: self.engine.cursor(access) }
     }
 
