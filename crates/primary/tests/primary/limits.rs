@@ -42,6 +42,30 @@ fn transactions_grow_large_sooner_when_together_they_fill_their_share_of_memory(
 }
 
 #[test]
+fn large_transactions_take_turns_and_one_that_waits_for_a_lock_gives_its_turn_up() {
+    World::run(1, async |world| {
+        let options = PrimaryOptions { memory_bytes: 16 << 20, ..options(1 << 10) };
+        let primary = Primary::start(&world.machine("primary").env(), options).await.unwrap();
+        create_with(&primary, "t", &[(0, 0)]).await;
+        let [mut first, mut second, mut third, mut small] = [(); 4].map(|()| Txn::begin(&primary));
+        let table = third.table("t").await.unwrap();
+        third.writer().insert(table, &padded(1..10, 1000)).await.unwrap();
+        third.lock("t", 0).await.unwrap();
+
+        assert!(first.writer().try_turn() && second.writer().try_turn());
+        assert!(!small.writer().await_turn().await, "a small transaction does not wait");
+        let mut turn = third.writer().await_turn();
+        assert_waits(&mut turn).await;
+        assert_waits(&mut std::pin::pin!(first.add("t", 0, 1))).await;
+        assert!(turn.await);
+
+        assert!((0..100).all(|_| second.writer().try_turn()), "with nobody waiting, a turn is renewed");
+        third.writer().end_turn();
+        assert!(first.writer().try_turn());
+    });
+}
+
+#[test]
 fn a_transaction_that_only_locks_grows_large_too() {
     story(1 << 10, async |primary| {
         create_with(primary, "u", &Vec::from_iter((0..500).map(|key| (key, 0)))).await;
