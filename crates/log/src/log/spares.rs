@@ -17,6 +17,10 @@ pub const SPARES_MAX: usize = 2;
 /// Zeros are synced in pieces, so that a commit's sync never queues behind many of them.
 const FILL_BYTES: u64 = 1 << 20;
 
+/// Linux caches a file in units as large as the writes that made it, and each later write and sync goes
+/// over the whole of its unit.
+const WRITE_BYTES: u64 = 16 << 10;
+
 const EXTENSION: &str = ".spare";
 
 pub fn path(dir: &Path, number: u64) -> PathBuf {
@@ -30,9 +34,11 @@ pub fn fill(spare: &SegmentFile, bytes: u64) -> Result<(), Fault> {
         spare.set_size(bytes)?;
         return spare.sync();
     }
-    let zeros = vec![0; FILL_BYTES.min(bytes - size) as usize];
-    for offset in (size..bytes).step_by(FILL_BYTES as usize) {
-        spare.write_at(offset, &zeros[..FILL_BYTES.min(bytes - offset) as usize])?;
+    let zeros = vec![0; WRITE_BYTES.min(bytes - size) as usize];
+    for start in (size..bytes).step_by(FILL_BYTES as usize) {
+        for offset in (start..bytes.min(start + FILL_BYTES)).step_by(WRITE_BYTES as usize) {
+            spare.write_at(offset, &zeros[..WRITE_BYTES.min(bytes - offset) as usize])?;
+        }
         spare.sync()?;
     }
     Ok(())
