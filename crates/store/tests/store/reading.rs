@@ -29,6 +29,23 @@ fn a_commit_ahead_of_the_snapshot_shows_to_lockers_and_not_to_readers() {
 }
 
 #[test]
+fn a_scan_that_rests_goes_on_where_it_was() {
+    on_both_engines(async |rig| {
+        let mut history = History::new(rig.create());
+        history.small(insert(0..3000, &"wide".repeat(50)));
+        let mut scan = history.store.snapshot().scan(ORDERS, &KeyRange::default()).unwrap();
+        for number in 0..3000 {
+            assert_eq!(scan.next().unwrap().unwrap().0, key(number));
+            if number % 700 < 2 {
+                scan.rest();
+            }
+        }
+        scan.rest();
+        assert_eq!(scan.next().unwrap(), None);
+    });
+}
+
+#[test]
 fn a_view_of_own_writes_outlives_their_rollback_and_the_transaction() {
     on_both_engines(async |rig| {
         let mut history = History::new(rig.create());
