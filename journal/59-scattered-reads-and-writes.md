@@ -18,6 +18,9 @@ RocksDB cannot be told to cache the index but not the rows; one in sixteen does 
 inserting a key among old ones costs a block read. Smaller blocks were not tried: they would double an index that
 only just fits.
 
+The store kept 400 files open, and 60M rows rewritten make more than that. With 80 allowed for 116 files a lookup took
+37.5 µs against 22.1. The number now follows the budget and the process's limit.
+
 ## Writes
 
 Compactions then cost nearly as much as lookups. For 3M rows, which are 0.54 GB when first flushed:

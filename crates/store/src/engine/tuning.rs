@@ -7,6 +7,7 @@
 use rust_rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, Cache, DBCompressionType, LogLevel, Options, SliceTransform,
 };
+use rustix::process::{Resource, getrlimit};
 
 use crate::layout::{self, POSITION_BYTES, TABLE_BYTES};
 
@@ -17,7 +18,10 @@ const MB: u64 = 1 << 20;
 const MEMTABLES_MAX: u64 = 5;
 /// The part of the reserve that follows the rate of writing, and so does not shrink with the budget.
 const RESERVE_BYTES: u64 = 44 * MB;
-const OPEN_FILES_MAX: i32 = 400;
+/// A scattered read that must open its file first costs several times as much. So more than this many are kept open
+/// if the process may have four times as many, and the budget has this much for each.
+const OPEN_FILES_MIN: u64 = 400;
+const BYTES_FOR_AN_OPEN_FILE: u64 = 256 << 10;
 /// Compactions give way, but not by much: each file that they leave unmerged slows every read.
 const COMPACTION_NICENESS: i32 = 5;
 
@@ -40,6 +44,7 @@ pub struct Budget {
     file_bytes: u64,
     /// One flush, and the rest compactions.
     background_jobs: i32,
+    open_files: i32,
     pub cache: Cache,
 }
 
@@ -49,10 +54,12 @@ impl Budget {
         let counted_bytes = memory_bytes - reserve_bytes;
         let memtable_bytes = (counted_bytes / 2 / MEMTABLES_MAX).clamp(MB / 4, 64 * MB);
         let cache_bytes = counted_bytes.saturating_sub(memtable_bytes * MEMTABLES_MAX).max(MB);
+        let files_allowed = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         Budget {
             memtable_bytes,
             file_bytes: (memory_bytes / 8).clamp(8 * MB, 64 * MB),
             background_jobs: (memory_bytes / (64 * MB)).clamp(3, 6) as i32,
+            open_files: (memory_bytes / BYTES_FOR_AN_OPEN_FILE).min(files_allowed / 4).max(OPEN_FILES_MIN) as i32,
             cache: Cache::new_hyper_clock_cache(cache_bytes as usize, 0),
         }
     }
@@ -77,7 +84,7 @@ impl Budget {
         options.set_prefix_extractor(SliceTransform::create("freshet.row", layout::prefix_of, Some(has_row)));
         // Nearly every row is in the last level, so a filter there would take much of the cache to say little.
         options.set_optimize_filters_for_hits(true);
-        options.set_max_open_files(OPEN_FILES_MAX);
+        options.set_max_open_files(self.open_files);
         options.set_table_cache_num_shard_bits(2);
         options.set_max_file_opening_threads(1);
         options.set_log_level(LogLevel::Warn);
