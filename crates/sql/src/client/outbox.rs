@@ -99,7 +99,8 @@ impl Sending {
                 Box::pin(async move { database.durable(lsn).await })
             });
             let outcome = ready!(wait.poll_unpin(&mut Context::from_waker(&self.courier)));
-            self.wait = None;
+            // The log is not asked twice about a commit that it has left in doubt.
+            self.wait = outcome.as_ref().err().map(|error| std::future::ready(Err(error.clone())).boxed());
             outcome.map_err(connection_lost)?;
             self.durable = self.batch.rests_on;
         }
