@@ -1,7 +1,8 @@
 //! Reads the primary's log and sends each record its way.
 //!
 //! Invariant: a commit is released only once it, every earlier commit and all their spools are synced
-//! here. Chunks are offered at once, since they show nothing by themselves.
+//! here. That is also when it is confirmed to the primary. Chunks are offered at once, since they show
+//! nothing by themselves.
 //!
 //! After a restart the log is read again from the oldest record that was still in memory at the last
 //! checkpoint. Whatever the commit log or a spool holds already is skipped.
@@ -13,13 +14,14 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use freshet_log::Env;
 use freshet_log::env::Task;
 use freshet_stream::lanes::continuing;
-use freshet_stream::peer::{Broken, Message, PING_INTERVAL, Request, STALE_AFTER, dial};
+use freshet_stream::peer::{Broken, Fence, Message, PING_INTERVAL, Request, STALE_AFTER, WalReader, dial};
 use freshet_stream::{Marks, Stream, Trouble};
 use freshet_types::{DatabaseId, Fault, Frame, FrameBuilder, Lsn, Record, RecoveryPoint};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::DecoderOptions;
+use crate::gate::Gate;
 use crate::reorder_buffer::{Limits, ReorderBuffer};
 use crate::sealers::Sealers;
 
@@ -36,18 +38,21 @@ pub(crate) async fn find_start(
     source: &str,
     database: Option<DatabaseId>,
 ) -> Result<(DatabaseId, RecoveryPoint), Broken> {
-    let (mut link, database) = dial(env, source, database, Request::Wal { after: None }).await?;
+    let (mut link, database) = dial(env, source, database, Request::Wal(None)).await?;
     loop {
         let frame = match link.receiver.receive(STALE_AFTER).await? {
             Message::Frame(frame) => frame,
             other => return Err(Broken::unexpected(&other)),
         };
         for located in frame.records().map_err(Fault::from)? {
-            if let Record::Running { open } = &located.record {
-                let mut unfinished = open.clone();
-                unfinished.sort_by_key(|&(xid, _)| xid);
-                return Ok((database, RecoveryPoint { applied: located.end(), unfinished }));
-            }
+            let (applied, mut unfinished) = match &located.record {
+                Record::Running { open } => (located.end(), open.clone()),
+                // From before the record, so that replicas which stand there can be served.
+                Record::Epoch { after } => (*after, Vec::new()),
+                _ => continue,
+            };
+            unfinished.sort_by_key(|&(xid, _)| xid);
+            return Ok((database, RecoveryPoint { applied, unfinished }));
         }
     }
 }
@@ -105,9 +110,17 @@ impl Decoding {
     }
 
     /// Decodes until the link breaks. Unless the fault was ours, it can be called again.
-    pub async fn follow(&mut self, env: &Env, source: &str, trouble: &Trouble) -> Broken {
+    pub async fn follow(
+        &mut self,
+        env: &Env,
+        source: &str,
+        fence: Option<Fence>,
+        gate: &Gate,
+        trouble: &Trouble,
+    ) -> Broken {
         let following = async {
-            let request = Request::Wal { after: Some(self.position) };
+            let (after, received, incarnation) = (self.position, self.stream.received(), gate.incarnation);
+            let request = Request::Wal(Some(WalReader { after, received, incarnation, fence: fence.clone() }));
             let (mut link, _) = dial(env, source, Some(self.stream.database()), request).await?;
             let (mut reported, mut reported_at) = (self.position, Instant::now());
             loop {
@@ -119,8 +132,17 @@ impl Decoding {
                     frames.push(frame);
                     next = link.receiver.buffered()?;
                 }
-                trouble.clear();
+                let pass = gate.enter(&fence).await?;
                 self.decode(&frames).await?;
+                // Every commit on the primary is waiting for this. One that has set no fence waits for nobody.
+                let confirmed = match fence {
+                    Some(_) => link.sender.send(&Message::Confirmed(self.position)).await,
+                    None => Ok(()),
+                };
+                self.stream.release();
+                pass.leave(self.stream.received());
+                confirmed?;
+                trouble.clear();
 
                 // A slow disk here holds back the primary's large writers, and not its small ones.
                 let taken = self.sealers.unsealed.oldest().unwrap_or(self.position).max(reported);
@@ -134,6 +156,7 @@ impl Decoding {
         broken
     }
 
+    /// On return the commit log is synced through the end of the frames, even if they held no record for it.
     async fn decode(&mut self, frames: &[Frame]) -> Result<(), Fault> {
         let (received, now) = (self.stream.received(), Instant::now());
         let (mut commits, mut building, mut finishing) = (Vec::new(), FrameBuilder::new(received), Vec::new());
@@ -170,7 +193,7 @@ impl Decoding {
             self.stream.count(|totals| totals.received_bytes += frame.payload.len() as u64);
         }
         self.seal_evicted(now).await?;
-        if !building.is_empty() {
+        if self.position > building.start() {
             commits.push(building.finish_at(self.position).compressed());
         }
 
@@ -180,7 +203,6 @@ impl Decoding {
         if !commits.is_empty() {
             self.stream.append_commits(&commits)?;
             self.stream.sync_commits()?;
-            self.stream.release();
         }
         *self.handed_over.lock() = self.buffer.oldest().unwrap_or(self.position);
         Ok(())

@@ -9,10 +9,14 @@
 //! All that it holds can be read again from the primary. So when its files are damaged, or too old
 //! for the primary's log to continue, it empties them and refills itself. When its disk is full it
 //! closes them, opens them again as after a crash, and reads on once there is room.
+//!
+//! It is also the second copy of each commit, and has a say in who the primary is: see [`gate`].
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod decoding;
+mod followers;
+mod gate;
 mod reorder_buffer;
 mod sealers;
 
@@ -24,7 +28,9 @@ use std::time::Duration;
 use async_trait::async_trait;
 use freshet_log::env::{Listener, Priority, Task};
 use freshet_log::{Env, LogOptions};
-use freshet_stream::peer::{self, Broken, FULL_DISK_PAUSE, Link, Message, RETRY_PAUSE, Request, Service};
+use freshet_stream::peer::{
+    self, Broken, FULL_DISK_PAUSE, Fence, Link, Message, RETRY_PAUSE, Request, Service, Standing,
+};
 use freshet_stream::{Stream, StreamOptions, Trouble, lanes, seed};
 use freshet_types::status::{NodeStatus, Role};
 use freshet_types::{DatabaseId, Fault, Lsn};
@@ -32,11 +38,13 @@ use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
 use crate::decoding::Decoding;
+use crate::followers::Followers;
+use crate::gate::Gate;
 
 #[derive(Clone)]
 pub struct DecoderOptions {
     pub data: PathBuf,
-    /// The primary's peer address.
+    /// The first primary's peer address. After a promotion, the fence names another.
     pub source: String,
     pub memory_bytes: u64,
     pub retain_bytes: u64,
@@ -73,6 +81,8 @@ struct Node {
     /// Outlives a refill, so that a decoder never changes database by itself.
     database: Mutex<Option<DatabaseId>>,
     stream: Mutex<Option<Stream>>,
+    gate: Gate,
+    followers: Followers,
     buffered_bytes: Arc<AtomicU64>,
     refills: AtomicU64,
     trouble: Trouble,
@@ -83,6 +93,8 @@ impl Decoder {
     pub fn start(env: &Env, options: DecoderOptions, peers: Box<dyn Listener>) -> Result<Decoder, Fault> {
         let node = Arc::new(Node {
             env: env.clone(),
+            gate: Gate::open(env, &options.data)?,
+            followers: Followers::default(),
             options,
             database: Mutex::default(),
             stream: Mutex::default(),
@@ -104,7 +116,7 @@ impl Decoder {
         let full = self.node.env.room.check().err().map(|full| full.to_string());
         status.cause = full.or(trouble.latest()).or(stream.is_none().then(|| "starting".into()));
         status.ready = status.cause.is_none();
-        status.upstream = Some(options.source.clone());
+        status.upstream = Some(self.node.source());
         status.memory.budget_bytes = options.memory_bytes;
         status.memory.buffered_bytes = self.node.buffered_bytes.load(Relaxed);
         status.totals.refills = self.node.refills.load(Relaxed);
@@ -124,7 +136,14 @@ impl Node {
         let dir = self.options.data.join("stream");
         loop {
             let reason = match self.run_stream().await {
-                Broken::TooOld(why) => format!("the primary at {} cannot continue: {why}", self.options.source),
+                Broken::TooOld(why) => format!("the primary at {} cannot continue: {why}", self.source()),
+                Broken::Local(Fault::Refused(why)) if self.gate.fence().is_some() => why,
+                // A primary that fences nobody cannot know that it has lost nothing.
+                Broken::Local(Fault::Refused(why)) => {
+                    self.trouble.alarm(format!("{why}; restore the primary's folder, or empty this one to follow it"));
+                    self.unless_stopping(tokio::time::sleep(RETRY_PAUSE)).await?;
+                    continue;
+                }
                 Broken::Local(fault @ (Fault::Damaged { .. } | Fault::Inconsistent(_))) => fault.to_string(),
                 Broken::Local(fault) if fault.is_full_disk() => {
                     self.trouble.report_full_disk(&fault);
@@ -152,7 +171,6 @@ impl Node {
             Ok(Err(broken)) => return broken,
             Err(stopping) => return stopping.into(),
         };
-        *self.database.lock() = Some(stream.database());
         *self.stream.lock() = Some(stream.clone());
 
         let mut decoding =
@@ -160,7 +178,8 @@ impl Node {
         let following = async {
             loop {
                 self.env.room.wait().await;
-                match decoding.follow(&self.env, &self.options.source, &self.trouble).await {
+                let fence = self.gate.fence();
+                match decoding.follow(&self.env, &self.source_under(&fence), fence, &self.gate, &self.trouble).await {
                     Broken::Peer(why) => self.report(&why),
                     other => return other,
                 }
@@ -182,14 +201,29 @@ impl Node {
     }
 
     async fn open_or_begin(&self) -> Result<(Stream, Lsn), Broken> {
-        let DecoderOptions { data, source, retain_bytes, log, .. } = &self.options;
+        let DecoderOptions { data, retain_bytes, log, .. } = &self.options;
         let (dir, options) = (data.join("stream"), StreamOptions { retain_bytes: *retain_bytes, log: *log });
-        if let Some(opened) = Stream::open(&self.env, &dir, options)? {
-            return Ok(opened);
+        if let Some((stream, resume)) = Stream::open(&self.env, &dir, options)? {
+            *self.database.lock() = Some(stream.database());
+            self.gate.found(stream.received()).await;
+            return Ok((stream, resume));
         }
-        let known = *self.database.lock();
-        let (database, point) = decoding::find_start(&self.env, source, known).await?;
-        Ok((Stream::create(&self.env, &dir, options, database, &point)?, point.applied))
+        self.gate.found(Lsn::ZERO).await;
+        let (known, fence) = (*self.database.lock(), self.gate.fence());
+        let (database, point) = decoding::find_start(&self.env, &self.source_under(&fence), known).await?;
+        let pass = self.gate.enter(&fence).await?;
+        let stream = Stream::create(&self.env, &dir, options, database, &point)?;
+        *self.database.lock() = Some(database);
+        pass.leave(point.applied);
+        Ok((stream, point.applied))
+    }
+
+    fn source(&self) -> String {
+        self.source_under(&self.gate.fence())
+    }
+
+    fn source_under(&self, fence: &Option<Fence>) -> String {
+        fence.as_ref().and_then(|fence| fence.owner.address()).unwrap_or(&self.options.source).clone()
     }
 
     async fn unless_stopping<T>(&self, work: impl Future<Output = T>) -> Result<T, Fault> {
@@ -197,7 +231,7 @@ impl Node {
     }
 
     fn report(&self, why: &str) {
-        self.trouble.report(format!("waiting for the primary at {}: {why}", self.options.source));
+        self.trouble.report(format!("waiting for the primary at {}: {why}", self.source()));
     }
 }
 
@@ -208,18 +242,31 @@ impl Service for Node {
     }
 
     async fn answer(&self, request: Request, link: &mut Link) -> Result<(), Broken> {
-        let stream = self.stream.lock().clone().ok_or_else(|| Broken::Peer("it is refilling".into()))?;
-        let source = &self.options.source;
+        let stream = || self.stream.lock().clone().ok_or_else(|| Broken::Peer("it is refilling".into()));
+        let source = &self.source();
         match request {
-            Request::Commits { after } => lanes::send_commits(&stream, after, link).await,
-            Request::Spools(holdings) => lanes::send_spools(&stream, holdings, link).await,
-            Request::Seed => seed::relay(&self.env, source, stream.database(), link).await,
+            Request::Commits { after, follower } => {
+                self.followers.note(follower);
+                lanes::send_commits(&stream()?, after, link).await
+            }
+            Request::Spools(holdings) => lanes::send_spools(&stream()?, holdings, link).await,
+            Request::Seed => seed::relay(&self.env, source, stream()?.database(), request, link).await,
+            Request::Salvage => {
+                let replica = self.followers.next().ok_or_else(|| Broken::Peer("no replica follows it".into()))?;
+                seed::relay(&self.env, &replica, stream()?.database(), request, link).await
+            }
+            Request::Fence(offered) => {
+                let ((fence, position), incarnation) = (self.gate.offer(offered).await?, self.gate.incarnation);
+                let standing = Standing { incarnation, fence, database: self.database(), position };
+                link.sender.send(&Message::Standing(standing)).await
+            }
+            Request::Promote { .. } => Err(Broken::Peer("it is a decoder; --replica must name a replica".into())),
             Request::Position { hops } => {
-                let position = peer::ask_position(&self.env, source, stream.database(), hops).await?;
+                let position = peer::ask_position(&self.env, source, stream()?.database(), hops).await?;
                 link.sender.send(&Message::Position(position)).await
             }
             Request::Verify => Err(Broken::Peer("it is a decoder, and holds no rows".into())),
-            Request::Wal { .. } => Err(Broken::Peer("it is a decoder; --source must name the primary".into())),
+            Request::Wal(_) => Err(Broken::Peer("it is a decoder; --source must name the primary".into())),
         }
     }
 }

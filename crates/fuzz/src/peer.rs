@@ -18,7 +18,11 @@ fn samples() -> Vec<Vec<u8>> {
     let lanes = (chunks.into_iter().map(|frame| Message::Chunk { xid: XID, frame }))
         .chain(commits.into_iter().map(Message::Frame));
     let holdings = Holdings { whole: Lsn::FIRST, known: Lsn::FIRST, held: [(XID, XID.0)].into() };
-    let requests = [Request::Spools(holdings), Request::Commits { after: Lsn::FIRST }, Request::Seed];
+    let requests = [
+        Request::Spools(holdings),
+        Request::Commits { after: Lsn::FIRST, follower: "replica:1".into() },
+        Request::Seed,
+    ];
     let hellos = requests.map(|request| Message::Hello { database: None, request });
     let others = [Message::Piece("piece".into()), Message::Ping, Message::Refused(Refusal::TooOld("why".into()))];
     vec![encoded(lanes.chain(hellos)), encoded(others)]
@@ -55,7 +59,7 @@ fn take(stream: &Stream, message: Message) -> Result<(), Broken> {
             stream.spool(xid).map_or(Ok(()), |spool| stream.append_chunk(&spool, frame))?
         }
         Message::Hello { request: Request::Spools(holdings), .. } => feed(stream, holdings)?,
-        Message::Hello { request: Request::Commits { after }, .. } => _ = stream.read_commits(after)?,
+        Message::Hello { request: Request::Commits { after, .. }, .. } => _ = stream.read_commits(after)?,
         Message::Manifest(manifest) => _ = manifest.total_bytes(),
         _ => {}
     }

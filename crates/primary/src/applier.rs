@@ -18,9 +18,12 @@ const COMMITS_SHARED_MIN: usize = 32;
 
 pub async fn apply_groups(node: Running, mut synced: mpsc::Receiver<Vec<Located>>) -> Result<(), Fault> {
     let (mut groups, crew) = (Vec::new(), Crew::start(&node.env, "applier-crew", Priority::Normal));
-    while synced.recv_many(&mut groups, GROUPS_QUEUED_MAX).await > 0 {
-        let records: Vec<_> = groups.drain(..).flatten().collect();
-        let end = records.last().expect("no group is empty").end();
+    let end_of = |group: &Vec<Located>| group.last().expect("no group is empty").end();
+    while !groups.is_empty() || synced.recv_many(&mut groups, GROUPS_QUEUED_MAX).await > 0 {
+        node.durable.reached(end_of(&groups[0])).await?;
+        let durable = groups.partition_point(|group| end_of(group) <= node.durable.get());
+        let records: Vec<_> = groups.drain(..durable).flatten().collect();
+        let end = end_of(&records);
         apply_shared(&node.store, &records, &crew).await?;
         node.store.publish(end, node.wal.replay_from(end))?;
         node.applied.advance_with(end, &crew);
@@ -74,7 +77,7 @@ fn apply_fates(store: &Store, records: &[Located]) -> Result<Vec<(Lsn, Bytes)>, 
             }
             Record::StreamCommit { xid, .. } => store.commit(xid, located.end())?,
             Record::StreamAbort { xid } => store.abort(xid, located.end())?,
-            Record::Changes { .. } | Record::Heartbeat { .. } | Record::Running { .. } => {}
+            Record::Changes { .. } | Record::Heartbeat { .. } | Record::Running { .. } | Record::Epoch { .. } => {}
         }
     }
     Ok(commits)

@@ -5,8 +5,9 @@
 //! large:  session ─ batch ─→ stager: pack ─→ WAL ─ sync ─→ applier ─→ stager: stage ─→ store
 //! ```
 //!
-//! Invariant: `store's files <= applied <= durable <= end of the WAL`. Nothing reaches the store, a
-//! decoder or a client before the WAL that it rests on is durable. Locks do not wait for that: a
+//! Invariant: `store's files <= applied <= durable <= synced <= end of the WAL`, where *durable* means on
+//! one disk or on [two](copies). Nothing reaches the store or a client before the WAL that it rests on is
+//! durable. Locks do not wait for that: a
 //! small commit frees them once it has its place in the log, and leaves its rows in the
 //! [overlay](locks::rows) for the next locker, whose replies are held back instead.
 
@@ -15,6 +16,7 @@
 mod applier;
 mod budget;
 mod catalog;
+mod copies;
 mod crew;
 mod footprints;
 mod large;
@@ -29,28 +31,37 @@ mod turns;
 mod wal;
 mod watermark;
 
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use freshet_log::env::{Priority, Task};
-use freshet_log::{Env, LogHandle, LogOptions};
-use freshet_store::{EngineKind, Store};
+use freshet_log::{Env, Log, LogHandle, LogOptions};
+use freshet_store::{EngineKind, Handover, Store};
+use freshet_stream::peer::Incarnation;
 use freshet_types::database::{Database, Isolation, Transaction};
 use freshet_types::status::{DiskStatus, MemoryStatus, NodeStatus, Role};
-use freshet_types::{DatabaseId, Fault, Lsn, SqlResult};
+use freshet_types::{DatabaseId, Epoch, Fault, Lsn, SqlError, SqlResult, SqlState};
 pub use pace::DecoderLink;
 use parking_lot::Mutex;
+pub use recovery::Recovered;
 use tokio::sync::{mpsc, watch};
 
 use crate::node::Node;
 use crate::transaction::OpenTransaction;
+
+/// How long a primary that is stopping waits for a decoder to confirm its last commits.
+const PARTING_WAIT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug)]
 pub struct PrimaryOptions {
     pub data: PathBuf,
     /// Make a new database if `data` holds none.
     pub init: bool,
+    /// A commit is durable only once a decoder has confirmed it too.
+    pub two_copies: bool,
     /// For the store and for transactions' changes together.
     pub memory_bytes: u64,
     /// The WAL is trimmed to this size, unless recovery would need more.
@@ -66,6 +77,7 @@ impl PrimaryOptions {
         PrimaryOptions {
             data: data.into(),
             init: false,
+            two_copies: false,
             memory_bytes: 768 << 20,
             retain_bytes: 4 << 30,
             engine: EngineKind::Rocks,
@@ -83,11 +95,18 @@ pub struct Primary {
 }
 
 impl Primary {
-    /// Returns once the database is recovered.
+    /// A primary that stands alone, and asks no decoder. Returns once the database is recovered.
     pub async fn start(env: &Env, options: PrimaryOptions) -> Result<Primary, Fault> {
-        let (database, log, store) = recovery::recover_when_room(env, &options).await?;
+        let recovered = Recovered::open(env, &options).await?.map_or_else(|| Recovered::create(env, &options), Ok)?;
+        let epoch = Epoch::after(recovered.position());
+        recovered.begin(options, epoch)
+    }
+
+    fn run(env: &Env, options: PrimaryOptions, epoch: Epoch, log: Log, handover: Handover) -> Result<Primary, Fault> {
+        // What an earlier run left is only wasted space, so failing to remove it is no reason to stop.
+        let _ = env.disk.remove_dir(&options.data.join(peers::SEEDS));
         let (to_stage, jobs) = mpsc::unbounded_channel();
-        let node = Arc::new(Node::new(env, options, database, log.handle(), store, to_stage)?);
+        let node = Arc::new(Node::new(env, options, epoch, log.handle(), handover, to_stage)?);
         let (synced, to_apply) = mpsc::channel(applier::GROUPS_QUEUED_MAX);
         let watched = node.store.clone();
         let tasks = vec![
@@ -103,20 +122,50 @@ impl Primary {
     /// Refuses new commits, finishes those in the log, and flushes the store so that the next start
     /// has nothing to replay. Open transactions are lost.
     pub async fn stop(&self) -> Result<(), Fault> {
-        self.node.applied.reached(self.node.wal.close()).await?;
+        let (node, end) = (&self.node, self.node.wal.close());
+        if !node.options.two_copies || tokio::time::timeout(PARTING_WAIT, node.durable.reached(end)).await.is_ok() {
+            node.applied.reached(end).await?;
+        }
+        self.stop_tasks().await;
+        self.node.store.flush().or_else(Fault::unless_full_disk)
+    }
+
+    /// Stops at once. Returns the store, and the stretch of the log that never became durable.
+    pub async fn resign(&self) -> (Handover, Range<Lsn>) {
+        self.stop_tasks().await;
+        let node = &self.node;
+        let handover = Handover { database: node.database, dir: node.store_dir.clone(), store: node.store.clone() };
+        (handover, node.durable.get().max(node.epoch.first())..node.wal.close())
+    }
+
+    /// Returns once it has stopped or resigned.
+    pub async fn halted(&self) {
+        self.node.halted.cancelled().await;
+    }
+
+    async fn stop_tasks(&self) {
         let tasks = std::mem::take(&mut *self.tasks.lock());
         for task in tasks {
             task.stop().await;
         }
-        self.node.store.flush().or_else(Fault::unless_full_disk)
+    }
+
+    /// These decoders hold the epoch's fence, so their confirmations count.
+    pub fn count_as_copies(&self, decoders: Vec<Incarnation>) {
+        self.node.copies.count(decoders);
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.node.epoch
     }
 
     pub fn status(&self) -> NodeStatus {
         let node = &self.node;
-        let (store, ready) = (node.store.status(), !node.halted.is_cancelled());
+        let (store, ready) = (node.store.status(), !node.halted.is_cancelled() && node.is_established());
         let full = node.env.room.check().err().map(|full| full.to_string());
         let causes = [
-            (!ready, "the node is stopping"),
+            (node.halted.is_cancelled(), "the node is stopping"),
+            (!ready, "waiting for a decoder to confirm the new epoch"),
             (store.throttled, "large transactions are waiting for compaction"),
             (node.pace.is_holding(node.wal.end()), "large transactions are waiting for a decoder"),
         ];
@@ -149,13 +198,13 @@ impl Primary {
         &self.node.store
     }
 
-    /// Read it no further than [`Primary::watch_durable`] says.
+    /// Read it no further than [`Primary::watch_synced`] says.
     pub fn wal(&self) -> LogHandle {
         self.node.log.clone()
     }
 
-    pub fn watch_durable(&self) -> watch::Receiver<Lsn> {
-        self.node.durable_feed.subscribe()
+    pub fn watch_synced(&self) -> watch::Receiver<Lsn> {
+        self.node.synced.subscribe()
     }
 
     pub fn decoder_link(&self) -> DecoderLink {
@@ -168,6 +217,10 @@ impl Database for Primary {
     fn begin(&self, isolation: Isolation) -> SqlResult<Box<dyn Transaction>> {
         if self.node.durable.is_closed() {
             return Err(Fault::Stopping.into());
+        }
+        if !self.node.is_established() {
+            return Err(SqlError::new(SqlState::CANNOT_CONNECT_NOW, "the primary is waiting for a decoder")
+                .with_hint("Try again shortly. `freshet status` shows its progress."));
         }
         Ok(Box::new(OpenTransaction::new(self.node.clone(), isolation)))
     }

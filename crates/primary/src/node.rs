@@ -1,18 +1,20 @@
 //! What the sessions and tasks of one primary share.
 
 use std::ops::Deref;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use freshet_log::{Env, LogHandle};
-use freshet_store::Store;
-use freshet_types::{DatabaseId, Fault, Lsn};
+use freshet_store::{Handover, Store};
+use freshet_types::{DatabaseId, Epoch, Fault, Lsn};
 use tokio::sync::{mpsc, watch};
 use tokio_util::sync::CancellationToken;
 
 use crate::PrimaryOptions;
 use crate::budget::{self, Budget};
 use crate::catalog::Catalog;
+use crate::copies::Copies;
 use crate::footprints::Stamps;
 use crate::large::LargeTransactions;
 use crate::locks::deadlock::WaitsFor;
@@ -29,12 +31,16 @@ pub struct Node {
     pub env: Env,
     pub options: PrimaryOptions,
     pub database: DatabaseId,
+    pub epoch: Epoch,
 
     pub wal: Wal,
     pub log: LogHandle,
+    /// The end of what is synced on this disk.
+    pub synced: watch::Sender<Lsn>,
+    /// With two copies it is zero until a decoder has confirmed something, and trails `synced`.
     pub durable: Watermark,
-    /// The same position, for those who follow every move of it.
-    pub durable_feed: watch::Sender<Lsn>,
+    pub copies: Copies,
+    pub store_dir: PathBuf,
     pub store: Store,
     /// Every record through here has had its effect on the store, except that runs are staged later.
     pub applied: Watermark,
@@ -64,19 +70,22 @@ impl Node {
     pub fn new(
         env: &Env,
         options: PrimaryOptions,
-        database: DatabaseId,
+        epoch: Epoch,
         log: LogHandle,
-        store: Store,
+        Handover { database, dir: store_dir, store }: Handover,
         to_stage: mpsc::UnboundedSender<Job>,
     ) -> Result<Node, Fault> {
         let end = log.end();
         Ok(Node {
             env: env.clone(),
             database,
+            epoch,
+            store_dir,
             wal: Wal::new(end),
             log,
-            durable: Watermark::new(end),
-            durable_feed: watch::Sender::new(end),
+            synced: watch::Sender::new(end),
+            durable: Watermark::new(if options.two_copies { Lsn::ZERO } else { end }),
+            copies: Copies::default(),
             overlay: Overlay::new(budget::recent_bytes(&options)),
             applied: Watermark::new(end),
             stamps: Stamps::default(),
@@ -95,6 +104,16 @@ impl Node {
             hidden_keys: AtomicU64::new(0),
             lockers: AtomicU64::new(0),
         })
+    }
+
+    /// Until its epoch's first record is durable, the store may show what the next primary will not have.
+    pub fn is_established(&self) -> bool {
+        self.durable.get() >= self.started_at
+    }
+
+    /// For whoever reads the store. Once the tasks have ended, it may have passed to a replica.
+    pub fn check_running(&self) -> Result<(), Fault> {
+        if self.applied.is_closed() { Err(Fault::Stopping) } else { Ok(()) }
     }
 
     pub fn new_locker(&self) -> Arc<Locker> {

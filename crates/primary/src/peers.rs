@@ -1,48 +1,106 @@
-//! What the primary gives other nodes: its durable log, its position, and seeds. It keeps nothing for
-//! any of them, so one that is slow or dead costs it nothing.
-
-use std::path::PathBuf;
-use std::sync::Arc;
+//! What the primary gives other nodes: its log, its position, and seeds. It keeps nothing for any of
+//! them, so one that is slow or dead costs it nothing, so long as some decoder confirms its commits.
 
 use async_trait::async_trait;
-use freshet_log::env::{Listener, Task};
-use freshet_stream::peer::{self, Broken, Link, Message, Request, SILENCE_MAX, Service};
+use freshet_log::Next;
+use freshet_log::env::Priority;
+use freshet_stream::peer::{Broken, Link, Message, Request, SILENCE_MAX, STALE_AFTER, Service, WalReader};
 use freshet_stream::{lanes, seed, verify};
-use freshet_types::{DatabaseId, Fault, Frame, Lsn};
+use freshet_types::{DatabaseId, Fault, Frame, FrameBuilder, Located, Lsn, Record};
+use tokio::sync::watch;
 
-use crate::Primary;
+use crate::crew::Crew;
+use crate::{Primary, copies};
+
+/// Checkpoints on their way to replicas.
+pub const SEEDS: &str = "seeds";
 
 impl Primary {
-    pub fn serve_peers(&self, listener: Box<dyn Listener>) -> Task {
-        // What an earlier run left is only wasted space, so failing to remove it is no reason to stop.
-        let _ = self.node.env.disk.remove_dir(&self.seeds());
-        peer::serve(&self.node.env, listener, Arc::new(self.clone()))
-    }
-
-    fn seeds(&self) -> PathBuf {
-        self.node.options.data.join("seeds")
-    }
-
-    async fn send_wal(&self, after: Option<Lsn>, link: &mut Link) -> Result<(), Broken> {
-        let (log, durable) = (&self.node.log, self.node.durable_feed.subscribe());
-        let (after, end) = (after.unwrap_or_else(|| log.start()), *durable.borrow());
-        if after > end {
-            return Err(Broken::Peer(format!(
-                "its log ends at {end}, before this decoder's {after}; the primary has an old disk, so restore its folder"
-            )));
+    /// The durable position. With two copies, a decoder first confirms something that was logged after
+    /// this call began, so no later primary can have gone further by then.
+    pub async fn confirm(&self) -> Result<Lsn, Broken> {
+        let node = &self.node;
+        if node.options.two_copies {
+            let confirmed = tokio::time::timeout(2 * STALE_AFTER, node.durable.reached(node.wal.end() + 1)).await;
+            confirmed.map_err(|_| Broken::Peer("no decoder confirms its log".into()))??;
         }
-        let pace = self.node.pace.link();
+        Ok(node.durable.get())
+    }
+
+    /// For a decoder that is looking for a place to start.
+    async fn send_oldest_wal(&self, link: &mut Link) -> Result<(), Broken> {
+        let (log, synced) = (&self.node.log, self.node.synced.subscribe());
+        tokio::select! {
+            biased;
+            broken = lanes::send_log(log.reader(log.start())?, synced, &mut link.sender, Frame::compressed, drop) => Err(broken),
+            _ = link.receiver.receive(SILENCE_MAX) => Ok(()),
+        }
+    }
+
+    async fn send_wal(&self, decoder: WalReader, link: &mut Link) -> Result<(), Broken> {
+        let (node, mut after) = (&*self.node, decoder.after);
+        self.admit(&decoder)?;
+        if let Some(start) = self.clean_start()?.filter(|&start| after < start && start <= decoder.received) {
+            link.sender.queue(&Message::Frame(FrameBuilder::new(after).finish_at(start)));
+            after = start;
+        }
+
+        let (pace, two_copies) = (node.pace.link(), node.options.two_copies);
+        let wakers = two_copies.then(|| Crew::start(&node.env, "wal-waker", Priority::Normal));
         let reports = async {
             loop {
-                if let Message::Position(lsn) = link.receiver.receive(SILENCE_MAX).await? {
-                    pace.received(lsn);
+                match (link.receiver.receive(SILENCE_MAX).await?, &wakers) {
+                    (Message::Position(lsn), _) => pace.received(lsn),
+                    (Message::Confirmed(lsn), Some(wakers)) if node.copies.counts(decoder.incarnation) => {
+                        let synced = *node.synced.borrow();
+                        node.durable.advance_with(lsn.min(synced), wakers);
+                    }
+                    _ => {}
                 }
             }
         };
+        let (allowance, allowed) = watch::channel(Lsn::ZERO);
+        let end = if two_copies { allowed } else { node.synced.subscribe() };
         tokio::select! {
-            broken = lanes::send_log(log.reader(after)?, durable, &mut link.sender, Frame::compressed, drop) => Err(broken),
+            biased;
             ended = reports => ended,
+            never = copies::allow(node, decoder.incarnation, allowance), if two_copies => match never {},
+            broken = lanes::send_log(node.log.reader(after)?, end, &mut link.sender, Frame::compressed, drop) => Err(broken),
         }
+    }
+
+    fn admit(&self, decoder: &WalReader) -> Result<(), Broken> {
+        let (after, end) = (decoder.after, *self.node.synced.borrow());
+        if decoder.fence.as_ref().is_some_and(|fence| fence.epoch > self.node.epoch) {
+            return Err(Broken::Peer(
+                "this decoder is fenced for a later epoch; start the primary with --decoders".into(),
+            ));
+        }
+        if after > end {
+            return Err(Broken::Peer(format!(
+                "its log ends at {end}, before this decoder's {after}; the primary has an old disk, so start it with --decoders"
+            )));
+        }
+        Ok(())
+    }
+
+    /// The start of the WAL, if an epoch begins there, as after a promotion. The transactions that were
+    /// open then are aborted, so a decoder that has every commit before it needs nothing else.
+    fn clean_start(&self) -> Result<Option<Lsn>, Fault> {
+        let start = self.node.log.start();
+        let Some(mut reader) = self.node.log.reader(start)? else { return Ok(None) };
+        let Next::Frame(frame) = reader.next(Lsn::MAX)? else { return Ok(None) };
+        Ok(matches!(frame.records()?[..], [Located { record: Record::Epoch { .. }, .. }]).then_some(start))
+    }
+
+    async fn send_log(&self, decoder: Option<WalReader>, link: &mut Link) -> Result<(), Broken> {
+        let sending = async {
+            match decoder {
+                Some(decoder) => self.send_wal(decoder, link).await,
+                None => self.send_oldest_wal(link).await,
+            }
+        };
+        self.node.halted.run_until_cancelled(sending).await.unwrap_or(Err(Fault::Stopping.into()))
     }
 }
 
@@ -54,23 +112,30 @@ impl Service for Primary {
 
     async fn answer(&self, request: Request, link: &mut Link) -> Result<(), Broken> {
         match request {
-            Request::Wal { after } => match self.send_wal(after, link).await {
+            Request::Wal(decoder) => match self.send_log(decoder, link).await {
                 Err(Broken::Local(damage @ Fault::Damaged { .. })) => {
                     self.node.env.tasks.halt(damage);
                     Err(Fault::Stopping.into())
                 }
                 ended => ended,
             },
-            Request::Position { .. } => link.sender.send(&Message::Position(self.node.durable.get())).await,
+            Request::Position { .. } => link.sender.send(&Message::Position(self.confirm().await?)).await,
+            Request::Seed if !self.node.is_established() => Err(Broken::Peer("it is waiting for a decoder".into())),
             Request::Seed => {
                 let store = self.node.store.clone();
-                seed::send(&self.node.env, &self.seeds(), link, move |into| store.checkpoint(into)).await?;
+                seed::send(&self.node.env, &self.node.options.data.join(SEEDS), link, move |into| {
+                    store.checkpoint(into)
+                })
+                .await?;
                 // The receiver will refuse a damaged seed and ask again, so we had better know too.
                 Ok(self.node.store.snapshot().scrub()?)
             }
             Request::Verify => {
                 let vantage = self.node.store.vantage();
                 verify::answer(&self.node.env, link, vantage.earliest(), |at| vantage.snapshot_at(at)).await
+            }
+            Request::Fence(_) | Request::Promote { .. } | Request::Salvage => {
+                Err(Broken::Peer("it is the primary".into()))
             }
             Request::Commits { .. } | Request::Spools(_) => {
                 Err(Broken::Peer("it is the primary; --upstream must name a decoder or a replica".into()))

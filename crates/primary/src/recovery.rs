@@ -1,20 +1,22 @@
 //! Makes a database, or brings one back after any kind of stop.
 //!
 //! The store's files say how far they go on each lane, and from where the WAL must be read again.
-//! Replay goes frame by frame and skips what they already hold. Then whatever was still open is
-//! aborted in the log itself, so that decoders learn of it in the ordinary way.
+//! Replay goes frame by frame and skips what they already hold. Then a new epoch begins, whose record
+//! aborts whatever was still open, so that decoders learn of it in the ordinary way.
 
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
 
 use freshet_log::{Env, Log, Next, control};
-use freshet_store::{Store, StoreOptions};
+use freshet_store::{Handover, Store, StoreOptions};
 use freshet_stream::peer::FULL_DISK_PAUSE;
-use freshet_types::{DatabaseId, Fault, FrameBuilder, Located, Lsn, Progress, Record, Xid};
+use freshet_types::{DatabaseId, Epoch, Fault, FrameBuilder, Located, Lsn, Progress, Record, Xid};
 use serde::{Deserialize, Serialize};
 
 use crate::applier::apply_to_store;
-use crate::{PrimaryOptions, budget};
+use crate::peers::SEEDS;
+use crate::{Primary, PrimaryOptions, budget};
 
 const IDENTITY: &str = "database";
 const WAL: &str = "wal";
@@ -25,59 +27,134 @@ const STORE: &str = "store";
 #[derive(Serialize, Deserialize)]
 enum Identity {
     Making,
-    Made(DatabaseId),
+    /// With the store's place in the folder, which a replica may have chosen.
+    Made(DatabaseId, PathBuf),
 }
 
-/// A recovery that finds the disk full is begun again, as it would be after a crash.
-pub async fn recover_when_room(env: &Env, options: &PrimaryOptions) -> Result<(DatabaseId, Log, Store), Fault> {
-    loop {
-        match recover(env, options).await {
-            Err(fault) if fault.is_full_disk() => tokio::time::sleep(FULL_DISK_PAUSE).await,
-            outcome => return outcome,
+/// A primary's folder, whose log is synced to its end and whose store has applied all of it. Whether
+/// it may go on as the primary is not for it to say.
+pub struct Recovered {
+    env: Env,
+    log: Log,
+    handover: Handover,
+}
+
+impl Recovered {
+    /// `None` if the folder is not a primary's. A recovery that finds the disk full is begun again, as
+    /// it would be after a crash.
+    pub async fn open(env: &Env, options: &PrimaryOptions) -> Result<Option<Recovered>, Fault> {
+        loop {
+            match recover(env, options).await {
+                Err(fault) if fault.is_full_disk() => tokio::time::sleep(FULL_DISK_PAUSE).await,
+                outcome => return outcome,
+            }
         }
+    }
+
+    /// A new database, if the options allow one and the folder holds no part of another.
+    pub fn create(env: &Env, options: &PrimaryOptions) -> Result<Recovered, Fault> {
+        let (data, identity) = (&options.data, options.data.join(IDENTITY));
+        env.disk.create_dir(data).map_err(Fault::disk(data))?;
+        if control::read::<Identity>(env, &identity)?.is_none() && (holds(env, data, WAL)? || holds(env, data, STORE)?)
+        {
+            return Err(missing(data, IDENTITY));
+        }
+        if !options.init {
+            return Err(Fault::Setup(format!("{} holds no database; pass --init to make one", data.display())));
+        }
+        control::write(env, &identity, &Identity::Making)?;
+        let log = Log::create(env, &data.join(WAL), Lsn::FIRST, options.log)?;
+        let store = Store::create(env, &data.join(STORE), Lsn::FIRST, store_options(options))?;
+        let database = DatabaseId(env.random.next_u64());
+        control::write(env, &identity, &Identity::Made(database, STORE.into()))?;
+        Ok(Recovered { env: env.clone(), log, handover: Handover { database, dir: STORE.into(), store } })
+    }
+
+    pub fn database(&self) -> DatabaseId {
+        self.handover.database
+    }
+
+    pub fn position(&self) -> Lsn {
+        self.log.handle().end()
+    }
+
+    pub fn begin(mut self, options: PrimaryOptions, epoch: Epoch) -> Result<Primary, Fault> {
+        let opening = log_epoch(&mut self.log, epoch)?;
+        self.run(options, epoch, &opening)
+    }
+
+    /// Gives up the store, to a replica.
+    pub fn resign(self) -> Handover {
+        self.handover
+    }
+
+    fn run(self, options: PrimaryOptions, epoch: Epoch, opening: &Located) -> Result<Primary, Fault> {
+        let Handover { database, store, .. } = &self.handover;
+        let open = store.recovery_point().unfinished;
+        open.iter().try_for_each(|&(xid, _)| store.abort(xid, opening.end()))?;
+        store.publish(opening.end(), opening.end())?;
+        tracing::info!(%database, %epoch, aborted = open.len(), "an epoch begins");
+        Primary::run(&self.env, options, epoch, self.log, self.handover)
     }
 }
 
-/// On return the log is durable to its end, the store has applied all of it, and nothing is open.
-async fn recover(env: &Env, options: &PrimaryOptions) -> Result<(DatabaseId, Log, Store), Fault> {
-    let data = &options.data;
-    env.disk.create_dir(data).map_err(Fault::disk(data))?;
-    let names = env.disk.list(data).map_err(Fault::disk(data))?;
-    let holds = |part: &str| names.iter().any(|name| name == part);
-    let store_options = StoreOptions { memory_bytes: budget::store_bytes(options), engine: options.engine };
+impl Primary {
+    /// Makes a replica's folder a primary's, with a log that starts where its store stands.
+    pub fn take_over(env: &Env, options: PrimaryOptions, handover: Handover, epoch: Epoch) -> Result<Primary, Fault> {
+        let applied = handover.store.applied();
+        handover.store.publish(applied, applied)?;
+        handover.store.flush()?;
+        let mut log = Log::create(env, &options.data.join(WAL), applied, options.log)?;
+        let opening = log_epoch(&mut log, epoch)?;
+        control::write(env, &options.data.join(IDENTITY), &Identity::Made(handover.database, handover.dir.clone()))?;
+        Recovered { env: env.clone(), log, handover }.run(options, epoch, &opening)
+    }
 
-    let (database, mut log, store) = match control::read(env, &data.join(IDENTITY))? {
-        Some(Identity::Made(database)) => {
-            if let Some(part) = [WAL, STORE].into_iter().find(|part| !holds(part)) {
-                return Err(missing(data, part));
-            }
-            let log = Log::open(env, &data.join(WAL), options.log)?;
-            (database, log, Store::open(env, &data.join(STORE), store_options)?)
+    /// Removes all that makes the folder a primary's, and leaves the store.
+    pub fn forget(env: &Env, data: &Path) -> Result<(), Fault> {
+        let removed = match env.disk.remove(&data.join(IDENTITY)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            removed => removed.and_then(|()| env.disk.sync_dir(data)),
+        };
+        let remove = |part| env.disk.remove_dir(&data.join(part));
+        removed.and_then(|()| remove(WAL)).and_then(|()| remove(SEEDS)).map_err(Fault::disk(data))
+    }
+}
+
+async fn recover(env: &Env, options: &PrimaryOptions) -> Result<Option<Recovered>, Fault> {
+    let data = &options.data;
+    let Some(Identity::Made(database, dir)) = control::read(env, &data.join(IDENTITY))? else { return Ok(None) };
+    for part in [WAL, STORE] {
+        if !holds(env, data, part)? {
+            return Err(missing(data, part));
         }
-        None if holds(WAL) || holds(STORE) => return Err(missing(data, IDENTITY)),
-        _ if options.init => create(env, options, store_options)?,
-        _ => return Err(Fault::Setup(format!("{} holds no database; pass --init to make one", data.display()))),
-    };
-    let open = replay(data, &log, &store).await?;
-    abort(&mut log, &store, &open)?;
-    tracing::info!(%database, position = %store.applied(), aborted = open.len(), "the database is ready");
-    Ok((database, log, store))
+    }
+    let log = Log::open(env, &data.join(WAL), options.log)?;
+    let store = Store::open(env, &data.join(&dir), store_options(options))?;
+    replay(data, &log, &store).await?;
+    Ok(Some(Recovered { env: env.clone(), log, handover: Handover { database, dir, store } }))
 }
 
-fn create(env: &Env, options: &PrimaryOptions, store_options: StoreOptions) -> Result<(DatabaseId, Log, Store), Fault> {
-    let data = &options.data;
-    control::write(env, &data.join(IDENTITY), &Identity::Making)?;
-    let log = Log::create(env, &data.join(WAL), Lsn::FIRST, options.log)?;
-    let store = Store::create(env, &data.join(STORE), Lsn::FIRST, store_options)?;
-    let database = DatabaseId(env.random.next_u64());
-    control::write(env, &data.join(IDENTITY), &Identity::Made(database))?;
-    Ok((database, log, store))
+fn holds(env: &Env, data: &Path, part: &str) -> Result<bool, Fault> {
+    Ok(env.disk.list(data).map_err(Fault::disk(data))?.iter().any(|name| name == part))
 }
 
-/// Returns the large transactions that are open at the end of the log.
-async fn replay(data: &Path, log: &Log, store: &Store) -> Result<Vec<Xid>, Fault> {
+fn store_options(options: &PrimaryOptions) -> StoreOptions {
+    StoreOptions { memory_bytes: budget::store_bytes(options), engine: options.engine }
+}
+
+fn log_epoch(log: &mut Log, epoch: Epoch) -> Result<Located, Fault> {
+    let after = log.handle().end();
+    let (opening, mut frame) =
+        (Located { start: epoch.first(), record: Record::Epoch { after } }, FrameBuilder::new(after));
+    frame.place(&opening);
+    log.append(&[frame.finish()])?;
+    log.handle().sync().map(|_| opening)
+}
+
+async fn replay(data: &Path, log: &Log, store: &Store) -> Result<(), Fault> {
     let (wal, point, from) = (log.handle(), store.recovery_point(), store.flushed().replay_from);
-    let stored = point.unfinished.iter().map(|(_, progress)| progress.through).fold(point.applied, Lsn::max);
+    let stored = point.reach();
     let gap = || {
         Fault::Setup(format!(
             "the WAL in {} holds {} to {}, but the store needs {from} to {stored}; restore the folder from another copy",
@@ -91,7 +168,7 @@ async fn replay(data: &Path, log: &Log, store: &Store) -> Result<Vec<Xid>, Fault
     loop {
         let frame = match reader.next(Lsn::MAX)? {
             Next::Frame(frame) => frame,
-            Next::CaughtUp => return Ok(replay.open.into_keys().collect()),
+            Next::CaughtUp => return Ok(()),
             Next::Trimmed => return Err(gap()),
         };
         store.admit_bulk().await;
@@ -143,23 +220,14 @@ impl Replay<'_> {
                 return Err(Fault::Inconsistent(format!("the WAL and the store disagree on transaction {xid}")));
             }
             Record::StreamAbort { xid } => drop(self.open.remove(&xid)),
+            Record::Epoch { .. } => {
+                let mut ended = self.open.extract_if(.., |&xid, _| located.rules_out(xid));
+                ended.try_for_each(|(xid, _)| self.store.abort(xid, through))?;
+            }
             _ => {}
         }
         apply_to_store(self.store, &[located])
     }
-}
-
-fn abort(log: &mut Log, store: &Store, open: &[Xid]) -> Result<(), Fault> {
-    let mut frame = FrameBuilder::new(log.handle().end());
-    for &xid in open {
-        frame.append(&Record::StreamAbort { xid });
-    }
-    frame.append(&Record::Running { open: Vec::new() });
-    let frame = frame.finish();
-    log.append(std::slice::from_ref(&frame))?;
-    let end = log.handle().sync()?;
-    apply_to_store(store, &frame.records()?)?;
-    store.publish(end, end)
 }
 
 fn missing(data: &Path, part: &str) -> Fault {

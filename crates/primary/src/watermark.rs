@@ -49,8 +49,7 @@ impl Watermark {
     fn take_satisfied(&self, to: Lsn) -> Vec<Waiter> {
         let satisfied = {
             let mut waiters = self.waiters.lock();
-            assert!(to >= self.get(), "a watermark never falls");
-            self.position.store(to.0, Ordering::SeqCst);
+            self.position.fetch_max(to.0, Ordering::SeqCst);
             let later = waiters.split_off(&(to + 1));
             std::mem::replace(&mut *waiters, later)
         };

@@ -53,9 +53,10 @@ struct Applier {
 impl Applier {
     async fn take(&mut self, frame: Frame) -> Result<(), Fault> {
         for located in frame.records()? {
-            let (end, Located { start, record }) = (located.end(), located);
-            match record {
+            let (start, end) = (located.start, located.end());
+            match located.record {
                 _ if end <= self.end => continue,
+                Record::Running { .. } | Record::Epoch { .. } => self.abort_ruled_out(&located)?,
                 Record::Commit { changes } => {
                     self.bytes += changes.len();
                     self.batch.push((start, changes));
@@ -67,7 +68,7 @@ impl Applier {
                 }
                 Record::StreamAbort { xid } => self.store.abort(xid, end)?,
                 Record::Heartbeat { time } => self.heartbeat = Some(time),
-                Record::Running { .. } | Record::Changes { .. } | Record::Cut { .. } => {}
+                Record::Changes { .. } | Record::Cut { .. } => {}
             }
             self.end = end;
         }
@@ -79,6 +80,14 @@ impl Applier {
             tokio::task::yield_now().await;
         }
         Ok(())
+    }
+
+    /// A stager may begin a transaction of the last epoch just as that ends, so every list is checked.
+    fn abort_ruled_out(&mut self, by: &Located) -> Result<(), Fault> {
+        by.check_follows(self.end)?;
+        self.publish()?;
+        let unfinished = self.store.recovery_point().unfinished.into_iter().map(|(xid, _)| xid);
+        unfinished.filter(|&xid| by.rules_out(xid)).try_for_each(|xid| self.store.abort(xid, by.end()))
     }
 
     async fn await_staged(&mut self, xid: Xid, last: Progress) -> Result<(), Fault> {

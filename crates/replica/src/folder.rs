@@ -22,10 +22,11 @@ use crate::ReplicaOptions;
 const OVERHEAD_BYTES: u64 = 96 << 20;
 const STORE_BYTES_MIN: u64 = 16 << 20;
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Copy {
     pub database: DatabaseId,
-    store: u64,
+    /// Within the folder.
+    pub store: PathBuf,
 }
 
 pub(crate) struct Folder {
@@ -54,21 +55,21 @@ impl Folder {
         self.data.join("stream")
     }
 
-    pub fn store(&self, copy: Copy) -> PathBuf {
-        self.data.join("store").join(format!("{:016x}", copy.store))
+    pub fn store(&self, copy: &Copy) -> PathBuf {
+        self.data.join(&copy.store)
     }
 
     pub fn copy(&self) -> Result<Option<Copy>, Fault> {
         control::read(&self.env, &self.data.join("copy"))
     }
 
-    pub fn open_store(&self, copy: Copy) -> Result<Store, Fault> {
+    pub fn open_store(&self, copy: &Copy) -> Result<Store, Fault> {
         self.remove(&self.seeds())?;
         Store::open(&self.env, &self.store(copy), self.store)
     }
 
     /// The stream that is there, or else a new one that goes on from the store.
-    pub fn open_stream(&self, copy: Copy, store: &Store) -> Result<Stream, Fault> {
+    pub fn open_stream(&self, copy: &Copy, store: &Store) -> Result<Stream, Fault> {
         match Stream::open(&self.env, &self.stream(), self.stream)? {
             Some((stream, _)) if stream.database() == copy.database => Ok(stream),
             _ => {
@@ -95,11 +96,11 @@ impl Folder {
     pub fn clear(&self, database: DatabaseId) -> Result<Copy, Fault> {
         self.disown()?;
         self.remove(&self.data.join("store"))?;
-        Ok(Copy { database, store: self.env.random.next_u64() })
+        Ok(Copy { database, store: format!("store/{:016x}", self.env.random.next_u64()).into() })
     }
 
-    pub fn adopt(&self, copy: Copy) -> Result<(), Fault> {
-        control::write(&self.env, &self.data.join("copy"), &copy)
+    pub fn adopt(&self, copy: &Copy) -> Result<(), Fault> {
+        control::write(&self.env, &self.data.join("copy"), copy)
     }
 
     fn remove(&self, dir: &Path) -> Result<(), Fault> {

@@ -25,14 +25,16 @@ use std::path::PathBuf;
 use std::str::FromStr;
 use std::sync::Arc;
 
-use freshet_log::env::{Listener, Priority, Task};
+use freshet_log::env::{Priority, Task};
 use freshet_log::{Env, LogOptions};
-use freshet_store::EngineKind;
-use freshet_stream::peer;
-use freshet_types::Fault;
+use freshet_store::{EngineKind, Handover, Store};
+use freshet_stream::Stream;
+use freshet_stream::peer::Service;
 use freshet_types::database::Database;
 use freshet_types::status::NodeStatus;
+use freshet_types::{Fault, RecoveryPoint};
 
+use crate::folder::{Copy, Folder};
 use crate::node::Node;
 use crate::reads::Reads;
 
@@ -41,6 +43,10 @@ pub struct ReplicaOptions {
     pub data: PathBuf,
     /// Decoders or other replicas, in order of preference.
     pub upstreams: Vec<String>,
+    /// Its own peer address, which it tells them.
+    pub address: String,
+    /// There is no primary, so if it needs a seed, any replica's store will do.
+    pub salvages: bool,
     pub memory_bytes: u64,
     pub retain_bytes: u64,
     pub apply: Apply,
@@ -53,6 +59,8 @@ impl ReplicaOptions {
         ReplicaOptions {
             data,
             upstreams,
+            address: String::new(),
+            salvages: false,
             memory_bytes: 512_000_000,
             retain_bytes: 1_000_000_000,
             apply: Apply::default(),
@@ -95,18 +103,42 @@ impl FromStr for Apply {
 
 pub struct Replica {
     node: Arc<Node>,
-    peers: Task,
     runner: Task,
 }
 
 impl Replica {
-    pub fn start(env: &Env, options: ReplicaOptions, peers: Box<dyn Listener>) -> Result<Replica, Fault> {
+    /// `open` is the folder's store, if that is open already.
+    pub fn start(env: &Env, options: ReplicaOptions, open: Option<Store>) -> Result<Replica, Fault> {
         if options.upstreams.is_empty() {
             return Err(Fault::Setup("a replica needs a decoder or another replica to follow; pass --upstream".into()));
         }
         let node = Arc::new(Node::new(env, options));
+        node.parts.write().store = open;
         let runner = env.spawn("replica", Priority::Normal, life::run(node.clone()));
-        Ok(Replica { peers: peer::serve(env, peers, node.clone()), runner, node })
+        Ok(Replica { runner, node })
+    }
+
+    /// Makes the folder that of a replica, whose stream will go on from this store.
+    pub fn inherit(env: &Env, options: &ReplicaOptions, handover: &Handover) -> Result<(), Fault> {
+        Replica::forget(env, options)?;
+        handover.store.flush()?;
+        Folder::new(env, options).adopt(&Copy { database: handover.database, store: handover.dir.clone() })
+    }
+
+    /// Removes all that makes the folder a replica's, and leaves the store.
+    pub fn forget(env: &Env, options: &ReplicaOptions) -> Result<(), Fault> {
+        let folder = Folder::new(env, options);
+        folder.disown()?;
+        Stream::destroy(env, &folder.stream())
+    }
+
+    pub fn service(&self) -> Arc<dyn Service> {
+        self.node.clone()
+    }
+
+    /// `None` while it has no store.
+    pub fn recovery_point(&self) -> Option<RecoveryPoint> {
+        self.node.parts.read().store.as_ref().map(Store::recovery_point)
     }
 
     pub fn database(&self) -> Arc<dyn Database> {
@@ -117,10 +149,12 @@ impl Replica {
         self.node.status()
     }
 
-    pub async fn stop(mut self) -> Result<(), Fault> {
-        self.peers.stop().await;
+    /// Returns the store, if it has one.
+    pub async fn stop(mut self) -> Option<Handover> {
         self.node.stopping.cancel();
         self.runner.join().await;
-        Ok(())
+        let store = self.node.parts.write().store.take()?;
+        let Copy { database, store: dir } = self.node.folder.copy().ok()??;
+        Some(Handover { database, dir, store })
     }
 }

@@ -8,6 +8,7 @@
 //! | a file of the stream is damaged | the stream, which restarts from the store; that goes on answering |
 //! | the disk is full | nothing: the stream is opened again, as after a crash, and waits for room |
 //! | no upstream goes back far enough, the store is damaged, or the data contradicts itself | everything |
+//! | it holds commits that the next epoch does without | everything |
 //! | the disk fails | nothing: the node halts |
 
 use std::sync::Arc;
@@ -26,7 +27,7 @@ use crate::staging::Staging;
 use crate::{applier, upstreams};
 
 pub(crate) async fn run(node: Arc<Node>) -> Result<(), Fault> {
-    let mut start = Start::Open;
+    let mut start = node.parts.read().store.clone().map_or(Start::Open, Start::Keep);
     loop {
         let mut attempt = Attempt { node: node.clone(), tasks: Vec::new() };
         let ended = node.stopping.run_until_cancelled(attempt.run(start)).await;
@@ -62,6 +63,7 @@ pub(crate) async fn run(node: Arc<Node>) -> Result<(), Fault> {
                 (Start::Seed, format!("taking a new seed after this error: {fault}"))
             }
             Broken::Local(Fault::Stopping) => {
+                node.parts.write().store = store.clone();
                 return store.map_or(Ok(()), |store| store.flush().or_else(Fault::unless_full_disk));
             }
             Broken::Local(fault) => return Err(fault),
@@ -108,11 +110,11 @@ impl Attempt {
         let folder = &self.node.folder;
         let (copy, store) = match (folder.copy()?, start) {
             (Some(copy), Start::Keep(store)) => (copy, store),
-            (Some(copy), Start::Open) => (copy, folder.open_store(copy)?),
+            (Some(copy), Start::Open) => (copy.clone(), folder.open_store(&copy)?),
             _ => return self.seed().await,
         };
         *self.node.database.lock() = Some(copy.database);
-        let stream = folder.open_stream(copy, &store)?;
+        let stream = folder.open_stream(&copy, &store)?;
         self.follow(&stream, store.flushed().applied, None);
         Ok((stream, store))
     }
@@ -138,16 +140,16 @@ impl Attempt {
         }
         let stream = node.folder.create_stream(database, &point)?;
         self.follow(&stream, point.applied, Some(seeder));
-        let into = node.folder.store(copy);
+        let into = node.folder.store(&copy);
         let count = |bytes| node.activity.lock().seed.iter_mut().for_each(|seed| seed.copied_bytes += bytes);
         tokio::select! {
             biased;
             () = stream.failed() => return Err(Fault::Stopping.into()),
             copied = incoming.copy(&node.env, &into, count) => copied?,
         }
-        let store = node.folder.open_store(copy)?;
+        let store = node.folder.open_store(&copy)?;
         store.snapshot().scrub()?;
-        node.folder.adopt(copy)?;
+        node.folder.adopt(&copy)?;
         let mut activity = node.activity.lock();
         (activity.seed, activity.seeds) = (None, activity.seeds + 1);
         Ok((stream, store))

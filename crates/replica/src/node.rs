@@ -127,13 +127,17 @@ impl Service for Node {
         let empty = || Broken::Peer("it is still filling itself".into());
         let stream = self.parts.read().stream.clone().ok_or_else(empty)?;
         match request {
-            Request::Commits { after } => lanes::send_commits(&stream, after, link).await,
+            Request::Commits { after, .. } => lanes::send_commits(&stream, after, link).await,
             Request::Spools(holdings) => lanes::send_spools(&stream, holdings, link).await,
             Request::Seed => {
                 let store = self.current_store().ok_or_else(|| Broken::Peer("it is not up to date itself".into()))?;
                 seed::send(&self.env, &self.folder.seeds(), link, move |into| store.checkpoint(into)).await?;
                 // The receiver will refuse a damaged seed and ask again, so we had better know too.
                 Ok(self.current_store().map(|store| store.snapshot()).map_or(Ok(()), |snapshot| snapshot.scrub())?)
+            }
+            Request::Salvage => {
+                let store = self.parts.read().store.clone().ok_or_else(empty)?;
+                seed::send(&self.env, &self.folder.seeds(), link, move |into| store.checkpoint(into)).await
             }
             Request::Position { hops } => {
                 let position = upstreams::ask_position(self, stream.database(), hops).await?;
@@ -143,7 +147,8 @@ impl Service for Node {
                 let vantage = self.parts.read().store.as_ref().map(Store::vantage).ok_or_else(empty)?;
                 verify::answer(&self.env, link, vantage.earliest(), |at| vantage.snapshot_at(at)).await
             }
-            Request::Wal { .. } => Err(Broken::Peer("it is a replica; --source must name the primary".into())),
+            Request::Wal(_) => Err(Broken::Peer("it is a replica; --source must name the primary".into())),
+            Request::Fence(_) | Request::Promote { .. } => Err(Broken::Peer("it is a replica".into())),
         }
     }
 }

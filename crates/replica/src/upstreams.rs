@@ -10,7 +10,7 @@ use std::time::Duration;
 use freshet_store::Store;
 use freshet_stream::Stream;
 use freshet_stream::lanes::{self, Intake};
-use freshet_stream::peer::{self, Broken, RETRY_PAUSE, SILENCE_MAX};
+use freshet_stream::peer::{self, Broken, RETRY_PAUSE, Request, SILENCE_MAX};
 use freshet_stream::seed::Incoming;
 use freshet_types::{DatabaseId, Fault, Lsn};
 use tokio::time::Instant;
@@ -64,10 +64,11 @@ pub(crate) async fn follow(node: Arc<Node>, stream: Stream, mut seeder: Option<u
 
 /// Returns the seed, and which upstream is sending it.
 pub(crate) async fn request_seed(node: &Node) -> (Incoming, usize) {
+    let request = if node.options.salvages { Request::Salvage } else { Request::Seed };
     loop {
         for (index, address) in node.options.upstreams.iter().enumerate() {
             let database = *node.database.lock();
-            match Incoming::request(&node.env, address, database).await {
+            match Incoming::request(&node.env, address, database, request.clone()).await {
                 Ok(incoming) => return (incoming, index),
                 Err(broken) => node.trouble.report(format!("cannot get a seed from {address}: {broken}")),
             }
@@ -90,6 +91,10 @@ impl Node {
 }
 
 impl Intake for Node {
+    fn address(&self) -> String {
+        self.options.address.clone()
+    }
+
     fn on_commits(&self, bytes: u64) {
         self.unapplied_bytes.fetch_add(bytes, Relaxed);
         self.trouble.clear();

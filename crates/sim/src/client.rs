@@ -8,46 +8,85 @@ use std::time::Duration;
 
 use freshet_log::Env;
 use freshet_log::env::{Priority, Task};
-use freshet_primary::Primary;
 use freshet_types::database::{Database, Isolation, Savepoint};
-use freshet_types::{SqlError, SqlResult, SqlState};
+use freshet_types::{Epoch, SqlError, SqlResult, SqlState};
+use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use tracing::debug;
 
 use crate::Event;
-use crate::checks::{halts, prefix};
-use crate::history::Commit;
+use crate::checks::{Verdict, delivery, halts, prefix};
+use crate::history::{Commit, epoch_of};
+use crate::reader::Reader;
 use crate::scene::Scene;
 use crate::state::Write;
 use crate::statements::Session;
 
 const STATEMENT_PATIENCE: Duration = Duration::from_millis(400);
+const ARRIVAL_PAUSE: Duration = Duration::from_millis(30);
 /// What a statement may fail with, in a transaction that can go on from a savepoint.
 const CONFLICTS: [SqlState; 3] =
     [SqlState::DEADLOCK_DETECTED, SqlState::SERIALIZATION_FAILURE, SqlState::UNIQUE_VIOLATION];
 
-pub struct Client {
-    pub scene: Arc<Scene>,
-    pub primary: Primary,
-    pub number: u8,
+/// Gives a node clients for each epoch in which it is the primary.
+pub async fn attract(env: Env, reader: Reader, clients: Arc<Mutex<Vec<Task>>>) -> Verdict {
+    let (Reader { scene, host, database }, mut served) = (&reader, None);
+    loop {
+        // The read settles what was in doubt, before any client can add to it.
+        if !database.is_replica()
+            && epoch_of(database.position()) > served
+            && let Some(view) = reader.read().await?
+        {
+            served = epoch_of(view.lsn());
+            let client = |number| Client {
+                scene: scene.clone(),
+                host: host.clone(),
+                primary: database.clone(),
+                epoch: served,
+                number,
+            };
+            if scene.history.lock().commits().is_empty() {
+                client(0).create_tables().await.or_else(|error| client(0).excuse(&error))?;
+            }
+            clients.lock().extend((0..scene.plan.clients).map(|number| client(number).start(&env)));
+        }
+        sleep(ARRIVAL_PAUSE).await;
+    }
+}
+
+struct Client {
+    scene: Arc<Scene>,
+    host: String,
+    primary: Arc<dyn Database>,
+    /// It leaves when this is over.
+    epoch: Option<Epoch>,
+    number: u8,
 }
 
 impl Client {
-    pub fn start(self, env: &Env) -> Task {
+    fn start(self, env: &Env) -> Task {
         env.spawn("client", Priority::Normal, async move {
-            while self.scene.closing.get().is_none() {
+            while self.scene.closing.get().is_none() && self.is_on_primary() {
                 match self.transaction().await {
                     Ok(()) => sleep(self.scene.up_to(self.scene.plan.think)).await,
                     Err(error) if error.state == SqlState::ADMIN_SHUTDOWN => break,
                     Err(error) if self.is_for_want_of_room(&error) => sleep(STATEMENT_PATIENCE).await,
-                    Err(error) => self.scene.report(halts::refused("primary", &error)),
+                    Err(error) => self.scene.report(halts::refused(&self.host, &error)),
                 }
             }
             Ok(())
         })
     }
 
-    pub async fn create_tables(&self) -> SqlResult<()> {
+    fn is_on_primary(&self) -> bool {
+        !self.primary.is_replica() && epoch_of(self.primary.position()) == self.epoch
+    }
+
+    fn excuse(&self, error: &SqlError) -> Verdict {
+        if error.state == SqlState::ADMIN_SHUTDOWN { Ok(()) } else { halts::refused(&self.host, error) }
+    }
+
+    async fn create_tables(&self) -> SqlResult<()> {
         let create = async || {
             let mut session = self.begin(Isolation::ReadCommitted)?;
             session.create_tables().await?;
@@ -62,7 +101,7 @@ impl Client {
     }
 
     fn is_for_want_of_room(&self, error: &SqlError) -> bool {
-        error.state == SqlState::DISK_FULL && self.scene.world.machine("primary").is_disk_limited()
+        error.state == SqlState::DISK_FULL && self.scene.world.machine(&self.host).is_disk_limited()
     }
 
     fn begin(&self, isolation: Isolation) -> SqlResult<Session> {
@@ -133,6 +172,12 @@ impl Client {
         let (scene, Session { transaction, number, writes, .. }) = (&self.scene, session);
         let at = transaction.commit().await?;
         debug!(transaction = number, %at, writes = writes.len(), "committing");
+        if epoch_of(at) < scene.history.lock().epoch {
+            scene.count(Event::CommitOnDeposedPrimary);
+            self.primary.durable(at).await?;
+            scene.report(delivery::acknowledge(scene, number, at));
+            return Ok(());
+        }
         let next = prefix::next_state(&scene.history.lock(), at, &writes);
         let Ok(state) = next else {
             scene.report(next.map(drop));
@@ -140,7 +185,7 @@ impl Client {
         };
         scene.history.lock().push(Commit { transaction: number, client: self.number, at, state, acknowledged: None });
         self.primary.durable(at).await?;
-        scene.history.lock().acknowledge(number, scene.now());
+        scene.report(delivery::acknowledge(scene, number, at));
         scene.note((number, at));
         scene.count(Event::Commit);
         if writes.iter().any(|write| matches!(write, Write::Define { .. })) {

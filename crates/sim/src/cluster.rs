@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 
-use crate::checks::{Verdict, refetch};
+use crate::checks::{Verdict, delivery, refetch};
 use crate::node::Node;
+use crate::operator::Operator;
 use crate::scene::Scene;
 
 const TICK_MAX: Duration = Duration::from_millis(150);
@@ -16,14 +17,15 @@ const PATIENCE: Duration = Duration::from_secs(60);
 pub struct Cluster {
     pub scene: Arc<Scene>,
     pub nodes: Vec<Node>,
-    /// Some disk has been emptied, swapped or damaged.
+    pub operator: Operator,
+    /// Some disk has been emptied, swapped or damaged, or the primary has changed.
     pub has_lost_data: bool,
 }
 
 impl Cluster {
     pub fn new(scene: &Arc<Scene>) -> Cluster {
         let nodes = scene.plan.nodes.iter().map(|plan| Node::new(scene, plan.clone())).collect();
-        let cluster = Cluster { scene: scene.clone(), nodes, has_lost_data: false };
+        let cluster = Cluster { scene: scene.clone(), nodes, operator: Operator::new(scene), has_lost_data: false };
         for (a, b) in cluster.links() {
             cluster.mend(&a, &b);
         }
@@ -52,9 +54,21 @@ impl Cluster {
     pub async fn tick(&mut self) -> Verdict {
         let is_storm = self.is_storm();
         self.nodes.iter_mut().try_for_each(|node| node.tend(is_storm))?;
+        self.operator.look(&self.nodes);
         refetch::check(self)?;
         sleep(self.scene.up_to(TICK_MAX)).await;
         self.scene.verdict()
+    }
+
+    pub async fn await_promotion(&mut self) -> Verdict {
+        let deadline = self.scene.now() + PATIENCE;
+        while self.operator.is_promoting() {
+            self.tick().await?;
+            if self.scene.now() > deadline {
+                return Err(delivery::is_not_promoted(&self.nodes[self.operator.owner()]));
+            }
+        }
+        Ok(())
     }
 
     /// Waits until every node meets the demand at once. If that never happens, says what was lacking.

@@ -51,6 +51,15 @@ events! {
     Reseed,
     /// A decoder or a replica threw its stream away.
     Refill,
+    Promotion,
+    /// A node that was to be the primary found a decoder ahead of it.
+    PrimaryLevelled,
+    /// A primary that was running became a replica.
+    DeposedWhileRunning,
+    /// A deposed primary had not yet heard of it, and gave a commit a place in its log.
+    CommitOnDeposedPrimary,
+    /// A replica, or a deposed primary, held commits that the next epoch did without.
+    PastTheEndOfAnEpoch,
     HaltOnFailedSync,
     /// A statement was refused with 53100.
     WriteOnFullDisk,
@@ -117,6 +126,15 @@ impl Watcher {
                     scene.count(Event::UpstreamChangeMidTransaction);
                 }
             }
+        }
+        let says = |status: &NodeStatus, words| status.cause.as_ref().is_some_and(|cause| cause.contains(words));
+        for (words, event) in [("until level", Event::PrimaryLevelled), ("gone on from", Event::PastTheEndOfAnEpoch)] {
+            if says(&status, words) && !says(&self.last, words) {
+                scene.count(event);
+            }
+        }
+        if self.last.role == Role::Primary && self.last.ready && status.role == Role::Replica {
+            scene.count(Event::DeposedWhileRunning);
         }
         self.last = status;
     }

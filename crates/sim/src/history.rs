@@ -3,11 +3,11 @@
 //!
 //! A commit is listed once it has a place in the log, and is in doubt until it is acknowledged. If
 //! the primary crashes meanwhile, its client settles the matter as a real one would: every
-//! transaction leaves a receipt, and the client looks for it after the restart.
+//! transaction leaves a receipt, and the client looks for it in the next epoch.
 
 use std::time::Duration;
 
-use freshet_types::Lsn;
+use freshet_types::{Epoch, Lsn};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::state::State;
@@ -22,6 +22,8 @@ pub struct Commit {
 
 #[derive(Default)]
 pub struct History {
+    /// The latest that anyone has seen. No commit of an earlier one is in doubt.
+    pub epoch: Option<Epoch>,
     commits: Vec<Commit>,
     /// Of each transaction in `commits`.
     indexes: FxHashMap<u32, usize>,
@@ -29,6 +31,11 @@ pub struct History {
     pub hollow: FxHashSet<u32>,
     transactions: u32,
     empty: State,
+}
+
+/// For logs as short as these, which never outgrow an epoch's range.
+pub fn epoch_of(lsn: Lsn) -> Option<Epoch> {
+    Some(Epoch((lsn.0 >> 32) as u32))
 }
 
 impl History {

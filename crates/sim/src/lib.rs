@@ -19,6 +19,7 @@ mod coverage;
 mod history;
 mod nemesis;
 mod node;
+mod operator;
 mod plan;
 mod reader;
 mod scene;

@@ -5,6 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use freshet_log::sim::{DiskImage, Machine};
+use freshet_types::status::Role;
 use tracing::info;
 
 use crate::cluster::Cluster;
@@ -37,9 +38,12 @@ pub enum Blow {
     Reset,
     SlowLink,
     ThinLink,
+    /// Its disk is emptied or swapped, or another node is promoted, whether or not it is still running.
+    LostPrimary,
 }
 
 impl Blow {
+    /// Those that any plan may have.
     pub const ALL: [Blow; 19] = {
         use Blow::*;
         [
@@ -75,7 +79,7 @@ impl Blow {
         }
     }
 
-    /// With one copy of each commit, the primary cannot survive these.
+    /// The [operator](crate::operator) limits these.
     fn loses_data(self) -> bool {
         matches!(self, Blow::EmptyDisk | Blow::OldDisk | Blow::FlippedBit)
     }
@@ -123,18 +127,62 @@ impl Nemesis {
         while self.next_blow <= scene.now() && !scene.plan.blows.is_empty() {
             self.next_blow += scene.up_to(2 * scene.plan.blow_gap);
             let blow = scene.pick(&scene.plan.blows);
-            let first = usize::from(blow.loses_data() || blow.strikes_a_link());
+            if blow == Blow::LostPrimary {
+                self.lose_primary(cluster);
+                continue;
+            }
+            let first = usize::from(blow.loses_data() && !scene.plan.two_copies || blow.strikes_a_link());
             self.strike(cluster, blow, first + scene.below(cluster.nodes.len() - first), scene.outage());
         }
     }
 
+    fn lose_primary(&mut self, cluster: &mut Cluster) {
+        let (scene, owner) = (cluster.scene.clone(), cluster.operator.owner());
+        if scene.chance(0.4) {
+            return self.strike(cluster, scene.pick(&[Blow::EmptyDisk, Blow::OldDisk]), owner, scene.outage());
+        }
+        if !cluster.operator.allows(Blow::LostPrimary, owner, &cluster.nodes) {
+            return;
+        }
+        cluster.has_lost_data = true;
+        // A cut or a stall leaves it running, and its clients with it.
+        let blow = scene.pick(&[Blow::EmptyDisk, Blow::PowerCut, Blow::Pause, Blow::Stall, Blow::Cut, Blow::Cut]);
+        let (lasts, node) = (scene.outage(), &mut cluster.nodes[owner]);
+        node.downtime = Some(lasts);
+        let remedies: Vec<_> = match blow {
+            Blow::Cut => {
+                let cut_off = |decoder| strike_link(&scene, blow, (node.plan.host.clone(), decoder));
+                scene.plan.decoders().into_iter().filter_map(cut_off).collect()
+            }
+            _ => self.strike_node(&scene, blow, node).into_iter().collect(),
+        };
+        self.remedies.extend(remedies.into_iter().map(|remedy| (scene.now() + lasts, remedy)));
+        let is_heir = |&index: &usize| index != owner && cluster.nodes[index].plan.role != Role::Decoder;
+        cluster.operator.promote(scene.pick(&(0..cluster.nodes.len()).filter(is_heir).collect::<Vec<_>>()));
+    }
+
     fn strike(&mut self, cluster: &mut Cluster, blow: Blow, victim: usize, lasts: Duration) {
-        let scene = cluster.scene.clone();
+        let (scene, owner, machine) = (cluster.scene.clone(), cluster.operator.owner(), &cluster.nodes[victim].machine);
+        if blow == Blow::OldDisk && (!self.images.contains_key(machine.host()) || scene.chance(0.3)) {
+            info!("{} is backed up", machine.host());
+            return drop(self.images.insert(machine.host().into(), machine.save_disk()));
+        }
+        if blow.loses_data() && !cluster.operator.allows(blow, victim, &cluster.nodes) {
+            return;
+        }
+        // A promoted node may have lost its claim with its disk.
+        if blow.loses_data() && victim == owner && cluster.operator.has_promoted() {
+            cluster.operator.promote(owner);
+        }
         cluster.has_lost_data |= blow.loses_data();
         let node = &mut cluster.nodes[victim];
         node.may_be_damaged |= blow == Blow::FlippedBit;
         let remedy = if blow.strikes_a_link() {
-            strike_link(&scene, blow, (node.plan.host.clone(), scene.pick(&node.plan.upstreams)))
+            let other = match node.plan.role {
+                Role::Decoder => scene.plan.nodes[owner].host.clone(),
+                _ => scene.pick(&node.plan.upstreams),
+            };
+            strike_link(&scene, blow, (node.plan.host.clone(), other))
         } else if blow == Blow::Blackout {
             info!("Blackout");
             cluster.nodes.iter().for_each(|node| node.machine.power_cut());
@@ -205,10 +253,7 @@ impl Nemesis {
                 return Some(Remedy::MakeRoom(machine));
             }
             Blow::EmptyDisk => machine.wipe(),
-            Blow::OldDisk => match self.images.get(host).filter(|_| scene.chance(0.7)) {
-                Some(image) => machine.restore_disk(image),
-                None => drop(self.images.insert(host.into(), machine.save_disk())),
-            },
+            Blow::OldDisk => machine.restore_disk(&self.images[host]),
             Blow::FlippedBit => flip_bit(scene, &machine),
             _ => unreachable!("{blow:?} does not strike one node"),
         }

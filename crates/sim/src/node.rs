@@ -8,16 +8,17 @@ use freshet_decoder::{Decoder, DecoderOptions};
 use freshet_log::env::{Priority, Task};
 use freshet_log::sim::Machine;
 use freshet_log::{Env, LogOptions};
-use freshet_primary::{Primary, PrimaryOptions};
-use freshet_replica::{Replica, ReplicaOptions};
+use freshet_member::{Member, MemberOptions};
+use freshet_primary::PrimaryOptions;
+use freshet_replica::ReplicaOptions;
 use freshet_store::EngineKind;
 use freshet_types::Fault;
 use freshet_types::status::{NodeStatus, Role};
 use parking_lot::Mutex;
 use tracing::info;
 
-use crate::checks::{Verdict, budgets, delivery, halts, refetch};
-use crate::client::Client;
+use crate::checks::{Verdict, budgets, halts, refetch};
+use crate::client;
 use crate::coverage::Watcher;
 use crate::reader::Reader;
 use crate::scene::Scene;
@@ -44,14 +45,13 @@ pub struct Node {
 struct Process {
     server: Server,
     reader: Option<Reader>,
-    clients: Vec<Task>,
+    clients: Arc<Mutex<Vec<Task>>>,
     _tasks: Vec<Task>,
 }
 
 enum Server {
-    Primary(Primary),
+    Member(Member),
     Decoder(Decoder),
-    Replica(Replica),
 }
 
 impl Node {
@@ -128,9 +128,8 @@ impl Node {
         let machine = self.machine.clone();
         self.spawn(async move {
             match process.server {
-                Server::Primary(primary) => primary.stop().await?,
+                Server::Member(member) => member.stop().await,
                 Server::Decoder(decoder) => decoder.stop().await?,
-                Server::Replica(replica) => replica.stop().await?,
             }
             machine.kill();
             Ok(())
@@ -143,9 +142,8 @@ impl Node {
 
     pub fn status(&self) -> Option<NodeStatus> {
         self.process.lock().as_ref().map(|process| match &process.server {
-            Server::Primary(primary) => primary.status(),
+            Server::Member(member) => member.status(),
             Server::Decoder(decoder) => decoder.status(),
-            Server::Replica(replica) => replica.status(),
         })
     }
 
@@ -154,8 +152,13 @@ impl Node {
     }
 
     pub fn has_clients(&self) -> bool {
-        self.process.lock().iter().flat_map(|process| &process.clients).any(|client| !client.has_ended())
+        self.process.lock().iter().any(|process| process.clients.lock().iter().any(|client| !client.has_ended()))
     }
+}
+
+/// Where a host takes peers.
+pub fn address(host: impl AsRef<str>) -> String {
+    format!("{}:1", host.as_ref())
 }
 
 /// Every file at or under `path`, with its size. The machine must be up.
@@ -171,56 +174,45 @@ pub fn files(machine: &Machine, path: &Path) -> Vec<(PathBuf, u64)> {
 
 impl Process {
     async fn start(env: &Env, scene: Arc<Scene>, plan: NodePlan) -> Result<Process, Fault> {
-        let address = |host: &String| format!("{host}:1");
         let listen = || env.network.listen(&address(&plan.host)).map_err(Fault::Network);
         let (data, upstreams) = (PathBuf::from(DATA), plan.upstreams.iter().map(address).collect::<Vec<_>>());
         let (retain_bytes, log) = (scene.plan.retain_bytes(&plan), LogOptions { segment_bytes: plan.segment_bytes });
         let NodePlan { memory_bytes, chunk_bytes, chunk_age, apply, .. } = plan;
         let (engine, large_bytes) = (EngineKind::Simulated, scene.plan.large_bytes);
 
-        let (mut clients, mut tasks) = (Vec::new(), Vec::new());
-        let (server, database) = match plan.role {
-            Role::Primary => {
-                let options = PrimaryOptions {
-                    init: true,
-                    memory_bytes,
-                    retain_bytes,
-                    engine,
-                    large_bytes,
-                    log,
-                    ..PrimaryOptions::new(data)
-                };
-                let primary = Primary::start(env, options).await?;
-                scene.report(delivery::settle_doubts(&scene, &primary).await);
-                tasks.push(primary.serve_peers(listen()?));
-                let client = |number| Client { scene: scene.clone(), primary: primary.clone(), number };
-                if scene.history.lock().commits().is_empty() {
-                    scene.report(client(0).create_tables().await.or_else(|error| halts::refused("primary", &error)));
-                }
-                clients.extend((0..scene.plan.clients).map(|number| client(number).start(env)));
-                (Server::Primary(primary.clone()), Some(Arc::new(primary) as _))
-            }
-            Role::Decoder => {
-                let defaults = DecoderOptions::new(data, upstreams[0].clone());
-                let options = DecoderOptions { memory_bytes, retain_bytes, chunk_bytes, chunk_age, log, ..defaults };
-                (Server::Decoder(Decoder::start(env, options, listen()?)?), None)
-            }
-            Role::Replica => {
-                let options = ReplicaOptions {
-                    memory_bytes,
-                    retain_bytes,
-                    apply,
-                    engine,
-                    log,
-                    ..ReplicaOptions::new(data, upstreams)
-                };
-                let replica = Replica::start(env, options, listen()?)?;
-                let database = replica.database();
-                (Server::Replica(replica), Some(database))
-            }
+        let clients = Arc::default();
+        if plan.role == Role::Decoder {
+            let defaults = DecoderOptions::new(data, upstreams[0].clone());
+            let options = DecoderOptions { memory_bytes, retain_bytes, chunk_bytes, chunk_age, log, ..defaults };
+            let server = Server::Decoder(Decoder::start(env, options, listen()?)?);
+            return Ok(Process { server, reader: None, clients, _tasks: Vec::new() });
+        }
+
+        let (is_founder, two_copies) = (plan.role == Role::Primary, scene.plan.two_copies);
+        let (primary, replica) = (PrimaryOptions::new(&data), ReplicaOptions::new(data, upstreams));
+        let options = MemberOptions {
+            is_founder,
+            decoders: scene.plan.decoders().iter().filter(|_| is_founder && two_copies).map(address).collect(),
+            primary: PrimaryOptions {
+                init: true,
+                two_copies,
+                memory_bytes,
+                retain_bytes,
+                engine,
+                large_bytes,
+                log,
+                ..primary
+            },
+            replica: ReplicaOptions { memory_bytes, retain_bytes, apply, engine, log, ..replica },
         };
-        let reader = database.map(|database| Reader { scene, host: plan.host, database });
-        tasks.extend(reader.clone().map(|reader| reader.start(env)));
-        Ok(Process { server, reader, clients, _tasks: tasks })
+        let member = Member::start(env, options, listen()?).await?;
+        let reader = Reader { scene: scene.clone(), host: plan.host, database: member.database() };
+        let attracting = client::attract(env.clone(), reader.clone(), clients.clone());
+        let doorman = env.spawn("doorman", Priority::Normal, async move {
+            scene.report(attracting.await);
+            Ok(())
+        });
+        let tasks = vec![reader.clone().start(env), doorman];
+        Ok(Process { server: Server::Member(member), reader: Some(reader), clients, _tasks: tasks })
     }
 }

@@ -22,6 +22,8 @@ pub struct Plan {
     /// The primary, then the decoders, then the replicas.
     pub nodes: Vec<NodePlan>,
     pub retention: Retention,
+    /// If not, the primary is told of no decoder.
+    pub two_copies: bool,
     pub large_bytes: u64,
     pub clients: u8,
     /// Of the clients' transactions, how many are jobs.
@@ -67,8 +69,9 @@ impl Plan {
         let dice = &mut StdRng::seed_from_u64(!seed);
         let storm = Duration::from_secs(pick(dice, &[3, 6, 6, 12, 24]));
         let share_of_blows = pick(dice, &[0.0, 0.15, 0.15, 0.3, 0.3, 0.3, 0.5, 0.5, 1.0]);
-        Plan {
+        let mut plan = Plan {
             seed,
+            two_copies: false,
             nodes: draw_nodes(dice, storm),
             retention: pick(dice, &[Retention::Ample, Retention::Ample, Retention::Tight]),
             large_bytes: pick(dice, &[1, 100, 100, 300, 300, 1000]),
@@ -81,7 +84,29 @@ impl Plan {
             script: Vec::new(),
             storm,
             calm: Duration::from_secs(3),
+        };
+        if dice.random_bool(0.7) {
+            plan.draw_succession(dice);
         }
+        plan
+    }
+
+    /// A primary can be lost only from a cluster that is whole, so plans that are to lose one are longer,
+    /// and strike often enough at it and seldom enough elsewhere.
+    fn draw_succession(&mut self, dice: &mut StdRng) {
+        self.two_copies = true;
+        self.nodes.iter_mut().filter(|node| node.role == Role::Decoder).for_each(|node| node.joins_at = Duration::ZERO);
+        if self.retention == Retention::Ample && dice.random_bool(0.7) {
+            self.blows.retain(|&blow| blow != Blow::FlippedBit && dice.random_bool(0.7));
+            let weight = 1 + self.blows.len() / 4;
+            self.blows.extend(std::iter::repeat_n(Blow::LostPrimary, weight));
+            self.blows.extend([Blow::EmptyDisk, Blow::OldDisk].into_iter().filter(|_| dice.random_bool(0.5)));
+            self.storm = self.storm.max(Duration::from_secs(12));
+        }
+    }
+
+    pub(crate) fn decoders(&self) -> Vec<String> {
+        self.nodes.iter().filter(|node| node.role == Role::Decoder).map(|node| node.host.clone()).collect()
     }
 
     /// For a story about one cluster: each host after the primary, with its upstreams. All join at
@@ -96,6 +121,7 @@ impl Plan {
         Plan {
             nodes,
             retention: Retention::Ample,
+            two_copies: false,
             blows: Vec::new(),
             storm: Duration::from_secs(12),
             ..Plan::draw(seed)

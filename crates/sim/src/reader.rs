@@ -11,7 +11,8 @@ use freshet_types::{Lsn, SqlResult, SqlState};
 use tokio::time::sleep;
 
 use crate::Event;
-use crate::checks::{Verdict, atomicity, freshness, halts, prefix};
+use crate::checks::{Verdict, atomicity, delivery, freshness, halts, prefix};
+use crate::history::epoch_of;
 use crate::scene::Scene;
 use crate::state::State;
 
@@ -57,7 +58,8 @@ impl Reader {
     /// A new view that has passed every check, unless the node is not ready.
     pub async fn read(&self) -> Verdict<Option<Arc<dyn View>>> {
         let (scene, host) = (&self.scene, &self.host);
-        if !self.database.is_replica() {
+        // A primary that has not yet heard that it is deposed is as stale as a replica that is cut off.
+        if !self.database.is_replica() && epoch_of(self.database.position()) >= scene.history.lock().epoch {
             scene.floors.lock().raise(host, scene.history.lock().last_acknowledged());
         }
         let floor = scene.floors.lock().of(host);
@@ -69,6 +71,7 @@ impl Reader {
             }
             Err(error) => return halts::refused(host, &error).map(|()| None),
         };
+        delivery::settle_doubts(scene, &*view)?;
         self.check_contents(&*view)?;
         scene.floors.lock().check(host, floor, view.lsn())?;
         freshness::check(scene, host, view.lsn())?;

@@ -23,6 +23,7 @@ pub async fn tell(world: World, plan: Plan) -> Verdict<Outcome> {
 
     info!("all is healed");
     nemesis.heal(&cluster);
+    cluster.await_promotion().await?;
     delivery::check_all_catch_up(&mut cluster).await?;
 
     info!("all have caught up");

@@ -43,6 +43,6 @@ mod writer;
 pub use engine::EngineKind;
 pub use newest::{Head, Newest, Version};
 pub use snapshot::Snapshot;
-pub use store::{Store, StoreOptions, StoreStatus};
+pub use store::{Handover, Store, StoreOptions, StoreStatus};
 pub use system::Flushed;
 pub use vantage::Vantage;

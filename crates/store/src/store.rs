@@ -2,14 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_log::Env;
 use freshet_types::change::positioned;
-use freshet_types::{Change, FORMAT_VERSION, Fault, Lsn, Op, Progress, RecoveryPoint, TableId, Xid};
+use freshet_types::{Change, DatabaseId, FORMAT_VERSION, Fault, Lsn, Op, Progress, RecoveryPoint, TableId, Xid};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 
@@ -49,6 +49,14 @@ pub struct StoreStatus {
 /// would. The folder can be opened again once every [`Snapshot`] and [`Newest`] is gone too.
 #[derive(Clone)]
 pub struct Store(Arc<Inner>);
+
+/// An open store on its way from a primary to a replica in the same folder, or back.
+pub struct Handover {
+    pub database: DatabaseId,
+    /// Within that folder.
+    pub dir: PathBuf,
+    pub store: Store,
+}
 
 struct Inner {
     env: Env,

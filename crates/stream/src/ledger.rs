@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_types::{Lsn, Progress, Xid};
+use freshet_types::{Located, Lsn, Progress, Xid};
 use tokio::time::Instant;
 
 use crate::Spool;
@@ -82,6 +82,10 @@ impl Ledger {
 
     pub fn abort(&mut self, xid: Xid) {
         self.discarded.extend(self.open.remove(&xid));
+    }
+
+    pub fn abort_ruled_out(&mut self, by: &Located) {
+        self.discarded.extend(self.open.extract_if(.., |&xid, _| by.rules_out(xid)).map(|(_, spool)| spool));
     }
 
     pub fn committed_after(&self, lsn: Lsn) -> impl DoubleEndedIterator<Item = &Committed> {

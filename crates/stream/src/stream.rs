@@ -88,6 +88,9 @@ impl Stream {
     /// Appends to the commit log. The frames must go on from [`Stream::received`].
     pub fn append_commits(&self, frames: &[Frame]) -> Result<(), Fault> {
         let records = frames.iter().map(Frame::records).collect::<Result<Vec<_>, _>>()?;
+        for (frame, records) in frames.iter().zip(&records) {
+            records.iter().try_for_each(|located| located.check_follows(frame.start))?;
+        }
         self.0.env.room.check()?;
         let mut writer = self.0.writer.lock();
         let log = writer.as_mut().ok_or(Fault::Stopping)?;
@@ -106,7 +109,7 @@ impl Stream {
                 Record::StreamCommit { xid, last } if ledger.commit(xid, located.end(), last) => large_commits += 1,
                 Record::StreamAbort { xid } => ledger.abort(xid),
                 Record::Heartbeat { time } => *self.0.heartbeat.lock() = Some(time),
-                Record::Running { .. } => {}
+                Record::Running { .. } | Record::Epoch { .. } => ledger.abort_ruled_out(located),
                 _ => return Err(Fault::Inconsistent(format!("the record at {} is out of place", located.start))),
             }
         }

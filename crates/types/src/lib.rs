@@ -22,7 +22,7 @@ pub use change::{Change, Checksum, Op};
 pub use fault::{Fault, Malformed};
 pub use frame::{Frame, FrameBuilder};
 pub use key::KeyRange;
-pub use position::{DatabaseId, Lsn, TableId, Timestamp, Xid};
+pub use position::{DatabaseId, Epoch, Lsn, TableId, Timestamp, Xid};
 pub use record::{Located, Progress, Record, RecoveryPoint};
 pub use run::Run;
 pub use schema::{Column, Table, Type};

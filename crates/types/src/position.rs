@@ -1,6 +1,6 @@
 //! Names for places in the primary's log, and for the things that are named after such places.
 //!
-//! Transactions and tables take their ids from the log. A durable position is never used twice, so
+//! Transactions and tables take their ids from the log. A position is never used twice, so
 //! neither is an id, and no counter has to be kept or recovered.
 
 use std::fmt;
@@ -61,6 +61,33 @@ impl FromStr for Lsn {
         let half = |hex| u32::from_str_radix(hex, 16).ok().map(u64::from);
         let lsn = text.split_once('/').and_then(|(high, low)| Some(Lsn(half(high)? << 32 | half(low)?)));
         lsn.ok_or(Malformed("an LSN looks like 16/B374D848"))
+    }
+}
+
+/// One primary's term, from a start or a promotion until the next. Epoch `n` begins at position `n/0`,
+/// beyond all that any earlier primary may have sent out. So a position names one record for ever, and
+/// of two copies of the log, the one that goes further is the newer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Epoch(pub u32);
+
+impl Epoch {
+    /// More than chunks can ever be ahead of the commit log of the decoder that sent them.
+    const MARGIN_BYTES: u64 = 1 << 30;
+
+    /// The first epoch that may follow a log which ends at `end`.
+    pub fn after(end: Lsn) -> Epoch {
+        let passed = (end.0.saturating_add(Epoch::MARGIN_BYTES) >> 32) as u32;
+        Epoch(passed.saturating_add(1))
+    }
+
+    pub fn first(self) -> Lsn {
+        Lsn(u64::from(self.0) << 32)
+    }
+}
+
+impl fmt::Display for Epoch {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}", self.first())
     }
 }
 

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::run::RUN_BYTES_MAX;
 use crate::wire::{Cursor, put_counted, put_varint};
-use crate::{Checksum, Lsn, Malformed, Run, Timestamp, Xid};
+use crate::{Checksum, Fault, Lsn, Malformed, Run, Timestamp, Xid};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Record {
@@ -51,6 +51,11 @@ pub enum Record {
     Running {
         open: Vec<(Xid, Progress)>,
     },
+    /// The first record of an [`Epoch`](crate::Epoch). It aborts every open transaction. The log before
+    /// it ended at `after`: a node that holds anything between there and here holds what never happened.
+    Epoch {
+        after: Lsn,
+    },
 }
 
 /// How much of a large transaction some place holds.
@@ -77,6 +82,13 @@ pub struct RecoveryPoint {
     pub unfinished: Vec<(Xid, Progress)>,
 }
 
+impl RecoveryPoint {
+    /// The furthest position of which the copy holds anything.
+    pub fn reach(&self) -> Lsn {
+        self.unfinished.iter().map(|(_, progress)| progress.through).fold(self.applied, Lsn::max)
+    }
+}
+
 /// A record and its place in the log.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Located {
@@ -87,6 +99,25 @@ pub struct Located {
 impl Located {
     pub fn end(&self) -> Lsn {
         self.start + self.record.span()
+    }
+
+    /// Whether the record says that the transaction, which began before it, is not open.
+    pub fn rules_out(&self, xid: Xid) -> bool {
+        xid.0 < self.start
+            && match &self.record {
+                Record::Running { open } => open.iter().all(|&(listed, _)| listed != xid),
+                record => matches!(record, Record::Epoch { .. }),
+            }
+    }
+
+    /// Fails if the record begins an epoch that does without some of what is held, through `held`.
+    pub fn check_follows(&self, held: Lsn) -> Result<(), Fault> {
+        match self.record {
+            Record::Epoch { after } if after < held && held <= self.start => Err(Fault::Refused(format!(
+                "this node holds the log through {held}, but the primary has gone on from {after}"
+            ))),
+            _ => Ok(()),
+        }
     }
 }
 
@@ -99,6 +130,7 @@ mod tag {
     pub const STREAM_ABORT: u8 = 6;
     pub const HEARTBEAT: u8 = 7;
     pub const RUNNING: u8 = 8;
+    pub const EPOCH: u8 = 9;
 }
 
 impl Record {
@@ -154,6 +186,10 @@ impl Record {
                 put_varint(out, open.len() as u64);
                 open.iter().for_each(|&(xid, progress)| put_progress(out, xid, progress));
             }
+            Record::Epoch { after } => {
+                out.push(tag::EPOCH);
+                put_varint(out, after.0);
+            }
         }
     }
 
@@ -180,6 +216,7 @@ impl Record {
             tag::RUNNING => {
                 Record::Running { open: (0..cursor.varint()?).map(|_| progress(cursor)).collect::<Result<_, _>>()? }
             }
+            tag::EPOCH => Record::Epoch { after: Lsn(cursor.varint()?) },
             _ => return Err(Malformed("unknown kind of record")),
         })
     }

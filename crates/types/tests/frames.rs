@@ -34,6 +34,7 @@ fn records() -> impl Strategy<Value = Record> {
         progress().prop_map(|(xid, last)| Record::StreamCommit { xid, last }),
         progress().prop_map(|(xid, _)| Record::StreamAbort { xid }),
         any::<u64>().prop_map(|micros| Record::Heartbeat { time: Timestamp(micros) }),
+        progress().prop_map(|(xid, _)| Record::Epoch { after: xid.0 }),
         vec(progress(), 0..3).prop_map(|open| Record::Running { open }),
     ]
 }

@@ -48,6 +48,10 @@ pub struct PassedOn {
     #[arg(long, value_name = "SIZE")]
     pub retain: Option<ByteSize>,
 
+    /// The primary's --commit-copies [default: 2, if there is a decoder]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=2))]
+    pub commit_copies: Option<u8>,
+
     /// The primary's --memory
     #[arg(long, value_name = "SIZE")]
     pub primary_memory: Option<ByteSize>,
@@ -86,9 +90,11 @@ impl PassedOn {
         let bytes = |size: Option<ByteSize>| size.map(|size| size.as_u64().to_string());
         let mut flags = vec![("--retain", bytes(self.retain)), ("--segment-size", bytes(self.segment_size))];
         flags.extend(match role {
-            Role::Primary => {
-                vec![("--memory", bytes(self.primary_memory)), ("--large-transaction", bytes(self.large_transaction))]
-            }
+            Role::Primary => vec![
+                ("--memory", bytes(self.primary_memory)),
+                ("--large-transaction", bytes(self.large_transaction)),
+                ("--commit-copies", self.commit_copies.map(|copies| copies.to_string())),
+            ],
             Role::Decoder => vec![
                 ("--memory", bytes(self.decoder_memory)),
                 ("--chunk-size", bytes(self.chunk_size)),
@@ -125,11 +131,13 @@ impl Layout {
             nodes.push(Member { name, role, region: 1, pid: 0, data, sql, peer, http, argv });
         };
 
-        add(Role::Primary, "primary".into(), Some(address(0)), &["--init", "--commit-copies", "1"]);
+        let mut upstreams: Vec<String> = (1..=self.decoders).map(peer).collect();
+        let decoders = upstreams.join(",");
+        let flags: &[&str] = if self.decoders == 0 { &["--init"] } else { &["--init", "--decoders", &decoders] };
+        add(Role::Primary, "primary".into(), Some(address(0)), flags);
         for number in 1..=self.decoders {
             add(Role::Decoder, format!("d{number}"), None, &["--source", &peer(0)]);
         }
-        let mut upstreams: Vec<String> = (1..=self.decoders).map(peer).collect();
         for number in 1..=self.replicas {
             add(Role::Replica, format!("r{number}"), Some(address(number)), &["--upstream", &upstreams.join(",")]);
             upstreams.rotate_left(1);

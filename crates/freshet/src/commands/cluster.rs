@@ -4,7 +4,6 @@ use std::path::PathBuf;
 
 use anyhow::ensure;
 
-use super::primary::require_one_copy;
 use crate::cluster::{self, Cluster, Layout, Manifest};
 use crate::overview::table;
 use crate::signals::StopSignals;
@@ -49,10 +48,6 @@ pub struct UpArgs {
     #[arg(long, value_name = "N", default_value_t = 1)]
     regions: u16,
 
-    /// How many disks hold a commit before it is acknowledged; only 1 so far
-    #[arg(long, value_name = "N", default_value_t = 1)]
-    commit_copies: u8,
-
     /// A PostgreSQL server to follow in place of a primary; not supported yet
     #[arg(long, value_name = "URL")]
     source: Option<String>,
@@ -72,7 +67,6 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
 }
 
 async fn up(args: UpArgs) -> anyhow::Result<()> {
-    require_one_copy(args.commit_copies)?;
     ensure!(args.regions == 1, "a local cluster has only one region so far; leave --regions out");
     ensure!(args.source.is_none(), "following a PostgreSQL server is not supported yet; leave --source out");
 

@@ -17,7 +17,7 @@ pub struct Args {
     #[command(flatten)]
     node: NodeArgs,
 
-    /// The primary's --peer-listen address
+    /// The primary's --peer-listen address. After a promotion, the decoder follows the new one by itself
     #[arg(long, value_name = "ADDR", value_parser = peer_address)]
     source: String,
 

@@ -122,6 +122,7 @@ fn describe_record(located: &Located) -> String {
         }
         Record::StreamAbort { xid } => format!("StreamAbort of {xid}"),
         Record::Heartbeat { time } => format!("Heartbeat at {}", timestamp(time.0 as i64)),
+        Record::Epoch { after } => format!("Epoch, going on from {after}"),
         Record::Running { open } => {
             let open: Vec<_> =
                 open.iter().map(|(xid, progress)| format!("{xid} through {}", progress.through)).collect();

@@ -6,6 +6,7 @@ mod decoder;
 mod demo;
 mod inspect;
 mod primary;
+mod promote;
 mod replica;
 mod status;
 mod verify;
@@ -20,6 +21,8 @@ pub enum Command {
     Decoder(decoder::Args),
     /// Runs a replica, which follows the stream and answers queries
     Replica(replica::Args),
+    /// Makes a replica the primary, and deposes the old one
+    Promote(promote::Args),
     /// Starts or stops a whole cluster on this machine
     #[command(subcommand)]
     Cluster(cluster::Command),
@@ -41,6 +44,7 @@ impl Command {
             Command::Primary(args) => run_node(primary::run(args))?,
             Command::Decoder(args) => run_node(decoder::run(args))?,
             Command::Replica(args) => run_node(replica::run(args))?,
+            Command::Promote(args) => block_on(promote::run(args))?,
             Command::Cluster(command) => block_on(cluster::run(command))?,
             Command::Demo(args) => block_on(demo::run(args))?,
             Command::Bench(args) => return bench::run(*args),

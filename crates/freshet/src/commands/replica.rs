@@ -1,12 +1,13 @@
 //! `freshet replica`
 
 use bytesize::ByteSize;
-use freshet_replica::{Apply, Replica, ReplicaOptions};
-use freshet_types::status::Role;
+use freshet_replica::Apply;
 
-use crate::node::{Node, NodeArgs, peer_address, sql_options};
+use crate::node::{NodeArgs, member, peer_address};
 
 const EXAMPLES: &str = "\
+A replica that has been promoted is the primary from then on, also when this command starts it again.
+
 Examples:
   freshet replica --data r1 --upstream 127.0.0.1:7511,127.0.0.1:7512 \\
       --listen 127.0.0.1:7401 --peer-listen 127.0.0.1:7501 --http 127.0.0.1:7601
@@ -40,22 +41,8 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let options = ReplicaOptions {
-        memory_bytes: args.memory.as_u64(),
-        retain_bytes: args.node.retain.as_u64(),
-        apply: args.apply,
-        log: args.node.log_options(),
-        ..ReplicaOptions::new(args.node.data.clone(), args.upstream)
-    };
-
-    let node = Node::open(Role::Replica, &args.node, args.memory + args.query_memory, Replica::status)?;
-    let clients = node.listen("--listen", &args.listen)?;
-    let peers = node.listen("--peer-listen", &args.node.peer_listen)?;
-    let replica = Replica::start(&node.env, options, peers)?;
-    let sql = sql_options(&args.node.data, args.query_memory);
-    let sessions = freshet_sql::serve(&node.env, clients, replica.database(), sql)?;
-
-    let replica = node.run_until_signal(replica).await;
-    sessions.stop().await;
-    Ok(replica.stop().await?)
+    let mut options = member::options(&args.node, args.memory);
+    options.replica.upstreams = args.upstream;
+    options.replica.apply = args.apply;
+    member::run(&args.node, &args.listen, args.query_memory, options).await
 }

@@ -1,4 +1,4 @@
-//! A data folder belongs to one role for good, and to one process at a time.
+//! A data folder belongs to one process at a time, and is for good either a decoder's or not.
 //!
 //! The lock is the kernel's, so it goes with its process however that ends, and the kernel can say
 //! who holds it. A process id from here is never a stale one that something else has since taken.
@@ -40,7 +40,7 @@ pub fn claim(data: &Path, role: Role) -> anyhow::Result<()> {
     match recorded.trim() {
         "" => record(data, role).with_context(unwritable)?,
         other => ensure!(
-            other == role.to_string(),
+            (other == Role::Decoder.to_string()) == (role == Role::Decoder),
             "{folder} belongs to a {other}; start `freshet {other}` on it, or give --data another folder"
         ),
     }

@@ -5,6 +5,7 @@
 
 pub mod folder;
 mod http;
+pub mod member;
 mod metrics;
 pub mod process;
 
@@ -150,7 +151,7 @@ async fn obey<R>(mut signals: StopSignals, running: Arc<RwLock<Option<R>>>, ask_
     process::exit(1);
 }
 
-pub fn sql_options(data: &Path, query_memory: ByteSize) -> SqlOptions {
+fn sql_options(data: &Path, query_memory: ByteSize) -> SqlOptions {
     SqlOptions {
         query_memory_bytes: query_memory.as_u64(),
         query_threads: std::thread::available_parallelism().map_or(1, usize::from),

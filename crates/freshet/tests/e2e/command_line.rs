@@ -60,8 +60,8 @@ fn an_unknown_setting_is_refused() {
 fn what_is_not_supported_yet_is_refused_before_anything_is_written() {
     let refusals: [(Role, &[&str], &str); 4] = [
         (Role::Primary, &["--commit-copies", "2"], "pass --commit-copies 1"),
-        (Role::Primary, &["--decoders", "127.0.0.1:1"], "pass --commit-copies 1"),
-        (Role::Primary, &["--lost", "127.0.0.1:1"], "leave it out"),
+        (Role::Primary, &["--decoders", "127.0.0.1:1", "--lost", "127.0.0.1:1"], "every decoder is lost"),
+        (Role::Primary, &["--lost", "127.0.0.1:1"], "not among --decoders"),
         (Role::Decoder, &["--source", "postgres://localhost/orders"], "--peer-listen address"),
     ];
     for (role, flags, advice) in refusals {
@@ -71,19 +71,13 @@ fn what_is_not_supported_yet_is_refused_before_anything_is_written() {
     }
 
     let folder = TempDir::new().unwrap();
-    for flags in [["--commit-copies", "2"], ["--regions", "3"], ["--source", "postgres://localhost/orders"]] {
+    for flags in [["--commit-copies", "3"], ["--regions", "3"], ["--source", "postgres://localhost/orders"]] {
         assert_mentions(
             &error_of(freshet().args(["cluster", "up", "--dir"]).arg(folder.path()).args(flags)),
             &flags[..1],
         );
     }
     assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 0);
-}
-
-#[tokio::test]
-async fn decoders_may_be_named_with_one_copy() {
-    let primary = Node::primary(&["--decoders", "127.0.0.1:1,127.0.0.1:2", "--commit-copies", "1"]).await;
-    sql(&primary.connect().await, "CREATE TABLE orders (id int PRIMARY KEY)").await;
 }
 
 #[tokio::test]

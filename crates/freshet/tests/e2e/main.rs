@@ -14,4 +14,5 @@ mod oracle;
 mod primary_crash;
 mod resuming;
 mod streaming;
+mod succession;
 mod verify;

@@ -52,6 +52,7 @@ impl OpenTransaction {
 
     async fn statement_snapshot(&mut self, after: Lsn) -> SqlResult<Snapshot> {
         if let Some(snapshot) = &self.snapshot {
+            self.changes.node.check_running()?;
             return Ok(snapshot.clone());
         }
         let snapshot = self.snapshot_after(after).await?;
@@ -64,7 +65,9 @@ impl OpenTransaction {
     async fn snapshot_after(&self, after: Lsn) -> SqlResult<Snapshot> {
         let node = &self.changes.node;
         node.applied.reached(node.durable.get().max(after).max(self.rests_on)).await?;
-        Ok(node.store.snapshot())
+        let snapshot = node.store.snapshot();
+        node.check_running()?;
+        Ok(snapshot)
     }
 
     /// A writer is not told its session's last commit, so its snapshot takes in everyone's.

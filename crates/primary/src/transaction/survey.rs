@@ -107,6 +107,7 @@ impl<'a> Surveyor<'a> {
         seen: Option<Lsn>,
         mut granted: Option<Ticket<'a>>,
     ) -> Result<Vec<Sight<'a>>, Fault> {
+        self.node.check_running()?;
         let sight = |id| Sight { id, hold: Hold::Mine, own: None, committed: None, is_as_seen: false };
         let mut sights: Vec<_> = keys.map(|key| sight(RowId::new(self.table, key))).collect();
         self.read_write_set(&mut sights);

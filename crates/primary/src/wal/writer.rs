@@ -16,7 +16,7 @@ const RUNNING_PERIOD: Duration = Duration::from_secs(1);
 /// A frame is closed by the record that takes it past this size.
 const FRAME_BYTES: usize = 1 << 20;
 
-/// Hands each group to `synced` once it is durable. The first failure ends the task, and the node.
+/// Hands each group to `synced` once it is on this disk. The first failure ends the task, and the node.
 pub async fn write_groups(node: Running, mut log: Log, synced: mpsc::Sender<Vec<Located>>) -> Result<(), Fault> {
     let (mut heartbeat_due, mut running_due) = (Instant::now(), Instant::now() + RUNNING_PERIOD);
     let wakers = Crew::start(&node.env, "wal-waker", Priority::Normal);
@@ -38,9 +38,11 @@ pub async fn write_groups(node: Running, mut log: Log, synced: mpsc::Sender<Vec<
             continue;
         }
         log.append_when_room(&frames(&group)).await?;
-        let durable = node.log.sync()?;
-        node.durable_feed.send_replace(durable);
-        node.durable.advance_with(durable, &wakers);
+        let end = node.log.sync()?;
+        node.synced.send_replace(end);
+        if !node.options.two_copies {
+            node.durable.advance_with(end, &wakers);
+        }
         synced.send(group).await.map_err(|_| Fault::Stopping)?;
     }
 }

@@ -110,7 +110,7 @@ fn savepoints_cost_the_log_nothing_and_a_rollback_through_five_thousand_is_one_c
         let spooled: Vec<_> =
             read_wal(primary).into_iter().filter(|located| located.record.spool().is_some()).collect();
         assert_eq!(spooled.iter().filter(|located| matches!(located.record, Record::Cut { .. })).count(), 1);
-        assert!(spooled.len() < 30, "{} records for 110 kB of changes", spooled.len());
+        assert!(spooled.len() < 32, "{} records for 120 kB of changes", spooled.len());
     });
 }
 

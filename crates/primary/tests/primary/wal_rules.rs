@@ -27,10 +27,11 @@ impl Told {
 
 /// Returns how many transactions are left open.
 pub fn check(records: &[Located]) -> usize {
-    assert_eq!(records[0], Located { start: Lsn::FIRST, record: Record::Running { open: vec![] } });
+    assert_eq!(records[0].record, Record::Epoch { after: Lsn::FIRST });
     let (mut open, mut end) = (BTreeMap::<Xid, Told>::new(), Lsn::FIRST);
     for located in records {
-        assert_eq!(std::mem::replace(&mut end, located.end()), located.start, "the WAL has no gaps");
+        let follows = if let Record::Epoch { after } = located.record { after } else { located.start };
+        assert_eq!(std::mem::replace(&mut end, located.end()), follows, "the WAL has no gaps within an epoch");
         match &located.record {
             Record::Commit { changes } => {
                 assert!(!changes.is_empty());
@@ -58,6 +59,7 @@ pub fn check(records: &[Located]) -> usize {
             Record::Running { open: listed } => {
                 assert_eq!(*listed, Vec::from_iter(open.iter().map(|(&xid, told)| (xid, told.progress()))));
             }
+            Record::Epoch { .. } => open.clear(),
             Record::Heartbeat { .. } => {}
         }
     }

@@ -30,7 +30,7 @@ pub fn has_tidied_up(scene: &Scene, node: &Node) -> Verdict {
     ensure!(kept <= cap + node.plan.segment_bytes, "{host} still keeps {kept} bytes, and may retain {cap}");
     let seeds = files(&node.machine, &Path::new(DATA).join("seeds"));
     ensure!(seeds.is_empty(), "{host} still keeps {seeds:?}");
-    if node.plan.role == Role::Primary { Ok(()) } else { has_only_committed_spools(scene, node) }
+    if status.role == Role::Primary { Ok(()) } else { has_only_committed_spools(scene, node) }
 }
 
 fn has_only_committed_spools(scene: &Scene, node: &Node) -> Verdict {

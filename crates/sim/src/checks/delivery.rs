@@ -1,14 +1,13 @@
 //! Promise 3. Every commit acknowledged as durable reaches every replica, once it is reachable,
-//! exactly once. So it survives the primary's crashes; and once the faults are over, every node moves
-//! on, and ends with the history's last state.
+//! exactly once. So it survives the primary's crashes and, with two copies, the loss of its disk;
+//! and once the faults are over, every node moves on, and ends with the history's last state.
 
-use freshet_primary::Primary;
 use freshet_types::Lsn;
-use freshet_types::database::{Database, Isolation};
+use freshet_types::database::View;
 
-use super::{Verdict, ensure, violation};
+use super::{Verdict, Violation, ensure, violation};
 use crate::cluster::Cluster;
-use crate::history::Commit;
+use crate::history::{Commit, epoch_of};
 use crate::node::Node;
 use crate::scene::Scene;
 use crate::state::{Stamp, State};
@@ -18,10 +17,13 @@ use crate::{Event, Retention};
 /// One for each node that a chain of followers may have.
 const FILL_ROUNDS_MAX: usize = 7;
 
-/// Learns from the receipts which commits a primary that has just started still has.
-pub async fn settle_doubts(scene: &Scene, primary: &Primary) -> Verdict {
-    let read = async { State::read(&*primary.begin(Isolation::ReadCommitted)?.view(Lsn::ZERO).await?) };
-    let recovered = read.await.map_err(|error| violation!("the primary cannot be read after its start: {error}"))?;
+/// If this is anyone's first view of a new epoch, learns from the receipts which commits that has kept.
+pub fn settle_doubts(scene: &Scene, view: &dyn View) -> Verdict {
+    if epoch_of(view.lsn()) <= scene.history.lock().epoch {
+        return Ok(());
+    }
+    scene.history.lock().epoch = epoch_of(view.lsn());
+    let recovered = State::read(view).map_err(|error| violation!("a new epoch cannot be read: {error}"))?;
     let has_receipt = |commit: &Commit| {
         let receipt = recovered.get(RECEIPTS, &[commit.client]).and_then(|row| Stamp::of(row));
         receipt.is_some_and(|receipt| receipt.transaction >= commit.transaction)
@@ -44,6 +46,22 @@ pub async fn settle_doubts(scene: &Scene, primary: &Primary) -> Verdict {
     difference.map_or(Ok(()), |difference| Err(violation!("after the primary's recovery, {difference}")))
 }
 
+/// A primary has acknowledged the transaction, which may be long after it was deposed.
+pub fn acknowledge(scene: &Scene, transaction: u32, at: Lsn) -> Verdict {
+    let mut history = scene.history.lock();
+    ensure!(
+        history.commit_of(transaction).is_some(),
+        "the commit at {at} is acknowledged, yet the next epoch lacks it"
+    );
+    history.acknowledge(transaction, scene.now());
+    Ok(())
+}
+
+pub fn is_not_promoted(node: &Node) -> Violation {
+    let cause = node.status().and_then(|status| status.cause).unwrap_or_default();
+    violation!("{} is still not the primary: {cause}", node.plan.host)
+}
+
 /// A node that was filled in the middle of a transaction cannot pass its start on, so a follower may
 /// look well and yet need a seed. All have caught up only once such transactions have been applied.
 pub async fn check_all_catch_up(cluster: &mut Cluster) -> Verdict {
@@ -51,7 +69,8 @@ pub async fn check_all_catch_up(cluster: &mut Cluster) -> Verdict {
     for _ in 0..FILL_ROUNDS_MAX {
         cluster.demand(|_, node| has_passed(node, Lsn::ZERO)).await?;
         cluster.tick().await?;
-        let (filled, position) = (fills(cluster), cluster.nodes[0].status().unwrap_or_default().position);
+        let (filled, position) =
+            (fills(cluster), cluster.nodes[cluster.operator.owner()].status().unwrap_or_default().position);
         cluster
             .demand(|_, node| has_passed(node, position).and_then(|()| has_ended_all_before(node, position)))
             .await?;
@@ -67,7 +86,7 @@ fn has_ended_all_before(node: &Node, position: Lsn) -> Verdict {
     old.map_or(Ok(()), |old| Err(violation!("{} still has {old:?} open", node.plan.host)))
 }
 
-fn has_passed(node: &Node, target: Lsn) -> Verdict {
+pub fn has_passed(node: &Node, target: Lsn) -> Verdict {
     let host = &node.plan.host;
     let status = node.status().filter(|_| node.machine.is_up()).ok_or_else(|| violation!("{host} is not running"))?;
     let (position, cause) = (status.position, status.cause.unwrap_or_default());

@@ -1,6 +1,7 @@
 //! Damage that must land on one very byte or write, and so cannot be left to a seed.
 
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_decoder::{Decoder, DecoderOptions};
@@ -26,7 +27,7 @@ fn primary_options() -> PrimaryOptions {
 async fn start_primary(world: &World) -> (Primary, Task) {
     let env = world.machine("primary").env();
     let primary = Primary::start(&env, primary_options()).await.unwrap();
-    let peers = primary.serve_peers(env.network.listen("primary:1").unwrap());
+    let peers = freshet_stream::peer::serve(&env, env.network.listen("primary:1").unwrap(), Arc::new(primary.clone()));
     (primary, peers)
 }
 
@@ -38,7 +39,7 @@ fn start_decoder(machine: &Machine) -> Decoder {
 fn start_replica(machine: &Machine) -> Replica {
     let (env, defaults) = (machine.env(), ReplicaOptions::new("/data".into(), vec!["decoder:1".into()]));
     let options = ReplicaOptions { log: LOG, engine: EngineKind::Simulated, ..defaults };
-    Replica::start(&env, options, env.network.listen("replica:1").unwrap()).unwrap()
+    Replica::start(&env, options, None).unwrap()
 }
 
 async fn insert(transaction: &mut dyn Transaction) {

@@ -14,6 +14,9 @@ use crate::peer::{Broken, Link, Message, PING_INTERVAL, Receiver, Request, STALE
 
 /// The follower's say in how fast the lanes run.
 pub trait Intake: Send + Sync + 'static {
+    /// The follower's own peer address.
+    fn address(&self) -> String;
+
     /// Called for each batch that the commit lane has appended.
     fn on_commits(&self, bytes: u64);
 
@@ -33,8 +36,9 @@ pub async fn follow(stream: &Stream, address: &str, intake: Arc<dyn Intake>) -> 
             Ok(())
         }
     });
+    let commits = Request::Commits { after: stream.received(), follower: intake.address() };
     let broken = tokio::select! {
-        Err(broken) = lane(stream, address, Request::Commits { after: stream.received() }, &*intake) => broken,
+        Err(broken) = lane(stream, address, commits, &*intake) => broken,
         broken = bulk_ended => broken.unwrap_or(Fault::Stopping.into()),
     };
     bulk.stop().await;

@@ -4,16 +4,17 @@ use bytes::Bytes;
 use freshet_types::{DatabaseId, Frame, Lsn, Table, Xid};
 use serde::{Deserialize, Serialize};
 
+use super::{Fence, Incarnation, Standing};
 use crate::Holdings;
 use crate::seed::Manifest;
 use crate::verify::{Sum, Summed};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
-    /// The primary's durable log after a position, or from the oldest that it keeps.
-    Wal { after: Option<Lsn> },
-    /// The commit lane.
-    Commits { after: Lsn },
+    /// The primary's log, from where a decoder needs it, or else from the oldest that it keeps.
+    Wal(Option<WalReader>),
+    /// The commit lane. `follower` is the peer address of the replica that asks.
+    Commits { after: Lsn, follower: String },
     /// The bulk lane.
     Spools(Holdings),
     /// The primary's durable position, now.
@@ -22,6 +23,29 @@ pub enum Request {
     Seed,
     /// Checksums of the node's own store: see [`crate::verify`].
     Verify,
+    /// A copy of any store, however stale, for a primary that has lost its own.
+    Salvage,
+    /// A decoder's [`Standing`], once it has been offered the fence, if there is one.
+    Fence(Option<Fence>),
+    /// The node that others reach at `address` is to be the primary.
+    Promote { address: String, decoders: Vec<String> },
+}
+
+impl Request {
+    /// These may be put to a node that belongs to no database yet, and are answered with no welcome.
+    pub(super) fn is_call(&self) -> bool {
+        matches!(self, Request::Fence(_) | Request::Promote { .. })
+    }
+}
+
+/// A decoder that asks for the primary's log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WalReader {
+    pub after: Lsn,
+    /// The end of its commit log. It reads what lies before only for the sake of open transactions.
+    pub received: Lsn,
+    pub incarnation: Incarnation,
+    pub fence: Option<Fence>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -60,6 +84,11 @@ pub enum Message {
     Tables(Vec<Table>),
     Sum(Sum),
     Summed(Summed),
+    /// From a decoder: every commit through here is synced on its disk.
+    Confirmed(Lsn),
+    Standing(Standing),
+    /// What a promotion is waiting for.
+    Progress(String),
 }
 
 impl Message {
@@ -79,6 +108,9 @@ impl Message {
             Message::Tables(_) => "a list of tables",
             Message::Sum(_) => "a range to sum",
             Message::Summed(_) => "a checksum",
+            Message::Confirmed(_) => "a confirmation",
+            Message::Standing(_) => "a decoder's standing",
+            Message::Progress(_) => "a report of progress",
         }
     }
 }

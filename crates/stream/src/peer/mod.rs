@@ -1,15 +1,17 @@
 //! How nodes talk to each other. A connection carries one [`Request`] and its answer.
 
+mod fence;
 mod link;
 mod message;
 mod server;
 
 use std::time::Duration;
 
+pub use fence::{Fence, Incarnation, Owner, Standing};
 use freshet_log::Env;
 use freshet_types::{DatabaseId, Fault, Lsn};
 pub use link::{Link, Receiver, Sender};
-pub use message::{Message, Refusal, Request};
+pub use message::{Message, Refusal, Request, WalReader};
 pub use server::{Service, serve};
 
 /// How often a side with nothing to say shows that it is there.
@@ -54,16 +56,22 @@ pub async fn dial(
     database: Option<DatabaseId>,
     request: Request,
 ) -> Result<(Link, DatabaseId), Broken> {
+    let mut link = call(env, address, database, request).await?;
+    match link.receiver.receive(STALE_AFTER).await? {
+        Message::Welcome { database } => Ok((link, database)),
+        other => Err(Broken::unexpected(&other)),
+    }
+}
+
+/// Connects and asks, without waiting for a welcome.
+pub async fn call(env: &Env, address: &str, database: Option<DatabaseId>, request: Request) -> Result<Link, Broken> {
     let connection = match tokio::time::timeout(STALE_AFTER, env.network.connect(address)).await {
         Ok(connection) => connection.map_err(|error| Broken::Peer(format!("cannot connect: {error}")))?,
         Err(_) => return Err(Broken::Peer("cannot connect: no answer".into())),
     };
     let mut link = Link::new(connection);
     link.sender.send(&Message::Hello { database, request }).await?;
-    match link.receiver.receive(STALE_AFTER).await? {
-        Message::Welcome { database } => Ok((link, database)),
-        other => Err(Broken::unexpected(&other)),
-    }
+    Ok(link)
 }
 
 /// The primary's durable position, at some moment after this call began. Any node passes the

@@ -1,5 +1,6 @@
 //! Accepts other nodes, checks that they belong to our database, and gives each a task.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -44,7 +45,7 @@ pub fn serve(env: &Env, mut listener: Box<dyn Listener>, service: Arc<dyn Servic
             let service = service.clone();
             peers.push(spawner.spawn("peer", Priority::Normal, async move {
                 let mut link = Link::new(connection);
-                if let Err(broken) = converse(&*service, &mut link).await {
+                if let Err(broken) = converse(&*service, &mut link, &address).await {
                     debug!(%address, %broken, "a peer's connection has ended");
                     refuse(link, broken).await;
                 }
@@ -54,20 +55,34 @@ pub fn serve(env: &Env, mut listener: Box<dyn Listener>, service: Arc<dyn Servic
     })
 }
 
-async fn converse(service: &dyn Service, link: &mut Link) -> Result<(), Broken> {
-    let (theirs, request) = match link.receiver.receive(SILENCE_MAX).await? {
+async fn converse(service: &dyn Service, link: &mut Link, from: &str) -> Result<(), Broken> {
+    let (theirs, mut request) = match link.receiver.receive(SILENCE_MAX).await? {
         Message::Hello { database, request } => (database, request),
         other => return Err(Broken::unexpected(&other)),
     };
-    let ours = service.database().ok_or_else(|| Broken::Peer("it has not reached its own upstream yet".into()))?;
-    if let Some(theirs) = theirs.filter(|&theirs| theirs != ours) {
+    let ours = service.database();
+    if let Some((ours, theirs)) = ours.zip(theirs).filter(|(ours, theirs)| ours != theirs) {
         return Err(Broken::Peer(format!(
             "it belongs to database {ours}, and this node to database {theirs}; \
              correct the address, or empty this node's folder to join that database"
         )));
     }
-    link.sender.send(&Message::Welcome { database: ours }).await?;
+    if !request.is_call() {
+        let database = ours.ok_or_else(|| Broken::Peer("it does not hold the database yet".into()))?;
+        link.sender.send(&Message::Welcome { database }).await?;
+    }
+    if let Request::Commits { follower, .. } = &mut request {
+        *follower = reachable(follower, from);
+    }
     service.answer(request, link).await
+}
+
+/// A peer that listens on all of its machine's addresses is reached at the one that it came from.
+fn reachable(listening: &str, from: &str) -> String {
+    match (listening.parse::<SocketAddr>(), from.parse::<SocketAddr>()) {
+        (Ok(any), Ok(from)) if any.ip().is_unspecified() => SocketAddr::new(from.ip(), any.port()).to_string(),
+        _ => listening.to_owned(),
+    }
 }
 
 async fn refuse(mut link: Link, broken: Broken) {

@@ -1,0 +1,50 @@
+//! The process of `freshet primary` and of `freshet replica`. The two differ in their flags and in what
+//! they make of a new folder; after that, either may come to play the other's part.
+
+use anyhow::{bail, ensure};
+use bytesize::ByteSize;
+use freshet_member::{Member, MemberOptions};
+use freshet_primary::PrimaryOptions;
+use freshet_replica::ReplicaOptions;
+use freshet_types::status::Role;
+
+use super::{Node, NodeArgs, sql_options};
+
+/// What the flags that all nodes share say about both roles. `memory` leaves out the reports'.
+pub fn options(node: &NodeArgs, memory: ByteSize) -> MemberOptions {
+    let (memory_bytes, retain_bytes, log) = (memory.as_u64(), node.retain.as_u64(), node.log_options());
+    let (primary, replica) = (PrimaryOptions::new(&node.data), ReplicaOptions::new(node.data.clone(), Vec::new()));
+    MemberOptions {
+        is_founder: false,
+        decoders: Vec::new(),
+        primary: PrimaryOptions { two_copies: true, memory_bytes, retain_bytes, log, ..primary },
+        replica: ReplicaOptions { memory_bytes, retain_bytes, log, ..replica },
+    }
+}
+
+pub async fn run(args: &NodeArgs, listen: &str, query_memory: ByteSize, options: MemberOptions) -> anyhow::Result<()> {
+    let role = if options.is_founder { Role::Primary } else { Role::Replica };
+    let node = Node::open(role, args, query_memory + options.primary.memory_bytes, Member::status)?;
+    let clients = node.listen("--listen", listen)?;
+    let peers = node.listen("--peer-listen", &args.peer_listen)?;
+    let member = Member::start(&node.env, options, peers).await?;
+    let sessions = freshet_sql::serve(&node.env, clients, member.database(), sql_options(&args.data, query_memory))?;
+
+    let member = node.run_until_signal(member).await;
+    sessions.stop().await;
+    member.stop().await;
+    Ok(())
+}
+
+/// `--decoders` without `--lost`.
+pub fn remaining_decoders(mut decoders: Vec<String>, lost: &[String]) -> anyhow::Result<Vec<String>> {
+    if let Some(stranger) = lost.iter().find(|lost| !decoders.contains(lost)) {
+        bail!("--lost {stranger} is not among --decoders; give the same address to both");
+    }
+    decoders.retain(|decoder| !lost.contains(decoder));
+    ensure!(
+        lost.is_empty() || !decoders.is_empty(),
+        "every decoder is lost; start a new one, and add it to --decoders"
+    );
+    Ok(decoders)
+}

@@ -1,0 +1,147 @@
+//! Fences the decoders, so that no other primary can have a commit confirmed.
+//!
+//! A commit may be on any one decoder, so all must answer. Each syncs the fence, takes nothing more
+//! from an older epoch, and only then says how far it is.
+//!
+//! A decoder can lose its fence with its disk, and would then follow whoever came. So a fence stands
+//! only once two rounds in a row have met the same *incarnations*: between those rounds, there was a
+//! moment at which all of them held it. The primary goes on with such rounds for as long as it runs.
+//! They fence a decoder that has restarted, and tell the primary when it has been deposed.
+
+use freshet_log::Env;
+use freshet_stream::peer::{self, Broken, Fence, Incarnation, Message, Owner, Request, Standing};
+use freshet_types::{DatabaseId, Epoch, Lsn};
+use futures::future::join_all;
+
+/// One to look, and two to agree, with some to spare for decoders that restart meanwhile.
+const ROUNDS_MAX: usize = 6;
+
+pub(crate) enum Setback {
+    /// Another node has been promoted since.
+    Deposed(Owner),
+    /// A decoder holds a later fence, though of no later owner.
+    Outbid,
+    /// Why a decoder has not answered.
+    Unanswered(String),
+}
+
+pub(crate) struct Fenced {
+    pub epoch: Epoch,
+    /// Each decoder's address and standing, the furthest first.
+    pub decoders: Vec<(String, Standing)>,
+}
+
+impl Fenced {
+    /// No commit after here has been acknowledged, or shown to anyone.
+    pub fn position(&self) -> Lsn {
+        self.decoders.first().map_or(Lsn::ZERO, |(_, standing)| standing.position)
+    }
+
+    pub fn are_all_empty(&self) -> bool {
+        self.decoders.iter().all(|(_, standing)| standing.database.is_none())
+    }
+
+    pub fn incarnations(&self) -> Vec<Incarnation> {
+        self.decoders.iter().map(|(_, standing)| standing.incarnation).collect()
+    }
+}
+
+pub(crate) struct Fencing {
+    env: Env,
+    decoders: Vec<String>,
+    owner: Owner,
+    fence: Option<Fence>,
+    /// Those that held the fence in the last round that all answered.
+    holders: Vec<Incarnation>,
+}
+
+impl Fencing {
+    pub fn new(env: &Env, decoders: Vec<String>, owner: Owner) -> Fencing {
+        Fencing { env: env.clone(), decoders, owner, fence: None, holders: Vec::new() }
+    }
+
+    /// Raises a fence whose epoch lies beyond `own` and beyond all that the decoders hold. Called again,
+    /// it keeps to the same fence if it can.
+    pub async fn raise(&mut self, database: Option<DatabaseId>, own: Lsn) -> Result<Fenced, Setback> {
+        for _ in 0..ROUNDS_MAX {
+            let standings = self.round(database).await?;
+            let furthest = standings.iter().map(|standing| standing.position).fold(own, Lsn::max);
+            let is_high_enough = self.fence.as_ref().is_some_and(|fence| fence.epoch >= Epoch::after(furthest));
+            if !is_high_enough || !self.is_held(&standings) {
+                let epoch = next_epoch(&standings).max(Epoch::after(own));
+                (self.fence, self.holders) = (Some(Fence { epoch, owner: self.owner.clone() }), Vec::new());
+            } else if let Some(fenced) = self.stands(standings) {
+                return Ok(fenced);
+            }
+        }
+        Err(unsettled())
+    }
+
+    /// Checks that the fence of a running primary still stands.
+    pub async fn renew(&mut self, database: DatabaseId) -> Result<Fenced, Setback> {
+        for _ in 0..ROUNDS_MAX {
+            let standings = self.round(Some(database)).await?;
+            if !self.is_held(&standings) {
+                return Err(Setback::Outbid);
+            }
+            if let Some(fenced) = self.stands(standings) {
+                return Ok(fenced);
+            }
+        }
+        Err(unsettled())
+    }
+
+    fn is_held(&self, standings: &[Standing]) -> bool {
+        standings.iter().all(|standing| standing.fence == self.fence)
+    }
+
+    fn stands(&mut self, standings: Vec<Standing>) -> Option<Fenced> {
+        let holders: Vec<_> = standings.iter().map(|standing| standing.incarnation).collect();
+        let are_the_same = std::mem::replace(&mut self.holders, holders) == self.holders;
+        let mut decoders: Vec<_> = self.decoders.iter().cloned().zip(standings).collect();
+        decoders.sort_by_key(|(_, standing)| std::cmp::Reverse(standing.position));
+        self.fence.as_ref().filter(|_| are_the_same).map(|fence| Fenced { epoch: fence.epoch, decoders })
+    }
+
+    /// One decoder's word is enough to depose us, whatever has become of the others.
+    async fn round(&self, database: Option<DatabaseId>) -> Result<Vec<Standing>, Setback> {
+        let answers = ask(&self.env, &self.decoders, database, self.fence.clone()).await;
+        let mut owners = answers.iter().flatten().flat_map(|standing| &standing.fence).map(|fence| &fence.owner);
+        match owners.find(|&owner| *owner != self.owner && owner.since() >= self.owner.since()) {
+            Some(successor) => Err(Setback::Deposed(successor.clone())),
+            None => answers.into_iter().collect::<Result<_, _>>().map_err(Setback::Unanswered),
+        }
+    }
+}
+
+/// Each decoder's standing, after it has been offered the fence.
+pub(crate) async fn ask(
+    env: &Env,
+    decoders: &[String],
+    database: Option<DatabaseId>,
+    fence: Option<Fence>,
+) -> Vec<Result<Standing, String>> {
+    let ask_one = async |address: &String| {
+        let mut link = peer::call(env, address, database, Request::Fence(fence.clone())).await?;
+        match link.receiver.receive(peer::STALE_AFTER).await? {
+            Message::Standing(standing) => Ok(standing),
+            other => Err(Broken::unexpected(&other)),
+        }
+    };
+    let explain = |(answer, address): (Result<_, _>, _)| {
+        answer.map_err(|why| {
+            format!("waiting for the decoder at {address}: {why}; if it is gone for good, name it with --lost")
+        })
+    };
+    join_all(decoders.iter().map(ask_one)).await.into_iter().zip(decoders).map(explain).collect()
+}
+
+/// The first epoch beyond every fence and every position of these decoders.
+pub(crate) fn next_epoch(standings: &[Standing]) -> Epoch {
+    let ends = standings.iter().map(|it| it.fence.as_ref().map_or(it.position, |f| f.epoch.first().max(it.position)));
+    Epoch::after(ends.max().unwrap_or_default())
+}
+
+fn unsettled() -> Setback {
+    Setback::Unanswered("the decoders keep restarting, or another primary is fencing them too".into())
+}

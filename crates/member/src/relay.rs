@@ -1,0 +1,27 @@
+//! A replica that others follow may be promoted, and a primary has no stream to give them. So that
+//! they are not stranded, it passes their lanes on to one of its decoders.
+
+use freshet_stream::peer::{self, Broken, Link, Receiver, Request, SILENCE_MAX, Sender, Service};
+
+use crate::node::Node;
+
+/// A follower leaves a lane that goes silent, and its next attempt may get another decoder.
+pub(crate) async fn lane(node: &Node, decoders: &[String], request: Request, link: &mut Link) -> Result<(), Broken> {
+    let changing = || Broken::Peer("it is changing its role".into());
+    let primary = node.primary().ok_or_else(changing)?;
+    let decoder = &decoders[(node.env.random.next_u64() % decoders.len() as u64) as usize];
+    let (mut upstream, _) = peer::dial(&node.env, decoder, node.database(), request).await?;
+    tokio::select! {
+        biased;
+        // As a replica it might come to follow the very node that it relays to.
+        () = primary.halted() => Err(changing()),
+        ended = pass_on(&mut upstream.receiver, &mut link.sender) => ended,
+        ended = pass_on(&mut link.receiver, &mut upstream.sender) => ended,
+    }
+}
+
+async fn pass_on(from: &mut Receiver, to: &mut Sender) -> Result<(), Broken> {
+    loop {
+        to.send(&from.receive(SILENCE_MAX).await?).await?;
+    }
+}
