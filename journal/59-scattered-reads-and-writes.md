@@ -35,7 +35,18 @@ Fivefold growth was kept. Part of its gain is only put off, since a quarter of t
 against a ninth; it adds 1.8 µs to a lookup. The larger base was not kept, because it would leave hot rows in more files.
 Tiered compaction writes less still, but the sweeper compacts a range at a time, which there means everything.
 
+## At full size
+
+On 60M repetitive rows under `--memory 1GB`, at a load average of 66, the first 4.9M rows of a job in random order ran
+at 123,000 a second and the first 4.1M in key order at 164,000; the process peaked at 267 MB. Neither was run to its end.
+
+Key order was waiting for compaction in 13 of 50 samples. Every flush holds the store's own rows as well as the job's, so
+emptying the first level rewrites all of the base level, one compaction at a time. With a base of 1.5 memtables in place of
+4, and that compaction on four threads in place of two, it waited in 3 of 50, and went from 150,000 rows a second to
+198,000 for the same processor time. That was kept. Random order then took 41 µs a row in all, against 51,
+but over fewer rows and under a heavier load, so all that this shows is that it did no great harm.
+
 ## The cost to small transactions
 
 At 15,000 orders a second for 20 s, the primary used 55.4 and 61.4 s of processor time with the old settings, and 58.5 and
-60.3 s with the new. No difference can be told from that.
+60.3 s with the new, before the base level shrank. No difference can be told from that.

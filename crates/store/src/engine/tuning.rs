@@ -112,7 +112,8 @@ impl Budget {
 
         options.set_compression_type(DBCompressionType::Lz4);
         options.set_target_file_size_base(self.file_bytes);
-        options.set_max_bytes_for_level_base(4 * self.memtable_bytes);
+        // Emptying the first level rewrites most of this one, since every flush spans many tables.
+        options.set_max_bytes_for_level_base(self.memtable_bytes * 3 / 2);
         options.set_max_bytes_for_level_multiplier(LEVEL_GROWTH);
         options.set_compaction_readahead_size(MB as usize / 4);
         options.set_bytes_per_sync(MB);
@@ -120,7 +121,7 @@ impl Budget {
 
         options.set_max_background_jobs(self.background_jobs);
         // Only one compaction at a time can empty the first level, and bulk writers wait for that one.
-        options.set_max_subcompactions(self.background_jobs as u32 / 3);
+        options.set_max_subcompactions(self.background_jobs as u32 - 2);
         options
     }
 }
