@@ -36,7 +36,15 @@ pub enum Fault {
     AllLinks(State),
 }
 
+/// How many disks hold a commit before it is acknowledged.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Copies {
+    One,
+    Two,
+}
+
 pub struct Cluster {
+    pub copies: Copies,
     members: Vec<Member>,
 }
 
@@ -48,7 +56,7 @@ struct Member {
 }
 
 impl Cluster {
-    pub async fn start(budgets: Budgets, everywhere: &[&str]) -> Cluster {
+    pub async fn start(budgets: Budgets, everywhere: &[&str], copies: Copies) -> Cluster {
         let mut members: Vec<Member> = Vec::new();
         for (number, upstreams) in UPSTREAMS.into_iter().enumerate() {
             let mut links = Vec::new();
@@ -65,11 +73,18 @@ impl Cluster {
                 }
                 _ => (Role::Replica, 256_000_000, [&replica, budgets.replica].concat()),
             };
-            let mut node = Node::new(role, &[&flags, everywhere, &["--memory", &memory_bytes.to_string()]].concat());
-            node.restart().await;
+            let node = Node::new(role, &[&flags, everywhere, &["--memory", &memory_bytes.to_string()]].concat());
             members.push(Member { node, links, memory_bytes, is_down: false });
         }
-        Cluster { members }
+        if copies == Copies::Two {
+            let decoders = members[DECODERS].iter().map(|member| member.node.peer_address.as_str());
+            let decoders = decoders.collect::<Vec<_>>().join(",");
+            members[PRIMARY.start].node.flags.extend(["--decoders".into(), decoders]);
+        }
+        members.iter_mut().for_each(|member| member.node.start());
+        let cluster = Cluster { members, copies };
+        cluster.until_ready().await;
+        cluster
     }
 
     /// In the order in which the recorder numbers them.
@@ -77,9 +92,9 @@ impl Cluster {
         PRIMARY.chain(REPLICAS).map(|number| self.members[number].node.url()).collect()
     }
 
-    /// Gives each follower an old copy of its folder to come back with.
+    /// Gives each node an old copy of its folder to come back with.
     pub async fn back_up(&mut self) {
-        for Member { node, .. } in &mut self.members[DECODERS.start..] {
+        for Member { node, .. } in &mut self.members {
             node.kill();
             output_of(Command::new("cp").arg("-a").arg(&node.data).arg(node.data.with_extension("old")));
             node.restart().await;
@@ -132,6 +147,14 @@ impl Cluster {
     pub async fn until_ready(&self) {
         for Member { node, .. } in &self.members {
             node.wait_until("is ready", |status| status.ready).await;
+        }
+    }
+
+    /// Waits until the decoders have again whatever they had lost.
+    pub async fn until_copied(&self) {
+        self.until_ready().await;
+        for decoder in &self.members[DECODERS] {
+            decoder.node.catch_up_with(&self.members[PRIMARY.start].node).await;
         }
     }
 

@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::path::Path;
 use std::time::Duration;
 
-use cluster::{Cluster, DECODERS, Fault, PRIMARY, REPLICAS};
+use cluster::{Cluster, Copies, DECODERS, Fault, PRIMARY, REPLICAS};
 use freshet_audit::{Options, Recorder, check};
 use link::State;
 use rand::prelude::*;
@@ -53,13 +53,19 @@ const RESPITE_MILLISECONDS: Range<u64> = 0..1500;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_promises_hold_with_ordinary_budgets() {
-    storm("ordinary", Cluster::start(Budgets::default(), &[]).await, 4000).await;
+    storm("ordinary", Cluster::start(Budgets::default(), &[], Copies::One).await, 4000).await;
 }
 
 /// Nearly every statement of a job is several chunks, and a follower that was away has to start anew.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_promises_hold_with_tiny_budgets() {
-    storm("tiny", Cluster::start(Budgets::TINY, &["--retain", "1MB"]).await, 1000).await;
+    storm("tiny", Cluster::start(Budgets::TINY, &["--retain", "1MB"], Copies::One).await, 1000).await;
+}
+
+/// The primary's disk is lost too, though never together with a decoder's.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_promises_hold_with_two_copies() {
+    storm("two-copies", Cluster::start(Budgets::TINY, &[], Copies::Two).await, 2000).await;
 }
 
 async fn storm(name: &str, mut cluster: Cluster, job_rows: i64) {
@@ -71,7 +77,12 @@ async fn storm(name: &str, mut cluster: Cluster, job_rows: i64) {
     let recorder = Recorder::start(options).await.unwrap();
 
     let mut dice = StdRng::seed_from_u64(seed + job_rows as u64);
-    for round in (0..decks).flat_map(|_| deal(&mut dice)).collect::<Vec<_>>() {
+    for round in (0..decks).flat_map(|_| deal(&mut dice, cluster.copies)).collect::<Vec<_>>() {
+        let takes_primarys_disk =
+            matches!(round[..], [(Fault::Wipe | Fault::Restore, node)] if PRIMARY.contains(&node));
+        if takes_primarys_disk {
+            cluster.until_copied().await;
+        }
         sleep(Duration::from_millis(dice.random_range(RESPITE_MILLISECONDS))).await;
         for (fault, node) in round {
             cluster.inflict(fault, node, &recorder).await;
@@ -79,7 +90,7 @@ async fn storm(name: &str, mut cluster: Cluster, job_rows: i64) {
         sleep(Duration::from_millis(dice.random_range(FAULT_MILLISECONDS))).await;
         cluster.mend(&recorder);
         // Otherwise the next faults may strike in the middle of recovery.
-        if dice.random() {
+        if dice.random() || takes_primarys_disk {
             cluster.until_ready().await;
         }
     }
@@ -97,7 +108,7 @@ async fn storm(name: &str, mut cluster: Cluster, job_rows: i64) {
 }
 
 /// Rounds of faults that strike together, each at another node. One of them kills every node.
-fn deal(dice: &mut StdRng) -> Vec<Vec<(Fault, usize)>> {
+fn deal(dice: &mut StdRng, copies: Copies) -> Vec<Vec<(Fault, usize)>> {
     let (mut deck, mut rounds) = (DECK, Vec::<Vec<_>>::new());
     deck.shuffle(dice);
     for (fault, nodes) in deck {
@@ -108,5 +119,10 @@ fn deal(dice: &mut StdRng) -> Vec<Vec<(Fault, usize)>> {
         }
     }
     rounds.insert(dice.random_range(1..rounds.len()), NODES.map(|node| (Fault::Kill, node)).collect());
+    if copies == Copies::Two {
+        for fault in [Fault::Wipe, Fault::Restore] {
+            rounds.insert(dice.random_range(1..rounds.len()), vec![(fault, PRIMARY.start)]);
+        }
+    }
     rounds
 }
