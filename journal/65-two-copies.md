@@ -22,3 +22,7 @@ Three things were not in the design, and came from asking what a deposed primary
 **A starting primary waits for every decoder.** It cannot tell that its own disk is old, and the decoder that is away may
 be the only one that knows. A running primary needs only one. The price is in the same coin: while one decoder is down,
 the other's restart stops commits, because nobody can vouch that it still has the newest fence.
+
+**Cost.** One short night each, offered 40,000 a second, with every node on one disk of a 32-core machine at a load average
+of 112: 38,737 a second with two copies, and 39,746 with one. The p99 of an order was over a second in both, so this shows
+only that nothing collapses. The real cost needs a quiet machine.

@@ -25,3 +25,10 @@ has followed it.
 | Seeds left on disk | Only opening a store removed them, and a handed-over store is open | They go with the WAL |
 
 No seed lost an acknowledged commit, or showed one that then vanished.
+That could mean that the checks are blind, so three bugs were planted, one at a time:
+
+| Planted | Caught by seed | As |
+|---|---|---|
+| A commit is durable once it is on the primary's disk | 2 | a deposed primary acknowledged a commit that the next epoch lacks |
+| A claimant gets level with the decoder that is furthest behind | 24 | an acknowledged commit was lost |
+| A follower goes on from past the end of an epoch | 385 | a node showed a write that never committed |
