@@ -118,12 +118,16 @@ async fn a_deep_rollback_writes_next_to_nothing_and_gives_its_space_back() {
     insert(&job, 0, 10 * MB).await;
     sql(&job, "SAVEPOINT deep").await;
     insert(&job, 10 * MB, 30 * MB).await;
-    chain.streamed().await;
+    // A statement ends with its last runs still on their way. A cut comes after them all.
+    sql(&job, "SAVEPOINT shallow").await;
+    insert(&job, 40 * MB, MB).await;
+    sql(&job, "ROLLBACK TO shallow").await;
 
-    let before = join_all(chain.followers().map(Node::status)).await;
+    let before = chain.followers().map(|follower| follower.wait_until("has them all", |it| it.totals.cuts == 1));
+    let before = join_all(before).await;
     sql(&job, "ROLLBACK TO deep").await;
     for (follower, before) in chain.followers().zip(before) {
-        let after = follower.wait_until("has the cut", |status| status.totals.cuts == 1).await;
+        let after = follower.wait_until("has the cut", |status| status.totals.cuts == 2).await;
         assert!(after.totals.spool_written_bytes - before.totals.spool_written_bytes < 10_000, "{:?}", after.totals);
         assert!(after.open_transactions[0].cut_bytes > 29_000_000);
         let left = before.disk.spool_bytes / 3;
