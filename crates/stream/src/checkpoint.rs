@@ -151,7 +151,7 @@ impl Stream {
                 if stream.totals().log_syncs > 0 {
                     stream.0.log.maintain()?;
                 }
-                tokio::time::sleep(INTERVAL).await;
+                tokio::time::timeout(INTERVAL, stream.0.checkpoint_due.notified()).await.ok();
                 // The lanes run on between these steps. Yielding lets them do so in a simulation too.
                 let draft = stream.draft(marks());
                 yield_now().await;

@@ -10,7 +10,7 @@ use freshet_log::{Env, Log, LogHandle, LogOptions, LogReader};
 use freshet_types::status::{NodeStatus, Totals};
 use freshet_types::{DatabaseId, Fault, Frame, Located, Lsn, Progress, Record, Timestamp, Xid};
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
 use crate::ledger::Ledger;
@@ -35,6 +35,8 @@ pub(crate) struct Shared {
     pub log: LogHandle,
     /// Each follower's commit lane holds a clone.
     pub followers: Arc<()>,
+    /// Brings the next checkpoint forward.
+    pub checkpoint_due: Notify,
     /// `None` once the stream is closed.
     writer: Mutex<Option<Log>>,
     ledger: Mutex<Ledger>,
@@ -64,6 +66,7 @@ impl Stream {
             database,
             log: log.handle(),
             followers: Arc::new(()),
+            checkpoint_due: Notify::new(),
             released: watch::Sender::new(log.handle().end()),
             writer: Mutex::new(Some(log)),
             ledger: Mutex::new(ledger),
@@ -166,6 +169,9 @@ impl Stream {
         self.0.env.room.check()?;
         let began = Instant::now();
         let appended = spool.append(frame)?;
+        if appended.made_sync_due {
+            self.0.checkpoint_due.notify_one();
+        }
         self.0.spools.send_replace(());
         self.count(|totals| {
             totals.chunks += u64::from(appended.change_bytes > 0);

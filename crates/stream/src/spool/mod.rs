@@ -26,6 +26,9 @@ use index::{Hole, Index, Totals};
 use parking_lot::Mutex;
 use tally::Tally;
 
+/// With this much unsynced, before compression, a spool asks for a checkpoint: a crash would cost that much again.
+const SYNC_DUE_BYTES: u64 = 16 << 20;
+
 pub struct Spool {
     xid: Xid,
     files: Files,
@@ -41,6 +44,7 @@ struct State {
     index: Index,
     synced: Lsn,
     unsynced: Vec<Chunk>,
+    unsynced_change_bytes: u64,
     /// Freed space, each with the position that must be synced before it is given back.
     holes: Vec<(Lsn, Hole)>,
 }
@@ -51,11 +55,18 @@ pub(crate) struct Appended {
     pub stored_bytes: u64,
     pub change_bytes: u64,
     pub cuts: u64,
+    pub made_sync_due: bool,
 }
 
 impl Spool {
     pub(crate) fn new(env: &Env, dir: &Path, xid: Xid, origin: Progress, segment_bytes: u64) -> Spool {
-        let state = State { index: Index::new(origin), synced: origin.through, unsynced: vec![], holes: vec![] };
+        let state = State {
+            index: Index::new(origin),
+            synced: origin.through,
+            unsynced: vec![],
+            unsynced_change_bytes: 0,
+            holes: vec![],
+        };
         Spool {
             xid,
             files: Files::new(env, dir, xid),
@@ -169,8 +180,11 @@ impl Spool {
         let holes = state.index.push(chunk);
         state.holes.extend(holes.into_iter().map(|hole| (frame.end, hole)));
         state.unsynced.push(chunk);
+        let was_due = state.unsynced_change_bytes >= SYNC_DUE_BYTES;
+        state.unsynced_change_bytes += change_bytes;
+        let made_sync_due = !was_due && state.unsynced_change_bytes >= SYNC_DUE_BYTES;
         let cuts = records.iter().filter(|located| matches!(located.record, Record::Cut { .. })).count() as u64;
-        Ok(Appended { stored_bytes: chunk.stored_bytes(), change_bytes, cuts })
+        Ok(Appended { stored_bytes: chunk.stored_bytes(), change_bytes, cuts, made_sync_due })
     }
 
     /// What a cut from `position` leaves. If that is before all we hold, the primary's word must do.
@@ -194,7 +208,11 @@ impl Spool {
     pub(crate) fn sync(&self) -> Result<u64, Fault> {
         let mut index_size = self.syncing.lock();
         let offset = index_size.take().ok_or(Fault::Stopping)?;
-        let chunks = std::mem::take(&mut self.state.lock().unsynced);
+        let chunks = {
+            let mut state = self.state.lock();
+            state.unsynced_change_bytes = 0;
+            std::mem::take(&mut state.unsynced)
+        };
         let mut end = offset;
         if let Some(last) = chunks.last() {
             end = self.files.sync(&chunks, offset)?;

@@ -1,7 +1,11 @@
+use std::time::Duration;
+
+use freshet_log::LogOptions;
 use freshet_log::sim::{Machine, World};
-use freshet_types::{Change, FrameBuilder, Op, Run, TableId};
+use freshet_types::{Change, DatabaseId, FrameBuilder, Op, RecoveryPoint, Run, TableId};
 
 use super::*;
+use crate::{Marks, Stream, StreamOptions};
 
 const XID: Xid = Xid(Lsn(1000));
 const DIR: &str = "/spools";
@@ -36,11 +40,14 @@ impl Writer {
     }
 
     fn write(&mut self, rows: u64) -> Frame {
+        self.write_copies(rows, b"x")
+    }
+
+    fn write_copies(&mut self, rows: u64, row: &[u8]) -> Frame {
         let mut changes = Vec::new();
         for _ in 0..rows {
             let (position, before) = (self.end + changes.len() as u64, changes.len());
-            Change { op: Op::Insert, table: TableId(9), key: &position.0.to_be_bytes(), row: b"x" }
-                .encode(&mut changes);
+            Change { op: Op::Insert, table: TableId(9), key: &position.0.to_be_bytes(), row }.encode(&mut changes);
             self.survivors.push((position, changes[before..].to_vec()));
         }
         self.chunk(Record::Changes { xid: XID, run: Run::pack(&changes).unwrap() })
@@ -162,4 +169,27 @@ fn a_power_cut_at_any_write_loses_only_what_was_not_synced() {
             assert_eq!(reader.progress(), writer.progress());
         });
     }
+}
+
+#[test]
+fn a_stream_that_outruns_the_checkpoints_timer_loses_little_in_a_crash() {
+    const CHUNK_BYTES: u64 = 1 << 20;
+    World::run(1, async |world| {
+        let (machine, dir) = (world.machine("replica"), Path::new("/stream"));
+        let options = StreamOptions { retain_bytes: 0, log: LogOptions { segment_bytes: SEGMENT_BYTES } };
+        let at = RecoveryPoint { applied: XID.0 + 1, unfinished: vec![(XID, Progress::none(XID))] };
+        let stream = Stream::create(&machine.env(), dir, options, DatabaseId(1), &at).unwrap();
+        let _tasks = stream.maintain(move || Marks { needed: at.applied, resume: at.applied });
+        let (spool, mut writer) = (stream.spool(XID).unwrap(), Writer::new());
+        for _ in 0..100 {
+            stream.append_chunk(&spool, writer.write_copies(1, &vec![0; CHUNK_BYTES as usize])).unwrap();
+            tokio::time::sleep(Duration::from_millis(4)).await;
+        }
+        machine.power_cut();
+        machine.restart();
+
+        let (stream, _) = Stream::open(&machine.env(), dir, options).unwrap().unwrap();
+        let kept = stream.spool(XID).unwrap().status(Lsn::ZERO).received_bytes;
+        assert!(kept >= 100 * CHUNK_BYTES - 2 * SYNC_DUE_BYTES, "only {kept} bytes were kept");
+    });
 }
