@@ -13,8 +13,8 @@ use rust_rocksdb::checkpoint::Checkpoint;
 use rust_rocksdb::compaction_filter::{CompactionFilter, Decision};
 use rust_rocksdb::compaction_filter_factory::{CompactionFilterContext, CompactionFilterFactory};
 use rust_rocksdb::{
-    BottommostLevelCompaction, CompactOptions, DB, DBRawIterator, FlushOptions, Range, ReadOptions, ReadTier,
-    SizeApproximationOptions, WriteBatch, WriteOptions,
+    BottommostLevelCompaction, CompactOptions, DB, DBRawIterator, ErrorKind, FlushOptions, Range, ReadOptions,
+    ReadTier, SizeApproximationOptions, WriteBatch, WriteOptions,
 };
 
 use super::health::{Events, Health, is_full};
@@ -26,6 +26,8 @@ use crate::layout::Span;
 const WRITE_OVERHEAD_BYTES: usize = 12;
 const SWEEP_PAUSE: Duration = Duration::from_secs(10);
 const FLUSH_POLL: Duration = Duration::from_millis(1);
+/// A write stall with no flush at work for this many polls is not going to end.
+const IDLE_POLLS_MAX: u32 = 10_000;
 const RESUME_POLL: Duration = Duration::from_millis(100);
 
 pub struct Rocks {
@@ -92,6 +94,24 @@ impl Rocks {
         Ok(())
     }
 
+    /// RocksDB refuses while writers wait for earlier flushes, as they do on a slow disk.
+    fn begin_flush(&self) -> Result<(), Fault> {
+        let mut options = FlushOptions::default();
+        options.set_allow_write_stall(true);
+        options.set_wait(false);
+        let mut idle_polls = 0;
+        loop {
+            self.check_room_to_flush()?;
+            match self.db.flush_opt(&options) {
+                Err(error) if error.kind() == ErrorKind::TryAgain && idle_polls < IDLE_POLLS_MAX => {}
+                outcome => return outcome.map_err(self.failed()),
+            }
+            self.check_running()?;
+            idle_polls = if self.property("rocksdb.num-running-flushes") == 0 { idle_polls + 1 } else { 0 };
+            pause(FLUSH_POLL);
+        }
+    }
+
     fn failed(&self) -> impl Fn(rust_rocksdb::Error) -> Fault {
         |error| self.health.fault(error)
     }
@@ -131,11 +151,8 @@ impl Engine for Rocks {
 
     /// RocksDB's own wait would not end when a flush is forgiven.
     fn flush(&self) -> Result<(), Fault> {
-        self.check_room_to_flush()?;
-        let (sequence, mut options) = (self.db.latest_sequence_number(), FlushOptions::default());
-        options.set_allow_write_stall(true);
-        options.set_wait(false);
-        self.db.flush_opt(&options).map_err(self.failed())?;
+        let sequence = self.db.latest_sequence_number();
+        self.begin_flush()?;
         let Health { flushed_sequence, is_starved, .. } = &*self.health;
         while flushed_sequence.load(SeqCst) < sequence && self.property("rocksdb.num-immutable-mem-table") > 0 {
             self.check_running()?;
@@ -291,5 +308,40 @@ impl CompactionFilter for Filtering {
 
     fn name(&self) -> &CStr {
         c"freshet.garbage"
+    }
+}
+
+#[cfg(test)]
+#[allow(clippy::disallowed_methods, reason = "RocksDB is never simulated")]
+mod tests {
+    use tokio::sync::watch;
+
+    use super::*;
+    use crate::engine::EngineKind;
+
+    #[test]
+    fn a_flush_waits_out_a_write_stall() {
+        let dir = tempfile::tempdir().unwrap();
+        let setup = Setup {
+            kind: EngineKind::Rocks,
+            dir: dir.path(),
+            create: true,
+            memory_bytes: 1 << 20,
+            filters: Arc::new(|| Box::new(|_, _| true)),
+            waterline: Arc::default(),
+            damage: watch::Sender::new(None),
+        };
+        let rocks = Rocks::open(&Env::system(), setup).unwrap();
+        // Each row fills a memtable, which takes less time than its flush.
+        let row = vec![7; 1 << 20];
+        let write = |key: u64| rocks.db.put_opt(key.to_be_bytes(), &row, &rocks.unlogged).unwrap();
+        std::thread::scope(|scope| {
+            let writer = scope.spawn(|| (0..200).for_each(write));
+            while !writer.is_finished() {
+                rocks.flush().unwrap();
+            }
+        });
+        rocks.flush().unwrap();
+        assert!(rocks.get_flushed(&199_u64.to_be_bytes()).unwrap().is_some());
     }
 }
