@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use freshet_log::Env;
 use freshet_log::env::Task;
 use freshet_stream::lanes::continuing;
-use freshet_stream::peer::{Broken, Fence, Message, PING_INTERVAL, Request, STALE_AFTER, WalReader, dial};
+use freshet_stream::peer::{Broken, Fence, Link, Message, PING_INTERVAL, Request, STALE_AFTER, WalReader, dial};
 use freshet_stream::{Marks, Stream, Trouble};
 use freshet_types::{DatabaseId, Fault, Frame, FrameBuilder, Lsn, Record, RecoveryPoint};
 use parking_lot::Mutex;
@@ -122,6 +122,8 @@ impl Decoding {
             let (after, received, incarnation) = (self.position, self.stream.received(), gate.incarnation);
             let request = Request::Wal(Some(WalReader { after, received, incarnation, fence: fence.clone() }));
             let (mut link, _) = dial(env, source, Some(self.stream.database()), request).await?;
+            // The last confirmation may have been lost, and a primary that is waiting for it may log no more.
+            self.confirm(&mut link, &fence).await?;
             let (mut reported, mut reported_at) = (self.position, Instant::now());
             loop {
                 let (mut frames, mut end) = (Vec::new(), self.position);
@@ -134,11 +136,7 @@ impl Decoding {
                 }
                 let pass = gate.enter(&fence).await?;
                 self.decode(&frames).await?;
-                // Every commit on the primary is waiting for this. One that has set no fence waits for nobody.
-                let confirmed = match fence {
-                    Some(_) => link.sender.send(&Message::Confirmed(self.position)).await,
-                    None => Ok(()),
-                };
+                let confirmed = self.confirm(&mut link, &fence).await;
                 self.stream.release();
                 pass.leave(self.stream.received());
                 confirmed?;
@@ -154,6 +152,11 @@ impl Decoding {
         };
         let Err(broken): Result<Infallible, Broken> = following.await;
         broken
+    }
+
+    /// Every commit on the primary is waiting for this. One that has set no fence waits for nobody.
+    async fn confirm(&self, link: &mut Link, fence: &Option<Fence>) -> Result<(), Broken> {
+        if fence.is_some() { link.sender.send(&Message::Confirmed(self.position)).await } else { Ok(()) }
     }
 
     /// On return the commit log is synced through the end of the frames, even if they held no record for it.

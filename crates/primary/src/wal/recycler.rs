@@ -14,7 +14,8 @@ pub async fn recycle(node: Running) -> Result<(), Fault> {
         let retain_bytes = node.env.room.retention(node.options.retain_bytes, node.log.bytes());
         node.log.maintain()?;
         let replay_from = node.store.flushed().replay_from;
-        node.log.trim(retain_bytes, replay_from)?;
+        // Recovery puts the whole WAL in the store, even a tail that no decoder has yet.
+        node.log.trim(retain_bytes, replay_from.min(node.durable.get()))?;
         let held_by_recovery = node.applied.get() - replay_from > retain_bytes / 2;
         if node.log.bytes() > retain_bytes && held_by_recovery {
             node.store.flush().or_else(Fault::unless_full_disk)?;

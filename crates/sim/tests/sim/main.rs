@@ -1,3 +1,4 @@
+mod copies;
 mod damage;
 mod regressions;
 mod seeds;

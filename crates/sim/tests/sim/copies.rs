@@ -1,0 +1,82 @@
+//! A second copy that is long in coming. No storm lasts long enough for the primary to run this far ahead.
+
+use std::time::Duration;
+
+use freshet_decoder::{Decoder, DecoderOptions};
+use freshet_log::LogOptions;
+use freshet_log::sim::World;
+use freshet_member::{Member, MemberOptions};
+use freshet_primary::PrimaryOptions;
+use freshet_replica::ReplicaOptions;
+use freshet_store::EngineKind;
+use freshet_types::database::{Isolation, KeyedRow};
+use freshet_types::{Lsn, TableId};
+use tokio::time::{sleep, timeout};
+
+const LOG: LogOptions = LogOptions { segment_bytes: 4096 };
+const PATIENCE: Duration = Duration::from_secs(60);
+
+async fn start_primary(world: &World) -> Member {
+    let (env, engine, defaults) = (world.machine("primary").env(), EngineKind::Simulated, PrimaryOptions::new("/data"));
+    let options = MemberOptions {
+        is_founder: true,
+        decoders: vec!["decoder:1".into()],
+        primary: PrimaryOptions { init: true, two_copies: true, retain_bytes: 16 << 10, log: LOG, engine, ..defaults },
+        replica: ReplicaOptions::new("/data".into(), Vec::new()),
+    };
+    let member = Member::start(&env, options, env.network.listen("primary:1").unwrap()).await.unwrap();
+    let ready = async {
+        while !member.status().ready {
+            sleep(Duration::from_millis(1)).await;
+        }
+    };
+    timeout(PATIENCE, ready).await.expect("the primary becomes ready");
+    member
+}
+
+fn start_decoder(world: &World) -> Decoder {
+    let (env, options) = (world.machine("decoder").env(), DecoderOptions::new("/data".into(), "primary:1".into()));
+    Decoder::start(&env, DecoderOptions { log: LOG, ..options }, env.network.listen("decoder:1").unwrap()).unwrap()
+}
+
+/// Each is a group of its own, and none is waited for. Returns the last.
+async fn commit_many(primary: &Member, count: u16) -> Lsn {
+    let mut last = Lsn::ZERO;
+    for number in 0..count {
+        let mut transaction = primary.database().begin(Isolation::ReadCommitted).unwrap();
+        let row = KeyedRow { key: number.to_be_bytes().into(), row: vec![2; 100] };
+        transaction.writer().unwrap().insert(TableId(2), &[row]).await.unwrap();
+        last = transaction.commit().await.unwrap();
+        sleep(Duration::from_millis(1)).await;
+    }
+    last
+}
+
+#[test]
+fn commits_go_on_though_a_decoder_has_all_of_a_stalled_log_and_its_confirmations_were_lost() {
+    World::run(1, async |world| {
+        let (_decoder, primary) = (start_decoder(&world), start_primary(&world).await);
+        world.cut_one_way("decoder", "primary");
+        let last = commit_many(&primary, 3000).await;
+        world.reset("decoder", "primary");
+        world.heal_all();
+        timeout(PATIENCE, primary.database().durable(last)).await.expect("the commits become durable").unwrap();
+    });
+}
+
+#[test]
+fn a_primary_that_restarts_keeps_the_log_that_no_decoder_has() {
+    for seed in 0..20 {
+        World::run(seed, async |world| {
+            let (decoder, primary) = (start_decoder(&world), start_primary(&world).await);
+            world.cut("decoder", "primary");
+            let last = commit_many(&primary, 500).await;
+            world.machine("primary").restart();
+            world.reset("decoder", "primary");
+            world.heal_all();
+            let _primary = start_primary(&world).await;
+            assert!(decoder.status().position >= last);
+            assert_eq!(decoder.status().totals.refills, 0, "the decoder gave up the second copy");
+        });
+    }
+}
