@@ -92,12 +92,13 @@ impl Client {
             session.create_tables().await?;
             self.commit(session).await
         };
-        loop {
+        while self.is_on_primary() {
             match create().await {
                 Err(error) if self.is_for_want_of_room(&error) => sleep(STATEMENT_PATIENCE).await,
                 outcome => return outcome,
             }
         }
+        Ok(())
     }
 
     fn is_for_want_of_room(&self, error: &SqlError) -> bool {
