@@ -265,6 +265,7 @@ impl Service for Node {
                 let position = peer::ask_position(&self.env, source, stream()?.database(), hops).await?;
                 link.sender.send(&Message::Position(position)).await
             }
+            Request::Trace { .. } => Err(Broken::Peer("it is a decoder".into())),
             Request::Verify => Err(Broken::Peer("it is a decoder, and holds no rows".into())),
             Request::Wal(_) => Err(Broken::Peer("it is a decoder; --source must name the primary".into())),
         }

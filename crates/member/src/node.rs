@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 
 use async_trait::async_trait;
 use freshet_log::Env;
@@ -24,6 +25,8 @@ pub(crate) struct Node {
     /// What the member is to be. [`Succession`](crate::succession::Succession) makes it so.
     pub claim: Mutex<Claim>,
     pub office: RwLock<Office>,
+    /// Counts through the decoders: see [`relay`].
+    pub relay_turn: AtomicUsize,
     pub trouble: Trouble,
     pub stopping: CancellationToken,
 }
@@ -45,6 +48,7 @@ impl Node {
             options,
             claim: Mutex::new(claim),
             office: RwLock::default(),
+            relay_turn: AtomicUsize::new(0),
             trouble: Trouble::default(),
             stopping: CancellationToken::new(),
         }

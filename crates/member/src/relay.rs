@@ -1,15 +1,26 @@
 //! A replica that others follow may be promoted, and a primary has no stream to give them. So that
 //! they are not stranded, it passes their lanes on to one of its decoders.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use freshet_stream::peer::{self, Broken, Link, Receiver, Request, SILENCE_MAX, Sender, Service};
 
 use crate::node::Node;
 
-/// A follower leaves a lane that goes silent, and its next attempt may get another decoder.
+/// A follower needs both of its lanes, so both go to the decoder whose turn it is. That one may be down,
+/// or not go back far enough, so the turn passes on when a commit lane ends.
 pub(crate) async fn lane(node: &Node, decoders: &[String], request: Request, link: &mut Link) -> Result<(), Broken> {
+    let (turn, is_commits) = (node.relay_turn.load(Relaxed), matches!(request, Request::Commits { .. }));
+    let ended = relay(node, &decoders[turn % decoders.len()], request, link).await;
+    if is_commits {
+        node.relay_turn.fetch_max(turn + 1, Relaxed);
+    }
+    ended
+}
+
+async fn relay(node: &Node, decoder: &str, request: Request, link: &mut Link) -> Result<(), Broken> {
     let changing = || Broken::Peer("it is changing its role".into());
     let primary = node.primary().ok_or_else(changing)?;
-    let decoder = &decoders[(node.env.random.next_u64() % decoders.len() as u64) as usize];
     let (mut upstream, _) = peer::dial(&node.env, decoder, node.database(), request).await?;
     tokio::select! {
         biased;

@@ -134,7 +134,7 @@ impl Service for Primary {
                 let vantage = self.node.store.vantage();
                 verify::answer(&self.node.env, link, vantage.earliest(), |at| vantage.snapshot_at(at)).await
             }
-            Request::Fence(_) | Request::Promote { .. } | Request::Salvage => {
+            Request::Fence(_) | Request::Promote { .. } | Request::Salvage | Request::Trace { .. } => {
                 Err(Broken::Peer("it is the primary".into()))
             }
             Request::Commits { .. } | Request::Spools(_) => {

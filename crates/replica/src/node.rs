@@ -23,6 +23,8 @@ pub(crate) struct Node {
     pub env: Env,
     pub options: ReplicaOptions,
     pub folder: Folder,
+    /// By which it knows a [`Request::Trace`] of its own.
+    pub mark: u64,
     /// Outlives a new seed, so that a replica never changes database by itself.
     pub database: Mutex<Option<DatabaseId>>,
     pub parts: RwLock<Parts>,
@@ -62,6 +64,7 @@ impl Node {
         Node {
             env: env.clone(),
             folder: Folder::new(env, &options),
+            mark: env.random.next_u64(),
             options,
             database: Mutex::default(),
             parts: RwLock::default(),
@@ -142,6 +145,12 @@ impl Service for Node {
             Request::Position { hops } => {
                 let position = upstreams::ask_position(self, stream.database(), hops).await?;
                 link.sender.send(&Message::Position(position)).await
+            }
+            Request::Trace { mark, hops } => {
+                if mark != self.mark {
+                    upstreams::trace(self, stream.database(), mark, hops).await?;
+                }
+                link.sender.send(&Message::Ping).await
             }
             Request::Verify => {
                 let vantage = self.parts.read().store.as_ref().map(Store::vantage).ok_or_else(empty)?;

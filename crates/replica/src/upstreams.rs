@@ -10,7 +10,7 @@ use std::time::Duration;
 use freshet_store::Store;
 use freshet_stream::Stream;
 use freshet_stream::lanes::{self, Intake};
-use freshet_stream::peer::{self, Broken, RETRY_PAUSE, Request, SILENCE_MAX};
+use freshet_stream::peer::{self, Broken, Message, RETRY_PAUSE, Request, SILENCE_MAX, STALE_AFTER};
 use freshet_stream::seed::Incoming;
 use freshet_types::{DatabaseId, Fault, Lsn};
 use tokio::time::Instant;
@@ -24,6 +24,8 @@ const ROUNDS_BEFORE_SEED: u32 = 5;
 /// Unless all say so, we must also have gone unserved for this long. One that could serve us may be
 /// restarting, and a seed costs far more than the wait.
 const PATIENCE: Duration = Duration::from_secs(30);
+/// An upstream that sends nothing for this long, a few heartbeats, may be one of our own followers.
+const QUIET_MAX: Duration = Duration::from_millis(150);
 /// However small `--retain` is, this much may wait to be applied, unless the whole node is smaller still.
 const BACKLOG_BYTES_MIN: u64 = 64 << 20;
 
@@ -40,7 +42,7 @@ pub(crate) async fn follow(node: Arc<Node>, stream: Stream, mut seeder: Option<u
         for (index, address) in upstreams.iter().enumerate().skip(std::mem::take(&mut first)) {
             node.activity.lock().upstream = Some(address.clone());
             let (began, whole) = (Instant::now(), stream.holdings().whole);
-            match lanes::follow(&stream, address, node.clone()).await {
+            match lanes::follow(&stream, address, node.clone(), find_loop(&node, &stream)).await {
                 Broken::Local(fault) => return Err(fault),
                 Broken::TooOld(why) => {
                     drop(refusals.insert(index, format!("{address} cannot serve this replica: {why}")))
@@ -62,6 +64,29 @@ pub(crate) async fn follow(node: Arc<Node>, stream: Stream, mut seeder: Option<u
     }
 }
 
+/// Ends once our upstream has nothing more to give and turns out to follow us, directly or not. Replicas
+/// that list each other fall into such a loop when they lose their source.
+async fn find_loop(node: &Node, stream: &Stream) -> Broken {
+    loop {
+        let received_bytes = stream.totals().received_bytes;
+        let is_quiet = || stream.totals().received_bytes == received_bytes;
+        tokio::time::sleep(QUIET_MAX).await;
+        if is_quiet() && trace(node, stream.database(), node.mark, HOPS_MAX).await.is_ok() && is_quiet() {
+            return Broken::Peer("it gets its own commits from this replica".into());
+        }
+    }
+}
+
+/// Succeeds if the replica with this mark is at most `hops` upstream of us.
+pub(crate) async fn trace(node: &Node, database: DatabaseId, mark: u64, hops: u8) -> Result<(), Broken> {
+    let hops = hops.checked_sub(1).ok_or_else(|| Broken::Peer("the chain of upstreams is too long".into()))?;
+    let (mut link, _) = peer::dial(&node.env, &node.upstream(), Some(database), Request::Trace { mark, hops }).await?;
+    match link.receiver.receive(STALE_AFTER).await? {
+        Message::Ping => Ok(()),
+        other => Err(Broken::unexpected(&other)),
+    }
+}
+
 /// Returns the seed, and which upstream is sending it.
 pub(crate) async fn request_seed(node: &Node) -> (Incoming, usize) {
     let request = if node.options.salvages { Request::Salvage } else { Request::Seed };
@@ -80,11 +105,14 @@ pub(crate) async fn request_seed(node: &Node) -> (Incoming, usize) {
 /// Asks only the upstream that we are following, so a question takes one path however the nodes are
 /// linked.
 pub(crate) async fn ask_position(node: &Node, database: DatabaseId, hops: u8) -> Result<Lsn, Broken> {
-    let address = node.activity.lock().upstream.clone().unwrap_or_else(|| node.options.upstreams[0].clone());
-    peer::ask_position(&node.env, &address, database, hops).await
+    peer::ask_position(&node.env, &node.upstream(), database, hops).await
 }
 
 impl Node {
+    fn upstream(&self) -> String {
+        self.activity.lock().upstream.clone().unwrap_or_else(|| self.options.upstreams[0].clone())
+    }
+
     fn backlog_bytes_max(&self) -> u64 {
         self.options.retain_bytes.max(BACKLOG_BYTES_MIN.min(self.options.memory_bytes))
     }

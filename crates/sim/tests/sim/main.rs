@@ -1,5 +1,6 @@
 mod copies;
 mod damage;
+mod detours;
 mod regressions;
 mod seeds;
 

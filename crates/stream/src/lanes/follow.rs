@@ -25,8 +25,13 @@ pub trait Intake: Send + Sync + 'static {
     fn has_room_for_chunks(&self) -> bool;
 }
 
-/// Follows one upstream until either lane breaks, and says why it did.
-pub async fn follow(stream: &Stream, address: &str, intake: Arc<dyn Intake>) -> Broken {
+/// Follows one upstream until either lane breaks or `leave` ends, and says why.
+pub async fn follow(
+    stream: &Stream,
+    address: &str,
+    intake: Arc<dyn Intake>,
+    leave: impl Future<Output = Broken>,
+) -> Broken {
     let (ended, bulk_ended) = oneshot::channel();
     let bulk = stream.0.env.spawn("bulk lane", Priority::Normal, {
         let (stream, address, intake) = (stream.clone(), address.to_owned(), intake.clone());
@@ -40,6 +45,7 @@ pub async fn follow(stream: &Stream, address: &str, intake: Arc<dyn Intake>) -> 
     let broken = tokio::select! {
         Err(broken) = lane(stream, address, commits, &*intake) => broken,
         broken = bulk_ended => broken.unwrap_or(Fault::Stopping.into()),
+        broken = leave => broken,
     };
     bulk.stop().await;
     broken

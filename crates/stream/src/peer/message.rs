@@ -29,6 +29,9 @@ pub enum Request {
     Fence(Option<Fence>),
     /// The node that others reach at `address` is to be the primary.
     Promote { address: String, decoders: Vec<String> },
+    /// Passed from each replica to the upstream that it follows, at most `hops` times. Only the replica
+    /// with this `mark` answers, with a ping: so its sender learns that it is following itself.
+    Trace { mark: u64, hops: u8 },
 }
 
 impl Request {
