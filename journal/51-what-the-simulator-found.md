@@ -33,3 +33,19 @@ replica. Nearly all were a node that never came back, or came back the expensive
   seed itself. The cluster now counts as healthy only once such transactions are applied everywhere.
 
 After that, seeds 0 to 45,000 passed, with a full disk no longer allowed to halt a node.
+
+**Another 100,000 seeds**, with two-copy commit and promotion, had 8 failures. None was a wrong row or a lost commit.
+
+| What happened | Why | Fix | Seeds |
+|---|---|---|---|
+| A replica was over a second late | Replicas that list each other lost their source and came to follow each other, in a loop. Only 1.5 s of silence ended it | After 150 ms of quiet a replica sends a mark up its chain of upstreams. If the mark comes back to it, it moves on | 13346, 13684, 37153 |
+| The same, after 6 s without commits | A promoted node relayed each lane to a decoder chosen at random. One of the two had refilled and was too young, so only one attempt in four worked, and each round passed through a loop | Both lanes go to one decoder, and the turn passes on when a commit lane ends | 5092, 77620 |
+| A statement got 57P03 | The workload's fault. The client that creates the tables waited for room on a full disk, and tried again on a node that had been deposed meanwhile. A replica that has not caught up is right to refuse | It leaves a deposed primary, as every other client does. The check is unchanged | 66479, 67505, 99608 |
+
+Any fix gives a seed another run, so that it passes proves nothing. A throwaway build of the failing commit therefore
+switched the first two fixes on at a given simulated time. Never switched on, the five seeds failed as before, and so did
+both tests in `detours.rs`. Switched on just before the trouble, all five passed: 5092 caught up at 13.3 s instead of
+19.2 s, and 77620 at 12.9 s instead of 19.7 s. Then seeds 0 to 3,000 passed; the 100,000 were not run again.
+
+An upstream that is cut off, but in no loop, still costs its 1.5 s. The judge allows 1 s from the moment that all have
+caught up, so a replica that is then in the middle of such a wait could still fail a seed.
