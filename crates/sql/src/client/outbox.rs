@@ -28,6 +28,19 @@ const COURIER_BYTES_MAX: usize = 8 << 10;
 pub struct Batch {
     pub bytes: Vec<u8>,
     pub rests_on: Lsn,
+    /// What it rests on in earlier epochs. A primary that was deposed may have left those in doubt, however
+    /// durable `rests_on` is. There is at most one for each epoch.
+    pub earlier: Vec<Lsn>,
+}
+
+impl Batch {
+    pub fn rest_on(&mut self, lsn: Lsn) {
+        let may_be_a_later_epoch = lsn.0 >> 32 > self.rests_on.0 >> 32;
+        if may_be_a_later_epoch && self.rests_on > Lsn::ZERO {
+            self.earlier.push(self.rests_on);
+        }
+        self.rests_on = self.rests_on.max(lsn);
+    }
 }
 
 pub struct Outbox {
@@ -96,7 +109,13 @@ impl Sending {
         if self.batch.rests_on > self.durable {
             let wait = self.wait.get_or_insert_with(|| {
                 let (database, lsn) = (self.database.clone(), self.batch.rests_on);
-                Box::pin(async move { database.durable(lsn).await })
+                let earlier = std::mem::take(&mut self.batch.earlier);
+                Box::pin(async move {
+                    for lsn in earlier {
+                        database.durable(lsn).await?;
+                    }
+                    database.durable(lsn).await
+                })
             });
             let outcome = ready!(wait.poll_unpin(&mut Context::from_waker(&self.courier)));
             // The log is not asked twice about a commit that it has left in doubt.
