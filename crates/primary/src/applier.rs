@@ -47,12 +47,13 @@ async fn apply_shared(store: &Store, records: &[Located], crew: &Crew) -> Result
     Ok(())
 }
 
-/// Tells the lockers what the store now holds.
+/// Tells the lockers what the store now holds, and the recycler what is durable.
 fn free_applied(node: &Node, records: &[Located]) {
     for located in records {
         match &located.record {
             Record::Cut { xid, .. } => node.large.note_cut(*xid, located.end()),
             Record::StreamCommit { xid, .. } | Record::StreamAbort { xid } => node.large.note_end(*xid, located.end()),
+            Record::Running { .. } => node.copies.note_durable_running(located.start),
             _ => {}
         }
     }

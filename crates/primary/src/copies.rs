@@ -3,19 +3,32 @@
 //!
 //! Only a decoder that the next primary will fence may have more than is durable. Any other could show
 //! its replicas a commit that the next primary has never heard of.
+//!
+//! An empty decoder starts at the WAL's first `Running` or `Epoch` record, and its confirmations cover
+//! all before that. So the WAL always keeps one such record that is durable already.
 
 use std::convert::Infallible;
+use std::time::Duration;
 
 use freshet_stream::peer::Incarnation;
 use freshet_types::Lsn;
+use parking_lot::Mutex;
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use crate::node::Node;
+
+/// Heartbeats are confirmed many times as often.
+const OVERDUE_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Copies {
     /// The decoders that are known to hold this epoch's fence.
     counted: watch::Sender<Vec<Incarnation>>,
+    /// The start of the newest durable `Running` record.
+    last_running: Mutex<Lsn>,
+    /// When a confirmation last made something durable.
+    advanced_at: Mutex<Option<Instant>>,
 }
 
 impl Copies {
@@ -26,6 +39,30 @@ impl Copies {
     pub fn counts(&self, decoder: Incarnation) -> bool {
         self.counted.borrow().contains(&decoder)
     }
+
+    pub fn note_durable_running(&self, start: Lsn) {
+        *self.last_running.lock() = start;
+    }
+
+    pub fn note_advance(&self) {
+        *self.advanced_at.lock() = Some(Instant::now());
+    }
+}
+
+/// The WAL after here may yet be needed for a second copy.
+pub fn needed_after(node: &Node) -> Lsn {
+    match (node.options.two_copies, node.is_established()) {
+        (false, _) => Lsn::MAX,
+        // Recovery puts the whole WAL in the store, even a tail that no decoder has yet.
+        (true, false) => Lsn::ZERO,
+        (true, true) => node.epoch.first().max(*node.copies.last_running.lock()),
+    }
+}
+
+/// Whether the log has been waiting for its second copy for so long that people should be told.
+pub fn are_overdue(node: &Node) -> bool {
+    let advanced_at = *node.copies.advanced_at.lock();
+    advanced_at.is_some_and(|at| at.elapsed() > OVERDUE_AFTER) && node.durable.get() < *node.synced.borrow()
 }
 
 /// Keeps `allowance` at the end of what the decoder may have, for ever.

@@ -64,7 +64,7 @@ pub struct PrimaryOptions {
     pub two_copies: bool,
     /// For the store and for transactions' changes together.
     pub memory_bytes: u64,
-    /// The WAL is trimmed to this size, unless recovery would need more.
+    /// The WAL is trimmed to this size, unless recovery or a second copy would need more.
     pub retain_bytes: u64,
     pub engine: EngineKind,
     /// A transaction with this many bytes of changes is large, and is logged in runs of this size.
@@ -166,6 +166,7 @@ impl Primary {
         let causes = [
             (node.halted.is_cancelled(), "the node is stopping"),
             (!ready, "waiting for a decoder to confirm the new epoch"),
+            (copies::are_overdue(node), "commits are waiting for a decoder's copy; see the decoders' status"),
             (store.throttled, "large transactions are waiting for compaction"),
             (node.pace.is_holding(node.wal.end()), "large transactions are waiting for a decoder"),
         ];

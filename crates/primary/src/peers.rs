@@ -52,8 +52,11 @@ impl Primary {
                 match (link.receiver.receive(SILENCE_MAX).await?, &wakers) {
                     (Message::Position(lsn), _) => pace.received(lsn),
                     (Message::Confirmed(lsn), Some(wakers)) if node.copies.counts(decoder.incarnation) => {
-                        let synced = *node.synced.borrow();
-                        node.durable.advance_with(lsn.min(synced), wakers);
+                        let confirmed = lsn.min(*node.synced.borrow());
+                        if confirmed > node.durable.get() {
+                            node.durable.advance_with(confirmed, wakers);
+                            node.copies.note_advance();
+                        }
                     }
                     _ => {}
                 }

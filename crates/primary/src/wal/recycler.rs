@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use freshet_types::Fault;
 
+use crate::copies;
 use crate::node::Running;
 
 const PERIOD: Duration = Duration::from_millis(100);
@@ -14,8 +15,7 @@ pub async fn recycle(node: Running) -> Result<(), Fault> {
         let retain_bytes = node.env.room.retention(node.options.retain_bytes, node.log.bytes());
         node.log.maintain()?;
         let replay_from = node.store.flushed().replay_from;
-        // Recovery puts the whole WAL in the store, even a tail that no decoder has yet.
-        node.log.trim(retain_bytes, replay_from.min(node.durable.get()))?;
+        node.log.trim(retain_bytes, replay_from.min(copies::needed_after(&node)))?;
         let held_by_recovery = node.applied.get() - replay_from > retain_bytes / 2;
         if node.log.bytes() > retain_bytes && held_by_recovery {
             node.store.flush().or_else(Fault::unless_full_disk)?;

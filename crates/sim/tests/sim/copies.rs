@@ -1,5 +1,6 @@
 //! A second copy that is long in coming. No storm lasts long enough for the primary to run this far ahead.
 
+use std::path::Path;
 use std::time::Duration;
 
 use freshet_decoder::{Decoder, DecoderOptions};
@@ -9,11 +10,13 @@ use freshet_member::{Member, MemberOptions};
 use freshet_primary::PrimaryOptions;
 use freshet_replica::ReplicaOptions;
 use freshet_store::EngineKind;
+use freshet_stream::peer::{self, Message, Request};
 use freshet_types::database::{Isolation, KeyedRow};
-use freshet_types::{Lsn, TableId};
+use freshet_types::{Lsn, Record, TableId};
 use tokio::time::{sleep, timeout};
 
 const LOG: LogOptions = LogOptions { segment_bytes: 4096 };
+const RESERVE_BYTES: u64 = 100 << 20;
 const PATIENCE: Duration = Duration::from_secs(60);
 
 async fn start_primary(world: &World) -> Member {
@@ -36,6 +39,7 @@ async fn start_primary(world: &World) -> Member {
 
 fn start_decoder(world: &World) -> Decoder {
     let (env, options) = (world.machine("decoder").env(), DecoderOptions::new("/data".into(), "primary:1".into()));
+    let env = env.with_reserve(Path::new("/"), Some(RESERVE_BYTES)).unwrap();
     Decoder::start(&env, DecoderOptions { log: LOG, ..options }, env.network.listen("decoder:1").unwrap()).unwrap()
 }
 
@@ -79,4 +83,51 @@ fn a_primary_that_restarts_keeps_the_log_that_no_decoder_has() {
             assert_eq!(decoder.status().totals.refills, 0, "the decoder gave up the second copy");
         });
     }
+}
+
+/// Where an empty decoder would begin its copy.
+async fn first_start(world: &World) -> Lsn {
+    let env = world.machine("newcomer").env();
+    let (mut link, _) = peer::dial(&env, "primary:1", None, Request::Wal(None)).await.unwrap();
+    loop {
+        let Message::Frame(frame) = link.receiver.receive(PATIENCE).await.unwrap() else { continue };
+        for located in frame.records().unwrap() {
+            match located.record {
+                Record::Running { .. } => return located.end(),
+                Record::Epoch { after } => return after,
+                _ => {}
+            }
+        }
+    }
+}
+
+#[test]
+fn an_empty_decoder_starts_before_every_commit_that_is_waiting_for_a_copy() {
+    for seed in 0..10 {
+        World::run(seed, async |world| {
+            let (_decoder, primary) = (start_decoder(&world), start_primary(&world).await);
+            commit_many(&primary, 200 + 150 * seed as u16).await;
+            world.cut("decoder", "primary");
+            commit_many(&primary, 500).await;
+            let (start, durable) = (first_start(&world).await, primary.status().position);
+            assert!(start <= durable, "it would confirm {durable} to {start}, and hold none of that");
+        });
+    }
+}
+
+#[test]
+fn status_says_when_commits_are_waiting_for_a_copy() {
+    World::run(1, async |world| {
+        let (_decoder, primary) = (start_decoder(&world), start_primary(&world).await);
+        world.machine("decoder").set_disk_capacity(Some(RESERVE_BYTES / 2));
+        let last = commit_many(&primary, 100).await;
+        sleep(Duration::from_secs(5)).await;
+        assert!(primary.status().position < last);
+        assert!(primary.status().cause.is_some_and(|cause| cause.contains("waiting for a decoder's copy")));
+
+        world.machine("decoder").set_disk_capacity(None);
+        timeout(PATIENCE, primary.database().durable(last)).await.expect("the commits become durable").unwrap();
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(primary.status().cause, None);
+    });
 }
