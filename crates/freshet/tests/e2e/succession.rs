@@ -187,3 +187,19 @@ async fn a_promotion_needs_every_decoder_that_is_not_lost() {
     output_of(cluster.promote(heir).args(["--lost", lost]));
     take_one_more(heir, &[&cluster.primary, &cluster.replicas[1]]).await;
 }
+
+#[tokio::test]
+async fn a_promotion_with_a_sole_decoder_needs_the_old_primary_to_be_gone() {
+    let mut primary = Node::new(Role::Primary, &["--init"]);
+    let mut decoder = Node::new(Role::Decoder, &["--source", &primary.peer_address]);
+    primary.flags.extend(["--decoders".into(), decoder.peer_address.clone()]);
+    decoder.start();
+    primary.restart().await;
+    let heir = Node::replica(&[&decoder], &SMALL_FILES).await;
+    primary.kill();
+
+    let mut promote = freshet();
+    promote.args(["promote", "--replica", &heir.peer_address, "--decoders", &decoder.peer_address]);
+    assert_mentions(&error_of(&mut promote), &["sole decoder", "--old-primary-gone"]);
+    assert_mentions(&output_of(promote.arg("--old-primary-gone")), &["is the primary"]);
+}
