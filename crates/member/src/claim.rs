@@ -40,7 +40,13 @@ impl Claim {
         Ok(claim)
     }
 
+    /// Writes nothing if the folder says so already, so that a replica can start on a full disk.
     pub fn write(&self, env: &Env, data: &Path) -> Result<(), Fault> {
+        match control::read::<Claim>(env, &path(data)) {
+            Ok(Some(saved)) if saved == *self => return Ok(()),
+            Ok(_) | Err(Fault::Damaged { .. }) => {}
+            Err(fault) => return Err(fault),
+        }
         env.disk.create_dir(data).map_err(Fault::disk(data))?;
         control::write(env, &path(data), self)
     }
