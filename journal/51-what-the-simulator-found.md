@@ -49,3 +49,5 @@ both tests in `detours.rs`. Switched on just before the trouble, all five passed
 
 An upstream that is cut off, but in no loop, still costs its 1.5 s. The judge allows 1 s from the moment that all have
 caught up, so a replica that is then in the middle of such a wait could still fail a seed.
+
+After these fixes, at `e7d73d3`, seeds 0 to 100,000 passed in one run.
