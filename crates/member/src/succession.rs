@@ -60,7 +60,7 @@ impl Succession {
 
     /// A change of role that finds the disk full is taken up from the folder, as after a crash.
     async fn begin_again(&mut self, fault: Fault) -> Result<(), Fault> {
-        self.node.trouble.report(format!("the disk is full, and the node is waiting for room: {fault}"));
+        self.node.trouble.report_full_disk(&fault);
         self.pause(FULL_DISK_PAUSE).await?;
         let is_idle = matches!(&*self.node.office.read(), it if it.primary.is_none() && it.replica.is_none());
         if is_idle && self.recovered.is_none() {
