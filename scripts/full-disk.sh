@@ -23,6 +23,8 @@ await() {
     done
     echo "  $1: $(($(now_ms) - began)) ms"
 }
+# Bounded, since a filler that outlives its tmpfs would otherwise fill the real disk.
+fill() { head -c 600M /dev/zero >>"$dir/$1/filler" 2>/dev/null || sleep 0.01; }
 says_full() { [[ $(status "$1" .cause) == *"is full"* ]]; }
 insert() { sql 0 "INSERT INTO $1 SELECT g, md5(g::text) || md5((g + 0.5)::text) FROM generate_series(1, $2) g"; }
 has_room() { insert counted 1 && echo 1 >>"$scratch/acknowledged"; }
@@ -44,7 +46,7 @@ for name in "${roles[@]}"; do
     write 20000 &
     sleep 1.5
     # It goes on taking whatever the node gives back.
-    while [[ ! -e $scratch/stop ]]; do cat /dev/zero >>"$dir/$name/filler" 2>/dev/null || sleep 0.01; done &
+    while [[ ! -e $scratch/stop ]]; do fill "$name"; done &
     await "status names the cause" "says_full $name"
     sleep 10
     for node in 0 1; do timeout 10 psql "$(url $node)" -qAtXc 'SELECT count(*) FROM counted' >/dev/null || fail "a read"; done
@@ -57,7 +59,7 @@ done
 for name in "${roles[@]}"; do
     echo "$name starts on a disk that is full"
     kill -9 "$(node "$name" pid)" && sleep 0.5
-    while :; do cat /dev/zero >>"$dir/$name/filler" 2>/dev/null || sleep 0.01; done &
+    while :; do fill "$name"; done &
     filler=$! && sleep 1
     eval "setsid --fork $(node "$name" 'argv | @sh')" >>"$dir/$name.log" 2>&1
     await "status names the cause" "says_full $name"
