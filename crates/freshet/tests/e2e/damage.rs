@@ -85,6 +85,13 @@ async fn damage_that_no_query_meets_is_found_by_the_store_itself() {
     let replica = &mut chain.replicas[0];
     replica.flags.extend(["--memory".into(), "128MB".into()]);
     replica.restart().await;
+    // A compaction that has read the file already would carry the damage away.
+    wait_for("the store's files to settle", async || {
+        let before = files(&replica.data.join("store"));
+        tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+        (files(&replica.data.join("store")) == before).then_some(())
+    })
+    .await;
     damage_rows(replica);
     let client = chain.primary.connect().await;
     wait_for("a compaction to reach the file", async || {
