@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Malformed, TableId, Value, key, row};
+use crate::{Malformed, TableId, TableName, Value, key, row};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Type {
@@ -41,6 +41,7 @@ pub struct Column {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Table {
     pub id: TableId,
+    /// A [`TableName`], spelled out.
     pub name: String,
     pub columns: Vec<Column>,
     /// Indexes into `columns`. If there are none, each row has a hidden key.
@@ -53,6 +54,10 @@ impl Table {
         let mut bytes = Vec::with_capacity(name.len() + 2);
         key::encode(&Value::Text(name.to_owned()), Type::Text, &mut bytes);
         bytes
+    }
+
+    pub fn names(&self) -> TableName<'_> {
+        TableName::parse(&self.name).unwrap_or_else(|| TableName::new(crate::name::PUBLIC, &self.name))
     }
 
     pub fn to_catalog_row(&self) -> Vec<u8> {
