@@ -9,11 +9,13 @@ use serde::Serialize;
 
 use crate::node::Node;
 use crate::plan::KeyOrder;
+use crate::report::Attendance;
 use crate::text::Text;
 
 const LOAD: &str = "Tables";
 const ORDERS: &str = "Small transactions";
 const JOBS: &str = "Billing jobs";
+const BURST: &str = "A burst of large transactions beside the jobs";
 const REPORTS: &str = "Reports on the replicas";
 const NIGHT: &str = "The night";
 
@@ -25,6 +27,12 @@ pub struct BenchArgs {
     /// The replicas, separated by commas; with none, only the primary is measured
     #[arg(long = "replica", value_name = "URL", value_delimiter = ',')]
     pub(crate) replicas: Vec<Node>,
+    /// Further replicas, which will be restarted during the night. They are checked too, but their lag is kept apart
+    #[arg(long = "restarting-replica", value_name = "URL", value_delimiter = ',')]
+    pub(crate) restarting_replicas: Vec<Node>,
+    /// The same for replicas that will first be started during the night
+    #[arg(long = "joining-replica", value_name = "URL", value_delimiter = ',')]
+    pub(crate) joining_replicas: Vec<Node>,
     /// Decides the rows' contents, the customers chosen and the savepoints rolled back
     #[arg(long, default_value_t = 1)]
     pub(crate) seed: u64,
@@ -95,6 +103,22 @@ pub struct BenchArgs {
     #[arg(long, help_heading = JOBS)]
     pub(crate) abort: bool,
 
+    /// Transactions in the burst: each is a job too, over invoices of its own
+    #[arg(long, help_heading = BURST, default_value_t = 0, value_parser = value_parser!(u32).range(..=100_000))]
+    pub(crate) burst_jobs: u32,
+    /// Invoices that each rewrites
+    #[arg(long, help_heading = BURST, default_value_t = 10_000, value_parser = value_parser!(i64).range(1..1 << 31))]
+    pub(crate) burst_rows: i64,
+    /// Savepoints in each
+    #[arg(long, help_heading = BURST, default_value_t = 20, value_parser = value_parser!(i64).range(1..))]
+    pub(crate) burst_savepoints: i64,
+    /// Seconds from when the jobs begin until the burst does
+    #[arg(long, help_heading = BURST, default_value = "0")]
+    pub(crate) burst_at: Seconds,
+    /// Spread each over this many seconds; 0 is flat out
+    #[arg(long, help_heading = BURST, default_value = "0")]
+    pub(crate) burst_seconds: Seconds,
+
     /// Connections on each replica that run sales and billing reports in turn; 0 runs no reports
     #[arg(long, help_heading = REPORTS, default_value_t = 1)]
     pub(crate) readers: u32,
@@ -117,7 +141,7 @@ pub struct BenchArgs {
     /// Nights in a row, on one load
     #[arg(long, help_heading = NIGHT, default_value_t = 1, value_parser = value_parser!(u32).range(1..))]
     pub(crate) nights: u32,
-    /// The longest wait for a replica, in seconds
+    /// The longest wait for a replica, or for a heartbeat to commit, in seconds
     #[arg(long, help_heading = NIGHT, default_value = "600")]
     pub(crate) catch_up: Seconds,
 }
@@ -131,8 +155,52 @@ impl BenchArgs {
 
     /// The invoices that the jobs need between them.
     pub(crate) fn invoices(&self) -> i64 {
-        i64::from(self.jobs) * self.job_rows
+        i64::from(self.jobs) * self.job_rows + i64::from(self.burst_jobs) * self.burst_rows
     }
+
+    /// Jobs are numbered from 0, and those of the burst come last.
+    pub(crate) fn all_jobs(&self) -> u32 {
+        self.jobs + self.burst_jobs
+    }
+
+    pub(crate) fn shape_of(&self, job: usize) -> JobShape {
+        match job.checked_sub(self.jobs as usize) {
+            None => JobShape {
+                first_key: job as i64 * self.job_rows + 1,
+                rows: self.job_rows,
+                savepoints: self.savepoints,
+                delay: Duration::ZERO,
+                length: self.job_seconds.0,
+            },
+            Some(place) => JobShape {
+                first_key: i64::from(self.jobs) * self.job_rows + place as i64 * self.burst_rows + 1,
+                rows: self.burst_rows,
+                savepoints: self.burst_savepoints,
+                delay: self.burst_at.0,
+                length: self.burst_seconds.0,
+            },
+        }
+    }
+
+    pub(crate) fn all_replicas(&self) -> impl Iterator<Item = (&Node, Attendance)> {
+        [
+            (&self.replicas, Attendance::Steady),
+            (&self.restarting_replicas, Attendance::Restarting),
+            (&self.joining_replicas, Attendance::Joining),
+        ]
+        .into_iter()
+        .flat_map(|(nodes, attendance)| nodes.iter().map(move |node| (node, attendance)))
+    }
+}
+
+pub(crate) struct JobShape {
+    pub first_key: i64,
+    pub rows: i64,
+    pub savepoints: i64,
+    /// From when the first jobs begin.
+    pub delay: Duration,
+    /// Zero if it runs flat out.
+    pub length: Duration,
 }
 
 #[derive(Clone, Copy, Debug, Serialize)]

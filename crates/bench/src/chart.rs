@@ -21,13 +21,14 @@ const FONT: &str = "sans-serif";
 const LAG_COLOUR: RGBColor = RGBColor(0x1f, 0x5f, 0xa8);
 const RATE_COLOUR: RGBColor = RGBColor(0x3a, 0x7d, 0x44);
 const JOB_COLOUR: RGBColor = RGBColor(0xfb, 0xe8, 0xc8);
+const BURST_COLOUR: RGBColor = RGBColor(0xf2, 0xc4, 0x8d);
 const GRID_COLOUR: RGBColor = RGBColor(0xdd, 0xdd, 0xdd);
 
 /// All nights on one axis of seconds.
 #[derive(Default)]
 struct Series {
     seconds: f64,
-    jobs: Vec<Range<f64>>,
+    shades: Vec<(Range<f64>, RGBColor)>,
     lag_ms: Vec<(f64, f64)>,
     rate: Vec<(f64, f64)>,
 }
@@ -39,7 +40,9 @@ impl Series {
         let mut series = Series::default();
         for night in &report.nights {
             let start = series.seconds;
-            series.jobs.extend(night.jobs.iter().map(|jobs| start + jobs.began_s..start + jobs.ended_s));
+            for (jobs, colour) in [(&night.jobs, JOB_COLOUR), (&night.burst, BURST_COLOUR)] {
+                series.shades.extend(jobs.iter().map(|jobs| (start + jobs.began_s..start + jobs.ended_s, colour)));
+            }
             for merged in night.timeline.chunks(samples.div_ceil(POINTS_MAX).max(1)) {
                 let at = start + merged[0].at_s;
                 let lag_ms = merged.iter().filter_map(|sample| sample.lag_max_ms).reduce(f64::max);
@@ -86,13 +89,9 @@ pub fn draw(report: &Report) -> Result<String> {
         canvas.fill(&WHITE)?;
         let (upper, lower) = canvas.split_vertically(LAG_PANEL_HEIGHT);
         draw_panel(&upper, &series, &lag, LogCoord::from(lag_axis.log_scale()), "")?;
-        draw_panel(
-            &lower,
-            &series,
-            &rate,
-            RangedCoordf64::from(rate_axis),
-            "seconds (shaded: the billing job is open)",
-        )?;
+        let burst = if report.settings.burst_jobs > 0 { "; darker: the burst" } else { "" };
+        let footer = format!("seconds (shaded: the billing job is open{burst})");
+        draw_panel(&lower, &series, &rate, RangedCoordf64::from(rate_axis), &footer)?;
         canvas.present()?;
     }
     Ok(svg)
@@ -113,9 +112,10 @@ fn draw_panel<Axis: Ranged<ValueType = f64> + ValueFormatter<f64>>(
         .x_label_area_size(if footer.is_empty() { 20 } else { 40 })
         .y_label_area_size(64)
         .build_cartesian_2d(0.0..series.seconds.max(1.0), axis)?;
-    let shade =
-        |job: &Range<f64>| Rectangle::new([(job.start, height.start), (job.end, height.end)], JOB_COLOUR.filled());
-    chart.draw_series(series.jobs.iter().map(shade))?;
+    let shade = |(job, colour): &(Range<f64>, RGBColor)| {
+        Rectangle::new([(job.start, height.start), (job.end, height.end)], colour.filled())
+    };
+    chart.draw_series(series.shades.iter().map(shade))?;
     chart
         .configure_mesh()
         .max_light_lines(0)

@@ -5,7 +5,8 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use tokio::time::timeout;
 use tokio_postgres::Client;
 
 use crate::lag::Beat;
@@ -30,13 +31,14 @@ pub async fn write(primary: &Client, number: i64) -> Result<()> {
 }
 
 /// Beats until the night stops.
-pub async fn run(ledger: &Ledger) -> Result<()> {
-    let primary = ledger.args.primary.connect().await?;
+pub async fn run(ledger: &Ledger, primary: Client) -> Result<()> {
     while ledger.is_running() {
         ledger.sleep_until(due(ledger, ledger.beat_sent() + 1)).await;
         let number = ledger.opening_beat + (ledger.now().as_micros() / BEAT_EVERY.as_micros()) as i64;
         ledger.sending_beat(number);
-        write(&primary, number).await?;
+        let patience = ledger.args.catch_up.0;
+        let answered = timeout(patience, write(&primary, number)).await;
+        answered.with_context(|| format!("the primary was silent for {patience:?} (--catch-up allows longer)"))??;
         ledger.beats_acknowledged.lock().push(Beat { number, at: ledger.now() });
     }
     Ok(())

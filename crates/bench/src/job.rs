@@ -1,5 +1,6 @@
 //! A billing job: one transaction that writes its marker, then rewrites its invoices as its plan says.
 
+use std::ops::Range;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicI64, Ordering::SeqCst};
 use std::time::Duration;
@@ -32,7 +33,8 @@ pub struct Commit {
 }
 
 pub struct JobTimes {
-    pub whole: Duration,
+    pub job: usize,
+    pub ran: Range<Duration>,
     /// The last COMMIT or ROLLBACK alone.
     pub ending: Duration,
     pub rollback_to_max: Option<Duration>,
@@ -45,12 +47,14 @@ impl Job {
 }
 
 pub async fn run(ledger: &Ledger, index: usize, client: Client) -> Result<JobTimes> {
+    let shape = ledger.args.shape_of(index);
+    tokio::time::sleep(shape.delay).await;
     let (job, began) = (&ledger.jobs[index], ledger.now());
     let marker = ledger.layout.markers().start + index as i64;
     client
         .batch_execute(&format!("BEGIN; INSERT INTO tidewater_markers VALUES ({marker}, {})", job.plan.rows()))
         .await?;
-    let rollback_to_max = rewrite_invoices(ledger, job, &client, began).await?;
+    let rollback_to_max = rewrite_invoices(ledger, job, &client, began..began + shape.length).await?;
 
     let ending_sent = ledger.now();
     if ledger.args.abort {
@@ -61,12 +65,17 @@ pub async fn run(ledger: &Ledger, index: usize, client: Client) -> Result<JobTim
         job.committed.get_or_init(|| Commit { acknowledged: ledger.now(), beat_sent: ledger.beat_sent() });
     }
     let ended = ledger.now();
-    Ok(JobTimes { whole: ended - began, ending: ended - ending_sent, rollback_to_max })
+    Ok(JobTimes { job: index, ran: began..ended, ending: ended - ending_sent, rollback_to_max })
 }
 
 /// Returns the time of the slowest ROLLBACK TO, which travels alone so that it can be timed. SAVEPOINT and RELEASE
 /// ride with the next update.
-async fn rewrite_invoices(ledger: &Ledger, job: &Job, client: &Client, began: Duration) -> Result<Option<Duration>> {
+async fn rewrite_invoices(
+    ledger: &Ledger,
+    job: &Job,
+    client: &Client,
+    paced: Range<Duration>,
+) -> Result<Option<Duration>> {
     let (args, plan, night) = (&ledger.args, &job.plan, ledger.layout.night);
     let detail = args.text.expression("id", ledger.layout.text_bytes as usize, night, args.seed);
     let update =
@@ -85,7 +94,7 @@ async fn rewrite_invoices(ledger: &Ledger, job: &Job, client: &Client, began: Du
                 replies.last()
             );
             job.rows_visited.store(visits.end, SeqCst);
-            let due = began + args.job_seconds.0.mul_f64(visits.end as f64 / plan.rows() as f64);
+            let due = paced.start + (paced.end - paced.start).mul_f64(visits.end as f64 / plan.rows() as f64);
             if due > ledger.now() {
                 ledger.sleep_until(due).await;
             }

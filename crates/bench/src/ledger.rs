@@ -51,7 +51,7 @@ impl Ledger {
         Ledger {
             args: args.clone(),
             layout,
-            jobs: (0..args.jobs as usize).map(|job| Job::new(Plan::new(args, layout.night, job))).collect(),
+            jobs: (0..args.all_jobs() as usize).map(|job| Job::new(Plan::new(args, layout.night, job))).collect(),
             jobs_began: OnceLock::new(),
             jobs_ended: OnceLock::new(),
             stopped: OnceLock::new(),

@@ -44,7 +44,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 pub use args::BenchArgs;
 pub use lag::Spread;
 pub use progress::{Phase, Progress};
-pub use report::{JobsReport, LagReport, NightReport, OrdersReport, ReplicaReport, Report, Sample};
+pub use report::{Attendance, JobsReport, LagReport, NightReport, OrdersReport, ReplicaReport, Report, Sample};
 
 const PROGRESS_LINE_EVERY: Duration = Duration::from_secs(5);
 

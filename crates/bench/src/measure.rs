@@ -1,5 +1,6 @@
 //! Turns what a night recorded into its figures.
 
+use std::mem::take;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,7 +11,7 @@ use crate::lag::{Beat, Lag, Spread, between, lags, ms, worst_minute_p99_ms};
 use crate::ledger::Ledger;
 use crate::night::SAMPLE_EVERY;
 use crate::orders::{Latencies, no_latencies};
-use crate::report::{JobsReport, LagReport, NightReport, OrdersReport, ReplicaReport, Sample};
+use crate::report::{Attendance, JobsReport, LagReport, NightReport, OrdersReport, ReplicaReport, Sample};
 use crate::watch::Replica;
 
 /// The share of the offered orders that must commit for the rate to count as held.
@@ -28,21 +29,24 @@ pub struct Observed {
 
 pub fn measure(ledger: &Ledger, replicas: &[Arc<Replica>], observed: Observed) -> NightReport {
     let length = *ledger.stopped.get().expect("a night is measured after it stops");
-    let sightings: Vec<Vec<Beat>> = replicas.iter().map(|replica| replica.sightings.lock().beats.clone()).collect();
-    let sightings: Vec<&[Beat]> = sightings.iter().map(Vec::as_slice).collect();
+    let sightings: Vec<Vec<Beat>> = replicas.iter().map(|replica| take(&mut replica.sightings.lock().beats)).collect();
+    let steady = replicas.iter().zip(&sightings).filter(|(replica, _)| replica.attendance == Attendance::Steady);
+    let steady: Vec<&[Beat]> = steady.map(|(_, sightings)| sightings.as_slice()).collect();
     let acknowledged = ledger.beats_acknowledged.lock().clone();
-    let slowest = lags(&acknowledged, &sightings, observed.ended);
-    let from_due = lags(&beats_due(ledger, &acknowledged), &sightings, observed.ended);
+    let slowest = lags(&acknowledged, &steady, observed.ended);
+    let from_due = lags(&beats_due(ledger, &acknowledged), &steady, observed.ended);
 
     let replica_reports = replicas.iter().zip(&sightings).map(|(replica, sightings)| {
         measure_replica(ledger, replica, &lags(&acknowledged, &[sightings], observed.ended), observed.ended)
     });
+    let (jobs, burst): (Vec<_>, Vec<_>) = observed.jobs.iter().partition(|times| times.job < ledger.args.jobs as usize);
     NightReport {
         night: ledger.layout.night,
         seconds: length.as_secs_f64(),
         failures: ledger.failures(),
         orders: measure_orders(ledger, &observed.latencies, length),
-        jobs: measure_jobs(ledger, &observed.jobs),
+        jobs: measure_jobs(ledger, &jobs),
+        burst: measure_jobs(ledger, &burst),
         lag: measure_lag(ledger, &slowest, &from_due),
         replicas: replica_reports.collect(),
         timeline: timeline(&observed.committed, &slowest, length),
@@ -80,13 +84,13 @@ fn measure_orders(ledger: &Ledger, connections: &[Latencies], length: Duration) 
     OrdersReport { committed, offered_rate, achieved_rate, rate_held, before, during, after }
 }
 
-fn measure_jobs(ledger: &Ledger, jobs: &[JobTimes]) -> Option<JobsReport> {
+fn measure_jobs(ledger: &Ledger, jobs: &[&JobTimes]) -> Option<JobsReport> {
     Some(JobsReport {
-        began_s: ledger.jobs_began.get()?.as_secs_f64(),
-        ended_s: ledger.jobs_ended.get()?.as_secs_f64(),
-        rows: ledger.args.invoices(),
+        began_s: jobs.iter().map(|job| job.ran.start).min()?.as_secs_f64(),
+        ended_s: jobs.iter().map(|job| job.ran.end).max()?.as_secs_f64(),
+        rows: jobs.iter().map(|times| ledger.jobs[times.job].plan.rows()).sum(),
         committed: !ledger.args.abort,
-        time: Spread::of(jobs.iter().map(|job| job.whole))?,
+        time: Spread::of(jobs.iter().map(|job| job.ran.end - job.ran.start))?,
         ending: Spread::of(jobs.iter().map(|job| job.ending))?,
         rollback_to_max_ms: jobs.iter().filter_map(|job| job.rollback_to_max).max().map(ms),
     })
@@ -99,9 +103,14 @@ fn measure_replica(ledger: &Ledger, replica: &Replica, lags: &[Lag], ended: Dura
     let visible = |job| since_commit(job, sightings.markers.get(&job).copied().unwrap_or(ended));
     let took = |ran: &Range<Duration>| ran.end - ran.start;
     let undisturbed = reports.billing.iter().filter(|ran| ledger.period(ran.start) == 0);
+    let back_at = sightings.answering_since.filter(|_| replica.attendance != Attendance::Steady);
     ReplicaReport {
         address: replica.node.to_string(),
+        attendance: replica.attendance,
         lag: Spread::of_lags(lags),
+        worst_minute_p99_ms: worst_minute_p99_ms(lags),
+        back_at_s: back_at.map(|at| at.as_secs_f64()),
+        lag_once_back: back_at.and_then(|at| Spread::of_lags(between(lags, at, Duration::MAX))),
         commit_to_visible: Spread::of((0..ledger.jobs.len()).filter_map(visible)),
         commit_to_report: Spread::of(reports.first.iter().filter_map(|(job, ran)| since_commit(*job, ran.end))),
         first_report: Spread::of(reports.first.iter().map(|(_, ran)| took(ran))),
@@ -136,7 +145,7 @@ mod tests {
     }
 
     fn replica() -> Arc<Replica> {
-        Arc::new(Replica::new("localhost:1".parse().unwrap(), 1000))
+        Arc::new(Replica::new("localhost:1".parse().unwrap(), Attendance::Steady, 1000))
     }
 
     fn measured(ledger: &Ledger, replicas: &[Arc<Replica>]) -> NightReport {
@@ -155,6 +164,21 @@ mod tests {
         let lag = measured(&ledger, &[replica]).lag.unwrap();
         assert_eq!((lag.overall.count, lag.overall.max_ms), (2, 3.0));
         assert_eq!((lag.from_due.count, lag.from_due.max_ms), (160, 798.0));
+    }
+
+    #[test]
+    fn a_replica_that_joins_has_a_lag_of_its_own() {
+        let (ledger, steady) = (Ledger::example(), replica());
+        let joining = Arc::new(Replica::new("localhost:2".parse().unwrap(), Attendance::Joining, 1000));
+        let beat = |number, ms| Beat { number, at: at(ms) };
+        *ledger.beats_acknowledged.lock() = vec![beat(1001, 5), beat(1160, 800)];
+        steady.sightings.lock().beats = vec![beat(1001, 7), beat(1160, 803)];
+        joining.sightings.lock().beats = vec![beat(1001, 705), beat(1160, 809)];
+        joining.sightings.lock().answering_since = Some(at(705));
+
+        let night = measured(&ledger, &[steady, joining]);
+        let lags = [night.lag.map(|lag| lag.overall), night.replicas[1].lag, night.replicas[1].lag_once_back];
+        assert_eq!(lags.map(|lag| lag.unwrap().max_ms), [3.0, 700.0, 9.0]);
     }
 
     #[test]

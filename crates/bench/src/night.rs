@@ -26,7 +26,7 @@ use crate::node::{Node, RETRY_PAUSE, is_outage};
 use crate::pipeline::Pipeline;
 use crate::progress::{Phase, Progress};
 use crate::reader::BEGIN_SNAPSHOT;
-use crate::report::NightReport;
+use crate::report::{Attendance, NightReport};
 use crate::tables::Layout;
 use crate::totals::{self, Totals};
 use crate::watch::Replica;
@@ -67,18 +67,22 @@ pub async fn run(args: &BenchArgs, progress: &(dyn Fn(&Progress) + Sync)) -> Res
     let recycles = args.recycle_orders.is_some();
     let pipeline = move |node: Node| async move { Pipeline::connect(&node, recycles).await };
     let pipelines = connect(&crews.orders, &args.primary, args.connections, pipeline).await?;
-    let job_clients =
-        connect(&crews.batch, &args.primary, args.jobs, |node| async move { node.connect().await }).await?;
+    let client = |node: Node| async move { node.connect().await };
+    let job_clients = connect(&crews.batch, &args.primary, args.all_jobs(), client).await?;
+    let beat_client = joined(crews.meter.spawn(client(args.primary.clone()))).await?;
 
     let night = Night {
         ledger: Arc::new(Ledger::new(args, layout, opening_beat, takings)),
-        replicas: args.replicas.iter().map(|node| Arc::new(Replica::new(node.clone(), opening_beat))).collect(),
+        replicas: args
+            .all_replicas()
+            .map(|(node, attendance)| Arc::new(Replica::new(node.clone(), attendance, opening_beat)))
+            .collect(),
         crews,
     };
     night.start_readers();
     let mut committed = Vec::new();
     let (latencies, jobs) = tokio::select! {
-        result = night.write(pipelines, job_clients) => result?,
+        result = night.write(pipelines, beat_client, job_clients) => result?,
         never = night.sample(&mut committed, progress) => match never {},
     };
 
@@ -98,7 +102,8 @@ pub async fn run(args: &BenchArgs, progress: &(dyn Fn(&Progress) + Sync)) -> Res
 async fn level_replicas(primary: &Client, args: &BenchArgs) -> Result<i64> {
     let beat = heartbeat::read(primary).await? + 1;
     heartbeat::write(primary, beat).await?;
-    try_join_all(args.replicas.iter().map(|node| async move {
+    let present = args.all_replicas().filter(|(_, attendance)| *attendance != Attendance::Joining);
+    try_join_all(present.map(|(node, _)| async move {
         let shows_beat = || async {
             ensure!(heartbeat::read(&node.connect().await?).await? == beat, "it lacks the primary's last commit");
             Ok(())
@@ -172,6 +177,7 @@ impl Night {
     async fn write(
         &self,
         pipelines: Vec<Pipeline>,
+        beat_client: Client,
         job_clients: Vec<Client>,
     ) -> Result<(Vec<orders::Latencies>, Vec<JobTimes>)> {
         let orders = try_join_all(pipelines.into_iter().zip(0..).map(|(pipeline, connection)| {
@@ -181,7 +187,10 @@ impl Night {
             }))
         }));
         let ledger = self.ledger.clone();
-        let beats = self.crews.meter.spawn(async move { heartbeat::run(&ledger).await.context("a heartbeat failed") });
+        let beats = self
+            .crews
+            .meter
+            .spawn(async move { heartbeat::run(&ledger, beat_client).await.context("a heartbeat failed") });
         let (latencies, (), jobs) = tokio::try_join!(orders, joined(beats), self.keep_time(job_clients))?;
         Ok((latencies, jobs))
     }
@@ -245,12 +254,13 @@ impl Night {
             let a_second_ago = committed.len().checked_sub(SAMPLES_PER_SECOND).map_or(0, |sample| committed[sample]);
             committed.push(total);
             let visited: i64 = ledger.jobs.iter().map(|job| job.rows_visited.load(SeqCst)).sum();
+            let steady = self.replicas.iter().filter(|replica| replica.attendance == Attendance::Steady);
             progress(&Progress {
                 elapsed,
                 committed: total,
                 rate: (total - a_second_ago) as f64,
                 job_done: visited as f64 / ledger.args.invoices().max(1) as f64,
-                lags: self.replicas.iter().map(|replica| replica.lag_now(ledger)).collect(),
+                lags: steady.map(|replica| replica.lag_now(ledger)).collect(),
                 reports: self.replicas.iter().map(|replica| replica.reports.lock().correct()).sum(),
                 ..Progress::at([Phase::Before, Phase::Jobs, Phase::After][ledger.period(elapsed)])
             });

@@ -5,6 +5,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use rustix::net::sockopt;
 use tokio::net::TcpStream;
 use tokio::time::error::Elapsed;
 use tokio::time::timeout;
@@ -14,6 +15,10 @@ use tokio_postgres::{Client, Config, NoTls, SimpleQueryMessage};
 
 pub const RETRY_PAUSE: Duration = Duration::from_millis(50);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(30);
+/// A machine that loses power closes nothing, so a reply from it would be awaited for ever. Instead the kernel probes
+/// a quiet connection, and ends one whose other end has acknowledged nothing for `DEAD_AFTER`.
+const PROBE_EVERY: Duration = Duration::from_secs(2);
+const DEAD_AFTER: Duration = Duration::from_secs(30);
 
 /// Prints as `host:port`, so that no password reaches a report.
 #[derive(Clone, Debug)]
@@ -33,11 +38,18 @@ impl Node {
 
     /// A socket that has logged in and is ready for a query.
     pub async fn connect_socket(&self) -> Result<TcpStream> {
-        let mut socket = TcpStream::connect((self.host.as_str(), self.port)).await.context(self.unreachable())?;
-        socket.set_nodelay(true)?;
-        // A connection that is never polled sends no Terminate, so dropping it leaves the session open.
-        drop(self.config.connect_raw(&mut socket, NoTls).await.context(self.unreachable())?);
-        Ok(socket)
+        let connecting = async {
+            let mut socket = TcpStream::connect((self.host.as_str(), self.port)).await?;
+            socket.set_nodelay(true)?;
+            sockopt::set_socket_keepalive(&socket, true)?;
+            sockopt::set_tcp_keepidle(&socket, PROBE_EVERY)?;
+            sockopt::set_tcp_keepintvl(&socket, PROBE_EVERY)?;
+            sockopt::set_tcp_user_timeout(&socket, DEAD_AFTER.as_millis() as u32)?;
+            // A connection that is never polled sends no Terminate, so dropping it leaves the session open.
+            drop(self.config.connect_raw(&mut socket, NoTls).await?);
+            anyhow::Ok(socket)
+        };
+        timeout(CONNECT_TIMEOUT, connecting).await.with_context(|| self.unreachable())?.context(self.unreachable())
     }
 
     fn unreachable(&self) -> String {
@@ -49,10 +61,11 @@ impl FromStr for Node {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> Result<Node> {
-        let config: Config = match text.contains("://") {
+        let mut config: Config = match text.contains("://") {
             true => text.parse()?,
             false => format!("postgres://freshet@{text}/freshet").parse()?,
         };
+        config.keepalives_idle(PROBE_EVERY).keepalives_interval(PROBE_EVERY).tcp_user_timeout(DEAD_AFTER);
         let [Host::Tcp(host)] = config.get_hosts() else { bail!("name one host, as in postgres://user@host:port/db") };
         let (host, port) = (host.clone(), config.get_ports().first().copied().unwrap_or(5432));
         Ok(Node { config: Box::new(config), host, port })

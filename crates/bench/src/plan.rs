@@ -8,7 +8,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::index::sample;
 
-use crate::args::BenchArgs;
+use crate::args::{BenchArgs, JobShape};
 use crate::shuffle::{Shuffle, mix};
 use crate::tables::within;
 
@@ -45,7 +45,8 @@ pub struct Plan {
 impl Plan {
     pub fn new(args: &BenchArgs, night: i64, job: usize) -> Plan {
         let seed = mix(&[args.seed, night as u64, job as u64]);
-        let savepoints = args.savepoints.min(args.job_rows) as usize;
+        let JobShape { first_key, rows, savepoints, .. } = args.shape_of(job);
+        let savepoints = savepoints.min(rows) as usize;
         let undone = (savepoints as f64 * args.rollback_share).round() as usize;
         let nested = (undone as f64 * args.nested_share) as usize;
         let outside = savepoints - nested;
@@ -57,10 +58,9 @@ impl Plan {
         }
         survives.splice(nest_start..nest_start, std::iter::repeat_n(false, nested));
 
-        let first = job as i64 * args.job_rows + 1;
         Plan {
-            keys: first..first + args.job_rows,
-            shuffle: (args.job_order == KeyOrder::Random).then(|| Shuffle::new(args.job_rows, seed)),
+            keys: first_key..first_key + rows,
+            shuffle: (args.job_order == KeyOrder::Random).then(|| Shuffle::new(rows, seed)),
             nest: nest_start as i64..(nest_start + nested) as i64,
             survives,
         }

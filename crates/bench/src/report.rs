@@ -22,6 +22,7 @@ pub struct NightReport {
     pub failures: Vec<String>,
     pub orders: OrdersReport,
     pub jobs: Option<JobsReport>,
+    pub burst: Option<JobsReport>,
     pub lag: Option<LagReport>,
     pub replicas: Vec<ReplicaReport>,
     pub timeline: Vec<Sample>,
@@ -51,7 +52,7 @@ pub struct JobsReport {
     pub rollback_to_max_ms: Option<f64>,
 }
 
-/// Each heartbeat's lag on its slowest replica, from the primary's acknowledgement unless said otherwise.
+/// Each heartbeat's lag on its slowest steady replica, from the primary's acknowledgement unless said otherwise.
 #[derive(Debug, serde::Serialize)]
 pub struct LagReport {
     pub overall: Spread,
@@ -63,10 +64,26 @@ pub struct LagReport {
     pub after: Option<Spread>,
 }
 
+/// Only steady replicas count towards the night's lag. Which they are is said beforehand, so that none leaves the
+/// count by falling silent.
+#[derive(Clone, Copy, Debug, PartialEq, serde::Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Attendance {
+    Steady,
+    Restarting,
+    Joining,
+}
+
 #[derive(Debug, serde::Serialize)]
 pub struct ReplicaReport {
     pub address: String,
+    pub attendance: Attendance,
+    /// Of the whole night, so any time away counts.
     pub lag: Option<Spread>,
+    pub worst_minute_p99_ms: Option<f64>,
+    /// When one that is not steady last began to answer, and its lag from then on.
+    pub back_at_s: Option<f64>,
+    pub lag_once_back: Option<Spread>,
     /// From a job's acknowledgement to its marker showing.
     pub commit_to_visible: Option<Spread>,
     /// From a job's acknowledgement to the end of the first correct report on its rows.
@@ -95,12 +112,12 @@ impl Report {
         self.nights.iter().all(|night| night.failures.is_empty())
     }
 
-    /// The worst of each figure over all nights and replicas, as `name=value` pairs. Absent figures are left out.
+    /// The worst of each figure over all nights and steady replicas, as `name=value` pairs. Absent figures are left out.
     pub fn summary(&self) -> String {
         let nights = || self.nights.iter();
         let lags = || nights().flat_map(|night| &night.lag);
         let jobs = || nights().flat_map(|night| &night.jobs);
-        let replicas = || nights().flat_map(|night| &night.replicas);
+        let replicas = || nights().flat_map(|night| &night.replicas).filter(|it| it.attendance == Attendance::Steady);
         let latencies = nights().flat_map(|night| [night.orders.before, night.orders.during, night.orders.after]);
         let figures = [
             ("worst_lag_ms", worst(lags().map(|lag| lag.overall.max_ms))),
@@ -112,6 +129,7 @@ impl Report {
             ("rate", nights().map(|night| night.orders.achieved_rate).reduce(f64::min)),
             ("order_p99_ms", worst(latencies.flatten().map(|latency| latency.p99_ms))),
             ("job_s", worst(jobs().map(|jobs| jobs.time.max_ms / 1000.0))),
+            ("burst_s", worst(nights().flat_map(|night| &night.burst).map(|burst| burst.ended_s - burst.began_s))),
             ("job_end_ms", worst(jobs().map(|jobs| jobs.ending.max_ms))),
             ("rollback_to_ms", worst(jobs().filter_map(|jobs| jobs.rollback_to_max_ms))),
         ];
@@ -174,6 +192,9 @@ impl fmt::Display for NightReport {
         if let Some(jobs) = &self.jobs {
             writeln!(f, "  {jobs}")?;
         }
+        if let Some(burst) = &self.burst {
+            writeln!(f, "  From {:.0} s, a burst of {burst}", burst.began_s)?;
+        }
         writeln!(f, "\n  {:<40}{:>10}{:>10}{:>10}", "", "median", "p99", "worst")?;
         if let Some(lag) = &self.lag {
             row(f, "Lag on the slowest replica", Some(lag.overall))?;
@@ -220,12 +241,19 @@ impl fmt::Display for JobsReport {
 
 impl fmt::Display for ReplicaReport {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "  Replica {}: {} correct reports", self.address, self.correct_reports)?;
+        let apart = match self.attendance {
+            Attendance::Steady => "",
+            Attendance::Restarting => " (restarting, and counted apart)",
+            Attendance::Joining => " (joining, and counted apart)",
+        };
+        write!(f, "  Replica {}{apart}: {} correct reports", self.address, self.correct_reports)?;
         if self.outages + self.unanswered_reports > 0 {
             write!(f, ", {} unanswered; outages: {}", self.unanswered_reports, self.outages)?;
         }
         writeln!(f)?;
         row(f, "  lag", self.lag)?;
+        writeln!(f, "  {:<50}{:>10}", "    in the worst minute", Time(self.worst_minute_p99_ms))?;
+        row(f, &format!("    once it answered, from {:.1} s", self.back_at_s.unwrap_or(0.0)), self.lag_once_back)?;
         row(f, "  job's commit to visible", self.commit_to_visible)?;
         row(f, "  job's commit to first correct report", self.commit_to_report)?;
         row(f, &format!("  that report (usually {})", Time(self.usual_report_ms)), self.first_report)?;

@@ -17,6 +17,7 @@ use crate::lag::Beat;
 use crate::ledger::Ledger;
 use crate::node::{Node, RETRY_PAUSE, is_outage};
 use crate::reader::ReportTimes;
+use crate::report::Attendance;
 
 const POLL_EVERY: Duration = Duration::from_millis(2);
 /// Polls overlap, so that a replica half a second away is still sampled at the full rate.
@@ -26,6 +27,7 @@ const SILENCE_MAX: Duration = Duration::from_secs(10);
 /// One replica, and what it has shown tonight.
 pub struct Replica {
     pub node: Node,
+    pub attendance: Attendance,
     pub shown: Mutex<Shown>,
     pub sightings: Mutex<Sightings>,
     /// The job whose marker appeared last.
@@ -40,13 +42,15 @@ pub struct Sightings {
     pub markers: BTreeMap<usize, Duration>,
     /// Times that the polls stopped being answered.
     pub outages: u64,
-    answering: bool,
+    /// Since when they have been answered without a break.
+    pub answering_since: Option<Duration>,
 }
 
 impl Replica {
-    pub fn new(node: Node, opening_beat: i64) -> Replica {
+    pub fn new(node: Node, attendance: Attendance, opening_beat: i64) -> Replica {
         Replica {
             node,
+            attendance,
             shown: Mutex::new(Shown { beat: opening_beat, jobs: Default::default() }),
             sightings: Mutex::default(),
             newest_job: watch::Sender::new(None),
@@ -74,7 +78,7 @@ impl Replica {
         let beats = self.persist(ledger, || async {
             let result = self.poll_beats(ledger).await;
             let mut sightings = self.sightings.lock();
-            sightings.outages += u64::from(std::mem::take(&mut sightings.answering));
+            sightings.outages += u64::from(sightings.answering_since.take().is_some());
             result
         });
         tokio::join!(beats, self.persist(ledger, || self.poll_markers(ledger)));
@@ -125,7 +129,7 @@ impl Replica {
     fn sight_beat(&self, beat: Beat) {
         self.shown.lock().include(beat.number, []);
         let mut sightings = self.sightings.lock();
-        sightings.answering = true;
+        sightings.answering_since.get_or_insert(beat.at);
         if sightings.beats.last().is_none_or(|last| last.number < beat.number) {
             sightings.beats.push(beat);
         }

@@ -1,6 +1,7 @@
 //! Tests of the real binary: real processes, sockets and disks, driven from outside. They are one
 //! test program, since each would link all of Freshet again.
 
+mod bench;
 mod clients;
 mod cluster;
 mod command_line;
