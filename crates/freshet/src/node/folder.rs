@@ -10,6 +10,8 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
+use freshet_stream::Trouble;
+use freshet_stream::peer::FULL_DISK_PAUSE;
 use freshet_types::status::Role;
 use rustix::fs::{FlockOperation, fcntl_lock};
 use rustix::io::Errno;
@@ -27,9 +29,10 @@ const LOCK_POLL: Duration = Duration::from_millis(20);
 pub fn claim(data: &Path, role: Role) -> anyhow::Result<()> {
     let folder = data.display();
     let unwritable = || format!("cannot write in {folder}; give --data a folder that this user may write");
-    DirBuilder::new().recursive(true).mode(OWNER_ONLY).create(data).with_context(unwritable)?;
+    once_there_is_room(data, || DirBuilder::new().recursive(true).mode(OWNER_ONLY).create(data))
+        .with_context(unwritable)?;
 
-    let lock = File::create(data.join(LOCK)).with_context(unwritable)?;
+    let lock = once_there_is_room(data, || File::create(data.join(LOCK))).with_context(unwritable)?;
     if !acquire(&lock).with_context(unwritable)? {
         let holder = holder(data).map_or("another process".into(), |pid| format!("process {pid}"));
         bail!("{folder} is in use by {holder}; stop that node, or give --data another folder");
@@ -38,7 +41,7 @@ pub fn claim(data: &Path, role: Role) -> anyhow::Result<()> {
 
     let recorded = fs::read_to_string(data.join(ROLE)).unwrap_or_default();
     match recorded.trim() {
-        "" => record(data, role).with_context(unwritable)?,
+        "" => once_there_is_room(data, || record(data, role)).with_context(unwritable)?,
         other => ensure!(
             (other == Role::Decoder.to_string()) == (role == Role::Decoder),
             "{folder} belongs to a {other}; start `freshet {other}` on it, or give --data another folder"
@@ -52,6 +55,19 @@ pub fn claim(data: &Path, role: Role) -> anyhow::Result<()> {
 pub fn holder(data: &Path) -> Option<Pid> {
     let lock = File::open(data.join(LOCK)).ok()?;
     fcntl_getlk(&lock, &FlockType::WriteLock.into()).ok()??.pid
+}
+
+fn once_there_is_room<T>(data: &Path, write: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    let trouble = Trouble::default();
+    loop {
+        match write() {
+            Err(cause) if matches!(cause.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) => {
+                trouble.alarm(format!("the disk of {} is full; the node starts once there is room", data.display()));
+                std::thread::sleep(FULL_DISK_PAUSE);
+            }
+            outcome => return outcome,
+        }
+    }
 }
 
 fn acquire(lock: &File) -> io::Result<bool> {
