@@ -18,6 +18,6 @@ with an old disk can be level with a decoder's commit log and still behind its s
 An epoch may outgrow its 4 GB; the next then skips numbers. A decoder that no primary has fenced refuses such a record
 instead of refilling, because that primary has asked nobody whether its disk is old.
 
-**Known gap.** Suppose an epoch was begun but never confirmed, a later one sent out more of the older log and died before
+**A gap, since closed** ([09](09-more-than-one-lost-disk.md)). Suppose an epoch was begun but never confirmed, a later one sent out more of the older log and died before
 its own first record left, and the first one's folder then returns as the owner. It has the higher position, and the
 decoders' last commits are dropped. That takes the loss of two primaries' disks with no working primary between them.

@@ -22,6 +22,7 @@ use tokio::time::Instant;
 
 use crate::DecoderOptions;
 use crate::gate::Gate;
+use crate::partial::PartialSpools;
 use crate::reorder_buffer::{Limits, ReorderBuffer};
 use crate::sealers::Sealers;
 
@@ -61,6 +62,7 @@ pub(crate) struct Decoding {
     stream: Stream,
     /// The end of what has been read.
     position: Lsn,
+    partial: Arc<PartialSpools>,
     buffer: ReorderBuffer,
     /// The buffer's size, for the node's status.
     buffered_bytes: Arc<AtomicU64>,
@@ -76,6 +78,7 @@ impl Decoding {
         options: &DecoderOptions,
         stream: Stream,
         resume: Lsn,
+        partial: Arc<PartialSpools>,
         buffered_bytes: Arc<AtomicU64>,
     ) -> Decoding {
         let share = (options.memory_bytes.saturating_sub(OVERHEAD_BYTES) / 3)
@@ -95,6 +98,7 @@ impl Decoding {
         Decoding {
             stream,
             position: resume,
+            partial,
             buffer: ReorderBuffer::new(limits),
             buffered_bytes,
             sealers,
@@ -156,7 +160,7 @@ impl Decoding {
 
     /// Every commit on the primary is waiting for this. One that has set no fence waits for nobody.
     async fn confirm(&self, link: &mut Link, fence: &Option<Fence>) -> Result<(), Broken> {
-        if fence.is_some() { link.sender.send(&Message::Confirmed(self.position)).await } else { Ok(()) }
+        if fence.is_some() { link.sender.send(&self.partial.confirmation(self.position)).await } else { Ok(()) }
     }
 
     /// On return the commit log is synced through the end of the frames, even if they held no record for it.

@@ -17,6 +17,7 @@
 mod decoding;
 mod followers;
 mod gate;
+mod partial;
 mod reorder_buffer;
 mod sealers;
 
@@ -35,11 +36,13 @@ use freshet_stream::{Stream, StreamOptions, Trouble, lanes, seed};
 use freshet_types::status::{NodeStatus, Role};
 use freshet_types::{DatabaseId, Fault, Lsn};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::decoding::Decoding;
 use crate::followers::Followers;
 use crate::gate::Gate;
+use crate::partial::PartialSpools;
 
 #[derive(Clone)]
 pub struct DecoderOptions {
@@ -83,6 +86,7 @@ struct Node {
     stream: Mutex<Option<Stream>>,
     gate: Gate,
     followers: Followers,
+    started_at: Instant,
     buffered_bytes: Arc<AtomicU64>,
     refills: AtomicU64,
     trouble: Trouble,
@@ -95,6 +99,7 @@ impl Decoder {
             env: env.clone(),
             gate: Gate::open(env, &options.data)?,
             followers: Followers::default(),
+            started_at: Instant::now(),
             options,
             database: Mutex::default(),
             stream: Mutex::default(),
@@ -173,8 +178,13 @@ impl Node {
         };
         *self.stream.lock() = Some(stream.clone());
 
+        let (partial, buffered_bytes) = (Arc::new(PartialSpools::of(&stream)), self.buffered_bytes.clone());
         let mut decoding =
-            Decoding::start(&self.env, &self.options, stream.clone(), resume, self.buffered_bytes.clone());
+            Decoding::start(&self.env, &self.options, stream.clone(), resume, partial.clone(), buffered_bytes);
+        let vouching = async {
+            partial.find_voucher(&self.env, &self.followers).await;
+            std::future::pending().await
+        };
         let following = async {
             loop {
                 self.env.room.wait().await;
@@ -190,6 +200,7 @@ impl Node {
             biased;
             () = stream.failed() => Fault::Stopping.into(),
             ended = self.unless_stopping(following) => ended.unwrap_or_else(Broken::from),
+            never = vouching => never,
         };
         // At once, so that the other tasks' failures, which follow from this one, do not take its place.
         if let Broken::Local(fault) = &mut ended {
@@ -241,14 +252,17 @@ impl Service for Node {
         *self.database.lock()
     }
 
+    fn notice(&self, request: &Request) {
+        if let Request::Commits { after, follower } = request {
+            self.followers.note(follower, *after);
+        }
+    }
+
     async fn answer(&self, request: Request, link: &mut Link) -> Result<(), Broken> {
         let stream = || self.stream.lock().clone().ok_or_else(|| Broken::Peer("it is refilling".into()));
         let source = &self.source();
         match request {
-            Request::Commits { after, follower } => {
-                self.followers.note(follower);
-                lanes::send_commits(&stream()?, after, link).await
-            }
+            Request::Commits { after, .. } => lanes::send_commits(&stream()?, after, link).await,
             Request::Spools(holdings) => lanes::send_spools(&stream()?, holdings, link).await,
             Request::Seed => seed::relay(&self.env, source, stream()?.database(), request, link).await,
             Request::Salvage => {
@@ -257,7 +271,8 @@ impl Service for Node {
             }
             Request::Fence(offered) => {
                 let ((fence, position), incarnation) = (self.gate.offer(offered).await?, self.gate.incarnation);
-                let standing = Standing { incarnation, fence, database: self.database(), position };
+                let (age, witness) = (self.started_at.elapsed(), self.followers.furthest());
+                let standing = Standing { incarnation, fence, database: self.database(), position, age, witness };
                 link.sender.send(&Message::Standing(standing)).await
             }
             Request::Promote { .. } => Err(Broken::Peer("it is a decoder; --replica must name a replica".into())),
@@ -265,7 +280,7 @@ impl Service for Node {
                 let position = peer::ask_position(&self.env, source, stream()?.database(), hops).await?;
                 link.sender.send(&Message::Position(position)).await
             }
-            Request::Trace { .. } => Err(Broken::Peer("it is a decoder".into())),
+            Request::Trace { .. } | Request::Vouch(_) => Err(Broken::Peer("it is a decoder".into())),
             Request::Verify => Err(Broken::Peer("it is a decoder, and holds no rows".into())),
             Request::Wal(_) => Err(Broken::Peer("it is a decoder; --source must name the primary".into())),
         }

@@ -7,21 +7,28 @@
 //! only once two rounds in a row have met the same *incarnations*: between those rounds, there was a
 //! moment at which all of them held it. The primary goes on with such rounds for as long as it runs.
 //! They fence a decoder that has restarted, and tell the primary when it has been deposed.
+//!
+//! If every decoder has restarted, all may have forgotten a promotion. They then count only once a running
+//! successor has had time to fence them, and only if no replica has shown them a longer log.
+
+use std::time::Duration;
 
 use freshet_log::Env;
-use freshet_stream::peer::{self, Broken, Fence, Incarnation, Message, Owner, Request, Standing};
+use freshet_stream::peer::{self, Broken, Fence, Incarnation, Message, Owner, Request, Standing, Witness};
 use freshet_types::{DatabaseId, Epoch, Lsn};
 use futures::future::join_all;
 
 /// One to look, and two to agree, with some to spare for decoders that restart meanwhile.
 const ROUNDS_MAX: usize = 6;
+/// Long enough for a primary's next round, and for a replica's next call.
+const HEARING: Duration = Duration::from_secs(1);
 
 pub(crate) enum Setback {
     /// Another node has been promoted since.
     Deposed(Owner),
     /// A decoder holds a later fence, though of no later owner.
     Outbid,
-    /// Why a decoder has not answered.
+    /// Why the decoders have not answered, or cannot be believed yet.
     Unanswered(String),
 }
 
@@ -53,11 +60,13 @@ pub(crate) struct Fencing {
     fence: Option<Fence>,
     /// Those that held the fence in the last round that all answered.
     holders: Vec<Incarnation>,
+    /// Those with which it last stood.
+    trusted: Vec<Incarnation>,
 }
 
 impl Fencing {
     pub fn new(env: &Env, decoders: Vec<String>, owner: Owner) -> Fencing {
-        Fencing { env: env.clone(), decoders, owner, fence: None, holders: Vec::new() }
+        Fencing { env: env.clone(), decoders, owner, fence: None, holders: Vec::new(), trusted: Vec::new() }
     }
 
     /// Raises a fence whose epoch lies beyond `own` and beyond all that the decoders hold. Called again,
@@ -65,7 +74,8 @@ impl Fencing {
     pub async fn raise(&mut self, database: Option<DatabaseId>, own: Lsn) -> Result<Fenced, Setback> {
         for _ in 0..ROUNDS_MAX {
             let standings = self.round(database).await?;
-            let furthest = standings.iter().map(|standing| standing.position).fold(own, Lsn::max);
+            self.weigh(&standings, own)?;
+            let furthest = furthest(&standings, own);
             let is_high_enough = self.fence.as_ref().is_some_and(|fence| fence.epoch >= Epoch::after(furthest));
             if !is_high_enough || !self.is_held(&standings) {
                 let epoch = next_epoch(&standings).max(Epoch::after(own));
@@ -78,9 +88,10 @@ impl Fencing {
     }
 
     /// Checks that the fence of a running primary still stands.
-    pub async fn renew(&mut self, database: DatabaseId) -> Result<Fenced, Setback> {
+    pub async fn renew(&mut self, database: DatabaseId, own: impl Fn() -> Lsn) -> Result<Fenced, Setback> {
         for _ in 0..ROUNDS_MAX {
             let standings = self.round(Some(database)).await?;
+            self.weigh(&standings, own())?;
             if !self.is_held(&standings) {
                 return Err(Setback::Outbid);
             }
@@ -97,10 +108,29 @@ impl Fencing {
 
     fn stands(&mut self, standings: Vec<Standing>) -> Option<Fenced> {
         let holders: Vec<_> = standings.iter().map(|standing| standing.incarnation).collect();
-        let are_the_same = std::mem::replace(&mut self.holders, holders) == self.holders;
+        if std::mem::replace(&mut self.holders, holders) != self.holders {
+            return None;
+        }
+        self.trusted = self.holders.clone();
         let mut decoders: Vec<_> = self.decoders.iter().cloned().zip(standings).collect();
         decoders.sort_by_key(|(_, standing)| std::cmp::Reverse(standing.position));
-        self.fence.as_ref().filter(|_| are_the_same).map(|fence| Fenced { epoch: fence.epoch, decoders })
+        self.fence.as_ref().map(|fence| Fenced { epoch: fence.epoch, decoders })
+    }
+
+    /// A new database has no history to doubt, and a new promotion is the operator's word on it.
+    fn weigh(&self, standings: &[Standing], own: Lsn) -> Result<(), Setback> {
+        let known = furthest(standings, own);
+        if known <= self.owner.since().first() || standings.iter().any(|it| self.trusted.contains(&it.incarnation)) {
+            return Ok(());
+        }
+        match standings.iter().flat_map(|it| &it.witness).find(|witness| witness.received > known) {
+            Some(Witness { address, received }) => Err(Setback::Unanswered(format!(
+                "the replica at {address} is at {received}, past this node and every decoder; start the primary that \
+                 it followed, or promote it, or else empty its folder to give up those commits"
+            ))),
+            None if standings.is_empty() || standings.iter().any(|it| it.age >= HEARING) => Ok(()),
+            None => Err(Setback::Unanswered("the decoders have only just started".into())),
+        }
     }
 
     /// One decoder's word is enough to depose us, whatever has become of the others.
@@ -140,6 +170,10 @@ pub(crate) async fn ask(
 pub(crate) fn next_epoch(standings: &[Standing]) -> Epoch {
     let ends = standings.iter().map(|it| it.fence.as_ref().map_or(it.position, |f| f.epoch.first().max(it.position)));
     Epoch::after(ends.max().unwrap_or_default())
+}
+
+fn furthest(standings: &[Standing], own: Lsn) -> Lsn {
+    standings.iter().map(|standing| standing.position).fold(own, Lsn::max)
 }
 
 fn unsettled() -> Setback {

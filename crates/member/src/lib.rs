@@ -15,6 +15,7 @@
 
 mod claim;
 mod fencing;
+mod jumps;
 mod node;
 mod promotion;
 mod relay;

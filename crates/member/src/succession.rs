@@ -17,6 +17,7 @@ use tracing::{info, warn};
 
 use crate::claim::Claim;
 use crate::fencing::{Fenced, Fencing, Setback};
+use crate::jumps;
 use crate::node::Node;
 
 const STEP_PAUSE: Duration = Duration::from_millis(100);
@@ -87,7 +88,7 @@ impl Succession {
         let primary = node.primary();
         let asking = async {
             match (&primary, &self.recovered) {
-                (Some(primary), _) => fencing.renew(primary.database()).await,
+                (Some(primary), _) => fencing.renew(primary.database(), || primary.logged()).await,
                 (_, Some(recovered)) => fencing.raise(Some(recovered.database()), recovered.position()).await,
                 _ => fencing.raise(node.database(), replica_reach(&node)).await,
             }
@@ -124,7 +125,17 @@ impl Succession {
         if is_new && self.recovered.is_none() {
             self.recovered = Some(Recovered::create(&node.env, &options)?);
         }
+        let (env, data) = (&node.env, &node.options.primary.data);
+        let own = self.recovered.as_ref().map_or_else(|| replica_reach(&node), Recovered::position);
+        if jumps::leave_out(env, data, own, target)? {
+            node.trouble.alarm(format!(
+                "a decoder has commits through {target} that this folder's log left out; if this folder has served \
+                 clients since, empty that decoder's, and else empty this one"
+            ));
+            return Ok(());
+        }
         let primary = if let Some(recovered) = self.recovered.take_if(|recovered| recovered.position() >= target) {
+            jumps::remember(env, data, own, epoch)?;
             recovered.begin(options, epoch)?
         } else if applied.flatten().is_some_and(|point| point.applied >= target) {
             // It has gone on applying since it was asked, and may even have heard from a later primary.
@@ -136,8 +147,10 @@ impl Succession {
             if !is_fit(&handover) {
                 return self.start_replica(Some(handover), levelling_upstreams(&node, &fenced), true);
             }
+            jumps::remember(env, data, handover.store.applied(), epoch)?;
             Primary::take_over(&node.env, options, handover, epoch)?
         } else {
+            jumps::forget(env, data)?;
             node.trouble.report(format!("a decoder is ahead, at {target}; running as a replica until level with it"));
             return self.follow(levelling_upstreams(&node, &fenced), true).await;
         };

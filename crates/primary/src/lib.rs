@@ -155,6 +155,11 @@ impl Primary {
         self.node.copies.count(decoders);
     }
 
+    /// The end of its log, beyond which no follower of this history can be.
+    pub fn logged(&self) -> Lsn {
+        self.node.wal.end()
+    }
+
     pub fn epoch(&self) -> Epoch {
         self.node.epoch
     }

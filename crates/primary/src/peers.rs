@@ -47,17 +47,17 @@ impl Primary {
 
         let (pace, two_copies) = (node.pace.link(), node.options.two_copies);
         let wakers = two_copies.then(|| Crew::start(&node.env, "wal-waker", Priority::Normal));
+        let confirm = |through, except: &[Lsn]| {
+            if let Some(wakers) = wakers.as_ref().filter(|_| node.copies.counts(decoder.incarnation)) {
+                copies::confirm(node, through, except, wakers);
+            }
+        };
         let reports = async {
             loop {
-                match (link.receiver.receive(SILENCE_MAX).await?, &wakers) {
-                    (Message::Position(lsn), _) => pace.received(lsn),
-                    (Message::Confirmed(lsn), Some(wakers)) if node.copies.counts(decoder.incarnation) => {
-                        let confirmed = lsn.min(*node.synced.borrow());
-                        if confirmed > node.durable.get() {
-                            node.durable.advance_with(confirmed, wakers);
-                            node.copies.note_advance();
-                        }
-                    }
+                match link.receiver.receive(SILENCE_MAX).await? {
+                    Message::Position(lsn) => pace.received(lsn),
+                    Message::Confirmed(through) => confirm(through, &[]),
+                    Message::ConfirmedExcept { through, commits } => confirm(through, &commits),
                     _ => {}
                 }
             }
@@ -137,9 +137,11 @@ impl Service for Primary {
                 let vantage = self.node.store.vantage();
                 verify::answer(&self.node.env, link, vantage.earliest(), |at| vantage.snapshot_at(at)).await
             }
-            Request::Fence(_) | Request::Promote { .. } | Request::Salvage | Request::Trace { .. } => {
-                Err(Broken::Peer("it is the primary".into()))
-            }
+            Request::Fence(_)
+            | Request::Promote { .. }
+            | Request::Salvage
+            | Request::Vouch(_)
+            | Request::Trace { .. } => Err(Broken::Peer("it is the primary".into())),
             Request::Commits { .. } | Request::Spools(_) => {
                 Err(Broken::Peer("it is the primary; --upstream must name a decoder or a replica".into()))
             }

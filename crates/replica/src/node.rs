@@ -152,6 +152,15 @@ impl Service for Node {
                 }
                 link.sender.send(&Message::Ping).await
             }
+            Request::Vouch(origins) => {
+                self.parts.read().store.as_ref().ok_or_else(empty)?;
+                for (xid, through) in origins {
+                    if !stream.vouches_for(xid, through)? {
+                        return Err(Broken::Peer(format!("it lacks early changes of transaction {xid} too")));
+                    }
+                }
+                link.sender.send(&Message::Ping).await
+            }
             Request::Verify => {
                 let vantage = self.parts.read().store.as_ref().map(Store::vantage).ok_or_else(empty)?;
                 verify::answer(&self.env, link, vantage.earliest(), |at| vantage.snapshot_at(at)).await

@@ -3,6 +3,7 @@
 //! Invariant: `floor <= released <= received`. Followers and the applier read the commit log up to
 //! `released`; whoever appends decides whether that must first be synced.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
@@ -203,6 +204,25 @@ impl Stream {
         let whole = partial.map_or(ledger.received, |committed| Lsn(committed.at.0 - 1));
         let held = ledger.unfinished(whole).map(|spool| (spool.xid(), spool.progress().through)).collect();
         Holdings { whole, known: ledger.received, held }
+    }
+
+    /// The origins of the spools that do not begin with their transactions.
+    pub fn late_origins(&self) -> BTreeMap<Xid, Lsn> {
+        let ledger = self.ledger();
+        let origins = ledger.unfinished(Lsn::ZERO).map(|spool| (spool.xid(), spool.origin().through));
+        origins.filter(|&(xid, origin)| origin > Progress::none(xid).through).collect()
+    }
+
+    pub fn committed_at(&self, xid: Xid) -> Option<Lsn> {
+        self.ledger().committed_after(xid.0).find(|entry| entry.spool.xid() == xid).map(|entry| entry.at)
+    }
+
+    /// Whether this node's disk holds the transaction through that position, or has no more use for it.
+    pub fn vouches_for(&self, xid: Xid, through: Lsn) -> Result<bool, Fault> {
+        if self.received() <= xid.0 {
+            return Ok(false);
+        }
+        self.spool(xid).map_or(Ok(true), |spool| self.sync_spool(&spool).map(|()| spool.synced() >= through))
     }
 
     pub(crate) fn lacks_committed_chunks(&self) -> bool {

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use freshet_log::Env;
 
 use crate::node::member::remaining_decoders;
@@ -33,18 +33,9 @@ pub struct Args {
     /// One of them that is gone for good. Commits that only it and the old primary held are lost
     #[arg(long, value_name = "ADDR", value_delimiter = ',', value_parser = peer_address)]
     lost: Vec<String>,
-
-    /// Your word that the old primary is stopped and its folder emptied, or gone for good. Needed with a sole decoder
-    #[arg(long)]
-    old_primary_gone: bool,
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    ensure!(
-        args.old_primary_gone || args.decoders.iter().any(|decoder| *decoder != args.decoders[0]),
-        "if a sole decoder lost its disk, the old primary could take over again, and commits would be lost; \
-         name all its decoders, or stop it, empty its folder and pass --old-primary-gone"
-    );
     let (replica, decoders) = (args.replica, remaining_decoders(args.decoders, &args.lost)?);
     let mut noticed = Instant::now();
     let notice = |cause| {

@@ -3,7 +3,7 @@
 use std::process::Command;
 use std::time::Duration;
 
-use freshet_types::status::Role;
+use freshet_types::status::{NodeStatus, Role};
 use tokio::task::JoinHandle;
 use tokio_postgres::error::SqlState;
 
@@ -189,17 +189,30 @@ async fn a_promotion_needs_every_decoder_that_is_not_lost() {
 }
 
 #[tokio::test]
-async fn a_promotion_with_a_sole_decoder_needs_the_old_primary_to_be_gone() {
+async fn a_deposed_primary_does_not_return_through_a_sole_decoder_that_has_lost_its_disk() {
     let mut primary = Node::new(Role::Primary, &["--init"]);
     let mut decoder = Node::new(Role::Decoder, &["--source", &primary.peer_address]);
     primary.flags.extend(["--decoders".into(), decoder.peer_address.clone()]);
     decoder.start();
     primary.restart().await;
-    let heir = Node::replica(&[&decoder], &SMALL_FILES).await;
+    let mut heir = Node::replica(&[&decoder], &SMALL_FILES).await;
+    let bystander = Node::replica(&[&decoder], &SMALL_FILES).await;
+    sql(&primary.connect().await, "CREATE TABLE orders (id int PRIMARY KEY)").await;
     primary.kill();
-
     let mut promote = freshet();
     promote.args(["promote", "--replica", &heir.peer_address, "--decoders", &decoder.peer_address]);
-    assert_mentions(&error_of(&mut promote), &["sole decoder", "--old-primary-gone"]);
-    assert_mentions(&output_of(promote.arg("--old-primary-gone")), &["is the primary"]);
+    assert_mentions(&output_of(&mut promote), &["is the primary"]);
+    take_one_more(&heir, &[&bystander]).await;
+
+    // Only the bystander can tell of the promotion now.
+    heir.kill();
+    decoder.wipe();
+    decoder.start();
+    primary.start();
+    let names_it = |status: &NodeStatus| status.cause.iter().any(|cause| cause.contains(&bystander.peer_address));
+    assert!(!primary.wait_until("hears of the bystander", names_it).await.ready);
+
+    heir.restart().await;
+    take_one_more(&heir, &[&bystander, &primary]).await;
+    assert_eq!(orders(&primary).await, 2);
 }

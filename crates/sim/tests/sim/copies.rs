@@ -19,22 +19,31 @@ const LOG: LogOptions = LogOptions { segment_bytes: 4096 };
 const RESERVE_BYTES: u64 = 100 << 20;
 const PATIENCE: Duration = Duration::from_secs(60);
 
-async fn start_primary(world: &World) -> Member {
-    let (env, engine, defaults) = (world.machine("primary").env(), EngineKind::Simulated, PrimaryOptions::new("/data"));
+async fn start_member(world: &World, host: &str) -> Member {
+    let (env, engine, decoders) = (world.machine(host).env(), EngineKind::Simulated, vec!["decoder:1".to_owned()]);
+    let primary = PrimaryOptions { init: true, two_copies: true, log: LOG, engine, ..PrimaryOptions::new("/data") };
     let options = MemberOptions {
-        is_founder: true,
-        decoders: vec!["decoder:1".into()],
-        primary: PrimaryOptions { init: true, two_copies: true, retain_bytes: 16 << 10, log: LOG, engine, ..defaults },
-        replica: ReplicaOptions::new("/data".into(), Vec::new()),
+        is_founder: host == "primary",
+        primary: PrimaryOptions { retain_bytes: 16 << 10, large_bytes: 1 << 10, ..primary },
+        replica: ReplicaOptions { engine, ..ReplicaOptions::new("/data".into(), decoders.clone()) },
+        decoders,
     };
-    let member = Member::start(&env, options, env.network.listen("primary:1").unwrap()).await.unwrap();
-    let ready = async {
-        while !member.status().ready {
+    Member::start(&env, options, env.network.listen(&format!("{host}:1")).unwrap()).await.unwrap()
+}
+
+async fn start_primary(world: &World) -> Member {
+    let member = start_member(world, "primary").await;
+    until("the primary is ready", || member.status().ready).await;
+    member
+}
+
+async fn until(what: &str, holds: impl Fn() -> bool) {
+    let waiting = async {
+        while !holds() {
             sleep(Duration::from_millis(1)).await;
         }
     };
-    timeout(PATIENCE, ready).await.expect("the primary becomes ready");
-    member
+    timeout(PATIENCE, waiting).await.expect(what);
 }
 
 fn start_decoder(world: &World) -> Decoder {
@@ -129,5 +138,62 @@ fn status_says_when_commits_are_waiting_for_a_copy() {
         timeout(PATIENCE, primary.database().durable(last)).await.expect("the commits become durable").unwrap();
         sleep(Duration::from_secs(5)).await;
         assert_eq!(primary.status().cause, None);
+    });
+}
+
+#[test]
+fn a_decoder_that_lacks_the_start_of_a_job_confirms_it_only_once_a_replica_has_that() {
+    World::run(1, async |world| {
+        let (_emptied, primary) = (start_decoder(&world), start_primary(&world).await);
+        let mut job = primary.database().begin(Isolation::ReadCommitted).unwrap();
+        let rows: Vec<_> = (0..=255).map(|key| KeyedRow { key: vec![key], row: vec![3; 100] }).collect();
+        job.writer().unwrap().insert(TableId(3), &rows).await.unwrap();
+        commit_many(&primary, 3000).await;
+        world.machine("decoder").wipe();
+        world.machine("decoder").restart();
+        let _decoder = start_decoder(&world);
+        let order = commit_many(&primary, 1).await;
+        timeout(PATIENCE, primary.database().durable(order)).await.expect("small commits go on").unwrap();
+
+        let commit = job.commit().await.unwrap();
+        sleep(Duration::from_secs(10)).await;
+        assert!(primary.status().position < commit, "the job's first rows are on one disk only");
+        let _replica = start_member(&world, "replica").await;
+        timeout(PATIENCE, primary.database().durable(commit)).await.expect("the replica vouches").unwrap();
+    });
+}
+
+#[test]
+fn a_folder_whose_epoch_reached_nobody_does_not_overrule_what_another_sent_out_since() {
+    World::run(1, async |world| {
+        let (machine, decoder) = (world.machine("primary"), start_decoder(&world));
+        let primary = start_primary(&world).await;
+        world.cut("decoder", "primary");
+        sleep(Duration::from_millis(10)).await;
+        let shorter = machine.save_disk();
+        commit_many(&primary, 3000).await;
+        let (longer, before) = (machine.save_disk(), decoder.status().position);
+
+        machine.restore_disk(&shorter);
+        machine.restart();
+        world.reset("decoder", "primary");
+        world.heal_all();
+        let primary = start_member(&world, "primary").await;
+        until("it begins an epoch", || primary.status().database.is_some()).await;
+        let unheard = machine.save_disk();
+
+        machine.restore_disk(&longer);
+        machine.restart();
+        world.cap("primary", "decoder", Some(20_000));
+        let _primary = start_member(&world, "primary").await;
+        until("the decoder has some of the longer log", || decoder.status().position > before + 10_000).await;
+
+        machine.restore_disk(&unheard);
+        machine.restart();
+        world.reset("decoder", "primary");
+        let (primary, released) = (start_member(&world, "primary").await, decoder.status().position);
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!((decoder.status().position, decoder.status().totals.refills), (released, 0));
+        assert!(primary.status().cause.is_some_and(|cause| cause.contains("this folder's log left out")));
     });
 }

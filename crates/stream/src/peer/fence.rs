@@ -1,6 +1,7 @@
 //! What a primary and its decoders say to each other about who the primary is.
 
 use std::fmt;
+use std::time::Duration;
 
 use freshet_types::{DatabaseId, Epoch, Lsn};
 use serde::{Deserialize, Serialize};
@@ -68,4 +69,15 @@ pub struct Standing {
     pub database: Option<DatabaseId>,
     /// The end of its commit log.
     pub position: Lsn,
+    /// How long this incarnation has been listening.
+    pub age: Duration,
+    /// The furthest of the replicas that have called on it lately.
+    pub witness: Option<Witness>,
+}
+
+/// A replica's word that the log goes at least so far.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Witness {
+    pub address: String,
+    pub received: Lsn,
 }

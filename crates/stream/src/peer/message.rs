@@ -1,5 +1,7 @@
 //! Everything that one node can say to another. Variants are only ever added at the end.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use freshet_types::{DatabaseId, Frame, Lsn, Table, Xid};
 use serde::{Deserialize, Serialize};
@@ -32,6 +34,8 @@ pub enum Request {
     /// Passed from each replica to the upstream that it follows, at most `hops` times. Only the replica
     /// with this `mark` answers, with a ping: so its sender learns that it is following itself.
     Trace { mark: u64, hops: u8 },
+    /// A replica answers with a ping once its disk holds each of these transactions through that position.
+    Vouch(BTreeMap<Xid, Lsn>),
 }
 
 impl Request {
@@ -92,6 +96,11 @@ pub enum Message {
     Standing(Standing),
     /// What a promotion is waiting for.
     Progress(String),
+    /// As `Confirmed`, but it lacks early changes of the transactions that committed at these positions.
+    ConfirmedExcept {
+        through: Lsn,
+        commits: Vec<Lsn>,
+    },
 }
 
 impl Message {
@@ -111,7 +120,7 @@ impl Message {
             Message::Tables(_) => "a list of tables",
             Message::Sum(_) => "a range to sum",
             Message::Summed(_) => "a checksum",
-            Message::Confirmed(_) => "a confirmation",
+            Message::Confirmed(_) | Message::ConfirmedExcept { .. } => "a confirmation",
             Message::Standing(_) => "a decoder's standing",
             Message::Progress(_) => "a report of progress",
         }

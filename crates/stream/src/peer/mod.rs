@@ -7,7 +7,7 @@ mod server;
 
 use std::time::Duration;
 
-pub use fence::{Fence, Incarnation, Owner, Standing};
+pub use fence::{Fence, Incarnation, Owner, Standing, Witness};
 use freshet_log::Env;
 use freshet_types::{DatabaseId, Fault, Lsn};
 pub use link::{Link, Receiver, Sender};

@@ -20,6 +20,9 @@ pub trait Service: Send + Sync + 'static {
     /// `None` until the node has heard from an upstream.
     fn database(&self) -> Option<DatabaseId>;
 
+    /// Called for every request of our database, even one that will be refused because we are empty.
+    fn notice(&self, _request: &Request) {}
+
     /// Called after the welcome. An error is passed on to the peer, and ends only this connection.
     async fn answer(&self, request: Request, link: &mut Link) -> Result<(), Broken>;
 }
@@ -67,12 +70,13 @@ async fn converse(service: &dyn Service, link: &mut Link, from: &str) -> Result<
              correct the address, or empty this node's folder to join that database"
         )));
     }
+    if let Request::Commits { follower, .. } = &mut request {
+        *follower = reachable(follower, from);
+    }
+    service.notice(&request);
     if !request.is_call() {
         let database = ours.ok_or_else(|| Broken::Peer("it does not hold the database yet".into()))?;
         link.sender.send(&Message::Welcome { database }).await?;
-    }
-    if let Request::Commits { follower, .. } = &mut request {
-        *follower = reachable(follower, from);
     }
     service.answer(request, link).await
 }
