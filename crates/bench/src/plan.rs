@@ -120,6 +120,7 @@ mod tests {
     use super::*;
 
     fn plan(flags: &str) -> Plan {
+        let flags = format!("--jobs 3 {flags}");
         Plan::new(&BenchArgs::parse_from(&flags.split(' ').collect::<Vec<_>>()).unwrap(), 1, 2)
     }
 
