@@ -5,51 +5,29 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use rustix::net::sockopt;
-use tokio::net::TcpStream;
+use freshet_connect::{Server, Socket};
 use tokio::time::error::Elapsed;
 use tokio::time::timeout;
-use tokio_postgres::config::Host;
 use tokio_postgres::error::SqlState;
-use tokio_postgres::{Client, Config, NoTls, SimpleQueryMessage};
+use tokio_postgres::{Client, SimpleQueryMessage};
 
 pub const RETRY_PAUSE: Duration = Duration::from_millis(50);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(30);
-/// A machine that loses power closes nothing, so a reply from it would be awaited for ever. Instead the kernel probes
-/// a quiet connection, and ends one whose other end has acknowledged nothing for `DEAD_AFTER`.
-const PROBE_EVERY: Duration = Duration::from_secs(2);
-const DEAD_AFTER: Duration = Duration::from_secs(30);
 
 /// Prints as `host:port`, so that no password reaches a report.
 #[derive(Clone, Debug)]
-pub struct Node {
-    config: Box<Config>,
-    host: String,
-    port: u16,
-}
+pub struct Node(Server);
 
 impl Node {
     pub async fn connect(&self) -> Result<Client> {
-        let connecting = async { anyhow::Ok(timeout(CONNECT_TIMEOUT, self.config.connect(NoTls)).await??) };
-        let (client, connection) = connecting.await.with_context(|| self.unreachable())?;
-        tokio::spawn(connection);
-        Ok(client)
+        let connecting = async { anyhow::Ok(timeout(CONNECT_TIMEOUT, self.0.connect()).await??.0) };
+        connecting.await.with_context(|| self.unreachable())
     }
 
     /// A socket that has logged in and is ready for a query.
-    pub async fn connect_socket(&self) -> Result<TcpStream> {
-        let connecting = async {
-            let mut socket = TcpStream::connect((self.host.as_str(), self.port)).await?;
-            socket.set_nodelay(true)?;
-            sockopt::set_socket_keepalive(&socket, true)?;
-            sockopt::set_tcp_keepidle(&socket, PROBE_EVERY)?;
-            sockopt::set_tcp_keepintvl(&socket, PROBE_EVERY)?;
-            sockopt::set_tcp_user_timeout(&socket, DEAD_AFTER.as_millis() as u32)?;
-            // A connection that is never polled sends no Terminate, so dropping it leaves the session open.
-            drop(self.config.connect_raw(&mut socket, NoTls).await?);
-            anyhow::Ok(socket)
-        };
-        timeout(CONNECT_TIMEOUT, connecting).await.with_context(|| self.unreachable())?.context(self.unreachable())
+    pub async fn connect_socket(&self) -> Result<Box<dyn Socket>> {
+        let connecting = async { timeout(CONNECT_TIMEOUT, self.0.connect_socket()).await? };
+        connecting.await.with_context(|| self.unreachable())
     }
 
     fn unreachable(&self) -> String {
@@ -61,20 +39,16 @@ impl FromStr for Node {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> Result<Node> {
-        let mut config: Config = match text.contains("://") {
-            true => text.parse()?,
-            false => format!("postgres://freshet@{text}/freshet").parse()?,
-        };
-        config.keepalives_idle(PROBE_EVERY).keepalives_interval(PROBE_EVERY).tcp_user_timeout(DEAD_AFTER);
-        let [Host::Tcp(host)] = config.get_hosts() else { bail!("name one host, as in postgres://user@host:port/db") };
-        let (host, port) = (host.clone(), config.get_ports().first().copied().unwrap_or(5432));
-        Ok(Node { config: Box::new(config), host, port })
+        match text.contains("://") {
+            true => text.parse().map(Node),
+            false => format!("postgres://freshet@{text}/freshet").parse().map(Node),
+        }
     }
 }
 
 impl fmt::Display for Node {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}:{}", self.host, self.port)
+        self.0.fmt(f)
     }
 }
 
@@ -130,6 +104,6 @@ mod tests {
     fn a_node_prints_without_its_password() {
         let node: Node = "postgres://ann:secret@db.example/sales".parse().unwrap();
         assert_eq!(serde_json::to_string(&node).unwrap(), r#""db.example:5432""#);
-        assert_eq!("localhost:7401".parse::<Node>().unwrap().config.get_user(), Some("freshet"));
+        assert_eq!("localhost:7401".parse::<Node>().unwrap().to_string(), "localhost:7401");
     }
 }

@@ -5,11 +5,11 @@
 
 use anyhow::{Result, anyhow, bail, ensure};
 use bytes::{BufMut, BytesMut};
+use freshet_connect::Socket;
 use postgres_protocol::IsNull;
 use postgres_protocol::message::backend::{ErrorResponseBody, Message};
 use postgres_protocol::message::frontend;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio_postgres::fallible_iterator::FallibleIterator;
 use tokio_postgres::types::Type;
 
@@ -55,7 +55,8 @@ const ON_RECYCLED_KEY: &str = " ON CONFLICT (id) DO UPDATE SET customer = exclud
                                amount = tidewater_orders.amount + excluded.amount, note = excluded.note";
 
 pub struct Pipeline {
-    socket: TcpStream,
+    reader: ReadHalf<Box<dyn Socket>>,
+    writer: WriteHalf<Box<dyn Socket>>,
     outgoing: BytesMut,
     incoming: BytesMut,
     /// The statement whose tag comes next.
@@ -64,8 +65,9 @@ pub struct Pipeline {
 
 impl Pipeline {
     pub async fn connect(primary: &Node, recycles: bool) -> Result<Pipeline> {
-        let socket = primary.connect_socket().await?;
-        let mut pipeline = Pipeline { socket, outgoing: BytesMut::new(), incoming: BytesMut::new(), expected: 0 };
+        let (reader, writer) = tokio::io::split(primary.connect_socket().await?);
+        let mut pipeline =
+            Pipeline { reader, writer, outgoing: BytesMut::new(), incoming: BytesMut::new(), expected: 0 };
         for Statement { name, sql, parameters, .. } in &TRANSACTION {
             let sql = [*sql, if recycles && *name == "place" { ON_RECYCLED_KEY } else { "" }].concat();
             frontend::parse(name, &sql, parameters.iter().map(Type::oid), &mut pipeline.outgoing)?;
@@ -93,14 +95,17 @@ impl Pipeline {
         Ok(())
     }
 
-    /// Waits until some bytes have moved either way, and returns how many transactions that finished. Cancel safe.
+    /// Sends what is queued until some replies arrive, and returns how many transactions that finished. Cancel safe.
     pub async fn exchange(&mut self) -> Result<usize> {
         self.incoming.reserve(READ_BYTES);
-        let (mut reader, mut writer) = self.socket.split();
+        let send = async {
+            self.writer.write_all_buf(&mut self.outgoing).await?;
+            self.writer.flush().await
+        };
         tokio::select! {
             biased;
-            written = writer.write_buf(&mut self.outgoing), if !self.outgoing.is_empty() => drop(written?),
-            read = reader.read_buf(&mut self.incoming) => ensure!(read? > 0, "the connection was closed"),
+            Err(error) = send => return Err(error.into()),
+            read = self.reader.read_buf(&mut self.incoming) => ensure!(read? > 0, "the connection was closed"),
         }
         let mut finished = 0;
         while let Some(message) = Message::parse(&mut self.incoming)? {

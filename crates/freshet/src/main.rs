@@ -3,6 +3,7 @@
 
 mod cluster;
 mod commands;
+mod credentials;
 mod node;
 mod overview;
 mod settings;

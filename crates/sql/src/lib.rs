@@ -23,4 +23,4 @@ mod statement;
 mod syntax;
 
 pub use quote::{quote_name, quote_value};
-pub use server::{SqlOptions, serve};
+pub use server::{Limits, SqlOptions, serve};

@@ -34,12 +34,20 @@ pub struct Context {
     pub statement_time: Timestamp,
     pub random: Arc<dyn Random>,
     pub database: Arc<dyn Database>,
+    pub user: User,
     pub interrupt: Interrupt,
     pub reports: Arc<Reports>,
     pub helpers: Arc<Helpers>,
     pub read_only: bool,
     /// The session's last commit, which its views must show even before it is acknowledged.
     pub after: Lsn,
+}
+
+#[derive(Clone, Default)]
+pub struct User {
+    pub name: Arc<str>,
+    /// If not, every transaction of theirs is read-only.
+    pub may_write: bool,
 }
 
 /// Where a statement's rows go.

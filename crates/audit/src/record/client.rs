@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use freshet_connect::Server;
 use tokio::task::JoinHandle;
 use tokio_postgres::types::Type;
-use tokio_postgres::{NoTls, Row, SimpleQueryMessage};
+use tokio_postgres::{Row, SimpleQueryMessage};
 
 use crate::history::{Digest, Ticket};
 use crate::statement::Table;
@@ -33,8 +34,9 @@ pub struct Client {
 
 impl Client {
     pub async fn connect(url: &str, timeout: Duration) -> Result<Client, Failure> {
-        let (client, connection) = within(timeout, tokio_postgres::connect(url, NoTls)).await?;
-        Ok(Client { protocol: Protocol::Simple, client, connection: tokio::spawn(connection), timeout })
+        let server: Server = url.parse().map_err(|error| Failure { state: None, message: format!("{error:#}") })?;
+        let (client, connection) = within(timeout, server.connect()).await?;
+        Ok(Client { protocol: Protocol::Simple, client, connection, timeout })
     }
 
     /// Returns the count of rows in the command's tag.

@@ -62,9 +62,9 @@ impl Recorder {
         let (nodes, writers) = (options.urls.len(), options.small_writers + options.job_writers);
         let first = set_up(&options, writers).await.map_err(|failure| anyhow!(failure.message));
         let first = first.context("cannot make the tables on the primary")?;
-        for url in &options.urls {
+        for (node, url) in options.urls.iter().enumerate() {
             let shown = timeout(options.patience, until_shown(url, first, options.timeout)).await;
-            shown.with_context(|| format!("{url} does not show the new tables"))?;
+            shown.with_context(|| format!("node {node} does not show the new tables"))?;
         }
         let shared = Arc::new(Shared {
             began: Instant::now(),

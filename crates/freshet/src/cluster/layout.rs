@@ -4,12 +4,14 @@
 //! for each node.
 
 use std::net::TcpListener;
-use std::path::Path;
+use std::path::{self, Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
+use freshet_credentials::AUTHORITY_CERTIFICATE;
 use freshet_replica::Apply;
 use freshet_types::status::Role;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 
 use super::manifest::{Manifest, Member};
 
@@ -40,6 +42,10 @@ pub struct Layout {
 #[derive(clap::Args, Default)]
 #[command(next_help_heading = "Passed on to the nodes")]
 pub struct PassedOn {
+    /// Every node's --credentials
+    #[arg(long, value_name = "DIR")]
+    pub credentials: Option<PathBuf>,
+
     /// Each replica's --apply
     #[arg(long, value_name = "MODE")]
     pub apply: Option<Apply>,
@@ -115,6 +121,7 @@ impl Layout {
     pub fn plan(&self, dir: &Path) -> anyhow::Result<Manifest> {
         ensure!(self.decoders > 0 || self.replicas == 0, "replicas follow a decoder; pass --decoders 1 or more");
         let program = std::env::current_exe()?.display().to_string();
+        let credentials = self.passed_on.credentials.as_ref().map(path::absolute).transpose()?;
         let first_port = self.first_port()?;
         let address = |offset: usize| format!("{HOST}:{}", first_port + offset);
         let peer = |node: usize| address(1 + self.replicas + 2 * node);
@@ -127,7 +134,8 @@ impl Layout {
             argv.extend(sql.iter().flat_map(|sql| ["--listen", sql]).map(String::from));
             argv.extend(["--peer-listen", &peer, "--http", &http].iter().chain(own_flags).map(|word| word.to_string()));
             argv.extend(self.passed_on.flags(role));
-            let sql = sql.map(|sql| format!("postgres://freshet@{sql}/freshet"));
+            argv.extend(credentials.iter().flat_map(|dir| ["--credentials".into(), dir.display().to_string()]));
+            let sql = sql.map(|sql| url(&sql, credentials.as_deref()));
             nodes.push(Member { name, role, region: 1, pid: 0, data, sql, peer, http, argv });
         };
 
@@ -142,7 +150,7 @@ impl Layout {
             add(Role::Replica, format!("r{number}"), Some(address(number)), &["--upstream", &upstreams.join(",")]);
             upstreams.rotate_left(1);
         }
-        Ok(Manifest { nodes })
+        Ok(Manifest { nodes, credentials })
     }
 
     fn first_port(&self) -> anyhow::Result<usize> {
@@ -159,4 +167,14 @@ impl Layout {
             |&first: &usize| (first..first + count).all(|port| TcpListener::bind(format!("{HOST}:{port}")).is_ok());
         after.iter().chain(before).copied().find(is_free).context("found no free ports; pass --port")
     }
+}
+
+/// Never with a password: a client takes that from `PGPASSWORD`.
+fn url(address: &str, credentials: Option<&Path>) -> String {
+    const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'.').remove(b'-').remove(b'_');
+    let tls = credentials.map(|dir| {
+        let authority = dir.join(AUTHORITY_CERTIFICATE).display().to_string();
+        format!("?sslmode=verify-full&sslrootcert={}", utf8_percent_encode(&authority, ESCAPED))
+    });
+    format!("postgres://freshet@{address}/freshet{}", tls.unwrap_or_default())
 }

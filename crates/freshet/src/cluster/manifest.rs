@@ -15,6 +15,9 @@ const FILE: &str = "cluster.json";
 pub struct Manifest {
     /// The primary, then the decoders, then the replicas.
     pub nodes: Vec<Member>,
+    /// The folder that every node has as its `--credentials`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub credentials: Option<PathBuf>,
 }
 
 #[derive(Serialize, Deserialize)]

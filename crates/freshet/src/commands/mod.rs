@@ -1,6 +1,7 @@
 //! One file for each verb.
 
 mod bench;
+mod certify;
 mod cluster;
 mod decoder;
 mod demo;
@@ -9,6 +10,7 @@ mod primary;
 mod promote;
 mod replica;
 mod status;
+mod user;
 mod verify;
 
 use std::process::ExitCode;
@@ -34,6 +36,11 @@ pub enum Command {
     Status(status::Args),
     /// Compares replicas with the primary at one commit, while writes go on
     Verify(verify::Args),
+    /// Makes a cluster's certificates
+    Certify(certify::Args),
+    /// Says who may log in to a cluster that has certificates
+    #[command(subcommand)]
+    User(user::Command),
     /// Prints a log or a spool for a person
     Inspect(inspect::Args),
 }
@@ -50,6 +57,8 @@ impl Command {
             Command::Bench(args) => return bench::run(*args),
             Command::Status(args) => status::run(args)?,
             Command::Verify(args) => block_on(verify::run(args))?,
+            Command::Certify(args) => certify::run(args)?,
+            Command::User(command) => user::run(command)?,
             Command::Inspect(args) => inspect::run(args)?,
         }
         Ok(ExitCode::SUCCESS)

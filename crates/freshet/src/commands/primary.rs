@@ -3,7 +3,7 @@
 use anyhow::ensure;
 use bytesize::ByteSize;
 
-use crate::node::{NodeArgs, member, peer_address};
+use crate::node::{LimitArgs, NodeArgs, member, peer_address};
 
 /// Reports get one part in this many of `--memory`.
 const REPORT_MEMORY_DIVISOR: u64 = 4;
@@ -51,6 +51,9 @@ pub struct Args {
     /// The size from which a transaction is streamed while it is open
     #[arg(long, value_name = "SIZE", help_heading = "Tuning")]
     large_transaction: Option<ByteSize>,
+
+    #[command(flatten)]
+    limits: LimitArgs,
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
@@ -67,5 +70,5 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     if let Some(size) = args.large_transaction {
         options.primary.large_bytes = size.as_u64();
     }
-    member::run(&args.node, &args.listen, report_memory, options).await
+    member::run(&args.node, &args.listen, &args.limits, report_memory, options).await
 }

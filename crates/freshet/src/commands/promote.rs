@@ -3,8 +3,8 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use freshet_log::Env;
 
+use crate::credentials::{self, CredentialArgs};
 use crate::node::member::remaining_decoders;
 use crate::node::peer_address;
 
@@ -33,6 +33,9 @@ pub struct Args {
     /// One of them that is gone for good. Commits that only it and the old primary held are lost
     #[arg(long, value_name = "ADDR", value_delimiter = ',', value_parser = peer_address)]
     lost: Vec<String>,
+
+    #[command(flatten)]
+    credentials: CredentialArgs,
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
@@ -44,7 +47,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             noticed = Instant::now();
         }
     };
-    let promoted = freshet_member::promote(&Env::system(), &replica, decoders, notice).await;
+    let env = credentials::env(args.credentials.dir.as_deref())?;
+    let promoted = freshet_member::promote(&env, &replica, decoders, notice).await;
     println!("{replica} is the primary, at {}.", promoted.with_context(|| format!("cannot promote {replica}"))?);
     Ok(())
 }

@@ -3,7 +3,7 @@
 use bytesize::ByteSize;
 use freshet_replica::Apply;
 
-use crate::node::{NodeArgs, member, peer_address};
+use crate::node::{LimitArgs, NodeArgs, member, peer_address};
 
 const EXAMPLES: &str = "\
 A replica that has been promoted is the primary from then on, also when this command starts it again.
@@ -38,11 +38,14 @@ pub struct Args {
     /// When a large transaction goes into the store: as it arrives (eager), or only at-commit
     #[arg(long, value_name = "MODE", default_value_t)]
     apply: Apply,
+
+    #[command(flatten)]
+    limits: LimitArgs,
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let mut options = member::options(&args.node, args.memory);
     options.replica.upstreams = args.upstream;
     options.replica.apply = args.apply;
-    member::run(&args.node, &args.listen, args.query_memory, options).await
+    member::run(&args.node, &args.listen, &args.limits, args.query_memory, options).await
 }

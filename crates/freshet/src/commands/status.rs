@@ -46,10 +46,19 @@ impl Nodes {
         if !self.addresses.is_empty() {
             return Ok(Overview::fetch(self.addresses.iter().map(|address| (address.as_str(), address.as_str()))));
         }
-        let unknown = "no cluster has been started here; run `freshet cluster up`, or give --dir or HTTP addresses";
-        let mut manifest = Manifest::read(&self.dir.or_else(cluster::last_started).context(unknown)?)?;
+        let mut manifest = self.manifest()?;
         manifest.nodes.retain(|node| is_wanted(node.role));
         Ok(manifest.overview())
+    }
+
+    /// Those that a local cluster was started with.
+    pub fn credentials(&self) -> Option<PathBuf> {
+        self.manifest().ok().filter(|_| self.addresses.is_empty())?.credentials
+    }
+
+    fn manifest(&self) -> anyhow::Result<Manifest> {
+        let unknown = "no cluster has been started here; run `freshet cluster up`, or give --dir or HTTP addresses";
+        Manifest::read(&self.dir.clone().or_else(cluster::last_started).context(unknown)?)
     }
 }
 

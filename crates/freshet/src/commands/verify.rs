@@ -6,6 +6,7 @@ use anyhow::ensure;
 use freshet_types::status::Role;
 
 use super::status::Nodes;
+use crate::credentials::{self, CredentialArgs};
 use crate::verify::verify;
 
 const EXAMPLES: &str = "\
@@ -31,10 +32,14 @@ pub struct Args {
     /// Print the findings as JSON
     #[arg(long)]
     json: bool,
+
+    #[command(flatten)]
+    credentials: CredentialArgs,
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let report = verify(&args.nodes.overview(|role| role != Role::Decoder)?, args.wait.into()).await?;
+    let env = credentials::env(args.credentials.dir.or_else(|| args.nodes.credentials()).as_deref())?;
+    let report = verify(&env, &args.nodes.overview(|role| role != Role::Decoder)?, args.wait.into()).await?;
     let text = if args.json { serde_json::to_string_pretty(&report)? } else { report.to_string() };
     writeln!(io::stdout(), "{}", text.trim_end())?;
     ensure!(report.all_agree(), "not every replica was found to agree with the primary");

@@ -1,11 +1,12 @@
 //! A data folder belongs to one process at a time, and is for good either a decoder's or not.
+//! It is closed to other users, and so is all that the process makes in it.
 //!
 //! The lock is the kernel's, so it goes with its process however that ends, and the kernel can say
 //! who holds it. A process id from here is never a stale one that something else has since taken.
 
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{self, Write};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -13,9 +14,9 @@ use anyhow::{Context, bail, ensure};
 use freshet_stream::Trouble;
 use freshet_stream::peer::FULL_DISK_PAUSE;
 use freshet_types::status::Role;
-use rustix::fs::{FlockOperation, fcntl_lock};
+use rustix::fs::{FlockOperation, Mode, fcntl_lock};
 use rustix::io::Errno;
-use rustix::process::{FlockType, Pid, fcntl_getlk};
+use rustix::process::{FlockType, Pid, fcntl_getlk, umask};
 
 const LOCK: &str = "lock";
 const ROLE: &str = "role";
@@ -29,6 +30,7 @@ const LOCK_POLL: Duration = Duration::from_millis(20);
 pub fn claim(data: &Path, role: Role) -> anyhow::Result<()> {
     let folder = data.display();
     let unwritable = || format!("cannot write in {folder}; give --data a folder that this user may write");
+    umask(Mode::RWXG | Mode::RWXO);
     once_there_is_room(data, || DirBuilder::new().recursive(true).mode(OWNER_ONLY).create(data))
         .with_context(unwritable)?;
 
@@ -46,6 +48,10 @@ pub fn claim(data: &Path, role: Role) -> anyhow::Result<()> {
             (other == Role::Decoder.to_string()) == (role == Role::Decoder),
             "{folder} belongs to a {other}; start `freshet {other}` on it, or give --data another folder"
         ),
+    }
+    if fs::metadata(data)?.permissions().mode() & 0o777 != OWNER_ONLY {
+        let advice = || format!("cannot close {folder} to other users; give --data a folder that this user owns");
+        fs::set_permissions(data, Permissions::from_mode(OWNER_ONLY)).with_context(advice)?;
     }
     Ok(())
 }

@@ -30,7 +30,7 @@ pub fn serve(listener: TcpListener, status: impl Fn() -> NodeStatus + Send + Syn
         .route("/metrics", get(prometheus))
         .with_state(source);
     listener.set_nonblocking(true)?;
-    tokio::spawn(axum::serve(tokio::net::TcpListener::from_std(listener)?, routes).into_future());
+    tokio::spawn(super::http_port::serve(tokio::net::TcpListener::from_std(listener)?, routes));
     Ok(())
 }
 

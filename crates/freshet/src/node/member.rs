@@ -3,12 +3,14 @@
 
 use anyhow::{bail, ensure};
 use bytesize::ByteSize;
+use freshet_credentials::Credentials;
 use freshet_member::{Member, MemberOptions};
 use freshet_primary::PrimaryOptions;
 use freshet_replica::ReplicaOptions;
+use freshet_sql::SqlOptions;
 use freshet_types::status::Role;
 
-use super::{Node, NodeArgs, sql_options};
+use super::{LimitArgs, Node, NodeArgs};
 
 /// What the flags that all nodes share say about both roles. `memory` leaves out the reports'.
 pub fn options(node: &NodeArgs, memory: ByteSize) -> MemberOptions {
@@ -22,13 +24,26 @@ pub fn options(node: &NodeArgs, memory: ByteSize) -> MemberOptions {
     }
 }
 
-pub async fn run(args: &NodeArgs, listen: &str, query_memory: ByteSize, options: MemberOptions) -> anyhow::Result<()> {
+pub async fn run(
+    args: &NodeArgs,
+    listen: &str,
+    limits: &LimitArgs,
+    query_memory: ByteSize,
+    options: MemberOptions,
+) -> anyhow::Result<()> {
     let role = if options.is_founder { Role::Primary } else { Role::Replica };
     let node = Node::open(role, args, query_memory + options.primary.memory_bytes, Member::status)?;
-    let clients = node.listen("--listen", listen)?;
-    let peers = node.listen("--peer-listen", &args.peer_listen)?;
+    let clients = node.listen_for_clients(listen)?;
+    let peers = node.listen_for_peers(&args.peer_listen)?;
+    let sql = SqlOptions {
+        query_memory_bytes: query_memory.as_u64(),
+        query_threads: std::thread::available_parallelism().map_or(1, usize::from),
+        spill_dir: args.data.join("spill"),
+        limits: limits.limits(),
+        logins: node.credentials.as_ref().map(Credentials::logins).transpose()?,
+    };
     let member = Member::start(&node.env, options, peers).await?;
-    let sessions = freshet_sql::serve(&node.env, clients, member.database(), sql_options(&args.data, query_memory))?;
+    let sessions = freshet_sql::serve(&node.env, clients, member.database(), sql)?;
 
     let member = node.run_until_signal(member).await;
     sessions.stop().await;

@@ -5,28 +5,30 @@
 
 pub mod folder;
 mod http;
+mod http_port;
+mod limits;
 pub mod member;
 mod metrics;
 pub mod process;
 
 use std::io;
 use std::net::ToSocketAddrs;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, anyhow, ensure};
 use bytesize::ByteSize;
-use freshet_log::env::Listener;
+use freshet_credentials::Credentials;
+use freshet_log::env::{Listener, Network};
 use freshet_log::{Env, LogOptions};
-use freshet_sql::SqlOptions;
 use freshet_types::status::{MemoryStatus, NodeStatus, Role};
+pub use limits::LimitArgs;
 use parking_lot::RwLock;
 use tokio::sync::oneshot;
 use tracing::info;
 
+use crate::credentials::CredentialArgs;
 use crate::signals::StopSignals;
-
-const SQL_CONNECTIONS_MAX: usize = 4096;
 
 #[derive(clap::Args)]
 pub struct NodeArgs {
@@ -50,7 +52,10 @@ pub struct NodeArgs {
     #[arg(long, value_name = "SIZE")]
     pub reserve: Option<ByteSize>,
 
-    /// Listen beyond loopback, though connections are neither authenticated nor encrypted
+    #[command(flatten)]
+    pub credentials: CredentialArgs,
+
+    /// Listen beyond loopback without credentials, so that anyone who can connect may do anything
     #[arg(long)]
     pub insecure: bool,
 
@@ -68,8 +73,11 @@ impl NodeArgs {
 /// The process around a role, whose handle is an `R`.
 pub struct Node<R> {
     pub env: Env,
+    pub credentials: Option<Credentials>,
+    /// SQL clients start TLS by themselves, so their port does not have the nodes' beneath it.
+    plain: Arc<dyn Network>,
     role: Role,
-    insecure: bool,
+    loopback_only: bool,
     /// `None` while the role starts or stops.
     running: Arc<RwLock<Option<R>>>,
     asked_to_stop: oneshot::Receiver<()>,
@@ -86,9 +94,12 @@ impl<R: Send + Sync + 'static> Node<R> {
         process::abort_on_panic();
         let (running, (ask_to_stop, asked_to_stop)) = (Arc::new(RwLock::new(None)), oneshot::channel());
         tokio::spawn(obey(StopSignals::catch()?, running.clone(), ask_to_stop));
+        let credentials = args.credentials.dir.as_deref().map(Credentials::read).transpose()?;
         folder::claim(&args.data, role)?;
         let env = Env::system().with_reserve(&args.data, args.reserve.map(|size| size.as_u64()))?;
-        let node = Node { env, role, insecure: args.insecure, running: running.clone(), asked_to_stop };
+        let (plain, loopback_only) = (env.network.clone(), credentials.is_none() && !args.insecure);
+        let env = credentials.iter().try_fold(env, |env, credentials| credentials.secure(env))?;
+        let node = Node { env, credentials, plain, role, loopback_only, running: running.clone(), asked_to_stop };
 
         let listener = node.bind("--http", &args.http, std::net::TcpListener::bind)?;
         let (room, peer) = (node.env.room.clone(), Some(args.peer_listen.clone()));
@@ -103,8 +114,12 @@ impl<R: Send + Sync + 'static> Node<R> {
         Ok(node)
     }
 
-    pub fn listen(&self, flag: &str, address: &str) -> anyhow::Result<Box<dyn Listener>> {
-        self.bind(flag, address, |address| self.env.network.listen(address))
+    pub fn listen_for_peers(&self, address: &str) -> anyhow::Result<Box<dyn Listener>> {
+        self.bind("--peer-listen", address, |address| self.env.network.listen(address))
+    }
+
+    pub fn listen_for_clients(&self, address: &str) -> anyhow::Result<Box<dyn Listener>> {
+        self.bind("--listen", address, |address| self.plain.listen(address))
     }
 
     fn bind<'a, L>(
@@ -117,8 +132,8 @@ impl<R: Send + Sync + 'static> Node<R> {
             .to_socket_addrs()
             .with_context(|| format!("{flag} {address} is no address; give a host and a port, as in 127.0.0.1:7400"))?;
         ensure!(
-            self.insecure || resolved.all(|address| address.ip().is_loopback()),
-            "{flag} {address} can be reached from other machines, and Freshet has no authentication yet; \
+            !self.loopback_only || resolved.all(|address| address.ip().is_loopback()),
+            "{flag} {address} can be reached from other machines; pass --credentials (see `freshet certify --help`), \
              listen on 127.0.0.1, or pass --insecure on a network that you trust"
         );
         bind(address).map_err(|cause| match cause.kind() {
@@ -149,15 +164,6 @@ async fn obey<R>(mut signals: StopSignals, running: Arc<RwLock<Option<R>>>, ask_
     let _ = ask_to_stop.send(());
     signals.received().await;
     process::exit(1);
-}
-
-fn sql_options(data: &Path, query_memory: ByteSize) -> SqlOptions {
-    SqlOptions {
-        query_memory_bytes: query_memory.as_u64(),
-        query_threads: std::thread::available_parallelism().map_or(1, usize::from),
-        spill_dir: data.join("spill"),
-        connections_max: SQL_CONNECTIONS_MAX,
-    }
 }
 
 /// For clap: another node's `--peer-listen`. It is not resolved here, since that node may not exist yet.

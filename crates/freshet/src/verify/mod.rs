@@ -102,14 +102,14 @@ impl Replica {
 }
 
 /// `wait` is how long a replica may take to reach the commit.
-pub async fn verify(overview: &Overview, wait: Duration) -> anyhow::Result<Report> {
-    let (env, role) = (Env::system(), |node: &Sighting| node.status.as_ref().map(|status| status.role));
+pub async fn verify(env: &Env, overview: &Overview, wait: Duration) -> anyhow::Result<Report> {
+    let role = |node: &Sighting| node.status.as_ref().map(|status| status.role);
     let absent = "no primary answers; start it, or give its --http address along with the replicas'";
     let source = overview.nodes.iter().find(|node| role(node) == Some(Role::Primary)).context(absent)?;
-    let mut primary = Witness::summon(&env, source, None).await.context("the primary failed")?;
+    let mut primary = Witness::summon(env, source, None).await.context("the primary failed")?;
 
     let others = overview.nodes.iter().filter(|node| role(node).is_none_or(|role| role == Role::Replica));
-    let mut replicas = join_all(others.map(|node| Replica::summon(&env, node, &primary))).await;
+    let mut replicas = join_all(others.map(|node| Replica::summon(env, node, &primary))).await;
     ensure!(!replicas.is_empty(), "there is no replica to compare; give the replicas' --http addresses too");
 
     let acknowledged = source.status.iter().map(|status| status.position);

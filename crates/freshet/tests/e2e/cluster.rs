@@ -12,23 +12,23 @@ use tempfile::TempDir;
 use crate::harness::{Node, Ports, assert_mentions, connect, error_of, freshet, output_of, sql, wait_for};
 
 /// A folder and ports for `freshet cluster`. Whatever runs there is stopped when this is dropped.
-struct Site {
+pub struct Site {
     folder: TempDir,
     ports: Ports,
 }
 
 impl Site {
-    fn new() -> Site {
+    pub fn new() -> Site {
         Site { folder: TempDir::with_prefix("freshet-cluster-").unwrap(), ports: Ports::claim() }
     }
 
-    fn freshet(&self, words: &str) -> Command {
+    pub fn freshet(&self, words: &str) -> Command {
         let mut command = freshet();
         command.args(words.split_whitespace()).current_dir(&self.folder).env("XDG_STATE_HOME", self.folder.path());
         command
     }
 
-    fn up(&self, flags: &str) -> Command {
+    pub fn up(&self, flags: &str) -> Command {
         self.freshet(&format!("cluster up --dir c --port {} {flags}", self.ports.port(0)))
     }
 
@@ -40,11 +40,11 @@ impl Site {
         format!("postgres://freshet@{}/freshet", self.ports.address(index))
     }
 
-    fn manifest_path(&self) -> std::path::PathBuf {
+    pub fn manifest_path(&self) -> std::path::PathBuf {
         self.folder.path().join("c/cluster.json")
     }
 
-    fn nodes(&self) -> Vec<Value> {
+    pub fn nodes(&self) -> Vec<Value> {
         let manifest: Value = serde_json::from_slice(&fs::read(self.manifest_path()).unwrap()).unwrap();
         manifest["nodes"].as_array().unwrap().clone()
     }

@@ -21,6 +21,8 @@ fn every_help_ends_with_examples() {
         "bench",
         "status",
         "verify",
+        "certify",
+        "user set",
         "inspect",
     ] {
         let help = output_of(freshet().args(verb.split_whitespace()).arg("--help"));
@@ -84,7 +86,7 @@ fn what_is_not_supported_yet_is_refused_before_anything_is_written() {
 async fn listening_beyond_loopback_takes_insecure() {
     let mut primary = Node::new(Role::Primary, &["--init"]);
     primary.sql_address = primary.sql_address.replace("127.0.0.1", "0.0.0.0");
-    assert_mentions(&error_of(&mut primary.command()), &["--listen 0.0.0.0", "--insecure"]);
+    assert_mentions(&error_of(&mut primary.command()), &["--listen 0.0.0.0", "--credentials", "--insecure"]);
 
     primary.flags.push("--insecure".into());
     primary.restart().await;

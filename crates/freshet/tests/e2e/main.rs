@@ -14,6 +14,7 @@ mod night;
 mod oracle;
 mod primary_crash;
 mod resuming;
+mod security;
 mod streaming;
 mod succession;
 mod verify;

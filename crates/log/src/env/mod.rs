@@ -4,6 +4,7 @@
 //! Timers and `Instant` are Tokio's: the simulator runs on a paused Tokio clock.
 
 mod disk;
+mod guests;
 mod network;
 mod room;
 mod tasks;
@@ -13,6 +14,7 @@ use std::sync::Arc;
 pub(crate) use disk::folder_of;
 pub use disk::{Disk, File, Space};
 use freshet_types::Timestamp;
+pub use guests::{Guests, Place};
 pub use network::{Connection, Listener, Network, Socket};
 pub use room::Room;
 pub use tasks::{Priority, Task, Tasks};

@@ -1,4 +1,5 @@
-//! The network seam: ordered byte streams, which may stall for ever or break at any byte.
+//! The network seam: ordered byte streams, which may stall for ever or break at any byte. What is written
+//! is sure to leave only once it is flushed.
 
 use std::io;
 

@@ -9,6 +9,7 @@ mod requests;
 
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshet_log::env::Connection;
 use freshet_types::database::Database;
@@ -25,9 +26,9 @@ pub struct Client {
 }
 
 impl Client {
-    pub fn new(socket: Connection, database: Arc<dyn Database>) -> Client {
+    pub fn new(socket: Connection, database: Arc<dyn Database>, send_timeout: Duration) -> Client {
         let (reader, writer) = tokio::io::split(socket);
-        Client { requests: Requests::new(reader), replies: Replies::new(writer, database) }
+        Client { requests: Requests::new(reader), replies: Replies::new(writer, database, send_timeout) }
     }
 
     /// Waits for more input, and meanwhile sends the replies. Input does not wait for them: what it

@@ -9,6 +9,7 @@ use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Wake, Waker, ready};
+use std::time::Duration;
 
 use freshet_log::env::Connection;
 use freshet_types::database::Database;
@@ -18,6 +19,7 @@ use futures::future::BoxFuture;
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use tokio::io::{AsyncWrite, WriteHalf};
+use tokio::time::{Sleep, sleep};
 
 use super::connection_lost;
 
@@ -46,6 +48,7 @@ impl Batch {
 pub struct Outbox {
     sending: Mutex<Sending>,
     session: AtomicWaker,
+    send_timeout: Duration,
 }
 
 struct Sending {
@@ -56,13 +59,15 @@ struct Sending {
     wait: Option<BoxFuture<'static, SqlResult<()>>>,
     /// The session has something to do once the batch has left.
     awaited: bool,
+    /// Runs from when the socket last refused a byte, until it takes one.
+    stall: Option<Pin<Box<Sleep>>>,
     socket: WriteHalf<Connection>,
     database: Arc<dyn Database>,
     courier: Waker,
 }
 
 impl Outbox {
-    pub fn new(socket: WriteHalf<Connection>, database: Arc<dyn Database>) -> Arc<Outbox> {
+    pub fn new(socket: WriteHalf<Connection>, database: Arc<dyn Database>, send_timeout: Duration) -> Arc<Outbox> {
         Arc::new_cyclic(|outbox| {
             let (batch, courier) = (Batch::default(), Arc::new(Courier(outbox.clone())).into());
             let sending = Sending {
@@ -71,11 +76,12 @@ impl Outbox {
                 durable: Lsn::ZERO,
                 wait: None,
                 awaited: false,
+                stall: None,
                 socket,
                 database,
                 courier,
             };
-            Outbox { sending: Mutex::new(sending), session: AtomicWaker::new() }
+            Outbox { sending: Mutex::new(sending), session: AtomicWaker::new(), send_timeout }
         })
     }
 
@@ -94,12 +100,22 @@ impl Outbox {
                 refill(&mut sending.batch);
                 (sending.written, sending.awaited) = (0, false);
             }
-            if sending.batch.bytes.is_empty() {
-                return Pin::new(&mut sending.socket).poll_flush(cx).map_err(connection_lost);
+            let is_last = sending.batch.bytes.is_empty();
+            sending.awaited |= !is_last && is_awaited();
+            match if is_last { sending.poll_socket(cx) } else { sending.poll_batch(cx) }? {
+                Poll::Ready(()) if is_last => return Poll::Ready(Ok(())),
+                Poll::Ready(()) => {}
+                Poll::Pending if sending.wait.is_some() => return Poll::Pending,
+                Poll::Pending => {
+                    let stall = sending.stall.get_or_insert_with(|| Box::pin(sleep(self.send_timeout)));
+                    return stall.poll_unpin(cx).map(|()| Err(connection_lost("the client has stopped reading")));
+                }
             }
-            sending.awaited |= is_awaited();
-            ready!(sending.poll_batch(cx))?;
         }
+    }
+
+    pub fn poll_close(&self, cx: &mut Context) -> Poll<SqlResult<()>> {
+        Pin::new(&mut self.sending.lock().socket).poll_shutdown(cx).map_err(connection_lost)
     }
 }
 
@@ -123,13 +139,19 @@ impl Sending {
             outcome.map_err(connection_lost)?;
             self.durable = self.batch.rests_on;
         }
+        self.poll_socket(cx)
+    }
+
+    fn poll_socket(&mut self, cx: &mut Context) -> Poll<SqlResult<()>> {
         while self.written < self.batch.bytes.len() {
             let rest = &self.batch.bytes[self.written..];
             match ready!(Pin::new(&mut self.socket).poll_write(cx, rest)).map_err(connection_lost)? {
                 0 => return Poll::Ready(Err(connection_lost("the client has gone"))),
-                count => self.written += count,
+                count => (self.written, self.stall) = (self.written + count, None),
             }
         }
+        ready!(Pin::new(&mut self.socket).poll_flush(cx)).map_err(connection_lost)?;
+        self.stall = None;
         Poll::Ready(Ok(()))
     }
 

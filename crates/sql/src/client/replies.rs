@@ -8,6 +8,7 @@
 
 use std::future::poll_fn;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::BytesMut;
 use freshet_log::env::Connection;
@@ -61,8 +62,8 @@ impl Gathering {
 }
 
 impl Replies {
-    pub fn new(socket: WriteHalf<Connection>, database: Arc<dyn Database>) -> Replies {
-        Replies { gathering: Mutex::default(), outbox: Outbox::new(socket, database) }
+    pub fn new(socket: WriteHalf<Connection>, database: Arc<dyn Database>, send_timeout: Duration) -> Replies {
+        Replies { gathering: Mutex::default(), outbox: Outbox::new(socket, database, send_timeout) }
     }
 
     /// Holds back every reply from here on until `lsn` is durable.
@@ -137,6 +138,12 @@ impl Replies {
         let has_more = || !self.gathering.lock().batch.bytes.is_empty();
         poll_fn(|cx| self.outbox.poll_send(cx, |sent| self.gathering.lock().hand_over(sent), has_more)).await
     }
+
+    /// Sends what is left, and then the end of the stream, without which TLS would report an attack.
+    pub async fn close(&self) -> SqlResult<()> {
+        self.flush().await?;
+        poll_fn(|cx| self.outbox.poll_close(cx)).await
+    }
 }
 
 /// Frames what `body` writes.
@@ -191,7 +198,7 @@ mod tests {
         for (doubtful, is_answered) in [(1, false), (2, false), (3, false), (4, true)] {
             let (socket, _client) = tokio::io::duplex(1024);
             let (_, writer) = tokio::io::split(Box::new(socket) as Connection);
-            let replies = Replies::new(writer, Arc::new(Doubting(commit_in(doubtful))));
+            let replies = Replies::new(writer, Arc::new(Doubting(commit_in(doubtful))), Duration::MAX);
             for epoch in 1..=3 {
                 replies.rest_on(commit_in(epoch));
                 replies.complete("COMMIT");

@@ -5,6 +5,7 @@ use bytes::{Buf, BytesMut};
 use freshet_log::env::Connection;
 use freshet_types::change::ROW_BYTES_MAX;
 use freshet_types::{SqlError, SqlResult, SqlState};
+use pgwire::messages::startup::PasswordMessageFamily;
 use pgwire::messages::{DecodeContext, PgWireFrontendMessage, ProtocolVersion};
 use tokio::io::{AsyncReadExt, ReadHalf};
 
@@ -15,6 +16,8 @@ use crate::format::utf8;
 pub const MESSAGE_BYTES_MAX: usize = 2 * ROW_BYTES_MAX + (1 << 20);
 /// PostgreSQL's own limit. A longer length is no message at all, and ends the connection.
 const LENGTH_MAX: usize = 1 << 30;
+/// All that a client may make us hold before it has logged in.
+const PROOF_BYTES_MAX: usize = 4 << 10;
 const READ_BYTES: usize = 16 << 10;
 /// How much may be read ahead of a running statement, to see whether its client is still there.
 const READ_AHEAD_BYTES_MAX: usize = 1 << 20;
@@ -62,6 +65,17 @@ impl Requests {
                 }
             }
         }
+    }
+
+    /// The next step of a login's exchange, if it has arrived whole.
+    pub fn next_proof(&mut self) -> SqlResult<Option<PasswordMessageFamily>> {
+        let Some(&[kind, length @ ..]) = self.buffer.first_chunk::<5>() else { return Ok(None) };
+        let length = u32::from_be_bytes(length) as usize;
+        if kind != b'p' || !(4..PROOF_BYTES_MAX).contains(&length) {
+            return Err(protocol_violation("expected a SASL response"));
+        }
+        let is_whole = self.buffer.len() > length;
+        Ok(is_whole.then(|| PasswordMessageFamily::Raw(self.buffer.split_to(1 + length).split_off(5))))
     }
 
     /// The next message, if it has arrived whole. An error means that the framing is lost for good.

@@ -1,31 +1,39 @@
-//! The start of a connection: encryption is declined, and any user is let in to the one database.
+//! The start of a connection. A node with credentials asks for [proof](super::proof) of who the client is.
+//! One without declines encryption, and lets any user in to the one database.
 
+use freshet_credentials::Access;
 use freshet_types::database::Isolation;
 use freshet_types::{SqlError, SqlResult, SqlState};
 use pgwire::messages::startup::{Authentication, BackendKeyData, NegotiateProtocolVersion, SecretKey, Startup};
 use pgwire::messages::{PgWireFrontendMessage, ProtocolVersion};
 
-use super::Server;
 use super::registry::{CancelKey, Seat};
+use super::{Server, proof};
 use crate::client::{Client, protocol_violation};
 use crate::session::Settings;
+use crate::statement::User;
 
 /// One request for GSS and one for TLS may come before the startup packet.
 const OPENING_PACKETS_MAX: usize = 3;
 const PROTOCOL_OPTION: &str = "_pq_.";
 
 /// `None` if the connection was made only to cancel another's statement.
-pub async fn log_in<'a>(client: &mut Client, server: &'a Server) -> SqlResult<Option<(Settings, Seat<'a>)>> {
+pub async fn log_in<'a>(
+    client: &mut Client,
+    server: &'a Server,
+    is_encrypted: bool,
+) -> SqlResult<Option<(User, Settings, Seat<'a>)>> {
     let Some(startup) = open(client, server).await? else { return Ok(None) };
     negotiate_version(client, &startup)?;
-    let user = authenticate(client, &startup)?;
+    let user = authenticate(client, server, &startup, is_encrypted).await?;
     // Fails while the node is not ready.
     drop(server.database.begin(Isolation::default())?);
-    let settings = Settings::at_login(user, server.database.is_replica(), &requested_settings(&startup)?)?;
+    let requested = [server.limits.settings(), requested_settings(&startup)?].concat();
+    let settings = Settings::at_login(&user, server.database.is_replica(), &requested)?;
     let seat = server.registry.admit(&*server.env.random)?;
     settings.reported().for_each(|status| client.replies.send(status));
     client.replies.send(BackendKeyData::new(seat.key.process, SecretKey::I32(seat.key.secret)));
-    Ok(Some((settings, seat)))
+    Ok(Some((user, settings, seat)))
 }
 
 pub fn timed_out() -> SqlError {
@@ -66,13 +74,19 @@ fn negotiate_version(client: &Client, startup: &Startup) -> SqlResult<()> {
     Ok(())
 }
 
-/// Returns the user's name.
-fn authenticate<'a>(client: &Client, startup: &'a Startup) -> SqlResult<&'a str> {
-    let user = startup.parameters.get("user").ok_or_else(|| {
-        SqlError::new(SqlState::INVALID_AUTHORIZATION_SPECIFICATION, "no user name specified in startup packet")
-    })?;
+async fn authenticate(client: &mut Client, server: &Server, startup: &Startup, is_encrypted: bool) -> SqlResult<User> {
+    let refused = |message| SqlError::new(SqlState::INVALID_AUTHORIZATION_SPECIFICATION, message);
+    let name = startup.parameters.get("user").ok_or_else(|| refused("no user name specified in startup packet"))?;
+    let access = match &server.logins {
+        None => Access::ReadWrite,
+        Some(logins) if is_encrypted => proof::authenticate(client, logins, name).await?,
+        Some(_) => {
+            return Err(refused("this node takes only encrypted connections")
+                .with_hint("Connect with sslmode=verify-full, and sslrootcert set to the cluster's ca.crt."));
+        }
+    };
     client.replies.send(Authentication::Ok);
-    Ok(user)
+    Ok(User { name: name.as_str().into(), may_write: access == Access::ReadWrite })
 }
 
 fn requested_settings(startup: &Startup) -> SqlResult<Vec<(String, String)>> {

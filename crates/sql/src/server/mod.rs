@@ -1,39 +1,43 @@
 //! Accepts connections, and gives each a task of its own.
 
+mod limits;
 mod login;
+mod proof;
 mod registry;
 
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_log::env::{Connection, Env, Listener, Priority, Task};
+use freshet_credentials::Logins;
+use freshet_log::env::{Connection, Env, Guests, Listener, Place, Priority, Task};
 use freshet_types::database::Database;
 use freshet_types::{Fault, Lsn, SqlResult, SqlState, Timestamp};
+pub use limits::Limits;
 use registry::Registry;
-use tokio::sync::Semaphore;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::client::{Client, Severity};
 use crate::plan::Helpers;
 use crate::report::Reports;
 use crate::session::Session;
-use crate::statement::{Context, Interrupt};
+use crate::statement::{Context, Interrupt, User};
 
 /// Connections beyond `connections_max`, so that a full node can still hear a cancel or say why it refuses.
 const SPARE_CONNECTIONS: usize = 64;
-const LOGIN_TIMEOUT: Duration = Duration::from_secs(20);
 const FAREWELL_TIMEOUT: Duration = Duration::from_secs(5);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct SqlOptions {
     /// What all running reports may use together.
     pub query_memory_bytes: u64,
     pub query_threads: usize,
     /// Where reports put what does not fit in memory.
     pub spill_dir: PathBuf,
-    pub connections_max: usize,
+    pub limits: Limits,
+    /// Without them there is no TLS, and anyone may log in and write.
+    pub logins: Option<Logins>,
 }
 
 /// Serves SQL clients until the task is stopped, which ends every session and rolls its transaction back.
@@ -45,10 +49,10 @@ pub fn serve(
 ) -> Result<Task, Fault> {
     let reports = Arc::new(Reports::new(options.query_memory_bytes, options.query_threads, &options.spill_dir)?);
     let helpers = Arc::new(Helpers::new(options.query_threads));
-    let server =
-        Server { env: env.clone(), database, reports, helpers, registry: Registry::new(options.connections_max) };
-    let connections_max = options.connections_max + SPARE_CONNECTIONS;
-    Ok(env.spawn("sql-listener", Priority::Normal, Arc::new(server).accept(listener, connections_max)))
+    let SqlOptions { limits, logins, .. } = options;
+    let registry = Registry::new(limits.connections_max);
+    let server = Server { env: env.clone(), database, reports, helpers, registry, limits, logins };
+    Ok(env.spawn("sql-listener", Priority::Normal, Arc::new(server).accept(listener)))
 }
 
 struct Server {
@@ -57,14 +61,15 @@ struct Server {
     reports: Arc<Reports>,
     helpers: Arc<Helpers>,
     registry: Registry,
+    limits: Limits,
+    logins: Option<Logins>,
 }
 
 impl Server {
-    async fn accept(self: Arc<Self>, mut listener: Box<dyn Listener>, connections_max: usize) -> Result<(), Fault> {
-        let places = Arc::new(Semaphore::new(connections_max));
-        let mut connections = Connections { server: self.clone(), tasks: Vec::new() };
+    async fn accept(self: Arc<Self>, mut listener: Box<dyn Listener>) -> Result<(), Fault> {
+        let guests = Guests::new(&self.env, "session", self.limits.connections_max + SPARE_CONNECTIONS);
+        let mut connections = Connections { server: self.clone(), guests };
         loop {
-            let place = places.clone().acquire_owned().await.expect("the semaphore is never closed");
             let (socket, peer) = match listener.accept().await {
                 Ok(accepted) => accepted,
                 Err(error) => {
@@ -73,39 +78,58 @@ impl Server {
                     continue;
                 }
             };
-            let server = self.clone();
-            connections.tasks.retain(|task| !task.has_ended());
-            connections.tasks.push(self.env.spawn("session", Priority::Normal, async move {
-                server.converse(socket, &peer).await;
-                drop(place);
+            let (server, from) = (self.clone(), peer.clone());
+            let serve = async move |place| {
+                server.converse(socket, &from, place).await;
                 Ok(())
-            }));
+            };
+            connections.guests.admit(&peer, serve).await;
         }
     }
 
-    async fn converse(&self, socket: Connection, peer: &str) {
-        let mut client = Client::new(socket, self.database.clone());
-        if let Err(error) = self.run_session(&mut client).await {
-            tracing::debug!(peer, %error, "a SQL connection ended");
+    async fn converse(&self, socket: Connection, peer: &str, place: Place) {
+        let deadline = Instant::now() + self.limits.login_timeout;
+        let (socket, is_encrypted) = match &self.logins {
+            None => (socket, false),
+            Some(logins) => match timeout_at(deadline, proof::encrypt(socket, logins)).await {
+                Ok(Ok(opened)) => opened,
+                _ => return tracing::debug!(peer, "a SQL connection ended before TLS had started"),
+            },
+        };
+        let mut client = Client::new(socket, self.database.clone(), self.limits.send_timeout);
+        if let Err(error) = self.run_session(&mut client, is_encrypted, deadline, place).await {
+            match error.state {
+                // Without the name, which may be a password in the wrong field.
+                SqlState::INVALID_PASSWORD => tracing::info!(peer, "a login was refused: wrong user or password"),
+                _ => tracing::debug!(peer, %error, "a SQL connection ended"),
+            }
             if error.state != SqlState::CONNECTION_FAILURE {
                 client.replies.report(Severity::Fatal, &error);
             }
         }
-        let _ = timeout(FAREWELL_TIMEOUT, client.replies.flush()).await;
+        let _ = timeout(FAREWELL_TIMEOUT, client.replies.close()).await;
     }
 
-    async fn run_session(&self, client: &mut Client) -> SqlResult<()> {
-        let login = timeout(LOGIN_TIMEOUT, login::log_in(client, self)).await;
-        let Some((settings, seat)) = login.map_err(|_| login::timed_out())?? else { return Ok(()) };
-        Session::new(client, settings, self.context(seat.interrupt()), self.env.clock.clone()).run().await
+    async fn run_session(
+        &self,
+        client: &mut Client,
+        is_encrypted: bool,
+        deadline: Instant,
+        place: Place,
+    ) -> SqlResult<()> {
+        let login = timeout_at(deadline, login::log_in(client, self, is_encrypted)).await;
+        let Some((user, settings, seat)) = login.map_err(|_| login::timed_out())?? else { return Ok(()) };
+        place.keep().await;
+        Session::new(client, settings, self.context(user, seat.interrupt()), self.env.clock.clone()).run().await
     }
 
-    fn context(&self, interrupt: Interrupt) -> Context {
+    fn context(&self, user: User, interrupt: Interrupt) -> Context {
         Context {
             transaction_time: Timestamp::default(),
             statement_time: Timestamp::default(),
             random: self.env.random.clone(),
             database: self.database.clone(),
+            user,
             interrupt,
             reports: self.reports.clone(),
             helpers: self.helpers.clone(),
@@ -118,12 +142,12 @@ impl Server {
 /// Waits for its tasks when dropped, so that no transaction outlives the server.
 struct Connections {
     server: Arc<Server>,
-    tasks: Vec<Task>,
+    guests: Guests,
 }
 
 impl Drop for Connections {
     fn drop(&mut self) {
-        let stopped = futures::future::join_all(self.tasks.drain(..).map(Task::stop));
+        let stopped = self.guests.stop();
         let interrupt_the_busy = async { self.server.registry.stop_all() };
         futures::executor::block_on(tokio::task::unconstrained(futures::future::join(stopped, interrupt_the_busy)));
     }

@@ -12,6 +12,7 @@ mod simple;
 mod transaction;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use extended::Prepared;
 use freshet_log::env::Clock;
@@ -71,10 +72,29 @@ impl<'a> Session<'a> {
                 Some(Request::Message(Frontend::Terminate(_))) => return Ok(()),
                 Some(request) => self.handle(request).await?,
                 None => {
-                    self.client.exchange().await?;
+                    match self.block.as_ref().and_then(|_| self.settings.now().idle_in_transaction_timeout()) {
+                        Some(timeout) => self.wait_in_transaction(timeout).await?,
+                        None => self.client.exchange().await?,
+                    }
                     self.context.interrupt.clear();
                 }
             }
+        }
+    }
+
+    /// The client is idle only once it has all its replies.
+    async fn wait_in_transaction(&mut self, timeout: Duration) -> SqlResult<()> {
+        let Client { requests, replies } = &mut *self.client;
+        let idle = async {
+            replies.flush().await?;
+            tokio::time::sleep(timeout).await;
+            let message = "terminating connection due to idle-in-transaction timeout";
+            Err(SqlError::new(SqlState::IDLE_IN_TRANSACTION_SESSION_TIMEOUT, message))
+        };
+        tokio::select! {
+            biased;
+            outcome = requests.read() => outcome,
+            outcome = idle => outcome,
         }
     }
 

@@ -10,6 +10,7 @@ use pgwire::messages::startup::ParameterStatus;
 
 use crate::client::Severity;
 use crate::format::parse_text;
+use crate::statement::User;
 
 /// Clients choose their SQL by the first number.
 const SERVER_VERSION: &str = concat!("15.0 (Freshet ", env!("CARGO_PKG_VERSION"), ")");
@@ -42,6 +43,7 @@ const fn reported(name: &'static str, default: &'static str, accepts: Accepts) -
 
 const ON: Accepts = Only(&["on", "true", "yes", "1"]);
 const NO_TIMEOUT: Accepts = Only(&["0", "0ms", "0s"]);
+const ANY_TIMEOUT: Accepts = Checked(|value| duration(value).map(duration_text));
 const ANY_SWITCH: Accepts = Checked(|value| Ok(on_or_off(switch(value)?).to_owned()));
 
 static SETTINGS: &[Setting] = &[
@@ -57,7 +59,7 @@ static SETTINGS: &[Setting] = &[
     ),
     reported("default_transaction_read_only", "off", ANY_SWITCH),
     setting("extra_float_digits", "1", Checked(float_digits)),
-    setting("idle_in_transaction_session_timeout", "0", NO_TIMEOUT),
+    setting("idle_in_transaction_session_timeout", "0", ANY_TIMEOUT),
     setting("idle_session_timeout", "0", NO_TIMEOUT),
     reported("in_hot_standby", "off", Nothing),
     reported("integer_datetimes", "on", Nothing),
@@ -72,7 +74,7 @@ static SETTINGS: &[Setting] = &[
     setting("server_version_num", "150000", Nothing),
     reported("session_authorization", "", Nothing),
     reported("standard_conforming_strings", "on", ON),
-    setting("statement_timeout", "0", Checked(|value| duration(value).map(duration_text))),
+    setting("statement_timeout", "0", ANY_TIMEOUT),
     setting("synchronous_commit", "on", ON),
     reported("TimeZone", "UTC", Only(&["utc", "etc/utc", "gmt", "etc/gmt", "zulu", "0", "+00", "+00:00"])),
     // These two belong to the transaction, which answers for them.
@@ -91,15 +93,18 @@ struct Values {
     at_login: BTreeMap<&'static str, String>,
     // What every statement asks for, read out of `changed`.
     statement_timeout: Duration,
+    idle_timeout: Duration,
     default_isolation: &'static str,
     default_read_only: bool,
     least_message: Option<Severity>,
 }
 
 impl Settings {
-    pub fn at_login(user: &str, is_replica: bool, requested: &[(String, String)]) -> SqlResult<Settings> {
+    pub fn at_login(user: &User, is_replica: bool, requested: &[(String, String)]) -> SqlResult<Settings> {
         let mut changed = BTreeMap::new();
-        changed.insert("session_authorization", user.to_owned());
+        changed.insert("session_authorization", user.name.to_string());
+        changed.insert("is_superuser", on_or_off(user.may_write).to_owned());
+        changed.insert("default_transaction_read_only", on_or_off(!user.may_write).to_owned());
         changed.insert("in_hot_standby", on_or_off(is_replica).to_owned());
         for (name, value) in requested {
             let setting = find(name)?;
@@ -113,6 +118,7 @@ impl Settings {
         let texts = Settings(Arc::new(Values { changed, at_login, ..Values::default() }));
         Settings(Arc::new(Values {
             statement_timeout: duration(texts.get("statement_timeout")).expect(CHECKED),
+            idle_timeout: duration(texts.get("idle_in_transaction_session_timeout")).expect(CHECKED),
             default_isolation: isolation_level(texts.get("default_transaction_isolation")).expect(CHECKED),
             default_read_only: switch(texts.get("default_transaction_read_only")).expect(CHECKED),
             least_message: Some(message_level(texts.get("client_min_messages")).expect(CHECKED)),
@@ -156,6 +162,10 @@ impl Settings {
 
     pub fn statement_timeout(&self) -> Option<Duration> {
         Some(self.0.statement_timeout).filter(|timeout| !timeout.is_zero())
+    }
+
+    pub fn idle_in_transaction_timeout(&self) -> Option<Duration> {
+        Some(self.0.idle_timeout).filter(|timeout| !timeout.is_zero())
     }
 
     pub fn default_isolation(&self) -> &'static str {

@@ -64,7 +64,8 @@ impl Session<'_> {
     pub(super) fn enter(&mut self, ends_failure: bool) -> SqlResult<()> {
         match &self.block {
             None => {
-                let read_only = self.settings.now().default_read_only() || self.context.database.is_replica();
+                let cannot_write = !self.context.user.may_write || self.context.database.is_replica();
+                let read_only = cannot_write || self.settings.now().default_read_only();
                 self.open(self.isolation(), read_only, false)
             }
             Some(_) if ends_failure => Ok(()),
@@ -165,6 +166,10 @@ impl Session<'_> {
             if self.context.database.is_replica() {
                 let message = "cannot set transaction read-write mode during recovery";
                 return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message));
+            }
+            if !self.context.user.may_write {
+                let message = format!("user \"{}\" may only read", self.context.user.name);
+                return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message));
             }
         }
         self.context.read_only = modes.read_only.unwrap_or(self.context.read_only);

@@ -4,7 +4,7 @@ use std::sync::{Arc, mpsc};
 
 use freshet_log::env::{Env, Priority, Task, Tasks};
 use freshet_primary::{Primary, PrimaryOptions};
-use freshet_sql::{SqlOptions, serve};
+use freshet_sql::{Limits, SqlOptions, serve};
 use freshet_types::Fault;
 use freshet_types::database::Database;
 use futures::future::BoxFuture;
@@ -62,8 +62,8 @@ impl Front {
         let listener = env.network.listen("127.0.0.1:0").unwrap();
         let address = listener.address();
         let spill_dir = folder.path().join(address.replace(':', "-"));
-        let options =
-            SqlOptions { query_memory_bytes: 64 << 20, query_threads: 2, spill_dir, connections_max: CONNECTIONS_MAX };
+        let limits = Limits { connections_max: CONNECTIONS_MAX, ..Limits::default() };
+        let options = SqlOptions { query_memory_bytes: 64 << 20, query_threads: 2, spill_dir, limits, logins: None };
         Front { task: serve(env, listener, database, options).unwrap(), address }
     }
 }

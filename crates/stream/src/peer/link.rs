@@ -20,6 +20,9 @@ use tokio::time::{Instant, timeout, timeout_at};
 use super::{Broken, Message, Refusal, SILENCE_MAX};
 
 const MAGIC: [u8; 2] = *b"Fr";
+/// How a node with credentials begins its answer to one without.
+const TLS_ALERT: u8 = 21;
+const NOT_READING: &str = "the peer has stopped reading";
 const HEADER_BYTES: usize = 16;
 const BODY_BYTES_MAX: usize = FRAME_BYTES_MAX + 1024;
 const READ_BYTES: usize = 512 << 10;
@@ -64,8 +67,9 @@ impl Sender {
     pub async fn flush(&mut self) -> Result<(), Broken> {
         while self.written < self.buffer.len() {
             let write = timeout(SILENCE_MAX, self.socket.write(&self.buffer[self.written..]));
-            self.written += transferred(write.await.ok(), "the peer has stopped reading")?;
+            self.written += transferred(write.await.ok(), NOT_READING)?;
         }
+        in_time(timeout(SILENCE_MAX, self.socket.flush()).await.ok(), NOT_READING)?;
         self.written = 0;
         self.buffer.clear();
         self.buffer.shrink_to(BUFFER_BYTES_KEPT);
@@ -111,12 +115,15 @@ impl Receiver {
 }
 
 fn transferred(outcome: Option<std::io::Result<usize>>, on_timeout: &str) -> Result<usize, Broken> {
-    match outcome {
-        None => Err(Broken::Peer(on_timeout.into())),
-        Some(Err(error)) => Err(Broken::Peer(format!("connection lost: {error}"))),
-        Some(Ok(0)) => Err(Broken::Peer("the peer closed the connection".into())),
-        Some(Ok(bytes)) => Ok(bytes),
+    match in_time(outcome, on_timeout)? {
+        0 => Err(Broken::Peer("the peer closed the connection".into())),
+        bytes => Ok(bytes),
     }
+}
+
+fn in_time<T>(outcome: Option<std::io::Result<T>>, on_timeout: &str) -> Result<T, Broken> {
+    let outcome = outcome.ok_or_else(|| Broken::Peer(on_timeout.into()))?;
+    outcome.map_err(|error| Broken::Peer(format!("connection lost: {error}")))
 }
 
 fn encode(message: &Message, out: &mut Vec<u8>) {
@@ -135,6 +142,9 @@ fn encode(message: &Message, out: &mut Vec<u8>) {
 /// The first message and its length, or `None` if more bytes are needed.
 fn decode(bytes: &[u8]) -> Result<Option<(Message, usize)>, String> {
     const DAMAGED: &str = "a message failed its checksum; if this repeats, check the network between the nodes";
+    if bytes.first() == Some(&TLS_ALERT) {
+        return Err("the peer speaks only TLS; pass the cluster's --credentials".into());
+    }
     let Some((header, rest)) = bytes.split_first_chunk::<HEADER_BYTES>() else { return Ok(None) };
     let word = |at: usize| u32::from_le_bytes([header[at], header[at + 1], header[at + 2], header[at + 3]]);
     if header[..2] != MAGIC {

@@ -2,17 +2,21 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use freshet_log::Env;
-use freshet_log::env::{Listener, Priority, Task};
-use freshet_types::DatabaseId;
+use freshet_log::env::{Connection, Guests, Listener, Place, Priority, Task};
+use freshet_types::{DatabaseId, Fault};
+use tokio::time::timeout;
 use tracing::{debug, warn};
 
 use super::{Broken, Link, Message, RETRY_PAUSE, Refusal, Request, SILENCE_MAX};
 
 /// Connections at once. A follower uses two.
 const CONNECTIONS_MAX: usize = 512;
+/// For all of the first message, and a handshake before it.
+const HELLO_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// What a role offers to other nodes.
 #[async_trait]
@@ -28,9 +32,8 @@ pub trait Service: Send + Sync + 'static {
 }
 
 pub fn serve(env: &Env, mut listener: Box<dyn Listener>, service: Arc<dyn Service>) -> Task {
-    let spawner = env.clone();
+    let mut peers = Guests::new(env, "peer", CONNECTIONS_MAX);
     env.spawn("peers", Priority::Normal, async move {
-        let mut peers: Vec<Task> = Vec::new();
         loop {
             let (connection, address) = match listener.accept().await {
                 Ok(accepted) => accepted,
@@ -40,26 +43,34 @@ pub fn serve(env: &Env, mut listener: Box<dyn Listener>, service: Arc<dyn Servic
                     continue;
                 }
             };
-            peers.retain(|peer| !peer.has_ended());
-            if peers.len() == CONNECTIONS_MAX {
+            let serve = |place| attend(service.clone(), connection, address.clone(), place);
+            if !peers.admit(&address, serve).await {
                 warn!(%address, "too many peers; let some replicas follow other replicas");
-                continue;
             }
-            let service = service.clone();
-            peers.push(spawner.spawn("peer", Priority::Normal, async move {
-                let mut link = Link::new(connection);
-                if let Err(broken) = converse(&*service, &mut link, &address).await {
-                    debug!(%address, %broken, "a peer's connection has ended");
-                    refuse(link, broken).await;
-                }
-                Ok(())
-            }));
         }
     })
 }
 
-async fn converse(service: &dyn Service, link: &mut Link, from: &str) -> Result<(), Broken> {
-    let (theirs, mut request) = match link.receiver.receive(SILENCE_MAX).await? {
+async fn attend(service: Arc<dyn Service>, connection: Connection, address: String, place: Place) -> Result<(), Fault> {
+    let mut link = Link::new(connection);
+    let Ok(hello) = timeout(HELLO_TIMEOUT, link.receiver.receive(SILENCE_MAX)).await else { return Ok(()) };
+    if hello.is_ok() {
+        place.keep().await;
+    }
+    if let Err(broken) = converse(&*service, hello, &mut link, &address).await {
+        debug!(%address, %broken, "a peer's connection has ended");
+        refuse(link, broken).await;
+    }
+    Ok(())
+}
+
+async fn converse(
+    service: &dyn Service,
+    hello: Result<Message, Broken>,
+    link: &mut Link,
+    from: &str,
+) -> Result<(), Broken> {
+    let (theirs, mut request) = match hello? {
         Message::Hello { database, request } => (database, request),
         other => return Err(Broken::unexpected(&other)),
     };
@@ -97,6 +108,6 @@ async fn refuse(mut link: Link, broken: Broken) {
     if link.sender.send(&Message::Refused(refusal)).await.is_ok() {
         // Closing with unread input resets the connection, which could discard the refusal.
         let drain = async { while link.receiver.receive(SILENCE_MAX).await.is_ok() {} };
-        let _ = tokio::time::timeout(SILENCE_MAX, drain).await;
+        let _ = timeout(SILENCE_MAX, drain).await;
     }
 }

@@ -80,19 +80,22 @@ async fn pgbench_balances_add_up_in_every_protocol() {
     }
 }
 
-#[tokio::test]
-async fn psycopg_works() {
-    let primary = Node::primary(&[]).await;
+/// A script that uses a primary as an application would.
+pub fn psycopg(url: &str) -> Command {
     let has_psycopg = |python: &&str| {
         Command::new(python).args(["-c", "import psycopg"]).output().is_ok_and(|run| run.status.success())
     };
     let python = ["python3", "/usr/bin/python3"].into_iter().find(has_psycopg);
     let python = python.expect("this test needs psycopg 3: apt-get install python3-psycopg");
-    output_of(
-        Command::new(python)
-            .arg(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/e2e/clients/psycopg_client.py"))
-            .arg(primary.url()),
-    );
+    let mut script = Command::new(python);
+    script.args([concat!(env!("CARGO_MANIFEST_DIR"), "/tests/e2e/clients/psycopg_client.py"), url]);
+    script
+}
+
+#[tokio::test]
+async fn psycopg_works() {
+    let primary = Node::primary(&[]).await;
+    output_of(&mut psycopg(&primary.url()));
 }
 
 #[tokio::test]

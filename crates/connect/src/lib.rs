@@ -1,0 +1,153 @@
+//! Connects to a PostgreSQL-speaking server, with TLS and a password named as they are for psql.
+//!
+//! The password may come from `PGPASSWORD`, which keeps it out of the process's arguments. An authority
+//! named by `sslrootcert=` or `PGSSLROOTCERT` turns TLS on, and the server's certificate and name are then
+//! always checked: there is no TLS that trusts anyone.
+
+use std::str::FromStr;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{env, fmt};
+
+use anyhow::{Context, Result, bail, ensure};
+use percent_encoding::percent_decode_str;
+use rustix::net::sockopt;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::task::JoinHandle;
+use tokio_postgres::config::{Host, SslMode};
+use tokio_postgres::{Client, Config, Error, NoTls};
+use tokio_postgres_rustls::MakeRustlsConnect;
+use tokio_rustls::TlsConnector;
+use tokio_rustls::rustls::crypto::aws_lc_rs;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName};
+use tokio_rustls::rustls::{ClientConfig, RootCertStore};
+
+/// A packet's length, and the code that asks for TLS.
+const TLS_REQUEST: u64 = 8 << 32 | 80_877_103;
+/// A machine that loses power closes nothing, so a reply from it would be awaited for ever. Instead the kernel probes
+/// a quiet connection, and ends one whose other end has acknowledged nothing for `DEAD_AFTER`.
+const PROBE_EVERY: Duration = Duration::from_secs(2);
+const DEAD_AFTER: Duration = Duration::from_secs(30);
+
+pub trait Socket: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Socket for T {}
+
+/// Parsed from a URL. Prints as its first `host:port`, so that no password reaches a report.
+#[derive(Clone)]
+pub struct Server {
+    config: Box<Config>,
+    host: String,
+    port: u16,
+    tls: Arc<ClientConfig>,
+}
+
+impl Server {
+    /// The client, and the task that carries its connection.
+    pub async fn connect(&self) -> Result<(Client, JoinHandle<Result<(), Error>>), Error> {
+        let (client, connection) = self.config.connect(MakeRustlsConnect::new((*self.tls).clone())).await?;
+        Ok((client, tokio::spawn(connection)))
+    }
+
+    /// A socket to the first host, which has logged in and is ready for a query.
+    pub async fn connect_socket(&self) -> Result<Box<dyn Socket>> {
+        let mut socket = self.dial().await?;
+        // A connection that is never polled sends no Terminate, so dropping it leaves the session open.
+        drop(self.config.clone().ssl_mode(SslMode::Disable).connect_raw(&mut socket, NoTls).await?);
+        Ok(socket)
+    }
+
+    /// A socket that is ready for a startup packet.
+    pub async fn dial(&self) -> Result<Box<dyn Socket>> {
+        let mut socket = TcpStream::connect((self.host.as_str(), self.port)).await?;
+        socket.set_nodelay(true)?;
+        sockopt::set_socket_keepalive(&socket, true)?;
+        sockopt::set_tcp_keepidle(&socket, PROBE_EVERY)?;
+        sockopt::set_tcp_keepintvl(&socket, PROBE_EVERY)?;
+        sockopt::set_tcp_user_timeout(&socket, DEAD_AFTER.as_millis() as u32)?;
+        if self.config.get_ssl_mode() == SslMode::Disable {
+            return Ok(Box::new(socket));
+        }
+        socket.write_u64(TLS_REQUEST).await?;
+        ensure!(socket.read_u8().await? == b'S', "the server has no TLS; add sslmode=disable to its URL");
+        Ok(Box::new(
+            TlsConnector::from(self.tls.clone()).connect(ServerName::try_from(self.host.clone())?, socket).await?,
+        ))
+    }
+}
+
+impl FromStr for Server {
+    type Err = anyhow::Error;
+
+    fn from_str(url: &str) -> Result<Server> {
+        let (base, query) = url.split_once('?').unwrap_or((url, ""));
+        let (of_tls, others): (Vec<&str>, _) =
+            query.split('&').partition(|pair| pair.starts_with("sslmode=") || pair.starts_with("sslrootcert="));
+        let setting = |prefix: &str, variable: &str| {
+            let given = of_tls.iter().find_map(|pair| pair.strip_prefix(prefix));
+            given.map(|value| percent_decode_str(value).decode_utf8_lossy().into()).or(env::var(variable).ok())
+        };
+        let (mode, roots) =
+            match (setting("sslmode=", "PGSSLMODE").as_deref(), setting("sslrootcert=", "PGSSLROOTCERT")) {
+                (Some("disable"), _) | (None | Some("allow" | "prefer"), None) => {
+                    (SslMode::Disable, RootCertStore::empty())
+                }
+                (_, Some(authority)) => (SslMode::Require, roots(&authority)?),
+                (Some(mode), None) => bail!("sslmode={mode} needs the server's authority; add sslrootcert=FILE"),
+            };
+
+        let mut config: Config = format!("{base}?{}", others.join("&")).parse()?;
+        config
+            .ssl_mode(mode)
+            .keepalives_idle(PROBE_EVERY)
+            .keepalives_interval(PROBE_EVERY)
+            .tcp_user_timeout(DEAD_AFTER);
+        if let (None, Ok(password)) = (config.get_password(), env::var("PGPASSWORD")) {
+            config.password(password);
+        }
+        let [Host::Tcp(host), ..] = config.get_hosts() else {
+            bail!("name a host, as in postgres://user@host:port/db")
+        };
+        let (host, port) = (host.clone(), config.get_ports().first().copied().unwrap_or(5432));
+        let tls = ClientConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()));
+        let tls =
+            Arc::new(tls.with_safe_default_protocol_versions()?.with_root_certificates(roots).with_no_client_auth());
+        Ok(Server { config: Box::new(config), host, port, tls })
+    }
+}
+
+fn roots(authority: &str) -> Result<RootCertStore> {
+    let mut roots = RootCertStore::empty();
+    let certificates = CertificateDer::pem_file_iter(authority).with_context(|| format!("cannot read {authority}"))?;
+    roots.add_parsable_certificates(certificates.flatten());
+    ensure!(!roots.is_empty(), "{authority} holds no certificate; name the cluster's ca.crt");
+    Ok(roots)
+}
+
+impl fmt::Display for Server {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}:{}", self.host, self.port)
+    }
+}
+
+impl fmt::Debug for Server {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn asking_for_tls_never_yields_a_plain_connection() {
+        let parse = |query: &str| format!("postgres://ann@db.example/sales?{query}").parse::<Server>();
+        assert!(parse("sslmode=require&sslrootcert=%2Fnowhere").unwrap_err().to_string().contains("/nowhere"));
+        assert!(parse("sslmode=verify-full&sslrootcert=/dev/null").is_err());
+        let plain = parse("application_name=a&sslmode=disable&sslrootcert=/nowhere").unwrap();
+        assert!(plain.config.get_ssl_mode() == SslMode::Disable && plain.config.get_application_name() == Some("a"));
+    }
+}

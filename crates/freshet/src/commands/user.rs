@@ -1,0 +1,95 @@
+//! `freshet user set`, `freshet user remove` and `freshet user list`
+
+use std::path::PathBuf;
+
+use anyhow::ensure;
+use freshet_credentials::{Access, Users};
+use rand::distr::{Alphanumeric, SampleString};
+
+use crate::overview::table;
+
+const PASSWORD_LENGTH: usize = 24;
+
+const EXAMPLES: &str = "\
+These change users.toml in the folder. Copy that file to every node: it counts from the next login, with no restart.
+
+Examples:
+  freshet user set billing --credentials secrets
+  freshet user set analyst --credentials secrets --read-only --password-stdin < password.txt
+  freshet user remove analyst --credentials secrets";
+
+#[derive(clap::Subcommand)]
+#[command(after_help = EXAMPLES)]
+pub enum Command {
+    /// Adds a user or replaces one, and prints a new password
+    #[command(after_help = EXAMPLES)]
+    Set {
+        /// The name to log in with
+        name: String,
+
+        #[command(flatten)]
+        folder: Folder,
+
+        /// The user cannot write or lock, even on the primary
+        #[arg(long)]
+        read_only: bool,
+
+        /// Take the password from the first line of standard input instead
+        #[arg(long)]
+        password_stdin: bool,
+    },
+    /// Removes a user. Sessions that are open go on
+    #[command(after_help = EXAMPLES)]
+    Remove {
+        /// The name that was given to `user set`
+        name: String,
+
+        #[command(flatten)]
+        folder: Folder,
+    },
+    /// Lists the users, and whether each may write
+    #[command(after_help = EXAMPLES)]
+    List(Folder),
+}
+
+#[derive(clap::Args)]
+pub struct Folder {
+    /// The cluster's folder from `freshet certify`
+    #[arg(long, value_name = "DIR")]
+    credentials: PathBuf,
+}
+
+pub fn run(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Set { name, folder, read_only, password_stdin } => {
+            let mut users = Users::read_or_begin(&folder.credentials)?;
+            let password = if password_stdin { given_password()? } else { new_password() };
+            users.set(&name, if read_only { Access::ReadOnly } else { Access::ReadWrite }, &password);
+            users.write(&folder.credentials)?;
+            if !password_stdin {
+                println!("{password}");
+            }
+        }
+        Command::Remove { name, folder } => {
+            let mut users = Users::read(&folder.credentials)?;
+            ensure!(users.remove(&name), "there is no user {name}; see `freshet user list`");
+            users.write(&folder.credentials)?;
+        }
+        Command::List(folder) => {
+            let users = Users::read(&folder.credentials)?;
+            let rows = users.list().map(|(name, access)| vec![name.to_owned(), access.to_string()]);
+            print!("{}", table(&["USER", "ACCESS"], rows));
+        }
+    }
+    Ok(())
+}
+
+fn new_password() -> String {
+    Alphanumeric.sample_string(&mut rand::rng(), PASSWORD_LENGTH)
+}
+
+fn given_password() -> anyhow::Result<String> {
+    let password = std::io::stdin().lines().next().transpose()?.unwrap_or_default();
+    ensure!(!password.is_empty(), "the password is empty; write one to standard input, or leave out --password-stdin");
+    Ok(password)
+}

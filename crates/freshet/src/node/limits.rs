@@ -1,0 +1,52 @@
+//! The flags that limit SQL clients, on a primary and a replica alike.
+
+use freshet_sql::Limits;
+use humantime::Duration;
+use rustix::process::{Resource, getrlimit};
+
+/// A session's socket, and its thread's runtime.
+const FILES_PER_SESSION: u64 = 5;
+/// For the log, the store, and full peer and HTTP ports. A node that cannot open its log stops.
+const FILES_RESERVED: u64 = 4400;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Limits on SQL clients")]
+pub struct LimitArgs {
+    /// Sessions at once; fewer if the limit on open files is too low for them
+    #[arg(long, value_name = "N", default_value_t = Limits::default().connections_max)]
+    max_connections: usize,
+
+    /// Hang up on a client that has not logged in after this long
+    #[arg(long, value_name = "TIME", default_value_t = Limits::default().login_timeout.into())]
+    login_timeout: Duration,
+
+    /// Hang up on a client that has read none of its waiting replies for this long
+    #[arg(long, value_name = "TIME", default_value_t = Limits::default().send_timeout.into())]
+    send_timeout: Duration,
+
+    /// Each session's statement_timeout, until it sets its own [default: none]
+    #[arg(long, value_name = "TIME")]
+    statement_timeout: Option<Duration>,
+
+    /// Each session's idle_in_transaction_session_timeout, until it sets its own [default: none]
+    #[arg(long, value_name = "TIME")]
+    idle_in_transaction_timeout: Option<Duration>,
+}
+
+impl LimitArgs {
+    /// Call this once the process has raised its limit on open files.
+    pub fn limits(&self) -> Limits {
+        let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let affordable = ((files - FILES_RESERVED.min(files / 2)) / FILES_PER_SESSION) as usize;
+        if affordable < self.max_connections {
+            tracing::info!("the limit of {files} open files leaves room for {affordable} SQL sessions");
+        }
+        Limits {
+            connections_max: self.max_connections.min(affordable),
+            login_timeout: self.login_timeout.into(),
+            send_timeout: self.send_timeout.into(),
+            statement_timeout: self.statement_timeout.map(Into::into).unwrap_or_default(),
+            idle_in_transaction_timeout: self.idle_in_transaction_timeout.map(Into::into).unwrap_or_default(),
+        }
+    }
+}
