@@ -33,7 +33,7 @@ use freshet_stream::peer::{
     self, Broken, FULL_DISK_PAUSE, Fence, Link, Message, RETRY_PAUSE, Request, Service, Standing,
 };
 use freshet_stream::{Stream, StreamOptions, Trouble, lanes, seed};
-use freshet_types::status::{NodeStatus, Role};
+use freshet_types::status::{Holdup, NOTABLE_LAG_SECONDS, NodeStatus, Role};
 use freshet_types::{DatabaseId, Fault, Lsn};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -56,6 +56,8 @@ pub struct DecoderOptions {
     /// or this age.
     pub chunk_age: Duration,
     pub log: LogOptions,
+    /// Answers [`Request::Bulletins`].
+    pub gossip: Option<Arc<dyn Service>>,
 }
 
 impl DecoderOptions {
@@ -68,6 +70,7 @@ impl DecoderOptions {
             chunk_bytes: 1 << 20,
             chunk_age: Duration::from_millis(200),
             log: LogOptions::default(),
+            gossip: None,
         }
     }
 }
@@ -121,6 +124,8 @@ impl Decoder {
         let full = self.node.env.room.check().err().map(|full| full.to_string());
         status.cause = full.or(trouble.latest()).or(stream.is_none().then(|| "starting".into()));
         status.ready = status.cause.is_none();
+        let is_behind = status.ready && status.lag_seconds > Some(NOTABLE_LAG_SECONDS);
+        status.holdup = is_behind.then_some(Holdup::Arrival);
         status.upstream = Some(self.node.source());
         status.memory.budget_bytes = options.memory_bytes;
         status.memory.buffered_bytes = self.node.buffered_bytes.load(Relaxed);
@@ -280,6 +285,7 @@ impl Service for Node {
                 let position = peer::ask_position(&self.env, source, stream()?.database(), hops).await?;
                 link.sender.send(&Message::Position(position)).await
             }
+            Request::Bulletins => peer::refer(&self.options.gossip, request, link).await,
             Request::Trace { .. } | Request::Vouch(_) => Err(Broken::Peer("it is a decoder".into())),
             Request::Verify => Err(Broken::Peer("it is a decoder, and holds no rows".into())),
             Request::Wal(_) => Err(Broken::Peer("it is a decoder; --source must name the primary".into())),

@@ -4,6 +4,7 @@
 mod cluster;
 mod commands;
 mod credentials;
+mod monitor;
 mod node;
 mod overview;
 mod settings;

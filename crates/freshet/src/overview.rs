@@ -75,6 +75,9 @@ impl Sighting {
         if let Some(trouble) = self.trouble() {
             write!(f, "\n{}: {trouble}", self.name)?;
         }
+        if let Some(advice) = self.status.as_ref().and_then(|status| status.advice.as_ref()) {
+            write!(f, "; {advice}")?;
+        }
         let open = self.status.as_ref().map_or(&[][..], |status| &status.open_transactions);
         for transaction in open.iter().take(TRANSACTIONS_SHOWN_MAX) {
             let [received, staged, cut] =

@@ -47,6 +47,8 @@ pub struct MemberOptions {
     pub primary: PrimaryOptions,
     /// With no upstreams, it follows the decoders.
     pub replica: ReplicaOptions,
+    /// Answers [`peer::Request::Bulletins`].
+    pub gossip: Option<Arc<dyn peer::Service>>,
 }
 
 pub struct Member {

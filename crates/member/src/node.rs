@@ -9,7 +9,7 @@ use freshet_log::Env;
 use freshet_primary::Primary;
 use freshet_replica::Replica;
 use freshet_stream::Trouble;
-use freshet_stream::peer::{Broken, Link, Owner, Request, Service};
+use freshet_stream::peer::{self, Broken, Link, Owner, Request, Service};
 use freshet_types::database::{Database, Isolation, Transaction};
 use freshet_types::status::{NodeStatus, Role};
 use freshet_types::{DatabaseId, Fault, Lsn, SqlError, SqlResult, SqlState};
@@ -127,6 +127,7 @@ impl Service for Node {
         let Claim { owner, decoders } = self.claim.lock().clone();
         let is_promoted = matches!(owner, Some(Owner::Promoted { .. })) && self.primary().is_some();
         match request {
+            Request::Bulletins => peer::refer(&self.options.gossip, request, link).await,
             Request::Promote { address, decoders } => promotion::answer(self, address, decoders, link).await,
             Request::Commits { .. } | Request::Spools(_) if is_promoted => {
                 relay::lane(self, &decoders, request, link).await

@@ -139,6 +139,7 @@ impl Service for Primary {
             }
             Request::Fence(_)
             | Request::Promote { .. }
+            | Request::Bulletins
             | Request::Salvage
             | Request::Vouch(_)
             | Request::Trace { .. } => Err(Broken::Peer("it is the primary".into())),

@@ -18,6 +18,7 @@ mod life;
 mod node;
 mod reads;
 mod staging;
+mod status;
 mod upstreams;
 
 use std::fmt;

@@ -1,13 +1,13 @@
-//! What a replica's tasks share, and how it looks from outside: to people, and to other replicas.
+//! What a replica's tasks share, and how it looks to other replicas.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
 
 use async_trait::async_trait;
 use freshet_log::Env;
 use freshet_store::Store;
 use freshet_stream::peer::{Broken, Link, Message, Request, STALE_AFTER, Service};
 use freshet_stream::{Stream, Trouble, lanes, seed, verify};
-use freshet_types::status::{NodeStatus, Role, SeedStatus};
+use freshet_types::status::SeedStatus;
 use freshet_types::{DatabaseId, Lsn, Timestamp, Xid};
 use parking_lot::{Mutex, RwLock};
 use tokio::time::Instant;
@@ -15,9 +15,6 @@ use tokio_util::sync::CancellationToken;
 
 use crate::folder::Folder;
 use crate::{ReplicaOptions, upstreams};
-
-/// Beyond this, `status` says why the replica is behind.
-const NOTABLE_LAG_SECONDS: f64 = 0.5;
 
 pub(crate) struct Node {
     pub env: Env,
@@ -82,42 +79,6 @@ impl Node {
         let parts = self.parts.read();
         parts.store.clone().filter(|_| parts.is_ready && self.moved_at.lock().elapsed() < STALE_AFTER)
     }
-
-    pub fn status(&self) -> NodeStatus {
-        let (Parts { stream, store, is_ready }, activity) = (self.parts.read().clone(), self.activity.lock().clone());
-        let applied = store.as_ref().map_or(Lsn::ZERO, Store::applied);
-        let staged = |xid: Xid| store.as_ref().and_then(|store| store.staged(xid)).map_or(xid.0, |it| it.through);
-        let store_status = store.as_ref().map(Store::status).unwrap_or_default();
-
-        let mut status = stream.as_ref().map(|stream| stream.status(applied, staged)).unwrap_or_default();
-        let arrival_lag = status.lag_seconds.unwrap_or_default();
-        status.lag_seconds = activity.heartbeat.map(|time| self.env.clock.now().seconds_since(time));
-        let is_behind = status.lag_seconds.is_none_or(|lag| lag > NOTABLE_LAG_SECONDS);
-        let is_spooled = |xid, end| stream.iter().flat_map(|it| it.spool(xid)).any(|it| it.progress().through >= end);
-        let delay = match activity.awaited {
-            _ if activity.seed.is_some() => Some("copying a seed".into()),
-            _ if !is_behind => (!is_ready).then(|| "waiting to hear how far the primary is".into()),
-            Some((xid, end)) if !is_spooled(xid, end) => {
-                Some(format!("transaction {xid} has committed, but the link is still delivering its rows"))
-            }
-            Some((xid, _)) if store_status.throttled => {
-                Some(format!("transaction {xid} has committed, but its rows are waiting for the disk"))
-            }
-            Some((xid, _)) => Some(format!("transaction {xid} has committed, and its rows are still being applied")),
-            None if self.unapplied_bytes.load(Relaxed) > 0 && status.lag_seconds > Some(2.0 * arrival_lag) => {
-                Some("applying a backlog of commits; the processor or the disk is the limit".into())
-            }
-            None => Some("commits arrive late; the upstream or the link to it is the limit".into()),
-        };
-        let full = self.env.room.check().err().map(|full| full.to_string());
-        status.cause = full.or(self.trouble.latest().filter(|_| activity.seed.is_none())).or(delay);
-        (status.role, status.ready, status.position) = (Role::Replica, is_ready, applied);
-        (status.upstream, status.seed, status.totals.seeds) = (activity.upstream, activity.seed, activity.seeds);
-        status.totals.refills = activity.refills;
-        status.memory.budget_bytes = self.options.memory_bytes;
-        status.disk.store_bytes = store_status.disk_bytes;
-        status
-    }
 }
 
 #[async_trait]
@@ -166,7 +127,9 @@ impl Service for Node {
                 verify::answer(&self.env, link, vantage.earliest(), |at| vantage.snapshot_at(at)).await
             }
             Request::Wal(_) => Err(Broken::Peer("it is a replica; --source must name the primary".into())),
-            Request::Fence(_) | Request::Promote { .. } => Err(Broken::Peer("it is a replica".into())),
+            Request::Fence(_) | Request::Promote { .. } | Request::Bulletins => {
+                Err(Broken::Peer("it is a replica".into()))
+            }
         }
     }
 }

@@ -191,6 +191,7 @@ impl Process {
         let (is_founder, two_copies) = (plan.role == Role::Primary, scene.plan.two_copies);
         let (primary, replica) = (PrimaryOptions::new(&data), ReplicaOptions::new(data, upstreams));
         let options = MemberOptions {
+            gossip: None,
             is_founder,
             decoders: scene.plan.decoders().iter().filter(|_| is_founder && two_copies).map(address).collect(),
             primary: PrimaryOptions {

@@ -39,6 +39,8 @@ pub struct StoreStatus {
     pub disk_bytes: u64,
     /// Memtables, the cache and table readers.
     pub memory_bytes: u64,
+    /// The size at which a memtable is flushed.
+    pub memtable_bytes: u64,
     /// Bulk writers are waiting for flushes or compactions.
     pub throttled: bool,
     /// Entries in the transaction table: open ones, and ended ones that are not yet retired.
@@ -285,6 +287,7 @@ impl Store {
         StoreStatus {
             disk_bytes: usage.disk_bytes,
             memory_bytes: usage.memory_bytes,
+            memtable_bytes: usage.memtable_bytes,
             throttled: self.0.admission.available_permits() == 0,
             transactions: visibility.fates.load().transactions.len() as u64,
         }

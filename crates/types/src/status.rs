@@ -36,6 +36,11 @@ pub struct NodeStatus {
     pub ready: bool,
     /// In plain words, why the node is not ready or is behind.
     pub cause: Option<String>,
+    /// What a person can do about it, unless `cause` says so.
+    pub advice: Option<String>,
+    pub holdup: Option<Holdup>,
+    pub limit: Option<Limit>,
+    pub pressure: Pressure,
     /// Durable on a primary, forwarded on a decoder, visible on a replica.
     pub position: Lsn,
     /// The end of the commit log, which on a replica may be ahead of `position`.
@@ -43,6 +48,8 @@ pub struct NodeStatus {
     /// The age of the newest heartbeat that has been passed, by this machine's clock.
     pub lag_seconds: Option<f64>,
     pub upstream: Option<String>,
+    /// Whether it leaves a large transaction's rows unstaged until the commit.
+    pub applies_at_commit: bool,
     pub followers: u64,
     pub seed: Option<SeedStatus>,
     pub memory: MemoryStatus,
@@ -53,6 +60,93 @@ pub struct NodeStatus {
     pub totals: Totals,
 }
 
+/// Beyond this, a node counts as behind.
+pub const NOTABLE_LAG_SECONDS: f64 = 0.5;
+/// So does one that has this much of an open transaction still to receive or to stage.
+pub const NOTABLE_BACKLOG_BYTES: u64 = 100_000_000;
+
+/// Where in a follower's pipeline the work is piling up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Holdup {
+    /// Before the commit lane.
+    Arrival,
+    /// Before the bulk lane, with the commit lane waiting.
+    Delivery(Xid),
+    /// Before the bulk lane. Nothing waits yet, since the transaction is open.
+    OpenDelivery(Xid),
+    /// Before the stagers, with the applier waiting.
+    Staging(Xid),
+    OpenStaging(Xid),
+    /// Before the applier.
+    Backlog,
+}
+
+impl Holdup {
+    /// What the node lacks has not reached it yet, so it cannot pass that on either.
+    pub fn is_inbound(self) -> bool {
+        matches!(self, Holdup::Arrival | Holdup::Delivery(_) | Holdup::OpenDelivery(_))
+    }
+}
+
+impl fmt::Display for Holdup {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Holdup::Arrival => write!(f, "commits arrive late"),
+            Holdup::Delivery(xid) => {
+                write!(f, "transaction {xid} has committed, but the link is still delivering its rows")
+            }
+            Holdup::OpenDelivery(xid) => write!(f, "open transaction {xid} is written faster than it arrives"),
+            Holdup::Staging(xid) => write!(f, "transaction {xid} has committed, and its rows are still being applied"),
+            Holdup::OpenStaging(xid) => write!(f, "open transaction {xid} arrives faster than it is staged"),
+            Holdup::Backlog => write!(f, "commits arrive faster than they are applied"),
+        }
+    }
+}
+
+/// What is to blame for a [`Holdup`], or keeps a node from running at all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Limit {
+    FullDisk,
+    Seed,
+    Upstream,
+    Link,
+    Processor,
+    Disk,
+    Memory,
+    /// The replica stages nothing before a commit.
+    ApplyMode,
+    /// Nothing is short, but there is a lot to do.
+    Volume,
+}
+
+impl fmt::Display for Limit {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(f)
+    }
+}
+
+/// How the last few seconds were spent.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Pressure {
+    /// By the threads that take the stream off the network.
+    pub receiving: ThreadTime,
+    /// By those that write it to the store, flush and compact.
+    pub storing: ThreadTime,
+    /// The share in which bulk writers had to wait for flushes or compactions.
+    pub stalled: f64,
+}
+
+/// How many threads, on average, were in each state.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ThreadTime {
+    pub running: f64,
+    /// Runnable, but given no core.
+    pub queued: f64,
+    pub in_io: f64,
+}
+
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct SeedStatus {
     pub copied_bytes: u64,
@@ -60,16 +154,24 @@ pub struct SeedStatus {
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct MemoryStatus {
     pub budget_bytes: u64,
     pub resident_bytes: u64,
     pub peak_bytes: u64,
     /// Open transactions' changes in a decoder's reorder buffer.
     pub buffered_bytes: u64,
+    /// How much the budget lets a store gather for one flush.
+    pub memtable_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct DiskStatus {
+    /// On the file system that holds the node's folder.
+    pub free_bytes: u64,
+    /// Less than `--reserve` is free.
+    pub is_full: bool,
     pub retain_bytes: u64,
     /// The WAL or the commit log.
     pub log_bytes: u64,
@@ -87,6 +189,12 @@ pub struct TransactionStatus {
     pub staged_bytes: u64,
     /// Of those, how many a ROLLBACK TO has voided.
     pub cut_bytes: u64,
+}
+
+impl TransactionStatus {
+    pub fn unstaged_bytes(&self) -> u64 {
+        self.received_bytes.saturating_sub(self.staged_bytes)
+    }
 }
 
 /// Counts since the process started.

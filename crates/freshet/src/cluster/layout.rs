@@ -132,7 +132,12 @@ impl Layout {
             let (data, peer, http) = (dir.join(&name), peer(nodes.len()), http(nodes.len()));
             let mut argv = vec![program.clone(), role.to_string(), "--data".into(), data.display().to_string()];
             argv.extend(sql.iter().flat_map(|sql| ["--listen", sql]).map(String::from));
-            argv.extend(["--peer-listen", &peer, "--http", &http].iter().chain(own_flags).map(|word| word.to_string()));
+            argv.extend(
+                ["--name", &name, "--peer-listen", &peer, "--http", &http]
+                    .iter()
+                    .chain(own_flags)
+                    .map(|word| word.to_string()),
+            );
             argv.extend(self.passed_on.flags(role));
             argv.extend(credentials.iter().flat_map(|dir| ["--credentials".into(), dir.display().to_string()]));
             let sql = sql.map(|sql| url(&sql, credentials.as_deref()));

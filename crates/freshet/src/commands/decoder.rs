@@ -47,6 +47,6 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 
     let node = Node::open(Role::Decoder, &args.node, args.memory, Decoder::status)?;
     let peers = node.listen_for_peers(&args.node.peer_listen)?;
-    let decoder = Decoder::start(&node.env, options, peers)?;
+    let decoder = Decoder::start(&node.env, DecoderOptions { gossip: Some(node.monitor.clone()), ..options }, peers)?;
     Ok(node.run_until_signal(decoder).await.stop().await?)
 }

@@ -12,46 +12,45 @@ use axum::{Json, Router};
 use freshet_types::status::NodeStatus;
 
 use super::metrics;
+use crate::monitor::{Heard, Monitor};
 use crate::overview::{Overview, Sighting};
 
-#[derive(Clone)]
-struct Source {
-    address: String,
-    status: Arc<dyn Fn() -> NodeStatus + Send + Sync>,
-}
-
 /// Serves in the background for the rest of the process's life.
-pub fn serve(listener: TcpListener, status: impl Fn() -> NodeStatus + Send + Sync + 'static) -> io::Result<()> {
-    let source = Source { address: listener.local_addr()?.to_string(), status: Arc::new(status) };
+pub fn serve(listener: TcpListener, monitor: Arc<Monitor>) -> io::Result<()> {
     let routes = Router::new()
         .route("/", get(page))
         .route("/health", get(health))
         .route("/status", get(json))
         .route("/metrics", get(prometheus))
-        .with_state(source);
+        .with_state(monitor);
     listener.set_nonblocking(true)?;
     tokio::spawn(super::http_port::serve(tokio::net::TcpListener::from_std(listener)?, routes));
     Ok(())
 }
 
-async fn page(State(source): State<Source>) -> impl IntoResponse {
-    let status = Some((source.status)());
-    let node = Sighting { name: source.address.clone(), http: source.address, status, error: None };
-    let page = format!("{}\n\nMore at /status, /metrics and /health.\n", Overview { nodes: vec![node] });
+async fn page(State(monitor): State<Arc<Monitor>>) -> impl IntoResponse {
+    let seen = |it: Heard| Sighting {
+        name: it.bulletin.name,
+        http: it.bulletin.http,
+        status: Some(it.bulletin.status),
+        error: None,
+    };
+    let nodes = monitor.cluster().await.into_iter().map(seen).collect();
+    let page = format!("{}\n\nMore at /status, /metrics and /health.\n", Overview { nodes });
     ([(header::REFRESH, "1")], page)
 }
 
-async fn health(State(source): State<Source>) -> impl IntoResponse {
-    match (source.status)() {
+async fn health(State(monitor): State<Arc<Monitor>>) -> impl IntoResponse {
+    match monitor.status() {
         NodeStatus { ready: true, .. } => (StatusCode::OK, "ready\n".to_owned()),
         NodeStatus { cause, .. } => (StatusCode::SERVICE_UNAVAILABLE, cause.unwrap_or("not ready".into()) + "\n"),
     }
 }
 
-async fn json(State(source): State<Source>) -> impl IntoResponse {
-    Json((source.status)())
+async fn json(State(monitor): State<Arc<Monitor>>) -> impl IntoResponse {
+    Json(monitor.status())
 }
 
-async fn prometheus(State(source): State<Source>) -> impl IntoResponse {
-    ([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], metrics::encode(&(source.status)()))
+async fn prometheus(State(monitor): State<Arc<Monitor>>) -> impl IntoResponse {
+    ([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], metrics::encode(&monitor.status()))
 }

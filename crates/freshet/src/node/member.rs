@@ -17,6 +17,7 @@ pub fn options(node: &NodeArgs, memory: ByteSize) -> MemberOptions {
     let (memory_bytes, retain_bytes, log) = (memory.as_u64(), node.retain.as_u64(), node.log_options());
     let (primary, replica) = (PrimaryOptions::new(&node.data), ReplicaOptions::new(node.data.clone(), Vec::new()));
     MemberOptions {
+        gossip: None,
         is_founder: false,
         decoders: Vec::new(),
         primary: PrimaryOptions { two_copies: true, memory_bytes, retain_bytes, log, ..primary },
@@ -29,7 +30,7 @@ pub async fn run(
     listen: &str,
     limits: &LimitArgs,
     query_memory: ByteSize,
-    options: MemberOptions,
+    mut options: MemberOptions,
 ) -> anyhow::Result<()> {
     let role = if options.is_founder { Role::Primary } else { Role::Replica };
     let node = Node::open(role, args, query_memory + options.primary.memory_bytes, Member::status)?;
@@ -42,6 +43,7 @@ pub async fn run(
         limits: limits.limits(),
         logins: node.credentials.as_ref().map(Credentials::logins).transpose()?,
     };
+    options.gossip = Some(node.monitor.clone());
     let member = Member::start(&node.env, options, peers).await?;
     let sessions = freshet_sql::serve(&node.env, clients, member.database(), sql)?;
 

@@ -19,15 +19,16 @@ use std::sync::Arc;
 use anyhow::{Context, anyhow, ensure};
 use bytesize::ByteSize;
 use freshet_credentials::Credentials;
-use freshet_log::env::{Listener, Network};
+use freshet_log::env::{Listener, Network, Task};
 use freshet_log::{Env, LogOptions};
-use freshet_types::status::{MemoryStatus, NodeStatus, Role};
+use freshet_types::status::{NodeStatus, Role};
 pub use limits::LimitArgs;
 use parking_lot::RwLock;
 use tokio::sync::oneshot;
 use tracing::info;
 
 use crate::credentials::CredentialArgs;
+use crate::monitor::Monitor;
 use crate::signals::StopSignals;
 
 #[derive(clap::Args)]
@@ -35,6 +36,10 @@ pub struct NodeArgs {
     /// The node's folder, which is made if it is missing
     #[arg(long, value_name = "DIR")]
     pub data: PathBuf,
+
+    /// What status and the dashboard call this node; no two may share a name [default: its peer address]
+    #[arg(long)]
+    pub name: Option<String>,
 
     /// Where other nodes connect
     #[arg(long, value_name = "ADDR")]
@@ -76,6 +81,8 @@ pub struct Node<R> {
     pub credentials: Option<Credentials>,
     /// SQL clients start TLS by themselves, so their port does not have the nodes' beneath it.
     plain: Arc<dyn Network>,
+    pub monitor: Arc<Monitor>,
+    _watching: [Task; 2],
     role: Role,
     loopback_only: bool,
     /// `None` while the role starts or stops.
@@ -99,18 +106,17 @@ impl<R: Send + Sync + 'static> Node<R> {
         let env = Env::system().with_reserve(&args.data, args.reserve.map(|size| size.as_u64()))?;
         let (plain, loopback_only) = (env.network.clone(), credentials.is_none() && !args.insecure);
         let env = credentials.iter().try_fold(env, |env, credentials| credentials.secure(env))?;
-        let node = Node { env, credentials, plain, role, loopback_only, running: running.clone(), asked_to_stop };
+        let monitor = Monitor::new(&env, args, budget, {
+            let (running, room) = (running.clone(), env.room.clone());
+            let cause = move || room.check().map_or_else(|full| full.to_string(), |()| "starting or stopping".into());
+            let idle = move || NodeStatus { role, cause: Some(cause()), ..NodeStatus::default() };
+            move || running.read().as_ref().map_or_else(&idle, status)
+        });
+        let _watching = monitor.start();
+        let node = Node { env, credentials, plain, monitor, _watching, role, loopback_only, running, asked_to_stop };
 
         let listener = node.bind("--http", &args.http, std::net::TcpListener::bind)?;
-        let (room, peer) = (node.env.room.clone(), Some(args.peer_listen.clone()));
-        http::serve(listener, move || {
-            let cause = || room.check().map_or_else(|full| full.to_string(), |()| "starting or stopping".into());
-            let idle = || NodeStatus { role, cause: Some(cause()), ..NodeStatus::default() };
-            let status = running.read().as_ref().map_or_else(idle, status);
-            let (budget_bytes, buffered_bytes) = (budget.as_u64(), status.memory.buffered_bytes);
-            let memory = MemoryStatus { budget_bytes, buffered_bytes, ..process::memory() };
-            NodeStatus { memory, peer: peer.clone(), ..status }
-        })?;
+        http::serve(listener, node.monitor.clone())?;
         Ok(node)
     }
 

@@ -27,6 +27,7 @@ async fn start_member(world: &World, host: &str) -> Member {
         primary: PrimaryOptions { retain_bytes: 16 << 10, large_bytes: 1 << 10, ..primary },
         replica: ReplicaOptions { engine, ..ReplicaOptions::new("/data".into(), decoders.clone()) },
         decoders,
+        gossip: None,
     };
     Member::start(&env, options, env.network.listen(&format!("{host}:1")).unwrap()).await.unwrap()
 }

@@ -28,6 +28,7 @@ fn start_decoder(world: &World, host: &str) -> Decoder {
 async fn start_member(world: &World, host: &str, upstreams: &[&str]) -> Member {
     let (env, engine, is_founder) = (world.machine(host).env(), EngineKind::Simulated, upstreams.is_empty());
     let options = MemberOptions {
+        gossip: None,
         is_founder,
         decoders: if is_founder { addresses(&DECODERS) } else { Vec::new() },
         primary: PrimaryOptions { init: is_founder, two_copies: true, engine, ..PrimaryOptions::new("/data") },

@@ -118,6 +118,8 @@ pub trait Engine: Send + Sync {
 pub struct Usage {
     pub disk_bytes: u64,
     pub memory_bytes: u64,
+    /// The size at which a memtable is flushed.
+    pub memtable_bytes: u64,
     pub has_unflushed: bool,
 }
 

@@ -213,6 +213,7 @@ impl Engine for Rocks {
         Usage {
             disk_bytes: self.property("rocksdb.total-sst-files-size"),
             memory_bytes: memtables + readers + self.budget.cache.get_usage() as u64,
+            memtable_bytes: self.budget.memtable_bytes,
             has_unflushed: self.property("rocksdb.num-entries-active-mem-table") > 0
                 || self.property("rocksdb.num-immutable-mem-table") > 0,
         }

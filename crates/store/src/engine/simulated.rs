@@ -227,6 +227,7 @@ impl Engine for Simulated {
         Usage {
             disk_bytes: tree.runs.iter().map(|(_, run)| run_bytes(run)).sum(),
             memory_bytes: run_bytes(&tree.memtable),
+            memtable_bytes: 0,
             has_unflushed: !tree.memtable.is_empty(),
         }
     }

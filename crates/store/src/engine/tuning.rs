@@ -39,7 +39,7 @@ pub fn bulk_limits(slack: u64) -> [(&'static str, u64); 3] {
 }
 
 pub struct Budget {
-    memtable_bytes: u64,
+    pub memtable_bytes: u64,
     /// A compaction holds the index and filter of the file that it is writing, outside the cache.
     file_bytes: u64,
     /// One flush, and the rest compactions.

@@ -1,6 +1,7 @@
 //! Everything that one node can say to another. Variants are only ever added at the end.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_types::{DatabaseId, Frame, Lsn, Table, Xid};
@@ -36,12 +37,14 @@ pub enum Request {
     Trace { mark: u64, hops: u8 },
     /// A replica answers with a ping once its disk holds each of these transactions through that position.
     Vouch(BTreeMap<Xid, Lsn>),
+    /// One [`Message::Bulletins`] each way. No role answers this: it is for the process around them.
+    Bulletins,
 }
 
 impl Request {
     /// These may be put to a node that belongs to no database yet, and are answered with no welcome.
     pub(super) fn is_call(&self) -> bool {
-        matches!(self, Request::Fence(_) | Request::Promote { .. })
+        matches!(self, Request::Fence(_) | Request::Promote { .. } | Request::Bulletins)
     }
 }
 
@@ -101,6 +104,11 @@ pub enum Message {
         through: Lsn,
         commits: Vec<Lsn>,
     },
+    /// Nodes' statuses, packed. A caller that wants the whole cluster's says how long it will wait.
+    Bulletins {
+        packed: Bytes,
+        patience: Option<Duration>,
+    },
 }
 
 impl Message {
@@ -122,6 +130,7 @@ impl Message {
             Message::Summed(_) => "a checksum",
             Message::Confirmed(_) | Message::ConfirmedExcept { .. } => "a confirmation",
             Message::Standing(_) => "a decoder's standing",
+            Message::Bulletins { .. } => "nodes' statuses",
             Message::Progress(_) => "a report of progress",
         }
     }

@@ -12,7 +12,7 @@ use freshet_log::Env;
 use freshet_types::{DatabaseId, Fault, Lsn};
 pub use link::{Link, Receiver, Sender};
 pub use message::{Message, Refusal, Request, WalReader};
-pub use server::{Service, serve};
+pub use server::{Service, refer, serve};
 
 /// How often a side with nothing to say shows that it is there.
 pub const PING_INTERVAL: Duration = Duration::from_millis(250);

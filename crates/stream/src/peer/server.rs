@@ -31,6 +31,11 @@ pub trait Service: Send + Sync + 'static {
     async fn answer(&self, request: Request, link: &mut Link) -> Result<(), Broken>;
 }
 
+/// Passes a request on to a service that the node may not have.
+pub async fn refer(service: &Option<Arc<dyn Service>>, request: Request, link: &mut Link) -> Result<(), Broken> {
+    service.as_ref().ok_or_else(|| Broken::Peer("it offers no such service".into()))?.answer(request, link).await
+}
+
 pub fn serve(env: &Env, mut listener: Box<dyn Listener>, service: Arc<dyn Service>) -> Task {
     let mut peers = Guests::new(env, "peer", CONNECTIONS_MAX);
     env.spawn("peers", Priority::Normal, async move {

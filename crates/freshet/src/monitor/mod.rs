@@ -1,0 +1,132 @@
+//! What a node's process knows of its own health and of the cluster's.
+//!
+//! ```text
+//!   the role's status ─┬─→ diagnosis ─→ its own bulletin ──→ roster ←─ gossip ─→ other nodes
+//!   /proc ─→ pressure ─┘       ↑                                │
+//!                              └──── the upstream's bulletin ───┘
+//! ```
+//!
+//! All of it runs on two threads of its own, and decides nothing: replication never reads it.
+
+mod diagnosis;
+mod gossip;
+mod history;
+mod pressure;
+mod roster;
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytesize::ByteSize;
+use freshet_log::Env;
+use freshet_log::env::{Priority, Task};
+use freshet_types::Fault;
+use freshet_types::status::{MemoryStatus, NodeStatus, Pressure};
+use parking_lot::Mutex;
+pub use roster::{Bulletin, Heard};
+
+use self::history::LagHistory;
+use self::pressure::Gauge;
+use self::roster::Roster;
+use crate::node::{NodeArgs, process};
+
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
+/// A bulletin names the oldest open transactions, and counts the rest.
+const TRANSACTIONS_LISTED_MAX: usize = 8;
+
+pub struct Monitor {
+    env: Env,
+    name: String,
+    peer: String,
+    http: String,
+    data: PathBuf,
+    budget: ByteSize,
+    role_status: Box<dyn Fn() -> NodeStatus + Send + Sync>,
+    pressure: Mutex<Pressure>,
+    history: Mutex<LagHistory>,
+    roster: Mutex<Roster>,
+    /// When the upstream last told us of the whole cluster. Locked while we ask.
+    surveyed: tokio::sync::Mutex<Option<Instant>>,
+}
+
+impl Monitor {
+    /// `budget` is what the whole process may keep resident.
+    pub fn new(
+        env: &Env,
+        args: &NodeArgs,
+        budget: ByteSize,
+        role_status: impl Fn() -> NodeStatus + Send + Sync + 'static,
+    ) -> Arc<Monitor> {
+        let name = args.name.clone().unwrap_or_else(|| public(&args.peer_listen));
+        Arc::new(Monitor {
+            env: env.clone(),
+            roster: Mutex::new(Roster::new(&name)),
+            name,
+            peer: args.peer_listen.clone(),
+            http: public(&args.http),
+            data: args.data.clone(),
+            budget,
+            role_status: Box::new(role_status),
+            pressure: Mutex::default(),
+            history: Mutex::default(),
+            surveyed: Default::default(),
+        })
+    }
+
+    pub fn start(self: &Arc<Monitor>) -> [Task; 2] {
+        [
+            self.env.spawn("monitor", Priority::Normal, self.clone().keep_sampling()),
+            self.env.spawn("gossip", Priority::Normal, self.clone().keep_telling()),
+        ]
+    }
+
+    pub fn status(&self) -> NodeStatus {
+        let mut status = (self.role_status)();
+        let MemoryStatus { resident_bytes, peak_bytes, .. } = process::memory();
+        status.memory =
+            MemoryStatus { budget_bytes: self.budget.as_u64(), resident_bytes, peak_bytes, ..status.memory };
+        status.disk.free_bytes = self.env.disk.space(&self.data).map_or(0, |space| space.free_bytes);
+        status.disk.is_full = self.env.room.check().is_err();
+        status.peer = Some(self.peer.clone());
+        status.pressure = *self.pressure.lock();
+        diagnosis::explain(&mut status, self.roster.lock().upstream(Instant::now()));
+        status
+    }
+
+    fn bulletin(&self) -> Bulletin {
+        let mut status = self.status();
+        let open_count = status.open_transactions.len();
+        status.open_transactions.sort_by_key(|open| open.xid);
+        status.open_transactions.truncate(TRANSACTIONS_LISTED_MAX);
+        let follows = status.upstream.as_ref().and_then(|_| self.roster.lock().follows());
+        let (name, http, made, lag_ms) =
+            (self.name.clone(), self.http.clone(), self.env.clock.now(), self.history.lock().worst_ms());
+        Bulletin { name, http, follows, made, open_count, lag_ms, status }
+    }
+
+    async fn keep_sampling(self: Arc<Self>) -> Result<(), Fault> {
+        let mut gauge = Gauge::default();
+        loop {
+            tokio::time::sleep(SAMPLE_INTERVAL).await;
+            let (status, now) = ((self.role_status)(), Instant::now());
+            self.history.lock().note(now, status.lag_seconds);
+            // An idle node's threads have nothing to tell, and a primary may have thousands.
+            let is_at_work = status.holdup.is_some() || !status.open_transactions.is_empty();
+            let threads = if is_at_work && status.upstream.is_some() { pressure::read_threads() } else { Vec::new() };
+            *self.pressure.lock() = gauge.note(now, threads, status.pressure.stalled);
+        }
+    }
+}
+
+/// An address that means "every one of this machine's" tells other people nothing, so its name takes that place.
+fn public(address: &str) -> String {
+    match address.parse::<SocketAddr>() {
+        Ok(any) if any.ip().is_unspecified() => {
+            let host = std::fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default();
+            format!("{}:{}", host.trim(), any.port())
+        }
+        _ => address.to_owned(),
+    }
+}

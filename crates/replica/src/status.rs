@@ -1,0 +1,60 @@
+//! How a replica looks to people. It says where its work piles up; what is short, a disk or a core or a
+//! link, only the process around it can tell.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use freshet_store::Store;
+use freshet_stream::lanes::Intake;
+use freshet_types::status::{Holdup, NOTABLE_BACKLOG_BYTES, NOTABLE_LAG_SECONDS, NodeStatus, Role};
+use freshet_types::{Lsn, Xid};
+
+use crate::Apply;
+use crate::node::{Node, Parts};
+
+impl Node {
+    pub fn status(&self) -> NodeStatus {
+        let (Parts { stream, store, is_ready }, activity) = (self.parts.read().clone(), self.activity.lock().clone());
+        let applied = store.as_ref().map_or(Lsn::ZERO, Store::applied);
+        let staged = |xid: Xid| store.as_ref().and_then(|store| store.staged(xid)).map_or(xid.0, |it| it.through);
+        let store_status = store.as_ref().map(Store::status).unwrap_or_default();
+
+        let mut status = stream.as_ref().map(|stream| stream.status(applied, staged)).unwrap_or_default();
+        let arrival_lag = status.lag_seconds.unwrap_or_default();
+        status.lag_seconds = activity.heartbeat.map(|time| self.env.clock.now().seconds_since(time));
+        status.applies_at_commit = self.options.apply == Apply::AtCommit;
+        let is_behind = status.lag_seconds.is_none_or(|lag| lag > NOTABLE_LAG_SECONDS);
+        let is_spooled = |xid, end| stream.iter().flat_map(|it| it.spool(xid)).any(|it| it.progress().through >= end);
+        let has_backlog = self.unapplied_bytes.load(Relaxed) > 0
+            && (status.lag_seconds > Some(2.0 * arrival_lag) || !self.has_room_for_commits());
+        let holdup = match activity.awaited {
+            _ if !is_behind => falling_behind(&status),
+            Some((xid, end)) if !is_spooled(xid, end) => Some(Holdup::Delivery(xid)),
+            Some((xid, _)) => Some(Holdup::Staging(xid)),
+            None if has_backlog => Some(Holdup::Backlog),
+            None => Some(Holdup::Arrival),
+        };
+
+        let full = self.env.room.check().err().map(|full| full.to_string());
+        let stopped_by = full.or(activity.seed.map(|_| "copying a seed".into())).or(self.trouble.latest());
+        status.holdup = holdup.filter(|_| stopped_by.is_none());
+        status.cause = stopped_by
+            .or(holdup.map(|holdup| holdup.to_string()))
+            .or((!is_ready).then(|| "waiting to hear how far the primary is".into()));
+        (status.role, status.ready, status.position) = (Role::Replica, is_ready, applied);
+        (status.upstream, status.seed, status.totals.seeds) = (activity.upstream, activity.seed, activity.seeds);
+        status.totals.refills = activity.refills;
+        status.memory.budget_bytes = self.options.memory_bytes;
+        status.memory.memtable_bytes = store_status.memtable_bytes;
+        status.disk.store_bytes = store_status.disk_bytes;
+        status.pressure.stalled = store_status.throttled.into();
+        status
+    }
+}
+
+/// There is no lag yet, but there will be at the commit.
+fn falling_behind(status: &NodeStatus) -> Option<Holdup> {
+    let open = &status.open_transactions;
+    let worst = open.iter().max_by_key(|open| open.unstaged_bytes())?;
+    let is_notable = open.iter().map(|open| open.unstaged_bytes()).sum::<u64>() > NOTABLE_BACKLOG_BYTES;
+    (is_notable && !status.applies_at_commit).then_some(Holdup::OpenStaging(worst.xid))
+}
