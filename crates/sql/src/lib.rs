@@ -7,12 +7,14 @@
 //! session   the simple and extended protocols, transaction blocks, settings
 //! syntax    text to commands
 //! plan      writes, DDL and reads by key      report   other queries, on DataFusion      copy
+//! namespace which table a name means          system   pg_catalog and other computed tables
 //! scalar    typed expressions                 format   values as text and binary
 //! ```
 
 mod client;
 mod copy;
 mod format;
+mod namespace;
 mod plan;
 mod quote;
 mod report;
@@ -21,6 +23,7 @@ mod server;
 mod session;
 mod statement;
 mod syntax;
+mod system;
 
-pub use quote::{quote_name, quote_value};
+pub use quote::{quote_name, quote_table, quote_value};
 pub use server::{Limits, SqlOptions, serve};

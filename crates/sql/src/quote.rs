@@ -1,7 +1,7 @@
 //! Names and values as they must be written in a statement.
 
 use datafusion::sql::sqlparser::keywords::{RESERVED_FOR_COLUMN_ALIAS, RESERVED_FOR_TABLE_ALIAS};
-use freshet_types::{Type, Value};
+use freshet_types::{TableName, Type, Value};
 
 use crate::format::write_text;
 
@@ -12,6 +12,13 @@ pub fn quote_name(name: &str) -> String {
         && name != "user"
         && !reserved.any(|word| format!("{word:?}").eq_ignore_ascii_case(name));
     if is_plain { name.to_owned() } else { format!("\"{}\"", name.replace('"', "\"\"")) }
+}
+
+/// The schema is left out if it is `public`.
+pub fn quote_table(name: &TableName<'_>) -> String {
+    let schema =
+        if name.schema == freshet_types::name::PUBLIC { String::new() } else { quote_name(&name.schema) + "." };
+    schema + &quote_name(&name.table)
 }
 
 /// For a place where the type is known, such as beside a column. The value must not be NULL.

@@ -5,13 +5,15 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use async_trait::async_trait;
 use freshet_log::env::Random;
-use freshet_types::database::Database;
+use freshet_types::database::{Database, View};
 use freshet_types::{Lsn, SqlError, SqlResult, SqlState, Timestamp, Type, Value};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use crate::namespace::SearchPath;
 use crate::plan::Helpers;
 use crate::report::Reports;
+use crate::system::{Catalog, LazyCatalog};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct OutputColumn {
@@ -41,6 +43,19 @@ pub struct Context {
     pub read_only: bool,
     /// The session's last commit, which its views must show even before it is acknowledged.
     pub after: Lsn,
+    pub search_path: Arc<SearchPath>,
+    /// Only a report has one.
+    pub catalog: Option<Arc<LazyCatalog>>,
+}
+
+impl Context {
+    pub fn with_catalog(&self, view: Arc<dyn View>) -> Context {
+        Context { catalog: Some(Arc::new(LazyCatalog::new(view))), ..self.clone() }
+    }
+
+    pub fn catalog(&self) -> SqlResult<&Catalog> {
+        self.catalog.as_ref().ok_or_else(|| SqlError::unsupported("reading the catalog here"))?.get()
+    }
 }
 
 #[derive(Clone, Default)]

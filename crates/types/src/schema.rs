@@ -60,6 +60,11 @@ impl Table {
         TableName::parse(&self.name).unwrap_or_else(|| TableName::new(crate::name::PUBLIC, &self.name))
     }
 
+    /// Whether this is the entry that CREATE SCHEMA makes, which has no rows.
+    pub fn is_schema(&self) -> bool {
+        self.names().table.is_empty()
+    }
+
     pub fn to_catalog_row(&self) -> Vec<u8> {
         postcard::to_stdvec(self).expect("a definition is plain data")
     }

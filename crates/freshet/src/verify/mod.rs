@@ -125,7 +125,7 @@ pub async fn verify(env: &Env, overview: &Overview, wait: Duration) -> anyhow::R
     join_all(arrivals).await;
 
     let mut tables = Vec::new();
-    for table in primary.tables.clone() {
+    for table in primary.tables.clone().into_iter().filter(|table| !table.is_schema()) {
         tables.push(compare(&mut primary, &mut replicas, &table).await?);
     }
     Ok(Report { commit: at.to_string(), tables, replicas: replicas.into_iter().map(|it| it.report).collect() })

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fmt::{self, Display};
 
+use freshet_sql::{quote_name, quote_table, quote_value};
 use freshet_stream::verify::Border;
 use freshet_types::Table;
 use serde::Serialize;
@@ -58,14 +59,14 @@ impl Difference {
         };
         let (from, to) = (side(">=", &span.start), side("<", &span.end));
         let range = Range { from, to, offset: span.offset, primary_rows, replica_rows };
-        Difference { table: table.name.clone(), range: Some(range) }
+        Difference { table: quote_table(&table.names()), range: Some(range) }
     }
 }
 
 fn condition(table: &Table, operator: &str, border: &Border) -> String {
     let columns = || table.primary_key.iter().map(|&index| &table.columns[index]);
-    let names: Vec<_> = columns().map(|column| freshet_sql::quote_name(&column.name)).collect();
-    let values = columns().zip(&border.values).map(|(column, value)| freshet_sql::quote_value(value, column.ty));
+    let names: Vec<_> = columns().map(|column| quote_name(&column.name)).collect();
+    let values = columns().zip(&border.values).map(|(column, value)| quote_value(value, column.ty));
     match (names.join(", "), values.collect::<Vec<_>>().join(", ")) {
         (name, value) if names.len() == 1 => format!("{name} {operator} {value}"),
         (names, values) => format!("({names}) {operator} ({values})"),
@@ -88,7 +89,7 @@ impl ReplicaReport {
 
     pub(super) fn compare_definitions(&mut self, primary: &Witness, replica: &Witness) {
         let unmatched = primary.tables.iter().chain(&replica.tables).filter(|it| !primary.has(it) || !replica.has(it));
-        let names: BTreeSet<_> = unmatched.map(|table| table.name.clone()).collect();
+        let names: BTreeSet<_> = unmatched.map(|table| quote_table(&table.names())).collect();
         self.differences.extend(names.into_iter().map(|table| Difference { table, range: None }));
     }
 }
@@ -118,7 +119,7 @@ impl Display for Report {
 
 impl Display for Difference {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.write_str(&freshet_sql::quote_name(&self.table))?;
+        f.write_str(&self.table)?;
         let Some(Range { from, to, offset, primary_rows, replica_rows }) = &self.range else {
             return f.write_str(" is missing, extra or differently defined");
         };

@@ -13,6 +13,7 @@ mod harness;
 mod night;
 mod oracle;
 mod primary_crash;
+mod psql;
 mod resuming;
 mod security;
 mod streaming;

@@ -2,29 +2,38 @@
 
 use freshet_types::Type;
 
-/// The type, its OID, its size (-1 if it varies) and its name.
-const TYPES: [(Type, u32, i16, &str); 17] = [
-    (Type::Int8, 20, 8, "bigint"),
-    (Type::Text, 25, -1, "text"),
-    (Type::Int4, 23, 4, "integer"),
-    (Type::Int2, 21, 2, "smallint"),
-    (Type::Bool, 16, 1, "boolean"),
-    (Type::Float4, 700, 4, "real"),
-    (Type::Float8, 701, 8, "double precision"),
-    (Type::Numeric(None), 1700, -1, "numeric"),
-    (Type::Varchar(None), 1043, -1, "character varying"),
-    (Type::Char(None), 1042, -1, "character"),
-    (Type::Bytea, 17, -1, "bytea"),
-    (Type::Date, 1082, 4, "date"),
-    (Type::Timestamp, 1114, 8, "timestamp without time zone"),
-    (Type::TimestampTz, 1184, 8, "timestamp with time zone"),
-    (Type::Uuid, 2950, 16, "uuid"),
-    (Type::Json, 114, -1, "json"),
-    (Type::Jsonb, 3802, -1, "jsonb"),
+/// The type, its OID, its size (-1 if it varies), its name in SQL and its name in the catalog.
+type Entry = (Type, u32, i16, &'static str, &'static str);
+
+const TYPES: [Entry; 17] = [
+    (Type::Int8, 20, 8, "bigint", "int8"),
+    (Type::Text, 25, -1, "text", "text"),
+    (Type::Int4, 23, 4, "integer", "int4"),
+    (Type::Int2, 21, 2, "smallint", "int2"),
+    (Type::Bool, 16, 1, "boolean", "bool"),
+    (Type::Float4, 700, 4, "real", "float4"),
+    (Type::Float8, 701, 8, "double precision", "float8"),
+    (Type::Numeric(None), 1700, -1, "numeric", "numeric"),
+    (Type::Varchar(None), 1043, -1, "character varying", "varchar"),
+    (Type::Char(None), 1042, -1, "character", "bpchar"),
+    (Type::Bytea, 17, -1, "bytea", "bytea"),
+    (Type::Date, 1082, 4, "date", "date"),
+    (Type::Timestamp, 1114, 8, "timestamp without time zone", "timestamp"),
+    (Type::TimestampTz, 1184, 8, "timestamp with time zone", "timestamptz"),
+    (Type::Uuid, 2950, 16, "uuid", "uuid"),
+    (Type::Json, 114, -1, "json", "json"),
+    (Type::Jsonb, 3802, -1, "jsonb", "jsonb"),
 ];
 
-fn entry(ty: Type) -> (Type, u32, i16, &'static str) {
-    let same_kind = |entry: &(Type, u32, i16, &str)| std::mem::discriminant(&entry.0) == std::mem::discriminant(&ty);
+/// A modifier counts the bytes of a length.
+const HEADER: i32 = 4;
+
+pub fn types() -> impl Iterator<Item = Type> {
+    TYPES.into_iter().map(|entry| entry.0)
+}
+
+fn entry(ty: Type) -> Entry {
+    let same_kind = |entry: &Entry| std::mem::discriminant(&entry.0) == std::mem::discriminant(&ty);
     TYPES.into_iter().find(same_kind).expect("every type is listed")
 }
 
@@ -42,12 +51,25 @@ pub fn type_size(ty: Type) -> i16 {
 
 /// The declared length, or precision and scale, as `atttypmod` holds it.
 pub fn type_modifier(ty: Type) -> i32 {
-    const HEADER: i32 = 4;
     match ty {
         Type::Numeric(Some((precision, scale))) => (i32::from(precision) << 16 | i32::from(scale)) + HEADER,
         Type::Varchar(Some(length)) | Type::Char(Some(length)) => (length as i32).saturating_add(HEADER),
         _ => -1,
     }
+}
+
+pub fn with_modifier(ty: Type, modifier: i32) -> Type {
+    let declared = modifier.checked_sub(HEADER).and_then(|declared| u32::try_from(declared).ok());
+    match ty {
+        Type::Numeric(_) => Type::Numeric(declared.map(|digits| ((digits >> 16) as u8, digits as u8))),
+        Type::Varchar(_) => Type::Varchar(declared),
+        Type::Char(_) => Type::Char(declared),
+        _ => ty,
+    }
+}
+
+pub fn catalog_name(ty: Type) -> &'static str {
+    entry(ty).4
 }
 
 pub(super) fn base_name(ty: Type) -> &'static str {

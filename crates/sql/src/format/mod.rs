@@ -12,7 +12,7 @@ mod time;
 
 pub use binary::{parse_binary, write_binary};
 use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
-pub use identity::{type_modifier, type_name, type_of_oid, type_oid, type_size};
+pub use identity::{catalog_name, type_modifier, type_name, type_of_oid, type_oid, type_size, types, with_modifier};
 pub use text::{parse_text, utf8, write_text};
 pub use time::{MICROS_PER_DAY, checked_date, checked_timestamp};
 

@@ -49,7 +49,11 @@ impl OnConflict {
             return Err(syntax_error("ON CONFLICT DO UPDATE requires inference specification or constraint name")
                 .with_hint("Name the primary key's columns, as in ON CONFLICT (id)."));
         }
-        binder.relations.push(Relation { name: Cow::Borrowed("excluded"), columns: Cow::Borrowed(&table.columns) });
+        binder.relations.push(Relation {
+            schema: None,
+            name: Cow::Borrowed("excluded"),
+            columns: Cow::Borrowed(&table.columns),
+        });
         let assignments = Assignments::bind(&update.assignments, table, binder)?;
         let condition = update.selection.as_ref().map(|expr| binder.argument(expr, Type::Bool, "WHERE")).transpose()?;
         binder.relations.pop();
@@ -71,11 +75,11 @@ fn check_target(target: &ConflictTarget, table: &Table) -> SqlResult<()> {
         }
         ConflictTarget::OnConstraint(name) => {
             if !key.is_empty()
-                && name_in_schema(name, "public").is_some_and(|name| name == format!("{}_pkey", table.name))
+                && name_in_schema(name, "public").is_some_and(|name| name == format!("{}_pkey", table.names().table))
             {
                 return Ok(());
             }
-            let message = format!("constraint \"{name}\" for table \"{}\" does not exist", table.name);
+            let message = format!("constraint \"{name}\" for table \"{}\" does not exist", table.names().table);
             Err(SqlError::new(SqlState::UNDEFINED_OBJECT, message).with_hint("Name the primary key's columns instead."))
         }
     }

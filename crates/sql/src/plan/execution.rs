@@ -6,9 +6,11 @@ use datafusion::sql::sqlparser::ast::Statement;
 use freshet_types::database::{TableLock, Transaction, View};
 use freshet_types::{SqlError, SqlResult, SqlState, Table, Type, Value};
 
+use crate::namespace::Reference;
 use crate::report::Rows;
 use crate::scalar::{Scope, ValueSet};
 use crate::statement::Context;
+use crate::system::{self, PG_CATALOG};
 
 const ROWS_OUT_OF_TURN_MAX: usize = 16;
 
@@ -45,6 +47,35 @@ impl<'a> Execution<'a> {
             Some(view) => view.clone(),
             None => self.view.insert(self.txn.view(self.context.after).await?).clone(),
         })
+    }
+
+    /// Locks each name that `table` may mean, until one has a table.
+    pub async fn lock_first(
+        &mut self,
+        command: &str,
+        table: &Reference<'_>,
+        lock: TableLock,
+    ) -> SqlResult<Option<Arc<Table>>> {
+        for name in table.candidates(&self.context.search_path) {
+            if system::find(&name).is_some() {
+                return Err(changes_system_table());
+            }
+            if name.schema != PG_CATALOG
+                && let Some(table) = self.lock_table(command, &name.spelled(), lock).await?
+            {
+                return Ok(Some(table));
+            }
+        }
+        Ok(None)
+    }
+
+    pub async fn lock_existing(
+        &mut self,
+        command: &str,
+        table: &Reference<'_>,
+        lock: TableLock,
+    ) -> SqlResult<Arc<Table>> {
+        self.lock_first(command, table, lock).await?.ok_or_else(|| table.undefined())
     }
 
     /// The first step of anything that writes.
@@ -84,4 +115,8 @@ impl<'a> Execution<'a> {
         tokio::task::yield_now().await;
         self.context.interrupt.check()
     }
+}
+
+pub fn changes_system_table() -> SqlError {
+    SqlError::unsupported("changing or locking a system table")
 }

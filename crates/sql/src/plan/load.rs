@@ -9,8 +9,9 @@ use freshet_types::{SqlResult, Table, Value};
 use super::conflict::OnConflict;
 use super::execution::Execution;
 use super::insert::Inserter;
-use super::target::{column_list, existing, table_name};
+use super::target::column_list;
 use super::{assignment, subquery};
+use crate::namespace::Reference;
 use crate::scalar::{Binder, Expr, Typed, ValueSet, unbounded};
 use crate::statement::{Context, OutputColumn};
 
@@ -29,8 +30,8 @@ impl Loader {
         txn: &mut dyn Transaction,
         context: &Context,
     ) -> SqlResult<Loader> {
-        let (name, mut execution) = (table_name(table)?, Execution::new(txn, context));
-        let table = existing(execution.lock_table("COPY FROM", &name, TableLock::Shared).await?, &name)?;
+        let mut execution = Execution::new(txn, context);
+        let table = execution.lock_existing("COPY FROM", &Reference::of(table)?, TableLock::Shared).await?;
         let targets =
             if columns.is_empty() { (0..table.columns.len()).collect() } else { column_list(&table, columns)? };
         let (mut binder, mut given, mut columns) = (Binder::default(), Vec::new(), Vec::new());

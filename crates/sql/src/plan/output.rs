@@ -6,7 +6,8 @@ use freshet_types::{Column, SqlError, SqlResult, SqlState, Value};
 use super::execution::Execution;
 use super::rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, fields};
 use super::syntax_error;
-use crate::scalar::{Binder, Expr, Scope, Typed, identifier, name_in_schema, output_name};
+use crate::namespace::Reference;
+use crate::scalar::{Binder, Expr, Scope, Typed, identifier, output_name};
 use crate::statement::{OutputColumn, RowSink};
 
 const OUTPUT_COLUMNS_MAX: usize = 1664;
@@ -34,12 +35,9 @@ pub fn bind_items(items: &[SelectItem], binder: &mut Binder<'_>) -> SqlResult<Ve
             SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(name), options)
                 if plain(options) =>
             {
-                let wanted = name_in_schema(name, "public");
-                let relation = binder.relations.first().filter(|relation| Some(&relation.name) == wanted.as_ref());
-                let missing = || {
-                    SqlError::new(SqlState::UNDEFINED_TABLE, format!("missing FROM-clause entry for table \"{name}\""))
-                };
-                bound.extend(all(&relation.ok_or_else(missing)?.columns));
+                let wanted = Reference::of(name)?;
+                let relation = binder.relations.first().filter(|relation| relation.is_named(&wanted));
+                bound.extend(all(&relation.ok_or_else(|| wanted.not_in_from())?.columns));
                 continue;
             }
             other => return Err(SqlError::unsupported(other)),

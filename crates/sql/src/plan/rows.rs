@@ -60,8 +60,10 @@ impl RowBuilder {
             check_size("row", row.len(), ROW_BYTES_MAX)?;
         }
         if let Some(name) = null_column {
-            let message =
-                format!("null value in column \"{name}\" of relation \"{}\" violates not-null constraint", table.name);
+            let message = format!(
+                "null value in column \"{name}\" of relation \"{}\" violates not-null constraint",
+                table.names().table
+            );
             return Err(SqlError::new(SqlState::NOT_NULL_VIOLATION, message));
         }
         self.last_bytes = row.len();
@@ -101,7 +103,7 @@ pub fn duplicate_key(table: &Table, row: &[u8]) -> SqlError {
         names.push(table.columns[index].name.as_str());
         texts.push(String::from_utf8_lossy(&text).into_owned());
     }
-    let message = format!("duplicate key value violates unique constraint \"{}_pkey\"", table.name);
+    let message = format!("duplicate key value violates unique constraint \"{}_pkey\"", table.names().table);
     SqlError::new(SqlState::UNIQUE_VIOLATION, message).with_detail(format!(
         "Key ({})=({}) already exists.",
         names.join(", "),

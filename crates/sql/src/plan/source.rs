@@ -38,7 +38,7 @@ pub fn in_from<'a>(named: Named<'a>, arguments: &[FunctionArg], binder: &mut Bin
         _ => return Err(SqlError::unsupported(format_args!("this call of {}", named.name))),
     };
     let (bounds, column) = series(arguments, &column_name, binder)?;
-    binder.relations.push(Relation { name, columns: Cow::Owned(vec![column.clone()]) });
+    binder.relations.push(Relation { schema: None, name, columns: Cow::Owned(vec![column.clone()]) });
     Ok(Source::Series(bounds, column))
 }
 

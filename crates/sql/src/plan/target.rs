@@ -5,43 +5,44 @@ use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast::{self, Ident, ObjectName, Statement, TableFactor, TableWithJoins};
 use freshet_types::database::TableLock;
-use freshet_types::{SqlError, SqlResult, SqlState, Table};
+use freshet_types::{SqlError, SqlResult, SqlState, Table, TableName};
 
-use super::execution::Execution;
+use super::execution::{Execution, changes_system_table};
 use super::refuse;
 use super::shape::{Origin, Shape};
-use crate::scalar::{Relation, identifier, name_in_schema};
+use crate::namespace::{Found, Reference};
+use crate::scalar::{Relation, identifier};
 
 /// What must be found in the catalog before a statement can be planned or run.
 pub enum Subject<'a> {
     /// DDL finds its own tables.
     Schema,
     /// A query, and its table if it has exactly one. That may turn out not to be a user's.
-    Read(Option<Cow<'a, str>>),
+    Read(Option<Reference<'a>>),
     Write {
         command: &'static str,
-        table: Cow<'a, str>,
+        table: Reference<'a>,
     },
 }
 
 impl<'a> Subject<'a> {
     pub fn of(statement: &'a Statement) -> SqlResult<Subject<'a>> {
-        let write = |command, name| Ok(Subject::Write { command, table: table_name(name)? });
+        let write = |command, name| Ok(Subject::Write { command, table: Reference::of(name)? });
         match statement {
             Statement::Insert(ast::Insert { table: ast::TableObject::TableName(name), .. }) => write("INSERT", name),
             Statement::Update(update) => write("UPDATE", Named::of(&update.table)?.name),
             Statement::Delete(delete) => write("DELETE", Named::deleted_from(delete)?.name),
             Statement::Query(query) => match Shape::of(query) {
                 Ok(Shape { origin: Origin::Table(table), locking: true, .. }) => write("SELECT FOR UPDATE", table.name),
-                Ok(Shape { origin: Origin::Table(table), .. }) => {
-                    Ok(Subject::Read(name_in_schema(table.name, "public")))
-                }
+                Ok(Shape { origin: Origin::Table(table), .. }) => Ok(Subject::Read(Some(Reference::of(table.name)?))),
                 _ => Ok(Subject::Read(None)),
             },
             Statement::Explain { .. } => Ok(Subject::Read(None)),
-            Statement::CreateTable(_) | Statement::Drop { .. } | Statement::Truncate(_) | Statement::AlterTable(_) => {
-                Ok(Subject::Schema)
-            }
+            Statement::CreateSchema { .. }
+            | Statement::CreateTable(_)
+            | Statement::Drop { .. }
+            | Statement::Truncate(_)
+            | Statement::AlterTable(_) => Ok(Subject::Schema),
             other => {
                 let text = other.to_string();
                 Err(SqlError::unsupported(text.split(' ').take(2).collect::<Vec<_>>().join(" ")))
@@ -52,8 +53,8 @@ impl<'a> Subject<'a> {
     pub fn into_owned(self) -> Subject<'static> {
         match self {
             Subject::Schema => Subject::Schema,
-            Subject::Read(table) => Subject::Read(table.map(|table| table.into_owned().into())),
-            Subject::Write { command, table } => Subject::Write { command, table: table.into_owned().into() },
+            Subject::Read(table) => Subject::Read(table.map(Reference::into_owned)),
+            Subject::Write { command, table } => Subject::Write { command, table: table.into_owned() },
         }
     }
 
@@ -63,8 +64,14 @@ impl<'a> Subject<'a> {
             Subject::Schema => Ok(None),
             // Even a query of no table fixes the snapshot of a REPEATABLE READ transaction.
             Subject::Read(None) => execution.view().await.map(|_| None),
-            Subject::Read(Some(table)) => execution.view().await?.table(table),
-            Subject::Write { table, .. } => existing(execution.view().await?.table(table)?, table).map(Some),
+            Subject::Read(Some(table)) | Subject::Write { table, .. } => {
+                match (table.find(&execution.context.search_path, &*execution.view().await?)?, self) {
+                    (Some(Found::Stored(table)), _) => Ok(Some(table)),
+                    (_, Subject::Read(_)) => Ok(None),
+                    (Some(Found::System(_)), _) => Err(changes_system_table()),
+                    (None, _) => Err(table.undefined()),
+                }
+            }
         }
     }
 
@@ -72,7 +79,7 @@ impl<'a> Subject<'a> {
     pub async fn open(&self, execution: &mut Execution<'_>) -> SqlResult<Option<Arc<Table>>> {
         match self {
             Subject::Write { command, table } => {
-                existing(execution.lock_table(command, table, TableLock::Shared).await?, table).map(Some)
+                execution.lock_existing(command, table, TableLock::Shared).await.map(Some)
             }
             _ => self.look_up(execution).await,
         }
@@ -122,26 +129,15 @@ impl<'a> Named<'a> {
 }
 
 pub fn relation<'a>(table: &'a Table, alias: Option<&'a Ident>) -> Relation<'a> {
-    Relation { name: alias.map_or(Cow::Borrowed(&table.name), identifier), columns: Cow::Borrowed(&table.columns) }
-}
-
-/// The name of a table that ought to exist.
-pub fn table_name(name: &ObjectName) -> SqlResult<Cow<'_, str>> {
-    name_in_schema(name, "public").ok_or_else(|| no_such_table(&name.to_string()))
-}
-
-pub fn existing(table: Option<Arc<Table>>, name: &str) -> SqlResult<Arc<Table>> {
-    table.ok_or_else(|| no_such_table(name))
-}
-
-pub fn no_such_table(name: &str) -> SqlError {
-    SqlError::new(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist"))
+    let TableName { schema, table: name } = table.names();
+    let (schema, name) = alias.map_or((Some(schema), name), |alias| (None, identifier(alias)));
+    Relation { schema, name, columns: Cow::Borrowed(&table.columns) }
 }
 
 pub fn column_index(table: &Table, ident: &Ident) -> SqlResult<usize> {
     let name = identifier(ident);
     table.column_index(&name).ok_or_else(|| {
-        let message = format!("column \"{name}\" of relation \"{}\" does not exist", table.name);
+        let message = format!("column \"{name}\" of relation \"{}\" does not exist", table.names().table);
         SqlError::new(SqlState::UNDEFINED_COLUMN, message)
     })
 }

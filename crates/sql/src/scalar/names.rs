@@ -3,9 +3,9 @@
 use std::borrow::Cow;
 
 use datafusion::sql::sqlparser::ast::{self, Ident, ObjectName, ObjectNamePart, TrimWhereField};
-use freshet_types::Type;
 
 use super::type_of;
+use crate::format::catalog_name;
 
 const IDENTIFIER_BYTES_MAX: usize = 63;
 
@@ -83,27 +83,5 @@ pub(super) fn trim_function(side: &Option<TrimWhereField>) -> &'static str {
         Some(TrimWhereField::Leading) => "ltrim",
         Some(TrimWhereField::Trailing) => "rtrim",
         Some(TrimWhereField::Both) | None => "btrim",
-    }
-}
-
-fn catalog_name(ty: Type) -> &'static str {
-    match ty {
-        Type::Bool => "bool",
-        Type::Int2 => "int2",
-        Type::Int4 => "int4",
-        Type::Int8 => "int8",
-        Type::Float4 => "float4",
-        Type::Float8 => "float8",
-        Type::Numeric(_) => "numeric",
-        Type::Text => "text",
-        Type::Varchar(_) => "varchar",
-        Type::Char(_) => "bpchar",
-        Type::Bytea => "bytea",
-        Type::Date => "date",
-        Type::Timestamp => "timestamp",
-        Type::TimestampTz => "timestamptz",
-        Type::Uuid => "uuid",
-        Type::Json => "json",
-        Type::Jsonb => "jsonb",
     }
 }

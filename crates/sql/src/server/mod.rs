@@ -135,6 +135,8 @@ impl Server {
             helpers: self.helpers.clone(),
             read_only: false,
             after: Lsn::ZERO,
+            search_path: Arc::default(),
+            catalog: None,
         }
     }
 }

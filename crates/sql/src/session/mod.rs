@@ -150,6 +150,7 @@ impl<'a> Session<'a> {
 
     fn start_statement(&mut self) {
         self.context.statement_time = self.clock.now();
+        self.context.search_path = self.settings.now().search_path().clone();
         let timeout = self.settings.now().statement_timeout();
         self.context.interrupt.set_deadline(timeout.map(|timeout| Instant::now() + timeout));
     }

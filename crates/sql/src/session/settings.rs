@@ -10,6 +10,7 @@ use pgwire::messages::startup::ParameterStatus;
 
 use crate::client::Severity;
 use crate::format::parse_text;
+use crate::namespace::SearchPath;
 use crate::statement::User;
 
 /// Clients choose their SQL by the first number.
@@ -68,7 +69,7 @@ static SETTINGS: &[Setting] = &[
     setting("lc_collate", "C", Nothing),
     setting("lock_timeout", "0", NO_TIMEOUT),
     setting("row_security", "on", ANY_SWITCH),
-    setting("search_path", "public", Only(&["public", "$user,public", "\"$user\",public", "pg_catalog,public"])),
+    setting("search_path", "public", Checked(|value| search_path(value, "").map(|_| value.to_owned()))),
     reported("server_encoding", "UTF8", Nothing),
     reported("server_version", SERVER_VERSION, Nothing),
     setting("server_version_num", "150000", Nothing),
@@ -97,6 +98,7 @@ struct Values {
     default_isolation: &'static str,
     default_read_only: bool,
     least_message: Option<Severity>,
+    search_path: Arc<SearchPath>,
 }
 
 impl Settings {
@@ -122,6 +124,9 @@ impl Settings {
             default_isolation: isolation_level(texts.get("default_transaction_isolation")).expect(CHECKED),
             default_read_only: switch(texts.get("default_transaction_read_only")).expect(CHECKED),
             least_message: Some(message_level(texts.get("client_min_messages")).expect(CHECKED)),
+            search_path: search_path(texts.get("search_path"), texts.get("session_authorization"))
+                .expect(CHECKED)
+                .into(),
             ..Arc::unwrap_or_clone(texts.0)
         }))
     }
@@ -174,6 +179,10 @@ impl Settings {
 
     pub fn default_read_only(&self) -> bool {
         self.0.default_read_only
+    }
+
+    pub fn search_path(&self) -> &Arc<SearchPath> {
+        &self.0.search_path
     }
 
     pub fn wants(&self, severity: Severity) -> bool {
@@ -278,6 +287,10 @@ pub fn isolation_level(value: &str) -> SqlResult<&'static str> {
 
 pub fn isolation_of(value: &str) -> SqlResult<Isolation> {
     level(value).map(|(_, isolation)| isolation)
+}
+
+fn search_path(value: &str, user: &str) -> SqlResult<SearchPath> {
+    SearchPath::parse(value, user).ok_or_else(|| invalid(value, "a list of schemas"))
 }
 
 /// SQL_ASCII asks for no conversion, which is what UTF8 gets too.

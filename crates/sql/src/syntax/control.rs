@@ -1,6 +1,7 @@
 //! The grammar of commands on the session and its transaction.
 
 use datafusion::sql::sqlparser::tokenizer::Token;
+use freshet_types::name::quoted;
 use freshet_types::{SqlError, SqlResult};
 
 use super::Command;
@@ -134,7 +135,9 @@ fn set(words: &mut Words) -> SqlResult<Command> {
         }
     };
     let to_default = words.take("default") || (name == "timezone" && words.take("local"));
-    let value = if to_default { None } else { Some(words.list(Words::value)?.join(", ")) };
+    let item =
+        |words: &mut Words| words.value().map(|it| if name == "search_path" { quoted(&it).into_owned() } else { it });
+    let value = if to_default { None } else { Some(words.list(item)?.join(", ")) };
     Ok(Command::Set { name, value, local })
 }
 

@@ -9,11 +9,11 @@ use freshet_types::{KeyRange, SqlError, SqlResult, SqlState, Table};
 
 use super::definition::{add_column, add_constraint, duplicate_column};
 use super::skip_if;
+use crate::namespace::Reference;
 use crate::plan::conflict::OnConflict;
 use crate::plan::execution::Execution;
 use crate::plan::insert::Inserter;
 use crate::plan::rows::fields;
-use crate::plan::target::{no_such_table, table_name};
 use crate::plan::{assignment, refuse, subquery};
 use crate::scalar::{Binder, Expr, Scope, identifier};
 use crate::statement::RowSink;
@@ -25,9 +25,9 @@ pub async fn alter_table(
 ) -> SqlResult<()> {
     let foreign = alter.location.is_some() || alter.on_cluster.is_some() || alter.table_type.is_some();
     refuse(&[(foreign, "this form of ALTER TABLE")])?;
-    let name = table_name(&alter.name)?;
-    let Some(old) = execution.lock_table("ALTER TABLE", &name, TableLock::Exclusive).await? else {
-        return skip_if(alter.if_exists, no_such_table(&name), sink);
+    let table = Reference::of(&alter.name)?;
+    let Some(old) = execution.lock_first("ALTER TABLE", &table, TableLock::Exclusive).await? else {
+        return skip_if(alter.if_exists, table.undefined(), sink);
     };
     let mut new = Table::clone(&old);
     alter.operations.iter().try_for_each(|operation| apply(operation, &mut new, sink))?;
@@ -41,17 +41,17 @@ pub async fn alter_table(
     let scope = execution.scope(&sets);
     if new.primary_key != old.primary_key || !values[old.columns.len()..].iter().all(Expr::is_fixed) {
         new.id = execution.txn.writer()?.new_table_id()?;
-        execution.txn.writer()?.define_table(&name, Some(new.clone())).await?;
+        execution.txn.writer()?.define_table(&old.name, Some(new.clone())).await?;
         return copy_rows(&old, &new, &values, scope, execution).await;
     }
     for (column, value) in new.columns.iter_mut().zip(&values).skip(old.columns.len()) {
         column.missing = value.value(&scope)?;
         if column.not_null && column.missing.is_null() && has_rows(&old, execution).await? {
-            let message = format!("column \"{}\" of relation \"{name}\" contains null values", column.name);
+            let message = format!("column \"{}\" of relation \"{}\" contains null values", column.name, table.table);
             return Err(SqlError::new(SqlState::NOT_NULL_VIOLATION, message).with_hint("Give the column a default."));
         }
     }
-    execution.txn.writer()?.define_table(&name, Some(new)).await
+    execution.txn.writer()?.define_table(&old.name, Some(new)).await
 }
 
 fn apply(operation: &AlterTableOperation, table: &mut Table, sink: &mut dyn RowSink) -> SqlResult<()> {

@@ -50,7 +50,7 @@ pub fn add_column(table: &mut Table, definition: &ast::ColumnDef) -> SqlResult<(
 pub fn duplicate_column(table: &Table, name: &str) -> SqlError {
     SqlError::new(
         SqlState::DUPLICATE_COLUMN,
-        format!("column \"{name}\" of relation \"{}\" already exists", table.name),
+        format!("column \"{name}\" of relation \"{}\" already exists", table.names().table),
     )
 }
 
@@ -105,7 +105,7 @@ fn is_plain(key: &PrimaryKeyConstraint) -> bool {
 
 fn set_primary_key(table: &mut Table, columns: Vec<usize>) -> SqlResult<()> {
     if !table.primary_key.is_empty() {
-        let message = format!("multiple primary keys for table \"{}\" are not allowed", table.name);
+        let message = format!("multiple primary keys for table \"{}\" are not allowed", table.names().table);
         return Err(SqlError::new(SqlState::INVALID_TABLE_DEFINITION, message));
     }
     for &index in &columns {

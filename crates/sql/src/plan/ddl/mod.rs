@@ -3,6 +3,7 @@
 
 mod alter;
 mod definition;
+mod schema;
 
 use datafusion::sql::sqlparser::ast::helpers::stmt_create_table::CreateTableBuilder;
 use datafusion::sql::sqlparser::ast::{self, CreateTableOptions, ObjectName, ObjectType, SqlOption, Statement};
@@ -10,14 +11,18 @@ use freshet_types::database::TableLock;
 use freshet_types::{SqlError, SqlResult, SqlState, Table};
 
 use super::execution::Execution;
-use super::target::{existing, table_name};
 use super::{Tag, refuse};
-use crate::scalar::{identifier, name_in_schema};
+use crate::namespace::Reference;
+use crate::scalar::identifier;
 use crate::statement::RowSink;
 
 pub async fn execute(statement: &Statement, execution: &mut Execution<'_>, sink: &mut dyn RowSink) -> SqlResult<Tag> {
     let (command, done) = match statement {
         Statement::CreateTable(create) => ("CREATE TABLE", create_table(create, execution, sink).await),
+        Statement::CreateSchema { .. } => ("CREATE SCHEMA", schema::create(statement, execution, sink).await),
+        Statement::Drop { object_type: ObjectType::Schema, if_exists, names, cascade, purge: false, .. } => {
+            ("DROP SCHEMA", schema::drop(names, *if_exists, *cascade, execution, sink).await)
+        }
         Statement::AlterTable(alter) => ("ALTER TABLE", alter::alter_table(alter, execution, sink).await),
         Statement::Truncate(tables) => ("TRUNCATE TABLE", truncate(tables, execution).await),
         Statement::Drop {
@@ -29,7 +34,7 @@ pub async fn execute(statement: &Statement, execution: &mut Execution<'_>, sink:
             table: None,
             ..
         } => ("DROP TABLE", drop_tables(names, *if_exists, execution, sink).await),
-        _ => return Err(SqlError::unsupported("dropping anything but a table")),
+        _ => return Err(SqlError::unsupported("dropping anything but a table or a schema")),
     };
     done.map(|()| Tag::plain(command))
 }
@@ -40,16 +45,14 @@ async fn create_table(
     sink: &mut dyn RowSink,
 ) -> SqlResult<()> {
     check_clauses(create)?;
-    let name = name_in_schema(&create.name, "public").ok_or_else(|| {
-        SqlError::new(SqlState::INVALID_SCHEMA_NAME, format!("the schema of {} does not exist", create.name))
-            .with_hint("The only schema is public.")
-    })?;
+    let table = Reference::of(&create.name)?;
+    let name = schema::place(&table, execution).await?;
     if execution.lock_table("CREATE TABLE", &name, TableLock::Exclusive).await?.is_some() {
-        let error = SqlError::new(SqlState::DUPLICATE_TABLE, format!("relation \"{name}\" already exists"));
+        let error = SqlError::new(SqlState::DUPLICATE_TABLE, format!("relation \"{}\" already exists", table.table));
         return skip_if(create.if_not_exists, error, sink);
     }
     let id = execution.txn.writer()?.new_table_id()?;
-    let mut table = Table { id, name: name.to_string(), columns: Vec::new(), primary_key: Vec::new() };
+    let mut table = Table { id, name: name.clone(), columns: Vec::new(), primary_key: Vec::new() };
     create.columns.iter().try_for_each(|column| definition::add_column(&mut table, column))?;
     create.constraints.iter().try_for_each(|constraint| definition::add_constraint(&mut table, constraint))?;
     execution.txn.writer()?.define_table(&name, Some(table)).await
@@ -83,19 +86,19 @@ async fn drop_tables(
     execution: &mut Execution<'_>,
     sink: &mut dyn RowSink,
 ) -> SqlResult<()> {
-    let mut dropped = Vec::new();
+    let mut tables = Vec::new();
     for name in names {
-        let name = name_in_schema(name, "public").unwrap_or_else(|| name.to_string().into());
-        if execution.lock_table("DROP TABLE", &name, TableLock::Exclusive).await?.is_some() {
-            execution.txn.writer()?.define_table(&name, None).await?;
-            dropped.push(name);
-        } else if !dropped.contains(&name) {
-            skip_if(
-                if_exists,
-                SqlError::new(SqlState::UNDEFINED_TABLE, format!("table \"{name}\" does not exist")),
-                sink,
-            )?;
+        let name = Reference::of(name)?;
+        match execution.lock_first("DROP TABLE", &name, TableLock::Exclusive).await? {
+            Some(table) => tables.push(table),
+            None => {
+                let message = format!("table \"{}\" does not exist", name.table);
+                skip_if(if_exists, SqlError::new(SqlState::UNDEFINED_TABLE, message), sink)?;
+            }
         }
+    }
+    for table in tables {
+        execution.txn.writer()?.define_table(&table.name, None).await?;
     }
     Ok(())
 }
@@ -108,11 +111,11 @@ async fn truncate(truncate: &ast::Truncate, execution: &mut Execution<'_>) -> Sq
         "this form of TRUNCATE",
     )])?;
     for target in &truncate.table_names {
-        let name = table_name(&target.name)?;
-        let table = existing(execution.lock_table("TRUNCATE TABLE", &name, TableLock::Exclusive).await?, &name)?;
+        let table =
+            execution.lock_existing("TRUNCATE TABLE", &Reference::of(&target.name)?, TableLock::Exclusive).await?;
         let writer = execution.txn.writer()?;
         let emptied = Table { id: writer.new_table_id()?, ..Table::clone(&table) };
-        writer.define_table(&name, Some(emptied)).await?;
+        writer.define_table(&table.name, Some(emptied)).await?;
     }
     Ok(())
 }

@@ -8,6 +8,7 @@ use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
 use super::Binder;
 use super::relation::Typed;
 use super::scope::Clause;
+use super::system::is_array_of_query;
 use crate::format::type_name;
 use crate::report::columns;
 use crate::report::lower::Lowering;
@@ -18,6 +19,14 @@ type Bound<const N: usize> = [(scalar::Expr, Type); N];
 impl Binder<'_> {
     pub fn expr(&mut self, expr: &ast::Expr) -> SqlResult<Typed> {
         self.lowered(Vec::new(), |binder| binder.bind(expr).and_then(|value| binder.settle(value)))
+    }
+
+    /// An item of a select list.
+    pub fn output(&mut self, expr: &ast::Expr) -> SqlResult<Typed> {
+        self.lowered(Vec::new(), |binder| {
+            let value = binder.bind(expr)?;
+            binder.oid_as_name(value).and_then(|value| binder.settle(value))
+        })
     }
 
     /// An expression that has the type `ty` unless it has one of its own.
@@ -120,7 +129,8 @@ impl Binder<'_> {
             ast::Expr::Identifier(name) if scalar::identifier(name) == "current_schema" => Ok(None),
             ast::Expr::Identifier(name) => self.column(std::slice::from_ref(name)).map(Some),
             ast::Expr::CompoundIdentifier(path) => self.column(path).map(Some),
-            ast::Expr::Function(call) => self.call(call),
+            ast::Expr::Function(call) if !is_array_of_query(expr) => self.call(call),
+            _ if self.scopes.last().is_some_and(|scope| scope.is_vacant) => self.uncomputed_subquery(expr),
             _ => self.subquery(expr),
         }
     }

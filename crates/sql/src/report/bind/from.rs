@@ -9,12 +9,14 @@ use datafusion::datasource::provider_as_source;
 use datafusion::functions_table::generate_series::{GenSeriesArgs, GenerateSeriesTable};
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
 use datafusion::sql::sqlparser::ast::{self, JoinConstraint, JoinOperator, TableFactor};
-use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
+use freshet_types::{SqlError, SqlResult, SqlState, Table, Type, Value};
 
 use super::relation::{Relation, Typed};
-use super::{Binder, identifier, object_name, refuse};
+use super::{Binder, identifier, refuse};
+use crate::namespace::{Found, Reference};
 use crate::report::error::Explained;
 use crate::report::table::StoredTable;
+use crate::system::PG_CATALOG;
 
 impl Binder<'_> {
     pub fn from(&mut self, items: &[ast::TableWithJoins]) -> SqlResult<Relation> {
@@ -63,17 +65,21 @@ impl Binder<'_> {
             TableFactor::Table { name, alias, args, with_ordinality: false, sample: None, with_hints, .. }
                 if with_hints.is_empty() =>
             {
-                let table = object_name(name)?;
-                let mut relation = match args {
-                    Some(args) => self.series(&table, &args.args, alias.as_ref())?,
-                    None if name.0.len() == 1
-                        && let Some(relation) = self.common_table(&table)? =>
+                let table = Reference::of(name)?;
+                let relation = match args {
+                    Some(args) => self.series(&table, &args.args, alias.as_ref())?.named(None, &table.table),
+                    None if table.schema.is_none()
+                        && let Some(relation) = self.common_table(&table.table)? =>
                     {
-                        relation
+                        relation.named(None, &table.table)
                     }
-                    None => self.stored(&table)?,
+                    None => {
+                        match table.find(&self.context.search_path, &*self.view)?.ok_or_else(|| table.undefined())? {
+                            Found::Stored(table) => self.stored(table)?,
+                            Found::System(table) => self.system_table(table)?.named(Some(table.schema), table.name),
+                        }
+                    }
                 };
-                relation.attributes.iter_mut().for_each(|attribute| attribute.table = Some(table.clone()));
                 relation.aliased(alias.as_ref())
             }
             TableFactor::Derived { subquery, alias, sample: None, .. } => {
@@ -87,12 +93,11 @@ impl Binder<'_> {
         }
     }
 
-    fn stored(&mut self, name: &str) -> SqlResult<Relation> {
-        let missing = || SqlError::new(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist"));
-        let table = self.view.table(name)?.ok_or_else(missing)?;
+    fn stored(&mut self, table: Arc<Table>) -> SqlResult<Relation> {
         let provider = Arc::new(StoredTable { view: self.view.clone(), table: table.clone() });
         let columns = table.columns.iter().map(|column| (column.name.clone(), column.ty));
-        let mut relation = self.scan(name, provider, columns)?;
+        let name = table.names();
+        let mut relation = self.scan(&table.name, provider, columns)?.named(Some(&name.schema), &name.table);
         let key: Arc<[_]> = table.primary_key.iter().map(|&index| relation.attributes[index].id.clone()).collect();
         for attribute in &mut relation.attributes {
             attribute.key = (!key.is_empty()).then(|| key.clone());
@@ -124,11 +129,12 @@ impl Binder<'_> {
 
     fn series(
         &mut self,
-        name: &str,
+        function: &Reference<'_>,
         args: &[ast::FunctionArg],
         alias: Option<&ast::TableAlias>,
     ) -> SqlResult<Relation> {
-        refuse(name != "generate_series", format_args!("{name}() in FROM"))?;
+        let name = "generate_series";
+        refuse(!function.qualifies(Some(PG_CATALOG), name), format_args!("{function}() in FROM"))?;
         let mut ty = Type::Int4;
         let mut bounds = Vec::new();
         for arg in super::aggregate::positional(args)? {

@@ -7,7 +7,7 @@ use freshet_types::{SqlError, SqlResult, SqlState};
 
 use super::relation::{Attribute, Relation, build, extend};
 use super::scope::{Clause, ambiguous, visible};
-use super::{Binder, object_name, refuse, syntax_error};
+use super::{Binder, refuse, syntax_error};
 use crate::report::error::Explained;
 
 impl Binder<'_> {
@@ -26,12 +26,12 @@ impl Binder<'_> {
                 build(left.plan, |plan| plan.join_on(right.plan, kind, [on]))?
             }
             Some(JoinConstraint::Using(names)) => {
-                let names = names.iter().map(object_name).collect::<SqlResult<_>>()?;
+                let names = names.iter().map(column_name).collect::<SqlResult<_>>()?;
                 return self.join_using(left, right, kind, names);
             }
             Some(JoinConstraint::Natural) => {
-                let shared = |name: &String| visible(&right.attributes, None).any(|other| other.name == *name);
-                let names = visible(&left.attributes, None).map(|column| column.name.clone()).filter(shared).collect();
+                let shared = |name: &String| visible(&right.attributes).any(|other| other.name == *name);
+                let names = visible(&left.attributes).map(|column| column.name.clone()).filter(shared).collect();
                 return self.join_using(left, right, kind, names);
             }
             Some(JoinConstraint::None) => return Err(syntax_error("a JOIN needs ON or USING")),
@@ -102,9 +102,20 @@ impl Binder<'_> {
     }
 }
 
+fn column_name(name: &ast::ObjectName) -> SqlResult<String> {
+    match &name.0[..] {
+        [ast::ObjectNamePart::Identifier(name)] => Ok(super::identifier(name)),
+        _ => Err(syntax_error("USING names columns without their tables")),
+    }
+}
+
 fn both(left: &[Attribute], right: &[Attribute]) -> SqlResult<Vec<Attribute>> {
-    let mut tables = right.iter().filter_map(|attribute| attribute.table.as_deref());
-    match tables.find(|table| visible(left, Some(table)).next().is_some()) {
+    // Two tables of different schemas may keep their common name.
+    let clashes = |new: &&Attribute| {
+        let differ = |old: &Attribute| old.schema.is_some() && new.schema.is_some() && old.schema != new.schema;
+        new.table.is_some() && left.iter().any(|old| old.table == new.table && !differ(old))
+    };
+    match right.iter().find(clashes).and_then(|attribute| attribute.table.as_deref()) {
         Some(table) => {
             Err(SqlError::new(SqlState::DUPLICATE_ALIAS, format!("table name \"{table}\" specified more than once")))
         }

@@ -16,6 +16,7 @@ mod scope;
 mod select;
 mod set;
 mod subquery;
+mod system;
 mod unnest;
 mod window;
 
@@ -64,6 +65,7 @@ pub fn describe(
     view: Arc<dyn View>,
     context: &Context,
 ) -> SqlResult<Signature> {
+    let context = &context.with_catalog(view.clone());
     let mut binder = Binder::new(view, context, &[], declared.to_vec());
     let columns = Some(binder.statement(statement)?.columns);
     Ok(Signature { parameters: binder.parameter_types.iter().map(|ty| ty.unwrap_or(Type::Text)).collect(), columns })
@@ -75,6 +77,7 @@ pub fn bind(
     view: Arc<dyn View>,
     context: &Context,
 ) -> SqlResult<Report> {
+    let context = &context.with_catalog(view.clone());
     let mut binder = Binder::new(view, context, parameters, parameters.iter().map(|(ty, _)| Some(*ty)).collect());
     let report = binder.statement(statement)?;
     match binder.parameter_types.len() {
@@ -146,18 +149,6 @@ fn asks_to_analyze(options: &[ast::UtilityOption]) -> SqlResult<bool> {
 
 fn identifier(ident: &ast::Ident) -> String {
     scalar::identifier(ident).into_owned()
-}
-
-/// A table's name, less the one schema that there is.
-fn local_name(path: &[ast::Ident]) -> SqlResult<String> {
-    object_name(&path.to_vec().into())
-}
-
-fn object_name(name: &ast::ObjectName) -> SqlResult<String> {
-    let is_catalog = ["pg_catalog", "information_schema"].map(|schema| scalar::name_in_schema(name, schema).is_some());
-    refuse(name.0.len() > 1 && is_catalog.contains(&true), format_args!("the system table {name}"))?;
-    let missing = || SqlError::new(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist"));
-    Ok(scalar::name_in_schema(name, "public").ok_or_else(missing)?.into_owned())
 }
 
 fn refuse(condition: bool, what: impl Display) -> SqlResult<()> {

@@ -21,6 +21,8 @@ pub struct Typed {
 
 #[derive(Clone)]
 pub struct Attribute {
+    /// `None` unless it is from a table that has no alias.
+    pub schema: Option<String>,
     pub table: Option<String>,
     pub name: String,
     pub id: Column,
@@ -70,8 +72,14 @@ impl Relation {
         for (attribute, column) in self.attributes.iter_mut().zip(&alias.columns) {
             attribute.name = identifier(&column.name);
         }
-        self.attributes.iter_mut().for_each(|attribute| attribute.table = Some(table.clone()));
-        Ok(self)
+        Ok(self.named(None, &table))
+    }
+
+    pub fn named(mut self, schema: Option<&str>, table: &str) -> Relation {
+        for attribute in &mut self.attributes {
+            (attribute.schema, attribute.table) = (schema.map(str::to_owned), Some(table.to_owned()));
+        }
+        self
     }
 }
 
@@ -79,7 +87,7 @@ impl Binder<'_> {
     pub fn attribute(&mut self, name: &str, ty: Type) -> Attribute {
         self.ids += 1;
         let id = Column::new_unqualified(format!("{name}#{}", self.ids));
-        Attribute { table: None, name: name.to_owned(), id, ty, untyped: false, merged: false, key: None }
+        Attribute { schema: None, table: None, name: name.to_owned(), id, ty, untyped: false, merged: false, key: None }
     }
 
     /// Computes named values from `plan`, as columns with new ids.

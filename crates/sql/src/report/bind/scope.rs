@@ -6,7 +6,8 @@ use datafusion::sql::sqlparser::ast;
 use freshet_types::{SqlError, SqlResult, SqlState};
 
 use super::relation::{Attribute, Typed};
-use super::{Binder, identifier, local_name};
+use super::{Binder, identifier};
+use crate::namespace::Reference;
 use crate::report::columns::data_type;
 
 /// Where in a query an expression stands, which decides whether it may aggregate.
@@ -25,6 +26,8 @@ pub struct Scope {
     pub clause: Clause,
     /// It has a `string_agg` or a window that names no order.
     pub follows_input_order: bool,
+    /// It is sure to have no rows.
+    pub is_vacant: bool,
     pub named_windows: Vec<ast::NamedWindowDefinition>,
     /// The calls met so far, each with the column that will hold its result.
     pub aggregates: Vec<(Attribute, Expr)>,
@@ -51,6 +54,7 @@ impl Binder<'_> {
             attributes,
             clause,
             follows_input_order,
+            is_vacant: false,
             named_windows,
             aggregates,
             windows,
@@ -71,45 +75,48 @@ impl Binder<'_> {
 
     pub fn column(&self, path: &[ast::Ident]) -> SqlResult<Typed> {
         let (name, table) = path.split_last().expect("a name has a part");
-        let (name, table) = (identifier(name), if table.is_empty() { None } else { Some(local_name(table)?) });
+        let (name, table) = (identifier(name), if table.is_empty() { None } else { Some(Reference::of_path(table)?) });
         for (depth, scope) in self.scopes.iter().rev().enumerate() {
-            let mut visible = visible(&scope.attributes, table.as_deref()).peekable();
-            let names_this_scope = table.is_some() && visible.peek().is_some();
-            let mut named = visible.filter(|attribute| attribute.name == name);
+            let visible = columns_of(&scope.attributes, table.as_ref())?;
+            let mut named = visible.iter().filter(|attribute| attribute.name == name);
             match (named.next(), named.next()) {
                 (Some(_), Some(_)) => return Err(ambiguous(&name)),
                 (Some(found), None) if depth == 0 => return Ok(found.typed()),
                 (Some(found), None) => {
                     return Ok(Typed { expr: out_ref_col(data_type(found.ty), found.id.clone()), ty: found.ty });
                 }
-                _ if names_this_scope => {
-                    let message = format!("column {}.{name} does not exist", table.as_deref().unwrap_or_default());
+                _ if let Some(table) = table.as_ref().filter(|_| !visible.is_empty()) => {
+                    let message = format!("column {}.{name} does not exist", table.table);
                     return Err(SqlError::new(SqlState::UNDEFINED_COLUMN, message));
                 }
                 _ => {}
             }
         }
-        let is_table = |scope: &Scope| visible(&scope.attributes, Some(&name)).next().is_some();
+        let is_table = |scope: &Scope| scope.attributes.iter().any(|column| column.table.as_ref() == Some(&name));
         Err(match table {
-            Some(table) => missing_table(&table),
+            Some(table) => table.not_in_from(),
             None if self.scopes.iter().any(is_table) => SqlError::unsupported("using a whole row as a value"),
             None => SqlError::new(SqlState::UNDEFINED_COLUMN, format!("column \"{name}\" does not exist")),
         })
     }
 }
 
+/// What `*` stands for.
+pub fn visible(attributes: &[Attribute]) -> impl Iterator<Item = &Attribute> {
+    attributes.iter().filter(|attribute| !attribute.merged)
+}
+
 /// What `table.*`, or `*`, stands for.
-pub fn visible<'a>(attributes: &'a [Attribute], table: Option<&'a str>) -> impl Iterator<Item = &'a Attribute> {
-    attributes.iter().filter(move |attribute| match table {
-        Some(_) => attribute.table.as_deref() == table,
-        None => !attribute.merged,
-    })
+pub fn columns_of<'a>(attributes: &'a [Attribute], table: Option<&Reference<'_>>) -> SqlResult<Vec<&'a Attribute>> {
+    let Some(table) = table else { return Ok(visible(attributes).collect()) };
+    let is_named = |it: &&Attribute| it.table.as_ref().is_some_and(|name| table.qualifies(it.schema.as_deref(), name));
+    let named: Vec<_> = attributes.iter().filter(is_named).collect();
+    if named.iter().any(|attribute| attribute.schema != named[0].schema) {
+        return Err(SqlError::new(SqlState::AMBIGUOUS_ALIAS, format!("table reference \"{table}\" is ambiguous")));
+    }
+    Ok(named)
 }
 
 pub fn ambiguous(name: &str) -> SqlError {
     SqlError::new(SqlState::AMBIGUOUS_COLUMN, format!("column reference \"{name}\" is ambiguous"))
-}
-
-pub fn missing_table(table: &str) -> SqlError {
-    SqlError::new(SqlState::UNDEFINED_TABLE, format!("missing FROM-clause entry for table \"{table}\""))
 }

@@ -8,9 +8,10 @@ use freshet_types::{SqlError, SqlResult, SqlState, Type};
 use super::keys::GroupKeys;
 use super::query::ROWS_MAX;
 use super::relation::{Attribute, Relation, Typed, build};
-use super::scope::{Clause, missing_table, visible};
+use super::scope::{Clause, columns_of};
 use super::window::row_number;
-use super::{Binder, identifier, object_name, refuse, syntax_error};
+use super::{Binder, identifier, refuse, syntax_error};
+use crate::namespace::Reference;
 use crate::report::comparable::sort_key;
 use crate::report::error::Explained;
 use crate::scalar::output_name;
@@ -37,6 +38,7 @@ impl Binder<'_> {
         let Relation { mut plan, attributes } = self.from(&select.from)?;
         self.in_scope(attributes, Clause::Output, |binder| {
             binder.scope().named_windows = select.named_window.clone();
+            binder.scope().is_vacant = super::system::is_vacant(&select.from);
             let mut outputs = binder.outputs(&select.projection)?;
             if let Some(filter) = &select.selection {
                 let filter = binder.in_clause(Clause::Rows("WHERE"), |binder| binder.condition(filter, "WHERE"))?;
@@ -111,23 +113,25 @@ impl Binder<'_> {
                 SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(table), options)
                     if plain(options) =>
                 {
-                    values.extend(self.expand(Some(&object_name(table)?))?);
+                    values.extend(self.expand(Some(&Reference::of(table)?))?);
                     continue;
                 }
                 _ => return Err(SqlError::unsupported(item)),
             };
             untyped.resize(values.len(), false);
             untyped.push(self.is_untyped(expr));
-            values.push((name, self.expr(expr)?));
+            values.push((name, self.output(expr)?));
         }
         Ok(Outputs { shown: values.len(), values, untyped })
     }
 
-    fn expand(&mut self, table: Option<&str>) -> SqlResult<Vec<(String, Typed)>> {
-        let columns = visible(&self.scope().attributes, table).map(|column| (column.name.clone(), column.typed()));
+    fn expand(&mut self, table: Option<&Reference<'_>>) -> SqlResult<Vec<(String, Typed)>> {
+        let columns = columns_of(&self.scope().attributes, table)?
+            .into_iter()
+            .map(|column| (column.name.clone(), column.typed()));
         match (columns.collect::<Vec<_>>(), table) {
             (columns, _) if !columns.is_empty() => Ok(columns),
-            (_, Some(table)) => Err(missing_table(table)),
+            (_, Some(table)) => Err(table.not_in_from()),
             (_, None) => Err(syntax_error("SELECT * with no tables specified is not valid")),
         }
     }

@@ -44,6 +44,8 @@ impl Fixture {
             user: Default::default(),
             read_only: true,
             after: Lsn::FIRST,
+            search_path: Arc::default(),
+            catalog: None,
         };
         Fixture { store, context, read: Arc::default(), folder }
     }

@@ -38,6 +38,7 @@ impl Binder<'_> {
             ("least", 1..) => self.extreme("LEAST", Comparison::Less, arguments),
             ("nullif", 2) => self.null_if(arguments),
             ("concat", 1..) => self.concat(arguments),
+            ("format_type", 2) => self.format_type(arguments),
             _ => self.call(&name, arguments),
         }
     }
@@ -77,6 +78,9 @@ impl Binder<'_> {
 
     pub(super) fn call(&mut self, name: &str, arguments: Vec<Typed>) -> SqlResult<Typed> {
         let function = Function::resolve(name, &arguments.iter().map(|argument| argument.ty).collect::<Vec<_>>())?;
+        if self.resolver.is_none() && function.reads_catalog() {
+            return Err(SqlError::unsupported(format_args!("{name} outside a query")));
+        }
         let pairs = arguments.into_iter().zip(function.arguments);
         let mut arguments =
             pairs.map(|(value, &ty)| self.coerce(value, ty, Coercion::Implicit)).collect::<SqlResult<Vec<_>>>()?;
@@ -88,10 +92,17 @@ impl Binder<'_> {
     /// Unlike `||`, this takes NULL for the empty string.
     fn concat(&mut self, arguments: Vec<Typed>) -> SqlResult<Typed> {
         let parts = arguments.into_iter().map(|argument| {
-            let (expr, ty) = self.settle(argument)?;
+            let (expr, ty) = self.oid_as_name(argument).and_then(|argument| self.settle(argument))?;
             Ok(Expr::Coalesce(vec![Expr::Output(Box::new(expr), ty), Expr::Constant(Value::Text(String::new()))]))
         });
         Ok(Typed::new(Expr::Concat(parts.collect::<SqlResult<_>>()?), Type::Text))
+    }
+
+    /// NULL stands for no modifier.
+    fn format_type(&mut self, mut arguments: Vec<Typed>) -> SqlResult<Typed> {
+        let modifiers = vec![arguments.remove(1), Typed::constant(Value::Int(-1), Type::Int4)];
+        arguments.push(self.unify("format_type", modifiers).map(|(all, ty)| Typed::new(Expr::Coalesce(all), ty))?);
+        self.call("format_type", arguments)
     }
 
     fn extreme(&mut self, name: &str, beats: Comparison, arguments: Vec<Typed>) -> SqlResult<Typed> {

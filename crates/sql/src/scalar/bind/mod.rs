@@ -4,6 +4,7 @@
 //! asks one of them; then the literal is parsed, or the parameter's type is settled for good.
 
 mod calls;
+mod oids;
 mod operators;
 mod positions;
 mod rows;
@@ -20,6 +21,7 @@ use super::cast::{can_cast, cannot_cast, changes_nothing};
 use super::types::is_string;
 use super::{Coercion, Expr, cast, identifier, name_in_schema, type_of, unbounded};
 use crate::format::{parse_text, type_name};
+use crate::namespace::Reference;
 
 /// Binding and evaluation recurse, and must fit a thread's stack. Chains of AND, OR and `||` count as one level.
 const DEPTH_MAX: usize = 500;
@@ -55,8 +57,16 @@ impl Typed {
 /// Columns that expressions may name. A row holds those of each relation in turn.
 #[derive(Clone)]
 pub struct Relation<'a> {
+    /// `None` if it goes by an alias.
+    pub schema: Option<Cow<'a, str>>,
     pub name: Cow<'a, str>,
     pub columns: Cow<'a, [Column]>,
+}
+
+impl Relation<'_> {
+    pub fn is_named(&self, qualifier: &Reference<'_>) -> bool {
+        qualifier.qualifies(self.schema.as_deref(), &self.name)
+    }
 }
 
 pub type Resolver<'a> = Box<dyn FnMut(&ast::Expr) -> SqlResult<Option<Typed>> + Send + 'a>;
@@ -121,11 +131,9 @@ impl<'a> Binder<'a> {
         match expr {
             Nested(inner) => self.bind(inner),
             Identifier(name) => self.column(None, name),
-            CompoundIdentifier(parts) => match parts.as_slice() {
-                [relation, name] => self.column(Some(relation), name),
-                [schema, relation, name] if identifier(schema) == "public" => self.column(Some(relation), name),
-                _ => Err(unsupported(expr)),
-            },
+            CompoundIdentifier(parts) if let [relation @ .., name] = &parts[..] => {
+                self.column(Some(Reference::of_path(relation)?), name)
+            }
             Value(value) => self.literal(&value.value),
             TypedString(ast::TypedString { data_type, value, uses_odbc_syntax: false }) => {
                 let value = self.literal(&value.value)?;
@@ -143,6 +151,12 @@ impl<'a> Binder<'a> {
                     && !list.is_empty() =>
             {
                 Ok(condition(self.in_list(left, list)?, false))
+            }
+            AnyOp { left, compare_op: ast::BinaryOperator::Eq, right, .. }
+                if matches!(**right, Identifier(_) | CompoundIdentifier(_)) =>
+            {
+                let operands = vec![self.bind(left)?, self.bind(right)?];
+                self.call("= ANY", operands)
             }
             Collate { expr, collation } => self.collate(expr, collation),
             InSubquery { expr, subquery, negated } => Ok(condition(self.in_subquery(expr, subquery)?, *negated)),
@@ -162,11 +176,11 @@ impl<'a> Binder<'a> {
         }
     }
 
-    fn column(&mut self, qualifier: Option<&Ident>, ident: &Ident) -> SqlResult<Typed> {
-        let (qualifier, name) = (qualifier.map(identifier), identifier(ident));
+    fn column(&mut self, qualifier: Option<Reference<'_>>, ident: &Ident) -> SqlResult<Typed> {
+        let name = identifier(ident);
         let (mut found, mut offset) = (None, 0);
         for relation in &self.relations {
-            if qualifier.as_ref().is_none_or(|qualifier| *qualifier == relation.name)
+            if qualifier.as_ref().is_none_or(|qualifier| relation.is_named(qualifier))
                 && let Some(index) = relation.columns.iter().position(|column| column.name == name)
                 && found.replace(Typed::new(Expr::Column(offset + index), relation.columns[index].ty)).is_some()
             {
@@ -180,11 +194,10 @@ impl<'a> Binder<'a> {
             |name: String| SqlError::new(SqlState::UNDEFINED_COLUMN, format!("column {name} does not exist"));
         match (found, qualifier) {
             (Some(column), _) => Ok(column),
-            (None, Some(qualifier)) if is_relation(&qualifier) => Err(undefined(format!("{qualifier}.{name}"))),
-            (None, Some(qualifier)) => Err(SqlError::new(
-                SqlState::UNDEFINED_TABLE,
-                format!("missing FROM-clause entry for table \"{qualifier}\""),
-            )),
+            (None, Some(qualifier)) if self.relations.iter().any(|relation| relation.is_named(&qualifier)) => {
+                Err(undefined(format!("{}.{name}", qualifier.table)))
+            }
+            (None, Some(qualifier)) => Err(qualifier.not_in_from()),
             (None, None) if name == "current_schema" => self.call(&name, Vec::new()),
             (None, None) if is_relation(&name) => Err(SqlError::unsupported("a whole row as a value")),
             (None, None) => Err(undefined(format!("\"{name}\""))),
@@ -218,7 +231,7 @@ impl<'a> Binder<'a> {
 
     /// Text always sorts bytewise, so naming that order changes nothing.
     fn collate(&mut self, value: &ast::Expr, collation: &ast::ObjectName) -> SqlResult<Typed> {
-        if !name_in_schema(collation, "pg_catalog").is_some_and(|name| name == "C" || name == "POSIX") {
+        if !name_in_schema(collation, "pg_catalog").is_some_and(|name| ["C", "POSIX", "default"].contains(&&*name)) {
             return Err(SqlError::unsupported(format_args!("the collation {collation}")));
         }
         let value = self.bind(value)?;
@@ -233,6 +246,9 @@ impl<'a> Binder<'a> {
         if positions::is_position_type(data_type) {
             return self.call("pg_lsn", vec![value]);
         }
+        if let Some(value) = self.catalog_cast(&value, data_type)? {
+            return Ok(value);
+        }
         let ty = type_of(data_type)?;
         if value.ty == Some(Type::Jsonb) && !can_cast(Type::Jsonb, ty, Coercion::Explicit) {
             return Err(SqlError::unsupported(format_args!("a cast from jsonb to {}", type_name(ty))));
@@ -241,6 +257,7 @@ impl<'a> Binder<'a> {
     }
 
     pub fn coerce(&mut self, value: Typed, to: Type, coercion: Coercion) -> SqlResult<Expr> {
+        let value = if coercion == Coercion::Explicit && is_string(to) { self.oid_as_name(value)? } else { value };
         let (expr, from) = match value {
             Typed { expr: Expr::Cast { ref value, from: Type::Text, to: Type::Numeric(None), .. }, .. }
                 if matches!(to, Type::Float4 | Type::Float8)

@@ -45,6 +45,8 @@ impl Binder<'_> {
             StringConcat => return self.concatenation(&chain(left, operator, right)),
             PGLikeMatch | PGNotLikeMatch => return self.like("~~", left, right, None, *operator == PGNotLikeMatch),
             PGILikeMatch | PGNotILikeMatch => return self.like("~~*", left, right, None, *operator == PGNotILikeMatch),
+            PGRegexMatch | PGRegexNotMatch => return self.matches(left, right, *operator == PGRegexNotMatch),
+            PGCustomBinaryOperator(name) if name[..] == ["pg_catalog", "~"] => return self.matches(left, right, false),
             Plus | Minus if let Some(interval) = interval_term(right) => {
                 return self.shift(left, interval, *operator == Minus);
             }
@@ -217,6 +219,14 @@ impl Binder<'_> {
             None => Typed::constant(Value::Text("\\".to_owned()), Type::Text),
         };
         Ok(condition(self.call(symbol, vec![value, pattern, escape])?.expr, negated))
+    }
+
+    fn matches(&mut self, value: &ast::Expr, pattern: &ast::Expr, negated: bool) -> SqlResult<Typed> {
+        let (value, pattern) = (self.bind(value)?, self.bind(pattern)?);
+        if matches!(value.ty, Some(Type::Char(_))) {
+            return Err(SqlError::unsupported("operator ~ on character").with_hint("Cast it to text."));
+        }
+        Ok(condition(self.operator_call("~", value, pattern)?.expr, negated))
     }
 
     pub(super) fn compare(&mut self, left: Typed, comparison: Comparison, right: Typed) -> SqlResult<Expr> {

@@ -1,7 +1,9 @@
 //! The table of functions, and the choice among those of one name. An operator that needs no speed
 //! is a function here too, under its symbol.
 
+mod catalog;
 mod math;
+mod pattern;
 mod system;
 mod text;
 mod time;
@@ -56,13 +58,25 @@ const fn lacking(name: &'static str, arguments: &'static [Type]) -> Function {
 }
 
 fn named(name: &str) -> impl Iterator<Item = &'static Function> {
-    let tables = [text::FUNCTIONS, math::FUNCTIONS, time::FUNCTIONS, system::FUNCTIONS];
+    let tables = [
+        text::FUNCTIONS,
+        math::FUNCTIONS,
+        time::FUNCTIONS,
+        system::FUNCTIONS,
+        pattern::FUNCTIONS,
+        catalog::FUNCTIONS,
+        catalog::READERS,
+    ];
     tables.into_iter().flatten().filter(move |function| function.name == name)
 }
 
 impl Function {
     pub fn exists(name: &str) -> bool {
         named(name).next().is_some()
+    }
+
+    pub fn reads_catalog(&self) -> bool {
+        catalog::READERS.iter().any(|reader| reader.name == self.name)
     }
 
     /// Chooses as PostgreSQL does: the most exact matches, then the most preferred types. `None` is an

@@ -11,7 +11,6 @@ pub(super) static FUNCTIONS: &[Function] = &[
     stable("version", Text, |_| text(concat!("PostgreSQL 15.0 (Freshet ", env!("CARGO_PKG_VERSION"), ")"))),
     stable("current_database", Text, |_| text("freshet")),
     stable("current_catalog", Text, |_| text("freshet")),
-    stable("current_schema", Text, |_| text("public")),
     stable("current_user", Text, |a| text(&*a.context.user.name)),
     stable("session_user", Text, |a| text(&*a.context.user.name)),
     stable("user", Text, |a| text(&*a.context.user.name)),

@@ -1,0 +1,132 @@
+//! Which table a name in a statement means. A name with no schema is looked for along the search path,
+//! afresh at each execution.
+
+use std::borrow::Cow;
+use std::fmt;
+use std::sync::Arc;
+
+use datafusion::sql::sqlparser::ast::{Ident, ObjectName};
+use freshet_types::database::View;
+use freshet_types::name::{PUBLIC, split_names};
+use freshet_types::{SqlError, SqlResult, SqlState, Table, TableName};
+
+use crate::scalar::identifier;
+use crate::system::{self, DATABASE, PG_CATALOG, SystemTable};
+
+/// The schemas that `search_path` names, whether or not they exist.
+#[derive(Debug)]
+pub struct SearchPath(Vec<String>);
+
+impl Default for SearchPath {
+    fn default() -> SearchPath {
+        SearchPath(vec![PUBLIC.to_owned()])
+    }
+}
+
+impl SearchPath {
+    pub fn parse(setting: &str, user: &str) -> Option<SearchPath> {
+        let names = if setting.trim().is_empty() { Vec::new() } else { split_names(setting, ',')? };
+        let schemas = names.iter().map(|name| if name == "$user" { user } else { name });
+        Some(SearchPath(schemas.map(str::to_owned).collect()))
+    }
+
+    pub fn named(&self) -> impl Iterator<Item = &str> + Send {
+        self.0.iter().map(String::as_str)
+    }
+
+    /// `pg_catalog` comes first, unless it has been given another place.
+    fn searched(&self) -> impl Iterator<Item = &str> + Send {
+        self.named().all(|schema| schema != PG_CATALOG).then_some(PG_CATALOG).into_iter().chain(self.named())
+    }
+}
+
+/// A table's name as a statement gives it.
+#[derive(Clone, Debug)]
+pub struct Reference<'a> {
+    pub schema: Option<Cow<'a, str>>,
+    pub table: Cow<'a, str>,
+}
+
+pub enum Found {
+    Stored(Arc<Table>),
+    System(&'static SystemTable),
+}
+
+impl<'a> Reference<'a> {
+    pub fn of(name: &'a ObjectName) -> SqlResult<Reference<'a>> {
+        if name.0.iter().any(|part| part.as_ident().is_none()) {
+            return Err(SqlError::unsupported(format_args!("the name {name}")));
+        }
+        Reference::of_parts(name.0.iter().filter_map(|part| part.as_ident().map(identifier)))
+    }
+
+    pub fn of_path(path: &'a [Ident]) -> SqlResult<Reference<'a>> {
+        Reference::of_parts(path.iter().map(identifier))
+    }
+
+    pub fn of_parts(mut parts: impl DoubleEndedIterator<Item = Cow<'a, str>>) -> SqlResult<Reference<'a>> {
+        let syntax_error = |message| Err(SqlError::new(SqlState::SYNTAX_ERROR, message));
+        let (table, schema, database) = (parts.next_back().unwrap_or_default(), parts.next_back(), parts.next_back());
+        match database {
+            _ if table.is_empty() || schema.as_ref().is_some_and(|schema| schema.is_empty()) => {
+                syntax_error("zero-length delimited identifier")
+            }
+            _ if parts.next().is_some() => syntax_error("improper qualified name (too many dotted names)"),
+            Some(database) if database != DATABASE => Err(SqlError::unsupported("a reference to another database")),
+            _ => Ok(Reference { schema, table }),
+        }
+    }
+
+    pub fn into_owned(self) -> Reference<'static> {
+        Reference {
+            schema: self.schema.map(|schema| schema.into_owned().into()),
+            table: self.table.into_owned().into(),
+        }
+    }
+
+    /// What it may mean. The first that exists is what it does.
+    pub fn candidates<'s>(&'s self, path: &'s SearchPath) -> impl Iterator<Item = TableName<'s>> + Send {
+        let searched = self.schema.is_none().then(|| path.searched()).into_iter().flatten();
+        self.schema.as_deref().into_iter().chain(searched).map(|schema| TableName::new(schema, &*self.table))
+    }
+
+    pub fn find(&self, path: &SearchPath, view: &dyn View) -> SqlResult<Option<Found>> {
+        for name in self.candidates(path) {
+            if let Some(table) = system::find(&name) {
+                return Ok(Some(Found::System(table)));
+            }
+            if name.schema != PG_CATALOG
+                && let Some(table) = view.table(&name.spelled())?
+            {
+                return Ok(Some(Found::Stored(table)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Whether it can qualify a column of this table. One that has an alias has no schema.
+    pub fn qualifies(&self, schema: Option<&str>, table: &str) -> bool {
+        self.table == table && self.schema.as_deref().is_none_or(|wanted| schema == Some(wanted))
+    }
+
+    pub fn undefined(&self) -> SqlError {
+        match &self.schema {
+            Some(schema) if system::is_reserved(schema) => {
+                SqlError::unsupported(format_args!("the system table {self}"))
+                    .with_hint(format!("In psql, \\dv {schema}.* lists those that Freshet has."))
+            }
+            _ => SqlError::new(SqlState::UNDEFINED_TABLE, format!("relation \"{self}\" does not exist")),
+        }
+    }
+
+    pub fn not_in_from(&self) -> SqlError {
+        SqlError::new(SqlState::UNDEFINED_TABLE, format!("missing FROM-clause entry for table \"{}\"", self.table))
+    }
+}
+
+impl fmt::Display for Reference<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.schema.iter().try_for_each(|schema| write!(f, "{schema}."))?;
+        f.write_str(&self.table)
+    }
+}

@@ -1,0 +1,45 @@
+//! `regclass` and its kin. There are no such types: a value of one is its oid, a bigint. Where it is
+//! plainly such a value that is selected or made into text, its name is put in its place.
+
+use datafusion::sql::sqlparser::ast::DataType;
+use freshet_types::{SqlResult, Type};
+
+use super::{Binder, Typed};
+use crate::scalar::{Coercion, Expr, name_in_schema};
+
+const OID_TYPES: [&str; 3] = ["regclass", "regnamespace", "regtype"];
+
+impl Binder<'_> {
+    /// `None` unless the type is one that only system tables have.
+    pub(super) fn catalog_cast(&mut self, value: &Typed, data_type: &DataType) -> SqlResult<Option<Typed>> {
+        let name = match data_type {
+            DataType::Regclass => Some("regclass".into()),
+            DataType::Custom(name, modifiers) if modifiers.is_empty() => name_in_schema(name, "pg_catalog"),
+            _ => None,
+        };
+        let ty = match name.as_deref() {
+            Some("oid") => Type::Int8,
+            Some("name") => Type::Text,
+            Some(name) if OID_TYPES.contains(&name) => return self.call(name, vec![value.clone()]).map(Some),
+            _ => return Ok(None),
+        };
+        let value = match value.clone() {
+            Typed { expr: Expr::Call(function, arguments), .. }
+                if ty == Type::Int8 && OID_TYPES.contains(&function.name) =>
+            {
+                Expr::Coalesce(vec![Expr::Call(function, arguments)])
+            }
+            value => self.coerce(value, ty, Coercion::Explicit)?,
+        };
+        Ok(Some(Typed::new(value, ty)))
+    }
+
+    /// Any other value is left as it is.
+    pub fn oid_as_name(&mut self, value: Typed) -> SqlResult<Typed> {
+        let Expr::Call(function, _) = &value.expr else { return Ok(value) };
+        match function.name.trim_start_matches("to_") {
+            name if OID_TYPES.contains(&name) => self.call(&format!("name of {name}"), vec![value]),
+            _ => Ok(value),
+        }
+    }
+}

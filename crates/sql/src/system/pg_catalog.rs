@@ -1,0 +1,166 @@
+//! PostgreSQL's own description of a database, which psql's `\d` reads.
+
+use freshet_types::Value::{self, Null};
+use freshet_types::{Type, Type::*};
+
+use super::{DATABASE, Kind, OWNER, Relation, SystemTable};
+use crate::format::{catalog_name, type_modifier, type_oid, type_size, types};
+
+const PG_CATALOG: i64 = 11;
+/// A table's rows are kept in its key's order, and an index is that order.
+const ACCESS_METHODS: [(i64, &str, &str); 2] = [(2, "lsm", "t"), (403, "btree", "i")];
+const COLLATIONS: [(i64, &str); 3] = [(100, "default"), (950, "C"), (951, "POSIX")];
+
+pub static TABLES: &[SystemTable] = &[
+    table!(pg_catalog.pg_database, |_| for name in [DATABASE] => {
+        oid: Int8 = 1,
+        datname: Text = name,
+        datdba: Int8 = OWNER.0,
+        encoding: Int4 = 6,
+        datlocprovider: Text = "c",
+        datistemplate: Bool = false,
+        datallowconn: Bool = true,
+        datcollate: Text = "C",
+        datctype: Text = "C",
+        daticulocale: Text = Null,
+        datacl: Text = Null,
+    }),
+    table!(pg_catalog.pg_namespace, |catalog| for (name, oid) in &catalog.schemas => {
+        oid: Int8 = *oid,
+        nspname: Text = name.as_str(),
+        nspowner: Int8 = OWNER.0,
+        nspacl: Text = Null,
+    }),
+    table!(pg_catalog.pg_class, |catalog| for it in catalog.relations() => {
+        oid: Int8 = it.oid,
+        relname: Text = it.name(),
+        relnamespace: Int8 = catalog.schema_oid(it),
+        reloftype: Int8 = 0,
+        relowner: Int8 = OWNER.0,
+        relam: Int8 = by_kind(it, [ACCESS_METHODS[0].0, ACCESS_METHODS[1].0, 0]),
+        reltablespace: Int8 = 0,
+        reltuples: Float4 = Value::Float(-1.0),
+        reltoastrelid: Int8 = 0,
+        relhasindex: Bool = has_index(it),
+        relpersistence: Text = "p",
+        relkind: Text = by_kind(it, ["r", "i", "v"]),
+        relnatts: Int2 = it.columns().len() as i64,
+        relchecks: Int2 = 0,
+        relhasrules: Bool = false,
+        relhastriggers: Bool = false,
+        relhassubclass: Bool = false,
+        relrowsecurity: Bool = false,
+        relforcerowsecurity: Bool = false,
+        relreplident: Text = by_kind(it, ["d", "n", "n"]),
+        relispartition: Bool = false,
+        relacl: Text = Null,
+        reloptions: Text = Null,
+        relpartbound: Text = Null,
+    }),
+    table!(pg_catalog.pg_attribute, |catalog| for (it, number, column) in catalog.columns() => {
+        attrelid: Int8 = it.oid,
+        attname: Text = column.name.as_str(),
+        atttypid: Int8 = i64::from(type_oid(column.ty)),
+        attlen: Int2 = i64::from(type_size(column.ty)),
+        attnum: Int2 = number,
+        attndims: Int4 = 0,
+        atttypmod: Int4 = i64::from(type_modifier(column.ty)),
+        attnotnull: Bool = column.not_null && it.kind == Kind::Table,
+        atthasdef: Bool = it.default_of(column).is_some(),
+        attidentity: Text = "",
+        attgenerated: Text = "",
+        attisdropped: Bool = false,
+        attcollation: Int8 = collation(column.ty),
+    }),
+    table!(pg_catalog.pg_attrdef, |catalog| for (it, number, sql) in
+        catalog.columns().filter_map(|(it, number, column)| Some((it, number, it.default_of(column)?))) => {
+        adrelid: Int8 = it.oid,
+        adnum: Int2 = number,
+        adbin: Text = sql,
+    }),
+    table!(pg_catalog.pg_index, |catalog| for it in catalog.of_kind(Kind::Index) => {
+        indexrelid: Int8 = it.oid,
+        indrelid: Int8 = it.table_oid(),
+        indnatts: Int2 = it.columns().len() as i64,
+        indnkeyatts: Int2 = it.columns().len() as i64,
+        indisunique: Bool = true,
+        indnullsnotdistinct: Bool = false,
+        indisprimary: Bool = true,
+        indimmediate: Bool = true,
+        indisclustered: Bool = false,
+        indisvalid: Bool = true,
+        indisreplident: Bool = false,
+        indkey: Text = key_numbers(it).join(" "),
+        indexprs: Text = Null,
+        indpred: Text = Null,
+    }),
+    table!(pg_catalog.pg_constraint, |catalog| for it in catalog.of_kind(Kind::Index) => {
+        oid: Int8 = it.constraint_oid(),
+        conname: Text = it.name(),
+        connamespace: Int8 = catalog.schema_oid(it),
+        contype: Text = "p",
+        condeferrable: Bool = false,
+        condeferred: Bool = false,
+        convalidated: Bool = true,
+        conrelid: Int8 = it.table_oid(),
+        conindid: Int8 = it.oid,
+        conparentid: Int8 = 0,
+        confrelid: Int8 = 0,
+        conkey: Text = format!("{{{}}}", key_numbers(it).join(",")),
+        confkey: Text = Null,
+    }),
+    table!(pg_catalog.pg_type, |_| for ty in types() => {
+        oid: Int8 = i64::from(type_oid(ty)),
+        typname: Text = catalog_name(ty),
+        typnamespace: Int8 = PG_CATALOG,
+        typlen: Int2 = i64::from(type_size(ty)),
+        typtype: Text = "b",
+        typrelid: Int8 = 0,
+        typelem: Int8 = 0,
+        typarray: Int8 = 0,
+        typnotnull: Bool = false,
+        typbasetype: Int8 = 0,
+        typtypmod: Int4 = -1,
+        typcollation: Int8 = collation(ty),
+    }),
+    table!(pg_catalog.pg_am, |_| for (oid, name, kind) in ACCESS_METHODS => {
+        oid: Int8 = oid,
+        amname: Text = name,
+        amtype: Text = kind,
+    }),
+    table!(pg_catalog.pg_collation, |_| for (oid, name) in COLLATIONS => {
+        oid: Int8 = oid,
+        collname: Text = name,
+        collnamespace: Int8 = PG_CATALOG,
+    }),
+    table!(pg_catalog.pg_tables, |catalog| for it in catalog.of_kind(Kind::Table) => {
+        schemaname: Text = it.schema(),
+        tablename: Text = it.name(),
+        tableowner: Text = OWNER.1,
+        tablespace: Text = Null,
+        hasindexes: Bool = has_index(it),
+        hasrules: Bool = false,
+        hastriggers: Bool = false,
+        rowsecurity: Bool = false,
+    }),
+];
+
+fn by_kind<T>(relation: &Relation, [table, index, view]: [T; 3]) -> T {
+    match relation.kind {
+        Kind::Table => table,
+        Kind::Index => index,
+        Kind::View => view,
+    }
+}
+
+fn has_index(relation: &Relation) -> bool {
+    relation.kind == Kind::Table && !relation.definition.primary_key.is_empty()
+}
+
+fn key_numbers(index: &Relation) -> Vec<String> {
+    index.definition.primary_key.iter().map(|index| (index + 1).to_string()).collect()
+}
+
+fn collation(ty: Type) -> i64 {
+    if matches!(ty, Text | Varchar(_) | Char(_)) { COLLATIONS[0].0 } else { 0 }
+}
