@@ -14,7 +14,7 @@
 use std::time::Duration;
 
 use freshet_log::Env;
-use freshet_stream::peer::{self, Broken, Fence, Incarnation, Message, Owner, Request, Standing, Witness};
+use freshet_stream::peer::{self, Broken, Fence, Incarnation, Link, Message, Owner, Request, Standing, Witness};
 use freshet_types::{DatabaseId, Epoch, Lsn};
 use futures::future::join_all;
 
@@ -72,8 +72,9 @@ impl Fencing {
     /// Raises a fence whose epoch lies beyond `own` and beyond all that the decoders hold. Called again,
     /// it keeps to the same fence if it can.
     pub async fn raise(&mut self, database: Option<DatabaseId>, own: Lsn) -> Result<Fenced, Setback> {
+        let mut calls = Calls::to(&self.env, &self.decoders);
         for _ in 0..ROUNDS_MAX {
-            let standings = self.round(database).await?;
+            let standings = self.round(&mut calls, database).await?;
             self.weigh(&standings, own)?;
             let furthest = furthest(&standings, own);
             let is_high_enough = self.fence.as_ref().is_some_and(|fence| fence.epoch >= Epoch::after(furthest));
@@ -89,8 +90,9 @@ impl Fencing {
 
     /// Checks that the fence of a running primary still stands.
     pub async fn renew(&mut self, database: DatabaseId, own: impl Fn() -> Lsn) -> Result<Fenced, Setback> {
+        let mut calls = Calls::to(&self.env, &self.decoders);
         for _ in 0..ROUNDS_MAX {
-            let standings = self.round(Some(database)).await?;
+            let standings = self.round(&mut calls, Some(database)).await?;
             self.weigh(&standings, own())?;
             if !self.is_held(&standings) {
                 return Err(Setback::Outbid);
@@ -134,8 +136,8 @@ impl Fencing {
     }
 
     /// One decoder's word is enough to depose us, whatever has become of the others.
-    async fn round(&self, database: Option<DatabaseId>) -> Result<Vec<Standing>, Setback> {
-        let answers = ask(&self.env, &self.decoders, database, self.fence.clone()).await;
+    async fn round(&self, calls: &mut Calls, database: Option<DatabaseId>) -> Result<Vec<Standing>, Setback> {
+        let answers = calls.ask(database, self.fence.clone()).await;
         let mut owners = answers.iter().flatten().flat_map(|standing| &standing.fence).map(|fence| &fence.owner);
         match owners.find(|&owner| *owner != self.owner && owner.since() >= self.owner.since()) {
             Some(successor) => Err(Setback::Deposed(successor.clone())),
@@ -144,26 +146,41 @@ impl Fencing {
     }
 }
 
-/// Each decoder's standing, after it has been offered the fence.
-pub(crate) async fn ask(
-    env: &Env,
-    decoders: &[String],
-    database: Option<DatabaseId>,
-    fence: Option<Fence>,
-) -> Vec<Result<Standing, String>> {
-    let ask_one = async |address: &String| {
-        let mut link = peer::call(env, address, database, Request::Fence(fence.clone())).await?;
-        match link.receiver.receive(peer::STALE_AFTER).await? {
-            Message::Standing(standing) => Ok(standing),
-            other => Err(Broken::unexpected(&other)),
-        }
-    };
-    let explain = |(answer, address): (Result<_, _>, _)| {
-        answer.map_err(|why| {
-            format!("waiting for the decoder at {address}: {why}; if it is gone for good, name it with --lost")
-        })
-    };
-    join_all(decoders.iter().map(ask_one)).await.into_iter().zip(decoders).map(explain).collect()
+/// The connections for a few rounds in a row, since a new one costs two round trips with TLS. A link is
+/// kept only while it has no question outstanding, so an answer is never older than its round.
+pub(crate) struct Calls {
+    env: Env,
+    decoders: Vec<(String, Option<Link>)>,
+}
+
+impl Calls {
+    pub fn to(env: &Env, decoders: &[String]) -> Calls {
+        Calls { env: env.clone(), decoders: decoders.iter().map(|address| (address.clone(), None)).collect() }
+    }
+
+    /// Each decoder's standing, after it has been offered the fence.
+    pub async fn ask(&mut self, database: Option<DatabaseId>, fence: Option<Fence>) -> Vec<Result<Standing, String>> {
+        let ask_one = async |(address, kept): &mut (String, Option<Link>)| {
+            let request = Request::Fence(fence.clone());
+            let mut link = match kept.take() {
+                Some(mut link) => link.sender.send(&Message::Hello { database, request }).await.map(|()| link)?,
+                None => peer::call(&self.env, address, database, request).await?,
+            };
+            match link.receiver.receive(peer::STALE_AFTER).await? {
+                Message::Standing(standing) => {
+                    *kept = Some(link);
+                    Ok(standing)
+                }
+                other => Err(Broken::unexpected(&other)),
+            }
+        };
+        let explain = |(answer, (address, _)): (Result<_, _>, &(String, _))| {
+            answer.map_err(|why| {
+                format!("waiting for the decoder at {address}: {why}; if it is gone for good, name it with --lost")
+            })
+        };
+        join_all(self.decoders.iter_mut().map(ask_one)).await.into_iter().zip(&self.decoders).map(explain).collect()
+    }
 }
 
 /// The first epoch beyond every fence and every position of these decoders.

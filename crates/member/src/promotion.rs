@@ -54,7 +54,7 @@ async fn stake(node: &Node, address: String, decoders: Vec<String>) -> Result<Cl
     if decoders.is_empty() {
         return Err(Broken::Peer("a promotion needs a decoder to fence".into()));
     }
-    let answers = fencing::ask(&node.env, &decoders, Service::database(node), None).await;
+    let answers = fencing::Calls::to(&node.env, &decoders).ask(Service::database(node), None).await;
     let standings: Vec<_> = answers.into_iter().collect::<Result<_, _>>().map_err(Broken::Peer)?;
     let latest = standings.iter().flat_map(|standing| &standing.fence).map(|fence| fence.owner.since()).max();
 

@@ -1,4 +1,5 @@
-//! How nodes talk to each other. A connection carries one [`Request`] and its answer.
+//! How nodes talk to each other. A connection carries one [`Request`] and its answer, except
+//! that one for a fence may be followed by another.
 
 mod fence;
 mod link;

@@ -58,15 +58,23 @@ pub fn serve(env: &Env, mut listener: Box<dyn Listener>, service: Arc<dyn Servic
 
 async fn attend(service: Arc<dyn Service>, connection: Connection, address: String, place: Place) -> Result<(), Fault> {
     let mut link = Link::new(connection);
-    let Ok(hello) = timeout(HELLO_TIMEOUT, link.receiver.receive(SILENCE_MAX)).await else { return Ok(()) };
+    let Ok(mut hello) = timeout(HELLO_TIMEOUT, link.receiver.receive(SILENCE_MAX)).await else { return Ok(()) };
     if hello.is_ok() {
         place.keep().await;
     }
-    if let Err(broken) = converse(&*service, hello, &mut link, &address).await {
-        debug!(%address, %broken, "a peer's connection has ended");
-        refuse(link, broken).await;
+    loop {
+        let may_ask_again = matches!(hello, Ok(Message::Hello { request: Request::Fence(_), .. }));
+        if let Err(broken) = converse(&*service, hello, &mut link, &address).await {
+            debug!(%address, %broken, "a peer's connection has ended");
+            refuse(link, broken).await;
+            return Ok(());
+        }
+        if !may_ask_again {
+            return Ok(());
+        }
+        let Ok(next) = link.receiver.receive(SILENCE_MAX).await else { return Ok(()) };
+        hello = Ok(next);
     }
-    Ok(())
 }
 
 async fn converse(
