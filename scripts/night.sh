@@ -8,6 +8,7 @@ usage() {
 usage: night.sh SYSTEM REPLICAS [flags of freshet bench]
 
 SYSTEM  freshet[:FLAGS]          FLAGS go to `freshet cluster up`
+        freshet-tls[:FLAGS]      the same with TLS on every connection, and passwords
         pg-on[:SETTINGS]         PostgreSQL's logical replication with streaming = on
         pg-parallel[:SETTINGS]   the same with streaming = parallel
         pg-physical[:SETTINGS]   its physical standbys; SETTINGS are NAME=VALUE, separated by spaces
@@ -21,7 +22,7 @@ EOF
     exit 2
 }
 
-[[ $# -ge 2 && ${1%%:*} =~ ^(freshet|pg-on|pg-parallel|pg-physical)$ && $2 =~ ^[0-9]+$ ]] || usage
+[[ $# -ge 2 && ${1%%:*} =~ ^(freshet|freshet-tls|pg-on|pg-parallel|pg-physical)$ && $2 =~ ^[0-9]+$ ]] || usage
 system=${1%%:*} replicas=$2 extras=()
 if [[ $1 == *:* ]]; then read -ra extras <<<"${1#*:}"; fi
 shift 2
@@ -46,15 +47,17 @@ trap 'exit 130' INT TERM
 # The values of one field of cluster.json, a line for each node.
 field() { grep -oP "\"$1\":\s*\"?\K[^\",}]*" "$dir/cluster.json"; }
 
-# A line for each of Freshet's nodes. Memory is the kernel's figure for the whole process.
+# A line for each of Freshet's nodes. Memory and processor time are the kernel's figures for the whole process.
 footprint() {
     [[ -f $dir/cluster.json ]] || return 0
-    local name pid data memory
+    local name pid data memory cpu
     paste <(field name) <(field pid) <(field data) | while IFS=$'\t' read -r name pid data; do
         memory=$(awk '$1 == "VmHWM:" { peak = $2 } $1 == "VmRSS:" { now = $2 }
             END { if (peak) printf "memory %5d MiB, peak %5d MiB", now / 1024, peak / 1024 }' \
             "/proc/$pid/status" 2>/dev/null) || true
-        printf '  %-12s %s, disk %6d MiB\n' "$name" "${memory:-NOT RUNNING}" "$(du -sm "$data" 2>/dev/null | cut -f 1)"
+        cpu=$(awk -v ticks="$(getconf CLK_TCK)" '{ print ($14 + $15) / ticks }' "/proc/$pid/stat" 2>/dev/null) || true
+        printf '  %-12s %s, disk %6d MiB, processor %6.1f s\n' "$name" "${memory:-NOT RUNNING}" \
+            "$(du -sm "$data" 2>/dev/null | cut -f 1)" "${cpu:-0}"
     done
 }
 
@@ -63,7 +66,7 @@ follow() {
     local line night=0
     while IFS= read -r line; do
         echo "$line" >&2
-        if [[ $line == 'the night is over' && $system == freshet ]]; then
+        if [[ $line == 'the night is over' && $system == freshet* ]]; then
             echo "After night $((++night)):"
             footprint
         fi
@@ -71,12 +74,18 @@ follow() {
 }
 
 user=postgres
-if [[ $system == freshet ]]; then user=freshet; fi
+if [[ $system == freshet* ]]; then user=freshet; fi
+if [[ $system == freshet-tls ]]; then
+    extras+=(--credentials "$scratch/secrets")
+    "$freshet" certify --credentials "$scratch/secrets" >/dev/null
+    PGPASSWORD=$("$freshet" user set "$user" --credentials "$scratch/secrets")
+    export PGPASSWORD PGSSLMODE=verify-full PGSSLROOTCERT=$scratch/secrets/ca.crt
+fi
 url() { echo "postgres://$user@127.0.0.1:$((port + $1))/$user"; }
 nodes=(--primary "$(url 0)")
 for ((index = 1; index <= replicas; index++)); do nodes+=(--replica "$(url "$index")"); done
 
-if [[ $system == freshet ]]; then
+if [[ $system == freshet* ]]; then
     "$freshet" cluster up --dir "$dir" --replicas "$replicas" --port "$port" --detach "${extras[@]}" >&2
     "$freshet" bench "${nodes[@]}" --load-only "$@" >/dev/null
 else
