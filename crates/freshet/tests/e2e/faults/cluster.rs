@@ -15,6 +15,7 @@ use freshet_types::status::Role;
 
 use super::link::{Link, State};
 use crate::harness::{Budgets, Node, output_of};
+use crate::security::Secrets;
 
 pub const PRIMARY: Range<usize> = 0..1;
 pub const DECODERS: Range<usize> = 1..3;
@@ -45,6 +46,8 @@ pub enum Copies {
 
 pub struct Cluster {
     pub copies: Copies,
+    /// What clients log in with, if the nodes ask.
+    pub secrets: Option<Secrets>,
     members: Vec<Member>,
 }
 
@@ -82,14 +85,15 @@ impl Cluster {
             members[PRIMARY.start].node.flags.extend(["--decoders".into(), decoders]);
         }
         members.iter_mut().for_each(|member| member.node.start());
-        let cluster = Cluster { members, copies };
+        let cluster = Cluster { members, copies, secrets: None };
         cluster.until_ready().await;
         cluster
     }
 
     /// In the order in which the recorder numbers them.
     pub fn urls(&self) -> Vec<String> {
-        PRIMARY.chain(REPLICAS).map(|number| self.members[number].node.url()).collect()
+        let url = |node: &Node| self.secrets.as_ref().map_or_else(|| node.url(), |secrets| secrets.writers_url(node));
+        PRIMARY.chain(REPLICAS).map(|number| url(&self.members[number].node)).collect()
     }
 
     /// Gives each node an old copy of its folder to come back with.

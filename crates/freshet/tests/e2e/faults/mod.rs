@@ -18,6 +18,7 @@ use rand::prelude::*;
 use tokio::time::sleep;
 
 use crate::harness::{Budgets, DEADLINE, wait_for};
+use crate::security::Secrets;
 
 const NODES: Range<usize> = PRIMARY.start..REPLICAS.end;
 
@@ -66,6 +67,14 @@ async fn the_promises_hold_with_tiny_budgets() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_promises_hold_with_two_copies() {
     storm("two-copies", Cluster::start(Budgets::TINY, &[], Copies::Two).await, 2000).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_promises_hold_over_tls() {
+    let secrets = Secrets::new();
+    let mut cluster = Cluster::start(Budgets::default(), &["--credentials", secrets.dir()], Copies::Two).await;
+    cluster.secrets = Some(secrets);
+    storm("tls", cluster, 3000).await;
 }
 
 async fn storm(name: &str, mut cluster: Cluster, job_rows: i64) {

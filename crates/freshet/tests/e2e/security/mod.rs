@@ -16,14 +16,14 @@ use tokio_postgres::Client;
 use crate::harness::{Node, freshet, output_of, sql};
 
 /// A cluster's folder of credentials, with the users `freshet`, and `analyst` who may only read.
-struct Secrets {
+pub struct Secrets {
     folder: TempDir,
     password: String,
     analyst_password: String,
 }
 
 impl Secrets {
-    fn new() -> Secrets {
+    pub fn new() -> Secrets {
         let folder = TempDir::with_prefix("freshet-secrets-").unwrap();
         let mut secrets = Secrets { folder, password: String::new(), analyst_password: String::new() };
         secrets.run("certify");
@@ -32,7 +32,7 @@ impl Secrets {
         secrets
     }
 
-    fn dir(&self) -> &str {
+    pub fn dir(&self) -> &str {
         self.folder.path().to_str().unwrap()
     }
 
@@ -67,6 +67,10 @@ impl Secrets {
             node.sql_address,
             authority.display()
         )
+    }
+
+    pub fn writers_url(&self, node: &Node) -> String {
+        self.url(node, &format!("freshet:{}", self.password))
     }
 
     fn server(&self, node: &Node, user: &str, password: &str) -> Server {
