@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use freshet_log::Env;
 use freshet_log::env::Task;
-use freshet_stream::lanes::continuing;
+use freshet_stream::lanes::receive_frames;
 use freshet_stream::peer::{Broken, Fence, Link, Message, PING_INTERVAL, Request, STALE_AFTER, WalReader, dial};
 use freshet_stream::{Marks, Stream, Trouble};
 use freshet_types::{DatabaseId, Fault, Frame, FrameBuilder, Lsn, Record, RecoveryPoint};
@@ -130,14 +130,7 @@ impl Decoding {
             self.confirm(&mut link, &fence).await?;
             let (mut reported, mut reported_at) = (self.position, Instant::now());
             loop {
-                let (mut frames, mut end) = (Vec::new(), self.position);
-                let mut next = Some(link.receiver.receive(STALE_AFTER).await?);
-                while let Some(message) = next {
-                    let frame = continuing(end, message)?;
-                    end = frame.end;
-                    frames.push(frame);
-                    next = link.receiver.buffered()?;
-                }
+                let frames = receive_frames(&mut link.receiver, self.position).await?;
                 let pass = gate.enter(&fence).await?;
                 self.decode(&frames).await?;
                 let confirmed = self.confirm(&mut link, &fence).await;

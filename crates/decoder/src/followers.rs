@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 const REMEMBERED_MAX: usize = 32;
-/// One that is not being served calls again well within this.
+/// One that is alive watches us, or calls again, well within this.
 const TESTIMONY_LASTS: Duration = Duration::from_secs(5);
 
 #[derive(Default)]

@@ -258,8 +258,8 @@ impl Service for Node {
     }
 
     fn notice(&self, request: &Request) {
-        if let Request::Commits { after, follower } = request {
-            self.followers.note(follower, *after);
+        if let Request::Commits { after: received, follower } | Request::Watch { received, follower } = request {
+            self.followers.note(follower, *received);
         }
     }
 
@@ -286,7 +286,15 @@ impl Service for Node {
                 link.sender.send(&Message::Position(position)).await
             }
             Request::Bulletins => peer::refer(&self.options.gossip, request, link).await,
-            Request::Trace { .. } | Request::Vouch(_) => Err(Broken::Peer("it is a decoder".into())),
+            Request::Watch { received, follower } => {
+                let pulse = || {
+                    // For as long as its watch stands, the follower holds at least what it said.
+                    self.followers.note(&follower, received);
+                    stream().ok().map(|stream| stream.pulse())
+                };
+                lanes::send_pulses(link, pulse).await
+            }
+            Request::Vouch(_) => Err(Broken::Peer("it is a decoder".into())),
             Request::Verify => Err(Broken::Peer("it is a decoder, and holds no rows".into())),
             Request::Wal(_) => Err(Broken::Peer("it is a decoder; --source must name the primary".into())),
         }

@@ -22,6 +22,7 @@ fn samples() -> Vec<Vec<u8>> {
         Request::Spools(holdings),
         Request::Commits { after: Lsn::FIRST, follower: "replica:1".into() },
         Request::Seed,
+        Request::Watch { received: Lsn::FIRST, follower: "replica:1".into() },
     ];
     let hellos = requests.map(|request| Message::Hello { database: None, request });
     let others = [Message::Piece("piece".into()), Message::Ping, Message::Refused(Refusal::TooOld("why".into()))];
@@ -54,7 +55,7 @@ fn listen(input: &[u8]) {
 
 fn take(stream: &Stream, message: Message) -> Result<(), Broken> {
     match message {
-        Message::Frame(_) => stream.append_commits(&[continuing(stream.received(), message)?])?,
+        Message::Frame(frame) => stream.append_commits(&[continuing(stream.received(), frame)?])?,
         Message::Chunk { xid, frame } => {
             stream.spool(xid).map_or(Ok(()), |spool| stream.append_chunk(&spool, frame))?
         }

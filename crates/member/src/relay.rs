@@ -3,7 +3,9 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use freshet_stream::peer::{self, Broken, Link, Receiver, Request, SILENCE_MAX, Sender, Service};
+use freshet_stream::lanes::{self, Pulse};
+use freshet_stream::peer::{self, Broken, Link, Message, Receiver, Request, SILENCE_MAX, Sender, Service};
+use freshet_types::database::Database;
 
 use crate::node::Node;
 
@@ -18,21 +20,32 @@ pub(crate) async fn lane(node: &Node, decoders: &[String], request: Request, lin
     ended
 }
 
+/// The lanes that it relays are as far as it is itself.
+pub(crate) async fn pulses(node: &Node, link: &mut Link) -> Result<(), Broken> {
+    let pulse = |at| Pulse { commits: at, spools: at, ..Pulse::default() };
+    lanes::send_pulses(link, || node.primary().map(|primary| pulse(primary.position()))).await
+}
+
 async fn relay(node: &Node, decoder: &str, request: Request, link: &mut Link) -> Result<(), Broken> {
     let changing = || Broken::Peer("it is changing its role".into());
     let primary = node.primary().ok_or_else(changing)?;
+    // Without pings a commit lane ends, and the turn passes on, if its decoder has stopped hearing from us.
+    let with_pings = !matches!(request, Request::Commits { .. });
     let (mut upstream, _) = peer::dial(&node.env, decoder, node.database(), request).await?;
     tokio::select! {
         biased;
         // As a replica it might come to follow the very node that it relays to.
         () = primary.halted() => Err(changing()),
-        ended = pass_on(&mut upstream.receiver, &mut link.sender) => ended,
-        ended = pass_on(&mut link.receiver, &mut upstream.sender) => ended,
+        ended = pass_on(&mut upstream.receiver, &mut link.sender, with_pings) => ended,
+        ended = pass_on(&mut link.receiver, &mut upstream.sender, true) => ended,
     }
 }
 
-async fn pass_on(from: &mut Receiver, to: &mut Sender) -> Result<(), Broken> {
+async fn pass_on(from: &mut Receiver, to: &mut Sender, with_pings: bool) -> Result<(), Broken> {
     loop {
-        to.send(&from.receive(SILENCE_MAX).await?).await?;
+        match from.receive(SILENCE_MAX).await? {
+            Message::Ping if !with_pings => {}
+            message => to.send(&message).await?,
+        }
     }
 }

@@ -137,13 +137,10 @@ impl Service for Primary {
                 let vantage = self.node.store.vantage();
                 verify::answer(&self.node.env, link, vantage.earliest(), |at| vantage.snapshot_at(at)).await
             }
-            Request::Fence(_)
-            | Request::Promote { .. }
-            | Request::Bulletins
-            | Request::Salvage
-            | Request::Vouch(_)
-            | Request::Trace { .. } => Err(Broken::Peer("it is the primary".into())),
-            Request::Commits { .. } | Request::Spools(_) => {
+            Request::Fence(_) | Request::Promote { .. } | Request::Bulletins | Request::Salvage | Request::Vouch(_) => {
+                Err(Broken::Peer("it is the primary".into()))
+            }
+            Request::Commits { .. } | Request::Spools(_) | Request::Watch { .. } => {
                 Err(Broken::Peer("it is the primary; --upstream must name a decoder or a replica".into()))
             }
         }

@@ -164,7 +164,7 @@ impl Attempt {
             let needed = node.parts.read().store.as_ref().map_or(start, |store| store.flushed().applied);
             Marks { needed, resume: needed }
         }));
-        self.spawn("commit lane", stream, upstreams::follow(self.node.clone(), stream.clone(), seeder));
+        self.spawn("upstreams", stream, upstreams::follow(self.node.clone(), stream.clone(), seeder));
     }
 
     fn spawn(&mut self, name: &str, stream: &Stream, work: impl Future<Output = Result<(), Fault>> + Send + 'static) {

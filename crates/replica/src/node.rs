@@ -1,11 +1,13 @@
 //! What a replica's tasks share, and how it looks to other replicas.
 
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use freshet_log::Env;
 use freshet_store::Store;
-use freshet_stream::peer::{Broken, Link, Message, Request, STALE_AFTER, Service};
+use freshet_stream::lanes::{Intake, Mark, Pulse};
+use freshet_stream::peer::{Broken, Link, Message, PING_INTERVAL, Request, STALE_AFTER, Service};
 use freshet_stream::{Stream, Trouble, lanes, seed, verify};
 use freshet_types::status::SeedStatus;
 use freshet_types::{DatabaseId, Lsn, Timestamp, Xid};
@@ -16,12 +18,18 @@ use tokio_util::sync::CancellationToken;
 use crate::folder::Folder;
 use crate::{ReplicaOptions, upstreams};
 
+/// How long after copying a seed it still keeps a follower waiting for one.
+const CATCHING_UP_MAX: Duration = Duration::from_secs(60);
+/// However small `--retain` is, this much may wait to be applied, unless the whole node is smaller still.
+const BACKLOG_BYTES_MIN: u64 = 64 << 20;
+
 pub(crate) struct Node {
     pub env: Env,
     pub options: ReplicaOptions,
     pub folder: Folder,
-    /// By which it knows a [`Request::Trace`] of its own.
-    pub mark: u64,
+    pub mark: Mark,
+    /// The replicas through which it gets the stream, itself first.
+    pub route: Mutex<Vec<Mark>>,
     /// Outlives a new seed, so that a replica never changes database by itself.
     pub database: Mutex<Option<DatabaseId>>,
     pub parts: RwLock<Parts>,
@@ -58,10 +66,12 @@ pub(crate) struct Activity {
 
 impl Node {
     pub fn new(env: &Env, options: ReplicaOptions) -> Node {
+        let mark = Mark(env.random.next_u64());
         Node {
             env: env.clone(),
             folder: Folder::new(env, &options),
-            mark: env.random.next_u64(),
+            mark,
+            route: Mutex::new(vec![mark]),
             options,
             database: Mutex::default(),
             parts: RwLock::default(),
@@ -79,6 +89,61 @@ impl Node {
         let parts = self.parts.read();
         parts.store.clone().filter(|_| parts.is_ready && self.moved_at.lock().elapsed() < STALE_AFTER)
     }
+
+    /// Keeps a follower that asks for a seed waiting while we copy our own. It would else ask the next on
+    /// its list, and each replica of a region would fetch a seed over the long link.
+    async fn await_own_seed(&self, link: &mut Link) -> Result<(), Broken> {
+        let mut copied_at = None;
+        loop {
+            if self.activity.lock().seed.is_some() {
+                copied_at = Some(Instant::now());
+            }
+            if self.current_store().is_some() || copied_at.is_none_or(|at| at.elapsed() > CATCHING_UP_MAX) {
+                return Ok(());
+            }
+            self.stream()?;
+            link.sender.send(&Message::Ping).await?;
+            tokio::time::sleep(PING_INTERVAL).await;
+        }
+    }
+
+    fn stream(&self) -> Result<Stream, Broken> {
+        self.parts.read().stream.clone().ok_or_else(empty)
+    }
+
+    fn backlog_bytes_max(&self) -> u64 {
+        self.options.retain_bytes.max(BACKLOG_BYTES_MIN.min(self.options.memory_bytes))
+    }
+
+    fn pulse(&self) -> Option<Pulse> {
+        let pulse = self.stream().ok()?.pulse();
+        Some(Pulse { route: self.route.lock().clone(), is_relaying: self.has_room_for_commits(), ..pulse })
+    }
+}
+
+fn empty() -> Broken {
+    Broken::Peer("it is still filling itself".into())
+}
+
+impl Intake for Node {
+    fn address(&self) -> String {
+        self.options.address.clone()
+    }
+
+    fn on_commits(&self, bytes: u64) {
+        self.unapplied_bytes.fetch_add(bytes, Relaxed);
+        self.trouble.clear();
+    }
+
+    fn has_room_for_commits(&self) -> bool {
+        self.unapplied_bytes.load(Relaxed) < self.backlog_bytes_max()
+    }
+
+    fn has_room_for_chunks(&self) -> bool {
+        let parts = self.parts.read();
+        let applied = parts.store.as_ref().map_or(Lsn::ZERO, Store::applied);
+        parts.stream.as_ref().is_none_or(|stream| stream.spooled_backlog(applied) < self.backlog_bytes_max())
+    }
 }
 
 #[async_trait]
@@ -88,12 +153,12 @@ impl Service for Node {
     }
 
     async fn answer(&self, request: Request, link: &mut Link) -> Result<(), Broken> {
-        let empty = || Broken::Peer("it is still filling itself".into());
-        let stream = self.parts.read().stream.clone().ok_or_else(empty)?;
+        let stream = self.stream()?;
         match request {
             Request::Commits { after, .. } => lanes::send_commits(&stream, after, link).await,
             Request::Spools(holdings) => lanes::send_spools(&stream, holdings, link).await,
             Request::Seed => {
+                self.await_own_seed(link).await?;
                 let store = self.current_store().ok_or_else(|| Broken::Peer("it is not up to date itself".into()))?;
                 seed::send(&self.env, &self.folder.seeds(), link, move |into| store.checkpoint(into)).await?;
                 // The receiver will refuse a damaged seed and ask again, so we had better know too.
@@ -107,12 +172,7 @@ impl Service for Node {
                 let position = upstreams::ask_position(self, stream.database(), hops).await?;
                 link.sender.send(&Message::Position(position)).await
             }
-            Request::Trace { mark, hops } => {
-                if mark != self.mark {
-                    upstreams::trace(self, stream.database(), mark, hops).await?;
-                }
-                link.sender.send(&Message::Ping).await
-            }
+            Request::Watch { .. } => lanes::send_pulses(link, || self.pulse()).await,
             Request::Vouch(origins) => {
                 self.parts.read().store.as_ref().ok_or_else(empty)?;
                 for (xid, through) in origins {

@@ -73,10 +73,14 @@ impl Cluster {
 
     /// Waits until every node meets the demand at once. If that never happens, says what was lacking.
     pub async fn demand(&mut self, demand: impl Fn(&Scene, &Node) -> Verdict) -> Verdict {
+        self.until(|cluster| cluster.nodes.iter().try_for_each(|node| demand(&cluster.scene, node))).await
+    }
+
+    pub async fn until(&mut self, holds: impl Fn(&Cluster) -> Verdict) -> Verdict {
         let deadline = self.scene.now() + PATIENCE;
         loop {
             self.tick().await?;
-            let verdict = self.nodes.iter().try_for_each(|node| demand(&self.scene, node));
+            let verdict = holds(self);
             if verdict.is_ok() || self.scene.now() > deadline {
                 return verdict;
             }

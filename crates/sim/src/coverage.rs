@@ -8,7 +8,7 @@ use freshet_log::sim::Machine;
 use freshet_types::Xid;
 use freshet_types::status::{NodeStatus, Role};
 
-use crate::node::DATA;
+use crate::node::{DATA, address};
 use crate::scene::Scene;
 
 macro_rules! events {
@@ -46,6 +46,8 @@ events! {
     DecoderCrashMidTransaction,
     ReplicaCrashMidTransaction,
     UpstreamChangeMidTransaction,
+    /// Such a change, to an upstream that comes earlier on the replica's list.
+    ReturnMidTransaction,
     Seed,
     SeedMidTransaction,
     Reseed,
@@ -124,6 +126,12 @@ impl Watcher {
                 let source = std::mem::replace(&mut self.source, status.upstream.clone());
                 if source != self.source && self.is_mid_transaction() {
                     scene.count(Event::UpstreamChangeMidTransaction);
+                    let listed =
+                        scene.plan.nodes.iter().filter(|it| it.host == machine.host()).flat_map(|it| &it.upstreams);
+                    let rank = |upstream: &Option<String>| listed.clone().position(|it| Some(address(it)) == *upstream);
+                    if rank(&self.source) < rank(&source) {
+                        scene.count(Event::ReturnMidTransaction);
+                    }
                 }
             }
         }

@@ -146,17 +146,35 @@ fn pick<T: Copy>(dice: &mut StdRng, choices: &[T]) -> T {
 
 fn draw_nodes(dice: &mut StdRng, storm: Duration) -> Vec<NodePlan> {
     let decoders = (1..=dice.random_range(1..=2)).map(|number| (format!("d{number}"), Role::Decoder));
-    let replicas = (1..=dice.random_range(1..=4)).map(|number| (format!("r{number}"), Role::Replica));
+    let is_tree = dice.random_bool(0.25);
+    let count = if is_tree { dice.random_range(3..=6) } else { dice.random_range(1..=4) };
+    let replicas = (1..=count).map(|number| (format!("r{number}"), Role::Replica));
     let feeders: Vec<_> = decoders.chain(replicas).collect();
 
     let mut nodes = vec![NodePlan::draw(dice, "primary", Role::Primary, Vec::new())];
     for (index, (host, role)) in feeders.iter().enumerate() {
-        let upstreams =
-            if *role == Role::Decoder { vec!["primary".into()] } else { draw_upstreams(dice, &feeders, index) };
+        let upstreams = match role {
+            Role::Decoder => vec!["primary".into()],
+            _ if is_tree => draw_branch(dice, &nodes[1..]),
+            _ => draw_upstreams(dice, &feeders, index),
+        };
         let joins_at = if dice.random_bool(0.3) { storm.mul_f64(dice.random()) } else { Duration::ZERO };
         nodes.push(NodePlan { joins_at, ..NodePlan::draw(dice, host, *role, upstreams) });
     }
     nodes
+}
+
+/// As in a region: a parent, then the parent's earlier children, then the parent's own upstreams.
+fn draw_branch(dice: &mut StdRng, earlier: &[NodePlan]) -> Vec<String> {
+    let parent = earlier.choose(dice).expect("the decoders come first");
+    let hosts = |is_chosen: &dyn Fn(&NodePlan) -> bool| -> Vec<String> {
+        earlier.iter().filter(|node| is_chosen(node)).map(|node| node.host.clone()).collect()
+    };
+    match parent.role {
+        Role::Decoder => hosts(&|node| node.role == Role::Decoder),
+        _ => [vec![parent.host.clone()], hosts(&|node| node.upstreams[0] == parent.host), parent.upstreams.clone()]
+            .concat(),
+    }
 }
 
 /// One is always nearer to the primary, so there is a way to it. The rest may form cycles.

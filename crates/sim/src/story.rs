@@ -5,7 +5,7 @@ use std::sync::Arc;
 use freshet_log::sim::World;
 use tracing::info;
 
-use crate::checks::{Verdict, budgets, delivery, freshness};
+use crate::checks::{Verdict, budgets, delivery, freshness, preference};
 use crate::cluster::Cluster;
 use crate::nemesis::Nemesis;
 use crate::scene::Scene;
@@ -37,6 +37,7 @@ pub async fn tell(world: World, plan: Plan) -> Verdict<Outcome> {
     cluster.demand(|_, node| delivery::has_served_its_clients(node)).await?;
     delivery::check_all_equal(&mut cluster).await?;
     cluster.demand(budgets::has_tidied_up).await?;
+    preference::check_all_return(&mut cluster).await?;
 
     let coverage = scene.coverage.lock().clone();
     Ok(Outcome { coverage, digest: scene.digest() })

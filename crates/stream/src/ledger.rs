@@ -29,6 +29,10 @@ pub(crate) struct Ledger {
     pub committed: VecDeque<Committed>,
     /// Aborted or dropped, and waiting for a checkpoint that no longer lists them.
     pub discarded: Vec<Arc<Spool>>,
+    /// See [`Ledger::spooled`].
+    spooled: Lsn,
+    /// A later `Running` record: its position, and how far it says that each spool goes.
+    awaited: Option<(Lsn, BTreeMap<Xid, Lsn>)>,
 }
 
 #[derive(Clone)]
@@ -61,7 +65,8 @@ pub(crate) struct Needs {
 
 impl Ledger {
     pub fn new(received: Lsn, floor: Lsn) -> Ledger {
-        Ledger { received, floor, open: BTreeMap::new(), committed: VecDeque::new(), discarded: Vec::new() }
+        let (open, committed, discarded) = Default::default();
+        Ledger { received, floor, open, committed, discarded, spooled: Lsn::ZERO, awaited: None }
     }
 
     /// The transaction's spool, which is made if it is new. `None` if it has ended and is gone.
@@ -86,6 +91,20 @@ impl Ledger {
 
     pub fn abort_ruled_out(&mut self, by: &Located) {
         self.discarded.extend(self.open.extract_if(.., |&xid, _| by.rules_out(xid)).map(|(_, spool)| spool));
+    }
+
+    pub fn note_running(&mut self, at: Lsn, open: &[(Xid, Progress)]) {
+        self.awaited.get_or_insert_with(|| (at, open.iter().map(|(xid, logged)| (*xid, logged.through)).collect()));
+    }
+
+    /// A position at which the spools of all open transactions are known to have been complete.
+    pub fn spooled(&mut self) -> Lsn {
+        if let Some((at, logged)) = &self.awaited
+            && self.unfinished(*at).all(|it| logged.get(&it.xid()).is_none_or(|&end| it.progress().through >= end))
+        {
+            (self.spooled, self.awaited) = (*at, None);
+        }
+        self.spooled
     }
 
     pub fn committed_after(&self, lsn: Lsn) -> impl DoubleEndedIterator<Item = &Committed> {

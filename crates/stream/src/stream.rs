@@ -113,7 +113,11 @@ impl Stream {
                 Record::StreamCommit { xid, last } if ledger.commit(xid, located.end(), last) => large_commits += 1,
                 Record::StreamAbort { xid } => ledger.abort(xid),
                 Record::Heartbeat { time } => *self.0.heartbeat.lock() = Some(time),
-                Record::Running { .. } | Record::Epoch { .. } => ledger.abort_ruled_out(located),
+                Record::Running { ref open } => {
+                    ledger.abort_ruled_out(located);
+                    ledger.note_running(located.start, open);
+                }
+                Record::Epoch { .. } => ledger.abort_ruled_out(located),
                 _ => return Err(Fault::Inconsistent(format!("the record at {} is out of place", located.start))),
             }
         }

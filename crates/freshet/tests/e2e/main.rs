@@ -2,6 +2,7 @@
 //! test program, since each would link all of Freshet again.
 
 mod bench;
+mod cascading;
 mod clients;
 mod cluster;
 mod command_line;

@@ -2,48 +2,14 @@
 
 use std::time::Duration;
 
-use freshet_decoder::{Decoder, DecoderOptions};
 use freshet_log::sim::World;
-use freshet_member::{Member, MemberOptions, promote};
-use freshet_primary::PrimaryOptions;
-use freshet_replica::ReplicaOptions;
-use freshet_store::EngineKind;
-use tokio::time::{sleep, timeout};
+use freshet_member::{Member, promote};
+use tokio::time::timeout;
 
-const DECODERS: [&str; 2] = ["d1", "d2"];
-const PATIENCE: Duration = Duration::from_secs(60);
-/// Of simulated time, and less than it takes to give up a silent upstream.
+use crate::nodes::{DECODERS, PATIENCE, addresses, start_decoder, start_member, until};
+
+/// Of simulated time, and less than it takes to give up an upstream that is alive.
 const DETOUR_MAX: Duration = Duration::from_secs(1);
-
-fn addresses(hosts: &[&str]) -> Vec<String> {
-    hosts.iter().map(|host| format!("{host}:1")).collect()
-}
-
-fn start_decoder(world: &World, host: &str) -> Decoder {
-    let (env, options) = (world.machine(host).env(), DecoderOptions::new("/data".into(), "primary:1".into()));
-    Decoder::start(&env, options, env.network.listen(&format!("{host}:1")).unwrap()).unwrap()
-}
-
-/// With no upstreams, it is the first primary.
-async fn start_member(world: &World, host: &str, upstreams: &[&str]) -> Member {
-    let (env, engine, is_founder) = (world.machine(host).env(), EngineKind::Simulated, upstreams.is_empty());
-    let options = MemberOptions {
-        gossip: None,
-        is_founder,
-        decoders: if is_founder { addresses(&DECODERS) } else { Vec::new() },
-        primary: PrimaryOptions { init: is_founder, two_copies: true, engine, ..PrimaryOptions::new("/data") },
-        replica: ReplicaOptions { engine, ..ReplicaOptions::new("/data".into(), addresses(upstreams)) },
-    };
-    let member = Member::start(&env, options, env.network.listen(&format!("{host}:1")).unwrap()).await.unwrap();
-    timeout(PATIENCE, until(|| member.status().ready)).await.expect("it becomes ready");
-    member
-}
-
-async fn until(holds: impl Fn() -> bool) {
-    while !holds() {
-        sleep(Duration::from_millis(1)).await;
-    }
-}
 
 /// Waits for the replica to pass the primary's next heartbeat.
 async fn hears_from(primary: &Member, replica: &Member) {

@@ -1,6 +1,8 @@
 mod copies;
 mod damage;
 mod detours;
+mod nodes;
+mod regions;
 mod regressions;
 mod seeds;
 

@@ -1,16 +1,17 @@
 //! The receiving ends of the lanes. They write to the node's own stream and offer that to its
 //! readers at once. Nothing is synced here: all of it can be fetched again.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
-use freshet_log::env::Priority;
 use freshet_types::frame::FRAME_BYTES_MAX;
-use freshet_types::{Fault, Frame, Lsn};
-use tokio::sync::oneshot;
+use freshet_types::{Frame, Lsn};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::{Pulse, ping};
 use crate::Stream;
-use crate::peer::{Broken, Link, Message, PING_INTERVAL, Receiver, Request, STALE_AFTER, Sender, dial};
+use crate::peer::{Broken, Link, Message, PING_INTERVAL, Receiver, Request, STALE_AFTER, dial};
 
 /// The follower's say in how fast the lanes run.
 pub trait Intake: Send + Sync + 'static {
@@ -25,82 +26,105 @@ pub trait Intake: Send + Sync + 'static {
     fn has_room_for_chunks(&self) -> bool;
 }
 
-/// Follows one upstream until either lane breaks or `leave` ends, and says why.
-pub async fn follow(
-    stream: &Stream,
-    address: &str,
+type Ended = Result<Infallible, Broken>;
+
+/// Fills a stream from upstreams. Each lane runs until it breaks, and resumes where the stream stands.
+pub struct Follower {
+    stream: Stream,
     intake: Arc<dyn Intake>,
-    leave: impl Future<Output = Broken>,
-) -> Broken {
-    let (ended, bulk_ended) = oneshot::channel();
-    let bulk = stream.0.env.spawn("bulk lane", Priority::Normal, {
-        let (stream, address, intake) = (stream.clone(), address.to_owned(), intake.clone());
-        async move {
-            let Err(broken) = lane(&stream, &address, Request::Spools(stream.holdings()), &*intake).await;
-            let _ = ended.send(broken);
-            Ok(())
-        }
-    });
-    let commits = Request::Commits { after: stream.received(), follower: intake.address() };
-    let broken = tokio::select! {
-        Err(broken) = lane(stream, address, commits, &*intake) => broken,
-        broken = bulk_ended => broken.unwrap_or(Fault::Stopping.into()),
-        broken = leave => broken,
-    };
-    bulk.stop().await;
-    broken
+    /// Held from reading the commit log's end until what goes on from there is released.
+    appending: Mutex<()>,
 }
 
-type Ended = Result<std::convert::Infallible, Broken>;
-
-async fn lane(stream: &Stream, address: &str, request: Request, intake: &dyn Intake) -> Ended {
-    let is_bulk = matches!(request, Request::Spools(_));
-    let (mut link, _) = dial(&stream.0.env, address, Some(stream.database()), request).await?;
-    if is_bulk {
-        return receive_chunks(stream, link, intake).await;
+impl Follower {
+    pub fn new(stream: &Stream, intake: Arc<dyn Intake>) -> Follower {
+        Follower { stream: stream.clone(), intake, appending: Mutex::default() }
     }
-    tokio::select! {
-        ended = receive_commits(stream, &mut link.receiver, intake) => ended,
-        ended = ping(&mut link.sender) => ended,
+
+    /// The commit lane. Several may run at once, and each record is taken from the first to bring it.
+    pub async fn commits(&self, address: &str) -> Ended {
+        let mut held = self.stream.received();
+        let mut link = self.dial(address, Request::Commits { after: held, follower: self.intake.address() }).await?;
+        let receiving = async {
+            loop {
+                while !self.intake.has_room_for_commits() {
+                    sleep(PING_INTERVAL).await;
+                }
+                let frames = receive_frames(&mut link.receiver, held).await?;
+                held = frames.last().map_or(held, |frame| frame.end);
+                self.append(frames)?;
+            }
+        };
+        tokio::select! {
+            ended = receiving => ended,
+            ended = ping(&mut link.sender) => ended,
+        }
+    }
+
+    /// The bulk lane. Only one may run at a time.
+    pub async fn spools(&self, address: &str) -> Ended {
+        let link = self.dial(address, Request::Spools(self.stream.holdings())).await?;
+        receive_chunks(&self.stream, link, &*self.intake).await
+    }
+
+    /// Passes on an upstream's pulses.
+    pub async fn watch(&self, address: &str, hear: impl Fn(Pulse)) -> Ended {
+        let request = Request::Watch { received: self.stream.received(), follower: self.intake.address() };
+        let mut link = self.dial(address, request).await?;
+        let hearing = async {
+            loop {
+                match link.receiver.receive(STALE_AFTER).await? {
+                    Message::Pulse(pulse) => hear(pulse),
+                    other => return Err(Broken::unexpected(&other)),
+                }
+            }
+        };
+        tokio::select! {
+            ended = hearing => ended,
+            ended = ping(&mut link.sender) => ended,
+        }
+    }
+
+    async fn dial(&self, address: &str, request: Request) -> Result<Link, Broken> {
+        Ok(dial(&self.stream.0.env, address, Some(self.stream.database()), request).await?.0)
+    }
+
+    fn append(&self, mut frames: Vec<Frame>) -> Result<(), Broken> {
+        let bytes = |frames: &[Frame]| frames.iter().map(|frame| frame.payload.len() as u64).sum::<u64>();
+        self.stream.count(|totals| totals.received_bytes += bytes(&frames));
+        let _turn = self.appending.lock();
+        let received = self.stream.received();
+        frames.retain(|frame| frame.end > received);
+        let Some(first) = frames.first_mut() else { return Ok(()) };
+        *first = continuing(received, first.clone())?;
+        self.stream.append_commits(&frames)?;
+        self.intake.on_commits(bytes(&frames));
+        self.stream.release();
+        Ok(())
     }
 }
 
-async fn ping(sender: &mut Sender) -> Ended {
-    loop {
-        sleep(PING_INTERVAL).await;
-        sender.send(&Message::Ping).await?;
-    }
-}
-
-async fn receive_commits(stream: &Stream, receiver: &mut Receiver, intake: &dyn Intake) -> Ended {
-    loop {
-        while !intake.has_room_for_commits() {
-            sleep(PING_INTERVAL).await;
+/// Waits for a log to go on from `held`, and returns all of it that has arrived: nothing, if that was a ping.
+pub async fn receive_frames(receiver: &mut Receiver, held: Lsn) -> Result<Vec<Frame>, Broken> {
+    let mut frames: Vec<Frame> = Vec::new();
+    let mut next = Some(receiver.receive(STALE_AFTER).await?);
+    while let Some(message) = next {
+        match message {
+            Message::Frame(frame) => frames.push(continuing(frames.last().map_or(held, |last| last.end), frame)?),
+            Message::Ping => {}
+            other => return Err(Broken::unexpected(&other)),
         }
-        let (mut frames, mut held) = (Vec::new(), stream.received());
-        let mut next = Some(receiver.receive(STALE_AFTER).await?);
-        while let Some(message) = next {
-            let frame = continuing(held, message)?;
-            held = frame.end;
-            frames.push(frame);
-            next = receiver.buffered()?;
-        }
-        let bytes = frames.iter().map(|frame| frame.payload.len() as u64).sum();
-        intake.on_commits(bytes);
-        stream.append_commits(&frames)?;
-        stream.release();
-        stream.count(|totals| totals.received_bytes += bytes);
+        next = receiver.buffered()?;
     }
+    Ok(frames)
 }
 
 /// The part of a log's next frame that comes after `held`.
-pub fn continuing(held: Lsn, message: Message) -> Result<Frame, Broken> {
-    let Message::Frame(frame) = message else { return Err(Broken::unexpected(&message)) };
-    let misfit = format_args!("the peer's log does not go on from {held}; check that it follows the same primary");
-    match frame.start <= held && held < frame.end {
-        true => frame.after(held).map_err(|_| Broken::Peer(misfit.to_string())),
-        false => Err(Broken::Peer(misfit.to_string())),
-    }
+pub fn continuing(held: Lsn, frame: Frame) -> Result<Frame, Broken> {
+    let rest = (frame.start <= held && held < frame.end).then(|| frame.after(held).ok()).flatten();
+    rest.ok_or_else(|| {
+        Broken::Peer(format!("the peer's log does not go on from {held}; check that it follows the same primary"))
+    })
 }
 
 async fn receive_chunks(stream: &Stream, mut link: Link, intake: &dyn Intake) -> Ended {
@@ -128,7 +152,7 @@ async fn receive_chunks(stream: &Stream, mut link: Link, intake: &dyn Intake) ->
                     satisfied = Instant::now();
                     Message::Receipt
                 }
-                // The commit lane cannot notice a stale upstream while its backlog holds it back.
+                // An upstream may have the newest commits, and still lack their rows.
                 Message::Ping => {
                     if !stream.lacks_committed_chunks() {
                         satisfied = Instant::now();

@@ -1,9 +1,34 @@
 //! The two lanes that carry a stream from one node to the next, each on its own connection and its
-//! own threads, so that a commit never waits behind bulk.
+//! own threads, so that a commit never waits behind bulk; and the pulse by which a replica chooses
+//! whose lanes to take.
 
 mod follow;
+mod pulse;
 mod send;
 mod window;
 
-pub use follow::{Intake, continuing, follow};
+use std::convert::Infallible;
+use std::time::Duration;
+
+pub use follow::{Follower, Intake, continuing, receive_frames};
+pub use pulse::{Mark, Pulse, send_pulses};
 pub use send::{send_commits, send_log, send_spools};
+
+use crate::peer::{Broken, Message, Receiver, SILENCE_MAX, Sender};
+
+/// How often a follower with nothing to say shows that it is still listening.
+const LISTENING_INTERVAL: Duration = Duration::from_secs(1);
+
+async fn ping(sender: &mut Sender) -> Result<Infallible, Broken> {
+    loop {
+        tokio::time::sleep(LISTENING_INTERVAL).await;
+        sender.send(&Message::Ping).await?;
+    }
+}
+
+/// The other end of [`ping`]. Fails once the follower is gone.
+async fn pings(receiver: &mut Receiver) -> Result<(), Broken> {
+    loop {
+        receiver.receive(SILENCE_MAX).await?;
+    }
+}

@@ -4,17 +4,18 @@
 use freshet_log::{LogReader, Next};
 use freshet_types::{Fault, Frame, Lsn, Xid};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, MissedTickBehavior, sleep_until};
 
+use super::pings;
 use super::window::Window;
-use crate::peer::{Broken, Link, Message, PING_INTERVAL, Receiver, SILENCE_MAX, Sender};
+use crate::peer::{Broken, Link, Message, PING_INTERVAL, SILENCE_MAX, Sender};
 use crate::{Due, Feed, Holdings, Scope, Stream};
 
 /// Frames are gathered up to about this for one write.
 const WRITE_BYTES: usize = 256 << 10;
 
 /// Sends a log's frames as `end` moves, for ever. It sends no pings: the primary's heartbeats are in
-/// the log, so silence tells the follower the truth.
+/// the log, so silence tells a decoder the truth.
 pub async fn send_log(
     reader: Option<LogReader>,
     mut end: watch::Receiver<Lsn>,
@@ -22,48 +23,71 @@ pub async fn send_log(
     prepare: fn(Frame) -> Frame,
     sent: impl Fn(u64),
 ) -> Broken {
-    let too_old = || Broken::TooOld("its log no longer goes back that far".into());
     let Some(mut reader) = reader else { return too_old() };
     loop {
-        let through = *end.borrow_and_update();
-        let mut bytes = 0;
-        while bytes < WRITE_BYTES {
-            match reader.next(through) {
-                Ok(Next::Frame(frame)) => bytes += sender.queue(&Message::Frame(prepare(frame))),
-                Ok(Next::CaughtUp) => break,
-                Ok(Next::Trimmed) => return too_old(),
-                Err(fault) => return fault.into(),
-            }
-        }
-        if let Err(broken) = sender.flush().await {
+        if let Err(broken) = send_released(&mut reader, &mut end, sender, prepare, &sent).await {
             return broken;
         }
-        sent(bytes as u64);
-        if bytes < WRITE_BYTES && end.changed().await.is_err() {
+        if end.changed().await.is_err() {
             return Fault::Stopping.into();
         }
     }
 }
 
-/// The commit lane.
+/// Returns once it has caught up with `end`.
+async fn send_released(
+    reader: &mut LogReader,
+    end: &mut watch::Receiver<Lsn>,
+    sender: &mut Sender,
+    prepare: fn(Frame) -> Frame,
+    sent: &impl Fn(u64),
+) -> Result<(), Broken> {
+    loop {
+        let through = *end.borrow_and_update();
+        let mut bytes = 0;
+        while bytes < WRITE_BYTES {
+            match reader.next(through)? {
+                Next::Frame(frame) => bytes += sender.queue(&Message::Frame(prepare(frame))),
+                Next::CaughtUp => break,
+                Next::Trimmed => return Err(too_old()),
+            }
+        }
+        sender.flush().await?;
+        sent(bytes as u64);
+        if bytes < WRITE_BYTES {
+            return Ok(());
+        }
+    }
+}
+
+fn too_old() -> Broken {
+    Broken::TooOld("its log no longer goes back that far".into())
+}
+
+/// The commit lane. It pings too, so it stands however long the primary is away.
 pub async fn send_commits(stream: &Stream, after: Lsn, link: &mut Link) -> Result<(), Broken> {
     let _following = stream.0.followers.clone();
-    until_failure(stream, async {
+    let sending = async {
+        let (mut reader, mut end) = (stream.read_commits(after)?.ok_or_else(too_old)?, stream.watch_released());
+        let mut pinged = tokio::time::interval(PING_INTERVAL);
+        pinged.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let count = |bytes| stream.count(|totals| totals.sent_bytes += bytes);
-        let sending =
-            send_log(stream.read_commits(after)?, stream.watch_released(), &mut link.sender, |frame| frame, count);
+        loop {
+            send_released(&mut reader, &mut end, &mut link.sender, |frame| frame, &count).await?;
+            tokio::select! {
+                biased;
+                _ = pinged.tick() => drop(link.sender.queue(&Message::Ping)),
+                moved = end.changed() => moved.map_err(|_| Fault::Stopping)?,
+            }
+        }
+    };
+    until_failure(stream, async {
         tokio::select! {
-            broken = sending => Err(broken),
+            outcome = sending => outcome,
             outcome = pings(&mut link.receiver) => outcome,
         }
     })
     .await
-}
-
-async fn pings(receiver: &mut Receiver) -> Result<(), Broken> {
-    loop {
-        receiver.receive(SILENCE_MAX).await?;
-    }
 }
 
 /// The bulk lane.

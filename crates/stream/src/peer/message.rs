@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Fence, Incarnation, Standing};
 use crate::Holdings;
+use crate::lanes::Pulse;
 use crate::seed::Manifest;
 use crate::verify::{Sum, Summed};
 
@@ -32,9 +33,8 @@ pub enum Request {
     Fence(Option<Fence>),
     /// The node that others reach at `address` is to be the primary.
     Promote { address: String, decoders: Vec<String> },
-    /// Passed from each replica to the upstream that it follows, at most `hops` times. Only the replica
-    /// with this `mark` answers, with a ping: so its sender learns that it is following itself.
-    Trace { mark: u64, hops: u8 },
+    /// An upstream's [`Pulse`], again and again. `received` is the end of the follower's commit log.
+    Watch { received: Lsn, follower: String },
     /// A replica answers with a ping once its disk holds each of these transactions through that position.
     Vouch(BTreeMap<Xid, Lsn>),
     /// One [`Message::Bulletins`] each way. No role answers this: it is for the process around them.
@@ -109,6 +109,7 @@ pub enum Message {
         packed: Bytes,
         patience: Option<Duration>,
     },
+    Pulse(Pulse),
 }
 
 impl Message {
@@ -132,6 +133,7 @@ impl Message {
             Message::Standing(_) => "a decoder's standing",
             Message::Bulletins { .. } => "nodes' statuses",
             Message::Progress(_) => "a report of progress",
+            Message::Pulse(_) => "a pulse",
         }
     }
 }

@@ -19,8 +19,7 @@ pub use server::{Service, refer, serve};
 pub const PING_INTERVAL: Duration = Duration::from_millis(250);
 /// How long a peer may be silent before it counts as gone.
 pub const SILENCE_MAX: Duration = Duration::from_secs(10);
-/// How long an upstream may be silent before we look for another. It relays the primary's
-/// heartbeats, so this also catches one that is alive but cut off.
+/// How long a peer that owes an answer, heartbeats or pings may be silent before we hang up.
 pub const STALE_AFTER: Duration = Duration::from_millis(1500);
 /// The pause between attempts to reach a peer.
 pub const RETRY_PAUSE: Duration = Duration::from_millis(200);

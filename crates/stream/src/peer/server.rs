@@ -13,7 +13,7 @@ use tracing::{debug, warn};
 
 use super::{Broken, Link, Message, RETRY_PAUSE, Refusal, Request, SILENCE_MAX};
 
-/// Connections at once. A follower uses two.
+/// Connections at once. A follower uses a few.
 const CONNECTIONS_MAX: usize = 512;
 /// For all of the first message, and a handshake before it.
 const HELLO_TIMEOUT: Duration = Duration::from_secs(5);
@@ -94,7 +94,7 @@ async fn converse(
              correct the address, or empty this node's folder to join that database"
         )));
     }
-    if let Request::Commits { follower, .. } = &mut request {
+    if let Request::Commits { follower, .. } | Request::Watch { follower, .. } = &mut request {
         *follower = reachable(follower, from);
     }
     service.notice(&request);

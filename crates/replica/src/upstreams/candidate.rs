@@ -1,0 +1,158 @@
+//! What a replica knows of one upstream, and how good that makes it.
+//!
+//! An upstream is judged only against what others have. So while the primary is away all are equally
+//! good, and one that is merely distant is as good as a near one.
+
+use std::time::Duration;
+
+use freshet_stream::lanes::{Mark, Pulse};
+use freshet_types::Lsn;
+
+/// Four pulses, and eight of the primary's heartbeats.
+const SILENT_AFTER: Duration = Duration::from_millis(400);
+/// Added to that for the first pulse, which waits for a connection.
+const DIALLING: Duration = Duration::from_millis(600);
+const LATE_AFTER: Duration = Duration::from_millis(500);
+/// Long enough for a relaying replica to lose its own upstream, and to reach the next over a long link.
+const DETOUR_MAX: Duration = Duration::from_millis(1500);
+/// After an outage each node reconnects in its own time. So the longer ours was, up to this, the longer we
+/// wait for an upstream that another has beaten to it.
+const OUTAGE_CREDIT_MAX: Duration = Duration::from_secs(5);
+/// Spools are measured once a second.
+const SPOOLS_LATE_AFTER: Duration = Duration::from_secs(3);
+const FAILURES_FORGOTTEN_AFTER: Duration = Duration::from_secs(10);
+
+/// Best first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Grade {
+    Fit,
+    /// It gives us commits, but another has them much sooner.
+    Slow,
+    /// It looks well, but its lanes broke when we last tried them.
+    Failed,
+    /// It has nothing new for us, and another has.
+    Stuck,
+    /// It gets the stream from us.
+    Loop,
+    Silent,
+}
+
+impl Grade {
+    pub fn reason_to_leave(self) -> &'static str {
+        match self {
+            Grade::Fit | Grade::Failed => "that is preferred, and has been keeping up",
+            Grade::Slow => "it has fallen behind",
+            Grade::Stuck => "it has stopped getting commits",
+            Grade::Loop => "it gets its own commits from this replica",
+            Grade::Silent => "it has gone silent",
+        }
+    }
+}
+
+/// The replica's own circumstances. All times are on the clock of [`Choice`](super::choice::Choice).
+#[derive(Clone, Copy)]
+pub(super) struct Own {
+    pub mark: Mark,
+    pub now: Duration,
+    pub commits: Lsn,
+    pub spools: Lsn,
+    /// When `commits` last moved.
+    pub fed_at: Duration,
+}
+
+pub(super) struct Candidate {
+    /// The latest.
+    pub pulse: Pulse,
+    /// `None` once its connection has broken.
+    heard_at: Option<Duration>,
+    /// To the furthest commit that anyone has.
+    to_newest: Chase,
+    /// To something that we lack.
+    to_ours: Chase,
+    to_our_spools: Chase,
+    /// When it last fell short of an upstream to return to.
+    pub faltered_at: Duration,
+    /// Of its lanes, lately.
+    pub failures: u32,
+    pub failed_at: Duration,
+    /// The latest failures in a row that were for our being too far behind.
+    pub refusals: u32,
+    /// Returns to it that have not lasted.
+    pub returns: u32,
+}
+
+impl Candidate {
+    pub fn new() -> Candidate {
+        Candidate {
+            pulse: Pulse::default(),
+            heard_at: Some(DIALLING),
+            to_newest: Chase::default(),
+            to_ours: Chase::default(),
+            to_our_spools: Chase::default(),
+            faltered_at: Duration::ZERO,
+            failures: 0,
+            failed_at: Duration::ZERO,
+            refusals: 0,
+            returns: 0,
+        }
+    }
+
+    pub fn hear(&mut self, now: Duration) {
+        self.heard_at = Some(now);
+    }
+
+    pub fn lose(&mut self) {
+        self.heard_at = None;
+    }
+
+    pub fn is_audible(&self, now: Duration) -> bool {
+        self.heard_at.is_some_and(|at| now <= at + SILENT_AFTER)
+    }
+
+    pub fn measure(&mut self, own: &Own, newest: Lsn) {
+        let Pulse { commits, spools, .. } = self.pulse;
+        self.to_newest.advance(commits, newest, own.now);
+        self.to_ours.advance(commits, newest.min(own.commits + 1), own.now);
+        self.to_our_spools.advance(spools, own.spools, own.now);
+        let is_late =
+            own.now > self.to_ours.since + LATE_AFTER || own.now > self.to_our_spools.since + SPOOLS_LATE_AFTER;
+        if is_late || self.grade(own) != Grade::Fit {
+            self.faltered_at = own.now;
+        }
+        if own.now > self.failed_at + FAILURES_FORGOTTEN_AFTER {
+            self.failures = 0;
+        }
+    }
+
+    /// By its pulse alone, so never [`Grade::Failed`].
+    pub fn grade(&self, own: &Own) -> Grade {
+        let outage = self.to_ours.since.saturating_sub(own.fed_at).min(OUTAGE_CREDIT_MAX);
+        let patience = outage + if self.pulse.is_relaying { DETOUR_MAX } else { LATE_AFTER };
+        if !self.is_audible(own.now) {
+            Grade::Silent
+        } else if self.pulse.route.contains(&own.mark) {
+            Grade::Loop
+        } else if own.now > self.to_ours.since + patience {
+            Grade::Stuck
+        } else if own.now > self.to_newest.since + patience && !self.pulse.is_relaying {
+            Grade::Slow
+        } else {
+            Grade::Fit
+        }
+    }
+}
+
+/// Times how long a position takes to reach where another was. It needs no clock but ours.
+#[derive(Default)]
+struct Chase {
+    goal: Lsn,
+    since: Duration,
+}
+
+impl Chase {
+    fn advance(&mut self, position: Lsn, target: Lsn, now: Duration) {
+        if position >= self.goal.min(target) {
+            *self = Chase { goal: target, since: now };
+        }
+    }
+}

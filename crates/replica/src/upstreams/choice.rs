@@ -1,0 +1,165 @@
+//! Whom to follow. This is a state machine: it is told of pulses, broken lanes and time, and has three rules.
+//!
+//! - **Leave** an upstream as soon as another has a better [`Grade`], and take the first of the best.
+//! - **Return** to an earlier one on the list once it has kept up with us, on both lanes, for a while. Each
+//!   return that does not last doubles that while.
+//! - **Give up**, and take a new seed, once upstreams have said often enough that we are too far behind.
+
+use std::time::Duration;
+
+use freshet_stream::lanes::{Mark, Pulse};
+use freshet_stream::peer::RETRY_PAUSE;
+use freshet_types::Lsn;
+
+use super::HOPS_MAX;
+use super::candidate::{Candidate, Grade, Own};
+
+pub(super) const TICK: Duration = Duration::from_millis(50);
+/// A longer gap between ticks means that we were not running ourselves, which is no upstream's fault.
+const TICK_MAX: Duration = Duration::from_millis(100);
+const RETURN_AFTER: Duration = Duration::from_secs(5);
+const RETURN_DOUBLINGS_MAX: u32 = 2;
+const RETURN_HAS_LASTED: Duration = Duration::from_secs(20);
+/// How long lanes that may yet work are kept, before an upstream that has failed is tried again.
+const TRIAL: Duration = Duration::from_secs(1);
+/// Lanes that stand this long work. An upstream that lacks something has been found out by then.
+const SERVED_AFTER: Duration = Duration::from_secs(5);
+/// How often an upstream must say that we are too far behind, before we believe it.
+const REFUSALS_BEFORE_SEED: u32 = 5;
+/// Unless all say so, we must also have gone unserved for this long. One that could serve us may be
+/// restarting, and a seed costs far more than the wait.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+pub(super) struct Choice {
+    /// In order of preference.
+    candidates: Vec<Candidate>,
+    own: Own,
+    /// Whose lanes are open, and since when.
+    current: Option<(usize, Duration)>,
+    served_at: Duration,
+    /// The upstream that has just given a seed, and so is sure to hold what comes next. It is followed
+    /// first; and until anyone has served us, its refusal is enough.
+    seeder: Option<usize>,
+}
+
+/// An order to open lanes to another upstream.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) struct Turn {
+    pub to: usize,
+    pub why: &'static str,
+}
+
+impl Choice {
+    pub fn new(mark: Mark, upstreams: usize, seeder: Option<usize>) -> Choice {
+        let now = Duration::ZERO;
+        Choice {
+            candidates: (0..upstreams).map(|_| Candidate::new()).collect(),
+            own: Own { mark, now, commits: Lsn::ZERO, spools: Lsn::ZERO, fed_at: now },
+            current: None,
+            served_at: now,
+            seeder,
+        }
+    }
+
+    pub fn on_pulse(&mut self, index: usize, pulse: Pulse) {
+        self.candidates[index].pulse = pulse;
+        self.candidates[index].hear(self.own.now);
+    }
+
+    pub fn on_watch_broken(&mut self, index: usize) {
+        self.candidates[index].lose();
+    }
+
+    /// Returns whether only a new seed can help.
+    pub fn on_lanes_broken(&mut self, is_refusal: bool) -> bool {
+        let (index, _) = self.current.take().expect("lanes are opened only on a turn");
+        let (now, candidate) = (self.own.now, &mut self.candidates[index]);
+        (candidate.failures, candidate.failed_at, candidate.faltered_at) = (candidate.failures + 1, now, now);
+        candidate.refusals = if is_refusal { candidate.refusals + 1 } else { 0 };
+
+        let refuses = |candidate: &Candidate| candidate.refusals >= REFUSALS_BEFORE_SEED;
+        refuses(&self.candidates[index])
+            && (self.candidates.iter().all(refuses) || self.seeder == Some(index) || now > self.served_at + PATIENCE)
+    }
+
+    /// `ours` says how far our own stream is.
+    pub fn tick(&mut self, elapsed: Duration, ours: &Pulse) -> Option<Turn> {
+        self.measure(elapsed, ours);
+        self.note_service();
+        let to = match self.current {
+            None => self.best().filter(|&best| self.has_rested(best))?,
+            Some((current, since)) => self.better_than(current, since).or_else(|| self.return_from(current))?,
+        };
+        let left = self.current.replace((to, self.own.now));
+        Some(Turn { to, why: left.map_or("", |(left, _)| self.candidates[left].grade(&self.own).reason_to_leave()) })
+    }
+
+    /// The replicas through which we get the stream, ourselves first.
+    pub fn route(&self) -> Vec<Mark> {
+        let beyond = self.current.iter().flat_map(|&(index, _)| &self.candidates[index].pulse.route);
+        let beyond = beyond.copied().take_while(|&mark| mark != self.own.mark);
+        [self.own.mark].into_iter().chain(beyond).take(HOPS_MAX.into()).collect()
+    }
+
+    fn measure(&mut self, elapsed: Duration, ours: &Pulse) {
+        let own = &mut self.own;
+        own.now += elapsed.min(TICK_MAX);
+        if ours.commits > own.commits {
+            own.fed_at = own.now;
+            // Commits say as much as a pulse, which one lost packet can hold up.
+            if let Some(candidate) = self.current.map(|(index, _)| &mut self.candidates[index]) {
+                candidate.pulse.commits = candidate.pulse.commits.max(ours.commits);
+                candidate.hear(own.now);
+            }
+        }
+        (own.commits, own.spools) = (ours.commits, ours.spools);
+        let audible = self.candidates.iter().filter(|candidate| candidate.is_audible(own.now));
+        let newest = audible.map(|candidate| candidate.pulse.commits).fold(own.commits, Lsn::max);
+        self.candidates.iter_mut().for_each(|candidate| candidate.measure(own, newest));
+    }
+
+    fn note_service(&mut self) {
+        let Some((index, since)) = self.current else { return };
+        if self.own.now > since + SERVED_AFTER && self.grade(index) <= Grade::Slow {
+            (self.served_at, self.seeder) = (self.own.now, None);
+            self.candidates.iter_mut().for_each(|candidate| candidate.refusals = 0);
+        }
+        if self.own.now > since + RETURN_HAS_LASTED {
+            self.candidates[index].returns = 0;
+        }
+    }
+
+    fn grade(&self, index: usize) -> Grade {
+        let (candidate, is_current) = (&self.candidates[index], self.current.is_some_and(|(it, _)| it == index));
+        let grade = candidate.grade(&self.own);
+        if candidate.failures > 0 && !is_current { grade.max(Grade::Failed) } else { grade }
+    }
+
+    /// Of equals the one that has failed least, so that all get their turn.
+    fn best(&self) -> Option<usize> {
+        let rank = |&index: &usize| (self.grade(index), self.candidates[index].failures, self.seeder != Some(index));
+        (0..self.candidates.len()).min_by_key(rank)
+    }
+
+    fn has_rested(&self, index: usize) -> bool {
+        let candidate = &self.candidates[index];
+        candidate.failures == 0 || self.own.now >= candidate.failed_at + RETRY_PAUSE
+    }
+
+    fn better_than(&self, current: usize, since: Duration) -> Option<usize> {
+        let best = self.best().filter(|&best| self.grade(best) < self.grade(current))?;
+        (self.candidates[best].failures == 0 || self.own.now >= since + TRIAL).then_some(best)
+    }
+
+    fn return_from(&mut self, current: usize) -> Option<usize> {
+        // Two replicas that prefer each other must not both return at once.
+        let stagger = Duration::from_millis(self.own.mark.0 % 1000);
+        let is_due = |candidate: &Candidate| {
+            let hold = RETURN_AFTER * (1 << candidate.returns.min(RETURN_DOUBLINGS_MAX)) + stagger;
+            self.own.now >= candidate.faltered_at + hold
+        };
+        let preferred = self.candidates[..current].iter().position(is_due)?;
+        self.candidates[preferred].returns += 1;
+        Some(preferred)
+    }
+}

@@ -1,0 +1,168 @@
+//! Follows the upstream that [`choice`] names, and tells it what the pulses and the lanes say.
+//!
+//! The stream resumes by position, so a change of upstream fetches nothing again. New connections take a
+//! few round trips to open and more to reach their speed, so the old commit lane runs on meanwhile.
+
+mod candidate;
+mod choice;
+#[cfg(test)]
+mod tests;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_log::env::{Priority, Task};
+use freshet_stream::Stream;
+use freshet_stream::lanes::Follower;
+use freshet_stream::peer::{self, Broken, RETRY_PAUSE, Request};
+use freshet_stream::seed::Incoming;
+use freshet_types::{DatabaseId, Fault, Lsn};
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep};
+use tracing::info;
+
+use self::choice::{Choice, TICK};
+use crate::node::Node;
+
+/// The longest chain of nodes from a replica to the primary.
+pub(crate) const HOPS_MAX: u8 = 16;
+/// How long the commit lane of an upstream that was left runs beside the next one's.
+const OVERLAP: Duration = Duration::from_secs(3);
+
+/// Follows for ever, unless the replica needs a new seed: that is reported as [`Fault::Refused`].
+/// `seeder` is the upstream that has just given one.
+pub(crate) async fn follow(node: Arc<Node>, stream: Stream, seeder: Option<usize>) -> Result<(), Fault> {
+    node.env.room.wait().await;
+    let upstreams = 0..node.options.upstreams.len();
+    let choice = Mutex::new(Choice::new(node.mark, upstreams.len(), seeder));
+    let follower = Arc::new(Follower::new(&stream, node.clone()));
+    let watches = join_all(upstreams.map(|index| watch(&node, &follower, index, &choice)));
+    tokio::select! {
+        biased;
+        _ = watches => unreachable!("there is an upstream, and a watch never ends"),
+        ended = steer(&node, &stream, &follower, &choice) => ended,
+    }
+}
+
+async fn watch(node: &Node, follower: &Follower, index: usize, choice: &Mutex<Choice>) -> Infallible {
+    let hear = |pulse| choice.lock().on_pulse(index, pulse);
+    loop {
+        let Err(_) = follower.watch(&node.options.upstreams[index], hear).await;
+        choice.lock().on_watch_broken(index);
+        sleep(node.env.jittered(RETRY_PAUSE)).await;
+    }
+}
+
+async fn steer(node: &Node, stream: &Stream, follower: &Arc<Follower>, choice: &Mutex<Choice>) -> Result<(), Fault> {
+    let (mut lanes, mut ticked) = (None::<Lanes>, Instant::now());
+    let mut left: Option<(Lane, Instant)> = None;
+    loop {
+        let elapsed = std::mem::replace(&mut ticked, Instant::now()).elapsed();
+        let turn = choice.lock().tick(elapsed, &stream.pulse());
+        if let Some(turn) = turn {
+            let address = &node.options.upstreams[turn.to];
+            if let Some(Lanes { commits, spools, address: from }) = lanes.take() {
+                info!("leaving {from} for {address}, because {}", turn.why);
+                spools.task.stop().await;
+                left = Some((commits, ticked));
+            }
+            node.activity.lock().upstream = Some(address.clone());
+            lanes = Some(Lanes::open(node, stream, follower, address));
+        }
+        *node.route.lock() = choice.lock().route();
+        if let Some((lane, _)) = left.take_if(|(_, since)| since.elapsed() > OVERLAP) {
+            lane.task.stop().await;
+        }
+
+        let broken = tokio::select! {
+            biased;
+            Some(broken) = async { Some(lanes.as_mut()?.broken().await) } => broken,
+            () = sleep(TICK) => continue,
+        };
+        let Lanes { commits, spools, address } = lanes.take().expect("they have just broken");
+        commits.task.stop().await;
+        spools.task.stop().await;
+        let is_hopeless = choice.lock().on_lanes_broken(matches!(broken, Broken::TooOld(_)));
+        match broken {
+            Broken::Local(fault) => return Err(fault),
+            Broken::TooOld(why) if is_hopeless => {
+                return Err(Fault::Refused(format!("{address} cannot serve this replica: {why}")));
+            }
+            Broken::TooOld(why) | Broken::Peer(why) => node.trouble.report(format!("cannot follow {address}: {why}")),
+        }
+    }
+}
+
+struct Lanes {
+    address: String,
+    commits: Lane,
+    spools: Lane,
+}
+
+impl Lanes {
+    fn open(node: &Node, stream: &Stream, follower: &Arc<Follower>, address: &str) -> Lanes {
+        let (ours, theirs) = (follower.clone(), address.to_owned());
+        let commits = Lane::spawn(node, stream, "commit lane", async move { ours.commits(&theirs).await });
+        let (ours, theirs) = (follower.clone(), address.to_owned());
+        let spools = Lane::spawn(node, stream, "bulk lane", async move { ours.spools(&theirs).await });
+        Lanes { address: address.to_owned(), commits, spools }
+    }
+
+    async fn broken(&mut self) -> Broken {
+        let ended = tokio::select! {
+            ended = &mut self.commits.ended => ended,
+            ended = &mut self.spools.ended => ended,
+        };
+        ended.unwrap_or(Fault::Stopping.into())
+    }
+}
+
+struct Lane {
+    task: Task,
+    ended: oneshot::Receiver<Broken>,
+}
+
+impl Lane {
+    /// A fault of our own goes to the stream's owner, even from a lane that we have left.
+    fn spawn(
+        node: &Node,
+        stream: &Stream,
+        name: &str,
+        lane: impl Future<Output = Result<Infallible, Broken>> + Send + 'static,
+    ) -> Lane {
+        let (ending, ended) = oneshot::channel();
+        let work = async move {
+            match lane.await {
+                Err(Broken::Local(fault)) => return Err(fault),
+                Err(broken) => drop(ending.send(broken)),
+            }
+            Ok(())
+        };
+        Lane { task: node.env.spawn(name, Priority::Normal, stream.clone().supervise(work)), ended }
+    }
+}
+
+/// Returns the seed, and which upstream is sending it.
+pub(crate) async fn request_seed(node: &Node) -> (Incoming, usize) {
+    let request = if node.options.salvages { Request::Salvage } else { Request::Seed };
+    loop {
+        for (index, address) in node.options.upstreams.iter().enumerate() {
+            let database = *node.database.lock();
+            match Incoming::request(&node.env, address, database, request.clone()).await {
+                Ok(incoming) => return (incoming, index),
+                Err(broken) => node.trouble.report(format!("cannot get a seed from {address}: {broken}")),
+            }
+        }
+        sleep(node.env.jittered(RETRY_PAUSE)).await;
+    }
+}
+
+/// Asks only the upstream that we are following, so a question takes one path however the nodes are
+/// linked.
+pub(crate) async fn ask_position(node: &Node, database: DatabaseId, hops: u8) -> Result<Lsn, Broken> {
+    let upstream = node.activity.lock().upstream.clone().unwrap_or_else(|| node.options.upstreams[0].clone());
+    peer::ask_position(&node.env, &upstream, database, hops).await
+}

@@ -1,0 +1,53 @@
+//! A replica watches every upstream on its list, and each tells it ten times a second how far it is.
+//! So the replica knows, before it needs to, which of them it could turn to.
+
+use std::time::Duration;
+
+use freshet_types::Lsn;
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+
+use super::pings;
+use crate::Stream;
+use crate::peer::{Broken, Link, Message};
+
+const PULSE_INTERVAL: Duration = Duration::from_millis(100);
+
+/// By which a replica knows itself in a route. It is drawn at each start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark(pub u64);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Pulse {
+    /// How far it can send the commit log.
+    pub commits: Lsn,
+    /// Its spools hold all that was logged before here.
+    pub spools: Lsn,
+    /// The replicas through which it gets the stream, itself first.
+    pub route: Vec<Mark>,
+    /// It takes in all that it is sent, and would turn to another upstream if that were better. So if
+    /// it is behind, its followers could do no better. Never true of a decoder.
+    pub is_relaying: bool,
+}
+
+impl Stream {
+    /// As a decoder gives it.
+    pub fn pulse(&self) -> Pulse {
+        Pulse { commits: *self.watch_released().borrow(), spools: self.ledger().spooled(), ..Pulse::default() }
+    }
+}
+
+/// Answers a watch, until there is no more pulse to take.
+pub async fn send_pulses(link: &mut Link, take: impl Fn() -> Option<Pulse>) -> Result<(), Broken> {
+    let sending = async {
+        while let Some(pulse) = take() {
+            link.sender.send(&Message::Pulse(pulse)).await?;
+            sleep(PULSE_INTERVAL).await;
+        }
+        Err(Broken::Peer("it is stopping, or filling itself again".into()))
+    };
+    tokio::select! {
+        ended = sending => ended,
+        ended = pings(&mut link.receiver) => ended,
+    }
+}
