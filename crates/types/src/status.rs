@@ -33,6 +33,8 @@ pub struct NodeStatus {
     pub database: Option<String>,
     /// Its `--peer-listen`.
     pub peer: Option<String>,
+    /// Its `--region`.
+    pub region: Option<String>,
     pub ready: bool,
     /// In plain words, why the node is not ready or is behind.
     pub cause: Option<String>,

@@ -14,6 +14,7 @@ use freshet_types::status::Role;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 
 use super::manifest::{Manifest, Member};
+use super::tree::{self, Feeder, HOME, Place};
 
 const HOST: &str = "127.0.0.1";
 
@@ -26,6 +27,10 @@ pub struct Layout {
     /// How many replicas
     #[arg(long, value_name = "N", default_value_t = 3)]
     pub replicas: usize,
+
+    /// How many regions to spread the replicas over. The first has the primary; each other is fed through one replica
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
+    pub regions: u16,
 
     /// How many decoders
     #[arg(long, value_name = "N", default_value_t = 2)]
@@ -128,32 +133,31 @@ impl Layout {
         let http = |node: usize| address(2 + self.replicas + 2 * node);
 
         let mut nodes = Vec::new();
-        let mut add = |role: Role, name: String, sql: Option<String>, own_flags: &[&str]| {
+        let mut add = |role: Role, name: String, region: u16, sql: Option<String>, own_flags: &[&str]| {
             let (data, peer, http) = (dir.join(&name), peer(nodes.len()), http(nodes.len()));
             let mut argv = vec![program.clone(), role.to_string(), "--data".into(), data.display().to_string()];
             argv.extend(sql.iter().flat_map(|sql| ["--listen", sql]).map(String::from));
-            argv.extend(
-                ["--name", &name, "--peer-listen", &peer, "--http", &http]
-                    .iter()
-                    .chain(own_flags)
-                    .map(|word| word.to_string()),
-            );
+            argv.extend(["--name".into(), name.clone(), "--region".into(), format!("region-{region}")]);
+            argv.extend(["--peer-listen", &peer, "--http", &http].iter().chain(own_flags).map(|word| word.to_string()));
             argv.extend(self.passed_on.flags(role));
             argv.extend(credentials.iter().flat_map(|dir| ["--credentials".into(), dir.display().to_string()]));
             let sql = sql.map(|sql| url(&sql, credentials.as_deref()));
-            nodes.push(Member { name, role, region: 1, pid: 0, data, sql, peer, http, argv });
+            nodes.push(Member { name, role, region, pid: 0, data, sql, peer, http, argv });
         };
 
-        let mut upstreams: Vec<String> = (1..=self.decoders).map(peer).collect();
-        let decoders = upstreams.join(",");
+        let decoders = (1..=self.decoders).map(peer).collect::<Vec<_>>().join(",");
         let flags: &[&str] = if self.decoders == 0 { &["--init"] } else { &["--init", "--decoders", &decoders] };
-        add(Role::Primary, "primary".into(), Some(address(0)), flags);
+        add(Role::Primary, "primary".into(), HOME, Some(address(0)), flags);
         for number in 1..=self.decoders {
-            add(Role::Decoder, format!("d{number}"), None, &["--source", &peer(0)]);
+            add(Role::Decoder, format!("d{number}"), HOME, None, &["--source", &peer(0)]);
         }
-        for number in 1..=self.replicas {
-            add(Role::Replica, format!("r{number}"), Some(address(number)), &["--upstream", &upstreams.join(",")]);
-            upstreams.rotate_left(1);
+        let feeder = |feeder: Feeder| match feeder {
+            Feeder::Decoder(index) => peer(1 + index),
+            Feeder::Replica(index) => peer(1 + self.decoders + index),
+        };
+        for (number, Place { region, upstreams }) in (1..).zip(tree::plan(self.replicas, self.regions, self.decoders)) {
+            let upstreams = upstreams.into_iter().map(feeder).collect::<Vec<_>>().join(",");
+            add(Role::Replica, format!("r{number}"), region, Some(address(number)), &["--upstream", &upstreams]);
         }
         Ok(Manifest { nodes, credentials })
     }

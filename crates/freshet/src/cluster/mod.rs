@@ -5,6 +5,7 @@
 
 mod layout;
 mod manifest;
+mod tree;
 
 use std::fs::{self, File};
 use std::os::unix::process::CommandExt;

@@ -14,7 +14,7 @@ command that starts each. On a folder that has been used, `up` keeps the data an
 
 Examples:
   freshet cluster up --dir /tmp/freshet
-  freshet cluster up --dir /tmp/freshet --replicas 12 --retain 10GB --detach";
+  freshet cluster up --dir /tmp/freshet --replicas 12 --regions 3 --retain 10GB --detach";
 
 const DOWN_EXAMPLES: &str = "\
 Examples:
@@ -44,10 +44,6 @@ pub struct UpArgs {
     #[arg(long)]
     detach: bool,
 
-    /// How many regions to spread the replicas over; only 1 so far
-    #[arg(long, value_name = "N", default_value_t = 1)]
-    regions: u16,
-
     /// A PostgreSQL server to follow in place of a primary; not supported yet
     #[arg(long, value_name = "URL")]
     source: Option<String>,
@@ -67,7 +63,6 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
 }
 
 async fn up(args: UpArgs) -> anyhow::Result<()> {
-    ensure!(args.regions == 1, "a local cluster has only one region so far; leave --regions out");
     ensure!(args.source.is_none(), "following a PostgreSQL server is not supported yet; leave --source out");
 
     let mut signals = StopSignals::catch()?.and_hangup()?;

@@ -99,7 +99,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         folder.path().display()
     );
     let passed_on = PassedOn { apply: args.apply, retain: Some(RETAIN), ..PassedOn::default() };
-    let mut cluster = Cluster::start(folder.path(), &Layout { replicas, decoders, port: 0, passed_on })?;
+    let mut cluster = Cluster::start(folder.path(), &Layout { replicas, regions: 1, decoders, port: 0, passed_on })?;
 
     let report = tokio::select! {
         report = run_night(&mut cluster, &night) => report?,

@@ -19,7 +19,8 @@ pub struct Args {
     #[command(flatten)]
     node: NodeArgs,
 
-    /// The --peer-listen addresses of decoders or other replicas, in order of preference
+    /// The --peer-listen addresses of decoders or other replicas, in order of preference. It turns to the next
+    /// when one fails, and returns when that has recovered
     #[arg(long, value_name = "ADDR,ADDR", required = true, value_delimiter = ',', value_parser = peer_address)]
     upstream: Vec<String>,
 

@@ -40,6 +40,7 @@ pub struct Monitor {
     env: Env,
     name: String,
     peer: String,
+    region: Option<String>,
     http: String,
     data: PathBuf,
     budget: ByteSize,
@@ -65,6 +66,7 @@ impl Monitor {
             roster: Mutex::new(Roster::new(&name)),
             name,
             peer: args.peer_listen.clone(),
+            region: args.region.clone(),
             http: public(&args.http),
             data: args.data.clone(),
             budget,
@@ -89,7 +91,7 @@ impl Monitor {
             MemoryStatus { budget_bytes: self.budget.as_u64(), resident_bytes, peak_bytes, ..status.memory };
         status.disk.free_bytes = self.env.disk.space(&self.data).map_or(0, |space| space.free_bytes);
         status.disk.is_full = self.env.room.check().is_err();
-        status.peer = Some(self.peer.clone());
+        (status.peer, status.region) = (Some(self.peer.clone()), self.region.clone());
         status.pressure = *self.pressure.lock();
         diagnosis::explain(&mut status, self.roster.lock().upstream(Instant::now()));
         status

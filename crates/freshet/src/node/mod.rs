@@ -49,6 +49,10 @@ pub struct NodeArgs {
     #[arg(long, value_name = "ADDR")]
     pub http: String,
 
+    /// Where the node is. It is shown in the status, and decides nothing
+    #[arg(long, value_name = "NAME")]
+    pub region: Option<String>,
+
     /// How much log, and how much of finished spools, to keep for followers that are behind
     #[arg(long, value_name = "SIZE", default_value = "1GB")]
     pub retain: ByteSize,

@@ -73,7 +73,7 @@ fn what_is_not_supported_yet_is_refused_before_anything_is_written() {
     }
 
     let folder = TempDir::new().unwrap();
-    for flags in [["--commit-copies", "3"], ["--regions", "3"], ["--source", "postgres://localhost/orders"]] {
+    for flags in [["--commit-copies", "3"], ["--regions", "0"], ["--source", "postgres://localhost/orders"]] {
         assert_mentions(
             &error_of(freshet().args(["cluster", "up", "--dir"]).arg(folder.path()).args(flags)),
             &flags[..1],
