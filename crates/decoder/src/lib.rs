@@ -14,6 +14,7 @@
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
+mod admission;
 mod decoding;
 mod followers;
 mod gate;
@@ -39,6 +40,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use crate::admission::Admission;
 use crate::decoding::Decoding;
 use crate::followers::Followers;
 use crate::gate::Gate;
@@ -88,6 +90,7 @@ struct Node {
     database: Mutex<Option<DatabaseId>>,
     stream: Mutex<Option<Stream>>,
     gate: Gate,
+    admission: Admission,
     followers: Followers,
     started_at: Instant,
     buffered_bytes: Arc<AtomicU64>,
@@ -101,6 +104,7 @@ impl Decoder {
         let node = Arc::new(Node {
             env: env.clone(),
             gate: Gate::open(env, &options.data)?,
+            admission: Admission::default(),
             followers: Followers::default(),
             started_at: Instant::now(),
             options,
@@ -123,6 +127,7 @@ impl Decoder {
         status.position = stream.as_ref().map_or(Lsn::ZERO, |stream| *stream.watch_released().borrow());
         let full = self.node.env.room.check().err().map(|full| full.to_string());
         status.cause = full.or(trouble.latest()).or(stream.is_none().then(|| "starting".into()));
+        status.cause = status.cause.or(self.node.admission.obstacle());
         status.ready = status.cause.is_none();
         let is_behind = status.ready && status.lag_seconds > Some(NOTABLE_LAG_SECONDS);
         status.holdup = is_behind.then_some(Holdup::Arrival);
@@ -181,13 +186,14 @@ impl Node {
             Ok(Err(broken)) => return broken,
             Err(stopping) => return stopping.into(),
         };
+        let admission = self.admission.seek(self, &stream);
         *self.stream.lock() = Some(stream.clone());
 
         let (partial, buffered_bytes) = (Arc::new(PartialSpools::of(&stream)), self.buffered_bytes.clone());
         let mut decoding =
             Decoding::start(&self.env, &self.options, stream.clone(), resume, partial.clone(), buffered_bytes);
         let vouching = async {
-            partial.find_voucher(&self.env, &self.followers).await;
+            tokio::join!(admission, partial.find_voucher(&self.env, &self.followers));
             std::future::pending().await
         };
         let following = async {
@@ -296,7 +302,9 @@ impl Service for Node {
             }
             Request::Vouch(_) => Err(Broken::Peer("it is a decoder".into())),
             Request::Verify => Err(Broken::Peer("it is a decoder, and holds no rows".into())),
-            Request::Wal(_) => Err(Broken::Peer("it is a decoder; --source must name the primary".into())),
+            Request::Wal(_) | Request::Admission(_) => {
+                Err(Broken::Peer("it is a decoder; --source must name the primary".into()))
+            }
         }
     }
 }

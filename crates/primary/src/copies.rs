@@ -34,11 +34,22 @@ pub struct Copies {
 
 impl Copies {
     pub fn count(&self, decoders: Vec<Incarnation>) {
-        self.counted.send_if_modified(|counted| std::mem::replace(counted, decoders) != *counted);
+        self.counted.send_replace(decoders);
     }
 
     pub fn counts(&self, decoder: Incarnation) -> bool {
         self.counted.borrow().contains(&decoder)
+    }
+
+    /// Waits until the decoder counts, or a whole round of fencing has shown that it is not one of those
+    /// that may. The round that is under way may have begun before the decoder did.
+    pub async fn decided(&self, decoder: Incarnation) {
+        let mut counted = self.counted.subscribe();
+        for _ in 0..2 {
+            if !counted.borrow_and_update().contains(&decoder) {
+                counted.changed().await.expect("we keep the sender");
+            }
+        }
     }
 
     pub fn note_durable_running(&self, start: Lsn) {

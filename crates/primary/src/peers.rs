@@ -4,7 +4,7 @@
 use async_trait::async_trait;
 use freshet_log::Next;
 use freshet_log::env::Priority;
-use freshet_stream::peer::{Broken, Link, Message, Request, SILENCE_MAX, STALE_AFTER, Service, WalReader};
+use freshet_stream::peer::{Broken, Incarnation, Link, Message, Request, SILENCE_MAX, STALE_AFTER, Service, WalReader};
 use freshet_stream::{lanes, seed, verify};
 use freshet_types::{DatabaseId, Fault, Frame, FrameBuilder, Located, Lsn, Record};
 use tokio::sync::watch;
@@ -23,6 +23,16 @@ impl Primary {
         if node.options.two_copies {
             let confirmed = tokio::time::timeout(2 * STALE_AFTER, node.durable.reached(node.wal.end() + 1)).await;
             confirmed.map_err(|_| Broken::Peer("no decoder confirms its log".into()))??;
+        }
+        Ok(node.durable.get())
+    }
+
+    async fn admission(&self, decoder: Incarnation) -> Result<Lsn, Broken> {
+        let node = &self.node;
+        if node.options.two_copies {
+            let decided = tokio::time::timeout(SILENCE_MAX / 2, node.copies.decided(decoder));
+            let decided = node.halted.run_until_cancelled(decided).await.ok_or(Fault::Stopping)?;
+            decided.map_err(|_| Broken::Peer("it has yet to hear from every decoder".into()))?;
         }
         Ok(node.durable.get())
     }
@@ -123,6 +133,7 @@ impl Service for Primary {
                 ended => ended,
             },
             Request::Position { .. } => link.sender.send(&Message::Position(self.confirm().await?)).await,
+            Request::Admission(decoder) => link.sender.send(&Message::Position(self.admission(decoder).await?)).await,
             Request::Seed if !self.node.is_established() => Err(Broken::Peer("it is waiting for a decoder".into())),
             Request::Seed => {
                 let store = self.node.store.clone();

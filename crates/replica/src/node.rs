@@ -186,7 +186,9 @@ impl Service for Node {
                 let vantage = self.parts.read().store.as_ref().map(Store::vantage).ok_or_else(empty)?;
                 verify::answer(&self.env, link, vantage.earliest(), |at| vantage.snapshot_at(at)).await
             }
-            Request::Wal(_) => Err(Broken::Peer("it is a replica; --source must name the primary".into())),
+            Request::Wal(_) | Request::Admission(_) => {
+                Err(Broken::Peer("it is a replica; --source must name the primary".into()))
+            }
             Request::Fence(_) | Request::Promote { .. } | Request::Bulletins => {
                 Err(Broken::Peer("it is a replica".into()))
             }

@@ -16,6 +16,7 @@ mod oracle;
 mod primary_crash;
 mod psql;
 mod resuming;
+mod rolling_restart;
 mod security;
 mod streaming;
 mod succession;

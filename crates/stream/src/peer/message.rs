@@ -39,6 +39,8 @@ pub enum Request {
     Vouch(BTreeMap<Xid, Lsn>),
     /// One [`Message::Bulletins`] each way. No role answers this: it is for the process around them.
     Bulletins,
+    /// The primary's durable position, once it knows whether this decoder's confirmations count.
+    Admission(Incarnation),
 }
 
 impl Request {
