@@ -4,11 +4,11 @@
 //! A line of the file is turned into the flag of the same name, so every setting is declared, checked
 //! and documented once, on its flag.
 
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, anyhow, bail};
+use anyhow::{Context, anyhow, bail, ensure};
 use clap::builder::BoolishValueParser;
 use clap::parser::ValueSource;
 use clap::{Arg, ArgAction, ArgMatches, Command, Parser};
@@ -19,6 +19,7 @@ pub const VARIABLE_PREFIX: &str = "FRESHET_";
 /// Exits, as clap does, on `--help` or a bad flag.
 pub fn parse<P: Parser>(mut words: Vec<OsString>) -> anyhow::Result<P> {
     let command = with_variables(P::command());
+    check_variables(&command)?;
     if let Ok(given) = command.clone().ignore_errors(true).try_get_matches_from(&words) {
         let mut built = command.clone();
         built.build();
@@ -37,6 +38,22 @@ fn with_variables(command: Command) -> Command {
         let arg = arg.env(variable).hide_env(true);
         if is_switch(&arg) { arg.value_parser(BoolishValueParser::new()) } else { arg }
     })
+}
+
+/// One environment may serve several verbs, so a variable need only belong to one of them.
+fn check_variables(command: &Command) -> anyhow::Result<()> {
+    fn knows(command: &Command, variable: &OsStr) -> bool {
+        command.get_arguments().any(|arg| arg.get_env() == Some(variable))
+            || command.get_subcommands().any(|command| knows(command, variable))
+    }
+    for (name, _) in std::env::vars_os() {
+        ensure!(
+            !name.to_string_lossy().starts_with(VARIABLE_PREFIX) || knows(command, &name),
+            "the variable {} is no setting; unset it, or name it after a flag, as FRESHET_PEER_LISTEN is after --peer-listen",
+            name.display()
+        );
+    }
+    Ok(())
 }
 
 fn is_switch(arg: &Arg) -> bool {

@@ -8,6 +8,11 @@ use crate::cluster::{self, Cluster, Layout, Manifest};
 use crate::overview::table;
 use crate::signals::StopSignals;
 
+const EXAMPLES: &str = "\
+Examples:
+  freshet cluster up --dir /tmp/freshet --detach
+  freshet cluster down --dir /tmp/freshet";
+
 const UP_EXAMPLES: &str = "\
 Each node keeps its data in DIR/NAME and its log in DIR/NAME.log. DIR/cluster.json lists the nodes, with the
 command that starts each. On a folder that has been used, `up` keeps the data and starts what is not running.
@@ -21,6 +26,7 @@ Examples:
   freshet cluster down --dir /tmp/freshet";
 
 #[derive(clap::Subcommand)]
+#[command(after_help = EXAMPLES)]
 pub enum Command {
     /// Starts a primary, decoders and replicas, each a process of its own
     #[command(after_help = UP_EXAMPLES)]

@@ -16,6 +16,7 @@ These change users.toml in the folder. Copy that file to every node: it counts f
 Examples:
   freshet user set billing --credentials secrets
   freshet user set analyst --credentials secrets --read-only --password-stdin < password.txt
+  freshet user list --credentials secrets
   freshet user remove analyst --credentials secrets";
 
 #[derive(clap::Subcommand)]

@@ -10,24 +10,16 @@ use crate::harness::{Node, assert_mentions, error_of, freshet, output_of, sql};
 
 #[test]
 fn every_help_ends_with_examples() {
-    for verb in [
-        "",
-        "primary",
-        "decoder",
-        "replica",
-        "cluster up",
-        "cluster down",
-        "demo",
-        "bench",
-        "status",
-        "verify",
-        "certify",
-        "user set",
-        "inspect",
-    ] {
+    let mut verbs = vec![String::new()];
+    while let Some(verb) = verbs.pop() {
         let help = output_of(freshet().args(verb.split_whitespace()).arg("--help"));
         let (_, examples) = help.rsplit_once("Examples:\n").unwrap_or_else(|| panic!("no examples in:\n{help}"));
         assert!(examples.lines().all(|line| line.starts_with("  ")), "{help}");
+        assert_mentions(examples, &[&format!("freshet{verb} ")]);
+
+        let listed = help.lines().skip_while(|&line| line != "Commands:").skip(1);
+        let names = listed.map_while(|line| line.split_whitespace().next()).filter(|&name| name != "help");
+        verbs.extend(names.map(|name| format!("{verb} {name}")));
     }
 }
 
@@ -56,6 +48,10 @@ fn an_unknown_setting_is_refused() {
     fs::write(&config, "memmory = \"2GB\"\n").unwrap();
     let error = error_of(freshet().arg("primary").arg("--config").arg(&config));
     assert_mentions(&error, &["primary.toml", "`memmory`", "freshet primary --help"]);
+
+    assert_mentions(&error_of(freshet().args(["primary", "--memmory", "2GB"])), &["'--memmory'", "'--memory'"]);
+    let error = error_of(freshet().arg("primary").env("FRESHET_MEMMORY", "2GB"));
+    assert_mentions(&error, &["FRESHET_MEMMORY is no setting", "unset it"]);
 }
 
 #[test]
@@ -94,12 +90,13 @@ async fn listening_beyond_loopback_takes_insecure() {
 
 #[test]
 fn a_port_in_use_is_named() {
-    let primary = Node::new(Role::Primary, &["--init"]);
-    let _squatter = TcpListener::bind(&primary.peer_address).unwrap();
-    assert_mentions(
-        &error_of(&mut primary.command()),
-        &[&primary.peer_address, "in use", "give --peer-listen another port"],
-    );
+    let node = Node::new(Role::Primary, &["--init"]);
+    for (flag, address) in
+        [("--listen", &node.sql_address), ("--peer-listen", &node.peer_address), ("--http", &node.http_address)]
+    {
+        let _squatter = TcpListener::bind(address).unwrap();
+        assert_mentions(&error_of(&mut node.command()), &[address, "in use", &format!("give {flag} another port")]);
+    }
 }
 
 #[test]
@@ -116,6 +113,13 @@ async fn a_folder_has_one_process_and_one_role() {
 
     primary.kill();
     assert_mentions(&error_of(&mut intruder.command()), &["belongs to a primary", "--data"]);
+
+    let mut decoder = Node::new(Role::Decoder, &["--source", &primary.peer_address]);
+    decoder.start();
+    decoder.status().await;
+    decoder.kill();
+    primary.data = decoder.data.clone();
+    assert_mentions(&error_of(&mut primary.command()), &["belongs to a decoder", "start `freshet decoder` on it"]);
 }
 
 #[tokio::test]

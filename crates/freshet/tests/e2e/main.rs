@@ -8,6 +8,7 @@ mod cluster;
 mod command_line;
 mod damage;
 mod demo;
+mod example_configs;
 mod faults;
 mod full_disk;
 mod harness;
