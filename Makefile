@@ -1,19 +1,25 @@
 # One profile and one set of features for everything, so that RocksDB and DataFusion are built once.
 CARGO_FLAGS := --release --workspace --locked
 
-.PHONY: build test simulate faults fuzz demo
+.PHONY: build test deny simulate faults fuzz demo
 
 ## Leaves the binary at target/release/freshet.
 build:
 	@scripts/install-dependencies build
 	cargo build $(CARGO_FLAGS)
 
-## Formatting, lints and every test.
+## Formatting, lints and every test; and `make deny`, once that has installed its tool.
 test:
 	@scripts/install-dependencies test
 	cargo fmt --all --check
 	cargo clippy $(CARGO_FLAGS) --all-targets -- -D warnings
+	@if cargo deny --version >/dev/null 2>&1; then $(MAKE) deny; else echo "Licences are not checked: see make deny."; fi
 	cargo test $(CARGO_FLAGS) --no-fail-fast
+
+## The dependencies' licences, sources and duplicate versions. Installing the tool takes some minutes.
+deny:
+	@cargo deny --version >/dev/null 2>&1 || cargo install --locked cargo-deny@0.22.3
+	cargo deny --workspace --locked check licenses bans sources
 
 ## A cluster on this machine, a night of load in about a minute, and a verdict.
 demo: build
