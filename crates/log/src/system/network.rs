@@ -22,6 +22,10 @@ const KEEPALIVE_IDLE: Duration = Duration::from_secs(20);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 const KEEPALIVE_PROBES: u32 = 6;
 
+/// In order of preference. BBR, the default on some machines, all but stops a connection every ten
+/// seconds to measure the round trip, and on a long link the commits behind it wait for several.
+const CONGESTION_CONTROLS: [&str; 2] = ["cubic", "reno"];
+
 pub struct Tcp;
 
 #[async_trait]
@@ -43,6 +47,8 @@ impl Network for Tcp {
 
 fn tune(socket: &impl AsFd) -> io::Result<()> {
     sockopt::set_tcp_nodelay(socket, true)?;
+    // If neither is allowed, the machine's default stays.
+    let _ = CONGESTION_CONTROLS.iter().find(|name| sockopt::set_tcp_congestion(socket, name).is_ok());
     sockopt::set_socket_keepalive(socket, true)?;
     sockopt::set_tcp_keepidle(socket, KEEPALIVE_IDLE)?;
     sockopt::set_tcp_keepintvl(socket, KEEPALIVE_INTERVAL)?;
