@@ -7,6 +7,7 @@
 //! The header has a checksum of its own, so a damaged length is refused before it is waited for.
 //! Timeouts count silence, not messages: a large one may take as long as a slow link needs.
 
+use std::io::Cursor;
 use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
@@ -41,6 +42,12 @@ impl Link {
             sender: Sender { socket: writing, buffer: Vec::new(), written: 0 },
             receiver: Receiver { socket: reading, buffer: BytesMut::new(), waiting_since: None },
         }
+    }
+
+    /// The connection again, with whatever has been read past the last message put back.
+    pub(super) fn into_connection(self) -> Connection {
+        let unread = Cursor::new(self.receiver.buffer.to_vec());
+        Box::new(tokio::io::join(AsyncReadExt::chain(unread, self.receiver.socket), self.sender.socket))
     }
 }
 

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use freshet_types::{DatabaseId, Frame, Lsn, Table, Xid};
 use serde::{Deserialize, Serialize};
 
+use super::stripes::Stripe;
 use super::{Fence, Incarnation, Standing};
 use crate::Holdings;
 use crate::lanes::Pulse;
@@ -47,6 +48,14 @@ impl Request {
     /// These may be put to a node that belongs to no database yet, and are answered with no welcome.
     pub(super) fn is_call(&self) -> bool {
         matches!(self, Request::Fence(_) | Request::Promote { .. } | Request::Bulletins)
+    }
+
+    /// The answers to these may need more of a long link than one connection can use.
+    pub(super) fn is_striped(&self) -> bool {
+        matches!(
+            self,
+            Request::Wal(_) | Request::Commits { .. } | Request::Spools(_) | Request::Seed | Request::Salvage
+        )
     }
 }
 
@@ -112,6 +121,8 @@ pub enum Message {
         patience: Option<Duration>,
     },
     Pulse(Pulse),
+    /// Comes first on each connection of a bundle. The hello follows, on the stream that they make.
+    Stripe(Stripe),
 }
 
 impl Message {
@@ -136,6 +147,7 @@ impl Message {
             Message::Bulletins { .. } => "nodes' statuses",
             Message::Progress(_) => "a report of progress",
             Message::Pulse(_) => "a pulse",
+            Message::Stripe(_) => "a stripe",
         }
     }
 }

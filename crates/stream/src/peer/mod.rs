@@ -5,11 +5,13 @@ mod fence;
 mod link;
 mod message;
 mod server;
+mod stripes;
 
 use std::time::Duration;
 
 pub use fence::{Fence, Incarnation, Owner, Standing, Witness};
 use freshet_log::Env;
+use freshet_log::env::Connection;
 use freshet_types::{DatabaseId, Fault, Lsn};
 pub use link::{Link, Receiver, Sender};
 pub use message::{Message, Refusal, Request, WalReader};
@@ -65,13 +67,20 @@ pub async fn dial(
 
 /// Connects and asks, without waiting for a welcome.
 pub async fn call(env: &Env, address: &str, database: Option<DatabaseId>, request: Request) -> Result<Link, Broken> {
-    let connection = match tokio::time::timeout(STALE_AFTER, env.network.connect(address)).await {
-        Ok(connection) => connection.map_err(|error| Broken::Peer(format!("cannot connect: {error}")))?,
-        Err(_) => return Err(Broken::Peer("cannot connect: no answer".into())),
+    let connection = match request.is_striped() {
+        true => stripes::connect_bundle(env, address).await?,
+        false => connect(env, address).await?,
     };
     let mut link = Link::new(connection);
     link.sender.send(&Message::Hello { database, request }).await?;
     Ok(link)
+}
+
+async fn connect(env: &Env, address: &str) -> Result<Connection, Broken> {
+    match tokio::time::timeout(STALE_AFTER, env.network.connect(address)).await {
+        Ok(connection) => connection.map_err(|error| Broken::Peer(format!("cannot connect: {error}"))),
+        Err(_) => Err(Broken::Peer("cannot connect: no answer".into())),
+    }
 }
 
 /// The primary's durable position, at some moment after this call began. Any node passes the

@@ -11,9 +11,10 @@ use freshet_types::{DatabaseId, Fault};
 use tokio::time::timeout;
 use tracing::{debug, warn};
 
+use super::stripes::Bundles;
 use super::{Broken, Link, Message, RETRY_PAUSE, Refusal, Request, SILENCE_MAX};
 
-/// Connections at once. A follower uses a few.
+/// Connections at once. A follower uses a few, and about twenty across a long link.
 const CONNECTIONS_MAX: usize = 512;
 /// For all of the first message, and a handshake before it.
 const HELLO_TIMEOUT: Duration = Duration::from_secs(5);
@@ -37,7 +38,7 @@ pub async fn refer(service: &Option<Arc<dyn Service>>, request: Request, link: &
 }
 
 pub fn serve(env: &Env, mut listener: Box<dyn Listener>, service: Arc<dyn Service>) -> Task {
-    let mut peers = Guests::new(env, "peer", CONNECTIONS_MAX);
+    let (mut peers, bundles) = (Guests::new(env, "peer", CONNECTIONS_MAX), Arc::new(Bundles::default()));
     env.spawn("peers", Priority::Normal, async move {
         loop {
             let (connection, address) = match listener.accept().await {
@@ -48,7 +49,7 @@ pub fn serve(env: &Env, mut listener: Box<dyn Listener>, service: Arc<dyn Servic
                     continue;
                 }
             };
-            let serve = |place| attend(service.clone(), connection, address.clone(), place);
+            let serve = |place| attend(service.clone(), bundles.clone(), connection, address.clone(), place);
             if !peers.admit(&address, serve).await {
                 warn!(%address, "too many peers; let some replicas follow other replicas");
             }
@@ -56,11 +57,22 @@ pub fn serve(env: &Env, mut listener: Box<dyn Listener>, service: Arc<dyn Servic
     })
 }
 
-async fn attend(service: Arc<dyn Service>, connection: Connection, address: String, place: Place) -> Result<(), Fault> {
+async fn attend(
+    service: Arc<dyn Service>,
+    bundles: Arc<Bundles>,
+    connection: Connection,
+    address: String,
+    place: Place,
+) -> Result<(), Fault> {
     let mut link = Link::new(connection);
     let Ok(mut hello) = timeout(HELLO_TIMEOUT, link.receiver.receive(SILENCE_MAX)).await else { return Ok(()) };
     if hello.is_ok() {
         place.keep().await;
+    }
+    if let Ok(Message::Stripe(stripe)) = hello {
+        let Some(striped) = bundles.join(stripe, link.into_connection()).await else { return Ok(()) };
+        link = Link::new(striped);
+        hello = link.receiver.receive(HELLO_TIMEOUT).await;
     }
     loop {
         let may_ask_again = matches!(hello, Ok(Message::Hello { request: Request::Fence(_), .. }));

@@ -1,0 +1,186 @@
+//! One ordered stream over several connections, for links that one cannot fill.
+//!
+//! A connection keeps at most its send buffer in flight, and only an administrator can raise that
+//! beyond a few megabytes. So on a long link a stream is dealt out over a bundle of connections, a fixed
+//! turn of bytes to each. Both ends count the same turns, so nothing is numbered, reordered or
+//! buffered here: what arrives early waits in its socket. If any stripe breaks, the stream does.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::pin::{Pin, pin};
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use freshet_log::Env;
+use freshet_log::env::Connection;
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf, Take};
+use tokio::sync::oneshot;
+use tokio::time::timeout;
+
+use super::{Broken, Link, Message, SILENCE_MAX, connect};
+
+const TURN_BYTES: usize = 32 << 10;
+/// With Linux's default buffers, one connection fills 1 Gbit/s up to about this round trip.
+const SHORT_LINK: Duration = Duration::from_millis(20);
+/// Enough for 1 Gbit/s at 140 ms.
+const STRIPES: u8 = 8;
+
+/// A connection's place in its bundle.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Stripe {
+    bundle: u64,
+    index: u8,
+    count: u8,
+}
+
+/// Gives a plain connection if the link is short.
+pub(super) async fn connect_bundle(env: &Env, address: &str) -> Result<Connection, Broken> {
+    let mut first = pin!(connect(env, address));
+    if let Ok(plain) = timeout(SHORT_LINK, &mut first).await {
+        return plain;
+    }
+    let (first, others) = tokio::try_join!(first, try_join_all((1..STRIPES).map(|_| connect(env, address))))?;
+    let (bundle, mut stripes) = (env.random.next_u64(), Vec::new());
+    for (index, connection) in (0..).zip([first].into_iter().chain(others)) {
+        let mut link = Link::new(connection);
+        link.sender.send(&Message::Stripe(Stripe { bundle, index, count: STRIPES })).await?;
+        stripes.push(link.into_connection());
+    }
+    Ok(Striped::boxed(stripes, Vec::new()))
+}
+
+/// The bundles of which a server has accepted only some stripes.
+#[derive(Default)]
+pub(super) struct Bundles(Mutex<BTreeMap<u64, Bundle>>);
+
+#[derive(Default)]
+struct Bundle {
+    stripes: BTreeMap<u8, Connection>,
+    loans: Vec<Loan>,
+}
+
+/// A connection works only while the task that first read it lives, so that task waits until this is dropped.
+type Loan = oneshot::Sender<()>;
+
+impl Bundles {
+    /// The last stripe to arrive gets the whole stream. The others get nothing, once it is closed.
+    pub async fn join(&self, stripe: Stripe, connection: Connection) -> Option<Connection> {
+        let (loan, mut returned) = oneshot::channel();
+        {
+            let mut bundles = self.0.lock();
+            let mut bundle = bundles.remove(&stripe.bundle).unwrap_or_default();
+            bundle.stripes.insert(stripe.index, connection);
+            if bundle.stripes.keys().copied().eq(0..stripe.count) {
+                return Some(Striped::boxed(bundle.stripes.into_values(), bundle.loans));
+            }
+            bundle.loans.push(loan);
+            bundles.insert(stripe.bundle, bundle);
+        }
+        if timeout(SILENCE_MAX, &mut returned).await.is_err() {
+            self.0.lock().remove(&stripe.bundle);
+            let _ = returned.await;
+        }
+        None
+    }
+}
+
+struct Striped {
+    /// Each one's limit is what is left to read in its turn.
+    stripes: Vec<Take<Connection>>,
+    reading: usize,
+    writing: usize,
+    written_in_turn: usize,
+    _loans: Vec<Loan>,
+}
+
+impl Striped {
+    fn boxed(stripes: impl IntoIterator<Item = Connection>, loans: Vec<Loan>) -> Connection {
+        let stripes = stripes.into_iter().map(|stripe| stripe.take(TURN_BYTES as u64)).collect();
+        Box::new(Striped { stripes, reading: 0, writing: 0, written_in_turn: 0, _loans: loans })
+    }
+
+    fn writer(&mut self) -> Pin<&mut Connection> {
+        Pin::new(self.stripes[self.writing].get_mut())
+    }
+}
+
+impl AsyncRead for Striped {
+    fn poll_read(self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        let Striped { stripes, reading, .. } = self.get_mut();
+        if stripes[*reading].limit() == 0 {
+            stripes[*reading].set_limit(TURN_BYTES as u64);
+            *reading = (*reading + 1) % stripes.len();
+        }
+        Pin::new(&mut stripes[*reading]).poll_read(cx, buffer)
+    }
+}
+
+impl AsyncWrite for Striped {
+    fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        if self.written_in_turn == TURN_BYTES {
+            // The reader will not move on without the end of this turn, so none of it may stay in a buffer.
+            ready!(self.writer().poll_flush(cx))?;
+            (self.writing, self.written_in_turn) = ((self.writing + 1) % self.stripes.len(), 0);
+        }
+        let fitting = bytes.len().min(TURN_BYTES - self.written_in_turn);
+        let written = ready!(self.writer().poll_write(cx, &bytes[..fitting]))?;
+        self.written_in_turn += written;
+        Poll::Ready(Ok(written))
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        self.writer().poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        for stripe in &mut self.stripes {
+            ready!(Pin::new(stripe.get_mut()).poll_shutdown(cx))?;
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+    use tokio::io::{AsyncWriteExt, BufWriter, duplex};
+
+    use super::*;
+
+    /// Both ends of connections that hold less than a turn, and keep back what is not flushed.
+    fn pipes(count: usize) -> (Vec<Connection>, Vec<Connection>) {
+        let end = |end| Box::new(BufWriter::new(end)) as Connection;
+        (0..count).map(|_| duplex(5_000)).map(|(near, far)| (end(near), end(far))).unzip()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn bytes_keep_their_order_whichever_stripe_joins_first() {
+        let (bundles, (near, far)) = (&Bundles::default(), pipes(3));
+        let sent: &Vec<u8> = &(0..10 * TURN_BYTES + 7).map(|at| (at % 251) as u8).collect();
+        let sending = async {
+            let mut stream = Striped::boxed(near, Vec::new());
+            for part in sent.chunks(777) {
+                stream.write_all(part).await.unwrap();
+            }
+            stream.shutdown().await.unwrap();
+        };
+        let receiving = far.into_iter().enumerate().rev().map(|(index, connection)| async move {
+            let mut stream = bundles.join(Stripe { bundle: 9, index: index as u8, count: 3 }, connection).await?;
+            tokio::time::sleep(2 * SILENCE_MAX).await;
+            let mut received = Vec::new();
+            stream.read_to_end(&mut received).await.unwrap();
+            Some(received == *sent)
+        });
+        assert_eq!(tokio::join!(sending, join_all(receiving)).1, [None, None, Some(true)]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_bundle_that_stays_incomplete_is_closed() {
+        let (bundles, (mut near, mut far)) = (Bundles::default(), pipes(1));
+        assert!(bundles.join(Stripe { bundle: 9, index: 1, count: 2 }, far.remove(0)).await.is_none());
+        assert_eq!(near[0].read(&mut [0]).await.unwrap(), 0);
+    }
+}
