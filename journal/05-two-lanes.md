@@ -35,4 +35,4 @@ The median is 7 ms above its usual, which is the queue that the window allows. T
 transactions: commits behind one must wait while it crosses the link, and they make up a few percent of the time. The last
 row is the link's limit and no design can remove it: the job's own commit waits for its backlog, and so does all after it.
 
-Only one connection carries the bulk lane. Where a single TCP connection cannot fill a long link, that is the limit.
+Where one TCP connection cannot fill a long link, a lane [uses several](39-filling-a-long-link.md).
