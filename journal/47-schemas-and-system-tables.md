@@ -15,6 +15,9 @@ transactional, replicated and verified with no new machinery. A schema that only
 The default `search_path` leaves out `"$user"`. The store caches only tables that exist, so each read by key would first
 have missed in RocksDB, and each write would have taken a second lock. We reasoned this, and did not measure it.
 
+**Cost.** Under `perf`, with 16 pgbench clients updating by key on a very busy machine, resolving the name and starting the
+statement took about 0.5% of the primary's samples when prepared, and 0.8% when not. Some of that was there before.
+
 ## How psql is answered
 
 | Option | Verdict |

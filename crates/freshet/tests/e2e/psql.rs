@@ -18,7 +18,7 @@ const TABLES: &str = r#"
     INSERT INTO billing.invoices VALUES (1, gen_random_uuid(), 'EUR');
 "#;
 
-const COMMANDS: [&str; 15] = [
+const COMMANDS: [&str; 16] = [
     r"\d",
     r"\dt",
     r"\dt billing.*",
@@ -34,6 +34,7 @@ const COMMANDS: [&str; 15] = [
     r"\dt",
     r"\d invoices",
     "SELECT currency FROM invoices",
+    "SELECT 'public.invoices'::regclass",
 ];
 
 /// The queries that psql 18 sends for the same commands, where they differ from those of psql 15.

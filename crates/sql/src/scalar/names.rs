@@ -31,7 +31,7 @@ pub fn name_in_schema<'a>(name: &'a ObjectName, schema: &str) -> Option<Cow<'a, 
 
 /// The name of an output column that has no alias.
 pub fn output_name(expr: &ast::Expr) -> String {
-    own_name(expr).or_else(|| fallback_name(expr).map(Cow::Borrowed)).unwrap_or(Cow::Borrowed("?column?")).into_owned()
+    own_name(expr).or_else(|| fallback_name(expr)).unwrap_or(Cow::Borrowed("?column?")).into_owned()
 }
 
 /// A name that comes from a column or a function, and survives a cast.
@@ -65,15 +65,24 @@ fn own_name(mut expr: &ast::Expr) -> Option<Cow<'_, str>> {
     }))
 }
 
-fn fallback_name(mut expr: &ast::Expr) -> Option<&'static str> {
+fn fallback_name(mut expr: &ast::Expr) -> Option<Cow<'_, str>> {
     while let ast::Expr::Nested(inner) = expr {
         expr = inner;
     }
     match expr {
         ast::Expr::Cast { data_type, .. } | ast::Expr::TypedString(ast::TypedString { data_type, .. }) => {
-            type_of(data_type).ok().map(catalog_name)
+            type_of(data_type).ok().map(|ty| catalog_name(ty).into()).or_else(|| system_type_name(data_type))
         }
-        ast::Expr::Case { .. } => Some("case"),
+        ast::Expr::Case { .. } => Some("case".into()),
+        _ => None,
+    }
+}
+
+/// The name of a type that is PostgreSQL's rather than the standard's, such as `oid`.
+pub(super) fn system_type_name(data_type: &ast::DataType) -> Option<Cow<'_, str>> {
+    match data_type {
+        ast::DataType::Regclass => Some("regclass".into()),
+        ast::DataType::Custom(name, modifiers) if modifiers.is_empty() => name_in_schema(name, "pg_catalog"),
         _ => None,
     }
 }

@@ -5,24 +5,21 @@ use datafusion::sql::sqlparser::ast::DataType;
 use freshet_types::{SqlResult, Type};
 
 use super::{Binder, Typed};
-use crate::scalar::{Coercion, Expr, name_in_schema};
+use crate::scalar::names::system_type_name;
+use crate::scalar::{Coercion, Expr};
 
 const OID_TYPES: [&str; 3] = ["regclass", "regnamespace", "regtype"];
 
 impl Binder<'_> {
     /// `None` unless the type is one that only system tables have.
     pub(super) fn catalog_cast(&mut self, value: &Typed, data_type: &DataType) -> SqlResult<Option<Typed>> {
-        let name = match data_type {
-            DataType::Regclass => Some("regclass".into()),
-            DataType::Custom(name, modifiers) if modifiers.is_empty() => name_in_schema(name, "pg_catalog"),
-            _ => None,
-        };
-        let ty = match name.as_deref() {
+        let ty = match system_type_name(data_type).as_deref() {
             Some("oid") => Type::Int8,
             Some("name") => Type::Text,
             Some(name) if OID_TYPES.contains(&name) => return self.call(name, vec![value.clone()]).map(Some),
             _ => return Ok(None),
         };
+        // Wrapped up, it is no longer plainly a `regclass`, and shows as a number.
         let value = match value.clone() {
             Typed { expr: Expr::Call(function, arguments), .. }
                 if ty == Type::Int8 && OID_TYPES.contains(&function.name) =>
