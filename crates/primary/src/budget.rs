@@ -3,13 +3,13 @@
 //! | Share | For                                                                      |
 //! |-------|--------------------------------------------------------------------------|
 //! | 1/2   | the store                                                                |
-//! | 1/8   | open transactions' changes and locks; beyond it, they grow large sooner  |
+//! | 1/8   | open transactions' batches and locks; beyond it, they grow large sooner  |
 //! | 1/12  | recent commits, kept in the overlay for the next locker                  |
 //! | 1/16  | the statements whose [turn](crate::turns) it is                          |
 //! | 1/64  | batches on their way to the store, and a few times that for their copies |
 //! | 1/64  | commits that are not yet applied, and a few times that for the overlay   |
 //!
-//! The rest is for sessions, code and the allocator's slack.
+//! The rest is for code and the allocator's slack.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -39,10 +39,21 @@ pub struct Budget {
     /// How far the end of the WAL may be ahead of the applier before commits wait.
     pub backlog_bytes: u64,
     pub turns: Turns,
-    open_bytes: AtomicUsize,
+    open_bytes: Arc<AtomicUsize>,
     open_bytes_max: usize,
     in_flight: Arc<Semaphore>,
     in_flight_bytes_max: usize,
+}
+
+pub struct Counted {
+    open_bytes: Arc<AtomicUsize>,
+    bytes: usize,
+}
+
+impl Drop for Counted {
+    fn drop(&mut self) {
+        self.open_bytes.fetch_sub(self.bytes, Ordering::Relaxed);
+    }
 }
 
 impl Budget {
@@ -52,7 +63,7 @@ impl Budget {
             large_bytes: (options.large_bytes as usize).clamp(1, BATCH_BYTES_MAX),
             backlog_bytes: (options.memory_bytes / 64).clamp(2 << 20, 16 << 20),
             turns: Turns::new(options.memory_bytes as usize / 16),
-            open_bytes: AtomicUsize::new(0),
+            open_bytes: Arc::default(),
             open_bytes_max: options.memory_bytes as usize / 8,
             in_flight: Arc::new(Semaphore::new(in_flight_bytes_max)),
             in_flight_bytes_max,
@@ -77,6 +88,17 @@ impl Budget {
             self.open_bytes.fetch_sub(before - bytes, Ordering::Relaxed);
         }
         false
+    }
+
+    /// Goes on counting a batch that has been sent, for as long as a statement's view may show it.
+    pub fn count_sealed(&self, bytes: usize) -> Counted {
+        self.open_bytes.fetch_add(bytes, Ordering::Relaxed);
+        Counted { open_bytes: self.open_bytes.clone(), bytes }
+    }
+
+    /// Whether views had better keep no batches alive, so that there is room to fill new ones.
+    pub fn is_tight(&self) -> bool {
+        self.open_bytes.load(Ordering::Relaxed) >= self.open_bytes_max / 2
     }
 
     /// Waits, first come first served, for room to send a batch on its way.

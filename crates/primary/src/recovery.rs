@@ -101,6 +101,7 @@ impl Recovered {
 impl Primary {
     /// Makes a replica's folder a primary's, with a log that starts where its store stands.
     pub fn take_over(env: &Env, options: PrimaryOptions, handover: Handover, epoch: Epoch) -> Result<Primary, Fault> {
+        handover.store.resize(budget::store_bytes(&options))?;
         let applied = handover.store.applied();
         handover.store.publish(applied, applied)?;
         handover.store.flush()?;

@@ -14,6 +14,7 @@
 mod client;
 mod copy;
 mod format;
+mod memory;
 mod namespace;
 mod plan;
 mod quote;

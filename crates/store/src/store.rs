@@ -281,6 +281,11 @@ impl Store {
         Ok(count)
     }
 
+    /// Takes another budget. The cache gives up what is over it as new blocks are read.
+    pub fn resize(&self, memory_bytes: u64) -> Result<(), Fault> {
+        self.0.shared.engine.resize(memory_bytes)
+    }
+
     pub fn status(&self) -> StoreStatus {
         let Shared { engine, visibility, .. } = &*self.0.shared;
         let usage = engine.usage();

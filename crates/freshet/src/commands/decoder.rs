@@ -4,7 +4,7 @@ use bytesize::ByteSize;
 use freshet_decoder::{Decoder, DecoderOptions};
 use freshet_types::status::Role;
 
-use crate::node::{Node, NodeArgs, peer_address};
+use crate::node::{Node, NodeArgs, at_least, peer_address};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -22,7 +22,7 @@ pub struct Args {
     source: String,
 
     /// The most that the whole process keeps resident, however many transactions are open
-    #[arg(long, value_name = "SIZE", default_value = "256MB")]
+    #[arg(long, value_name = "SIZE", default_value = "256MB", value_parser = at_least::<64>)]
     memory: ByteSize,
 
     /// Stream an open transaction's changes once this much is buffered

@@ -3,9 +3,9 @@
 use anyhow::ensure;
 use bytesize::ByteSize;
 
-use crate::node::{LimitArgs, NodeArgs, member, peer_address};
+use crate::node::{LimitArgs, NodeArgs, at_least, member, peer_address};
 
-/// Reports get one part in this many of `--memory`.
+/// Reports and sessions get one part in this many of `--memory`.
 const REPORT_MEMORY_DIVISOR: u64 = 4;
 
 const EXAMPLES: &str = "\
@@ -32,8 +32,8 @@ pub struct Args {
     #[arg(long)]
     init: bool,
 
-    /// The most that the whole process keeps resident. A quarter of it is for reports
-    #[arg(long, value_name = "SIZE", default_value = "1GB")]
+    /// The most that the whole process keeps resident. A quarter of it is for reports and connections
+    #[arg(long, value_name = "SIZE", default_value = "1GB", value_parser = at_least::<256>)]
     memory: ByteSize,
 
     /// The --peer-listen addresses of the decoders, any one of which holds the second copy of a commit

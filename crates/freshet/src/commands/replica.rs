@@ -3,7 +3,7 @@
 use bytesize::ByteSize;
 use freshet_replica::Apply;
 
-use crate::node::{LimitArgs, NodeArgs, member, peer_address};
+use crate::node::{LimitArgs, NodeArgs, at_least, member, peer_address};
 
 const EXAMPLES: &str = "\
 A replica that has been promoted is the primary from then on, also when this command starts it again.
@@ -29,11 +29,11 @@ pub struct Args {
     listen: String,
 
     /// The most that the whole process keeps resident, apart from reports
-    #[arg(long, value_name = "SIZE", default_value = "512MB")]
+    #[arg(long, value_name = "SIZE", default_value = "512MB", value_parser = at_least::<128>)]
     memory: ByteSize,
 
-    /// What all reports together may add to that
-    #[arg(long, value_name = "SIZE", default_value = "256MB")]
+    /// What all reports and connections together may add to that
+    #[arg(long, value_name = "SIZE", default_value = "256MB", value_parser = at_least::<32>)]
     query_memory: ByteSize,
 
     /// When a large transaction goes into the store: as it arrives (eager), or only at-commit

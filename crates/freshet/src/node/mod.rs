@@ -176,6 +176,15 @@ async fn obey<R>(mut signals: StopSignals, running: Arc<RwLock<Option<R>>>, ask_
     process::exit(1);
 }
 
+/// For clap: a memory budget. Below some number of megabytes, a role cannot keep to it.
+pub fn at_least<const MEGABYTES: u64>(text: &str) -> Result<ByteSize, String> {
+    let size: ByteSize = text.parse()?;
+    if size < ByteSize::mb(MEGABYTES) {
+        return Err(format!("a node cannot keep within so little; give at least {MEGABYTES}MB"));
+    }
+    Ok(size)
+}
+
 /// For clap: another node's `--peer-listen`. It is not resolved here, since that node may not exist yet.
 pub fn peer_address(text: &str) -> Result<String, &'static str> {
     if text.contains("://") {

@@ -12,6 +12,7 @@ mod example_configs;
 mod faults;
 mod full_disk;
 mod harness;
+mod memory;
 mod night;
 mod oracle;
 mod primary_crash;

@@ -62,6 +62,8 @@ impl Env {
         let (cancel, cancelled) = oneshot::channel();
         let (ending, ended) = oneshot::channel::<()>();
         let tasks = self.tasks.clone();
+        // Unboxed, it would have room twice over: where it is captured, and where it is awaited.
+        let work = Box::pin(work);
         let supervised = async move {
             let outcome = tokio::select! {
                 biased;

@@ -104,6 +104,22 @@ impl Changes {
             return Ok(());
         }
         self.node.env.room.check()?;
+        self.send_when_admitted().await
+    }
+
+    /// A view keeps alive the batches that are not yet in the store when it is taken, however long its statement
+    /// waits. So when memory is tight, a large transaction first lets them all get there.
+    pub async fn make_room_for_view(&mut self) -> Result<(), Fault> {
+        if self.stream.is_none() || !self.node.budget.is_tight() || self.node.env.room.check().is_err() {
+            return Ok(());
+        }
+        if self.open_count > 0 {
+            self.send_when_admitted().await?;
+        }
+        self.stream.as_mut().expect("the transaction is large").drain_to(0).await
+    }
+
+    async fn send_when_admitted(&mut self) -> Result<(), Fault> {
         if let Some(stream) = &mut self.stream {
             stream.drain_to(BATCHES_IN_FLIGHT_MAX - 1).await?;
         }
@@ -228,7 +244,7 @@ impl Changes {
             Some(stream) => stream,
             small => small.insert(Stream::begin(&self.node, &self.locker)?),
         };
-        let batch = self.locker.writes.lock().seal();
+        let batch = self.locker.writes.lock().seal(&self.node.budget);
         stream.send(&self.node, batch, room);
         (self.open_bytes, self.open_count) = (0, 0);
         self.recount();

@@ -100,6 +100,7 @@ impl OpenTransaction {
 #[async_trait]
 impl Transaction for OpenTransaction {
     async fn view(&mut self, after: Lsn) -> SqlResult<Arc<dyn View>> {
+        self.changes.make_room_for_view().await?;
         let snapshot = self.statement_snapshot(after).await?;
         Ok(self.with_own_writes(snapshot))
     }

@@ -12,6 +12,7 @@ use freshet_types::{Change, Lsn, Op};
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 
+use crate::budget::{Budget, Counted};
 use crate::locks::RowId;
 
 pub type SharedBatch = Arc<RwLock<Batch>>;
@@ -23,6 +24,8 @@ pub struct Batch {
     links: Vec<Link>,
     /// By the row's hash, the index of the last change with that hash.
     last: FxHashMap<u64, u32>,
+    /// Once it is sealed.
+    counted: Option<Arc<Counted>>,
 }
 
 #[derive(Clone, Copy)]
@@ -74,7 +77,12 @@ impl Batch {
             rows.push(row);
         }
         self.bytes.truncate(length);
+        self.bytes.shrink_to(2 * length);
         rows
+    }
+
+    fn memory_bytes(&self) -> usize {
+        self.bytes.capacity() + self.links.capacity() * (size_of::<Link>() + size_of::<(u64, u32)>())
     }
 
     fn change(&self, link: &Link) -> Change<'_> {
@@ -102,8 +110,10 @@ impl WriteSet {
         self.batches().rev().find_map(|batch| batch.read().find(row, usize::MAX).map(|change| change.op))
     }
 
-    pub fn seal(&mut self) -> SharedBatch {
+    pub fn seal(&mut self, budget: &Budget) -> SharedBatch {
         let batch = std::mem::take(&mut self.open);
+        let counted = budget.count_sealed(batch.read().memory_bytes());
+        batch.write().counted = Some(Arc::new(counted));
         self.sealed.push_back(batch.clone());
         batch
     }

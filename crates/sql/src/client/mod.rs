@@ -18,6 +18,7 @@ use futures::FutureExt;
 pub use replies::{Replies, Severity, put_message};
 pub use requests::{MESSAGE_BYTES_MAX, Request, Requests};
 
+use crate::memory::Memory;
 use crate::statement::Interrupt;
 
 pub struct Client {
@@ -26,9 +27,9 @@ pub struct Client {
 }
 
 impl Client {
-    pub fn new(socket: Connection, database: Arc<dyn Database>, send_timeout: Duration) -> Client {
+    pub fn new(socket: Connection, memory: Arc<Memory>, database: Arc<dyn Database>, send_timeout: Duration) -> Client {
         let (reader, writer) = tokio::io::split(socket);
-        Client { requests: Requests::new(reader), replies: Replies::new(writer, database, send_timeout) }
+        Client { requests: Requests::new(reader, memory), replies: Replies::new(writer, database, send_timeout) }
     }
 
     /// Waits for more input, and meanwhile sends the replies. Input does not wait for them: what it

@@ -1,5 +1,7 @@
 //! Messages from a client. pgwire decodes them; we first bound their size, and check the text that
-//! it would otherwise repair in silence.
+//! it would otherwise repair in silence. A long one is left in the socket until there is memory for it.
+
+use std::sync::Arc;
 
 use bytes::{Buf, BytesMut};
 use freshet_log::env::Connection;
@@ -11,6 +13,7 @@ use tokio::io::{AsyncReadExt, ReadHalf};
 
 use super::{connection_lost, protocol_violation};
 use crate::format::utf8;
+use crate::memory::{Claim, Memory};
 
 /// Room for the largest row in hexadecimal.
 pub const MESSAGE_BYTES_MAX: usize = 2 * ROW_BYTES_MAX + (1 << 20);
@@ -18,9 +21,9 @@ pub const MESSAGE_BYTES_MAX: usize = 2 * ROW_BYTES_MAX + (1 << 20);
 const LENGTH_MAX: usize = 1 << 30;
 /// All that a client may make us hold before it has logged in.
 const PROOF_BYTES_MAX: usize = 4 << 10;
-const READ_BYTES: usize = 16 << 10;
+const READ_BYTES: usize = 8 << 10;
 /// How much may be read ahead of a running statement, to see whether its client is still there.
-const READ_AHEAD_BYTES_MAX: usize = 1 << 20;
+const READ_AHEAD_BYTES_MAX: usize = 16 << 10;
 const KINDS: &[u8] = b"QPBDECHSXdcf";
 
 pub enum Request {
@@ -37,16 +40,30 @@ pub struct Requests {
     buffer: BytesMut,
     /// The bytes still to come of a message that was too long.
     discarding: usize,
+    /// Of a message that has begun to arrive.
+    awaited_length: usize,
     context: DecodeContext,
+    pub memory: Arc<Memory>,
+    /// Whether the session may hold locks while it waits for memory.
+    pub in_transaction: bool,
+    /// For the long message that is arriving, once its wait is over.
+    arriving: Option<SqlResult<Claim>>,
+    /// For the last one, and all that is made of it.
+    taken: Claim,
 }
 
 impl Requests {
-    pub fn new(socket: ReadHalf<Connection>) -> Requests {
+    pub fn new(socket: ReadHalf<Connection>, memory: Arc<Memory>) -> Requests {
         Requests {
             socket,
             buffer: BytesMut::new(),
             discarding: 0,
+            awaited_length: 0,
             context: DecodeContext::new(ProtocolVersion::PROTOCOL3_0),
+            memory,
+            in_transaction: false,
+            arriving: None,
+            taken: Claim::default(),
         }
     }
 
@@ -91,12 +108,18 @@ impl Requests {
         if !(4..LENGTH_MAX).contains(&length) {
             return Err(protocol_violation("invalid message length"));
         }
-        if length > MESSAGE_BYTES_MAX {
+        let refusal = self.arriving.take_if(|claim| claim.is_err()).and_then(Result::err);
+        if let Some(error) = refusal.or_else(|| (length > MESSAGE_BYTES_MAX).then(|| too_long(length))) {
             self.discarding = 1 + length;
-            return Ok(Some(Request::Refused { kind, error: too_long(length) }));
+            return Ok(Some(Request::Refused { kind, error }));
         }
         if self.buffer.len() <= length {
+            self.awaited_length = length;
             return Ok(None);
+        }
+        self.awaited_length = 0;
+        if let Some(Ok(claim)) = self.arriving.take() {
+            self.taken = claim;
         }
         let mut frame = self.buffer.split_to(1 + length);
         if length > READ_AHEAD_BYTES_MAX {
@@ -125,8 +148,27 @@ impl Requests {
         message.ok_or_else(|| protocol_violation("invalid message format"))
     }
 
-    /// Waits for more bytes. Safe to cancel.
+    /// Says that the messages taken so far are done with.
+    pub fn release(&mut self) {
+        self.taken = Claim::default();
+    }
+
+    /// Waits until [`Requests::next`] is worth calling again. Safe to cancel.
     pub async fn read(&mut self) -> SqlResult<()> {
+        let length = std::mem::take(&mut self.awaited_length);
+        if length <= READ_AHEAD_BYTES_MAX || self.arriving.is_some() {
+            return self.read_more().await;
+        }
+        self.release();
+        let claim = Box::pin(self.memory.for_message(length, self.in_transaction)).await;
+        if claim.is_ok() {
+            self.buffer.reserve(length + READ_BYTES - self.buffer.len());
+        }
+        self.arriving = Some(claim);
+        Ok(())
+    }
+
+    async fn read_more(&mut self) -> SqlResult<()> {
         self.buffer.reserve(READ_BYTES);
         match self.socket.read_buf(&mut self.buffer).await.map_err(connection_lost)? {
             0 => Err(connection_lost("the client has gone")),
@@ -137,7 +179,7 @@ impl Requests {
     /// Waits until the client has gone, keeping what it sends meanwhile.
     pub async fn closed(&mut self) -> SqlError {
         while self.buffer.len() < READ_AHEAD_BYTES_MAX {
-            if let Err(error) = self.read().await {
+            if let Err(error) = self.read_more().await {
                 return error;
             }
         }

@@ -22,6 +22,8 @@ use crate::syntax::{CopyFrom, CopyTo};
 
 const BATCH_ROWS_MAX: usize = 512;
 const BATCH_BYTES_MAX: usize = 256 << 10;
+/// When too many others are gathering full ones.
+const SMALL_BATCH_BYTES_MAX: usize = 4 << 10;
 const BINARY_SIGNATURE: &[u8; 11] = b"PGCOPY\n\xff\r\n\0";
 
 /// Returns the number of rows.
@@ -38,7 +40,12 @@ pub async fn copy_from(
     client.replies.rest_on(transaction.rests_on());
     client.replies.send(CopyInResponse::new(format, formats.len() as i16, formats));
     let (mut batch, mut batch_bytes, mut count, mut done) = (Vec::new(), 0, 0, false);
+    let mut claim = None;
+    client.requests.in_transaction = true;
     while !done {
+        claim = claim.or_else(|| client.requests.memory.for_copy_batch());
+        let batch_bytes_max = if claim.is_some() { BATCH_BYTES_MAX } else { SMALL_BATCH_BYTES_MAX };
+        client.requests.release();
         match next_data(client, &context.interrupt).await? {
             Some(data) => {
                 decoder.push(&data);
@@ -52,7 +59,7 @@ pub async fn copy_from(
         loop {
             let row = decoder.next_row().map_err(|error| in_line(error, copy, decoder.line()))?;
             let drained = row.map(|row| batch.push(row)).is_none();
-            let due = batch.len() >= BATCH_ROWS_MAX || (drained && (done || batch_bytes >= BATCH_BYTES_MAX));
+            let due = batch.len() >= BATCH_ROWS_MAX || (drained && (done || batch_bytes >= batch_bytes_max));
             if due && !batch.is_empty() {
                 (count, batch_bytes) = (count + batch.len() as u64, 0);
                 let load = loader.load(std::mem::take(&mut batch), transaction, context);

@@ -12,8 +12,8 @@ use freshet_types::{Column, KeyRange, SqlResult, Table, TableId};
 
 use super::access::{Access, Keys};
 use super::backwards::Backwards;
-use super::execution::Execution;
-use super::rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, fields};
+use super::execution::{Execution, Portion};
+use super::rows::{BATCH_ROWS_MAX, fields};
 use super::team::WideBatches;
 use crate::scalar::{Expr, Scope};
 
@@ -124,12 +124,13 @@ impl<'a> Cursor<'a> {
             execution.pause().await?;
         }
         let rows_max = rows_max.min(self.wide.as_ref().map_or(BATCH_ROWS_MAX, |wide| wide.rows));
-        let rows_max = rows_max.min(execution.take_turn(|| feed.rest()).await?);
+        let portion = execution.take_turn(|| feed.rest()).await?;
+        let rows_max = rows_max.min(portion.rows);
         let (rows, has_more) = match &mut feed {
             Feed::Keys(view, table, keys) if keys.len().min(rows_max) >= KEYS_TOGETHER_MIN => {
                 (look_up(&**view, *table, keys, rows_max, filter)?, keys.len() > 0)
             }
-            feed => feed.steps(rows_max, filter)?,
+            feed => feed.steps(Portion { rows: rows_max, ..portion }, filter)?,
         };
         self.feed = has_more.then_some(feed);
         match self.locks {
@@ -170,10 +171,10 @@ impl Feed {
     }
 
     /// The next rows, and whether there may be more.
-    fn steps(&mut self, rows_max: usize, filter: &Filter<'_>) -> SqlResult<(Vec<KeyedRow>, bool)> {
+    fn steps(&mut self, portion: Portion, filter: &Filter<'_>) -> SqlResult<(Vec<KeyedRow>, bool)> {
         let (mut rows, mut bytes) = (Vec::new(), 0);
         for _ in 0..EXAMINED_ROWS_MAX {
-            if rows.len() >= rows_max || bytes >= BATCH_BYTES_MAX {
+            if rows.len() >= portion.rows || bytes >= portion.bytes {
                 break;
             }
             match self.step(filter)? {

@@ -6,13 +6,23 @@ use datafusion::sql::sqlparser::ast::Statement;
 use freshet_types::database::{TableLock, Transaction, View};
 use freshet_types::{SqlError, SqlResult, SqlState, Table, Type, Value};
 
+use super::rows::BATCH_BYTES_MAX;
 use crate::namespace::Reference;
 use crate::report::Rows;
 use crate::scalar::{Scope, ValueSet};
 use crate::statement::Context;
 use crate::system::{self, PG_CATALOG};
 
-const ROWS_OUT_OF_TURN_MAX: usize = 16;
+/// The most that a batch may hold. Its last row may take it past `bytes`.
+#[derive(Clone, Copy)]
+pub struct Portion {
+    pub rows: usize,
+    pub bytes: usize,
+}
+
+const IN_TURN: Portion = Portion { rows: usize::MAX, bytes: BATCH_BYTES_MAX };
+/// Thousands of statements may each be holding this much while they wait for the log.
+const OUT_OF_TURN: Portion = Portion { rows: 8, bytes: 2 << 10 };
 
 pub struct Execution<'a> {
     pub txn: &'a mut dyn Transaction,
@@ -88,13 +98,13 @@ impl<'a> Execution<'a> {
         self.txn.writer()?.lock_table(name, lock).await
     }
 
-    /// Returns how many rows the next batch may have. `rest` is called if that is few, or long in coming.
-    pub async fn take_turn(&mut self, rest: impl FnOnce()) -> SqlResult<usize> {
+    /// Returns how much the next batch may have. `rest` is called if that is little, or long in coming.
+    pub async fn take_turn(&mut self, rest: impl FnOnce()) -> SqlResult<Portion> {
         if !self.writes_rows || self.txn.writer()?.try_turn() {
-            return Ok(usize::MAX);
+            return Ok(IN_TURN);
         }
         rest();
-        Ok(if self.txn.writer()?.await_turn().await { usize::MAX } else { ROWS_OUT_OF_TURN_MAX })
+        Ok(if self.txn.writer()?.await_turn().await { IN_TURN } else { OUT_OF_TURN })
     }
 
     pub fn end_turn(&mut self) -> SqlResult<()> {

@@ -14,6 +14,7 @@ use std::sync::Arc;
 use datafusion::arrow::array::RecordBatch;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::datasource::source_as_provider;
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use datafusion::execution::{SendableRecordBatchStream, SessionState, SessionStateBuilder};
 use datafusion::logical_expr::LogicalPlan;
@@ -49,6 +50,10 @@ const SECOND_TRIES_MAX: usize = 2;
 /// The budget that pays for each partition of a query.
 const PARTITION_MEMORY_BYTES: u64 = 16 << 20;
 
+/// The budget that pays for each query that is working towards its first row. Others wait to start.
+const QUERY_MEMORY_BYTES: u64 = 12 << 20;
+const QUERIES_MIN: usize = 4;
+
 pub struct Engine {
     /// Always present; taken only to shut it down.
     runtime: Option<Runtime>,
@@ -59,6 +64,7 @@ struct Planners {
     /// It has no catalog, functions or file formats: a plan brings all that it uses.
     template: SessionState,
     width_max: usize,
+    first_tries: Semaphore,
     second_tries: Semaphore,
 }
 
@@ -120,9 +126,15 @@ impl Engine {
             .build()
             .map_err(|cause| cannot_start(&cause))?;
         let width_max = threads.min((memory_bytes / PARTITION_MEMORY_BYTES) as usize).max(1);
+        let first_tries = Semaphore::new(QUERIES_MIN.max((memory_bytes / QUERY_MEMORY_BYTES) as usize));
         let second_tries = Semaphore::new(SECOND_TRIES_MAX);
-        let planners = Arc::new(Planners { template: template(shared, pool_bytes), width_max, second_tries });
+        let planners =
+            Arc::new(Planners { template: template(shared, pool_bytes), width_max, first_tries, second_tries });
         Ok(Engine { runtime: Some(runtime), planners })
+    }
+
+    pub fn reservation(&self, name: &str) -> MemoryReservation {
+        MemoryConsumer::new(name).register(&self.planners.template.runtime_env().memory_pool)
     }
 
     pub fn start(&self, plan: LogicalPlan) -> Batches {
@@ -152,7 +164,7 @@ impl Planners {
     async fn run(self: &Arc<Self>, query: &Query, out: &mpsc::Sender<SqlResult<Option<RecordBatch>>>) -> SqlResult<()> {
         let mut tuning = Tuning { width: self.width(&query.plan)?, batch_rows: BATCH_ROWS_MAX, hash_joins: true };
         let (mut batch, mut stream) = loop {
-            let _turn = if tuning.hash_joins { None } else { self.second_tries.acquire().await.ok() };
+            let _turn = if tuning.hash_joins { &self.first_tries } else { &self.second_tries }.acquire().await;
             let sizing = Arc::new(BatchSizing::default());
             let started = self.first_batch(query, tuning, &sizing).await;
             match (started, sizing.settle()) {

@@ -36,6 +36,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{AsArray, RecordBatch};
+use datafusion::execution::memory_pool::MemoryReservation;
 use datafusion::sql::sqlparser::ast;
 use freshet_types::database::View;
 use freshet_types::{Fault, SqlResult, Type, Value};
@@ -55,6 +56,11 @@ impl Reports {
     /// `memory_bytes` is for all queries together. `spill_dir` is emptied.
     pub fn new(memory_bytes: u64, threads: usize, spill_dir: &Path) -> Result<Reports, Fault> {
         Ok(Reports { engine: Engine::new(memory_bytes, threads, spill_dir)? })
+    }
+
+    /// For memory that is held outside any query, and that queries are to do without.
+    pub fn reservation(&self, name: &str) -> MemoryReservation {
+        self.engine.reservation(name)
     }
 
     pub async fn describe(

@@ -1,5 +1,6 @@
 //! Accepts connections, and gives each a task of its own.
 
+mod crowd;
 mod limits;
 mod login;
 mod proof;
@@ -9,6 +10,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use crowd::Crowd;
 use freshet_credentials::Logins;
 use freshet_log::env::{Connection, Env, Guests, Listener, Place, Priority, Task};
 use freshet_types::database::Database;
@@ -18,6 +20,7 @@ use registry::Registry;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::client::{Client, Severity};
+use crate::memory::Memory;
 use crate::plan::Helpers;
 use crate::report::Reports;
 use crate::session::Session;
@@ -30,7 +33,7 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
 pub struct SqlOptions {
-    /// What all running reports may use together.
+    /// What all reports and sessions may use together.
     pub query_memory_bytes: u64,
     pub query_threads: usize,
     /// Where reports put what does not fit in memory.
@@ -48,15 +51,18 @@ pub fn serve(
     options: SqlOptions,
 ) -> Result<Task, Fault> {
     let reports = Arc::new(Reports::new(options.query_memory_bytes, options.query_threads, &options.spill_dir)?);
+    let memory = Memory::new(options.query_memory_bytes as usize, reports.reservation("sessions"));
+    let crowd = Crowd::within(env, memory.clone(), options.query_threads)?;
     let helpers = Arc::new(Helpers::new(options.query_threads));
     let SqlOptions { limits, logins, .. } = options;
     let registry = Registry::new(limits.connections_max);
-    let server = Server { env: env.clone(), database, reports, helpers, registry, limits, logins };
+    let server = Server { env: crowd, memory, database, reports, helpers, registry, limits, logins };
     Ok(env.spawn("sql-listener", Priority::Normal, Arc::new(server).accept(listener)))
 }
 
 struct Server {
     env: Env,
+    memory: Arc<Memory>,
     database: Arc<dyn Database>,
     reports: Arc<Reports>,
     helpers: Arc<Helpers>,
@@ -96,7 +102,7 @@ impl Server {
                 _ => return tracing::debug!(peer, "a SQL connection ended before TLS had started"),
             },
         };
-        let mut client = Client::new(socket, self.database.clone(), self.limits.send_timeout);
+        let mut client = Client::new(socket, self.memory.clone(), self.database.clone(), self.limits.send_timeout);
         if let Err(error) = self.run_session(&mut client, is_encrypted, deadline, place).await {
             match error.state {
                 // Without the name, which may be a password in the wrong field.
@@ -119,6 +125,7 @@ impl Server {
     ) -> SqlResult<()> {
         let login = timeout_at(deadline, login::log_in(client, self, is_encrypted)).await;
         let Some((user, settings, seat)) = login.map_err(|_| login::timed_out())?? else { return Ok(()) };
+        let _claim = self.memory.for_connection()?;
         place.keep().await;
         Session::new(client, settings, self.context(user, seat.interrupt()), self.env.clock.clone()).run().await
     }

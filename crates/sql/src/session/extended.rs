@@ -16,6 +16,7 @@ use super::rows::{Formats, description};
 use super::transaction::Block;
 use crate::client::{Client, attend, protocol_violation};
 use crate::format::{type_of_oid, type_oid};
+use crate::memory::Claim;
 use crate::plan::Plan;
 use crate::statement::{OutputColumn, Signature};
 use crate::syntax::{self, Command};
@@ -26,6 +27,7 @@ const PORTALS_MAX: usize = 1 << 12;
 pub struct Prepared {
     pub signature: Signature,
     pub body: Body,
+    _claim: Claim,
 }
 
 pub enum Body {
@@ -53,6 +55,7 @@ impl Session<'_> {
         if name.is_none() {
             self.statements.remove(&None);
         }
+        let _parsing = self.room_to_parse(&query).await?;
         let mut commands = syntax::commands(&query);
         let command = commands.next().transpose()?;
         if commands.next().is_some() {
@@ -62,32 +65,33 @@ impl Session<'_> {
         self.start_statement();
         self.enter(command.as_ref().is_none_or(Command::ends_failure))?;
         let declared = type_oids.into_iter().map(declared_type).collect::<SqlResult<Vec<_>>>()?;
-        let prepared = self.prepare(command, &declared).await?;
+        let (signature, body) = self.prepare(command, &declared).await?;
         self.hold_replies();
         if self.statements.contains_key(&name) {
             let message = format!("prepared statement \"{}\" already exists", shown(&name));
             return Err(SqlError::new(SqlState::DUPLICATE_PREPARED_STATEMENT, message));
         }
         check_room(self.statements.len(), STATEMENTS_MAX, "prepared statements")?;
-        self.statements.insert(name, Arc::new(prepared));
+        let _claim = self.client.requests.memory.for_prepared(&query, name.is_some())?;
+        self.statements.insert(name, Arc::new(Prepared { signature, body, _claim }));
         self.client.replies.send(ParseComplete::new());
         Ok(())
     }
 
-    async fn prepare(&mut self, command: Option<Command>, declared: &[Option<Type>]) -> SqlResult<Prepared> {
+    async fn prepare(&mut self, command: Option<Command>, declared: &[Option<Type>]) -> SqlResult<(Signature, Body)> {
         if let Some(Command::Data(statement)) = command {
             let only_reads = syntax::only_reads(&statement);
             let Client { requests, replies } = &mut *self.client;
             let work = Plan::prepare(statement, declared, Block::query(&mut self.block), &self.context);
             let plan = Arc::new(attend(requests, replies, &self.context.interrupt, work).await?);
-            return Ok(Prepared { signature: plan.signature().clone(), body: Body::Planned { plan, only_reads } });
+            return Ok((plan.signature().clone(), Body::Planned { plan, only_reads }));
         }
         let parameters = declared.iter().map(|ty| ty.unwrap_or(Type::Text)).collect();
         let columns = match &command {
             Some(Command::Show(setting)) => Some(show_columns(setting.as_deref())?),
             _ => None,
         };
-        Ok(Prepared { signature: Signature { parameters, columns }, body: command.map_or(Body::Empty, Body::Other) })
+        Ok((Signature { parameters, columns }, command.map_or(Body::Empty, Body::Other)))
     }
 
     pub(super) fn bind(&mut self, bind: Bind) -> SqlResult<()> {

@@ -26,7 +26,8 @@ pub use settings::Settings;
 use tokio::time::Instant;
 use transaction::Block;
 
-use crate::client::{Client, Request, Severity};
+use crate::client::{Client, Request, Severity, attend};
+use crate::memory::Claim;
 use crate::statement::Context;
 
 pub struct Session<'a> {
@@ -72,6 +73,7 @@ impl<'a> Session<'a> {
                 Some(Request::Message(Frontend::Terminate(_))) => return Ok(()),
                 Some(request) => self.handle(request).await?,
                 None => {
+                    self.client.requests.in_transaction = self.block.is_some();
                     match self.block.as_ref().and_then(|_| self.settings.now().idle_in_transaction_timeout()) {
                         Some(timeout) => self.wait_in_transaction(timeout).await?,
                         None => self.client.exchange().await?,
@@ -123,9 +125,19 @@ impl<'a> Session<'a> {
             self.fail(error).await?;
         }
         if synchronizes {
+            self.client.requests.release();
             self.ready();
         }
         self.client.replies.flush_if_full().await
+    }
+
+    /// Waits until there is memory for the text's trees.
+    async fn room_to_parse(&mut self, text: &str) -> SqlResult<Claim> {
+        let Client { requests, replies } = &mut *self.client;
+        let Some(wait) = requests.memory.for_parsing(text, self.block.is_some()) else { return Ok(Claim::default()) };
+        // The wait is no part of the last statement, whose deadline this is.
+        self.context.interrupt.set_deadline(None);
+        Box::pin(attend(requests, replies, &self.context.interrupt, wait)).await
     }
 
     async fn fail(&mut self, error: SqlError) -> SqlResult<()> {

@@ -75,7 +75,7 @@ impl Session<'_> {
                 State::Done(Some(tag)) => Some(tag.with_rows(0)),
                 _ => {
                     state.start_once()?;
-                    Some(plan.execute(parameters, transaction, context, &mut sink).await?)
+                    Some(plan.execute(&std::mem::take(parameters), transaction, context, &mut sink).await?)
                 }
             };
             if tag.is_some() {

@@ -5,16 +5,13 @@ use pgwire::messages::response::EmptyQueryResponse;
 
 use super::Session;
 use super::commands::Call;
-use crate::syntax::{self, Command};
-
-/// A syntax error anywhere means that nothing runs. A longer text than this is therefore parsed
-/// twice, so as not to hold all of its trees at once.
-const PARSED_ONCE_BYTES_MAX: usize = 16 << 10;
+use crate::syntax::{self, Command, PARSED_ONCE_BYTES_MAX};
 
 impl Session<'_> {
     pub(super) async fn query(&mut self, text: &str) -> SqlResult<()> {
         self.statements.remove(&None);
         self.portals.remove(&None);
+        let _claim = self.room_to_parse(text).await?;
         let mut commands = syntax::commands(text);
         if text.len() <= PARSED_ONCE_BYTES_MAX {
             let commands = commands.collect::<SqlResult<Vec<_>>>()?;

@@ -19,6 +19,7 @@ use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::tokenizer::Tokenizer;
 use freshet_types::{SqlError, SqlResult, SqlState};
 use lists::NumberLists;
+pub use split::{PARSED_ONCE_BYTES_MAX, tokens_at_once};
 use words::Words;
 
 use crate::copy::Options;

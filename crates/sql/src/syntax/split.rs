@@ -4,9 +4,22 @@
 use freshet_types::{SqlError, SqlResult, SqlState};
 
 const TOKENS_MAX: usize = 1 << 20;
+/// A syntax error anywhere means that nothing runs. A longer text than this is therefore parsed
+/// twice, so as not to hold all of its trees at once.
+pub const PARSED_ONCE_BYTES_MAX: usize = 16 << 10;
 
 /// The statements that are not empty, without their semicolons.
-pub fn statements(mut text: &str) -> impl Iterator<Item = SqlResult<&str>> {
+pub fn statements(text: &str) -> impl Iterator<Item = SqlResult<&str>> {
+    counted(text).map(|(statement, tokens)| if tokens <= TOKENS_MAX { Ok(statement) } else { Err(too_long()) })
+}
+
+/// About the most tokens that the text's statements will hold together.
+pub fn tokens_at_once(text: &str) -> usize {
+    let tokens = counted(text).map(|(_, tokens)| tokens).filter(|&tokens| tokens <= TOKENS_MAX);
+    if text.len() <= PARSED_ONCE_BYTES_MAX { tokens.sum() } else { tokens.max().unwrap_or(0) }
+}
+
+fn counted(mut text: &str) -> impl Iterator<Item = (&str, usize)> {
     std::iter::from_fn(move || {
         let (mut start, mut at, mut tokens) = (None, 0, 0);
         while at < text.len() {
@@ -21,7 +34,7 @@ pub fn statements(mut text: &str) -> impl Iterator<Item = SqlResult<&str>> {
         }
         let statement = &text[start?..at];
         text = &text[at..];
-        Some(if tokens <= TOKENS_MAX { Ok(statement) } else { Err(too_long()) })
+        Some((statement, tokens))
     })
 }
 

@@ -106,6 +106,8 @@ pub trait Engine: Send + Sync {
 
     fn usage(&self) -> Usage;
 
+    fn resize(&self, memory_bytes: u64) -> Result<(), Fault>;
+
     /// Whether flushes or compactions are so far behind that bulk writers should wait. `slack`
     /// multiplies the limits on compactions.
     fn is_behind(&self, slack: u64) -> bool;

@@ -18,7 +18,7 @@ use rust_rocksdb::{
 };
 
 use super::health::{Events, Health, is_full};
-use super::tuning::{Budget, bulk_limits, give_way};
+use super::tuning::{Budget, bulk_limits, give_way, shares};
 use super::{Access, Batch, Cursor, Engine, Entry, Filter, Filters, Setup, Usage};
 use crate::layout::Span;
 
@@ -217,6 +217,12 @@ impl Engine for Rocks {
             has_unflushed: self.property("rocksdb.num-entries-active-mem-table") > 0
                 || self.property("rocksdb.num-immutable-mem-table") > 0,
         }
+    }
+
+    fn resize(&self, memory_bytes: u64) -> Result<(), Fault> {
+        let (memtable_bytes, cache_bytes) = shares(memory_bytes);
+        self.budget.cache.clone().set_capacity(cache_bytes as usize);
+        self.db.set_options(&[("write_buffer_size", &memtable_bytes.to_string())]).map_err(self.failed())
     }
 
     fn is_behind(&self, slack: u64) -> bool {

@@ -232,6 +232,10 @@ impl Engine for Simulated {
         }
     }
 
+    fn resize(&self, _memory_bytes: u64) -> Result<(), Fault> {
+        Ok(())
+    }
+
     fn is_behind(&self, _slack: u64) -> bool {
         self.below(LOOKS_PER_BACKLOG) == 0
     }

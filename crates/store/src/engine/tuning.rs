@@ -38,6 +38,15 @@ pub fn bulk_limits(slack: u64) -> [(&'static str, u64); 3] {
     ]
 }
 
+/// The size of one memtable, and of the cache.
+pub fn shares(memory_bytes: u64) -> (u64, u64) {
+    let reserve_bytes = (RESERVE_BYTES + memory_bytes / 6).min(memory_bytes / 3 * 2);
+    let counted_bytes = memory_bytes - reserve_bytes;
+    let memtable_bytes = (counted_bytes / 2 / MEMTABLES_MAX).clamp(MB / 4, 64 * MB);
+    let cache_bytes = counted_bytes.saturating_sub(memtable_bytes * MEMTABLES_MAX).max(MB);
+    (memtable_bytes, cache_bytes)
+}
+
 pub struct Budget {
     pub memtable_bytes: u64,
     /// A compaction holds the index and filter of the file that it is writing, outside the cache.
@@ -50,10 +59,7 @@ pub struct Budget {
 
 impl Budget {
     pub fn new(memory_bytes: u64) -> Budget {
-        let reserve_bytes = (RESERVE_BYTES + memory_bytes / 6).min(memory_bytes / 3 * 2);
-        let counted_bytes = memory_bytes - reserve_bytes;
-        let memtable_bytes = (counted_bytes / 2 / MEMTABLES_MAX).clamp(MB / 4, 64 * MB);
-        let cache_bytes = counted_bytes.saturating_sub(memtable_bytes * MEMTABLES_MAX).max(MB);
+        let (memtable_bytes, cache_bytes) = shares(memory_bytes);
         let files_allowed = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         Budget {
             memtable_bytes,

@@ -1,0 +1,115 @@
+//! `--memory` bounds the whole process, however many clients come at once, and waiting for it deadlocks nobody.
+
+use freshet_types::status::Role;
+use futures::future::join_all;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio_postgres::Client;
+
+use crate::harness::{Node, assert_mentions, error_of, sql};
+
+const TABLE: &str = "CREATE TABLE t (id int PRIMARY KEY, v text)";
+const CROWD: usize = 600;
+
+async fn small_primary() -> Node {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
+    let primary = Node::primary(&["--memory", "320MB"]).await;
+    sql(&primary.connect().await, TABLE).await;
+    primary
+}
+
+/// Connects them all, and only then lets each do its work.
+async fn together(node: &Node, clients: usize, work: impl AsyncFn(usize, &Client)) {
+    let mut connected = Vec::new();
+    for _ in 0..clients {
+        connected.push(node.connect().await);
+    }
+    join_all(connected.iter().enumerate().map(|(index, client)| work(index, client))).await;
+}
+
+async fn assert_within_budget(node: &Node) {
+    let memory = node.status().await.memory;
+    assert!(memory.peak_bytes <= memory.budget_bytes, "{memory:?}");
+}
+
+async fn fill(primary: &Node, rows: usize, row_bytes: usize) {
+    let fill = format!("INSERT INTO t SELECT g, repeat('a', {row_bytes}) FROM generate_series(0, {rows} - 1) g");
+    sql(&primary.connect().await, &fill).await;
+}
+
+fn update_by_list(keys: std::ops::Range<usize>) -> String {
+    let keys: Vec<_> = keys.map(|key| key.to_string()).collect();
+    format!("UPDATE t SET v = v || 'b' WHERE id IN ({})", keys.join(", "))
+}
+
+#[tokio::test]
+async fn a_crowd_of_jobs_fits() {
+    let primary = small_primary().await;
+    fill(&primary, CROWD * 100, 1).await;
+    together(&primary, CROWD, async |job, client| {
+        sql(client, "BEGIN").await;
+        for first in [job * 100, job * 100 + 50] {
+            sql(client, &format!("UPDATE t SET v = repeat('b', 8000) WHERE id >= {first} AND id < {first} + 50")).await;
+        }
+        sql(client, "COMMIT").await;
+    })
+    .await;
+    assert_eq!(sql(&primary.connect().await, "SELECT min(length(v)) FROM t").await, ["8000"]);
+    assert_within_budget(&primary).await;
+}
+
+#[tokio::test]
+async fn long_statements_and_long_messages_wait_their_turn() {
+    let primary = small_primary().await;
+    fill(&primary, 150 * 2000, 1).await;
+    together(&primary, 150, async |job, client| drop(sql(client, &update_by_list(job * 2000..(job + 1) * 2000)).await))
+        .await;
+    let wide = "c".repeat(3 << 20);
+    together(&primary, 60, async |row, client| {
+        client.execute("UPDATE t SET v = $1 WHERE id = $2", &[&wide, &(row as i32)]).await.unwrap();
+    })
+    .await;
+    assert_within_budget(&primary).await;
+    assert_eq!(sql(&primary.connect().await, "SELECT count(*) FROM t WHERE v = 'ab'").await, ["299940"]);
+}
+
+#[tokio::test]
+async fn a_locks_holder_goes_on_though_its_waiters_have_all_the_memory() {
+    let primary = small_primary().await;
+    fill(&primary, 2000, 1).await;
+    let (holder, update) = (primary.connect().await, update_by_list(0..2000));
+    sql(&holder, "BEGIN; UPDATE t SET v = 'b' WHERE id = 0").await;
+    let waiters = together(&primary, 12, async |_, client| drop(sql(client, &update).await));
+    let holder = async {
+        primary.wait_until("has waiters", |status| status.lock_waits >= 4).await;
+        sql(&holder, &format!("{update}; COMMIT")).await
+    };
+    tokio::join!(waiters, holder);
+    assert_eq!(sql(&primary.connect().await, "SELECT min(length(v)), max(length(v)) FROM t").await, ["14|14"]);
+}
+
+#[tokio::test]
+async fn a_crowd_of_reports_fits_a_replica() {
+    let primary = small_primary().await;
+    let decoder = Node::decoder(&primary, &[]).await;
+    let replica = Node::replica(&[&decoder], &["--memory", "160MB", "--query-memory", "64MB"]).await;
+    fill(&primary, 2000, 1000).await;
+    replica.catch_up_with(&primary).await;
+    together(&replica, CROWD, async |_, client| {
+        assert_eq!(sql(client, "SELECT sum(length(v)) FROM t").await, ["2000000"]);
+    })
+    .await;
+    assert_within_budget(&replica).await;
+}
+
+#[test]
+fn a_budget_that_cannot_be_kept_is_refused() {
+    for (role, flags, least) in [
+        (Role::Primary, ["--memory", "100MB", "--commit-copies", "1"], "256MB"),
+        (Role::Decoder, ["--memory", "10MB", "--source", "127.0.0.1:1"], "64MB"),
+        (Role::Replica, ["--memory", "100MB", "--upstream", "127.0.0.1:1"], "128MB"),
+        (Role::Replica, ["--query-memory", "1MB", "--upstream", "127.0.0.1:1"], "32MB"),
+    ] {
+        assert_mentions(&error_of(&mut Node::new(role, &flags).command()), &[flags[0], least]);
+    }
+}

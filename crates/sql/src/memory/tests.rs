@@ -1,0 +1,48 @@
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool, UnboundedMemoryPool};
+use futures::FutureExt;
+use tokio::time::timeout;
+
+use super::*;
+
+const MB: usize = 1 << 20;
+const AN_HOUR: Duration = Duration::from_secs(3600);
+
+fn memory() -> (Arc<Memory>, Arc<dyn MemoryPool>) {
+    let pool: Arc<dyn MemoryPool> = Arc::new(UnboundedMemoryPool::default());
+    (Memory::new(32 * MB, MemoryConsumer::new("sessions").register(&pool)), pool)
+}
+
+#[test]
+fn connections_take_from_the_reports_and_are_refused_before_they_take_it_all() {
+    let (memory, pool) = memory();
+    let connections: Vec<_> = std::iter::from_fn(|| memory.for_connection().ok()).collect();
+    assert_eq!(connections.len(), 20 * MB / CONNECTION_BYTES);
+    assert_eq!(pool.reserved(), connections.len() * CONNECTION_BYTES);
+    assert_eq!(
+        memory.for_prepared(&format!("SELECT 1{}", ", 1".repeat(30)), true).err().unwrap().state,
+        SqlState::OUT_OF_MEMORY
+    );
+    assert!(memory.for_prepared("SELECT 1", false).is_ok() && memory.for_parsing("SELECT 1", true).is_none());
+    drop(connections);
+    assert_eq!(pool.reserved(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_message_waits_for_the_one_before_it_but_a_middling_one_does_not() {
+    let (memory, _) = memory();
+    let first = memory.for_message(MB, false).await.unwrap();
+    let mut second = Box::pin(memory.for_message(MB, false));
+    assert!(timeout(AN_HOUR, &mut second).await.is_err());
+    assert!(memory.for_message(40 << 10, false).now_or_never().is_some());
+    drop(first);
+    assert!(second.await.is_ok());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_transaction_that_may_hold_locks_borrows_and_then_fails_rather_than_wait_for_ever() {
+    let (memory, _) = memory();
+    let _blocked_on_a_lock = memory.for_message(3 * MB, false).await.unwrap();
+    let _borrowed = memory.for_message(3 * MB, true).await.unwrap();
+    let refused = timeout(AN_HOUR, memory.for_message(3 * MB, true)).await.unwrap();
+    assert_eq!(refused.err().unwrap().state, SqlState::OUT_OF_MEMORY);
+}
