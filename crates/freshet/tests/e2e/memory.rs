@@ -97,6 +97,7 @@ async fn a_crowd_of_reports_fits_a_replica() {
     replica.catch_up_with(&primary).await;
     together(&replica, CROWD, async |_, client| {
         assert_eq!(sql(client, "SELECT sum(length(v)) FROM t").await, ["2000000"]);
+        assert_eq!(sql(client, "SELECT v FROM t WHERE id < 200").await.len(), 200);
     })
     .await;
     assert_within_budget(&replica).await;

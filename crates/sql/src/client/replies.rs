@@ -23,6 +23,8 @@ use super::outbox::{Batch, Outbox};
 
 /// A session stops to send once it has gathered this much. One long row may overshoot.
 const BATCH_BYTES_MAX: usize = 64 << 10;
+/// What each batch keeps while there is nothing to send.
+const IDLE_BYTES_MAX: usize = 4 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Severity {
@@ -51,6 +53,9 @@ impl Gathering {
     /// Moves all that is not withheld to `sent`, whose memory is used again.
     fn hand_over(&mut self, sent: &mut Batch) {
         sent.bytes.clear();
+        if self.batch.bytes.is_empty() {
+            [&mut sent.bytes, &mut self.batch.bytes].into_iter().for_each(|bytes| bytes.shrink_to(IDLE_BYTES_MAX));
+        }
         sent.bytes.shrink_to(2 * BATCH_BYTES_MAX);
         if let Some(offset) = &mut self.withheld {
             sent.bytes.extend(self.batch.bytes.drain(std::mem::take(offset)..));
