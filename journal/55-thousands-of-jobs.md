@@ -28,7 +28,33 @@ allocator's crate offers that only through `unsafe`.
 **Publishing.** `ArcSwap` visits every thread at each store, and the store publishes for every group and every run. A lock
 around a pointer replaced it. That was not measured alone.
 
-**Still over.** A connection in a large transaction holds about 250 kB that no budget counts. About 90 kB of it is stack,
-probably touched by the parser, and never given back. So 3,000 of them need `--memory` plus 0.4 GB. COPY, and statements that wait
-for a lock in the middle of a batch, are not bounded by turns either. Next we would parse on a shared stack, and shrink the
-block cache as connections grow.
+**Still over.** A connection in a large transaction then held about 250 kB that no budget counted. We guessed that stacks
+were the largest part, and meant to parse on a shared stack and to shrink the block cache as connections grew.
+
+## What a profile showed
+
+The guess was wrong. With rows of 3,400 bytes, 3,000 jobs peaked at 1,650 MiB. jemalloc's heap profile of a smaller run, which
+peaked at 1,586, had 1,017 MiB allocated at one moment:
+
+| MiB | Held by |
+|---|---|
+| 560 | Batches of changes, against a share of 89 |
+| 113 | The block cache, as budgeted |
+| 124 | Each session's future and its Tokio runtime |
+| 41 | Buffers for requests |
+| about 50 | Parse trees |
+
+Stacks were another 234 MiB, outside the heap. The batches had long been in the store. A statement's view shows the transaction's
+own changes, so it keeps alive the batches that were on their way when it began, and thousands of statements then queued for a turn.
+
+Now a batch is counted until it is dropped, not until it is sent. When half the share is in use, a large transaction lets its
+batches reach the store before it takes a view. With that and [the sessions' budget](56-what-sessions-hold.md) the plateau fell to
+about 610 MiB, but the first seconds still peaked at 1,186: every job was then a small transaction, going on 16 rows at a time,
+and 16 such rows are 54 kB before and after. Out of turn, a batch now ends at 8 rows or 2 kB.
+
+| One run each, on a shared and very busy machine | Peak before | Peak after | Jobs' time before | After |
+|---|---|---|---|---|
+| 3,000 jobs of 2 MB | 1,650 MiB | 718 MiB | stopped at 74% after 83 s | 17 s |
+| 300 jobs, with lists of 2,000 keys | 928 MiB | 494 MiB | 12 s | 9 s |
+
+The budget is 954 MiB. The load on the machine differed between the runs, so the times say only that nothing got much slower.
