@@ -29,6 +29,9 @@ const REFUSALS_BEFORE_SEED: u32 = 5;
 /// Unless all say so, we must also have gone unserved for this long. One that could serve us may be
 /// restarting, and a seed costs far more than the wait.
 const PATIENCE: Duration = Duration::from_secs(30);
+/// The same after a time in which there was nothing to get. It is shorter, since replicas that are all too far
+/// behind find that out one after another, and long enough for a region's lead to begin copying its seed.
+const IDLE_PATIENCE: Duration = Duration::from_secs(10);
 
 pub(super) struct Choice {
     /// In order of preference.
@@ -36,7 +39,7 @@ pub(super) struct Choice {
     own: Own,
     /// Whose lanes are open, and since when.
     current: Option<(usize, Duration)>,
-    served_at: Duration,
+    patient_until: Duration,
     /// The upstream that has just given a seed, and so is sure to hold what comes next. It is followed
     /// first; and until anyone has served us, its refusal is enough.
     seeder: Option<usize>,
@@ -56,7 +59,7 @@ impl Choice {
             candidates: (0..upstreams).map(|_| Candidate::new()).collect(),
             own: Own { mark, now, commits: Lsn::ZERO, spools: Lsn::ZERO, fed_at: now },
             current: None,
-            served_at: now,
+            patient_until: PATIENCE,
             seeder,
         }
     }
@@ -79,7 +82,7 @@ impl Choice {
 
         let refuses = |candidate: &Candidate| candidate.refusals >= REFUSALS_BEFORE_SEED;
         refuses(&self.candidates[index])
-            && (self.candidates.iter().all(refuses) || self.seeder == Some(index) || now > self.served_at + PATIENCE)
+            && (self.candidates.iter().all(refuses) || self.seeder == Some(index) || now > self.patient_until)
     }
 
     /// `ours` says how far our own stream is.
@@ -121,7 +124,8 @@ impl Choice {
     fn note_service(&mut self) {
         let Some((index, since)) = self.current else { return };
         if self.own.now > since + SERVED_AFTER && self.grade(index) <= Grade::Slow {
-            (self.served_at, self.seeder) = (self.own.now, None);
+            let until = (self.own.fed_at + PATIENCE).max(self.own.now + IDLE_PATIENCE);
+            (self.patient_until, self.seeder) = (until, None);
             self.candidates.iter_mut().for_each(|candidate| candidate.refusals = 0);
         }
         if self.own.now > since + RETURN_HAS_LASTED {

@@ -187,6 +187,18 @@ fn a_seed_is_taken_soon_if_all_refuse_or_the_seeder_does_and_late_if_one_may_yet
 }
 
 #[test]
+fn a_replica_that_has_long_had_nothing_waits_less_for_an_upstream_that_is_as_stale() {
+    let mut story = Story::settled(&[replica(), decoder()]);
+    (story.upstreams[0].speed, story.upstreams[1].is_silent) = (STILL, true);
+    story.turns_in(60_000);
+    (story.upstreams[1].is_silent, story.upstreams[1].refuses) = (false, true);
+    story.turns_in(15_000);
+    assert!(!story.needs_seed);
+    story.turns_in(3000);
+    assert!(story.needs_seed);
+}
+
+#[test]
 fn no_seed_is_taken_while_anyone_serves_us_however_slowly() {
     let mut story = Story::new(&[Upstream { refuses: true, ..decoder() }, Upstream { speed: 50, ..decoder() }], None);
     assert!(story.turns_in(300_000).len() < 70);
