@@ -3,13 +3,14 @@
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use freshet_log::Env;
 use freshet_primary::Primary;
 use freshet_replica::Replica;
 use freshet_stream::Trouble;
-use freshet_stream::peer::{self, Broken, Link, Owner, Request, Service};
+use freshet_stream::peer::{self, Broken, Link, Owner, RETRY_PAUSE, Request, Service};
 use freshet_types::database::{Database, Isolation, Transaction};
 use freshet_types::status::{NodeStatus, Role};
 use freshet_types::{DatabaseId, Fault, Lsn, SqlError, SqlResult, SqlState};
@@ -58,6 +59,10 @@ impl Node {
         self.office.read().primary.clone()
     }
 
+    fn replica_database(&self) -> Option<Arc<dyn Database>> {
+        self.office.read().replica.as_ref().map(Replica::database)
+    }
+
     fn service(&self) -> Option<Arc<dyn Service>> {
         match &*self.office.read() {
             Office { primary: Some(primary), .. } => Some(Arc::new(primary.clone())),
@@ -86,8 +91,7 @@ impl Database for Node {
         match &*self.office.read() {
             Office { primary: Some(primary), .. } => primary.begin(isolation),
             Office { replica: Some(replica), .. } => replica.database().begin(isolation),
-            _ => Err(SqlError::new(SqlState::CANNOT_CONNECT_NOW, "this node is starting, or changing its role")
-                .with_hint("Try again shortly. `freshet status` shows what it is waiting for.")),
+            _ => Err(between_roles()),
         }
     }
 
@@ -115,6 +119,25 @@ impl Database for Node {
             None => Ok(()),
         }
     }
+
+    async fn await_replay(&self, lsn: Lsn) {
+        match self.replica_database() {
+            Some(replica) => replica.await_replay(lsn).await,
+            None => tokio::time::sleep(RETRY_PAUSE).await,
+        }
+    }
+
+    async fn await_fresh(&self, bound: Duration) -> SqlResult<()> {
+        match self.replica_database() {
+            Some(replica) => replica.await_fresh(bound).await,
+            None => self.primary().map(drop).ok_or_else(between_roles),
+        }
+    }
+}
+
+fn between_roles() -> SqlError {
+    SqlError::new(SqlState::CANNOT_CONNECT_NOW, "this node is starting, or changing its role")
+        .with_hint("Try again shortly. `freshet status` shows what it is waiting for.")
 }
 
 #[async_trait]

@@ -18,6 +18,7 @@ mod life;
 mod node;
 mod reads;
 mod staging;
+mod staleness;
 mod status;
 mod upstreams;
 

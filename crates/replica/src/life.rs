@@ -24,7 +24,7 @@ use tracing::info;
 
 use crate::node::{Node, Parts};
 use crate::staging::Staging;
-use crate::{applier, upstreams};
+use crate::{applier, staleness, upstreams};
 
 pub(crate) async fn run(node: Arc<Node>) -> Result<(), Fault> {
     let mut start = node.parts.read().store.clone().map_or(Start::Open, Start::Keep);
@@ -98,6 +98,7 @@ impl Attempt {
         let (staging, stagers) = Staging::start(&self.node, &stream, &store);
         self.tasks.extend(stagers);
         self.spawn("applier", &stream, applier::apply(self.node.clone(), stream.clone(), store.clone(), staging));
+        self.spawn("staleness", &stream, staleness::sound(self.node.clone(), stream.database(), store.clone()));
         self.spawn("readiness", &stream, become_ready(self.node.clone(), stream.clone(), store.clone()));
         tokio::select! {
             biased;

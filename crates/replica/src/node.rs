@@ -16,6 +16,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::folder::Folder;
+use crate::staleness::Staleness;
 use crate::{ReplicaOptions, upstreams};
 
 /// How long after copying a seed it still keeps a follower waiting for one.
@@ -38,6 +39,7 @@ pub(crate) struct Node {
     pub unapplied_bytes: AtomicU64,
     /// When the snapshot last moved. The primary's heartbeats keep it moving.
     pub moved_at: Mutex<Instant>,
+    pub staleness: Staleness,
     pub trouble: Trouble,
     pub stopping: CancellationToken,
 }
@@ -78,6 +80,7 @@ impl Node {
             activity: Mutex::default(),
             unapplied_bytes: AtomicU64::new(0),
             moved_at: Mutex::new(Instant::now()),
+            staleness: Staleness::default(),
             trouble: Trouble::default(),
             stopping: CancellationToken::new(),
         }

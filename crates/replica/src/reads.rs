@@ -2,13 +2,17 @@
 //! never cancelled by replication, and holds nothing back upstream.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use freshet_store::Store;
-use freshet_types::database::{Database, Isolation, Savepoint, Transaction, View, Writer};
+use freshet_types::database::{Database, Isolation, ReadOnly, Transaction, View};
 use freshet_types::{Lsn, SqlError, SqlResult, SqlState};
 
 use crate::node::Node;
+
+/// A wait is on one store, so it begins again this often: that may have been replaced.
+const REPLAY_WAIT_MAX: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
 pub(crate) struct Reads(pub Arc<Node>);
@@ -40,6 +44,24 @@ impl Database for Reads {
     async fn durable(&self, _: Lsn) -> SqlResult<()> {
         Ok(())
     }
+
+    async fn await_replay(&self, lsn: Lsn) {
+        let applied = self.0.parts.read().store.as_ref().map(Store::watch_applied);
+        let reached = async { applied?.wait_for(|&applied| applied >= lsn).await.ok().map(drop) };
+        tokio::select! {
+            biased;
+            Some(()) = reached => {}
+            () = tokio::time::sleep(REPLAY_WAIT_MAX) => {}
+        }
+    }
+
+    async fn await_fresh(&self, bound: Duration) -> SqlResult<()> {
+        self.0.staleness.prove(bound, self.when_ready(Store::watch_applied)?).await.map_err(|why| {
+            SqlError::new(SqlState::CANNOT_CONNECT_NOW, "this replica may be staler than max_staleness allows")
+                .with_detail(why)
+                .with_hint("Try again shortly, or use another node. `freshet status` shows what holds it up.")
+        })
+    }
 }
 
 struct Reading {
@@ -49,9 +71,8 @@ struct Reading {
     view: Option<Arc<dyn View>>,
 }
 
-#[async_trait]
-impl Transaction for Reading {
-    async fn view(&mut self, _: Lsn) -> SqlResult<Arc<dyn View>> {
+impl ReadOnly for Reading {
+    fn snapshot(&mut self) -> SqlResult<Arc<dyn View>> {
         if let Some(view) = &self.view {
             return Ok(view.clone());
         }
@@ -60,24 +81,8 @@ impl Transaction for Reading {
         Ok(view)
     }
 
-    fn writer(&mut self) -> SqlResult<&mut dyn Writer> {
-        Err(SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, "cannot write on a replica")
-            .with_hint("Send this statement to the primary."))
-    }
-
-    fn savepoint(&mut self) -> Savepoint {
-        Savepoint::default()
-    }
-
-    async fn rollback_to(&mut self, _: Savepoint) -> SqlResult<()> {
-        Ok(())
-    }
-
-    fn rests_on(&self) -> Lsn {
-        Lsn::ZERO
-    }
-
-    async fn commit(self: Box<Self>) -> SqlResult<Lsn> {
-        Ok(Lsn::ZERO)
+    fn refusal(&self) -> SqlError {
+        SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, "cannot write on a replica")
+            .with_hint("Send this statement to the primary.")
     }
 }

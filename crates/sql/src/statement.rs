@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use freshet_log::env::Random;
-use freshet_types::database::{Database, View};
+use freshet_types::database::{Database, Transaction, View};
 use freshet_types::{Lsn, SqlError, SqlResult, SqlState, Timestamp, Type, Value};
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -43,6 +44,7 @@ pub struct Context {
     pub read_only: bool,
     /// The session's last commit, which its views must show even before it is acknowledged.
     pub after: Lsn,
+    pub max_staleness: Option<Duration>,
     pub search_path: Arc<SearchPath>,
     /// Only a report has one.
     pub catalog: Option<Arc<LazyCatalog>>,
@@ -63,6 +65,16 @@ pub struct User {
     pub name: Arc<str>,
     /// If not, every transaction of theirs is read-only.
     pub may_write: bool,
+}
+
+impl Context {
+    /// A view for one statement, no staler than the session allows.
+    pub async fn view(&self, transaction: &mut dyn Transaction) -> SqlResult<Arc<dyn View>> {
+        if let Some(bound) = self.max_staleness {
+            self.database.await_fresh(bound).await?;
+        }
+        transaction.view(self.after).await
+    }
 }
 
 /// Where a statement's rows go.

@@ -5,10 +5,11 @@
 //! error, a transaction is good only for `rollback_to` or for being dropped.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 
-use crate::{Checksum, KeyRange, Lsn, SqlResult, Table, TableId};
+use crate::{Checksum, KeyRange, Lsn, SqlError, SqlResult, Table, TableId};
 
 #[async_trait]
 pub trait Database: Send + Sync {
@@ -23,6 +24,15 @@ pub trait Database: Send + Sync {
     /// Waits until the log is durable through `lsn`. No byte of a reply may leave before this has
     /// returned for the reply's [`Transaction::rests_on`].
     async fn durable(&self, lsn: Lsn) -> SqlResult<()>;
+
+    /// On a replica, waits until [`Database::position`] has reached `lsn`, or for a short while.
+    async fn await_replay(&self, _lsn: Lsn) {}
+
+    /// On a replica, returns once it is sure to show every commit that was acknowledged `bound` ago, and
+    /// fails with `57P03` if it cannot be.
+    async fn await_fresh(&self, _bound: Duration) -> SqlResult<()> {
+        Ok(())
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -123,6 +133,41 @@ pub trait Transaction: Send {
 
     /// Gives the commit its place in the log, and returns the LSN that the reply rests on.
     async fn commit(self: Box<Self>) -> SqlResult<Lsn>;
+}
+
+/// All there is to a transaction that only reads.
+pub trait ReadOnly: Send {
+    fn snapshot(&mut self) -> SqlResult<Arc<dyn View>>;
+
+    /// What a write is told.
+    fn refusal(&self) -> SqlError;
+}
+
+#[async_trait]
+impl<T: ReadOnly> Transaction for T {
+    async fn view(&mut self, _: Lsn) -> SqlResult<Arc<dyn View>> {
+        self.snapshot()
+    }
+
+    fn writer(&mut self) -> SqlResult<&mut dyn Writer> {
+        Err(self.refusal())
+    }
+
+    fn savepoint(&mut self) -> Savepoint {
+        Savepoint::default()
+    }
+
+    async fn rollback_to(&mut self, _: Savepoint) -> SqlResult<()> {
+        Ok(())
+    }
+
+    fn rests_on(&self) -> Lsn {
+        Lsn::ZERO
+    }
+
+    async fn commit(self: Box<Self>) -> SqlResult<Lsn> {
+        Ok(Lsn::ZERO)
+    }
 }
 
 /// The writing half of a transaction. A lock waits for its holder, and may fail with `40P01`. Under

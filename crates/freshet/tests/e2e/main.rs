@@ -10,6 +10,7 @@ mod damage;
 mod demo;
 mod example_configs;
 mod faults;
+mod freshness;
 mod full_disk;
 mod harness;
 mod memory;

@@ -55,7 +55,7 @@ impl<'a> Execution<'a> {
     pub async fn view(&mut self) -> SqlResult<Arc<dyn View>> {
         Ok(match &self.view {
             Some(view) => view.clone(),
-            None => self.view.insert(self.txn.view(self.context.after).await?).clone(),
+            None => self.view.insert(self.context.view(self.txn).await?).clone(),
         })
     }
 

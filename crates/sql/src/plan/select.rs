@@ -21,6 +21,7 @@ use super::target::relation;
 use super::{Tag, refuse};
 use crate::scalar::{Binder, Expr, Scope};
 use crate::statement::{OutputColumn, RowSink};
+use crate::wait;
 
 pub struct Select {
     selection: Selection,
@@ -143,7 +144,7 @@ impl Selection {
     pub fn columns(&self) -> &[Column] {
         match &self.source {
             Source::Nothing | Source::Sleep(_) => &[],
-            Source::Series(_, column) => std::slice::from_ref(column),
+            Source::Series(_, column) | Source::Wait(_, column) => std::slice::from_ref(column),
             Source::Table { table, .. } => &table.columns,
         }
     }
@@ -160,6 +161,13 @@ impl Selection {
                     Box::pin(tokio::time::sleep(Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX))).await;
                 }
                 one_row()
+            }
+            Source::Wait(arguments, _) => {
+                let (lsn, timeout) = (arguments[0].value(&scope)?, arguments[1].value(&scope)?);
+                let status = Box::pin(wait::call(lsn, timeout, execution.txn, execution.context)).await?;
+                let mut row = Vec::new();
+                freshet_types::row::encode(&[status], &mut row);
+                Cursor::listed(vec![KeyedRow { key: Vec::new(), row }], None, filter)
             }
             Source::Series(bounds, _) => {
                 match (bounds[0].value(&scope)?, bounds[1].value(&scope)?, bounds[2].value(&scope)?) {

@@ -1,8 +1,9 @@
-//! Where a query's rows come from, and the two functions that can stand in for a table.
+//! Where a query's rows come from, and the few functions that can stand in for a table.
 
 use std::borrow::Cow;
 use std::sync::Arc;
 
+use datafusion::sql::sqlparser::ast::FunctionArg::Unnamed;
 use datafusion::sql::sqlparser::ast::{self, FunctionArg, FunctionArgExpr, FunctionArguments, ObjectName, SelectItem};
 use freshet_types::{Column, SqlError, SqlResult, Table, Type, Value};
 
@@ -14,12 +15,15 @@ use super::target::Named;
 use crate::scalar::{Binder, Coercion, Expr, Relation, Typed, identifier, name_in_schema};
 
 const SERIES: &str = "generate_series";
+const WAIT: &str = "wait_for_lsn";
 
 pub enum Source {
     /// One row of no columns.
     Nothing,
     /// The same, after so many seconds: `SELECT pg_sleep(...)`.
     Sleep(Expr),
+    /// One row with the status of `wait_for_lsn`, given a position and a timeout.
+    Wait(Box<[Expr; 2]>, Column),
     /// The first value, the last and the step.
     Series(Box<[Expr; 3]>, Column),
     Table {
@@ -42,8 +46,8 @@ pub fn in_from<'a>(named: Named<'a>, arguments: &[FunctionArg], binder: &mut Bin
     Ok(Source::Series(bounds, column))
 }
 
-/// A query with no FROM. An expression can neither wait nor give several rows, so `pg_sleep` and
-/// `generate_series` work only as a whole item of such a query, and only once in it.
+/// A query with no FROM. An expression can neither wait nor give several rows, so `pg_sleep`,
+/// `wait_for_lsn` and `generate_series` work only as a whole item of such a query, and only once in it.
 pub fn in_select_list(shape: &Shape<'_>, binder: &mut Binder<'_>) -> SqlResult<(Source, Vec<Item>)> {
     let (mut source, mut items) = (Source::Nothing, Vec::new());
     for item in shape.items {
@@ -54,12 +58,18 @@ pub fn in_select_list(shape: &Shape<'_>, binder: &mut Binder<'_>) -> SqlResult<(
                 items.push(Item { name: column.name.clone(), value: Typed::new(Expr::Column(0), column.ty) });
                 source = Source::Series(bounds, column);
             }
-            Some((function, [FunctionArg::Unnamed(FunctionArgExpr::Expr(seconds))], alias))
-                if is_named(function, "pg_sleep") =>
-            {
+            Some((function, [Unnamed(FunctionArgExpr::Expr(seconds))], alias)) if is_named(function, "pg_sleep") => {
                 let value = Typed::new(Expr::Constant(Value::Text(String::new())), Type::Text);
                 items.push(Item { name: alias.as_deref().unwrap_or("pg_sleep").to_owned(), value });
                 source = Source::Sleep(binder.argument(seconds, Type::Float8, "pg_sleep")?);
+            }
+            Some((function, [Unnamed(FunctionArgExpr::Expr(lsn)), Unnamed(FunctionArgExpr::Expr(timeout))], alias))
+                if is_named(function, WAIT) =>
+            {
+                let (name, ty) = (alias.as_deref().unwrap_or(WAIT), Type::Text);
+                items.push(Item { name: name.to_owned(), value: Typed::new(Expr::Column(0), ty) });
+                let arguments = [binder.argument(lsn, ty, WAIT)?, binder.argument(timeout, ty, WAIT)?];
+                source = Source::Wait(Box::new(arguments), column(name, ty));
             }
             _ => items.extend(bind_items(std::slice::from_ref(item), binder)?),
         }
@@ -99,6 +109,9 @@ fn series(arguments: &[FunctionArg], name: &str, binder: &mut Binder<'_>) -> Sql
     if bounds.len() == 2 {
         bounds.push(Expr::Constant(Value::Int(1)));
     }
-    let column = Column { name: name.to_owned(), ty, not_null: true, default: None, missing: Value::Null };
-    Ok((bounds.try_into().map_err(|_| refused())?, column))
+    Ok((bounds.try_into().map_err(|_| refused())?, column(name, ty)))
+}
+
+fn column(name: &str, ty: Type) -> Column {
+    Column { name: name.to_owned(), ty, not_null: true, default: None, missing: Value::Null }
 }

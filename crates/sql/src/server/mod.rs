@@ -142,6 +142,7 @@ impl Server {
             helpers: self.helpers.clone(),
             read_only: false,
             after: Lsn::ZERO,
+            max_staleness: None,
             search_path: Arc::default(),
             catalog: None,
         }

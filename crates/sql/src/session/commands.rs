@@ -13,6 +13,7 @@ use crate::copy;
 use crate::plan::{self, Tag};
 use crate::statement::{OutputColumn, RowSink};
 use crate::syntax::{Command, Control, Modes};
+use crate::wait::{self, Wait};
 
 #[derive(Clone, Copy)]
 pub enum Call<'a> {
@@ -67,6 +68,7 @@ impl Session<'_> {
                 Outcome::Copied(Box::pin(copy::copy_to(copy, self.client, transaction, context)).await?)
             }
             Command::Show(name) => Outcome::Done(self.show(name.as_deref(), call).await?),
+            Command::Wait(wait) => Outcome::Done(Box::pin(self.wait(*wait, call)).await?),
             Command::Set { name, value, local } => {
                 if *local {
                     self.warn_if_pointless("SET LOCAL", alone);
@@ -125,13 +127,25 @@ impl Session<'_> {
     }
 
     async fn show(&mut self, name: Option<&str>, call: Call<'_>) -> SqlResult<&'static str> {
-        let (columns, rows) = (show_columns(name)?, self.shown_rows(name));
+        self.send_rows(&show_columns(name)?, &self.shown_rows(name), call).await.map(|()| "SHOW")
+    }
+
+    async fn wait(&mut self, wait: Wait, call: Call<'_>) -> SqlResult<&'static str> {
+        if self.holds_snapshot()? {
+            return Err(wait::holds_snapshot());
+        }
+        let Client { requests, replies } = &mut *self.client;
+        let status = attend(requests, replies, &self.context.interrupt, wait.run(&*self.context.database)).await?;
+        self.send_rows(&wait_columns(), &[vec![status]], call).await.map(|()| "WAIT")
+    }
+
+    async fn send_rows(&mut self, columns: &[OutputColumn], rows: &[Vec<Value>], call: Call<'_>) -> SqlResult<()> {
         let mut sink = match call {
             Call::Simple { .. } => RowWriter::announcing(&self.client.replies, false),
-            Call::Extended { formats } => RowWriter::described(&self.client.replies, &columns, formats, false),
+            Call::Extended { formats } => RowWriter::described(&self.client.replies, columns, formats, false),
         };
-        sink.describe(&columns);
-        sink.rows(&rows, Lsn::ZERO).await.map(|()| "SHOW")
+        sink.describe(columns);
+        sink.rows(rows, Lsn::ZERO).await
     }
 
     fn shown_rows(&self, name: Option<&str>) -> Vec<Vec<Value>> {
@@ -158,6 +172,10 @@ impl Session<'_> {
         self.statements.remove(&name);
         Ok("DEALLOCATE")
     }
+}
+
+pub fn wait_columns() -> Vec<OutputColumn> {
+    vec![OutputColumn { name: "status".to_owned(), ty: Type::Text }]
 }
 
 pub fn show_columns(setting: Option<&str>) -> SqlResult<Vec<OutputColumn>> {

@@ -10,7 +10,7 @@ use pgwire::messages::extendedquery::{
 use pgwire::messages::response::EmptyQueryResponse;
 
 use super::Session;
-use super::commands::{Call, show_columns};
+use super::commands::{Call, show_columns, wait_columns};
 use super::portal::Portal;
 use super::rows::{Formats, description};
 use super::transaction::Block;
@@ -89,6 +89,7 @@ impl Session<'_> {
         let parameters = declared.iter().map(|ty| ty.unwrap_or(Type::Text)).collect();
         let columns = match &command {
             Some(Command::Show(setting)) => Some(show_columns(setting.as_deref())?),
+            Some(Command::Wait(_)) => Some(wait_columns()),
             _ => None,
         };
         Ok((Signature { parameters, columns }, command.map_or(Body::Empty, Body::Other)))

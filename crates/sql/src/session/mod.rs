@@ -22,7 +22,7 @@ use pgwire::messages::response::ReadyForQuery;
 use portal::Portal;
 use rustc_hash::FxHashMap;
 use settings::Scoped;
-pub use settings::Settings;
+pub use settings::{Settings, duration, switch};
 use tokio::time::Instant;
 use transaction::Block;
 
@@ -163,6 +163,7 @@ impl<'a> Session<'a> {
     fn start_statement(&mut self) {
         self.context.statement_time = self.clock.now();
         self.context.search_path = self.settings.now().search_path().clone();
+        self.context.max_staleness = self.settings.now().max_staleness();
         let timeout = self.settings.now().statement_timeout();
         self.context.interrupt.set_deadline(timeout.map(|timeout| Instant::now() + timeout));
     }

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use freshet_types::database::{Savepoint, Transaction, View, Writer};
+use freshet_types::database::{ReadOnly, Transaction, View};
 use freshet_types::{Lsn, SqlError, SqlResult, SqlState, Value};
 use futures::future::BoxFuture;
 use tokio::sync::mpsc;
@@ -113,7 +113,7 @@ impl Cursor {
             let tag = plan.execute(&parameters, transaction, context, &mut held).await?;
             return Ok(Cursor { rows: held.rows, rests_on: transaction.rests_on(), source: Source::Ended(tag) });
         }
-        let (mut frozen, mut context) = (Frozen(transaction.view(context.after).await?), context.clone());
+        let (mut frozen, mut context) = (Frozen(context.view(transaction).await?), context.clone());
         // Each Execute has a deadline of its own, which the session keeps.
         context.interrupt.set_deadline(None);
         let (sender, batches) = mpsc::channel(1);
@@ -194,29 +194,12 @@ impl RowSink for Held {
 /// A transaction as one query sees it: a single view, and no way to change anything.
 struct Frozen(Arc<dyn View>);
 
-#[async_trait]
-impl Transaction for Frozen {
-    async fn view(&mut self, _after: Lsn) -> SqlResult<Arc<dyn View>> {
+impl ReadOnly for Frozen {
+    fn snapshot(&mut self) -> SqlResult<Arc<dyn View>> {
         Ok(self.0.clone())
     }
 
-    fn writer(&mut self) -> SqlResult<&mut dyn Writer> {
-        Err(SqlError::unsupported("a row limit on a query that writes or locks in a subquery"))
-    }
-
-    fn savepoint(&mut self) -> Savepoint {
-        Savepoint::default()
-    }
-
-    async fn rollback_to(&mut self, _: Savepoint) -> SqlResult<()> {
-        Ok(())
-    }
-
-    fn rests_on(&self) -> Lsn {
-        Lsn::ZERO
-    }
-
-    async fn commit(self: Box<Self>) -> SqlResult<Lsn> {
-        Ok(Lsn::ZERO)
+    fn refusal(&self) -> SqlError {
+        SqlError::unsupported("a row limit on a query that writes or locks in a subquery")
     }
 }

@@ -44,7 +44,7 @@ const fn reported(name: &'static str, default: &'static str, accepts: Accepts) -
 
 const ON: Accepts = Only(&["on", "true", "yes", "1"]);
 const NO_TIMEOUT: Accepts = Only(&["0", "0ms", "0s"]);
-const ANY_TIMEOUT: Accepts = Checked(|value| duration(value).map(duration_text));
+const ANY_DURATION: Accepts = Checked(|value| duration(value).map(duration_text));
 const ANY_SWITCH: Accepts = Checked(|value| Ok(on_or_off(switch(value)?).to_owned()));
 
 static SETTINGS: &[Setting] = &[
@@ -60,7 +60,7 @@ static SETTINGS: &[Setting] = &[
     ),
     reported("default_transaction_read_only", "off", ANY_SWITCH),
     setting("extra_float_digits", "1", Checked(float_digits)),
-    setting("idle_in_transaction_session_timeout", "0", ANY_TIMEOUT),
+    setting("idle_in_transaction_session_timeout", "0", ANY_DURATION),
     setting("idle_session_timeout", "0", NO_TIMEOUT),
     reported("in_hot_standby", "off", Nothing),
     reported("integer_datetimes", "on", Nothing),
@@ -68,6 +68,7 @@ static SETTINGS: &[Setting] = &[
     reported("is_superuser", "on", Nothing),
     setting("lc_collate", "C", Nothing),
     setting("lock_timeout", "0", NO_TIMEOUT),
+    setting("max_staleness", "0", ANY_DURATION),
     setting("row_security", "on", ANY_SWITCH),
     setting("search_path", "public", Checked(|value| search_path(value, "").map(|_| value.to_owned()))),
     reported("server_encoding", "UTF8", Nothing),
@@ -75,7 +76,7 @@ static SETTINGS: &[Setting] = &[
     setting("server_version_num", "150000", Nothing),
     reported("session_authorization", "", Nothing),
     reported("standard_conforming_strings", "on", ON),
-    setting("statement_timeout", "0", ANY_TIMEOUT),
+    setting("statement_timeout", "0", ANY_DURATION),
     setting("synchronous_commit", "on", ON),
     reported("TimeZone", "UTC", Only(&["utc", "etc/utc", "gmt", "etc/gmt", "zulu", "0", "+00", "+00:00"])),
     // These two belong to the transaction, which answers for them.
@@ -94,6 +95,7 @@ struct Values {
     at_login: BTreeMap<&'static str, String>,
     // What every statement asks for, read out of `changed`.
     statement_timeout: Duration,
+    max_staleness: Duration,
     idle_timeout: Duration,
     default_isolation: &'static str,
     default_read_only: bool,
@@ -121,6 +123,7 @@ impl Settings {
         Settings(Arc::new(Values {
             statement_timeout: duration(texts.get("statement_timeout")).expect(CHECKED),
             idle_timeout: duration(texts.get("idle_in_transaction_session_timeout")).expect(CHECKED),
+            max_staleness: duration(texts.get("max_staleness")).expect(CHECKED),
             default_isolation: isolation_level(texts.get("default_transaction_isolation")).expect(CHECKED),
             default_read_only: switch(texts.get("default_transaction_read_only")).expect(CHECKED),
             least_message: Some(message_level(texts.get("client_min_messages")).expect(CHECKED)),
@@ -171,6 +174,10 @@ impl Settings {
 
     pub fn idle_in_transaction_timeout(&self) -> Option<Duration> {
         Some(self.0.idle_timeout).filter(|timeout| !timeout.is_zero())
+    }
+
+    pub fn max_staleness(&self) -> Option<Duration> {
+        Some(self.0.max_staleness).filter(|bound| !bound.is_zero())
     }
 
     pub fn default_isolation(&self) -> &'static str {
@@ -321,7 +328,7 @@ fn message_level(value: &str) -> SqlResult<Severity> {
 
 const UNIT_MILLIS: [(&str, u64); 5] = [("d", 86_400_000), ("h", 3_600_000), ("min", 60_000), ("s", 1000), ("ms", 1)];
 
-fn duration(value: &str) -> SqlResult<Duration> {
+pub fn duration(value: &str) -> SqlResult<Duration> {
     let (number, unit) = value.split_at(value.find(char::is_alphabetic).unwrap_or(value.len()));
     let unit =
         UNIT_MILLIS.iter().find(|(name, _)| *name == unit.trim()).map(|unit| unit.1).or(unit.is_empty().then_some(1));

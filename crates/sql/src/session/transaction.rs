@@ -5,7 +5,7 @@
 //! rolled back at once to its innermost savepoint, so that its locks are free while it waits for the
 //! client to say ROLLBACK.
 
-use freshet_types::database::{Savepoint, Transaction};
+use freshet_types::database::{Isolation, Savepoint, Transaction};
 use freshet_types::{SqlError, SqlResult, SqlState};
 use pgwire::messages::response::TransactionStatus;
 
@@ -58,6 +58,12 @@ impl Session<'_> {
 
     pub(super) fn isolation(&self) -> &'static str {
         self.block.as_ref().map_or_else(|| self.settings.now().default_isolation(), |block| block.isolation)
+    }
+
+    /// Whether the transaction will see no later commit.
+    pub(super) fn holds_snapshot(&self) -> SqlResult<bool> {
+        let has_queried = self.block.as_ref().is_some_and(|block| block.queried);
+        Ok(has_queried && isolation_of(self.isolation())? == Isolation::RepeatableRead)
     }
 
     /// Makes sure of a block for a statement. A failed one takes only those that end the failure.

@@ -49,6 +49,7 @@ pub fn parse(words: &mut Words) -> SqlResult<Option<Command>> {
         "show" => |words| all_or(words, setting_name).map(Command::Show),
         "deallocate" => deallocate,
         "discard" => discard,
+        "wait" => super::wait::parse,
         "vacuum" => |words| Ok(maintenance(words, "VACUUM")),
         "analyze" | "analyse" => |words| Ok(maintenance(words, "ANALYZE")),
         "checkpoint" => |_| Ok(Command::Maintenance("CHECKPOINT")),

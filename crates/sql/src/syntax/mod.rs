@@ -9,6 +9,7 @@ mod depth;
 mod dialect;
 mod lists;
 mod split;
+mod wait;
 mod words;
 
 use std::sync::Arc;
@@ -23,6 +24,7 @@ pub use split::{PARSED_ONCE_BYTES_MAX, tokens_at_once};
 use words::Words;
 
 use crate::copy::Options;
+use crate::wait::Wait;
 
 /// PostgreSQL's other commands, by their first word.
 const UNSUPPORTED: [&str; 23] = [
@@ -51,6 +53,7 @@ pub enum Command {
     /// One prepared statement, or all.
     Deallocate(Option<String>),
     DiscardAll,
+    Wait(Wait),
     /// Upkeep that the store does by itself.
     Maintenance(&'static str),
 }

@@ -44,6 +44,7 @@ impl Fixture {
             user: Default::default(),
             read_only: true,
             after: Lsn::FIRST,
+            max_staleness: None,
             search_path: Arc::default(),
             catalog: None,
         };

@@ -4,6 +4,7 @@ use freshet_types::Type::{Bool, Float8, Text, Uuid};
 use freshet_types::{Lsn, Numeric, SqlError, SqlResult, SqlState, Value};
 
 use super::{Arguments, Function, NUMERIC, immutable, stable, text, volatile};
+use crate::wait::parse_lsn;
 
 pub(super) static FUNCTIONS: &[Function] = &[
     volatile("random", Float8, |a| Ok(Value::Float((a.context.random.next_u64() >> 11) as f64 / (1_u64 << 53) as f64))),
@@ -34,7 +35,8 @@ fn primary_position(a: Arguments<'_>) -> SqlResult<Value> {
         return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, "recovery is in progress")
             .with_hint("On a replica, use pg_last_wal_replay_lsn()."));
     }
-    text(a.context.database.position().to_string())
+    // In a pipeline the session's last commit may not be durable yet, though it will be before this is sent.
+    text(a.context.database.position().max(a.context.after).to_string())
 }
 
 fn replica_position(a: Arguments<'_>) -> SqlResult<Value> {
@@ -42,13 +44,7 @@ fn replica_position(a: Arguments<'_>) -> SqlResult<Value> {
 }
 
 fn position(a: Arguments<'_>, index: usize) -> SqlResult<Lsn> {
-    let text = a.text(index)?;
-    text.parse().map_err(|_| {
-        SqlError::new(
-            SqlState::INVALID_TEXT_REPRESENTATION,
-            format!("invalid input syntax for type pg_lsn: \"{text}\""),
-        )
-    })
+    parse_lsn(a.text(index)?)
 }
 
 fn distance(a: Arguments<'_>) -> SqlResult<Value> {
