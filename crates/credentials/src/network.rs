@@ -69,7 +69,7 @@ struct TlsListener {
 
 #[async_trait]
 impl Listener for TlsListener {
-    /// The handshake is left to the task that takes the connection, so a slow caller holds up no other.
+    /// The handshake is left to the first read, so a slow caller holds up no other.
     async fn accept(&mut self) -> io::Result<(Connection, String)> {
         let (plain, address) = self.plain.accept().await?;
         let handshake = self.acceptor.accept(BufReader::with_capacity(READ_BYTES, plain));

@@ -10,8 +10,8 @@ pub trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
 
-/// An accepted connection belongs to the task that first reads or writes it, so a listener can hand
-/// it to a new task at no cost. One that was dialled must not outlive the task that dialled it.
+/// An accepted connection belongs to the task that accepted it, until another reads or writes it; it is
+/// then that one's for good. One that was dialled must not outlive the task that dialled it.
 pub type Connection = Box<dyn Socket>;
 
 #[async_trait]
@@ -24,7 +24,7 @@ pub trait Network: Send + Sync {
 
 #[async_trait]
 pub trait Listener: Send {
-    /// The next connection, and its peer's address.
+    /// The next connection, and its peer's address. Safe to cancel.
     async fn accept(&mut self) -> io::Result<(Connection, String)>;
 
     /// The address really bound, which tells the port if 0 was asked for.

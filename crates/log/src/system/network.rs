@@ -1,11 +1,12 @@
 //! TCP. Each task has a runtime of its own, and a socket is woken only by the runtime that it is
-//! registered with; so nothing here stays registered before the task that will use it is known.
+//! registered with; so an accepted socket moves to the runtime of the task that takes it over.
 
 use std::io::{self, ErrorKind, IoSlice};
 use std::net::{self, SocketAddr};
 use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::task::{Context, Poll};
+use std::thread::{self, ThreadId};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -69,9 +70,11 @@ impl Listener for TcpListener {
                 Err(error) if error.kind() == ErrorKind::ConnectionAborted => continue,
                 accepted => accepted?,
             };
-            let stream = stream.into_std()?;
             tune(&stream)?;
-            return Ok((Box::new(Accepted { unregistered: Some(stream), registered: None }), peer.to_string()));
+            return Ok((
+                Box::new(Accepted { stream: Some(stream), acceptor: Some(thread::current().id()) }),
+                peer.to_string(),
+            ));
         }
     }
 
@@ -80,18 +83,21 @@ impl Listener for TcpListener {
     }
 }
 
-/// Registers at its first use. If that fails, the socket is closed and both fields are empty.
 struct Accepted {
-    unregistered: Option<net::TcpStream>,
-    registered: Option<TcpStream>,
+    /// `None` if it could not be moved.
+    stream: Option<TcpStream>,
+    /// `None` once another thread has taken it over.
+    acceptor: Option<ThreadId>,
 }
 
 impl Accepted {
     fn stream(&mut self) -> io::Result<Pin<&mut TcpStream>> {
-        if let Some(stream) = self.unregistered.take() {
-            self.registered = Some(TcpStream::from_std(stream)?);
+        if self.acceptor.take_if(|acceptor| *acceptor != thread::current().id()).is_some()
+            && let Some(stream) = self.stream.take()
+        {
+            self.stream = Some(TcpStream::from_std(stream.into_std()?)?);
         }
-        self.registered.as_mut().map(Pin::new).ok_or_else(|| ErrorKind::NotConnected.into())
+        self.stream.as_mut().map(Pin::new).ok_or_else(|| ErrorKind::NotConnected.into())
     }
 }
 

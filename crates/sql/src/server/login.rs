@@ -17,23 +17,29 @@ use crate::statement::User;
 const OPENING_PACKETS_MAX: usize = 3;
 const PROTOCOL_OPTION: &str = "_pq_.";
 
+pub struct Login {
+    pub user: User,
+    startup: Startup,
+}
+
 /// `None` if the connection was made only to cancel another's statement.
-pub async fn log_in<'a>(
-    client: &mut Client,
-    server: &'a Server,
-    is_encrypted: bool,
-) -> SqlResult<Option<(User, Settings, Seat<'a>)>> {
+pub async fn identify(client: &mut Client, server: &Server, is_encrypted: bool) -> SqlResult<Option<Login>> {
     let Some(startup) = open(client, server).await? else { return Ok(None) };
     negotiate_version(client, &startup)?;
-    let user = authenticate(client, server, &startup, is_encrypted).await?;
-    // Fails while the node is not ready.
-    drop(server.database.begin(Isolation::default())?);
-    let requested = [server.limits.settings(), requested_settings(&startup)?].concat();
-    let settings = Settings::at_login(&user, server.database.is_replica(), &requested)?;
-    let seat = server.registry.admit(&*server.env.random)?;
-    settings.reported().for_each(|status| client.replies.send(status));
-    client.replies.send(BackendKeyData::new(seat.key.process, SecretKey::I32(seat.key.secret)));
-    Ok(Some((user, settings, seat)))
+    Ok(Some(Login { user: authenticate(client, server, &startup, is_encrypted).await?, startup }))
+}
+
+impl Login {
+    pub fn admit<'a>(&self, client: &Client, server: &'a Server) -> SqlResult<(Settings, Seat<'a>)> {
+        // Fails while the node is not ready.
+        drop(server.database.begin(Isolation::default())?);
+        let requested = [server.limits.settings(), requested_settings(&self.startup)?].concat();
+        let settings = Settings::at_login(&self.user, server.database.is_replica(), &requested)?;
+        let seat = server.registry.admit(&*server.env.random)?;
+        settings.reported().for_each(|status| client.replies.send(status));
+        client.replies.send(BackendKeyData::new(seat.key.process, SecretKey::I32(seat.key.secret)));
+        Ok((settings, seat))
+    }
 }
 
 pub fn timed_out() -> SqlError {

@@ -1,4 +1,4 @@
-//! Accepts connections, and gives each a task of its own.
+//! Accepts connections, and gives each that logs in a task of its own.
 
 mod crowd;
 mod limits;
@@ -6,16 +6,19 @@ mod login;
 mod proof;
 mod registry;
 
+use std::panic::AssertUnwindSafe;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use crowd::Crowd;
 use freshet_credentials::Logins;
-use freshet_log::env::{Connection, Env, Guests, Listener, Place, Priority, Task};
+use freshet_log::env::{Connection, Env, Guests, Listener, Priority, Task};
 use freshet_types::database::Database;
 use freshet_types::{Fault, Lsn, SqlResult, SqlState, Timestamp};
+use futures::FutureExt;
 pub use limits::Limits;
+use login::Login;
 use registry::Registry;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -29,7 +32,6 @@ use crate::statement::{Context, Interrupt, User};
 /// Connections beyond `connections_max`, so that a full node can still hear a cancel or say why it refuses.
 const SPARE_CONNECTIONS: usize = 64;
 const FAREWELL_TIMEOUT: Duration = Duration::from_secs(5);
-const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
 pub struct SqlOptions {
@@ -57,7 +59,7 @@ pub fn serve(
     let SqlOptions { limits, logins, .. } = options;
     let registry = Registry::new(limits.connections_max);
     let server = Server { env: crowd, memory, database, reports, helpers, registry, limits, logins };
-    Ok(env.spawn("sql-listener", Priority::Normal, Arc::new(server).accept(listener)))
+    Ok(env.spawn("session-logins", Priority::Normal, Arc::new(server).accept(listener)))
 }
 
 struct Server {
@@ -72,62 +74,40 @@ struct Server {
 }
 
 impl Server {
-    async fn accept(self: Arc<Self>, mut listener: Box<dyn Listener>) -> Result<(), Fault> {
+    async fn accept(self: Arc<Self>, listener: Box<dyn Listener>) -> Result<(), Fault> {
         let guests = Guests::new(&self.env, "session", self.limits.connections_max + SPARE_CONNECTIONS);
         let mut connections = Connections { server: self.clone(), guests };
-        loop {
-            let (socket, peer) = match listener.accept().await {
-                Ok(accepted) => accepted,
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept a SQL client; check the limit on open files");
-                    tokio::time::sleep(ACCEPT_PAUSE).await;
-                    continue;
-                }
-            };
-            let (server, from) = (self.clone(), peer.clone());
-            let serve = async move |place| {
-                server.converse(socket, &from, place).await;
-                Ok(())
-            };
-            connections.guests.admit(&peer, serve).await;
-        }
+        let greet = |socket, peer| {
+            AssertUnwindSafe(self.clone().greet(socket, peer)).catch_unwind().map(|outcome| outcome.ok().flatten())
+        };
+        connections.guests.receive(listener, greet).await
     }
 
-    async fn converse(&self, socket: Connection, peer: &str, place: Place) {
+    /// Returns the session of a client that has shown who it is.
+    async fn greet(self: Arc<Self>, socket: Connection, peer: String) -> Option<impl Future<Output = ()>> {
         let deadline = Instant::now() + self.limits.login_timeout;
         let (socket, is_encrypted) = match &self.logins {
             None => (socket, false),
-            Some(logins) => match timeout_at(deadline, proof::encrypt(socket, logins)).await {
-                Ok(Ok(opened)) => opened,
-                _ => return tracing::debug!(peer, "a SQL connection ended before TLS had started"),
-            },
+            Some(logins) => timeout_at(deadline, proof::encrypt(socket, logins)).await.ok()?.ok()?,
         };
         let mut client = Client::new(socket, self.memory.clone(), self.database.clone(), self.limits.send_timeout);
-        if let Err(error) = self.run_session(&mut client, is_encrypted, deadline, place).await {
-            match error.state {
-                // Without the name, which may be a password in the wrong field.
-                SqlState::INVALID_PASSWORD => tracing::info!(peer, "a login was refused: wrong user or password"),
-                _ => tracing::debug!(peer, %error, "a SQL connection ended"),
-            }
-            if error.state != SqlState::CONNECTION_FAILURE {
-                client.replies.report(Severity::Fatal, &error);
+        let identified = timeout_at(deadline, login::identify(&mut client, &self, is_encrypted)).await;
+        match identified.unwrap_or_else(|_| Err(login::timed_out())) {
+            Ok(Some(login)) => Some(async move {
+                let outcome = self.run_session(&mut client, login).await;
+                part(client, &peer, outcome).await;
+            }),
+            outcome => {
+                part(client, &peer, outcome.map(drop)).await;
+                None
             }
         }
-        let _ = timeout(FAREWELL_TIMEOUT, client.replies.close()).await;
     }
 
-    async fn run_session(
-        &self,
-        client: &mut Client,
-        is_encrypted: bool,
-        deadline: Instant,
-        place: Place,
-    ) -> SqlResult<()> {
-        let login = timeout_at(deadline, login::log_in(client, self, is_encrypted)).await;
-        let Some((user, settings, seat)) = login.map_err(|_| login::timed_out())?? else { return Ok(()) };
+    async fn run_session(&self, client: &mut Client, login: Login) -> SqlResult<()> {
+        let (settings, seat) = login.admit(client, self)?;
         let _claim = self.memory.for_connection()?;
-        place.keep().await;
-        Session::new(client, settings, self.context(user, seat.interrupt()), self.env.clock.clone()).run().await
+        Session::new(client, settings, self.context(login.user, seat.interrupt()), self.env.clock.clone()).run().await
     }
 
     fn context(&self, user: User, interrupt: Interrupt) -> Context {
@@ -147,6 +127,20 @@ impl Server {
             catalog: None,
         }
     }
+}
+
+async fn part(client: Client, peer: &str, outcome: SqlResult<()>) {
+    if let Err(error) = outcome {
+        match error.state {
+            // Without the name, which may be a password in the wrong field.
+            SqlState::INVALID_PASSWORD => tracing::info!(peer, "a login was refused: wrong user or password"),
+            _ => tracing::debug!(peer, %error, "a SQL connection ended"),
+        }
+        if error.state != SqlState::CONNECTION_FAILURE {
+            client.replies.report(Severity::Fatal, &error);
+        }
+    }
+    let _ = timeout(FAREWELL_TIMEOUT, client.replies.close()).await;
 }
 
 /// Waits for its tasks when dropped, so that no transaction outlives the server.

@@ -68,6 +68,8 @@ impl<'a> Session<'a> {
     /// open transaction is rolled back.
     pub async fn run(mut self) -> SqlResult<()> {
         self.ready();
+        // This makes the socket this task's, before any courier can write to it.
+        self.client.replies.flush().await?;
         loop {
             match self.client.requests.next()? {
                 Some(Request::Message(Frontend::Terminate(_))) => return Ok(()),

@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use freshet_log::Env;
-use freshet_log::env::{Connection, Guests, Listener, Place, Priority, Task};
-use freshet_types::{DatabaseId, Fault};
+use freshet_log::env::{Guests, Listener, Priority, Task};
+use freshet_types::DatabaseId;
 use tokio::time::timeout;
-use tracing::{debug, warn};
+use tracing::debug;
 
 use super::stripes::Bundles;
-use super::{Broken, Link, Message, RETRY_PAUSE, Refusal, Request, SILENCE_MAX};
+use super::{Broken, Link, Message, Refusal, Request, SILENCE_MAX};
 
 /// Connections at once. A follower uses a few, and about twenty across a long link.
 const CONNECTIONS_MAX: usize = 512;
@@ -37,65 +37,45 @@ pub async fn refer(service: &Option<Arc<dyn Service>>, request: Request, link: &
     service.as_ref().ok_or_else(|| Broken::Peer("it offers no such service".into()))?.answer(request, link).await
 }
 
-pub fn serve(env: &Env, mut listener: Box<dyn Listener>, service: Arc<dyn Service>) -> Task {
+pub fn serve(env: &Env, listener: Box<dyn Listener>, service: Arc<dyn Service>) -> Task {
     let (mut peers, bundles) = (Guests::new(env, "peer", CONNECTIONS_MAX), Arc::new(Bundles::default()));
-    env.spawn("peers", Priority::Normal, async move {
-        loop {
-            let (connection, address) = match listener.accept().await {
-                Ok(accepted) => accepted,
-                Err(error) => {
-                    warn!(%error, "cannot accept a peer; check the limit on open files");
-                    tokio::time::sleep(RETRY_PAUSE).await;
-                    continue;
-                }
-            };
-            let serve = |place| attend(service.clone(), bundles.clone(), connection, address.clone(), place);
-            if !peers.admit(&address, serve).await {
-                warn!(%address, "too many peers; let some replicas follow other replicas");
+    let greet = move |connection, address: String| {
+        let (service, bundles, mut link) = (service.clone(), bundles.clone(), Link::new(connection));
+        async move {
+            match timeout(HELLO_TIMEOUT, link.receiver.receive(SILENCE_MAX)).await.ok()? {
+                Ok(hello) => return Some(attend(service, bundles, link, address, hello)),
+                Err(broken) => refuse(link, &address, broken).await,
             }
+            None
         }
-    })
+    };
+    env.spawn("peers", Priority::Normal, async move { peers.receive(listener, greet).await })
 }
 
-async fn attend(
-    service: Arc<dyn Service>,
-    bundles: Arc<Bundles>,
-    connection: Connection,
-    address: String,
-    place: Place,
-) -> Result<(), Fault> {
-    let mut link = Link::new(connection);
-    let Ok(mut hello) = timeout(HELLO_TIMEOUT, link.receiver.receive(SILENCE_MAX)).await else { return Ok(()) };
-    if hello.is_ok() {
-        place.keep().await;
-    }
-    if let Ok(Message::Stripe(stripe)) = hello {
-        let Some(striped) = bundles.join(stripe, link.into_connection()).await else { return Ok(()) };
+async fn attend(service: Arc<dyn Service>, bundles: Arc<Bundles>, mut link: Link, address: String, mut hello: Message) {
+    if let Message::Stripe(stripe) = hello {
+        let Some(striped) = bundles.join(stripe, link.into_connection()).await else { return };
         link = Link::new(striped);
-        hello = link.receiver.receive(HELLO_TIMEOUT).await;
+        hello = match link.receiver.receive(HELLO_TIMEOUT).await {
+            Ok(hello) => hello,
+            Err(broken) => return refuse(link, &address, broken).await,
+        };
     }
     loop {
-        let may_ask_again = matches!(hello, Ok(Message::Hello { request: Request::Fence(_), .. }));
+        let may_ask_again = matches!(hello, Message::Hello { request: Request::Fence(_), .. });
         if let Err(broken) = converse(&*service, hello, &mut link, &address).await {
-            debug!(%address, %broken, "a peer's connection has ended");
-            refuse(link, broken).await;
-            return Ok(());
+            return refuse(link, &address, broken).await;
         }
         if !may_ask_again {
-            return Ok(());
+            return;
         }
-        let Ok(next) = link.receiver.receive(SILENCE_MAX).await else { return Ok(()) };
-        hello = Ok(next);
+        let Ok(next) = link.receiver.receive(SILENCE_MAX).await else { return };
+        hello = next;
     }
 }
 
-async fn converse(
-    service: &dyn Service,
-    hello: Result<Message, Broken>,
-    link: &mut Link,
-    from: &str,
-) -> Result<(), Broken> {
-    let (theirs, mut request) = match hello? {
+async fn converse(service: &dyn Service, hello: Message, link: &mut Link, from: &str) -> Result<(), Broken> {
+    let (theirs, mut request) = match hello {
         Message::Hello { database, request } => (database, request),
         other => return Err(Broken::unexpected(&other)),
     };
@@ -125,7 +105,8 @@ fn reachable(listening: &str, from: &str) -> String {
     }
 }
 
-async fn refuse(mut link: Link, broken: Broken) {
+async fn refuse(mut link: Link, address: &str, broken: Broken) {
+    debug!(%address, %broken, "a peer's connection has ended");
     let refusal = match broken {
         Broken::TooOld(why) => Refusal::TooOld(why),
         other => Refusal::Other(other.to_string()),

@@ -49,7 +49,7 @@ pub(super) async fn connect_bundle(env: &Env, address: &str) -> Result<Connectio
         link.sender.send(&Message::Stripe(Stripe { bundle, index, count: STRIPES })).await?;
         stripes.push(link.into_connection());
     }
-    Ok(Striped::boxed(stripes, Vec::new()))
+    Ok(Striped::boxed(stripes))
 }
 
 /// The bundles of which a server has accepted only some stripes.
@@ -59,29 +59,26 @@ pub(super) struct Bundles(Mutex<BTreeMap<u64, Bundle>>);
 #[derive(Default)]
 struct Bundle {
     stripes: BTreeMap<u8, Connection>,
-    loans: Vec<Loan>,
+    /// Dropping these tells the tasks that brought the stripes that the bundle is whole.
+    waiting: Vec<oneshot::Sender<()>>,
 }
 
-/// A connection works only while the task that first read it lives, so that task waits until this is dropped.
-type Loan = oneshot::Sender<()>;
-
 impl Bundles {
-    /// The last stripe to arrive gets the whole stream. The others get nothing, once it is closed.
+    /// The last stripe to arrive gets the whole stream. The others get nothing.
     pub async fn join(&self, stripe: Stripe, connection: Connection) -> Option<Connection> {
-        let (loan, mut returned) = oneshot::channel();
+        let (waiter, completed) = oneshot::channel();
         {
             let mut bundles = self.0.lock();
             let mut bundle = bundles.remove(&stripe.bundle).unwrap_or_default();
             bundle.stripes.insert(stripe.index, connection);
             if bundle.stripes.keys().copied().eq(0..stripe.count) {
-                return Some(Striped::boxed(bundle.stripes.into_values(), bundle.loans));
+                return Some(Striped::boxed(bundle.stripes.into_values()));
             }
-            bundle.loans.push(loan);
+            bundle.waiting.push(waiter);
             bundles.insert(stripe.bundle, bundle);
         }
-        if timeout(SILENCE_MAX, &mut returned).await.is_err() {
+        if timeout(SILENCE_MAX, completed).await.is_err() {
             self.0.lock().remove(&stripe.bundle);
-            let _ = returned.await;
         }
         None
     }
@@ -93,13 +90,12 @@ struct Striped {
     reading: usize,
     writing: usize,
     written_in_turn: usize,
-    _loans: Vec<Loan>,
 }
 
 impl Striped {
-    fn boxed(stripes: impl IntoIterator<Item = Connection>, loans: Vec<Loan>) -> Connection {
+    fn boxed(stripes: impl IntoIterator<Item = Connection>) -> Connection {
         let stripes = stripes.into_iter().map(|stripe| stripe.take(TURN_BYTES as u64)).collect();
-        Box::new(Striped { stripes, reading: 0, writing: 0, written_in_turn: 0, _loans: loans })
+        Box::new(Striped { stripes, reading: 0, writing: 0, written_in_turn: 0 })
     }
 
     fn writer(&mut self) -> Pin<&mut Connection> {
@@ -161,7 +157,7 @@ mod tests {
         let (bundles, (near, far)) = (&Bundles::default(), pipes(3));
         let sent: &Vec<u8> = &(0..10 * TURN_BYTES + 7).map(|at| (at % 251) as u8).collect();
         let sending = async {
-            let mut stream = Striped::boxed(near, Vec::new());
+            let mut stream = Striped::boxed(near);
             for part in sent.chunks(777) {
                 stream.write_all(part).await.unwrap();
             }

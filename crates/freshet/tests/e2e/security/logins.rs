@@ -61,6 +61,7 @@ async fn a_read_only_user_cannot_talk_their_way_into_writing() {
         "DROP TABLE orders",
         "ALTER TABLE orders ADD COLUMN more int",
         "CREATE TABLE mine (id int)",
+        "CREATE SCHEMA mine",
     ];
     for prelude in preludes {
         for write in writes {
