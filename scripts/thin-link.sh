@@ -37,6 +37,7 @@ for ((round = 0; round < 5; round++)); do
     echo -n "5 MB visible after $(($(now_ms) - began)) ms; the job's backlog is "
     sent=$(status d1 '.open_transactions[0].received_bytes // 0')
     echo "$(((sent - $(status r1 '.open_transactions[0].received_bytes // 0')) / 1000000)) MB"
+    status r1 '.cause // empty'
 done
 wait "$meter"
 grep -E '^ +(before|during) the job|job over' "$scratch/report"

@@ -4,6 +4,7 @@
 mod cluster;
 mod commands;
 mod credentials;
+mod logging;
 mod monitor;
 mod node;
 mod overview;
@@ -11,13 +12,11 @@ mod settings;
 mod signals;
 mod verify;
 
-use std::io::{self, IsTerminal};
+use std::io;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::Context;
 use clap::Parser;
-use tracing_subscriber::EnvFilter;
 
 use crate::commands::Command;
 
@@ -47,9 +46,8 @@ struct Cli {
     #[arg(long, global = true, value_name = "FILE", display_order = 900)]
     config: Option<PathBuf>,
 
-    /// What to log to stderr: a level, or a list such as "warn,freshet_replica=debug"
-    #[arg(long, global = true, value_name = "FILTER", default_value = "warn,freshet=info", display_order = 901)]
-    log: String,
+    #[command(flatten)]
+    logging: logging::Args,
 }
 
 fn main() -> ExitCode {
@@ -64,11 +62,6 @@ fn main() -> ExitCode {
 
 fn run() -> anyhow::Result<ExitCode> {
     let cli: Cli = settings::parse(std::env::args_os().collect())?;
-    let filter = EnvFilter::try_new(&cli.log).context("--log takes error, warn, info or debug")?;
-    tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_writer(io::stderr)
-        .with_ansi(io::stderr().is_terminal())
-        .init();
+    cli.logging.start()?;
     cli.command.run()
 }

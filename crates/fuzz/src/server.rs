@@ -53,7 +53,14 @@ impl Server {
         let primary = runtime.block_on(Primary::start(&env, options)).unwrap();
         let (spill, (connections, accepted)) = (TempDir::new().unwrap(), mpsc::channel(1));
         let (spill_dir, limits) = (spill.path().join("spill"), Limits::default());
-        let options = SqlOptions { query_memory_bytes: 64 << 20, query_threads: 1, spill_dir, limits, logins: None };
+        let options = SqlOptions {
+            query_memory_bytes: 64 << 20,
+            query_threads: 1,
+            spill_dir,
+            cluster: Arc::new(Vec::new),
+            limits,
+            logins: None,
+        };
         let front = Some(serve(&env, Box::new(Door(accepted)), Arc::new(primary.clone()), options).unwrap());
         let mut server = Server { front, primary, connections, runtime, commits_when_new: 0, _spill: spill };
         server.exchange(setup, None);

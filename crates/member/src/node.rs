@@ -77,11 +77,14 @@ impl Node {
             Office { replica: Some(replica), .. } => replica.status(),
             _ => NodeStatus { role, cause: Some("starting".into()), ..NodeStatus::default() },
         };
-        let cause = match (self.trouble.latest(), status.cause) {
+        let ours = self.trouble.latest();
+        let is_pacing = status.is_pacing && ours.is_none();
+        let cause = match (ours, status.cause) {
             (Some(ours), Some(theirs)) if status.role == Role::Replica => Some(format!("{ours}; {theirs}")),
+            (Some(ours), Some(theirs)) if status.holdup.is_some() => Some(format!("{theirs}; {ours}")),
             (ours, theirs) => ours.or(theirs),
         };
-        NodeStatus { cause, ..status }
+        NodeStatus { cause, is_pacing, ..status }
     }
 }
 

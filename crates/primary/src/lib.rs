@@ -42,7 +42,7 @@ use freshet_log::{Env, Log, LogHandle, LogOptions};
 use freshet_store::{EngineKind, Handover, Store};
 use freshet_stream::peer::Incarnation;
 use freshet_types::database::{Database, Isolation, Transaction};
-use freshet_types::status::{DiskStatus, MemoryStatus, NodeStatus, Role};
+use freshet_types::status::{DiskStatus, Holdup, MemoryStatus, NodeStatus, Role};
 use freshet_types::{DatabaseId, Epoch, Fault, Lsn, SqlError, SqlResult, SqlState};
 pub use pace::DecoderLink;
 use parking_lot::Mutex;
@@ -168,18 +168,24 @@ impl Primary {
         let node = &self.node;
         let (store, ready) = (node.store.status(), !node.halted.is_cancelled() && node.is_established());
         let full = node.env.room.check().err().map(|full| full.to_string());
-        let causes = [
+        let first = |causes: [(bool, &str); 2]| causes.into_iter().find_map(|(holds, it)| holds.then(|| it.to_owned()));
+        let stopped_by = full.or(first([
             (node.halted.is_cancelled(), "the node is stopping"),
             (!ready, "waiting for a decoder to confirm the new epoch"),
-            (copies::are_overdue(node), "commits are waiting for a decoder's copy; see the decoders' status"),
+        ]));
+        let holdup = (stopped_by.is_none() && copies::are_overdue(node)).then_some(Holdup::Copy);
+        let trouble = stopped_by.or(holdup.map(|holdup| holdup.to_string()));
+        let pace = first([
             (store.throttled, "large transactions are waiting for compaction"),
             (node.pace.is_holding(node.wal.end()), "large transactions are waiting for a decoder"),
-        ];
+        ]);
         NodeStatus {
             role: Role::Primary,
             database: Some(node.database.to_string()),
             ready,
-            cause: full.or(causes.into_iter().find_map(|(holds, cause)| holds.then(|| cause.to_owned()))),
+            is_pacing: trouble.is_none() && pace.is_some(),
+            cause: trouble.or(pace),
+            holdup,
             position: node.durable.get(),
             followers: node.pace.links(),
             memory: MemoryStatus { budget_bytes: node.options.memory_bytes, ..Default::default() },

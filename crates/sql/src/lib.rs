@@ -29,3 +29,4 @@ mod wait;
 
 pub use quote::{quote_name, quote_table, quote_value};
 pub use server::{Limits, SqlOptions, serve};
+pub use system::Cluster;

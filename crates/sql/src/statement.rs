@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use crate::namespace::SearchPath;
 use crate::plan::Helpers;
 use crate::report::Reports;
-use crate::system::{Catalog, LazyCatalog};
+use crate::system::{Catalog, Cluster, LazyCatalog};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct OutputColumn {
@@ -38,6 +38,7 @@ pub struct Context {
     pub random: Arc<dyn Random>,
     pub database: Arc<dyn Database>,
     pub user: User,
+    pub cluster: Cluster,
     pub interrupt: Interrupt,
     pub reports: Arc<Reports>,
     pub helpers: Arc<Helpers>,

@@ -56,8 +56,8 @@ impl Trouble {
     }
 
     pub fn clear(&self) {
-        if self.0.lock().take().is_some() {
-            info!("following again");
+        if let Some(spell) = self.0.lock().take() {
+            info!(waited_ms = spell.began.elapsed().as_millis() as u64, "the wait is over");
         }
     }
 

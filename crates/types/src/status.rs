@@ -40,6 +40,8 @@ pub struct NodeStatus {
     pub cause: Option<String>,
     /// What a person can do about it, unless `cause` says so.
     pub advice: Option<String>,
+    /// `cause` says only that a primary is slowing its large transactions, which is part of its work.
+    pub is_pacing: bool,
     pub holdup: Option<Holdup>,
     pub limit: Option<Limit>,
     pub pressure: Pressure,
@@ -67,7 +69,7 @@ pub const NOTABLE_LAG_SECONDS: f64 = 0.5;
 /// So does one that has this much of an open transaction still to receive or to stage.
 pub const NOTABLE_BACKLOG_BYTES: u64 = 100_000_000;
 
-/// Where in a follower's pipeline the work is piling up.
+/// Where in a node's pipeline the work is piling up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Holdup {
@@ -82,6 +84,8 @@ pub enum Holdup {
     OpenStaging(Xid),
     /// Before the applier.
     Backlog,
+    /// On a primary, between a commit's sync and its reply.
+    Copy,
 }
 
 impl Holdup {
@@ -102,6 +106,7 @@ impl fmt::Display for Holdup {
             Holdup::Staging(xid) => write!(f, "transaction {xid} has committed, and its rows are still being applied"),
             Holdup::OpenStaging(xid) => write!(f, "open transaction {xid} arrives faster than it is staged"),
             Holdup::Backlog => write!(f, "commits arrive faster than they are applied"),
+            Holdup::Copy => write!(f, "commits are waiting for a decoder's copy; see the decoders' status"),
         }
     }
 }
@@ -121,6 +126,13 @@ pub enum Limit {
     ApplyMode,
     /// Nothing is short, but there is a lot to do.
     Volume,
+}
+
+impl Limit {
+    pub const ALL: [Limit; 9] = {
+        use Limit::*;
+        [FullDisk, Seed, Upstream, Link, Processor, Disk, Memory, ApplyMode, Volume]
+    };
 }
 
 impl fmt::Display for Limit {

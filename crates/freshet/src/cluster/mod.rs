@@ -139,7 +139,7 @@ impl Drop for Cluster {
 /// It has a process group of its own, so that Ctrl-C reaches only the command that started it.
 fn spawn(node: &Member) -> std::io::Result<Child> {
     let log = File::options().create(true).append(true).open(node.log())?;
-    let is_setting = |name: &str| name.strip_prefix(VARIABLE_PREFIX).is_some_and(|setting| setting != "LOG");
+    let is_setting = |name: &str| name.strip_prefix(VARIABLE_PREFIX).is_some_and(|setting| !setting.starts_with("LOG"));
     let inherited = std::env::vars_os().filter(|(name, _)| !name.to_str().is_some_and(is_setting));
     let mut command = Command::new(&node.argv[0]);
     command.args(&node.argv[1..]).env_clear().envs(inherited).process_group(0);

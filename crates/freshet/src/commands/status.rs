@@ -1,7 +1,8 @@
 //! `freshet status`
 
-use std::io::{self, Write};
+use std::io::{self, IsTerminal, Write};
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use freshet_types::status::Role;
@@ -11,12 +12,15 @@ use crate::overview::Overview;
 
 const EXAMPLES: &str = "\
 With neither --dir nor addresses, it shows the cluster that `freshet cluster up` started last.
-It fails only if no node answers.
+One address is enough, since each node hears of the others. It fails only if no node answers.
 
 Examples:
   freshet status
   freshet status --dir /tmp/freshet --json
-  freshet status 10.0.0.1:7600 10.0.0.2:7611 10.0.0.3:7601";
+  freshet status --watch 10.0.0.1:7600 10.0.0.3:7601";
+
+const WATCH_INTERVAL: Duration = Duration::from_secs(1);
+const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -27,6 +31,10 @@ pub struct Args {
     /// Print everything that the nodes say, as JSON
     #[arg(long)]
     json: bool,
+
+    /// Ask again each second, until Ctrl-C; with --json, print one line each time
+    #[arg(long)]
+    watch: bool,
 }
 
 #[derive(clap::Args)]
@@ -42,13 +50,18 @@ pub struct Nodes {
 
 impl Nodes {
     /// `is_wanted` can leave out members of a local cluster, whose roles are known without asking.
-    pub fn overview(self, is_wanted: impl Fn(Role) -> bool) -> anyhow::Result<Overview> {
+    pub fn overview(&self, is_wanted: impl Fn(Role) -> bool) -> anyhow::Result<Overview> {
         if !self.addresses.is_empty() {
             return Ok(Overview::fetch(self.addresses.iter().map(|address| (address.as_str(), address.as_str()))));
         }
         let mut manifest = self.manifest()?;
         manifest.nodes.retain(|node| is_wanted(node.role));
         Ok(manifest.overview())
+    }
+
+    /// These, and all that they have heard of. A local cluster's list is complete as it is.
+    fn survey(&self) -> anyhow::Result<Overview> {
+        if self.addresses.is_empty() { self.overview(|_| true) } else { Ok(Overview::survey(&self.addresses)) }
     }
 
     /// Those that a local cluster was started with.
@@ -63,7 +76,10 @@ impl Nodes {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let overview = args.nodes.overview(|_| true)?;
+    if args.watch {
+        return watch(&args);
+    }
+    let overview = args.nodes.survey()?;
     let text = if args.json { serde_json::to_string_pretty(&overview)? } else { overview.to_string() };
     writeln!(io::stdout(), "{}", text.trim_end())?;
     ensure!(
@@ -71,4 +87,17 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         "no node answers; start them, or check the addresses"
     );
     Ok(())
+}
+
+/// Goes on while no node answers, since that is worth watching too.
+fn watch(args: &Args) -> anyhow::Result<()> {
+    let clear = if io::stdout().is_terminal() { CLEAR_SCREEN } else { "" };
+    loop {
+        let overview = args.nodes.survey()?;
+        match args.json {
+            true => writeln!(io::stdout(), "{}", serde_json::to_string(&overview)?)?,
+            false => io::stdout().write_all(format!("{clear}{}\n\n", overview.to_string().trim_end()).as_bytes())?,
+        }
+        std::thread::sleep(WATCH_INTERVAL);
+    }
 }

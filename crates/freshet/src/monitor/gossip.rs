@@ -7,16 +7,20 @@
 
 use std::io::Read;
 use std::sync::Arc;
+use std::thread;
 use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
+use freshet_sql::Cluster;
 use freshet_stream::peer::{self, Broken, Link, Message, Request, SILENCE_MAX, Service};
+use freshet_types::bulletin::{Bulletin, Heard};
 use freshet_types::{DatabaseId, Fault};
+use tokio::runtime::Handle;
 use tokio::time::timeout;
 use tracing::debug;
 
+use super::Monitor;
 use super::roster::Side;
-use super::{Bulletin, Heard, Monitor};
 
 const BULLETIN_INTERVAL: Duration = Duration::from_secs(1);
 /// However many people look, the upstream is asked for everything no more often than this.
@@ -29,6 +33,13 @@ impl Monitor {
     /// Every node that can be heard of, this one first.
     pub async fn cluster(&self) -> Vec<Heard> {
         self.survey(SURVEY_PATIENCE).await
+    }
+
+    /// The same, for a statement, which cannot await. Call this on the runtime that is to do the asking.
+    pub fn for_sql(self: &Arc<Self>) -> Cluster {
+        let (monitor, runtime) = (self.clone(), Handle::current());
+        let ask = move || runtime.block_on(monitor.cluster());
+        Arc::new(move || thread::scope(|scope| scope.spawn(&ask).join().expect("asking does not panic")))
     }
 
     async fn survey(&self, patience: Duration) -> Vec<Heard> {
@@ -56,7 +67,8 @@ impl Monitor {
     /// A failure is for the lanes to complain of, since they use the same link.
     async fn call_upstream(&self, patience: Option<Duration>) {
         let own = self.bulletin();
-        let Some(upstream) = own.status.upstream.clone() else { return };
+        // A source that is named by a URL is no node of ours.
+        let Some(upstream) = own.status.upstream.clone().filter(|address| !address.contains("://")) else { return };
         let call = async {
             let mut link = peer::call(&self.env, &upstream, None, Request::Bulletins).await?;
             let news = [vec![own.clone().into()], self.roster.lock().below(Instant::now())].concat();

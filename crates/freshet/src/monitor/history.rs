@@ -1,4 +1,4 @@
-//! A node's lag over the last five minutes, short enough to travel with each of its bulletins.
+//! A node's recent past, short enough to travel with each of its bulletins.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -29,6 +29,32 @@ impl LagHistory {
     pub fn worst_ms(&self) -> Vec<Option<u32>> {
         self.worst_ms.iter().copied().collect()
     }
+
+    pub fn worst_seconds_within(&self, span: Duration) -> Option<f64> {
+        let steps = self.worst_ms.iter().rev().take(span.div_duration_f64(STEP) as usize);
+        steps.flatten().max().map(|&ms| f64::from(ms) / 1e3)
+    }
+}
+
+/// How fast a counter grew in the last whole step.
+#[derive(Default)]
+pub struct Rate {
+    step_began: Option<(Instant, u64)>,
+    per_second: u64,
+}
+
+impl Rate {
+    pub fn note(&mut self, now: Instant, count: u64) {
+        let (began, count_then) = *self.step_began.get_or_insert((now, count));
+        if now - began >= STEP {
+            self.per_second = (count.saturating_sub(count_then) as f64 / (now - began).as_secs_f64()).round() as u64;
+            self.step_began = Some((now, count));
+        }
+    }
+
+    pub fn per_second(&self) -> u64 {
+        self.per_second
+    }
 }
 
 #[cfg(test)]
@@ -42,6 +68,7 @@ mod tests {
             history.note(start + Duration::from_secs(second), Some(lag));
         }
         assert_eq!(history.worst_ms(), [Some(900), Some(30), None, Some(4000)]);
+        assert_eq!(history.worst_seconds_within(Duration::from_secs(60)), Some(4.0));
         history.note(start + Duration::from_secs(3600), None);
         assert_eq!(history.worst_ms(), [None; STEPS]);
     }

@@ -8,6 +8,7 @@
 //!
 //! All of it runs on two threads of its own, and decides nothing: replication never reads it.
 
+mod complaint;
 mod diagnosis;
 mod gossip;
 mod history;
@@ -23,11 +24,12 @@ use bytesize::ByteSize;
 use freshet_log::Env;
 use freshet_log::env::{Priority, Task};
 use freshet_types::Fault;
+use freshet_types::bulletin::Bulletin;
 use freshet_types::status::{MemoryStatus, NodeStatus, Pressure};
 use parking_lot::Mutex;
-pub use roster::{Bulletin, Heard};
 
-use self::history::LagHistory;
+use self::complaint::Complaint;
+use self::history::{LagHistory, Rate};
 use self::pressure::Gauge;
 use self::roster::Roster;
 use crate::node::{NodeArgs, process};
@@ -47,6 +49,7 @@ pub struct Monitor {
     role_status: Box<dyn Fn() -> NodeStatus + Send + Sync>,
     pressure: Mutex<Pressure>,
     history: Mutex<LagHistory>,
+    commit_rate: Mutex<Rate>,
     roster: Mutex<Roster>,
     /// When the upstream last told us of the whole cluster. Locked while we ask.
     surveyed: tokio::sync::Mutex<Option<Instant>>,
@@ -73,6 +76,7 @@ impl Monitor {
             role_status: Box::new(role_status),
             pressure: Mutex::default(),
             history: Mutex::default(),
+            commit_rate: Mutex::default(),
             surveyed: Default::default(),
         })
     }
@@ -84,8 +88,20 @@ impl Monitor {
         ]
     }
 
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    /// In the last minute.
+    pub fn worst_lag_seconds(&self) -> Option<f64> {
+        self.history.lock().worst_seconds_within(Duration::from_secs(60))
+    }
+
     pub fn status(&self) -> NodeStatus {
-        let mut status = (self.role_status)();
+        self.complete((self.role_status)())
+    }
+
+    fn complete(&self, mut status: NodeStatus) -> NodeStatus {
         let MemoryStatus { resident_bytes, peak_bytes, .. } = process::memory();
         status.memory =
             MemoryStatus { budget_bytes: self.budget.as_u64(), resident_bytes, peak_bytes, ..status.memory };
@@ -103,21 +119,24 @@ impl Monitor {
         status.open_transactions.sort_by_key(|open| open.xid);
         status.open_transactions.truncate(TRANSACTIONS_LISTED_MAX);
         let follows = status.upstream.as_ref().and_then(|_| self.roster.lock().follows());
-        let (name, http, made, lag_ms) =
-            (self.name.clone(), self.http.clone(), self.env.clock.now(), self.history.lock().worst_ms());
-        Bulletin { name, http, follows, made, open_count, lag_ms, status }
+        let commits_per_second = self.commit_rate.lock().per_second();
+        let lag_ms = self.history.lock().worst_ms();
+        let (name, http, made) = (self.name.clone(), self.http.clone(), self.env.clock.now());
+        Bulletin { name, http, follows, made, open_count, commits_per_second, lag_ms, status }
     }
 
     async fn keep_sampling(self: Arc<Self>) -> Result<(), Fault> {
-        let mut gauge = Gauge::default();
+        let (mut gauge, mut complaint) = (Gauge::default(), Complaint::default());
         loop {
             tokio::time::sleep(SAMPLE_INTERVAL).await;
             let (status, now) = ((self.role_status)(), Instant::now());
             self.history.lock().note(now, status.lag_seconds);
+            self.commit_rate.lock().note(now, status.totals.commits);
             // An idle node's threads have nothing to tell, and a primary may have thousands.
             let is_at_work = status.holdup.is_some() || !status.open_transactions.is_empty();
             let threads = if is_at_work && status.upstream.is_some() { pressure::read_threads() } else { Vec::new() };
             *self.pressure.lock() = gauge.note(now, threads, status.pressure.stalled);
+            complaint.log(now, &self.complete(status));
         }
     }
 }

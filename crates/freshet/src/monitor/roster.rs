@@ -6,44 +6,11 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use freshet_types::Timestamp;
-use freshet_types::status::NodeStatus;
-use serde::{Deserialize, Serialize};
+use freshet_types::bulletin::{Bulletin, Heard};
 
 const NODES_MAX: usize = 512;
 const SILENT_AFTER: Duration = Duration::from_secs(8);
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(3600);
-
-/// What a node tells the others of itself.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(default)]
-pub struct Bulletin {
-    pub name: String,
-    pub http: String,
-    /// The name of its upstream.
-    pub follows: Option<String>,
-    /// By its own clock.
-    pub made: Timestamp,
-    /// Open transactions, of which `status` lists only the first few.
-    pub open_count: usize,
-    pub lag_ms: Vec<Option<u32>>,
-    #[serde(flatten)]
-    pub status: NodeStatus,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Heard {
-    pub age_ms: u32,
-    pub is_silent: bool,
-    #[serde(flatten)]
-    pub bulletin: Bulletin,
-}
-
-impl From<Bulletin> for Heard {
-    fn from(bulletin: Bulletin) -> Heard {
-        Heard { age_ms: 0, is_silent: false, bulletin }
-    }
-}
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Side {
@@ -122,6 +89,8 @@ impl Roster {
 
 #[cfg(test)]
 mod tests {
+    use freshet_types::Timestamp;
+
     use super::*;
 
     fn news(name: &str, made: u64) -> Vec<Heard> {

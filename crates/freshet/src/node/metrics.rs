@@ -1,17 +1,54 @@
 //! A node's status as Prometheus metrics. Nothing is counted here: each scrape reads one status.
 
-use freshet_types::status::{NodeStatus, TransactionStatus};
-use prometheus_client::encoding::text;
+use freshet_types::status::{Limit, NodeStatus, TransactionStatus};
+use prometheus_client::encoding::prometheus_text;
 use prometheus_client::metrics::counter::ConstCounter;
-use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 
-pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+use crate::monitor::Monitor;
 
-pub fn encode(status: &NodeStatus) -> String {
-    let NodeStatus { memory, disk, totals, .. } = *status;
+pub const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
+
+type Labelled = Family<Vec<(&'static str, String)>, Gauge>;
+
+pub fn encode(monitor: &Monitor) -> String {
+    let status = monitor.status();
+    let role = ("role".into(), status.role.to_string().into());
+    let mut registry = Registry::with_prefix_and_labels("freshet", [role].into_iter());
+
+    let (info, limited) = (Labelled::default(), Labelled::default());
+    let (name, region) = (monitor.name().to_owned(), status.region.clone().unwrap_or_default());
+    let labels = vec![("name", name), ("region", region), ("version", env!("CARGO_PKG_VERSION").to_owned())];
+    info.get_or_create(&labels).set(1);
+    registry.register("node_info", "Always 1; its labels describe the node", info);
+    for limit in Limit::ALL {
+        limited.get_or_create(&vec![("limit", limit.to_string())]).set((status.limit == Some(limit)).into());
+    }
+    registry.register("limited", "1 for what is holding the node back, if anything is", limited);
+
+    let optional = [
+        ("lag_seconds", "The age of the newest heartbeat passed", status.lag_seconds),
+        ("lag_worst_seconds", "The most that this has been in the last minute", monitor.worst_lag_seconds()),
+    ];
+    for (name, help, value) in optional {
+        value.into_iter().for_each(|value| registry.register(name, help, ConstGauge::new(value)));
+    }
+    gauges(&status).for_each(|(name, help, value)| registry.register(name, help, ConstGauge::new(value)));
+    counters(&status).for_each(|(name, help, value)| registry.register(name, help, ConstCounter::new(value)));
+
+    let mut page = String::new();
+    prometheus_text::encode(&mut page, &registry).expect("writing to a string");
+    page
+}
+
+type Figure = (&'static str, &'static str, u64);
+
+fn gauges(status: &NodeStatus) -> impl Iterator<Item = Figure> {
+    let NodeStatus { memory, disk, .. } = *status;
     let open = |bytes: fn(&TransactionStatus) -> u64| status.open_transactions.iter().map(bytes).sum();
-    let gauges = [
+    [
         ("ready", "1 while the node answers", status.ready.into()),
         ("position", "The LSN that is durable, forwarded or visible here", status.position.0),
         ("followers", "Nodes that follow this one", status.followers),
@@ -22,13 +59,19 @@ pub fn encode(status: &NodeStatus) -> String {
         ("log_bytes", "The size of the WAL or the commit log", disk.log_bytes),
         ("spool_bytes", "The size of all spools", disk.spool_bytes),
         ("store_bytes", "The size of the store", disk.store_bytes),
+        ("disk_free_bytes", "What is free on the disk that holds them", disk.free_bytes),
         ("lock_waits", "Transactions that are waiting for another's lock", status.lock_waits),
         ("open_transactions", "Large transactions that are open", status.open_transactions.len() as u64),
         ("open_received_bytes", "Their changes that have arrived", open(|transaction| transaction.received_bytes)),
         ("open_staged_bytes", "Their changes that are in the store", open(|transaction| transaction.staged_bytes)),
         ("open_cut_bytes", "Their changes that were rolled back", open(|transaction| transaction.cut_bytes)),
-    ];
-    let counters = [
+    ]
+    .into_iter()
+}
+
+fn counters(status: &NodeStatus) -> impl Iterator<Item = Figure> {
+    let totals = status.totals;
+    [
         ("commits", "Commits logged or received", totals.commits),
         ("log_syncs", "Syncs of the WAL or the commit log", totals.log_syncs),
         ("chunks", "Chunks added to spools", totals.chunks),
@@ -39,17 +82,6 @@ pub fn encode(status: &NodeStatus) -> String {
         ("sent_bytes", "Bytes to followers", totals.sent_bytes),
         ("seeds", "Times that the node has filled itself from a checkpoint", totals.seeds),
         ("refills", "Times that the node has thrown its stream away, to fetch it again", totals.refills),
-    ];
-
-    let role = ("role".into(), status.role.to_string().into());
-    let mut registry = Registry::with_prefix_and_labels("freshet", [role].into_iter());
-    if let Some(seconds) = status.lag_seconds {
-        registry.register("lag_seconds", "The age of the newest heartbeat passed", ConstGauge::new(seconds));
-    }
-    gauges.into_iter().for_each(|(name, help, value)| registry.register(name, help, ConstGauge::<u64>::new(value)));
-    counters.into_iter().for_each(|(name, help, value)| registry.register(name, help, ConstCounter::new(value)));
-
-    let mut page = String::new();
-    text::encode(&mut page, &registry).expect("writing to a string");
-    page
+    ]
+    .into_iter()
 }

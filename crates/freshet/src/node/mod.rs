@@ -3,6 +3,7 @@
 //! The order matters. Whatever can be refused is refused before a role touches its data, and HTTP is
 //! up before recovery starts, so that a slow start can be watched.
 
+mod dashboard;
 pub mod folder;
 mod http;
 mod http_port;
@@ -45,7 +46,7 @@ pub struct NodeArgs {
     #[arg(long, value_name = "ADDR")]
     pub peer_listen: String,
 
-    /// Where /health, /status, /metrics and / are served
+    /// Where the dashboard, /health, /status, /cluster and /metrics are served
     #[arg(long, value_name = "ADDR")]
     pub http: String,
 
@@ -157,7 +158,7 @@ impl<R: Send + Sync + 'static> Node<R> {
     /// Reports on the role until the process is asked to stop, then hands it back to be stopped.
     pub async fn run_until_signal(self, handle: R) -> R {
         *self.running.write() = Some(handle);
-        info!("the {} has started", self.role);
+        info!(name = self.monitor.name(), version = env!("CARGO_PKG_VERSION"), "the {} has started", self.role);
         let _ = self.asked_to_stop.await;
         info!("the {} is stopping", self.role);
         self.running.write().take().expect("it was put there above")

@@ -138,18 +138,6 @@ async fn sigterm_keeps_commits_and_drops_open_transactions() {
 }
 
 #[tokio::test]
-async fn http_tells_the_same_facts_four_ways() {
-    let primary = Node::primary(&["--memory", "700MB"]).await;
-    let memory = primary.status().await.memory;
-    assert!(0 < memory.resident_bytes && memory.resident_bytes <= memory.peak_bytes, "{memory:?}");
-
-    assert_eq!(primary.get("/health").await, Some((200, "ready\n".into())));
-    assert_mentions(&primary.get("/").await.unwrap().1, &["primary", "ready", "of 700.0 MB"]);
-    let metrics = ["freshet_memory_budget_bytes{role=\"primary\"} 700000000\n", "freshet_commits_total{", "# EOF"];
-    assert_mentions(&primary.get("/metrics").await.unwrap().1, &metrics);
-}
-
-#[tokio::test]
 async fn nodes_wait_for_their_upstream_and_say_so() {
     let mut primary = Node::new(Role::Primary, &["--init"]);
     let mut decoder = Node::new(Role::Decoder, &["--source", &primary.peer_address]);

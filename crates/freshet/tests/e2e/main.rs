@@ -14,6 +14,7 @@ mod freshness;
 mod full_disk;
 mod harness;
 mod memory;
+mod monitoring;
 mod night;
 mod oracle;
 mod primary_crash;

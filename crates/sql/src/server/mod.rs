@@ -28,6 +28,7 @@ use crate::plan::Helpers;
 use crate::report::Reports;
 use crate::session::Session;
 use crate::statement::{Context, Interrupt, User};
+use crate::system::Cluster;
 
 /// Connections beyond `connections_max`, so that a full node can still hear a cancel or say why it refuses.
 const SPARE_CONNECTIONS: usize = 64;
@@ -40,6 +41,7 @@ pub struct SqlOptions {
     pub query_threads: usize,
     /// Where reports put what does not fit in memory.
     pub spill_dir: PathBuf,
+    pub cluster: Cluster,
     pub limits: Limits,
     /// Without them there is no TLS, and anyone may log in and write.
     pub logins: Option<Logins>,
@@ -56,9 +58,9 @@ pub fn serve(
     let memory = Memory::new(options.query_memory_bytes as usize, reports.reservation("sessions"));
     let crowd = Crowd::within(env, memory.clone(), options.query_threads)?;
     let helpers = Arc::new(Helpers::new(options.query_threads));
-    let SqlOptions { limits, logins, .. } = options;
+    let SqlOptions { cluster, limits, logins, .. } = options;
     let registry = Registry::new(limits.connections_max);
-    let server = Server { env: crowd, memory, database, reports, helpers, registry, limits, logins };
+    let server = Server { env: crowd, memory, database, cluster, reports, helpers, registry, limits, logins };
     Ok(env.spawn("session-logins", Priority::Normal, Arc::new(server).accept(listener)))
 }
 
@@ -66,6 +68,7 @@ struct Server {
     env: Env,
     memory: Arc<Memory>,
     database: Arc<dyn Database>,
+    cluster: Cluster,
     reports: Arc<Reports>,
     helpers: Arc<Helpers>,
     registry: Registry,
@@ -116,6 +119,7 @@ impl Server {
             statement_time: Timestamp::default(),
             random: self.env.random.clone(),
             database: self.database.clone(),
+            cluster: self.cluster.clone(),
             user,
             interrupt,
             reports: self.reports.clone(),

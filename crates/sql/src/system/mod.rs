@@ -4,9 +4,12 @@
 //! They have those of PostgreSQL's columns that psql and reporting tools ask for, in the types that we
 //! have: an `oid` is a bigint, and a `name`, a `"char"` or an array is text.
 
-/// A table with a row for each of the items, which are taken from the [`Catalog`].
+/// A table with a row for each of the items, which are taken from the [`Catalog`], or from what `with` a function reads.
 macro_rules! table {
-    ($schema:ident.$name:ident, |$catalog:pat_param| for $item:pat in $items:expr => {
+    ($schema:ident.$name:ident, |$($rest:tt)*) => {
+        table!($schema.$name with crate::statement::Context::catalog, |$($rest)*)
+    };
+    ($schema:ident.$name:ident with $read:path, |$facts:pat_param| for $item:pat in $items:expr => {
         $($column:ident: $ty:ident = $value:expr,)*
     }) => {
         super::SystemTable {
@@ -14,7 +17,7 @@ macro_rules! table {
             name: stringify!($name),
             columns: &[$((stringify!($column), freshet_types::Type::$ty)),*],
             rows: |source| {
-                let $catalog = source.context.catalog()?;
+                let $facts = $read(source.context)?;
                 Ok($items.into_iter().map(|$item| vec![$(super::Cell::value($value)),*]).collect())
             },
         }
@@ -22,11 +25,13 @@ macro_rules! table {
 }
 
 mod catalog;
+mod cluster;
 mod information_schema;
 mod pg_catalog;
 mod vacant;
 
 pub use catalog::{Catalog, Kind, LazyCatalog, Relation};
+pub use cluster::Cluster;
 use freshet_types::{SqlResult, TableName, Type, Value};
 pub use vacant::is_vacant;
 
@@ -50,7 +55,7 @@ pub struct Source<'a> {
 }
 
 fn all() -> impl Iterator<Item = &'static SystemTable> {
-    [pg_catalog::TABLES, vacant::TABLES, information_schema::TABLES].into_iter().flatten()
+    [pg_catalog::TABLES, vacant::TABLES, information_schema::TABLES, cluster::TABLES].into_iter().flatten()
 }
 
 pub fn find(name: &TableName<'_>) -> Option<&'static SystemTable> {
@@ -82,6 +87,12 @@ impl Cell for bool {
 impl Cell for i64 {
     fn value(self) -> Value {
         Value::Int(self)
+    }
+}
+
+impl Cell for f64 {
+    fn value(self) -> Value {
+        Value::Float(self)
     }
 }
 

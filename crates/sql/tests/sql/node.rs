@@ -63,7 +63,14 @@ impl Front {
         let address = listener.address();
         let spill_dir = folder.path().join(address.replace(':', "-"));
         let limits = Limits { connections_max: CONNECTIONS_MAX, ..Limits::default() };
-        let options = SqlOptions { query_memory_bytes: 512 << 20, query_threads: 2, spill_dir, limits, logins: None };
+        let options = SqlOptions {
+            query_memory_bytes: 512 << 20,
+            query_threads: 2,
+            spill_dir,
+            cluster: Arc::new(Vec::new),
+            limits,
+            logins: None,
+        };
         Front { task: serve(env, listener, database, options).unwrap(), address }
     }
 }

@@ -4,9 +4,9 @@
 //! they wait for a core, or for the disk, or for flushes that a small budget makes too frequent. If they wait for
 //! none of those, the work has not reached them, and the upstream's own bulletin tells it from the link.
 
+use freshet_types::bulletin::Bulletin;
 use freshet_types::status::{Holdup, Limit, NOTABLE_BACKLOG_BYTES, NodeStatus, ThreadTime, TransactionStatus};
 
-use super::Bulletin;
 use crate::overview::size;
 
 /// Waiting counts once it keeps this many threads from their work, on average,
@@ -16,6 +16,8 @@ const WAITING_SHARE_MIN: f64 = 0.5;
 const STALLED_SHARE_MIN: f64 = 0.25;
 /// With less, the store spends most of its effort on merging small files. The default budget gives twice as much.
 const MEMTABLE_BYTES_MIN: u64 = 12 << 20;
+/// A lag that is shorter than this may have begun since the upstream's last bulletin.
+const BULLETIN_SECONDS_MAX: f64 = 3.0;
 
 /// Fills in `limit` and `advice`, and adds the evidence to `cause`. A silent upstream has no bulletin.
 pub fn explain(status: &mut NodeStatus, upstream: Option<&Bulletin>) {
@@ -49,14 +51,9 @@ fn find_limits(status: &NodeStatus, upstream: Option<&Bulletin>) -> Vec<Limit> {
     let found = match status.holdup {
         _ if status.disk.is_full => return vec![Limit::FullDisk],
         _ if status.seed.is_some() => return vec![Limit::Seed],
-        None => return Vec::new(),
+        None | Some(Holdup::Copy) => return Vec::new(),
         Some(holdup) if holdup.is_inbound() => {
-            let is_upstreams = upstream.is_some_and(|upstream| cannot_forward(&upstream.status, status));
-            return vec![if is_upstreams {
-                Limit::Upstream
-            } else {
-                shortage(pressure.receiving).unwrap_or(Limit::Link)
-            }];
+            return Vec::from_iter(inbound_limit(status, upstream.map(|upstream| &upstream.status)));
         }
         Some(holdup) => [
             (status.applies_at_commit && holdup != Holdup::Backlog).then_some(Limit::ApplyMode),
@@ -66,6 +63,21 @@ fn find_limits(status: &NodeStatus, upstream: Option<&Bulletin>) -> Vec<Limit> {
     };
     let found: Vec<_> = found.into_iter().flatten().collect();
     if found.is_empty() { vec![Limit::Volume] } else { found }
+}
+
+/// The link is blamed only for what the upstream is known to have had, or if not even its bulletins get through.
+fn inbound_limit(status: &NodeStatus, upstream: Option<&NodeStatus>) -> Option<Limit> {
+    let has_it_all = |upstream: &NodeStatus| {
+        status.holdup == Some(Holdup::Arrival) && status.received >= upstream.received.or(Some(upstream.position))
+    };
+    match (upstream, shortage(status.pressure.receiving)) {
+        (Some(upstream), _) if cannot_forward(upstream, status) => Some(Limit::Upstream),
+        (_, Some(limit)) => Some(limit),
+        (Some(upstream), None) if has_it_all(upstream) => {
+            (status.lag_seconds > Some(BULLETIN_SECONDS_MAX)).then_some(Limit::Upstream)
+        }
+        _ => Some(Limit::Link),
+    }
 }
 
 /// A replica forwards what it has received, so one that is only slow to apply holds nobody else back.
@@ -86,10 +98,13 @@ fn put_in_words(limit: Limit, status: &NodeStatus, upstream: Option<&Bulletin>) 
     let upstream = upstream.map(|upstream| &upstream.name).or(status.upstream.as_ref()).map_or("", String::as_str);
     Some(match limit {
         Limit::FullDisk | Limit::Seed => return None,
-        Limit::Upstream => (format!("its upstream, {upstream}, is behind too"), "see that node's status"),
+        Limit::Upstream => (
+            format!("its upstream, {upstream}, has nothing newer"),
+            "see that node's status; if it is well, compare the machines' clocks",
+        ),
         Limit::Link => (
-            format!("the link from {upstream} is too thin"),
-            "give the link more bandwidth or follow a nearer node; if it is idle, compare the machines' clocks",
+            format!("the link from {upstream} is too thin, or {upstream} too busy to fill it"),
+            "give the link more bandwidth, or follow a nearer node",
         ),
         Limit::Processor => (
             format!("the node is starved of CPU (its threads wait for a core {}% of the time)", percent(time.queued)),

@@ -70,7 +70,7 @@ fn a_long_commit_is_put_down_to_the_apply_mode() {
 #[test]
 fn what_has_not_arrived_is_held_up_by_the_upstream_the_receiver_or_else_the_link() {
     let late = || behind(Holdup::Delivery(JOB));
-    assert_blames(late(), behind(Holdup::Arrival), Limit::Upstream, &["d1, is behind too"]);
+    assert_blames(late(), behind(Holdup::Arrival), Limit::Upstream, &["d1, has nothing newer"]);
     assert_blames(late(), staging(BLOCKED, 1.0), Limit::Link, &["the link from d1"]);
     assert_blames(late(), NodeStatus { lag_seconds: Some(0.6), ..behind(Holdup::Arrival) }, Limit::Link, &[]);
 
@@ -79,6 +79,18 @@ fn what_has_not_arrived_is_held_up_by_the_upstream_the_receiver_or_else_the_link
     assert_blames(status.clone(), well(), Limit::Link, &[]);
     status.pressure.receiving = STARVED;
     assert_blames(status, well(), Limit::Processor, &[]);
+}
+
+#[test]
+fn late_commits_are_the_links_fault_only_if_the_upstream_has_them() {
+    let late = |lag| NodeStatus { received: Some(Lsn(50)), lag_seconds: Some(lag), ..behind(Holdup::Arrival) };
+    let at = |position| NodeStatus { position: Lsn(position), ..well() };
+    assert_blames(late(4.0), at(90), Limit::Link, &[]);
+    assert_blames(late(4.0), at(50), Limit::Upstream, &["clocks"]);
+
+    let mut just_begun = late(0.6);
+    explain(&mut just_begun, Some(&Bulletin { status: at(50), ..Bulletin::default() }));
+    assert_eq!((just_begun.cause.as_deref(), just_begun.limit), (Some("commits arrive late"), None));
 }
 
 #[test]

@@ -34,6 +34,7 @@ impl Fixture {
         let options = StoreOptions { memory_bytes: 256 << 20, engine: EngineKind::Rocks };
         let store = Store::create(&env, &folder.path().join("store"), Lsn::FIRST, options).unwrap();
         let context = Context {
+            cluster: Arc::new(Vec::new),
             transaction_time: Timestamp(1_700_000_000_000_000),
             statement_time: Timestamp(1_700_000_001_000_000),
             random: env.random.clone(),

@@ -1,0 +1,37 @@
+//! The log, on stderr. A healthy node writes a few lines as it starts, and then nothing.
+
+use std::io::{self, IsTerminal};
+
+use anyhow::Context;
+use tracing_subscriber::EnvFilter;
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Args {
+    /// What to log to stderr: a level, or a list such as "warn,freshet_replica=debug"
+    #[arg(long, global = true, value_name = "FILTER", default_value = "warn,freshet=info", display_order = 901)]
+    log: String,
+
+    /// Lines for people, or one JSON object to a line
+    #[arg(long, global = true, value_name = "FORMAT", value_enum, default_value_t, display_order = 902)]
+    log_format: Format,
+}
+
+#[derive(Clone, Copy, Default, clap::ValueEnum)]
+enum Format {
+    #[default]
+    Text,
+    Json,
+}
+
+impl Args {
+    pub fn start(&self) -> anyhow::Result<()> {
+        let filter = EnvFilter::try_new(&self.log).context("--log takes error, warn, info or debug")?;
+        let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
+        match self.log_format {
+            Format::Text => log.with_ansi(io::stderr().is_terminal()).init(),
+            Format::Json => log.json().flatten_event(true).init(),
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,56 @@
+//! What `freshet status` shows, as views. They are outside any transaction's snapshot, as PostgreSQL's statistics are.
+
+use std::sync::Arc;
+
+use freshet_types::SqlResult;
+use freshet_types::bulletin::Heard;
+use freshet_types::status::TransactionStatus;
+
+use super::SystemTable;
+use crate::statement::Context;
+
+/// Every node that this one can hear of. It may block for a moment, while it asks.
+pub type Cluster = Arc<dyn Fn() -> Vec<Heard> + Send + Sync>;
+
+pub const TABLES: &[SystemTable] = &[
+    table!(pg_catalog.freshet_nodes with ask, |nodes| for Heard { age_ms, is_silent, bulletin: it } in nodes => {
+        name: Text = it.name,
+        role: Text = it.status.role.to_string(),
+        region: Text = it.status.region,
+        follows: Text = it.follows,
+        ready: Bool = it.status.ready && !is_silent,
+        heard_seconds_ago: Float8 = f64::from(age_ms) / 1e3,
+        lsn: Text = it.status.position.to_string(),
+        lag_seconds: Float8 = it.status.lag_seconds.filter(|_| !is_silent),
+        limited_by: Text = it.status.limit.map(|limit| limit.to_string()),
+        cause: Text = it.status.cause,
+        advice: Text = it.status.advice,
+        open_transactions: Int8 = it.open_count as i64,
+        commits_per_second: Int8 = it.commits_per_second as i64,
+        memory_budget_bytes: Int8 = it.status.memory.budget_bytes as i64,
+        memory_resident_bytes: Int8 = it.status.memory.resident_bytes as i64,
+        memory_peak_bytes: Int8 = it.status.memory.peak_bytes as i64,
+        retain_bytes: Int8 = it.status.disk.retain_bytes as i64,
+        log_bytes: Int8 = it.status.disk.log_bytes as i64,
+        spool_bytes: Int8 = it.status.disk.spool_bytes as i64,
+        store_bytes: Int8 = it.status.disk.store_bytes as i64,
+        disk_free_bytes: Int8 = it.status.disk.free_bytes as i64,
+    }),
+    table!(pg_catalog.freshet_transactions with ask, |nodes| for (node, open) in open_transactions(nodes) => {
+        node: Text = node,
+        xid: Int8 = open.xid.0.0 as i64,
+        received_bytes: Int8 = open.received_bytes as i64,
+        staged_bytes: Int8 = open.staged_bytes as i64,
+        cut_bytes: Int8 = open.cut_bytes as i64,
+    }),
+];
+
+fn ask(context: &Context) -> SqlResult<Vec<Heard>> {
+    Ok((context.cluster)())
+}
+
+/// The oldest few on each node that is still heard.
+fn open_transactions(nodes: Vec<Heard>) -> impl Iterator<Item = (String, TransactionStatus)> {
+    let bulletins = nodes.into_iter().filter(|heard| !heard.is_silent).map(|heard| heard.bulletin);
+    bulletins.flat_map(|it| it.status.open_transactions.into_iter().map(move |open| (it.name.clone(), open)))
+}

@@ -1,0 +1,62 @@
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+
+tests:
+  - name: a healthy night, with a moment of lag, a seed and a job's worth of disk, wakes nobody
+    interval: 1m
+    input_series:
+      - { series: 'up{job="freshet", instance="p"}', values: 1x60 }
+      - { series: 'freshet_ready{role="primary", instance="p"}', values: 1x60 }
+      - { series: 'freshet_followers{role="primary", instance="p"}', values: 2x60 }
+      - { series: 'freshet_disk_free_bytes{instance="p"}', values: 100000000000-300000000x60 }
+      - { series: 'freshet_lag_seconds{role="replica", instance="r1"}', values: 0.03x28 12 0.03x30 }
+      - { series: 'freshet_limited{limit="disk", instance="r1"}', values: 0x28 1 0x30 }
+      - { series: 'freshet_ready{role="replica", instance="r2"}', values: 0x60 }
+      - { series: 'freshet_limited{limit="seed", instance="r2"}', values: 1x60 }
+    promql_expr_test:
+      - { expr: 'count_over_time(ALERTS{alertstate="firing"}[1h])', eval_time: 60m, exp_samples: [] }
+
+  - name: a slow disk is named while the job is open, and the lag once it has committed
+    interval: 1m
+    input_series:
+      - { series: 'freshet_limited{limit="disk", instance="r1"}', values: 0x4 1x20 }
+      - { series: 'freshet_lag_seconds{role="replica", instance="r1"}', values: 0x14 30+60x10 }
+    alert_rule_test:
+      - { eval_time: 12m, alertname: FreshetReplicaLagging }
+      - eval_time: 12m
+        alertname: FreshetFallingBehind
+        exp_alerts:
+          - exp_labels: { severity: warning, limit: disk, instance: r1 }
+            exp_annotations: { summary: "r1 is held back by its disk. `freshet status` names the next step." }
+      - eval_time: 16m
+        alertname: FreshetReplicaLagging
+        exp_alerts:
+          - exp_labels: { severity: critical, role: replica, instance: r1 }
+            exp_annotations: { summary: "r1 is 1m 30s behind. `freshet status` says why." }
+
+  - name: each of the other troubles fires its own alert
+    interval: 1m
+    input_series:
+      - { series: 'up{job="freshet", instance="d1"}', values: 0x30 }
+      - { series: 'freshet_ready{role="primary", instance="p"}', values: 0x30 }
+      - { series: 'freshet_followers{role="primary", instance="p"}', values: 0x30 }
+      - { series: 'freshet_ready{role="replica", instance="r1"}', values: 0x30 }
+      - { series: 'freshet_limited{limit="full_disk", instance="r2"}', values: 1x30 }
+      - { series: 'freshet_disk_free_bytes{instance="r3"}', values: 40000000000-1000000000x30 }
+      - { series: 'freshet_memory_resident_bytes{instance="r4"}', values: 600x30 }
+      - { series: 'freshet_memory_budget_bytes{instance="r4"}', values: 512x30 }
+      - { series: 'freshet_refills_total{instance="r5"}', values: 0+1x30 }
+      - { series: 'freshet_source_retained_bytes{instance="d2"}', values: 0+1000000000x30 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - { value: 1, labels: '{alertname="FreshetNoPrimary"}' }
+          - { value: 1, labels: '{alertname="FreshetNoDecoder", instance="p"}' }
+          - { value: 1, labels: '{alertname="FreshetNodeDown", instance="d1"}' }
+          - { value: 1, labels: '{alertname="FreshetNodeNotReady", instance="r1"}' }
+          - { value: 1, labels: '{alertname="FreshetDiskFull", instance="r2"}' }
+          - { value: 1, labels: '{alertname="FreshetDiskFilling", instance="r3"}' }
+          - { value: 1, labels: '{alertname="FreshetOverMemoryBudget", instance="r4"}' }
+          - { value: 1, labels: '{alertname="FreshetRefilling", instance="r5"}' }
+          - { value: 1, labels: '{alertname="FreshetSourceRetainsWal", instance="d2"}' }

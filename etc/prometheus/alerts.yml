@@ -1,0 +1,88 @@
+# Alert rules for Freshet. Scrape every node's --http address in a job named "freshet":
+#
+#   rule_files: [/etc/freshet/prometheus/alerts.yml]
+#   scrape_configs:
+#     - job_name: freshet
+#       static_configs: [{ targets: ["primary:7600", "d1:7611", "r1:7601"] }]
+#
+# One Prometheus is taken to watch one cluster. `promtool test rules alerts.test.yml` tries the rules.
+groups:
+  - name: freshet
+    rules:
+      - alert: FreshetNoPrimary
+        expr: absent(freshet_ready{role="primary"} == 1)
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: No node takes writes. Start the primary, or run `freshet promote`.
+
+      - alert: FreshetNoDecoder
+        expr: freshet_followers{role="primary"} == 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: No decoder follows the primary, so replicas stand still and, with two copies, commits wait.
+
+      - alert: FreshetNodeDown
+        expr: up{job="freshet"} == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. Start it again; it catches up by itself."
+
+      - alert: FreshetNodeNotReady
+        expr: freshet_ready{role!="primary"} == 0 unless on (instance) freshet_limited{limit="seed"} == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} runs but does not serve. Its /health says why."
+
+      - alert: FreshetReplicaLagging
+        expr: freshet_lag_seconds{role="replica"} > 10
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} is {{ $value | humanizeDuration }} behind. `freshet status` says why."
+
+      # It fires while a large transaction is still open, before its commit turns the backlog into lag.
+      - alert: FreshetFallingBehind
+        expr: avg_over_time(freshet_limited{limit=~"memory|processor|disk|link"}[5m]) > 0.5
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is held back by its {{ $labels.limit }}. `freshet status` names the next step."
+
+      - alert: FreshetDiskFull
+        expr: freshet_limited{limit="full_disk"} == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has less than --reserve free, and takes no writes until there is room."
+
+      - alert: FreshetDiskFilling
+        expr: predict_linear(freshet_disk_free_bytes[30m], 3600) < 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "At this rate the disk of {{ $labels.instance }} is full within an hour. Add room, or lower --retain."
+
+      - alert: FreshetOverMemoryBudget
+        expr: freshet_memory_resident_bytes > freshet_memory_budget_bytes
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} keeps more resident than its budget. Raise --memory."
+
+      - alert: FreshetRefilling
+        expr: increase(freshet_refills_total[1h]) > 2
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} keeps fetching everything again. Check its disk, and its upstream's --retain."
+
+      - alert: FreshetSourceRetainsWal
+        expr: freshet_source_retained_bytes > 10e9
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: >-
+            PostgreSQL keeps {{ $value | humanize }}B of WAL for {{ $labels.instance }}.
+            Look for a transaction that was left open there, or a decoder that is behind.
