@@ -3,7 +3,7 @@
 #
 # A checked night on twelve replicas in three regions. While the job is open, a decoder, a region's lead and another
 # replica are each paused and then killed, and come back. The bench reads from the replicas that are left alone; for
-# each fault this prints the worst lag on any other replica, and who came to follow whom. Needs curl and jq.
+# each fault this prints the worst lag sampled on any other replica, and who came to follow whom. Needs curl and jq.
 set -euo pipefail
 source "$(dirname "$0")/scratch-cluster.sh"
 
@@ -26,18 +26,19 @@ pages() { jq -r --arg except "$1" '.nodes[] | select(.role == "replica" and .nam
 # links: reads statuses, and prints "r6<r5" for each.
 links() { jq -r --argjson names "$names" '"\($names[.peer])<\($names[.upstream // ""])"' | sort -uV; }
 
-# sample EXCEPT: adds the other replicas' statuses to the samples.
-sample() { pages "$1" | xargs curl -fsS --max-time 5 >>"$scratch/samples"; }
+# sample PAGES: adds those statuses to the samples.
+sample() { curl -fsS --max-time 5 "$@" >>"$scratch/samples"; }
 
 is_as_laid_out() { [[ $(pages none | xargs curl -fs --max-time 5 | links) == "$(<"$scratch/tree")" ]]; }
 
 strike() {
-    local kind=$1 name=$2 pid until argv
+    local kind=$1 name=$2 pid until argv others
+    mapfile -t others < <(pages "$name")
     pid=$(node "$name" pid)
     : >"$scratch/samples"
     if [[ $kind == pause ]]; then kill -STOP "$pid"; else kill -KILL "$pid"; fi
     until=$(($(now_ms) + outage_seconds * 1000))
-    while (($(now_ms) < until)); do sample "$name"; done
+    while (($(now_ms) < until)); do sample "${others[@]}"; done
 
     if [[ $kind == pause ]]; then
         kill -CONT "$pid"
@@ -47,7 +48,7 @@ strike() {
     fi
     local back=$SECONDS
     until is_as_laid_out; do
-        sample "$name"
+        sample "${others[@]}"
         ((SECONDS - back < 90)) || { echo "the replicas have not returned to their upstreams" >&2; exit 1; }
     done
     printf '%-5s %-3s  worst lag %4d ms; all back after %2d s; detours: %s\n' "$kind" "$name" \

@@ -49,6 +49,24 @@ async fn a_replica_passes_on_what_it_has_not_applied_itself() {
 }
 
 #[tokio::test]
+async fn a_replica_that_is_not_ready_itself_passes_on_both_lanes() {
+    let (primary, decoder) = start_source().await;
+    let mut lead = Node::replica(&[&decoder], &[]).await;
+    let mut leaf = Node::replica(&[&lead], &[]).await;
+    leaf.kill();
+    lead.kill();
+    sql(&primary.connect().await, &insert(1, 2000)).await;
+    decoder.catch_up_with(&primary).await;
+    let committed = decoder.status().await.position;
+
+    primary.pause();
+    lead.start();
+    leaf.start();
+    leaf.wait_until("has applied the commit", |status| status.position >= committed).await;
+    assert!(!lead.status().await.ready);
+}
+
+#[tokio::test]
 async fn followers_leave_a_lost_lead_in_the_middle_of_a_job_and_return_to_it() {
     let (primary, decoder) = start_source().await;
     let mut lead = Node::replica(&[&decoder], &[]).await;
