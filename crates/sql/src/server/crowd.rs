@@ -28,7 +28,7 @@ pub struct Crowd {
 
 impl Crowd {
     /// `env`, with its tasks started as a crowd's.
-    pub fn within(env: &Env, memory: Arc<Memory>, cores: usize) -> Result<Env, Fault> {
+    pub fn within(env: &Env, memory: Arc<Memory>, cores: usize, threads_max: usize) -> Result<Env, Fault> {
         let shared = Builder::new_multi_thread()
             .worker_threads(cores.max(SHARED_THREADS_MIN))
             .thread_name("session-shared")
@@ -36,7 +36,7 @@ impl Crowd {
             .enable_all()
             .build()
             .map_err(|cause| Fault::Setup(format!("cannot start threads for sessions: {cause}")))?;
-        let own_places = Arc::new(Semaphore::new(memory.threads_max()));
+        let own_places = Arc::new(Semaphore::new(memory.threads_max().min(threads_max)));
         let crowd = Crowd { own: env.tasks.clone(), own_places, shared: Some(shared), memory };
         Ok(Env { tasks: Arc::new(crowd), ..env.clone() })
     }

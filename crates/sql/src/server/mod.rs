@@ -56,7 +56,7 @@ pub fn serve(
 ) -> Result<Task, Fault> {
     let reports = Arc::new(Reports::new(options.query_memory_bytes, options.query_threads, &options.spill_dir)?);
     let memory = Memory::new(options.query_memory_bytes as usize, reports.reservation("sessions"));
-    let crowd = Crowd::within(env, memory.clone(), options.query_threads)?;
+    let crowd = Crowd::within(env, memory.clone(), options.query_threads, options.limits.threads_max)?;
     let helpers = Arc::new(Helpers::new(options.query_threads));
     let SqlOptions { cluster, limits, logins, .. } = options;
     let registry = Registry::new(limits.connections_max);
