@@ -17,7 +17,7 @@ const REMEMBERED_MAX: usize = 32;
 const TESTIMONY_LASTS: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
-pub(crate) struct Followers(Mutex<VecDeque<(Witness, Instant)>>);
+pub struct Followers(Mutex<VecDeque<(Witness, Instant)>>);
 
 impl Followers {
     pub fn note(&self, address: &str, received: Lsn) {
@@ -30,11 +30,15 @@ impl Followers {
     }
 
     /// Each in turn, since any may be gone, or have a store that is too old to go on from.
-    pub fn next(&self) -> Option<String> {
+    pub(crate) fn next(&self) -> Option<String> {
         let mut known = self.0.lock();
         let address = known.front()?.0.address.clone();
         known.rotate_left(1);
         Some(address)
+    }
+
+    pub fn all(&self) -> Vec<String> {
+        self.0.lock().iter().map(|(witness, _)| witness.address.clone()).collect()
     }
 
     pub fn furthest(&self) -> Option<Witness> {

@@ -21,6 +21,7 @@ mod gate;
 mod partial;
 mod reorder_buffer;
 mod sealers;
+mod sorter;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -42,9 +43,10 @@ use tokio_util::sync::CancellationToken;
 
 use crate::admission::Admission;
 use crate::decoding::Decoding;
-use crate::followers::Followers;
+pub use crate::followers::Followers;
 use crate::gate::Gate;
 use crate::partial::PartialSpools;
+pub use crate::sorter::Sorter;
 
 #[derive(Clone)]
 pub struct DecoderOptions {
@@ -189,9 +191,9 @@ impl Node {
         let admission = self.admission.seek(self, &stream);
         *self.stream.lock() = Some(stream.clone());
 
-        let (partial, buffered_bytes) = (Arc::new(PartialSpools::of(&stream)), self.buffered_bytes.clone());
-        let mut decoding =
-            Decoding::start(&self.env, &self.options, stream.clone(), resume, partial.clone(), buffered_bytes);
+        let partial = Arc::new(PartialSpools::of(&stream));
+        let sorter = Sorter::start(&self.env, &self.options, stream.clone(), resume, self.buffered_bytes.clone());
+        let mut decoding = Decoding { stream: stream.clone(), sorter, partial: partial.clone() };
         let vouching = async {
             tokio::join!(admission, partial.find_voucher(&self.env, &self.followers));
             std::future::pending().await
@@ -218,7 +220,7 @@ impl Node {
             stream.fail(std::mem::replace(fault, Fault::Stopping));
         }
         *self.stream.lock() = None;
-        decoding.stop().await;
+        decoding.sorter.stop().await;
         stream.close().map_or(ended, Broken::from)
     }
 
