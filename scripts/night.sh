@@ -9,6 +9,7 @@ usage: night.sh SYSTEM REPLICAS [flags of freshet bench]
 
 SYSTEM  freshet[:FLAGS]          FLAGS go to `freshet cluster up`
         freshet-tls[:FLAGS]      the same with TLS on every connection, and passwords
+        pg-freshet[:FLAGS]       a PostgreSQL primary with Freshet's decoder and replicas
         pg-on[:SETTINGS]         PostgreSQL's logical replication with streaming = on
         pg-parallel[:SETTINGS]   the same with streaming = parallel
         pg-physical[:SETTINGS]   its physical standbys; SETTINGS are NAME=VALUE, separated by spaces
@@ -22,7 +23,7 @@ EOF
     exit 2
 }
 
-[[ $# -ge 2 && ${1%%:*} =~ ^(freshet|freshet-tls|pg-on|pg-parallel|pg-physical)$ && $2 =~ ^[0-9]+$ ]] || usage
+[[ $# -ge 2 && ${1%%:*} =~ ^(freshet|freshet-tls|pg-freshet|pg-on|pg-parallel|pg-physical)$ && $2 =~ ^[0-9]+$ ]] || usage
 system=${1%%:*} replicas=$2 extras=()
 if [[ $1 == *:* ]]; then read -ra extras <<<"${1#*:}"; fi
 shift 2
@@ -34,11 +35,11 @@ port=${PORT:-7400}
 
 scratch=$(mktemp -d -t night.XXXXXX)
 chmod 755 "$scratch"
-dir=$scratch/nodes
+dir=$scratch/nodes postgres=$scratch/postgres
 
 clean_up() {
     if [[ -f $dir/cluster.json ]]; then "$freshet" cluster down --dir "$dir" >/dev/null || true; fi
-    if [[ -f $dir/port ]]; then "$scripts/postgres-peer.sh" destroy "$dir" || true; fi
+    if [[ -f $postgres/port ]]; then "$scripts/postgres-peer.sh" destroy "$postgres" || true; fi
     rm -rf "$scratch"
 }
 trap clean_up EXIT
@@ -61,14 +62,24 @@ footprint() {
     done
 }
 
+# What decoding and sending have cost a PostgreSQL primary, with the queries that a Freshet decoder puts to it.
+senders() {
+    [[ -f $postgres/port ]] || return 0
+    local pids="SELECT format('/proc/%s/stat', pid) FROM pg_stat_activity
+        WHERE backend_type = 'walsender' OR application_name = 'freshet'"
+    psql -XAt "$(url 0)" -c "$pids" | xargs -r awk -v ticks="$(getconf CLK_TCK)" '{ sum += $14 + $15 }
+        END { printf "  %-12s %d processes, processor %6.1f s\n", "senders", NR, sum / ticks }' || true
+}
+
 # Passes the bench's progress on, and notes the footprint as each night ends.
 follow() {
     local line night=0
     while IFS= read -r line; do
         echo "$line" >&2
-        if [[ $line == 'the night is over' && $system == freshet* ]]; then
+        if [[ $line == 'the night is over' ]]; then
             echo "After night $((++night)):"
             footprint
+            senders
         fi
     done
 }
@@ -88,10 +99,15 @@ for ((index = 1; index <= replicas; index++)); do nodes+=(--replica "$(url "$ind
 if [[ $system == freshet* ]]; then
     "$freshet" cluster up --dir "$dir" --replicas "$replicas" --port "$port" --detach "${extras[@]}" >&2
     "$freshet" bench "${nodes[@]}" --load-only "$@" >/dev/null
-else
-    "$scripts/postgres-peer.sh" primary "$dir" "$port" "${extras[@]}"
+elif [[ $system == pg-freshet ]]; then
+    "$scripts/postgres-peer.sh" primary "$postgres" "$port"
     "$freshet" bench "${nodes[@]}" --load-only "$@" >/dev/null
-    "$scripts/postgres-peer.sh" replicas "$dir" "${system#pg-}" "$replicas"
+    psql -Xq "$(url 0)" -c 'VACUUM ANALYZE' -c CHECKPOINT
+    "$freshet" cluster up --dir "$dir" --source "$(url 0)" --replicas "$replicas" --port "$port" --detach "${extras[@]}" >&2
+else
+    "$scripts/postgres-peer.sh" primary "$postgres" "$port" "${extras[@]}"
+    "$freshet" bench "${nodes[@]}" --load-only "$@" >/dev/null
+    "$scripts/postgres-peer.sh" replicas "$postgres" "${system#pg-}" "$replicas"
 fi
 
 status=0

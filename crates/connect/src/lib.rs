@@ -45,6 +45,10 @@ pub struct Server {
 }
 
 impl Server {
+    pub fn config(&self) -> &Config {
+        &self.config
+    }
+
     /// The client, and the task that carries its connection.
     pub async fn connect(&self) -> Result<(Client, JoinHandle<Result<(), Error>>), Error> {
         let (client, connection) = self.config.connect(MakeRustlsConnect::new((*self.tls).clone())).await?;

@@ -8,6 +8,7 @@ mod logging;
 mod monitor;
 mod node;
 mod overview;
+mod postgres;
 mod settings;
 mod signals;
 mod verify;

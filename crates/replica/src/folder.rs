@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use freshet_log::{Env, control};
 use freshet_store::{Store, StoreOptions};
 use freshet_stream::{Stream, StreamOptions};
-use freshet_types::{DatabaseId, Fault, RecoveryPoint};
+use freshet_types::{DatabaseId, Fault, Lsn, RecoveryPoint};
 use serde::{Deserialize, Serialize};
 
 use crate::ReplicaOptions;
@@ -66,6 +66,10 @@ impl Folder {
     pub fn open_store(&self, copy: &Copy) -> Result<Store, Fault> {
         self.remove(&self.seeds())?;
         Store::open(&self.env, &self.store(copy), self.store)
+    }
+
+    pub fn create_store(&self, copy: &Copy, at: Lsn) -> Result<Store, Fault> {
+        Store::create(&self.env, &self.store(copy), at, self.store)
     }
 
     /// The stream that is there, or else a new one that goes on from the store.

@@ -125,7 +125,7 @@ impl Attempt {
         *node.parts.write() = Parts::default();
         let (incoming, seeder) = upstreams::request_seed(&node).await;
         let (database, point) = (incoming.database, incoming.manifest.point.clone());
-        let total_bytes = incoming.manifest.total_bytes();
+        let (total_bytes, is_empty) = (incoming.manifest.total_bytes(), incoming.manifest.is_empty());
         info!(%database, at = %point.applied, bytes = total_bytes, "copying a seed");
         *node.database.lock() = Some(database);
         node.activity.lock().seed = Some(SeedStatus { copied_bytes: 0, total_bytes });
@@ -148,7 +148,8 @@ impl Attempt {
             () = stream.failed() => return Err(Fault::Stopping.into()),
             copied = incoming.copy(&node.env, &into, count) => copied?,
         }
-        let store = node.folder.open_store(&copy)?;
+        let store =
+            if is_empty { node.folder.create_store(&copy, point.applied) } else { node.folder.open_store(&copy) }?;
         store.snapshot().scrub()?;
         node.folder.adopt(&copy)?;
         let mut activity = node.activity.lock();

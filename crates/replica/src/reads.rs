@@ -7,7 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use freshet_store::Store;
 use freshet_types::database::{Database, Isolation, ReadOnly, Transaction, View};
-use freshet_types::{Lsn, SqlError, SqlResult, SqlState};
+use freshet_types::{Bookmark, Lsn, SqlError, SqlResult, SqlState};
 
 use crate::node::Node;
 
@@ -37,8 +37,13 @@ impl Database for Reads {
         true
     }
 
+    /// Behind PostgreSQL this is a place in its WAL, since that is what clients can compare it with.
     fn position(&self) -> Lsn {
-        self.0.parts.read().store.as_ref().map_or(Lsn::ZERO, Store::applied)
+        let Some(snapshot) = self.0.parts.read().store.as_ref().map(Store::snapshot) else { return Lsn::ZERO };
+        match snapshot.get(Bookmark::TABLE, Bookmark::KEY) {
+            Ok(None) => snapshot.lsn(),
+            row => row.ok().flatten().and_then(|row| Bookmark::from_row(&row)).unwrap_or_default().0,
+        }
     }
 
     async fn durable(&self, _: Lsn) -> SqlResult<()> {
@@ -47,7 +52,13 @@ impl Database for Reads {
 
     async fn await_replay(&self, lsn: Lsn) {
         let applied = self.0.parts.read().store.as_ref().map(Store::watch_applied);
-        let reached = async { applied?.wait_for(|&applied| applied >= lsn).await.ok().map(drop) };
+        let reached = async {
+            let mut applied = applied?;
+            while self.position() < lsn {
+                applied.changed().await.ok()?;
+            }
+            Some(())
+        };
         tokio::select! {
             biased;
             Some(()) = reached => {}

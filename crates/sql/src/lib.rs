@@ -13,7 +13,7 @@
 
 mod client;
 mod copy;
-mod format;
+pub mod format;
 mod memory;
 mod namespace;
 mod plan;

@@ -180,8 +180,12 @@ impl Stream {
         self.delete(self.let_go(draft)?)
     }
 
-    fn draft(&self, marks: Marks) -> Draft {
-        let needs = Needs { own: marks.needed, followers: self.slowest_pin(), log_start: self.0.log.start() };
+    fn draft(&self, mut marks: Marks) -> Draft {
+        let followers = self.slowest_pin();
+        if followers < *self.0.held_through.lock() {
+            marks.needed = marks.needed.min(followers);
+        }
+        let needs = Needs { own: marks.needed, followers, log_start: self.0.log.start() };
         let mut ledger = self.ledger();
         let cap = self.0.env.room.retention(self.0.options.retain_bytes / 2, ledger.finished_bytes());
         ledger.retain(cap, &needs);

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use freshet_log::Env;
 use freshet_log::env::Priority;
-use freshet_types::{DatabaseId, Fault, RecoveryPoint};
+use freshet_types::{DatabaseId, Fault, Lsn, RecoveryPoint};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
@@ -24,6 +24,11 @@ pub struct Manifest {
 }
 
 impl Manifest {
+    /// The receiver makes an empty store of its own.
+    pub fn is_empty(&self) -> bool {
+        self.files.is_empty()
+    }
+
     pub fn total_bytes(&self) -> u64 {
         self.files.iter().fold(0, |total, (_, size)| total.saturating_add(*size))
     }
@@ -75,6 +80,12 @@ pub async fn send(
         }
     }
     Ok(())
+}
+
+/// For a follower that can get every row from the stream after `applied`.
+pub async fn send_empty(applied: Lsn, link: &mut Link) -> Result<(), Broken> {
+    let point = RecoveryPoint { applied, unfinished: Vec::new() };
+    link.sender.send(&Message::Manifest(Manifest { point, files: Vec::new() })).await
 }
 
 /// Passes on the seed of a node that has a store.

@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 
 use freshet_log::{Env, Log, LogHandle, LogOptions, LogReader};
 use freshet_types::status::{NodeStatus, Totals};
-use freshet_types::{DatabaseId, Fault, Frame, Located, Lsn, Progress, Record, Timestamp, Xid};
+use freshet_types::{Bookmark, DatabaseId, Fault, Frame, Located, Lsn, Progress, Record, Timestamp, Xid};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
@@ -38,6 +38,8 @@ pub(crate) struct Shared {
     pub followers: Arc<()>,
     /// Brings the next checkpoint forward.
     pub checkpoint_due: Notify,
+    /// A connected follower that has not come this far is kept all that it needs, whatever the cap.
+    pub held_through: Mutex<Lsn>,
     /// `None` once the stream is closed.
     writer: Mutex<Option<Log>>,
     ledger: Mutex<Ledger>,
@@ -68,6 +70,7 @@ impl Stream {
             log: log.handle(),
             followers: Arc::new(()),
             checkpoint_due: Notify::new(),
+            held_through: Mutex::default(),
             released: watch::Sender::new(log.handle().end()),
             writer: Mutex::new(Some(log)),
             ledger: Mutex::new(ledger),
@@ -108,7 +111,7 @@ impl Stream {
         let mut ledger = self.ledger();
         for located in records {
             match located.record {
-                Record::Commit { .. } => commits += 1,
+                Record::Commit { ref changes } => commits += u64::from(Bookmark::from_changes(changes).is_none()),
                 Record::Begin => drop(self.spool_in(&mut ledger, Xid(located.start))),
                 Record::StreamCommit { xid, last } if ledger.commit(xid, located.end(), last) => large_commits += 1,
                 Record::StreamAbort { xid } => ledger.abort(xid),
@@ -215,6 +218,17 @@ impl Stream {
         let ledger = self.ledger();
         let origins = ledger.unfinished(Lsn::ZERO).map(|spool| (spool.xid(), spool.origin().through));
         origins.filter(|&(xid, origin)| origin > Progress::none(xid).through).collect()
+    }
+
+    /// Whether a follower that stands there, with no transaction open, can be served.
+    pub fn holds_all_after(&self, position: Lsn) -> bool {
+        let is_whole = self.late_origins().keys().all(|xid| xid.0 < position);
+        is_whole && self.0.log.start().max(self.ledger().floor) <= position
+    }
+
+    /// For a commit that would cost too much to make again, were a slow follower to miss it.
+    pub fn hold_for_followers(&self, through: Lsn) {
+        *self.0.held_through.lock() = through;
     }
 
     pub fn committed_at(&self, xid: Xid) -> Option<Lsn> {

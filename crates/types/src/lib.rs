@@ -4,6 +4,7 @@
 //! and wire formats, so changing one means raising [`FORMAT_VERSION`].
 
 pub mod bulletin;
+pub mod bookmark;
 pub mod change;
 pub mod database;
 pub mod fault;
@@ -20,6 +21,7 @@ pub mod status;
 pub mod value;
 pub mod wire;
 
+pub use bookmark::Bookmark;
 pub use change::{Change, Checksum, Op};
 pub use fault::{Fault, Malformed};
 pub use frame::{Frame, FrameBuilder};

@@ -191,6 +191,8 @@ pub struct DiskStatus {
     pub log_bytes: u64,
     pub spool_bytes: u64,
     pub store_bytes: u64,
+    /// The WAL that a decoder's slot holds on a PostgreSQL source.
+    pub source_retained_bytes: Option<u64>,
 }
 
 /// One large transaction. Sizes are before compression.

@@ -16,6 +16,8 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use super::manifest::{Manifest, Member};
 use super::tree::{self, Feeder, HOME, Place};
 
+/// The decoder's settings for a PostgreSQL source. They may hold a password, so they are in no command line.
+pub const SOURCE_FILE: &str = "source.toml";
 const HOST: &str = "127.0.0.1";
 
 /// Where `--port 0` looks. Linux takes ports for outgoing connections from above here, and one of
@@ -32,9 +34,13 @@ pub struct Layout {
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
     pub regions: u16,
 
-    /// How many decoders
-    #[arg(long, value_name = "N", default_value_t = 2)]
-    pub decoders: usize,
+    /// How many decoders [default: 2, or 1 with --source]
+    #[arg(long, value_name = "N")]
+    pub decoders: Option<usize>,
+
+    /// A PostgreSQL server to follow, in place of a primary. A password is best given as PGPASSWORD
+    #[arg(long, value_name = "URL")]
+    pub source: Option<String>,
 
     /// The primary's SQL port, or 0 to find one. Replica i has this plus i; the nodes' other ports follow
     #[arg(long, default_value_t = 7400)]
@@ -124,7 +130,9 @@ impl PassedOn {
 impl Layout {
     /// The nodes, none of them started. `dir` is absolute, so their commands work from anywhere.
     pub fn plan(&self, dir: &Path) -> anyhow::Result<Manifest> {
-        ensure!(self.decoders > 0 || self.replicas == 0, "replicas follow a decoder; pass --decoders 1 or more");
+        let has_primary = self.source.is_none();
+        ensure!(has_primary || self.decoders() == 1, "a PostgreSQL server has one decoder; leave --decoders out");
+        ensure!(self.decoders() > 0 || self.replicas == 0, "replicas follow a decoder; pass --decoders 1 or more");
         let program = std::env::current_exe()?.display().to_string();
         let credentials = self.passed_on.credentials.as_ref().map(path::absolute).transpose()?;
         let first_port = self.first_port()?;
@@ -134,7 +142,8 @@ impl Layout {
 
         let mut nodes = Vec::new();
         let mut add = |role: Role, name: String, region: u16, sql: Option<String>, own_flags: &[&str]| {
-            let (data, peer, http) = (dir.join(&name), peer(nodes.len()), http(nodes.len()));
+            let index = nodes.len() + usize::from(!has_primary);
+            let (data, peer, http) = (dir.join(&name), peer(index), http(index));
             let mut argv = vec![program.clone(), role.to_string(), "--data".into(), data.display().to_string()];
             argv.extend(sql.iter().flat_map(|sql| ["--listen", sql]).map(String::from));
             argv.extend(["--name".into(), name.clone(), "--region".into(), format!("region-{region}")]);
@@ -145,25 +154,34 @@ impl Layout {
             nodes.push(Member { name, role, region, pid: 0, data, sql, peer, http, argv });
         };
 
-        let decoders = (1..=self.decoders).map(peer).collect::<Vec<_>>().join(",");
-        let flags: &[&str] = if self.decoders == 0 { &["--init"] } else { &["--init", "--decoders", &decoders] };
-        add(Role::Primary, "primary".into(), HOME, Some(address(0)), flags);
-        for number in 1..=self.decoders {
-            add(Role::Decoder, format!("d{number}"), HOME, None, &["--source", &peer(0)]);
+        let decoders = (1..=self.decoders()).map(peer).collect::<Vec<_>>().join(",");
+        let flags: &[&str] = if self.decoders() == 0 { &["--init"] } else { &["--init", "--decoders", &decoders] };
+        let mut source = ["--config", &dir.join(SOURCE_FILE).display().to_string()].map(String::from);
+        if has_primary {
+            add(Role::Primary, "primary".into(), HOME, Some(address(0)), flags);
+            source = ["--source".into(), peer(0)];
+        }
+        for number in 1..=self.decoders() {
+            add(Role::Decoder, format!("d{number}"), HOME, None, &[&source[0], &source[1]]);
         }
         let feeder = |feeder: Feeder| match feeder {
             Feeder::Decoder(index) => peer(1 + index),
-            Feeder::Replica(index) => peer(1 + self.decoders + index),
+            Feeder::Replica(index) => peer(1 + self.decoders() + index),
         };
-        for (number, Place { region, upstreams }) in (1..).zip(tree::plan(self.replicas, self.regions, self.decoders)) {
+        for (number, Place { region, upstreams }) in (1..).zip(tree::plan(self.replicas, self.regions, self.decoders()))
+        {
             let upstreams = upstreams.into_iter().map(feeder).collect::<Vec<_>>().join(",");
             add(Role::Replica, format!("r{number}"), region, Some(address(number)), &["--upstream", &upstreams]);
         }
         Ok(Manifest { nodes, credentials })
     }
 
+    fn decoders(&self) -> usize {
+        self.decoders.unwrap_or(if self.source.is_some() { 1 } else { 2 })
+    }
+
     fn first_port(&self) -> anyhow::Result<usize> {
-        let count = 3 * (1 + self.replicas) + 2 * self.decoders;
+        let count = 3 * (1 + self.replicas) + 2 * self.decoders();
         if self.port != 0 {
             let first = usize::from(self.port);
             ensure!(first + count <= 1 << 16, "this cluster needs {count} ports in a row; pass a lower --port");

@@ -13,7 +13,7 @@ const FILE: &str = "cluster.json";
 
 #[derive(Serialize, Deserialize)]
 pub struct Manifest {
-    /// The primary, then the decoders, then the replicas.
+    /// The primary, unless that is PostgreSQL, then the decoders, then the replicas.
     pub nodes: Vec<Member>,
     /// The folder that every node has as its `--credentials`.
     #[serde(default, skip_serializing_if = "Option::is_none")]

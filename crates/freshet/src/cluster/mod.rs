@@ -8,6 +8,8 @@ mod manifest;
 mod tree;
 
 use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -144,6 +146,22 @@ fn spawn(node: &Member) -> std::io::Result<Child> {
     let mut command = Command::new(&node.argv[0]);
     command.args(&node.argv[1..]).env_clear().envs(inherited).process_group(0);
     command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn()
+}
+
+/// Writes the decoder's settings for a PostgreSQL source, where only this user can read them.
+pub fn keep_source(dir: &Path, settings: &str) -> anyhow::Result<()> {
+    const OWNER_ONLY: u32 = 0o600;
+    let path = dir.join(layout::SOURCE_FILE);
+    if fs::read_to_string(&path).is_ok_and(|kept| kept == settings) {
+        return Ok(());
+    }
+    if Manifest::read(dir).is_ok_and(|old| old.nodes.iter().any(|node| folder::holder(&node.data).is_some())) {
+        bail!("the cluster is running with another source; run `freshet cluster down --dir {}` first", dir.display());
+    }
+    fs::create_dir_all(dir)
+        .and_then(|()| File::options().write(true).create(true).truncate(true).mode(OWNER_ONLY).open(&path))
+        .and_then(|mut file| file.write_all(settings.as_bytes()))
+        .with_context(|| format!("cannot write {}; give --dir a folder that this user may write", path.display()))
 }
 
 /// Stops those of the nodes that are running, and returns how many those were.

@@ -2,10 +2,9 @@
 
 use std::path::PathBuf;
 
-use anyhow::ensure;
-
 use crate::cluster::{self, Cluster, Layout, Manifest};
 use crate::overview::table;
+use crate::postgres::PostgresArgs;
 use crate::signals::StopSignals;
 
 const EXAMPLES: &str = "\
@@ -19,7 +18,8 @@ command that starts each. On a folder that has been used, `up` keeps the data an
 
 Examples:
   freshet cluster up --dir /tmp/freshet
-  freshet cluster up --dir /tmp/freshet --replicas 12 --regions 3 --retain 10GB --detach";
+  freshet cluster up --dir /tmp/freshet --replicas 12 --regions 3 --retain 10GB --detach
+  freshet cluster up --dir /tmp/freshet --source postgres://app@db.example/orders";
 
 const DOWN_EXAMPLES: &str = "\
 Examples:
@@ -50,12 +50,11 @@ pub struct UpArgs {
     #[arg(long)]
     detach: bool,
 
-    /// A PostgreSQL server to follow in place of a primary; not supported yet
-    #[arg(long, value_name = "URL")]
-    source: Option<String>,
-
     #[command(flatten)]
     layout: Layout,
+
+    #[command(flatten)]
+    postgres: PostgresArgs,
 }
 
 pub async fn run(command: Command) -> anyhow::Result<()> {
@@ -69,7 +68,13 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
 }
 
 async fn up(args: UpArgs) -> anyhow::Result<()> {
-    ensure!(args.source.is_none(), "following a PostgreSQL server is not supported yet; leave --source out");
+    if let Some(url) = &args.layout.source {
+        // Only the first time: a cluster that has its tables does without a later one that has no key.
+        if Manifest::read(&args.dir).is_err() {
+            args.postgres.check(url).await?;
+        }
+        cluster::keep_source(&args.dir, &args.postgres.config(url))?;
+    }
 
     let mut signals = StopSignals::catch()?.and_hangup()?;
     let mut cluster = Cluster::start(&args.dir, &args.layout)?;

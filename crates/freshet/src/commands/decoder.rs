@@ -2,14 +2,18 @@
 
 use bytesize::ByteSize;
 use freshet_decoder::{Decoder, DecoderOptions};
+use freshet_postgres::PostgresDecoder;
 use freshet_types::status::Role;
 
 use crate::node::{Node, NodeArgs, at_least, peer_address};
+use crate::postgres::{self, PostgresArgs};
 
 const EXAMPLES: &str = "\
 Examples:
   freshet decoder --data d1 --source 127.0.0.1:7500 --peer-listen 127.0.0.1:7511 --http 127.0.0.1:7611
-  freshet decoder --config decoder.toml --retain 50GB";
+  freshet decoder --config decoder.toml --retain 50GB
+  PGPASSWORD=... freshet decoder --data d1 --source postgres://app@db.example/orders --tables orders,billing.invoices \\
+      --peer-listen 127.0.0.1:7511 --http 127.0.0.1:7611";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -17,8 +21,9 @@ pub struct Args {
     #[command(flatten)]
     node: NodeArgs,
 
-    /// The primary's --peer-listen address. After a promotion, the decoder follows the new one by itself
-    #[arg(long, value_name = "ADDR", value_parser = peer_address)]
+    /// The primary's --peer-listen address, or a PostgreSQL server's URL. After a promotion, the decoder follows
+    /// the new primary by itself
+    #[arg(long, value_name = "ADDR|URL", value_parser = source_address)]
     source: String,
 
     /// The most that the whole process keeps resident, however many transactions are open
@@ -32,10 +37,20 @@ pub struct Args {
     /// Stream them anyway once they have waited this long, such as 50ms
     #[arg(long, value_name = "TIME", help_heading = "Tuning")]
     chunk_age: Option<humantime::Duration>,
+
+    #[command(flatten)]
+    postgres: PostgresArgs,
+}
+
+/// A URL is parsed later, since a complaint from here would repeat its password.
+fn source_address(text: &str) -> Result<String, &'static str> {
+    if postgres::is_url(text) { Ok(text.to_owned()) } else { peer_address(text) }
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let defaults = DecoderOptions::new(args.node.data.clone(), args.source);
+    let source = postgres::is_url(&args.source).then(|| args.postgres.source(&args.source)).transpose()?;
+    let name = source.as_ref().map_or(args.source, |source| format!("postgres://{}", source.server));
+    let defaults = DecoderOptions::new(args.node.data.clone(), name);
     let options = DecoderOptions {
         memory_bytes: args.memory.as_u64(),
         retain_bytes: args.node.retain.as_u64(),
@@ -45,6 +60,13 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         ..defaults
     };
 
+    if let Some(source) = source {
+        let node = Node::open(Role::Decoder, &args.node, args.memory, PostgresDecoder::status)?;
+        let (peers, gossip) = (node.listen_for_peers(&args.node.peer_listen)?, Some(node.monitor.clone() as _));
+        let decoder = PostgresDecoder::start(&node.env, DecoderOptions { gossip, ..options }, source, peers);
+        node.run_until_signal(decoder).await.stop().await;
+        return Ok(());
+    }
     let node = Node::open(Role::Decoder, &args.node, args.memory, Decoder::status)?;
     let peers = node.listen_for_peers(&args.node.peer_listen)?;
     let decoder = Decoder::start(&node.env, DecoderOptions { gossip: Some(node.monitor.clone()), ..options }, peers)?;

@@ -99,7 +99,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         folder.path().display()
     );
     let passed_on = PassedOn { apply: args.apply, retain: Some(RETAIN), ..PassedOn::default() };
-    let mut cluster = Cluster::start(folder.path(), &Layout { replicas, regions: 1, decoders, port: 0, passed_on })?;
+    let layout = Layout { replicas, regions: 1, decoders: Some(decoders), source: None, port: 0, passed_on };
+    let mut cluster = Cluster::start(folder.path(), &layout)?;
 
     let report = tokio::select! {
         report = run_night(&mut cluster, &night) => report?,

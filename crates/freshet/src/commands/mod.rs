@@ -9,6 +9,7 @@ mod inspect;
 mod primary;
 mod promote;
 mod replica;
+mod source;
 mod status;
 mod user;
 mod verify;
@@ -28,6 +29,9 @@ pub enum Command {
     /// Starts or stops a whole cluster on this machine
     #[command(subcommand)]
     Cluster(cluster::Command),
+    /// Checks a PostgreSQL server before it is followed, or cleans up after
+    #[command(subcommand)]
+    Source(source::Command),
     /// Runs a cluster through a short night of load, and checks the replicas
     Demo(demo::Args),
     /// Loads any PostgreSQL-speaking primary, and measures its replicas' lag
@@ -53,6 +57,7 @@ impl Command {
             Command::Replica(args) => run_node(replica::run(args))?,
             Command::Promote(args) => block_on(promote::run(args))?,
             Command::Cluster(command) => block_on(cluster::run(command))?,
+            Command::Source(command) => block_on(source::run(command))?,
             Command::Demo(args) => block_on(demo::run(args))?,
             Command::Bench(args) => return bench::run(*args),
             Command::Status(args) => status::run(args)?,

@@ -189,7 +189,7 @@ pub fn at_least<const MEGABYTES: u64>(text: &str) -> Result<ByteSize, String> {
 /// For clap: another node's `--peer-listen`. It is not resolved here, since that node may not exist yet.
 pub fn peer_address(text: &str) -> Result<String, &'static str> {
     if text.contains("://") {
-        return Err("following a PostgreSQL server is not supported yet; give a Freshet node's --peer-listen address");
+        return Err("only a decoder's --source may be a URL; give a Freshet node's --peer-listen address");
     }
     match text.rsplit_once(':') {
         Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(text.to_owned()),

@@ -32,11 +32,11 @@ impl Site {
         self.freshet(&format!("cluster up --dir c --port {} {flags}", self.ports.port(0)))
     }
 
-    fn down(&self) -> String {
+    pub fn down(&self) -> String {
         output_of(&mut self.freshet("cluster down --dir c"))
     }
 
-    fn url(&self, index: u16) -> String {
+    pub fn url(&self, index: u16) -> String {
         format!("postgres://freshet@{}/freshet", self.ports.address(index))
     }
 

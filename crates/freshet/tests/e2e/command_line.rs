@@ -60,7 +60,7 @@ fn what_is_not_supported_yet_is_refused_before_anything_is_written() {
         (Role::Primary, &["--commit-copies", "2"], "pass --commit-copies 1"),
         (Role::Primary, &["--decoders", "127.0.0.1:1", "--lost", "127.0.0.1:1"], "every decoder is lost"),
         (Role::Primary, &["--lost", "127.0.0.1:1"], "not among --decoders"),
-        (Role::Decoder, &["--source", "postgres://localhost/orders"], "--peer-listen address"),
+        (Role::Replica, &["--upstream", "postgres://localhost/orders"], "--peer-listen address"),
     ];
     for (role, flags, advice) in refusals {
         let node = Node::new(role, flags);
@@ -69,7 +69,7 @@ fn what_is_not_supported_yet_is_refused_before_anything_is_written() {
     }
 
     let folder = TempDir::new().unwrap();
-    for flags in [["--commit-copies", "3"], ["--regions", "0"], ["--source", "postgres://localhost/orders"]] {
+    for flags in [["--commit-copies", "3"], ["--regions", "0"], ["--source", "postgres://localhost/orders?typo=1"]] {
         assert_mentions(
             &error_of(freshet().args(["cluster", "up", "--dir"]).arg(folder.path()).args(flags)),
             &flags[..1],

@@ -17,6 +17,7 @@ mod memory;
 mod monitoring;
 mod night;
 mod oracle;
+mod postgres_source;
 mod primary_crash;
 mod psql;
 mod resuming;

@@ -1,6 +1,7 @@
 //! A real PostgreSQL of a test's own, from `$PG_BIN` or the system's package.
 
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
@@ -24,31 +25,61 @@ const SETTINGS: [&str; 7] = [
 /// Its one user is `freshet`, as on a node. It sorts text bytewise, and is stopped when dropped.
 pub struct Postgres {
     pub address: String,
-    process: Child,
-    _folder: TempDir,
-    _ports: Ports,
+    pub data: PathBuf,
+    settings: Vec<String>,
+    process: Option<Child>,
+    folder: TempDir,
+    ports: Ports,
 }
 
 impl Postgres {
     pub async fn start() -> Postgres {
+        Postgres::start_with(&[]).await
+    }
+
+    /// Each setting is `name=value`.
+    pub async fn start_with(settings: &[&str]) -> Postgres {
         let (folder, ports) = (TempDir::with_prefix("freshet-postgres-").unwrap(), Ports::claim());
-        let (data, log) = (folder.path().join("data"), folder.path().join("stderr"));
+        let data = folder.path().join("data");
         let locale = ["--locale=C", "--encoding=UTF8"];
         let access = ["--username=freshet", "--auth=trust"];
         output_of(program("initdb", folder.path()).arg(&data).args(locale).args(access).arg("--no-sync"));
 
-        let mut server = program("postgres", folder.path());
-        server.arg("-D").arg(&data).args(["-p", &ports.port(0).to_string()]);
-        server.args(SETTINGS.iter().flat_map(|setting| ["-c", setting])).stderr(File::create(&log).unwrap());
-        let process = server.spawn().unwrap();
-        let mut postgres = Postgres { address: ports.address(0), process, _folder: folder, _ports: ports };
+        let settings = SETTINGS.iter().chain(settings).map(|setting| setting.to_string()).collect();
+        let mut postgres = Postgres { address: ports.address(0), data, settings, process: None, folder, ports };
+        postgres.restart().await;
+        postgres
+    }
+
+    /// Crashes the server if it is running, starts it, and waits until it answers.
+    pub async fn restart(&mut self) {
+        self.crash();
+        let log = self.folder.path().join("stderr");
+        let mut server = program("postgres", self.folder.path());
+        server.arg("-D").arg(&self.data).args(["-p", &self.ports.port(0).to_string()]);
+        server.args(self.settings.iter().flat_map(|setting| ["-c", setting])).stderr(File::create(&log).unwrap());
+        let (url, process) = (self.url(), self.process.insert(server.spawn().unwrap()));
         wait_for("PostgreSQL to start", async || {
-            let ended = postgres.process.try_wait().unwrap().is_some();
+            let ended = process.try_wait().unwrap().is_some();
             assert!(!ended, "PostgreSQL did not start:\n{}", fs::read_to_string(&log).unwrap());
-            connect(&postgres.url()).await.ok()
+            connect(&url).await.ok()
         })
         .await;
-        postgres
+    }
+
+    pub fn crash(&mut self) {
+        if let Some(mut process) = self.process.take() {
+            let _ = kill_process(Pid::from_child(&process), Signal::QUIT);
+            let _ = process.wait();
+        }
+    }
+
+    /// Puts a file in the server's folder, as its own.
+    pub fn install(&self, name: &str, contents: &[u8]) {
+        let (path, owner) = (self.data.join(name), fs::metadata(&self.data).unwrap());
+        fs::write(&path, contents).unwrap();
+        fs::set_permissions(&path, Permissions::from_mode(0o600)).unwrap();
+        std::os::unix::fs::chown(&path, Some(owner.uid()), Some(owner.gid())).unwrap();
     }
 
     pub async fn connect(&self) -> Client {
@@ -59,15 +90,14 @@ impl Postgres {
         sql(&self.connect().await, &format!("CREATE DATABASE \"{name}\"")).await;
     }
 
-    fn url(&self) -> String {
+    pub fn url(&self) -> String {
         format!("postgres://freshet@{}/postgres", self.address)
     }
 }
 
 impl Drop for Postgres {
     fn drop(&mut self) {
-        let _ = kill_process(Pid::from_child(&self.process), Signal::QUIT);
-        let _ = self.process.wait();
+        self.crash();
     }
 }
 

@@ -1,0 +1,55 @@
+//! `freshet source check` and `freshet source remove`
+
+use anyhow::Context;
+
+use crate::postgres::PostgresArgs;
+
+const CHECK_EXAMPLES: &str = "\
+Examples:
+  freshet source check --source postgres://app@db.example/orders
+  PGPASSWORD=... freshet source check --source postgres://app@db.example/orders --tables orders,billing.invoices";
+
+const REMOVE_EXAMPLES: &str = "\
+A slot that nobody reads makes the server keep its WAL for ever, so run this when a decoder is gone for good.
+
+Examples:
+  freshet source remove --source postgres://app@db.example/orders";
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Says what must change on the server before Freshet can follow it, and changes nothing
+    #[command(after_help = CHECK_EXAMPLES)]
+    Check(Args),
+    /// Drops the slot, and the publication if Freshet made it
+    #[command(after_help = REMOVE_EXAMPLES)]
+    Remove(Args),
+}
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The server and its database. A password is best given as PGPASSWORD
+    #[arg(long, value_name = "URL")]
+    source: String,
+
+    #[command(flatten)]
+    postgres: PostgresArgs,
+}
+
+pub async fn run(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Check(Args { source, postgres }) => {
+            let tables = postgres.check(&source).await?;
+            println!("Nothing needs to change. Freshet would replicate {} tables:", tables.len());
+            tables.iter().for_each(|table| println!("  {table}"));
+        }
+        Command::Remove(Args { source, postgres }) => {
+            let source = postgres.source(&source)?;
+            let dropped = freshet_postgres::remove(&source).await;
+            match dropped.with_context(|| format!("cannot clean up {}", source.server))?.as_slice() {
+                [] => println!("Freshet has nothing named {} there.", source.slot),
+                dropped => println!("Dropped {}.", dropped.join(" and ")),
+            }
+        }
+    }
+    Ok(())
+}

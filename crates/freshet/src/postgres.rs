@@ -1,0 +1,64 @@
+//! The settings that go with a PostgreSQL `--source`, for every command that takes one.
+
+use anyhow::{Context, anyhow};
+use freshet_postgres::{Selection, Source};
+
+const SLOT_BYTES_MAX: usize = 63;
+
+#[derive(clap::Args, Default)]
+#[command(next_help_heading = "With PostgreSQL as the source")]
+pub struct PostgresArgs {
+    /// The tables to replicate, named as in SQL [default: all]
+    #[arg(long, value_name = "TABLE,..", value_delimiter = ',', conflicts_with = "publication")]
+    tables: Vec<String>,
+
+    /// An existing publication that says which, in place of one that Freshet makes
+    #[arg(long, value_name = "NAME")]
+    publication: Option<String>,
+
+    /// The name of the replication slot, and of the publication that Freshet makes
+    #[arg(long, value_name = "NAME", default_value = "freshet", value_parser = slot_name)]
+    slot: String,
+}
+
+impl PostgresArgs {
+    pub fn source(&self, url: &str) -> anyhow::Result<Source> {
+        let selection = match &self.publication {
+            Some(name) => Selection::Publication(name.clone()),
+            None if self.tables.is_empty() => Selection::All,
+            None => Selection::Tables(self.tables.clone()),
+        };
+        let server = url.parse().context("--source takes a URL such as postgres://user@host:5432/database")?;
+        Ok(Source { server, slot: self.slot.clone(), selection })
+    }
+
+    /// The tables that would be replicated, or an error that says what to change.
+    pub async fn check(&self, url: &str) -> anyhow::Result<Vec<String>> {
+        let source = self.source(url)?;
+        freshet_postgres::check(&source).await.map_err(|problems| {
+            let listed = problems.to_string().replace('\n', "\n  - ");
+            anyhow!("Freshet cannot follow {} as it is:\n  - {listed}", source.server)
+        })
+    }
+
+    /// A decoder's `--config` file.
+    pub fn config(&self, url: &str) -> String {
+        let mut settings = toml::toml! { source = url };
+        settings.insert("slot".into(), self.slot.clone().into());
+        settings.extend(self.publication.clone().map(|name| ("publication".into(), name.into())));
+        settings.extend((!self.tables.is_empty()).then(|| ("tables".into(), self.tables.clone().into())));
+        settings.to_string()
+    }
+}
+
+pub fn is_url(source: &str) -> bool {
+    source.contains("://")
+}
+
+fn slot_name(text: &str) -> Result<String, &'static str> {
+    let is_plain = text.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'));
+    match is_plain && (1..=SLOT_BYTES_MAX).contains(&text.len()) {
+        true => Ok(text.to_owned()),
+        false => Err("use up to 63 lower-case letters, digits and underscores"),
+    }
+}

@@ -1,0 +1,98 @@
+//! Rows that move, are replaced, or come without all of their values.
+
+use futures::SinkExt;
+
+use super::{ORDERS, Trio, many_orders};
+use crate::harness::{assert_mentions, sql};
+
+/// 320 kB that do not compress, and so are stored apart from their row.
+const TOASTED: &str = "(SELECT string_agg(md5(g::text), '') FROM generate_series(1, 10000) g)";
+const IS_BLOCKED: &str = "EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'transactionid')";
+
+#[tokio::test]
+async fn a_toasted_value_stays_with_its_row_through_updates_and_changes_of_key() {
+    let table = "CREATE TABLE papers (id int PRIMARY KEY, reads int, body text);";
+    let trio = Trio::start(&format!("{table} ALTER TABLE papers REPLICA IDENTITY FULL")).await;
+    trio.run(&format!("INSERT INTO papers VALUES (1, 0, {TOASTED}), (2, 0, NULL); UPDATE papers SET reads = 1")).await;
+    trio.run("UPDATE papers SET id = id + 10; UPDATE papers SET id = 1, reads = 2 WHERE id = 12").await;
+    trio.assert_same("papers").await;
+    assert_eq!(trio.copies().await, 1);
+}
+
+#[tokio::test]
+async fn a_value_that_cannot_be_filled_in_or_held_stops_the_stream_until_a_person_has_acted() {
+    let trio = Trio::start("CREATE TABLE papers (id int PRIMARY KEY, body text, price numeric)").await;
+    let stop = async |advice: &str| {
+        let advises = |cause: &String| cause.starts_with("cannot follow") && cause.contains(advice);
+        trio.decoder.wait_until(advice, |status| status.cause.as_ref().is_some_and(advises)).await;
+        trio.wait_on_source("NOT EXISTS (SELECT FROM pg_replication_slots)").await;
+        sql(&trio.replica.connect().await, "SELECT length(body), price FROM papers").await
+    };
+    trio.run(&format!("INSERT INTO papers VALUES (1, {TOASTED}, 1)")).await;
+    trio.run("UPDATE papers SET price = 2").await;
+    assert_eq!(stop("ALTER TABLE public.papers REPLICA IDENTITY FULL").await, ["320000|1"]);
+    trio.run("ALTER TABLE papers REPLICA IDENTITY FULL").await;
+    trio.assert_same("papers").await;
+
+    trio.run("UPDATE papers SET price = 'NaN'").await;
+    assert_eq!(stop("column price of papers").await, ["320000|2"]);
+    trio.run("UPDATE papers SET price = 3").await;
+    trio.assert_same("papers").await;
+}
+
+#[tokio::test]
+async fn a_truncation_of_several_tables_is_part_of_its_transaction() {
+    let lines = "CREATE TABLE lines (id int PRIMARY KEY); INSERT INTO lines VALUES (1);";
+    let mut trio = Trio::start(&format!("{ORDERS} {lines} {}", many_orders(0))).await;
+    let job = trio.begin(&format!("{} TRUNCATE orders, lines; {}", many_orders(50_000), many_orders(10_000))).await;
+    trio.wait_for_staging().await;
+    assert_eq!(trio.read("SELECT count(*), (SELECT count(*) FROM lines) FROM orders").await, ["20000|1"]);
+    sql(&job, "COMMIT").await;
+    trio.run("INSERT INTO lines VALUES (2); TRUNCATE lines; INSERT INTO lines VALUES (3)").await;
+    trio.assert_same("orders").await;
+
+    // A decoder must remember which table it is that now has the name.
+    trio.decoder.restart().await;
+    trio.run("INSERT INTO lines VALUES (4)").await;
+    trio.assert_same("lines").await;
+    assert_eq!(trio.copies().await, 0);
+}
+
+/// The insert is logged, and streamed, and only then waits to learn whether its key is free.
+#[tokio::test]
+async fn an_insert_outlives_a_delete_that_is_logged_after_it_but_commits_first() {
+    let trio = Trio::start(&format!("{ORDERS} INSERT INTO orders VALUES (7, 'old')")).await;
+    let (deleter, inserter) = (trio.begin("UPDATE orders SET note = 'doomed'").await, trio.begin("").await);
+    let insert = format!("{} INSERT INTO orders VALUES (7, {TOASTED})", many_orders(100));
+    tokio::join!(sql(&inserter, &insert), async {
+        trio.wait_on_source(IS_BLOCKED).await;
+        trio.wait_for_staging().await;
+        sql(&deleter, "DELETE FROM orders; COMMIT").await;
+    });
+    assert_eq!(trio.read("SELECT count(*) FROM orders").await, ["0"]);
+    sql(&inserter, "COMMIT").await;
+    trio.assert_same("orders").await;
+    assert!(!trio.decoder.log().contains("sent again"), "row by row, nothing needs to be");
+}
+
+/// COPY logs all these rows before it checks the key of the first.
+#[tokio::test]
+async fn so_does_a_row_of_a_copy() {
+    let wide = "ALTER TABLE orders ALTER note SET DEFAULT repeat('x', 5000), ALTER note SET STORAGE PLAIN;";
+    let trio = Trio::start(&format!("{ORDERS} {wide} INSERT INTO orders VALUES (1, 'old')")).await;
+    let (deleter, inserter) = (trio.begin("UPDATE orders SET note = 'doomed'").await, trio.begin("").await);
+    let copy = async {
+        let mut sink = std::pin::pin!(inserter.copy_in("COPY orders (id) FROM STDIN").await.unwrap());
+        sink.send(bytes::Bytes::from((1..=500).map(|id| format!("{id}\n")).collect::<String>())).await.unwrap();
+        sink.finish().await.unwrap();
+    };
+    tokio::join!(copy, async {
+        trio.wait_on_source(IS_BLOCKED).await;
+        trio.wait_for_staging().await;
+        sql(&deleter, "DELETE FROM orders; COMMIT").await;
+    });
+    sql(&inserter, "COMMIT").await;
+    trio.assert_same("orders").await;
+    assert_mentions(&trio.decoder.log(), &["a COPY must be sent again"]);
+    assert_eq!(trio.copies().await, 1);
+}

@@ -1,0 +1,126 @@
+//! A real PostgreSQL as the source. Whatever happens, a replica's rows must be the source's.
+
+mod copies;
+mod keys;
+mod random;
+mod rollbacks;
+mod schemas;
+mod setup;
+mod slot;
+
+use freshet_types::Lsn;
+use freshet_types::status::Role;
+use tokio_postgres::Client;
+
+use crate::harness::{Node, Postgres, connect, sql, wait_for};
+
+const ORDERS: &str = "CREATE TABLE orders (id int PRIMARY KEY, note text);";
+
+/// Enough for the source to stream, and for the decoder to take for a large transaction.
+fn many_orders(first: u32) -> String {
+    format!("INSERT INTO orders SELECT g, md5(g::text) FROM generate_series({first}, {first} + 19999) g;")
+}
+
+/// A source, its decoder and one replica.
+struct Trio {
+    replica: Node,
+    decoder: Node,
+    postgres: Postgres,
+}
+
+async fn source_with(schema: &str) -> Postgres {
+    let postgres = Postgres::start_with(&["wal_level=logical"]).await;
+    sql(&postgres.connect().await, schema).await;
+    postgres
+}
+
+/// Not yet started. The source streams as early as it can.
+fn decoder_at(address: &str, flags: &[&str]) -> Node {
+    let url = format!("postgres://freshet@{address}/postgres?options=-clogical_decoding_work_mem%3D64kB");
+    Node::new(Role::Decoder, &[&["--source", &url], flags].concat())
+}
+
+impl Trio {
+    async fn start(schema: &str) -> Trio {
+        Trio::start_with(schema, &[]).await
+    }
+
+    async fn start_with(schema: &str, decoder_flags: &[&str]) -> Trio {
+        let postgres = source_with(schema).await;
+        let mut decoder = decoder_at(&postgres.address, decoder_flags);
+        decoder.restart().await;
+        Trio { replica: Node::replica(&[&decoder], &[]).await, decoder, postgres }
+    }
+
+    /// On the source, in a session of their own.
+    async fn run(&self, statements: &str) -> Vec<String> {
+        sql(&self.postgres.connect().await, statements).await
+    }
+
+    /// A session whose transaction has run these, and is still open.
+    async fn begin(&self, statements: &str) -> Client {
+        let session = self.postgres.connect().await;
+        sql(&session, &format!("BEGIN; {statements}")).await;
+        session
+    }
+
+    async fn wait_on_source(&self, condition: &str) {
+        let (source, query) = (self.postgres.connect().await, format!("SELECT {condition}"));
+        wait_for(condition, async || (sql(&source, &query).await == ["t"]).then_some(())).await;
+    }
+
+    /// Waits as a client would that wants to read its own writes. The message flushes the WAL, so the
+    /// decoder has also seen all that the source would stream of open transactions.
+    async fn catch_up(&self, replica: &Node) -> Client {
+        self.run("SELECT pg_logical_emit_message(true, 'test', '')").await;
+        let target: Lsn = self.run("SELECT pg_current_wal_lsn()").await[0].parse().unwrap();
+        wait_for(&format!("the replica to replay {target}"), async || {
+            let client = connect(&replica.url()).await.ok()?;
+            let row = client.query_one("SELECT pg_last_wal_replay_lsn()::text", &[]).await.ok()?;
+            (row.get::<_, &str>(0).parse::<Lsn>().unwrap() >= target).then_some(client)
+        })
+        .await
+    }
+
+    async fn read(&self, query: &str) -> Vec<String> {
+        sql(&self.catch_up(&self.replica).await, query).await
+    }
+
+    async fn assert_same(&self, table: &str) {
+        self.assert_same_on(&self.replica, table).await;
+    }
+
+    async fn assert_same_on(&self, replica: &Node, table: &str) {
+        let query = format!("SELECT * FROM {table} ORDER BY 1");
+        let (held, wanted) = (sql(&self.catch_up(replica).await, &query).await, self.run(&query).await);
+        let shortened = |row: &String| row.chars().take(300).collect::<String>();
+        let first = held.iter().zip(&wanted).find(|(held, wanted)| held != wanted);
+        assert_eq!(first.map(|(held, wanted)| (shortened(held), shortened(wanted))), None, "a row of {table} differs");
+        assert_eq!(held.len(), wanted.len(), "the number of rows in {table}");
+    }
+
+    /// Waits until the replica has staged rows of an open transaction.
+    async fn wait_for_staging(&self) {
+        self.catch_up(&self.replica).await;
+        self.replica.wait_until("stages", |status| status.open_transactions.iter().any(|it| it.staged_bytes > 0)).await;
+    }
+
+    /// Ends the sender, and waits until its successor has caught up.
+    async fn reconnect(&self) {
+        self.catch_up(&self.replica).await;
+        // The slot must be confirmed past the open transactions' rows, or they would not be spilled.
+        let written = &self.run("SELECT pg_current_wal_lsn()").await[0];
+        self.wait_on_source(&format!("confirmed_flush_lsn >= '{written}' FROM pg_replication_slots")).await;
+        self.run("SELECT pg_terminate_backend(active_pid, 60000) FROM pg_replication_slots").await;
+        self.catch_up(&self.replica).await;
+    }
+
+    /// Since the decoder last started.
+    async fn copies(&self) -> u64 {
+        self.decoder.status().await.totals.seeds
+    }
+
+    async fn wait_for_copies(&self, copies: u64) {
+        self.decoder.wait_until("has copied", |status| status.ready && status.totals.seeds >= copies).await;
+    }
+}

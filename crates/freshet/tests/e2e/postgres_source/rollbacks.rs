@@ -1,0 +1,87 @@
+//! What is streamed and then rolled back must never show, however the source tells of it, or fails to.
+
+use super::{ORDERS, Trio, many_orders};
+use crate::harness::sql;
+
+/// After a reconnect the source reads the savepoint back from its spill, and then forgets to say that it was
+/// rolled back. Its own subscribers keep those rows.
+#[tokio::test]
+async fn a_rollback_that_the_source_never_reports_leaves_no_row() {
+    let trio = Trio::start(ORDERS).await;
+    let ten = "INSERT INTO orders SELECT generate_series(1, 10);";
+    let job = trio.begin(&format!("{ten} SAVEPOINT a; {}", many_orders(11))).await;
+    trio.reconnect().await;
+    sql(&job, "INSERT INTO orders VALUES (0); ROLLBACK TO a; COMMIT").await;
+    assert_eq!(trio.read("SELECT count(*) FROM orders").await, ["10"]);
+
+    // The same with a truncation among what is void, and rows after it that survive.
+    let job = trio.begin(&format!("SAVEPOINT a; TRUNCATE orders; {}", many_orders(11))).await;
+    trio.reconnect().await;
+    sql(&job, &format!("INSERT INTO orders VALUES (0); ROLLBACK TO a; {} COMMIT", many_orders(15_000))).await;
+    trio.assert_same("orders").await;
+    assert_eq!(trio.copies().await, 1);
+}
+
+#[tokio::test]
+async fn a_savepoint_takes_its_own_rows_and_its_childrens_and_no_others() {
+    let trio = Trio::start(ORDERS).await;
+    let [kept, child, parent, later] = [0, 100_000, 200_000, 300_000].map(many_orders);
+    // The child writes before its parent does. The grandparent never does, and so gets no abort of its own.
+    let message = "SELECT pg_logical_emit_message(true, 'job', 'names the whole transaction');";
+    let nested = format!("SAVEPOINT grandparent; SAVEPOINT parent; SAVEPOINT child; {child} {message} RELEASE child;");
+    let job = trio.begin(&format!("{kept} {nested} {parent}")).await;
+    trio.wait_for_staging().await;
+    assert_eq!(trio.read("SELECT count(*) FROM orders").await, ["0"]);
+
+    sql(&job, &format!("ROLLBACK TO grandparent; SAVEPOINT again; {later} RELEASE again; COMMIT")).await;
+    trio.assert_same("orders").await;
+    assert!(trio.decoder.status().await.totals.cuts > 0, "the rollback should have cut what was streamed");
+
+    let job = trio.begin("UPDATE orders SET note = 'void'").await;
+    trio.wait_for_staging().await;
+    sql(&job, "ROLLBACK").await;
+    trio.assert_same("orders").await;
+}
+
+#[tokio::test]
+async fn a_reconnect_voids_every_open_stream_whether_it_returns_or_not() {
+    let mut trio = Trio::start(ORDERS).await;
+    let (streamed_again, sent_whole) = (trio.begin(&many_orders(0)).await, trio.begin(&many_orders(100_000)).await);
+    let never_heard_of = trio.begin(&many_orders(200_000)).await;
+    trio.wait_for_staging().await;
+    trio.decoder.kill();
+    sql(&never_heard_of, "ROLLBACK").await;
+    sql(&sent_whole, "COMMIT").await;
+    // With room for all of it, the sender does not stream.
+    trio.decoder.flags[1] = trio.decoder.flags[1].replace("64kB", "64MB");
+    trio.decoder.restart().await;
+    trio.assert_same("orders").await;
+
+    trio.decoder.flags[1] = trio.decoder.flags[1].replace("64MB", "64kB");
+    trio.decoder.restart().await;
+    sql(&streamed_again, "UPDATE orders SET note = 'again' WHERE id < 5000").await;
+    trio.wait_for_staging().await;
+    sql(&streamed_again, "COMMIT").await;
+    trio.assert_same("orders").await;
+    assert!(trio.replica.status().await.open_transactions.is_empty());
+    assert_eq!(trio.copies().await, 0);
+}
+
+/// A crash puts the slot back to the last checkpoint, and aborts what was open without logging that.
+#[tokio::test]
+async fn after_the_source_crashes_no_commit_comes_twice_and_no_job_stays_open() {
+    let mut trio = Trio::start(ORDERS).await;
+    let _job = trio.begin(&many_orders(100)).await;
+    for id in 1..=5 {
+        trio.run(&format!("INSERT INTO orders VALUES ({id})")).await;
+    }
+    trio.wait_for_staging().await;
+    let commits = trio.decoder.status().await.totals.commits;
+
+    trio.postgres.restart().await;
+    trio.run("DELETE FROM orders WHERE id = 1; CHECKPOINT").await;
+    trio.assert_same("orders").await;
+    assert_eq!(trio.decoder.status().await.totals.commits, commits + 1);
+    trio.replica.wait_until("has no open transaction", |status| status.open_transactions.is_empty()).await;
+    assert_eq!(trio.copies().await, 1);
+}

@@ -1,0 +1,94 @@
+//! Types, schemas, and changes to tables, of which the stream says little.
+
+use super::{ORDERS, Trio, many_orders};
+use crate::harness::{assert_mentions, sql, wait_for};
+
+#[tokio::test]
+async fn values_are_the_same_whether_copied_or_streamed_and_whatever_the_servers_defaults() {
+    let tables = r#"
+        CREATE SCHEMA "Odd.One"; CREATE TYPE mood AS ENUM ('calm');
+        CREATE TABLE "Odd.One".things (
+            id int, a bool, b int2, c int8, d float4, e float8, f numeric(10, 2), g numeric, h varchar(9), i char(4),
+            j bytea, k date, l timestamp, m timestamptz, n uuid, o json, p jsonb, q int[], r interval, s mood,
+            PRIMARY KEY (h, id));
+        CREATE TABLE events (id numeric PRIMARY KEY) PARTITION BY RANGE (id);
+        CREATE TABLE early PARTITION OF events FOR VALUES FROM (0) TO (10);
+        CREATE TABLE late PARTITION OF events DEFAULT;
+        INSERT INTO events VALUES (1.50), (20);
+        ALTER ROLE freshet SET bytea_output = escape; ALTER ROLE freshet SET DateStyle = German;
+        ALTER ROLE freshet SET extra_float_digits = -5;"#;
+    let rows = |id: i32| {
+        format!(
+            r#"INSERT INTO "Odd.One".things VALUES
+               ({id}, true, -2, 9007199254740993, 'NaN', 0.30000000000000004, -1.5, 1.250, E'é\t\\', 'ab', '\x00ff',
+                '0044-03-15 BC', '2027-01-04 23:59:59.000001', '2027-01-04 01:00+05:30', gen_random_uuid(),
+                '{{"a":  1}}', '{{"b": [2]}}', '{{1,NULL}}', '1 day 2 hours', 'calm');
+               INSERT INTO "Odd.One".things (id, h) VALUES ({id} + 1, '');"#
+        )
+    };
+    let trio = Trio::start(&format!("{tables} {}", rows(1))).await;
+    trio.run(&format!("{} UPDATE events SET id = 30 WHERE id = 1.5; ALTER ROLE freshet RESET ALL", rows(3))).await;
+    trio.assert_same(r#""Odd.One".things"#).await;
+    trio.assert_same("events").await;
+    let sums = trio.read(r#"SELECT sum(f), sum(g), max(k), count(*) FROM "Odd.One".things WHERE g = 1.25"#).await;
+    assert_eq!(sums, ["-3.00|2.500|0044-03-15 BC|2"]);
+    assert_eq!(trio.copies().await, 1);
+}
+
+#[tokio::test]
+async fn a_nullable_column_flows_through_once_its_transaction_has_committed() {
+    let trio = Trio::start(&format!("{ORDERS} INSERT INTO orders VALUES (1, 'one')")).await;
+    let widen =
+        "ALTER TABLE orders ADD weight int; INSERT INTO orders SELECT g, '', g FROM generate_series(2, 50000) g";
+    let job = trio.begin(&format!("SAVEPOINT a; {widen}")).await;
+    trio.wait_for_staging().await;
+    assert_eq!(trio.read("SELECT * FROM orders").await, ["1|one"]);
+    sql(&job, &format!("ROLLBACK TO a; {} COMMIT", many_orders(100_000))).await;
+    trio.assert_same("orders").await;
+
+    // The table is described only within the stream, and not again for the small commit after it.
+    trio.run(widen).await;
+    trio.run("UPDATE orders SET weight = 0 WHERE id = 2").await;
+    trio.assert_same("orders").await;
+
+    trio.run("ALTER TABLE orders ADD never_written date").await;
+    let replica = trio.replica.connect().await;
+    wait_for("the column", async || replica.simple_query("SELECT never_written FROM orders").await.ok()).await;
+    trio.run("ANALYZE orders; CREATE INDEX ON orders (weight); DELETE FROM orders WHERE id = 3").await;
+    trio.assert_same("orders").await;
+    assert_eq!(trio.copies().await, 1);
+}
+
+/// Each change comes with a write, whose commit must not show beside rows of the old shape.
+#[tokio::test]
+async fn any_other_change_to_a_table_brings_a_fresh_copy_before_its_next_write_shows() {
+    let trio = Trio::start("CREATE TABLE orders (id int PRIMARY KEY, n int); INSERT INTO orders VALUES (1, 1)").await;
+    let changes = [
+        "ADD flag bool DEFAULT true",
+        "ADD luck float8 DEFAULT random(), ALTER luck SET DEFAULT NULL",
+        "DROP luck, ADD luck float8",
+        "ALTER n TYPE int USING n * 100",
+        "ALTER n TYPE text",
+        "RENAME n TO m",
+        "DROP flag",
+    ];
+    for (copies, change) in (2..).zip(changes) {
+        trio.run(&format!("ALTER TABLE orders {change}; INSERT INTO orders VALUES ({copies})")).await;
+        trio.assert_same("orders").await;
+        assert_eq!(trio.copies().await, copies, "after {change}");
+    }
+    assert_eq!(trio.replica.status().await.totals.seeds, 1, "the replica went on from what it had");
+}
+
+#[tokio::test]
+async fn tables_come_and_go_and_one_without_a_key_stops_nothing() {
+    let trio = Trio::start(ORDERS).await;
+    trio.run("CREATE TABLE scratch (n int); CREATE TABLE lines (id int PRIMARY KEY); INSERT INTO lines VALUES (1)")
+        .await;
+    trio.wait_for_copies(2).await;
+    trio.assert_same("lines").await;
+    assert_mentions(&trio.decoder.log(), &["table lines is new", "replicas do without table scratch"]);
+    trio.run("INSERT INTO scratch VALUES (1); UPDATE scratch SET n = 2; DROP TABLE orders").await;
+    trio.wait_for_copies(3).await;
+    assert!(trio.catch_up(&trio.replica).await.simple_query("SELECT * FROM orders").await.is_err());
+}

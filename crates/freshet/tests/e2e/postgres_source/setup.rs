@@ -1,0 +1,101 @@
+//! From an existing database to a replica and back, as a person would do it.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use super::{ORDERS, Trio, source_with};
+use crate::cluster::Site;
+use crate::harness::{Postgres, assert_mentions, connect, error_of, freshet, output_of, sql, wait_for};
+
+#[tokio::test]
+async fn the_check_lists_all_that_must_change_and_changes_nothing() {
+    let postgres = Postgres::start().await;
+    let source = postgres.connect().await;
+    let tables = "
+        CREATE ROLE ann LOGIN; CREATE TABLE keyless (n int); CREATE TABLE deferred (n int PRIMARY KEY DEFERRABLE);
+        CREATE TABLE nameless (n int PRIMARY KEY); ALTER TABLE nameless REPLICA IDENTITY NOTHING;
+        CREATE TABLE papers (n int PRIMARY KEY, body text); ALTER TABLE papers ENABLE ROW LEVEL SECURITY;
+        INSERT INTO papers SELECT 1, string_agg(md5(g::text), '') FROM generate_series(1, 1000) g;
+        CREATE PUBLICATION inserts FOR TABLE papers WITH (publish = 'insert')";
+    sql(&source, tables).await;
+    let (site, url) = (Site::new(), format!("postgres://ann@{}/postgres", postgres.address));
+    let advice = [
+        "ALTER SYSTEM SET wal_level = logical",
+        "ALTER ROLE ann REPLICATION",
+        "ALTER TABLE keyless ADD PRIMARY KEY",
+        "ALTER TABLE deferred ADD PRIMARY KEY",
+        "ALTER TABLE public.nameless REPLICA IDENTITY DEFAULT",
+        "ALTER TABLE public.papers REPLICA IDENTITY FULL",
+        "GRANT SELECT ON public.papers TO ann",
+        "ALTER ROLE ann BYPASSRLS",
+        "GRANT CREATE ON DATABASE postgres TO ann",
+        "GRANT freshet TO ann",
+    ];
+    assert_mentions(&error_of(&mut site.up(&format!("--source {url}"))), &advice);
+    let check = |flags: &str| error_of(&mut site.freshet(&format!("source check --source {url} {flags}")));
+    assert_mentions(&check("--tables papers,typo"), &["no permanent table typo"]);
+    assert_mentions(&check("--publication inserts"), &["publication inserts leaves changes out"]);
+    assert_mentions(&check("--publication typo"), &["CREATE PUBLICATION typo"]);
+    assert_eq!(sql(&source, "SELECT pubname FROM pg_publication").await, ["inserts"]);
+}
+
+#[tokio::test]
+async fn a_cluster_follows_over_tls_with_a_password_that_it_shows_nobody() {
+    const PASSWORD: &str = "tide-table-77";
+    let user =
+        format!("CREATE ROLE ann LOGIN REPLICATION PASSWORD '{PASSWORD}'; GRANT CREATE ON DATABASE postgres TO ann;");
+    let mut postgres = source_with(&format!("{user} {ORDERS} ALTER TABLE orders OWNER TO ann")).await;
+    let site = Site::new();
+    output_of(&mut site.freshet("certify --credentials secrets"));
+    let folder = site.manifest_path().parent().unwrap().to_owned();
+    for (ours, theirs) in [("node.crt", "server.crt"), ("node.key", "server.key")] {
+        postgres.install(theirs, &fs::read(folder.with_file_name("secrets").join(ours)).unwrap());
+    }
+    postgres.install("pg_hba.conf", b"hostssl all ann all scram-sha-256\nhost all freshet all trust\n");
+    sql(&postgres.connect().await, "ALTER SYSTEM SET ssl = on").await;
+    postgres.restart().await;
+    let source = postgres.connect().await;
+    sql(&source, "INSERT INTO orders VALUES (1, 'first')").await;
+
+    let url = |password| format!("postgres://ann:{password}@{}/postgres?sslrootcert=secrets/ca.crt", postgres.address);
+    assert_mentions(&error_of(&mut site.up(&format!("--source {}", url("guess")))), &["authentication failed"]);
+    let mut shown = output_of(&mut site.up(&format!("--replicas 2 --detach --source {}", url(PASSWORD))));
+    for replica in 1..=2 {
+        assert_eq!(sql(&connect(&site.url(replica)).await.unwrap(), "SELECT * FROM orders").await, ["1|first"]);
+    }
+    shown += &output_of(&mut site.freshet("status --json"));
+    shown += &error_of(&mut site.freshet(&format!("source check --source {}&typo=1", url(PASSWORD))));
+    shown.extend(["cluster.json", "d1.log", "r1.log"].map(|name| fs::read_to_string(folder.join(name)).unwrap()));
+    shown.extend(site.nodes().iter().map(|node| fs::read_to_string(format!("/proc/{}/cmdline", node["pid"])).unwrap()));
+    assert!(!shown.contains(PASSWORD), "{shown}");
+    assert_eq!(fs::metadata(folder.join("source.toml")).unwrap().permissions().mode() & 0o077, 0);
+
+    let remove = || site.freshet(&format!("source remove --source {}", url(PASSWORD)));
+    assert_mentions(&error_of(&mut remove()), &["a decoder is using the slot"]);
+    site.down();
+    wait_for("the sender to end", async || {
+        sql(&source, "SELECT FROM pg_stat_activity WHERE usename = 'ann'").await.is_empty().then_some(())
+    })
+    .await;
+    assert_mentions(&output_of(&mut remove()), &["slot freshet and publication freshet"]);
+    let left = "SELECT slot_name FROM pg_replication_slots UNION SELECT pubname FROM pg_publication";
+    assert!(sql(&source, left).await.is_empty());
+}
+
+#[tokio::test]
+async fn an_existing_publication_says_what_to_replicate_and_is_left_as_it_was() {
+    let lines = "CREATE TABLE lines (id int PRIMARY KEY); INSERT INTO lines VALUES (1);";
+    let schema = format!("{ORDERS} {lines} CREATE PUBLICATION \"Reports\" FOR TABLE orders");
+    let mut trio = Trio::start_with(&schema, &["--publication", "Reports", "--slot", "east"]).await;
+    trio.run("INSERT INTO orders VALUES (1)").await;
+    trio.assert_same("orders").await;
+    assert!(trio.replica.connect().await.simple_query("SELECT * FROM lines").await.is_err());
+    trio.run("ALTER PUBLICATION \"Reports\" ADD TABLE lines").await;
+    trio.wait_for_copies(2).await;
+    trio.assert_same("lines").await;
+
+    trio.decoder.kill();
+    trio.wait_on_source("NOT EXISTS (SELECT FROM pg_stat_activity WHERE application_name = 'freshet')").await;
+    let removed = output_of(freshet().args(["source", "remove", "--slot", "east", "--source", &trio.postgres.url()]));
+    assert_eq!(removed, "Dropped slot east.\n");
+}

@@ -1,0 +1,81 @@
+//! A decoder whose source is a PostgreSQL server. It turns `pgoutput` into the records that Freshet's own
+//! primary logs, so the reorder buffer, the spools, the lanes and the replicas cannot tell the two apart.
+//!
+//! ```text
+//!               ┌─ copy ───────────────────┐
+//!  PostgreSQL ──┼─ walsender ─→ translator ┼─→ sequencer ─→ the decoder's sorting ─→ stream
+//!               └─ prober, surveyor ───────┘
+//! ```
+//!
+//! | Module | Its job |
+//! |---|---|
+//! | [`translate`] | the state machine from messages to records; no I/O |
+//! | `source` | everything that is said to the server |
+//! | `session` | one connection's story: check, copy if need be, stream |
+//! | `node` | the files, the followers, and a new session whenever one ends |
+
+mod node;
+mod session;
+mod source;
+pub mod translate;
+
+use freshet_connect::Server;
+use freshet_types::Malformed;
+pub use node::PostgresDecoder;
+pub use source::{check, remove};
+
+/// What to follow.
+#[derive(Clone)]
+pub struct Source {
+    pub server: Server,
+    /// Also the name of the publication that the decoder makes, if it makes one.
+    pub slot: String,
+    pub selection: Selection,
+}
+
+#[derive(Clone)]
+pub enum Selection {
+    /// Every permanent table outside the system's schemas.
+    All,
+    /// Named as in SQL.
+    Tables(Vec<String>),
+    /// One that the database's owner keeps.
+    Publication(String),
+}
+
+impl Source {
+    fn publication(&self) -> &str {
+        match &self.selection {
+            Selection::Publication(name) => name,
+            Selection::All | Selection::Tables(_) => &self.slot,
+        }
+    }
+}
+
+/// Why a session with the source ends, sorted by what must happen next.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Interruption {
+    /// Connect again, and go on from the last commit that is durable here.
+    #[error("{0}")]
+    Reconnect(String),
+    /// The stream cannot bring the replicas up to date. A fresh copy can.
+    #[error("{0}")]
+    Recopy(String),
+    /// A person must change something. The message says what.
+    #[error("{0}")]
+    Setup(String),
+}
+
+impl From<Malformed> for Interruption {
+    fn from(cause: Malformed) -> Interruption {
+        Interruption::Reconnect(format!("its answer makes no sense: {cause}"))
+    }
+}
+
+impl From<std::io::Error> for Interruption {
+    fn from(cause: std::io::Error) -> Interruption {
+        Interruption::Reconnect(cause.to_string())
+    }
+}
+
+pub type Result<T> = std::result::Result<T, Interruption>;

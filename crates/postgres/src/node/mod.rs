@@ -1,0 +1,268 @@
+//! The decoder as a node: its files, its followers, and one session with the source after another.
+//!
+//! Invariant: the slot is confirmed only up to a bookmark that is synced here, with every commit before it.
+//!
+//! The stream is the only copy of the commits that the slot has let go of, but it can be replaced: if it is
+//! damaged, the decoder empties it and copies the source afresh.
+
+mod durable;
+mod serving;
+
+use std::convert::Infallible;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use durable::{Catalogs, last_bookmark};
+use freshet_decoder::{DecoderOptions, Followers, Sorter};
+use freshet_log::Env;
+use freshet_log::env::{Listener, Priority, Task};
+use freshet_stream::peer::{self, FULL_DISK_PAUSE, RETRY_PAUSE};
+use freshet_stream::{Stream, StreamOptions, Trouble};
+use freshet_types::status::{Holdup, NOTABLE_LAG_SECONDS, NodeStatus, Role};
+use freshet_types::{Bookmark, Fault, Lsn, RecoveryPoint};
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
+
+use crate::session::{self, Board, Delivery, Phase, Session};
+use crate::{Interruption, Source};
+
+/// Those that are waiting share one sync.
+const DELIVERIES_QUEUED_MAX: usize = 16;
+/// While it waits for a person, the decoder tries again after a pause some times as long as the attempt.
+const SETUP_PAUSE_FACTOR: u32 = 5;
+const SETUP_PAUSE_MIN: Duration = Duration::from_secs(1);
+const SETUP_PAUSE_MAX: Duration = Duration::from_secs(600);
+
+pub struct PostgresDecoder {
+    node: Arc<Node>,
+    peers: Task,
+    runner: Task,
+}
+
+struct Node {
+    env: Env,
+    options: DecoderOptions,
+    source: Source,
+    board: Arc<Board>,
+    stream: Mutex<Option<Stream>>,
+    /// That of the durable catalog.
+    origin: Mutex<Option<Lsn>>,
+    /// Every commit that the source had made by this moment has been released.
+    current_at: watch::Sender<Option<Instant>>,
+    followers: Followers,
+    drought: Mutex<Option<serving::Drought>>,
+    buffered_bytes: Arc<AtomicU64>,
+    copies: AtomicU64,
+    trouble: Trouble,
+    stopping: CancellationToken,
+}
+
+/// The stream's files, open.
+struct Files {
+    stream: Stream,
+    sorter: Sorter,
+    catalogs: Catalogs,
+    durable: watch::Sender<Bookmark>,
+}
+
+impl PostgresDecoder {
+    /// `options.source` only names the source to people.
+    pub fn start(env: &Env, options: DecoderOptions, source: Source, peers: Box<dyn Listener>) -> PostgresDecoder {
+        let node = Arc::new(Node {
+            env: env.clone(),
+            options,
+            source,
+            board: Arc::default(),
+            stream: Mutex::default(),
+            origin: Mutex::default(),
+            current_at: watch::Sender::default(),
+            followers: Followers::default(),
+            drought: Mutex::default(),
+            buffered_bytes: Arc::default(),
+            copies: AtomicU64::new(0),
+            trouble: Trouble::default(),
+            stopping: CancellationToken::new(),
+        });
+        let runner = env.spawn("decoder", Priority::Normal, node.clone().run());
+        PostgresDecoder { peers: peer::serve(env, peers, node.clone()), runner, node }
+    }
+
+    pub fn status(&self) -> NodeStatus {
+        let Node { env, options, board, trouble, .. } = &*self.node;
+        let stream = self.node.stream.lock().clone();
+        let mut status = stream.as_ref().map(|stream| stream.status(Lsn::MAX, |xid| xid.0)).unwrap_or_default();
+        status.role = Role::Decoder;
+        status.position = stream.as_ref().map_or(Lsn::ZERO, |stream| *stream.watch_released().borrow());
+        let phase = *board.phase.lock();
+        status.cause = env.room.check().err().map(|full| full.to_string()).or(match phase {
+            Phase::Connecting => trouble.latest().or(Some("connecting to the source".into())),
+            Phase::AwaitingSnapshot => Some("a copy must wait for the source's open transactions to end".into()),
+            Phase::Copying(progress) => {
+                status.seed = Some(progress);
+                let [copied, total] = [progress.copied_bytes, progress.total_bytes].map(|it| it.div_ceil(1_000_000));
+                Some(format!("copying the source: {copied} of {total} MB"))
+            }
+            Phase::Streaming => None,
+        });
+        status.ready = status.cause.is_none();
+        let is_behind = status.ready && status.lag_seconds > Some(NOTABLE_LAG_SECONDS);
+        status.holdup = is_behind.then_some(Holdup::Arrival);
+        status.upstream = Some(options.source.clone());
+        status.memory.budget_bytes = options.memory_bytes;
+        status.memory.buffered_bytes = self.node.buffered_bytes.load(Relaxed);
+        status.disk.source_retained_bytes = Some(board.retained_bytes.load(Relaxed));
+        status.totals.seeds = self.node.copies.load(Relaxed);
+        status
+    }
+
+    pub async fn stop(mut self) {
+        self.peers.stop().await;
+        self.node.stopping.cancel();
+        self.runner.join().await;
+    }
+}
+
+impl Node {
+    async fn run(self: Arc<Self>) -> Result<(), Fault> {
+        loop {
+            match self.run_stream().await {
+                fault if fault.is_full_disk() => self.trouble.report_full_disk(&fault),
+                fault @ (Fault::Damaged { .. } | Fault::Inconsistent(_)) => {
+                    self.trouble.alarm(format!("copying the source afresh, after this error: {fault}"));
+                    Stream::destroy(&self.env, &self.dir())?;
+                }
+                fault => return Err(fault),
+            }
+            self.stopping.run_until_cancelled(sleep(FULL_DISK_PAUSE)).await.ok_or(Fault::Stopping)?;
+        }
+    }
+
+    /// Follows the source into the stream on disk, or into a new one, for as long as that stream is good.
+    async fn run_stream(&self) -> Fault {
+        let mut files = match self.stopping.run_until_cancelled(self.open()).await {
+            Some(Ok(files)) => files,
+            Some(Err(fault)) => return fault,
+            None => return Fault::Stopping,
+        };
+        let stream = files.stream.clone();
+        *self.origin.lock() = files.catalogs.latest().origin;
+        *self.stream.lock() = Some(stream.clone());
+        tokio::select! {
+            biased;
+            () = stream.failed() => {}
+            () = self.stopping.cancelled() => {}
+            Err(fault) = self.run_sessions(&mut files) => stream.fail(fault),
+        }
+        *self.stream.lock() = None;
+        *self.board.phase.lock() = Phase::Connecting;
+        files.sorter.stop().await;
+        stream.close().unwrap_or(Fault::Stopping)
+    }
+
+    async fn open(&self) -> Result<Files, Fault> {
+        let (env, dir) = (&self.env, &self.dir());
+        let options = StreamOptions { retain_bytes: self.options.retain_bytes, log: self.options.log };
+        let (catalogs, stream) = match Stream::open(env, dir, options)? {
+            Some((stream, _)) if stream.holdings().whole < stream.received() => {
+                return Err(Fault::Inconsistent("a committed transaction's spool has lost its end".into()));
+            }
+            Some((stream, _)) => (Catalogs::open(env, dir, &stream)?, stream),
+            None => {
+                let (database, applied) = loop {
+                    match session::identify(&self.source).await {
+                        Ok(identity) => break identity,
+                        Err(interruption) => self.endure(interruption, Duration::ZERO).await,
+                    }
+                };
+                let stream =
+                    Stream::create(env, dir, options, database, &RecoveryPoint { applied, unfinished: vec![] })?;
+                (Catalogs::create(env, dir)?, stream)
+            }
+        };
+        let durable = watch::Sender::new(last_bookmark(&stream)?);
+        let sorter = Sorter::start(env, &self.options, stream.clone(), stream.received(), self.buffered_bytes.clone());
+        Ok(Files { stream, sorter, catalogs, durable })
+    }
+
+    async fn run_sessions(&self, files: &mut Files) -> Result<Infallible, Fault> {
+        let mut must_copy = false;
+        loop {
+            self.env.room.wait().await;
+            let (began, copies) = (Instant::now(), self.copies.load(Relaxed));
+            let interruption = self.run_session(files, must_copy).await?;
+            must_copy &= self.copies.load(Relaxed) == copies;
+            must_copy |= matches!(interruption, Interruption::Recopy(_));
+            let was_streaming = matches!(std::mem::take(&mut *self.board.phase.lock()), Phase::Streaming);
+            self.endure(interruption, if was_streaming { Duration::ZERO } else { began.elapsed() }).await;
+        }
+    }
+
+    /// On return, all that the session delivered is durable.
+    async fn run_session(&self, files: &mut Files, must_copy: bool) -> Result<Interruption, Fault> {
+        let ((deliveries, mut delivered), (end, ended)) = (mpsc::channel(DELIVERIES_QUEUED_MAX), oneshot::channel());
+        let session = Session {
+            env: self.env.clone(),
+            source: self.source.clone(),
+            board: self.board.clone(),
+            database: files.stream.database(),
+            received: files.stream.received(),
+            catalog: files.catalogs.latest().clone(),
+            durable: files.durable.subscribe(),
+            must_copy,
+            deliveries,
+        };
+        let _running = self.env.spawn("source", Priority::Normal, async move {
+            let Err(interruption) = session.run().await;
+            let _ = end.send(interruption);
+            Ok(())
+        });
+        let mut group = Vec::new();
+        while delivered.recv_many(&mut group, DELIVERIES_QUEUED_MAX).await > 0 {
+            self.store(files, std::mem::take(&mut group)).await?;
+        }
+        ended.await.map_err(|_| Fault::Stopping)
+    }
+
+    async fn store(&self, files: &mut Files, mut group: Vec<Delivery>) -> Result<(), Fault> {
+        let copy_of = |files: &Files| files.catalogs.latest().timeline.and(files.catalogs.latest().origin);
+        let last_copy = copy_of(files);
+        files.catalogs.write_ahead(group.iter_mut().map(|delivery| &mut delivery.batch))?;
+        let frames: Vec<_> = group.iter().map(|delivery| delivery.batch.frame.clone()).collect();
+        files.sorter.sort(&frames).await?;
+        files.stream.release();
+
+        files.durable.send_replace(group.last().expect("a group is not empty").batch.bookmark);
+        *self.origin.lock() = files.catalogs.latest().origin;
+        if copy_of(files).is_some() && copy_of(files) != last_copy {
+            self.copies.fetch_add(1, Relaxed);
+            files.stream.hold_for_followers(files.stream.received());
+        }
+        if let Some(at) = group.iter().filter_map(|delivery| delivery.current_at).next_back() {
+            self.current_at.send_replace(Some(at));
+            self.trouble.clear();
+        }
+        Ok(())
+    }
+
+    /// Says why a session ended, and waits as long as is fitting before the next.
+    async fn endure(&self, interruption: Interruption, attempt: Duration) {
+        let (source, mut pause) = (&self.options.source, RETRY_PAUSE);
+        match interruption {
+            Interruption::Reconnect(why) => self.trouble.report(format!("reconnecting to {source}: {why}")),
+            Interruption::Recopy(why) => self.trouble.alarm(format!("copying {source} afresh, because {why}")),
+            Interruption::Setup(advice) => {
+                self.trouble.alarm(format!("cannot follow {source}: {}", advice.replace('\n', "; ")));
+                pause = (attempt * SETUP_PAUSE_FACTOR).clamp(SETUP_PAUSE_MIN, SETUP_PAUSE_MAX);
+            }
+        }
+        sleep(pause).await;
+    }
+
+    fn dir(&self) -> PathBuf {
+        self.options.data.join("stream")
+    }
+}

@@ -1,0 +1,88 @@
+//! What the decoder offers replicas. It has no store, and the source has none that they could use, so a seed
+//! is the first of these that can be had:
+//!
+//! 1. the store of another replica;
+//! 2. an empty store, while the stream still holds the last copy and all that followed;
+//! 3. the same after a fresh copy.
+
+use std::time::Duration;
+
+use async_trait::async_trait;
+use freshet_stream::peer::{self, Broken, Link, Message, Request, SILENCE_MAX, STALE_AFTER, Service};
+use freshet_stream::{Stream, lanes, seed};
+use freshet_types::DatabaseId;
+use tokio::time::{Instant, timeout};
+
+use super::Node;
+
+/// How long replicas must have asked in vain before the source is troubled. A donor may be restarting.
+const SEED_PATIENCE: Duration = Duration::from_secs(10);
+
+/// A spell of requests for a seed that none could meet.
+#[derive(Clone, Copy)]
+pub(super) struct Drought {
+    began: Instant,
+    last_request: Instant,
+}
+
+#[async_trait]
+impl Service for Node {
+    fn database(&self) -> Option<DatabaseId> {
+        self.stream.lock().as_ref().map(Stream::database)
+    }
+
+    fn notice(&self, request: &Request) {
+        if let Request::Commits { after: received, follower } | Request::Watch { received, follower } = request {
+            self.followers.note(follower, *received);
+        }
+    }
+
+    async fn answer(&self, request: Request, link: &mut Link) -> Result<(), Broken> {
+        let stream = || self.stream.lock().clone().ok_or_else(|| Broken::Peer("it is starting".into()));
+        match request {
+            Request::Commits { after, .. } => lanes::send_commits(&stream()?, after, link).await,
+            Request::Spools(holdings) => lanes::send_spools(&stream()?, holdings, link).await,
+            Request::Seed => self.send_seed(&stream()?, link).await,
+            Request::Position { .. } => {
+                let (asked, mut current_at) = (Some(Instant::now()), self.current_at.subscribe());
+                let caught_up = timeout(STALE_AFTER, current_at.wait_for(|&at| at >= asked)).await.is_ok();
+                caught_up.then_some(()).ok_or_else(|| Broken::Peer("it has not caught up with the source".into()))?;
+                let released = *stream()?.watch_released().borrow();
+                link.sender.send(&Message::Position(released)).await
+            }
+            Request::Watch { .. } => lanes::send_pulses(link, || stream().ok().map(|it| it.pulse())).await,
+            Request::Bulletins => peer::refer(&self.options.gossip, request, link).await,
+            _ => Err(Broken::Peer("it is a decoder, whose primary is a PostgreSQL server".into())),
+        }
+    }
+}
+
+impl Node {
+    async fn send_seed(&self, stream: &Stream, link: &mut Link) -> Result<(), Broken> {
+        for donor in self.followers.all() {
+            link.sender.send(&Message::Ping).await?;
+            if seed::relay(&self.env, &donor, stream.database(), Request::Seed, link).await.is_ok() {
+                *self.drought.lock() = None;
+                return Ok(());
+            }
+        }
+        let origin = *self.origin.lock();
+        if let Some(origin) = origin.filter(|&origin| stream.holds_all_after(origin)) {
+            return seed::send_empty(origin, link).await;
+        }
+        self.note_drought();
+        Err(Broken::Peer("no replica can give one; if none soon can, the source will be copied afresh".into()))
+    }
+
+    /// While we are behind the source no replica can become fit to give a seed, so that time does not count.
+    fn note_drought(&self) {
+        let (now, mut drought) = (Instant::now(), self.drought.lock());
+        let is_current = self.current_at.borrow().is_some_and(|at| now - at < STALE_AFTER);
+        let lasting = drought.filter(|drought| is_current && now - drought.last_request < SILENCE_MAX);
+        let began = lasting.map_or(now, |drought| drought.began);
+        *drought = Some(Drought { began, last_request: now });
+        if now - began >= SEED_PATIENCE {
+            self.board.copy_wanted.notify_waiters();
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! A copy travels as one large transaction, which fills new tables and swaps them for the old ones. So
+//! replicas stage it as it comes, those that had tables go on answering from them until its commit, an
+//! interrupted copy is simply aborted, and its rows lie below every change that follows.
+
+use freshet_types::Run;
+use freshet_types::status::SeedStatus;
+use tracing::info;
+
+use super::{Outlet, Phase, Session};
+use crate::source::copy::{Copied, Copy, connect_at};
+use crate::source::slot::Slot;
+use crate::source::{Connection, preflight, survey};
+use crate::translate::shape::Shape;
+use crate::translate::{Replicated, Sequencer};
+use crate::{Interruption, Result};
+
+/// On return, the sequencer stands at the start of a new slot.
+pub(super) async fn copy(
+    session: &Session,
+    slot: &mut Slot<'_>,
+    log: &mut Sequencer,
+    outlet: &mut Outlet,
+) -> Result<()> {
+    // First, so that the source keeps nothing for us while we wait for a person.
+    slot.clear().await?;
+    let mut sql = Connection::for_sql(&session.source.server).await?;
+    let tables = preflight::check_tables(&mut sql, &session.source, log.catalog().origin.is_none()).await?;
+
+    let origin = Some(log.position());
+    let catalog = log.catalog_mut();
+    (catalog.origin, catalog.timeline) = (origin, None);
+    let copied = copy_tables(session, slot, &tables, log, outlet).await;
+    if let Err(Interruption::Setup(_)) = copied {
+        slot.clear().await?;
+    }
+    copied
+}
+
+async fn copy_tables(
+    Session { env, source, board, .. }: &Session,
+    slot: &mut Slot<'_>,
+    published: &[Shape],
+    log: &mut Sequencer,
+    outlet: &mut Outlet,
+) -> Result<()> {
+    *board.phase.lock() = Phase::AwaitingSnapshot;
+    let (start, snapshot) = outlet.meanwhile(log, slot.create(published)).await??;
+    let oids: Vec<_> = published.iter().map(|table| table.oid).collect();
+    let shapes = survey::shapes(&mut connect_at(source, &snapshot).await?, source, &oids).await?;
+    if !shapes.iter().all(Shape::is_keyed) {
+        return Err(Interruption::Recopy("a table lost its key as the copy began".into()));
+    }
+    let tables: Vec<_> = shapes.into_iter().map(|shape| Replicated::new(log.new_table_id(), shape)).collect();
+
+    let mut copy = outlet.meanwhile(log, Copy::start(env, source, &snapshot, &tables)).await??;
+    let (xid, mut progress) = (log.begin(), SeedStatus { copied_bytes: 0, total_bytes: copy.total_bytes });
+    info!(tables = tables.len(), bytes = copy.total_bytes, at = %start, "copying from the source");
+    *board.phase.lock() = Phase::Copying(progress);
+    while let Some(copied) = outlet.meanwhile(log, copy.next()).await?? {
+        match copied {
+            Copied::Rows(run) => drop(log.add_run(xid, run)),
+            Copied::Piece(bytes) => progress.copied_bytes += bytes,
+        }
+        *board.phase.lock() = Phase::Copying(progress);
+        outlet.send_if_full(log).await?;
+    }
+
+    // The readers named columns as the snapshot did, and got whatever had those names by then.
+    let now = survey::shapes(&mut outlet.sql, source, &oids).await?;
+    for Replicated { shape, .. } in &tables {
+        shape.check_successor(now.iter().find(|now| now.oid == shape.oid))?;
+    }
+    let swap = log.catalog_mut().replace_tables(tables, slot.timeline);
+    for changes in swap {
+        log.add_run(xid, Run::pack(&changes)?);
+    }
+    log.commit(xid);
+    log.restart_at(start);
+    info!("the copy is whole");
+    outlet.send(log).await
+}

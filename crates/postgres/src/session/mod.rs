@@ -1,0 +1,124 @@
+//! One connection's story. A session takes the slot, copies the tables unless the stream can go on from
+//! where it stands, and then streams until something interrupts it.
+//!
+//! It writes no files. It hands batches to the node, and hears which bookmark has become durable.
+
+mod copying;
+mod outlet;
+mod streaming;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use freshet_log::Env;
+use freshet_types::status::SeedStatus;
+use freshet_types::{Bookmark, DatabaseId, Lsn};
+pub(crate) use outlet::Delivery;
+use outlet::Outlet;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, mpsc, watch};
+
+use crate::source::lease::Lease;
+use crate::source::slot::Slot;
+use crate::source::survey::Surveyor;
+use crate::source::{Connection, preflight, prober, walsender};
+use crate::translate::{Catalog, Sequencer};
+use crate::{Interruption, Result, Source};
+
+/// Nearly a minute's worth.
+const PROBES_QUEUED_MAX: usize = 1024;
+const READS_QUEUED_MAX: usize = 4;
+
+/// What sessions and the rest of the node tell each other.
+#[derive(Default)]
+pub(crate) struct Board {
+    pub phase: Mutex<Phase>,
+    /// Of the source's WAL, by our slot.
+    pub retained_bytes: AtomicU64,
+    /// A replica needs a store, and only a fresh copy can give it one.
+    pub copy_wanted: Notify,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(crate) enum Phase {
+    #[default]
+    Connecting,
+    AwaitingSnapshot,
+    Copying(SeedStatus),
+    Streaming,
+}
+
+pub(crate) struct Session {
+    pub env: Env,
+    pub source: Source,
+    pub board: Arc<Board>,
+    pub database: DatabaseId,
+    /// The end of the commit log, and what is true there.
+    pub received: Lsn,
+    pub catalog: Catalog,
+    pub durable: watch::Receiver<Bookmark>,
+    pub must_copy: bool,
+    pub deliveries: mpsc::Sender<Delivery>,
+}
+
+/// Which database the source is, and a position for a new stream of it to start at.
+pub(crate) async fn identify(source: &Source) -> Result<(DatabaseId, Lsn)> {
+    let (_, slot, lease) = connect(source).await?;
+    Ok((slot.database, lease.limit()))
+}
+
+async fn connect(source: &Source) -> Result<(Connection, Slot<'_>, Lease)> {
+    let mut sql = Connection::for_sql(&source.server).await?;
+    preflight::check_server(&mut sql, source).await?;
+    let slot = Slot::claim(source).await?;
+    let lease = Lease::take(&mut sql).await?;
+    Ok((sql, slot, lease))
+}
+
+impl Session {
+    pub async fn run(self) -> Result<Infallible> {
+        let (sql, slot, lease) = connect(&self.source).await?;
+        if slot.database != self.database {
+            return Err(Interruption::Setup(
+                "it is not the database, or not the slot, that this decoder has followed; \
+                 correct the settings, or empty the folders of the decoder and every replica"
+                    .into(),
+            ));
+        }
+        let first = lease.limit().max(self.received);
+        let log = Sequencer::new(self.received, first, *self.durable.borrow(), self.catalog.clone());
+        let (probes, probed) = mpsc::channel(PROBES_QUEUED_MAX);
+        tokio::select! {
+            ended = prober::run(&self.env, &self.source, probes.clone(), &self.board.retained_bytes) => ended,
+            ended = self.follow(slot, log, Outlet::new(sql, lease, self.deliveries.clone()), (probes, probed)) => ended,
+        }
+    }
+
+    async fn follow(
+        &self,
+        mut slot: Slot<'_>,
+        mut log: Sequencer,
+        mut outlet: Outlet,
+        (probes, probed): (mpsc::Sender<prober::Probe>, mpsc::Receiver<prober::Probe>),
+    ) -> Result<Infallible> {
+        match log.catalog().timeline.filter(|_| !self.must_copy) {
+            None => copying::copy(self, &mut slot, &mut log, &mut outlet).await?,
+            Some(timeline) if timeline == slot.timeline => slot.check_reaches(log.bookmark().0).await?,
+            Some(_) => return Err(Interruption::Recopy("the source has failed over, or been restored".into())),
+        }
+        let surveyor = Surveyor::start(&self.source, log.catalog()).await?;
+        let connection = slot.start(log.bookmark().0).await?;
+        *self.board.phase.lock() = Phase::Streaming;
+
+        let (messages, arrived) = mpsc::channel(READS_QUEUED_MAX);
+        tokio::select! {
+            ended = walsender::run(&self.env, connection, messages, self.durable.clone()) => ended,
+            ended = streaming::run(&self.source, log, outlet, arrived, probed) => ended,
+            ended = surveyor.run(probes) => ended,
+            () = self.board.copy_wanted.notified() => {
+                Err(Interruption::Recopy("a replica needs a seed, and no other can give one".into()))
+            }
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! Where frames leave a session. None does before the lease covers it.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout_at};
+
+use crate::source::Connection;
+use crate::source::lease::Lease;
+use crate::source::prober::PERIOD;
+use crate::translate::{Batch, Sequencer};
+use crate::{Interruption, Result};
+
+/// A frame is closed at this size, whatever else is waiting.
+const FRAME_BYTES: usize = 1 << 20;
+const RUNNING_PERIOD: Duration = Duration::from_secs(1);
+
+pub(crate) struct Delivery {
+    pub batch: Batch,
+    /// The stream now holds every commit that the source had made by this moment.
+    pub current_at: Option<Instant>,
+}
+
+pub(super) struct Outlet {
+    pub sql: Connection,
+    /// For the next delivery.
+    pub current_at: Option<Instant>,
+    lease: Lease,
+    deliveries: mpsc::Sender<Delivery>,
+    sent_at: Instant,
+    listed_at: Instant,
+}
+
+impl Outlet {
+    pub fn new(sql: Connection, lease: Lease, deliveries: mpsc::Sender<Delivery>) -> Outlet {
+        Outlet { sql, current_at: None, lease, deliveries, sent_at: Instant::now(), listed_at: Instant::now() }
+    }
+
+    pub async fn send(&mut self, log: &mut Sequencer) -> Result<()> {
+        if self.listed_at.elapsed() >= RUNNING_PERIOD {
+            self.listed_at = Instant::now();
+            log.list_running();
+        }
+        let batch = log.finish_frame();
+        self.lease.cover(&mut self.sql, batch.frame.end).await?;
+        let sent = self.deliveries.send(Delivery { batch, current_at: self.current_at.take() }).await;
+        self.sent_at = Instant::now();
+        sent.map_err(|_| Interruption::Reconnect("the decoder is stopping".into()))
+    }
+
+    pub async fn send_if_full(&mut self, log: &mut Sequencer) -> Result<()> {
+        if log.unsent_bytes() >= FRAME_BYTES { self.send(log).await } else { Ok(()) }
+    }
+
+    /// Waits for `work`. Frames go on leaving meanwhile, or followers would take us for cut off.
+    pub async fn meanwhile<T>(&mut self, log: &mut Sequencer, work: impl Future<Output = T>) -> Result<T> {
+        let mut work = pin!(work);
+        loop {
+            let due = self.sent_at + 2 * PERIOD;
+            if Instant::now() >= due {
+                self.send(log).await?;
+            } else if let Ok(done) = timeout_at(due, &mut work).await {
+                return Ok(done);
+            }
+        }
+    }
+}

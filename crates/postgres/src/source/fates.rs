@@ -1,0 +1,44 @@
+//! Asks the source what became of subtransactions.
+
+use std::time::Duration;
+
+use super::{Connection, array};
+use crate::translate::Fates;
+use crate::translate::pgoutput::SourceXid;
+use crate::{Interruption, Result};
+
+const ASKED_AT_ONCE_MAX: usize = 50_000;
+const PAUSE: Duration = Duration::from_millis(1);
+
+pub(crate) async fn so_far(sql: &mut Connection, subxids: &[SourceXid]) -> Result<Fates> {
+    let statuses = statuses(sql, subxids).await?;
+    Ok(subxids.iter().zip(statuses).map(|(&subxid, status)| (subxid, status == b'a')).collect())
+}
+
+/// A commit is in the WAL, and may have been sent, a moment before other sessions can see it.
+pub(crate) async fn after_commit(sql: &mut Connection, xid: SourceXid, subxids: &[SourceXid]) -> Result<Fates> {
+    while statuses(sql, &[xid]).await? == b"i" {
+        tokio::time::sleep(PAUSE).await;
+    }
+    so_far(sql, subxids).await
+}
+
+/// For each, the first letter of "in progress", "committed" or "aborted". The stream has only the low half of
+/// an id; the full one is that which is nearest to the source's next.
+async fn statuses(sql: &mut Connection, xids: &[SourceXid]) -> Result<Vec<u8>> {
+    let mut letters = Vec::with_capacity(xids.len());
+    for xids in xids.chunks(ASKED_AT_ONCE_MAX) {
+        let query = format!(
+            "SELECT to_json(string_agg(left(pg_xact_status(whole::text::xid8), 1), '' ORDER BY place))
+             FROM (SELECT pg_snapshot_xmax(pg_current_snapshot())::text::int8 AS next OFFSET 0) AS now,
+                  unnest({}::int8[]) WITH ORDINALITY AS asked (low, place),
+                  LATERAL (SELECT next + ((low - next + 2147483648) & 4294967295) - 2147483648 AS whole) AS xid",
+            array(xids)
+        );
+        letters.extend(sql.ask::<Option<String>>(&query).await?.unwrap_or_default().bytes());
+    }
+    match letters.len() == xids.len() {
+        true => Ok(letters),
+        false => Err(Interruption::Recopy("it no longer remembers the fate of a transaction that it sent".into())),
+    }
+}

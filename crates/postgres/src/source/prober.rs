@@ -1,0 +1,75 @@
+//! Asks the source, many times a second, how far its WAL goes. Once the stream has passed an answer,
+//! replicas have all that was committed before the question. That makes the heartbeats, by our own clock,
+//! and the position that a starting replica must reach.
+
+use std::convert::Infallible;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use freshet_log::Env;
+use freshet_types::{Lsn, Timestamp};
+use postgres_protocol::escape::escape_literal;
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+use tracing::warn;
+
+use super::{Connection, lease};
+use crate::translate::shape::Shape;
+use crate::{Result, Source};
+
+pub(crate) const PERIOD: Duration = Duration::from_millis(50);
+const WAL_PAGE_BYTES: u64 = 8192;
+/// The first warning is at this much, and each further one at twice the last.
+const RETAINED_BYTES_NOTABLE: u64 = 10_000_000_000;
+
+/// Something that was true of the source when its WAL ended at `lsn`.
+pub(crate) struct Probe {
+    pub lsn: Lsn,
+    pub finding: Finding,
+}
+
+pub(crate) enum Finding {
+    Time(Instant, Timestamp),
+    Shape(Box<Shape>),
+}
+
+/// `retained_bytes` is kept up to date with the WAL that our slot holds on the source.
+pub(crate) async fn run(
+    env: &Env,
+    source: &Source,
+    probes: mpsc::Sender<Probe>,
+    retained_bytes: &AtomicU64,
+) -> Result<Infallible> {
+    let mut sql = Connection::for_sql(&source.server).await?;
+    let query = format!(
+        "SELECT json_build_array(lsn, (SELECT greatest(lsn - restart_lsn, 0) FROM pg_replication_slots
+                                       WHERE slot_name = {}))
+         FROM pg_current_wal_flush_lsn() AS lsn",
+        escape_literal(&source.slot)
+    );
+    let (mut last, mut warn_at) = (Lsn::ZERO, RETAINED_BYTES_NOTABLE);
+    loop {
+        let finding = Finding::Time(Instant::now(), env.clock.now());
+        let (lsn, retained): (String, Option<u64>) = sql.ask(&query).await?;
+        let (lsn, retained): (Lsn, _) = (lsn.parse()?, retained.unwrap_or(0));
+        // With this many waiting, the stream is so far behind that one fewer tells nobody less.
+        let _ = probes.try_send(Probe { lsn, finding });
+
+        // The WAL writer stops at the end of a page, within a record that the sender then cannot pass.
+        if lsn == std::mem::replace(&mut last, lsn) && lsn.0 % WAL_PAGE_BYTES == 0 {
+            lease::push_wal(&mut sql, 0).await?;
+        }
+        retained_bytes.store(retained, Relaxed);
+        if retained >= warn_at {
+            warn!(
+                "our slot holds {} GB of WAL on the source, which keeps all since its oldest open transaction \
+                 began; see that its disk has room, or set max_slot_wal_keep_size",
+                retained / 1_000_000_000
+            );
+            warn_at = 2 * retained;
+        } else if retained < RETAINED_BYTES_NOTABLE / 2 {
+            warn_at = RETAINED_BYTES_NOTABLE;
+        }
+        tokio::time::sleep(PERIOD).await;
+    }
+}

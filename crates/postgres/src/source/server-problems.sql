@@ -1,0 +1,32 @@
+-- What keeps the server from giving this user the slot $SLOT.
+SELECT to_json(ARRAY(SELECT advice FROM (VALUES
+    (
+        current_setting('server_version_num')::int < 140000,
+        format('it runs PostgreSQL %s: upgrade it to 14 or later', current_setting('server_version'))
+    ), (
+        pg_is_in_recovery(),
+        'it is a standby: give --source the primary'
+    ), (
+        current_setting('wal_level') <> 'logical',
+        'wal_level is not logical: run ALTER SYSTEM SET wal_level = logical, and restart the server'
+    ), (
+        current_setting('max_wal_senders')::int = 0,
+        'max_wal_senders is 0: run ALTER SYSTEM SET max_wal_senders = 10, and restart the server'
+    ), (
+        (SELECT count(*) FROM pg_replication_slots WHERE slot_name <> $SLOT)
+            >= current_setting('max_replication_slots')::int,
+        'no replication slot is free: drop one, or raise max_replication_slots and restart the server'
+    ), (
+        EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = $SLOT
+                AND (database, plugin) IS DISTINCT FROM (current_database(), 'pgoutput')),
+        format('the slot %s serves something else: choose another name with --slot', $SLOT)
+    ), (
+        NOT EXISTS (SELECT FROM pg_roles WHERE rolname = current_user AND (rolreplication OR rolsuper)
+                    OR rolname = 'rds_replication' AND pg_has_role(oid, 'member')),
+        format('the user may not replicate: run ALTER ROLE %I REPLICATION', current_user)
+    ), (
+        -- We ask whether a commit shows before we confirm it, so a commit must never wait for us.
+        current_setting('synchronous_standby_names') ~* '\*|\mfreshet\M',
+        'commits would wait for Freshet: name only your standbys in synchronous_standby_names'
+    )
+) AS checks (has_failed, advice) WHERE has_failed))

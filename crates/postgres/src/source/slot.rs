@@ -1,0 +1,122 @@
+//! The slot and the publication: all that the decoder keeps on the source.
+
+use freshet_types::{DatabaseId, Lsn, Malformed};
+use postgres_protocol::escape::{escape_identifier, escape_literal};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::Connection;
+use crate::translate::shape::Shape;
+use crate::{Interruption, Result, Selection, Source};
+
+/// Marks a publication as ours to drop.
+const COMMENT: &str = "Made by Freshet. `freshet source remove` drops it.";
+
+/// The sole right to make, use and drop the slot, for as long as its connection lasts. The server's own
+/// guard does not cover a copy, during which the slot is idle.
+pub(crate) struct Slot<'a> {
+    source: &'a Source,
+    pub connection: Connection,
+    pub database: DatabaseId,
+    pub timeline: u32,
+}
+
+impl<'a> Slot<'a> {
+    pub async fn claim(source: &'a Source) -> Result<Slot<'a>> {
+        let mut connection = Connection::for_replication(&source.server).await?;
+        let lock = xxh3_64(format!("freshet {}", source.slot).as_bytes()) >> 1;
+        if !connection.ask::<bool>(&format!("SELECT to_json(pg_try_advisory_lock({lock}))")).await? {
+            return Err(Interruption::Reconnect(format!(
+                "a decoder is using the slot {}; stop it, or choose another name with --slot",
+                source.slot
+            )));
+        }
+        let [system, timeline, _, name] = fields(connection.execute("IDENTIFY_SYSTEM").await?)?;
+        // Two slots give the same commits different positions, so their followers must refuse each other.
+        let database = DatabaseId(xxh3_64(format!("{system} {} {name}", source.slot).as_bytes()));
+        let timeline = timeline.parse().map_err(|_| Malformed("a timeline is not a number"))?;
+        Ok(Slot { source, connection, database, timeline })
+    }
+
+    /// Fails unless the slot can still send every commit after `passed`. If it had been confirmed further, it
+    /// would go on from there without a word.
+    pub async fn check_reaches(&mut self, passed: Lsn) -> Result<()> {
+        let query = format!(
+            "SELECT to_json(CASE
+                 WHEN wal_status = 'lost' OR to_json(slot) ->> 'invalidation_reason' IS NOT NULL
+                     THEN 'the source has given up the WAL that our slot held'
+                 WHEN coalesce(confirmed_flush_lsn > '{passed}', true)
+                     THEN 'the slot has gone past what this decoder holds'
+                 WHEN pg_current_wal_flush_lsn() < '{passed}' THEN 'the source has lost commits that it had sent'
+                 ELSE '' END)
+             FROM pg_replication_slots AS slot WHERE slot_name = {}",
+            escape_literal(&self.source.slot)
+        );
+        match self.connection.ask::<Option<String>>(&query).await? {
+            Some(problem) if problem.is_empty() => Ok(()),
+            problem => Err(Interruption::Recopy(problem.unwrap_or("the slot is gone".into()))),
+        }
+    }
+
+    /// Drops the slot, and the publication if it is ours. Returns what there was to drop.
+    pub async fn clear(&mut self) -> Result<Vec<String>> {
+        let (name, mut dropped) = (&self.source.slot, Vec::new());
+        let (literal, comment) = (escape_literal(name), escape_literal(COMMENT));
+        let drop_slot = format!(
+            "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots
+             WHERE slot_name = {literal} AND database = current_database()"
+        );
+        if !self.connection.execute(&drop_slot).await?.is_empty() {
+            dropped.push(format!("slot {name}"));
+        }
+        let find_publication = format!(
+            "SELECT 1 FROM pg_publication
+             WHERE pubname = {literal} AND obj_description(oid, 'pg_publication') = {comment}"
+        );
+        let is_given = matches!(&self.source.selection, Selection::Publication(given) if given == name);
+        if !is_given && !self.connection.execute(&find_publication).await?.is_empty() {
+            self.connection.execute(&format!("DROP PUBLICATION {}", escape_identifier(name))).await?;
+            dropped.push(format!("publication {name}"));
+        }
+        Ok(dropped)
+    }
+
+    /// Waits for every transaction that is open on the source. Returns where the slot starts, and the name of a
+    /// snapshot of that moment, which lasts only until the connection is next used.
+    pub async fn create(&mut self, tables: &[Shape]) -> Result<(Lsn, String)> {
+        let name = escape_identifier(&self.source.slot);
+        if !matches!(self.source.selection, Selection::Publication(_)) {
+            let only = |it: &Shape| format!("ONLY {}.{}", escape_identifier(&it.schema), escape_identifier(&it.table));
+            let listed = tables.iter().map(only).collect::<Vec<_>>().join(", ");
+            let listed = if tables.is_empty() { listed } else { format!("FOR TABLE {listed}") };
+            let publish = format!(
+                "CREATE PUBLICATION {name} {listed} WITH (publish_via_partition_root);
+                 COMMENT ON PUBLICATION {name} IS {}",
+                escape_literal(COMMENT)
+            );
+            self.connection.execute(&publish).await?;
+        }
+        let create = format!("CREATE_REPLICATION_SLOT {name} LOGICAL pgoutput EXPORT_SNAPSHOT");
+        let [_, start, snapshot, _] = fields(self.connection.execute(&create).await?)?;
+        Ok((start.parse()?, snapshot))
+    }
+
+    /// The connection goes on to carry every transaction that commits after `passed`.
+    pub async fn start(mut self, passed: Lsn) -> Result<Connection> {
+        let publication = escape_identifier(self.source.publication()).replace('\'', "''");
+        let start = format!(
+            "START_REPLICATION SLOT {} LOGICAL {passed} \
+             (proto_version '2', streaming 'on', publication_names '{publication}')",
+            escape_identifier(&self.source.slot)
+        );
+        self.connection.execute(&start).await.map(|_| self.connection)
+    }
+}
+
+/// Takes from the source all that a decoder has left there, and says what that was.
+pub async fn remove(source: &Source) -> Result<Vec<String>> {
+    Slot::claim(source).await?.clear().await
+}
+
+fn fields(row: Vec<String>) -> Result<[String; 4]> {
+    Ok(row.try_into().map_err(|_| Malformed("a replication command's result has other columns"))?)
+}

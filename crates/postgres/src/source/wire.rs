@@ -1,0 +1,145 @@
+//! A connection to the source, for SQL or for replication. The usual client library cannot start the
+//! second kind, and the first needs no more than this: simple queries, whose rows are read as they come.
+
+use std::fmt::Display;
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use freshet_connect::{Server, Socket};
+use freshet_types::Malformed;
+use freshet_types::change::ROW_BYTES_MAX;
+use postgres_protocol::message::frontend;
+use serde::de::DeserializeOwned;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use super::login;
+use crate::translate::pgoutput::{Datum, data_row};
+use crate::{Interruption, Result};
+
+/// How long the source may take over something that waits for no lock.
+pub(super) const SILENCE_MAX: Duration = Duration::from_secs(30);
+const READ_BYTES: usize = 256 << 10;
+/// An update of the largest row: the old one and the new, both in hexadecimal.
+const MESSAGE_BYTES_MAX: usize = 4 * ROW_BYTES_MAX + (1 << 20);
+const HEADER_BYTES: usize = 5;
+
+pub(crate) struct Connection {
+    socket: Box<dyn Socket>,
+    input: BytesMut,
+}
+
+impl Connection {
+    pub async fn for_sql(server: &Server) -> Result<Connection> {
+        in_time(Connection::open(server, "false")).await
+    }
+
+    /// It takes SQL too.
+    pub async fn for_replication(server: &Server) -> Result<Connection> {
+        in_time(Connection::open(server, "database")).await
+    }
+
+    async fn open(server: &Server, replication: &str) -> Result<Connection> {
+        let socket = server.dial().await.map_err(|why| Interruption::Reconnect(format!("cannot connect: {why:#}")))?;
+        let mut connection = Connection { socket, input: BytesMut::new() };
+        login::log_in(&mut connection, server, replication).await?;
+        Ok(connection)
+    }
+
+    /// The one value that the query returns, which is JSON.
+    pub async fn ask<T: DeserializeOwned>(&mut self, query: &str) -> Result<T> {
+        in_time(self.ask_patiently(query)).await
+    }
+
+    /// The same for a query that may wait for a lock.
+    pub async fn ask_patiently<T: DeserializeOwned>(&mut self, query: &str) -> Result<T> {
+        let row = self.execute(query).await?;
+        let json = row.first().filter(|json| !json.is_empty()).map_or("null", String::as_str);
+        Ok(serde_json::from_str(json).map_err(|_| Malformed("a query of its catalog gives something else"))?)
+    }
+
+    /// Returns the last row, if there is one. NULL is an empty string.
+    pub async fn execute(&mut self, statements: &str) -> Result<Vec<String>> {
+        let mut last = Bytes::from_static(&[0, 0]);
+        self.send_query(statements).await?;
+        while let Some(row) = self.next_row().await? {
+            last = row;
+        }
+        let text = |datum| if let Datum::Text(text) = datum { String::from_utf8_lossy(text).into() } else { "".into() };
+        Ok(data_row(&last)?.into_iter().map(text).collect())
+    }
+
+    pub async fn send_query(&mut self, statements: &str) -> Result<()> {
+        self.send(|out| frontend::query(statements, out)).await
+    }
+
+    /// `None` once the server is ready for another query, or has begun to stream.
+    pub async fn next_row(&mut self) -> Result<Option<Bytes>> {
+        loop {
+            match self.receive().await? {
+                (b'D', row) => return Ok(Some(row)),
+                (b'Z' | b'W', _) => return Ok(None),
+                _ => {}
+            }
+        }
+    }
+
+    pub(super) async fn send(&mut self, write: impl FnOnce(&mut BytesMut) -> std::io::Result<()>) -> Result<()> {
+        let mut out = BytesMut::new();
+        write(&mut out)?;
+        self.socket.write_all(&out).await?;
+        Ok(self.socket.flush().await?)
+    }
+
+    /// A message's tag and body. After an error from the server, the connection is of no more use.
+    pub(super) async fn receive(&mut self) -> Result<(u8, Bytes)> {
+        loop {
+            if let Some(message) = self.buffered()? {
+                return Ok(message);
+            }
+            if self.input.capacity() - self.input.len() < READ_BYTES / 4 {
+                self.input.reserve(READ_BYTES);
+            }
+            if self.socket.read_buf(&mut self.input).await? == 0 {
+                return Err(Interruption::Reconnect("it has closed the connection".into()));
+            }
+        }
+    }
+
+    /// The next message, if it has arrived whole.
+    pub(super) fn buffered(&mut self) -> Result<Option<(u8, Bytes)>> {
+        let Some(&[tag, length @ ..]) = self.input.first_chunk::<HEADER_BYTES>() else { return Ok(None) };
+        let bytes = (u32::from_be_bytes(length) as usize + 1).max(HEADER_BYTES);
+        if bytes > MESSAGE_BYTES_MAX {
+            return Err(Interruption::Recopy(format!(
+                "a row takes {bytes} bytes, and a replica holds at most {ROW_BYTES_MAX}; \
+                 shorten it, or leave its table out with --tables"
+            )));
+        }
+        if self.input.len() < bytes {
+            self.input.reserve(bytes - self.input.len());
+            return Ok(None);
+        }
+        let body = self.input.split_to(bytes).freeze().slice(HEADER_BYTES..);
+        if tag == b'E' { Err(complaint(&body)) } else { Ok(Some((tag, body))) }
+    }
+}
+
+fn complaint(fields: &[u8]) -> Interruption {
+    let field = |tag| fields.split(|&byte| byte == 0).find_map(|field| field.strip_prefix(&[tag]));
+    let words: Vec<_> = [b'M', b'H'].into_iter().filter_map(field).map(String::from_utf8_lossy).collect();
+    // The SQLSTATE classes of a refused login, a missing database, and a missing privilege or object.
+    match field(b'C') {
+        Some([b'2', b'8', ..] | [b'3', b'D', ..] | [b'4', b'2', ..]) => Interruption::Setup(words.join("; ")),
+        _ => Interruption::Reconnect(words.join("; ")),
+    }
+}
+
+async fn in_time<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    let outcome = tokio::time::timeout(SILENCE_MAX, work).await;
+    outcome.unwrap_or_else(|_| Err(Interruption::Reconnect("it does not answer".into())))
+}
+
+/// An SQL literal for an array of numbers.
+pub(crate) fn array(numbers: impl IntoIterator<Item = impl Display>) -> String {
+    format!("'{{{}}}'", numbers.into_iter().map(|number| number.to_string()).collect::<Vec<_>>().join(","))
+}

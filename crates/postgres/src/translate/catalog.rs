@@ -1,0 +1,67 @@
+//! The tables that the replicas hold. With a bookmark, this is all that a decoder must know to go on
+//! after a restart.
+
+use std::collections::BTreeMap;
+
+use freshet_types::{Change, Column, Lsn, Op, Table, TableId, Value};
+use serde::{Deserialize, Serialize};
+
+use super::pgoutput::Oid;
+use super::shape::Shape;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Catalog {
+    /// Where the last copy began. An empty store that follows the stream from here ends up like any other.
+    pub origin: Option<Lsn>,
+    /// The source's, when that copy was taken. `None` until it is whole.
+    pub timeline: Option<u32>,
+    pub tables: BTreeMap<Oid, Replicated>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Replicated {
+    pub id: TableId,
+    /// From the source's catalog, which may be ahead of the stream.
+    pub shape: Shape,
+    /// How many of its columns the stream has come to.
+    pub width: usize,
+}
+
+impl Catalog {
+    /// Ends a copy. Returns the changes that do the same on replicas, a table's at a time.
+    pub fn replace_tables(&mut self, tables: Vec<Replicated>, timeline: u32) -> Vec<Vec<u8>> {
+        let changes = self.tables.values().map(Replicated::removal).chain(tables.iter().map(Replicated::definition));
+        let changes = changes.collect();
+        self.tables = tables.into_iter().map(|table| (table.shape.oid, table)).collect();
+        self.timeline = Some(timeline);
+        changes
+    }
+}
+
+impl Replicated {
+    pub fn new(id: TableId, shape: Shape) -> Replicated {
+        Replicated { id, width: shape.columns.len(), shape }
+    }
+
+    /// The change that gives replicas this definition.
+    pub fn definition(&self) -> Vec<u8> {
+        let Shape { columns, key, .. } = &self.shape;
+        let column = |index: usize| {
+            let (name, is_key) = (columns[index].name.clone(), key.contains(&index));
+            Column { name, ty: columns[index].ty(is_key), not_null: is_key, default: None, missing: Value::Null }
+        };
+        let columns = (0..self.width).map(column).collect();
+        let table = Table { id: self.id, name: self.shape.name(), columns, primary_key: key.clone() };
+        self.catalog_change(Op::Update, &table.to_catalog_row())
+    }
+
+    fn removal(&self) -> Vec<u8> {
+        self.catalog_change(Op::Delete, &[])
+    }
+
+    fn catalog_change(&self, op: Op, row: &[u8]) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        Change { op, table: TableId::CATALOG, key: &Table::catalog_key(&self.shape.name()), row }.encode(&mut bytes);
+        bytes
+    }
+}

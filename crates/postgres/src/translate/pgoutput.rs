@@ -1,0 +1,198 @@
+//! What a walsender says: keepalives, and `pgoutput`'s messages in version 2 of its protocol.
+//!
+//! ```text
+//! whole      Begin  Relation  Change ...  Commit
+//! streamed   StreamStart  Relation  Change ...  StreamStop   ...   StreamAbort of a savepoint   ...   StreamCommit
+//! ```
+//!
+//! Between `StreamStart` and `StreamStop`, a change names the subtransaction that made it.
+
+use freshet_types::wire::Cursor;
+use freshet_types::{Lsn, Malformed};
+use smallvec::SmallVec;
+
+use super::shape::Attribute;
+
+/// A transaction or a subtransaction, as the source numbers them.
+pub type SourceXid = u32;
+pub type Oid = u32;
+
+#[derive(Debug)]
+pub enum Message<'a> {
+    /// Every commit up to here in the source's WAL has been sent.
+    Keepalive(Lsn),
+    Begin(SourceXid),
+    Commit(Lsn),
+    StreamStart(SourceXid),
+    StreamStop,
+    StreamCommit(SourceXid, Lsn),
+    /// Of the whole transaction only if the two ids are equal.
+    StreamAbort(SourceXid, SourceXid),
+    Relation(Description),
+    Change(Option<SourceXid>, Edit<'a>),
+    /// A type's name, an origin or a logical message. None has a bearing on any row.
+    Remark,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Description {
+    pub oid: Oid,
+    pub columns: Vec<Attribute>,
+    /// The columns whose old values are sent when they change.
+    pub identity: Vec<usize>,
+}
+
+#[derive(Debug)]
+pub enum Edit<'a> {
+    Insert(Oid, Tuple<'a>),
+    /// The old row, or its key, comes first. It is left out if the key is all that would be sent, and is the same.
+    Update(Oid, Option<Tuple<'a>>, Tuple<'a>),
+    Delete(Oid, Tuple<'a>),
+    Truncate(Vec<Oid>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Datum<'a> {
+    Null,
+    /// A TOASTed value that an update has left as it was.
+    Unchanged,
+    Text(&'a [u8]),
+}
+
+pub type Row<'a> = SmallVec<[Datum<'a>; 16]>;
+
+/// A row's bytes, known to be well formed.
+#[derive(Clone, Copy, Debug)]
+pub struct Tuple<'a>(&'a [u8]);
+
+impl<'a> Tuple<'a> {
+    pub fn row(self) -> Row<'a> {
+        let mut row = Row::new();
+        Reader(Cursor(self.0)).datums(|datum| row.push(datum)).expect("it was read once before");
+        row
+    }
+}
+
+#[derive(Default)]
+pub struct Parser {
+    is_in_stream: bool,
+}
+
+impl Parser {
+    /// `bytes` is the body of one CopyData message.
+    pub fn parse<'a>(&mut self, bytes: &'a [u8]) -> Result<Message<'a>, Malformed> {
+        let mut reader = Reader(Cursor(bytes));
+        match reader.0.byte()? {
+            b'k' => return Ok(Message::Keepalive(reader.lsn()?)),
+            // A message's own LSN orders nothing, and may be zero.
+            b'w' => reader.skip::<24>()?,
+            _ => return Err(Malformed("unknown kind of replication message")),
+        };
+        Ok(match reader.0.byte()? {
+            b'B' => Message::Begin(reader.skip::<16>()?.u32()?),
+            b'C' => Message::Commit(reader.skip::<9>()?.lsn()?),
+            b'S' => {
+                self.is_in_stream = true;
+                Message::StreamStart(reader.u32()?)
+            }
+            b'E' => {
+                self.is_in_stream = false;
+                Message::StreamStop
+            }
+            b'c' => Message::StreamCommit(reader.u32()?, reader.skip::<9>()?.lsn()?),
+            b'A' => Message::StreamAbort(reader.u32()?, reader.u32()?),
+            b'Y' | b'O' | b'M' => Message::Remark,
+            tag => {
+                let subxid = self.is_in_stream.then(|| reader.u32()).transpose()?;
+                match tag {
+                    b'R' => Message::Relation(reader.description()?),
+                    _ => Message::Change(subxid, reader.edit(tag)?),
+                }
+            }
+        })
+    }
+}
+
+/// The values in the body of a DataRow message.
+pub fn data_row(bytes: &[u8]) -> Result<Row<'_>, Malformed> {
+    let mut reader = Reader(Cursor(bytes));
+    let datum = |reader: &mut Reader<'_>| reader.u32().map(|length| Some(length).filter(|&it| it != u32::MAX));
+    (0..reader.u16()?)
+        .map(|_| datum(&mut reader)?.map_or(Ok(Datum::Null), |length| reader.bytes(length).map(Datum::Text)))
+        .collect()
+}
+
+struct Reader<'a>(Cursor<'a>);
+
+impl<'a> Reader<'a> {
+    fn description(&mut self) -> Result<Description, Malformed> {
+        let mut description = Description { oid: self.u32()?, columns: Vec::new(), identity: Vec::new() };
+        let (_schema, _table, _kind_of_identity) = (self.name()?, self.name()?, self.0.byte()?);
+        for index in 0..usize::from(self.u16()?) {
+            description.identity.extend((self.0.byte()? & 1 == 1).then_some(index));
+            let (name, type_oid, type_modifier) = (self.name()?.to_owned(), self.u32()?, self.u32()? as i32);
+            description.columns.push(Attribute { name, type_oid, type_modifier });
+        }
+        Ok(description)
+    }
+
+    fn edit(&mut self, tag: u8) -> Result<Edit<'a>, Malformed> {
+        if tag == b'T' {
+            let (count, _options) = (self.u32()?, self.0.byte()?);
+            return (0..count).map(|_| self.u32()).collect::<Result<_, _>>().map(Edit::Truncate);
+        }
+        let oid = self.u32()?;
+        match (tag, self.0.byte()?, self.tuple()?) {
+            (b'I', b'N', new) => Ok(Edit::Insert(oid, new)),
+            (b'U', b'N', new) => Ok(Edit::Update(oid, None, new)),
+            (b'U', b'K' | b'O', old) => Ok(Edit::Update(oid, Some(old), self.skip::<1>()?.tuple()?)),
+            (b'D', b'K' | b'O', old) => Ok(Edit::Delete(oid, old)),
+            _ => Err(Malformed("unknown kind of change")),
+        }
+    }
+
+    fn tuple(&mut self) -> Result<Tuple<'a>, Malformed> {
+        let rest = self.0.0;
+        self.datums(drop)?;
+        Ok(Tuple(&rest[..rest.len() - self.0.0.len()]))
+    }
+
+    fn datums(&mut self, mut visit: impl FnMut(Datum<'a>)) -> Result<(), Malformed> {
+        for _ in 0..self.u16()? {
+            visit(match self.0.byte()? {
+                b'n' => Datum::Null,
+                b'u' => Datum::Unchanged,
+                b't' => Datum::Text(self.u32().and_then(|length| self.bytes(length))?),
+                _ => return Err(Malformed("unknown kind of value")),
+            });
+        }
+        Ok(())
+    }
+
+    fn name(&mut self) -> Result<&'a str, Malformed> {
+        let name = std::ffi::CStr::from_bytes_until_nul(self.0.0).ok().and_then(|name| name.to_str().ok());
+        let name = name.ok_or(Malformed("a name does not end, or is not UTF-8"))?;
+        self.0.0 = &self.0.0[name.len() + 1..];
+        Ok(name)
+    }
+
+    fn bytes(&mut self, length: u32) -> Result<&'a [u8], Malformed> {
+        self.0.0.split_off(..length as usize).ok_or(Malformed("a value is longer than its message"))
+    }
+
+    fn skip<const BYTES: usize>(&mut self) -> Result<&mut Self, Malformed> {
+        self.0.array::<BYTES>().map(|_| self)
+    }
+
+    fn u16(&mut self) -> Result<u16, Malformed> {
+        self.0.array().map(u16::from_be_bytes)
+    }
+
+    fn u32(&mut self) -> Result<u32, Malformed> {
+        self.0.array().map(u32::from_be_bytes)
+    }
+
+    fn lsn(&mut self) -> Result<Lsn, Malformed> {
+        self.0.array().map(u64::from_be_bytes).map(Lsn)
+    }
+}

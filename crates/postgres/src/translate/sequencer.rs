@@ -1,0 +1,137 @@
+//! Gives records their positions, and gathers them into frames.
+//!
+//! Positions are our own, since the source's LSNs are too few: one WAL record can stand for many
+//! megabytes of rows, and a copy has no WAL at all. So every frame ends with a [`Bookmark`], which says
+//! how far in the source's WAL its commits go. A frame is durable whole or not at all, and so the
+//! bookmark is always exact.
+//!
+//! Each session begins an epoch, which aborts the transactions that the last one left open. The source
+//! sends them again from their start, and they get new ids.
+
+use std::collections::BTreeMap;
+use std::mem::{replace, take};
+
+use freshet_types::{Bookmark, Frame, FrameBuilder, Located, Lsn, Progress, Record, Run, TableId, Timestamp, Xid};
+
+use super::Catalog;
+
+/// A frame, and what is true once it is durable.
+pub struct Batch {
+    pub frame: Frame,
+    pub bookmark: Bookmark,
+    /// If the frame changes it.
+    pub catalog: Option<Catalog>,
+}
+
+pub struct Sequencer {
+    frame: FrameBuilder,
+    next: Lsn,
+    open: BTreeMap<Xid, Progress>,
+    bookmark: Bookmark,
+    catalog: Catalog,
+    is_catalog_changed: bool,
+}
+
+impl Sequencer {
+    /// The stream ends at `after`. `first` is beyond every position that any follower may have seen.
+    pub fn new(after: Lsn, first: Lsn, bookmark: Bookmark, catalog: Catalog) -> Sequencer {
+        let (frame, open) = (FrameBuilder::new(after), BTreeMap::new());
+        let mut sequencer = Sequencer { frame, next: first, open, bookmark, catalog, is_catalog_changed: false };
+        sequencer.append(Record::Epoch { after });
+        sequencer
+    }
+
+    pub fn position(&self) -> Lsn {
+        self.next
+    }
+
+    pub fn bookmark(&self) -> Bookmark {
+        self.bookmark
+    }
+
+    /// Every commit up to this LSN of the source's has been appended.
+    pub fn pass(&mut self, source_lsn: Lsn) {
+        self.bookmark = self.bookmark.max(Bookmark(source_lsn));
+    }
+
+    /// A copy as of this LSN has been appended. The source may have been put back, so it need not be later.
+    pub fn restart_at(&mut self, source_lsn: Lsn) {
+        self.bookmark = Bookmark(source_lsn);
+    }
+
+    pub fn catalog(&self) -> &Catalog {
+        &self.catalog
+    }
+
+    pub fn catalog_mut(&mut self) -> &mut Catalog {
+        self.is_catalog_changed = true;
+        &mut self.catalog
+    }
+
+    pub fn new_table_id(&mut self) -> TableId {
+        self.next = self.next + 1;
+        TableId(self.next.0)
+    }
+
+    pub fn commit_small(&mut self, changes: Vec<u8>) -> Lsn {
+        self.append(Record::Commit { changes: changes.into() })
+    }
+
+    pub fn begin(&mut self) -> Xid {
+        let xid = Xid(self.append(Record::Begin));
+        self.open.insert(xid, Progress::none(xid));
+        xid
+    }
+
+    /// Returns the run's position, and the checksum of what survives before it.
+    pub fn add_run(&mut self, xid: Xid, run: Run) -> Progress {
+        let before = self.open[&xid].checksum;
+        let checksum = before + run.checksum;
+        let start = self.append(Record::Changes { xid, run });
+        self.open.insert(xid, Progress { through: self.next, checksum });
+        Progress { through: start, checksum: before }
+    }
+
+    pub fn cut(&mut self, xid: Xid, Progress { through: from, checksum }: Progress) {
+        self.append(Record::Cut { xid, from, checksum });
+        self.open.insert(xid, Progress { through: self.next, checksum });
+    }
+
+    pub fn commit(&mut self, xid: Xid) {
+        let last = self.open.remove(&xid).expect("only an open transaction commits");
+        self.append(Record::StreamCommit { xid, last });
+    }
+
+    pub fn abort(&mut self, xid: Xid) {
+        self.open.remove(&xid);
+        self.append(Record::StreamAbort { xid });
+    }
+
+    /// All that the source had committed at this time has been appended.
+    pub fn heartbeat(&mut self, time: Timestamp) {
+        self.append(Record::Heartbeat { time });
+    }
+
+    pub fn list_running(&mut self) {
+        self.append(Record::Running { open: self.open.iter().map(|(&xid, &progress)| (xid, progress)).collect() });
+    }
+
+    /// Zero if the frame has no record yet.
+    pub fn unsent_bytes(&self) -> usize {
+        if self.frame.is_empty() { 0 } else { self.frame.payload_bytes() }
+    }
+
+    /// Must not come between a commit and the [`Sequencer::pass`] that covers it.
+    pub fn finish_frame(&mut self) -> Batch {
+        self.commit_small(self.bookmark.to_changes());
+        let frame = replace(&mut self.frame, FrameBuilder::new(self.next)).finish();
+        let catalog = take(&mut self.is_catalog_changed).then(|| self.catalog.clone());
+        Batch { frame, bookmark: self.bookmark, catalog }
+    }
+
+    fn append(&mut self, record: Record) -> Lsn {
+        let located = Located { start: self.next, record };
+        self.frame.place(&located);
+        replace(&mut self.next, located.end())
+    }
+}
