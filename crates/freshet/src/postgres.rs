@@ -8,7 +8,7 @@ const SLOT_BYTES_MAX: usize = 63;
 #[derive(clap::Args, Default)]
 #[command(next_help_heading = "With PostgreSQL as the source")]
 pub struct PostgresArgs {
-    /// The tables to replicate, named as in SQL [default: all]
+    /// Replicate only these tables, named as in SQL
     #[arg(long, value_name = "TABLE,..", value_delimiter = ',', conflicts_with = "publication")]
     tables: Vec<String>,
 

@@ -7,6 +7,7 @@
 mod files;
 mod frames;
 mod peer;
+mod pgoutput;
 mod server;
 mod sql;
 
@@ -20,13 +21,14 @@ pub struct Target {
     pub start: fn() -> Parser,
 }
 
-pub const TARGETS: [Target; 10] = [
+pub const TARGETS: [Target; 11] = [
     frames::FRAME,
     frames::ROW,
     files::SEGMENT,
     files::SPOOL,
     files::CONTROL,
     peer::PEER,
+    pgoutput::PGOUTPUT,
     sql::WIRE,
     sql::VALUE,
     sql::COPY,

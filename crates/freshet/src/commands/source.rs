@@ -4,6 +4,11 @@ use anyhow::Context;
 
 use crate::postgres::PostgresArgs;
 
+const EXAMPLES: &str = "\
+Examples:
+  freshet source check --source postgres://app@db.example/orders
+  freshet source remove --source postgres://app@db.example/orders";
+
 const CHECK_EXAMPLES: &str = "\
 Examples:
   freshet source check --source postgres://app@db.example/orders
@@ -16,6 +21,7 @@ Examples:
   freshet source remove --source postgres://app@db.example/orders";
 
 #[derive(clap::Subcommand)]
+#[command(after_help = EXAMPLES)]
 pub enum Command {
     /// Says what must change on the server before Freshet can follow it, and changes nothing
     #[command(after_help = CHECK_EXAMPLES)]

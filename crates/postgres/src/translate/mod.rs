@@ -12,6 +12,8 @@ mod overtaking;
 pub mod pgoutput;
 mod sequencer;
 pub mod shape;
+#[cfg(test)]
+mod tests;
 mod transaction;
 
 use std::collections::BTreeSet;
@@ -177,7 +179,7 @@ impl Translator {
         let Some(known) = log.catalog().tables.get(oid) else { return Ok(None) };
         let table = transaction.truncated().rfind(|(truncated, _)| truncated == oid).map_or(known.id, |(_, id)| id);
         let relation = transaction.relations.get(oid).or(self.relations.get(oid)).ok_or(OUT_OF_TURN)?.clone();
-        if !relation.is_confirmed.load(Relaxed) && !transaction.used().any(|used| Arc::ptr_eq(used, &relation)) {
+        if !relation.is_confirmed.load(Relaxed) && !transaction.used().rev().any(|used| Arc::ptr_eq(used, &relation)) {
             transaction.note(Deed::Used(relation.clone()));
         }
         let (Some(codec), out) = (&relation.codec, &mut transaction.pending) else { return Ok(None) };
@@ -257,7 +259,12 @@ impl Translator {
                 redefined.insert(oid);
             }
         }
-        transaction.pending.extend(redefined.iter().flat_map(|oid| self.log.catalog().tables[oid].definition()));
+        for oid in redefined {
+            if transaction.pending.len() >= RUN_BYTES {
+                transaction.place(&mut self.log, &mut self.races);
+            }
+            transaction.pending.extend(self.log.catalog().tables[&oid].definition());
+        }
         Ok(())
     }
 

@@ -1,0 +1,75 @@
+//! What a PostgreSQL source sends. Each message that parses is translated, and the frame that results must
+//! be well formed.
+
+use freshet_postgres::translate::pgoutput::{Parser, data_row};
+use freshet_postgres::translate::shape::{Attribute, Shape};
+use freshet_postgres::translate::{Catalog, Fates, Question, Replicated, Sequencer, Translator};
+use freshet_types::wire::{Cursor, put_counted};
+use freshet_types::{Bookmark, Lsn, TableId};
+
+use crate::Target;
+
+pub const PGOUTPUT: Target = Target { name: "pgoutput", samples, start: || Box::new(translate) };
+
+const TABLE: u32 = 7;
+/// An integer key, text, a numeric and a timestamp.
+const TYPES: [u32; 4] = [23, 25, 1700, 1184];
+
+fn samples() -> Vec<Vec<u8>> {
+    let (table, job, savepoint) = (&TABLE.to_be_bytes()[..], &[0, 0, 0, 8][..], &[0, 0, 0, 9][..]);
+    let column = |(index, oid): (u8, u32)| [&[1, b'a' + index, 0][..], &oid.to_be_bytes(), &[0xff; 4]].concat();
+    let description = [table, b"public\0t\0f\0\x04", &(0..).zip(TYPES).flat_map(column).collect::<Vec<_>>()].concat();
+    let value = |text: &str| [b"t", &(text.len() as u32).to_be_bytes()[..], text.as_bytes()].concat();
+    let old = [vec![0, 4], value("1"), value("note"), value("-1.50"), value("2027-01-04 10:00:00+00")].concat();
+    let new = [&[0, 4][..], &value("2"), b"unn"].concat();
+    let whole: &[&[&[u8]]] = &[
+        &[b"B", &[0; 16], job],
+        &[b"R", &description],
+        &[b"I", table, b"N", &old],
+        &[b"U", table, b"O", &old, b"N", &new],
+        &[b"T\0\0\0\x01\0", table],
+        &[b"C", &[1; 25]],
+    ];
+    let streamed: &[&[&[u8]]] = &[
+        &[b"S", job, &[1]],
+        &[b"R", job, &description],
+        &[b"I", job, table, b"N", &old],
+        &[b"D", savepoint, table, b"K", &old],
+        &[b"E"],
+        &[b"A", job, savepoint],
+        &[b"c", job, &[1; 25]],
+    ];
+    let encoded = |messages: &[&[&[u8]]]| {
+        let mut bytes = Vec::new();
+        messages.iter().for_each(|parts| put_counted(&mut bytes, &[b"w", &[0; 24][..], &parts.concat()].concat()));
+        put_counted(&mut bytes, &[b"k", &[2; 17][..]].concat());
+        bytes
+    };
+    vec![encoded(whole), encoded(streamed)]
+}
+
+fn translate(input: &[u8]) {
+    let column = |(name, type_oid): (char, u32)| Attribute { name: name.into(), type_oid, type_modifier: -1 };
+    let columns = ('a'..).zip(TYPES).map(column).collect();
+    let shapes = [Shape { oid: TABLE, columns, key: vec![0], ..Shape::default() }];
+    let mut catalog = Catalog::default();
+    catalog.replace_tables(vec![Replicated::new(TableId(9), shapes[0].clone())], 1);
+    let mut translator = Translator::new(Sequencer::new(Lsn::FIRST, Lsn::FIRST, Bookmark::default(), catalog));
+
+    let _ = data_row(input);
+    let (mut input, mut parser) = (Cursor(input), Parser::default());
+    let fates = |subxids: Vec<u32>| subxids.into_iter().map(|subxid| (subxid, subxid % 4 == 3)).collect::<Fates>();
+    'messages: while let Ok(message) = input.counted().and_then(|bytes| parser.parse(bytes)) {
+        loop {
+            match translator.take(&message) {
+                Ok(None) => break,
+                Ok(Some(Question::Fates(subxids))) => translator.learn_fates(fates(subxids)),
+                Ok(Some(Question::Outcome { xid, subxids, tables })) => {
+                    translator.learn_outcome(xid, fates(subxids), &tables, &shapes).unwrap()
+                }
+                Err(_) => break 'messages,
+            }
+        }
+    }
+    translator.log.finish_frame().frame.records().unwrap();
+}

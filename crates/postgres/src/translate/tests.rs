@@ -1,0 +1,159 @@
+//! Stories that a real server cannot be made to tell on demand. The end-to-end tests have the rest.
+
+use std::collections::BTreeMap;
+
+use freshet_types::change::positioned;
+use freshet_types::{Bookmark, Checksum, Record, TableId, Value, Xid, row};
+
+use super::pgoutput::Parser;
+use super::shape::Attribute;
+use super::*;
+
+const TABLE: Oid = 7;
+const JOB: SourceXid = 100;
+/// Wide enough for a few rows to fill a run.
+const NOTE_BYTES: usize = RUN_BYTES / 3;
+
+struct Story {
+    parser: Parser,
+    translator: Translator,
+    shape: Shape,
+    /// What the source would say of its subtransactions.
+    aborted: Vec<SourceXid>,
+    questions: usize,
+}
+
+impl Story {
+    fn new() -> Story {
+        let column = |name: &str, type_oid| Attribute { name: name.into(), type_oid, type_modifier: -1 };
+        let columns = vec![column("id", 23), column("note", 25)];
+        let (shape, mut catalog) =
+            (Shape { oid: TABLE, columns, key: vec![0], ..Shape::default() }, Catalog::default());
+        catalog.replace_tables(vec![Replicated::new(TableId(9), shape.clone())], 1);
+        let translator = Translator::new(Sequencer::new(Lsn::FIRST, Lsn::FIRST, Bookmark::default(), catalog));
+        Story { parser: Parser::default(), translator, shape, aborted: Vec::new(), questions: 0 }
+    }
+
+    fn hear(&mut self, bytes: &[u8]) {
+        let message = self.parser.parse(bytes).unwrap();
+        self.translator.forget_fates();
+        let fates = |subxids: Vec<SourceXid>| subxids.into_iter().map(|it| (it, self.aborted.contains(&it))).collect();
+        while let Some(question) = self.translator.take(&message).unwrap() {
+            self.questions += 1;
+            match question {
+                Question::Fates(subxids) => self.translator.learn_fates(fates(subxids)),
+                Question::Outcome { xid, subxids, tables } => {
+                    let shapes = std::slice::from_ref(&self.shape);
+                    self.translator.learn_outcome(xid, fates(subxids), &tables, shapes).unwrap()
+                }
+            }
+        }
+    }
+
+    fn say(&mut self, tag: u8, numbers: &[u32], rest: &[u8]) {
+        let numbers: Vec<u8> = numbers.iter().flat_map(|number| number.to_be_bytes()).collect();
+        self.hear(&[b"w", &[0; 24][..], &[tag], &numbers, rest].concat());
+    }
+
+    /// One block of the job's stream: a row for each pair of a subtransaction and a key.
+    fn stream(&mut self, rows: impl IntoIterator<Item = (SourceXid, u32)>) {
+        self.say(b'S', &[JOB], &[0]);
+        self.say(
+            b'R',
+            &[JOB, TABLE],
+            b"\0t\0d\0\x02\x01id\0\0\0\0\x17\xff\xff\xff\xff\0note\0\0\0\0\x19\xff\xff\xff\xff",
+        );
+        let value = |text: String| [b"t", &(text.len() as u32).to_be_bytes()[..], text.as_bytes()].concat();
+        for (subxid, key) in rows {
+            let tuple = [b"N\0\x02".to_vec(), value(key.to_string()), value("x".repeat(NOTE_BYTES))].concat();
+            self.say(b'I', &[subxid, TABLE], &tuple);
+        }
+        self.say(b'E', &[], &[]);
+    }
+
+    /// Commits the job, and returns the keys that a replica would show.
+    fn commit(&mut self) -> Vec<i64> {
+        self.say(b'c', &[JOB], &[1; 25]);
+        let (mut staged, mut shown) = (BTreeMap::<Xid, BTreeMap<Lsn, Vec<u8>>>::new(), Vec::new());
+        let sum =
+            |changes: &BTreeMap<_, Vec<u8>>| Checksum::of(&changes.values().flatten().copied().collect::<Vec<_>>());
+        for located in self.translator.log.finish_frame().frame.records().unwrap() {
+            match located.record {
+                Record::Changes { xid, run } => {
+                    for (position, change) in positioned(located.start, &run.unpack().unwrap()).flatten() {
+                        change.encode(staged.entry(xid).or_default().entry(position).or_default());
+                    }
+                }
+                Record::Cut { xid, from, checksum } => {
+                    staged.get_mut(&xid).unwrap().split_off(&from);
+                    assert_eq!(sum(&staged[&xid]), Ok(checksum));
+                }
+                Record::StreamCommit { xid, last } => {
+                    assert_eq!(sum(&staged[&xid]), Ok(last.checksum));
+                    shown.extend(staged[&xid].values().flatten());
+                }
+                Record::Commit { changes } if Bookmark::from_changes(&changes).is_none() => shown.extend(changes),
+                _ => {}
+            }
+        }
+        let key = |row: &[u8]| if let Value::Int(key) = row::decode(row).unwrap()[0] { key } else { panic!() };
+        positioned(Lsn::ZERO, &shown).flatten().map(|(_, change)| key(change.row)).collect()
+    }
+}
+
+#[test]
+fn aborts_of_what_was_never_streamed_and_empty_streams_change_nothing() {
+    let mut story = Story::new();
+    story.say(b'A', &[55, 55], &[]);
+    story.say(b'A', &[55, 56], &[]);
+    story.stream([]);
+    assert_eq!(story.commit(), [0; 0]);
+
+    story.stream([(JOB, 1), (101, 2)]);
+    story.say(b'A', &[JOB, 102], &[]);
+    assert_eq!(story.commit(), [1, 2]);
+}
+
+#[test]
+fn an_abort_that_comes_late_does_not_take_the_rows_after_it() {
+    let mut story = Story::new();
+    story.stream([(JOB, 1), (101, 2), (101, 3), (101, 4), (101, 5)]);
+    story.aborted.push(101);
+    story.stream([(101, 6), (102, 7), (JOB, 8)]);
+    story.say(b'A', &[JOB, 101], &[]);
+    assert_eq!(story.commit(), [1, 7, 8]);
+}
+
+#[test]
+fn a_rollback_cuts_at_its_own_first_row_wherever_that_lies_in_a_run() {
+    for kept in 0..8 {
+        let mut story = Story::new();
+        story.stream((0..10).map(|key| (101 + key, key)));
+        story.aborted.extend(101 + kept..111);
+        story.stream([(JOB, 10)]);
+        assert_eq!(story.commit(), (0..kept.into()).chain([10]).collect::<Vec<i64>>());
+    }
+}
+
+#[test]
+fn an_unreported_rollback_of_many_savepoints_takes_few_questions() {
+    let mut story = Story::new();
+    story.stream((0..200).map(|key| (101 + key, key)));
+    (story.aborted, story.questions) = ((102..301).collect(), 0);
+    story.stream([(JOB, 500)]);
+    assert!(story.questions <= 5, "{} questions", story.questions);
+    assert_eq!(story.commit(), [0, 500]);
+}
+
+#[test]
+fn a_keepalive_within_a_transaction_moves_no_bookmark() {
+    let mut story = Story::new();
+    let keepalive = [b"k", &9u64.to_be_bytes()[..], &[0; 9]].concat();
+    story.say(b'B', &[0, 0, 0, 0, JOB], &[]);
+    story.hear(&keepalive);
+    assert_eq!(story.translator.log.bookmark(), Bookmark(Lsn(0)));
+    story.say(b'C', &[], &[&[0; 9][..], &5u64.to_be_bytes(), &[0; 8]].concat());
+    assert_eq!(story.translator.log.bookmark(), Bookmark(Lsn(5)));
+    story.hear(&keepalive);
+    assert_eq!(story.translator.log.bookmark(), Bookmark(Lsn(9)));
+}
