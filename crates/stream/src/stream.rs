@@ -4,6 +4,7 @@
 //! `released`; whoever appends decides whether that must first be synced.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
@@ -226,9 +227,11 @@ impl Stream {
         is_whole && self.0.log.start().max(self.ledger().floor) <= position
     }
 
-    /// For a commit that would cost too much to make again, were a slow follower to miss it.
-    pub fn hold_for_followers(&self, through: Lsn) {
-        *self.0.held_through.lock() = through;
+    /// For commits that would cost too much to make again, were a slow follower to miss them. What is returned
+    /// counts as a follower at their start, until it is dropped.
+    pub fn hold_for_followers(&self, commits: Range<Lsn>) -> Arc<impl Send + Sync + use<>> {
+        *self.0.held_through.lock() = commits.end;
+        self.pin(commits.start)
     }
 
     pub fn committed_at(&self, xid: Xid) -> Option<Lsn> {

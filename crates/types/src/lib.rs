@@ -3,8 +3,8 @@
 //! Nothing here does I/O. The encodings in [`row`], [`key`], [`change`] and [`record`] are the disk
 //! and wire formats, so changing one means raising [`FORMAT_VERSION`].
 
-pub mod bulletin;
 pub mod bookmark;
+pub mod bulletin;
 pub mod change;
 pub mod database;
 pub mod fault;

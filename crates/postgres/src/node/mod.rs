@@ -32,6 +32,8 @@ use crate::{Interruption, Source};
 
 /// Those that are waiting share one sync.
 const DELIVERIES_QUEUED_MAX: usize = 16;
+/// A copy is kept this long whatever `--retain` says, for replicas that are between two requests for a seed.
+const COPY_HOLD: Duration = Duration::from_secs(5);
 /// While it waits for a person, the decoder tries again after a pause some times as long as the attempt.
 const SETUP_PAUSE_FACTOR: u32 = 5;
 const SETUP_PAUSE_MIN: Duration = Duration::from_secs(1);
@@ -67,6 +69,7 @@ struct Files {
     sorter: Sorter,
     catalogs: Catalogs,
     durable: watch::Sender<Bookmark>,
+    copy_hold: Option<(Instant, Arc<dyn Send + Sync>)>,
 }
 
 impl PostgresDecoder {
@@ -185,7 +188,7 @@ impl Node {
         };
         let durable = watch::Sender::new(last_bookmark(&stream)?);
         let sorter = Sorter::start(env, &self.options, stream.clone(), stream.received(), self.buffered_bytes.clone());
-        Ok(Files { stream, sorter, catalogs, durable })
+        Ok(Files { stream, sorter, catalogs, durable, copy_hold: None })
     }
 
     async fn run_sessions(&self, files: &mut Files) -> Result<Infallible, Fault> {
@@ -232,14 +235,20 @@ impl Node {
         let last_copy = copy_of(files);
         files.catalogs.write_ahead(group.iter_mut().map(|delivery| &mut delivery.batch))?;
         let frames: Vec<_> = group.iter().map(|delivery| delivery.batch.frame.clone()).collect();
+        let end = frames.last().expect("a group is not empty").end;
+        let new_copy = copy_of(files).filter(|&origin| Some(origin) != last_copy);
+        files.copy_hold.take_if(|(since, _)| since.elapsed() > COPY_HOLD);
+        if let Some(origin) = new_copy {
+            files.copy_hold = Some((Instant::now(), files.stream.hold_for_followers(origin..end)));
+        }
         files.sorter.sort(&frames).await?;
         files.stream.release();
 
         files.durable.send_replace(group.last().expect("a group is not empty").batch.bookmark);
         *self.origin.lock() = files.catalogs.latest().origin;
-        if copy_of(files).is_some() && copy_of(files) != last_copy {
+        if new_copy.is_some() {
             self.copies.fetch_add(1, Relaxed);
-            files.stream.hold_for_followers(files.stream.received());
+            *self.drought.lock() = None;
         }
         if let Some(at) = group.iter().filter_map(|delivery| delivery.current_at).next_back() {
             self.current_at.send_replace(Some(at));
