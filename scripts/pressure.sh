@@ -4,7 +4,7 @@
 # A night with one replica under pressure, until it has drained. Prints the replica's lag, memory and diagnosis as time
 # goes by, and fails unless its memory stayed under budget, its answers were right, and `status` named that pressure.
 #
-#   memory     --memory MEMORY (80MB)
+#   memory     --memory MEMORY (128MB, the least that a replica takes)
 #   processor  one core, CORE (0), shared with LOOPS (3) busy loops
 #   disk       a file system of its own that writes DISK_MB (15) MB a second; needs root, a loop device and cgroups
 #
@@ -67,7 +67,7 @@ clean_up() {
 trap clean_up EXIT
 
 case $kind in
-memory) memory=${MEMORY:-80MB} ;;
+memory) memory=${MEMORY:-128MB} ;;
 processor) ;;
 disk)
     truncate --size 100G "$scratch/disk"
@@ -81,11 +81,17 @@ start_cluster --replicas 0 --decoders 1 --retain 20GB --primary-memory 4GB
 "$freshet" replica --data "$data/r1" --name r1 --upstream "$(node d1 peer)" --memory "$memory" --http "$http" \
     --listen "127.0.0.1:$((port + 20))" --peer-listen "127.0.0.1:$((port + 22))" 2>"$scratch/log" &
 replica=$!
-until curl -fs "http://$http/health" >/dev/null; do sleep 0.1; done
+await_calm() {
+    until [[ $(curl -fs "http://$http/status" | jq '.ready and .cause == null') == true ]]; do
+        kill -0 "$replica" 2>/dev/null || { cat "$scratch/log" >&2 && exit 1; }
+        sleep 0.2
+    done
+}
+await_calm
 load=(bench --primary "$(url 0)" --replica "$(url 20)" "$@")
 if (($# == 0)); then load+=(--rate 10000 --jobs 4 --job-rows 600000 --savepoints 100 --customers 200000 --before 3 --after 5); fi
 "$freshet" "${load[@]}" --load-only >/dev/null 2>&1
-until curl -fs "http://$http/status" | jq -e '.cause == null' >/dev/null; do sleep 0.5; done
+await_calm
 
 echo "== $kind"
 "press_$kind"
