@@ -60,13 +60,23 @@ pub(crate) struct Fencing {
     fence: Option<Fence>,
     /// Those that held the fence in the last round that all answered.
     holders: Vec<Incarnation>,
+    /// A promotion is the operator's word on which history goes on, until its first epoch has begun.
+    is_new_promotion: bool,
     /// Those with which it last stood.
     trusted: Vec<Incarnation>,
 }
 
 impl Fencing {
-    pub fn new(env: &Env, decoders: Vec<String>, owner: Owner) -> Fencing {
-        Fencing { env: env.clone(), decoders, owner, fence: None, holders: Vec::new(), trusted: Vec::new() }
+    pub fn new(env: &Env, decoders: Vec<String>, owner: Owner, is_new_promotion: bool) -> Fencing {
+        Fencing {
+            env: env.clone(),
+            decoders,
+            owner,
+            fence: None,
+            holders: Vec::new(),
+            is_new_promotion,
+            trusted: Vec::new(),
+        }
     }
 
     /// Raises a fence whose epoch lies beyond `own` and beyond all that the decoders hold. Called again,
@@ -90,6 +100,7 @@ impl Fencing {
 
     /// Checks that the fence of a running primary still stands.
     pub async fn renew(&mut self, database: DatabaseId, own: impl Fn() -> Lsn) -> Result<Fenced, Setback> {
+        self.is_new_promotion = false;
         let mut calls = Calls::to(&self.env, &self.decoders);
         for _ in 0..ROUNDS_MAX {
             let standings = self.round(&mut calls, Some(database)).await?;
@@ -119,10 +130,11 @@ impl Fencing {
         self.fence.as_ref().map(|fence| Fenced { epoch: fence.epoch, decoders })
     }
 
-    /// A new database has no history to doubt, and a new promotion is the operator's word on it.
+    /// Fails while the decoders may have forgotten a successor. A new database has none.
     fn weigh(&self, standings: &[Standing], own: Lsn) -> Result<(), Setback> {
         let known = furthest(standings, own);
-        if known <= self.owner.since().first() || standings.iter().any(|it| self.trusted.contains(&it.incarnation)) {
+        let remembers = |it: &Standing| self.trusted.contains(&it.incarnation);
+        if known == Lsn::ZERO || self.is_new_promotion || standings.iter().any(remembers) {
             return Ok(());
         }
         match standings.iter().flat_map(|it| &it.witness).find(|witness| witness.received > known) {

@@ -75,7 +75,10 @@ impl Succession {
         if self.claim.as_ref() != Some(&claim) {
             self.resign().await?;
             claim.write(&node.env, &node.options.primary.data)?;
-            self.fencing = claim.owner.clone().map(|owner| Fencing::new(&node.env, claim.decoders.clone(), owner));
+            let logged = self.recovered.as_ref().map_or(Lsn::ZERO, Recovered::position);
+            let is_new_promotion = claim.owner.as_ref().is_some_and(|owner| logged < owner.since().first());
+            let fencing = |owner| Fencing::new(&node.env, claim.decoders.clone(), owner, is_new_promotion);
+            self.fencing = claim.owner.clone().map(fencing);
             self.claim = Some(claim.clone());
         }
         let Some(fencing) = &mut self.fencing else {
