@@ -94,9 +94,10 @@ impl Node {
     }
 
     /// Keeps a follower that asks for a seed waiting while we copy our own. It would else ask the next on
-    /// its list, and each replica of a region would fetch a seed over the long link.
+    /// its list, and each replica of a region would fetch a seed over the long link. But not while nobody
+    /// feeds us: our upstream may be the one that asks.
     async fn await_own_seed(&self, link: &mut Link) -> Result<(), Broken> {
-        let mut copied_at = None;
+        let (mut copied_at, mut received, mut fed_at) = (None, Lsn::ZERO, Instant::now());
         loop {
             if self.activity.lock().seed.is_some() {
                 copied_at = Some(Instant::now());
@@ -104,7 +105,11 @@ impl Node {
             if self.current_store().is_some() || copied_at.is_none_or(|at| at.elapsed() > CATCHING_UP_MAX) {
                 return Ok(());
             }
-            self.stream()?;
+            if std::mem::replace(&mut received, self.stream()?.received()) < received || !self.has_room_for_commits() {
+                fed_at = Instant::now();
+            } else if fed_at.elapsed() > 2 * STALE_AFTER {
+                return Ok(());
+            }
             link.sender.send(&Message::Ping).await?;
             tokio::time::sleep(PING_INTERVAL).await;
         }
