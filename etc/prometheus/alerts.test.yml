@@ -46,7 +46,6 @@ tests:
       - { series: 'freshet_memory_resident_bytes{instance="r4"}', values: 600x30 }
       - { series: 'freshet_memory_budget_bytes{instance="r4"}', values: 512x30 }
       - { series: 'freshet_refills_total{instance="r5"}', values: 0+1x30 }
-      - { series: 'freshet_source_retained_bytes{instance="d2"}', values: 0+1000000000x30 }
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 30m
@@ -59,4 +58,13 @@ tests:
           - { value: 1, labels: '{alertname="FreshetDiskFilling", instance="r3"}' }
           - { value: 1, labels: '{alertname="FreshetOverMemoryBudget", instance="r4"}' }
           - { value: 1, labels: '{alertname="FreshetRefilling", instance="r5"}' }
-          - { value: 1, labels: '{alertname="FreshetSourceRetainsWal", instance="d2"}' }
+
+  - name: with PostgreSQL as the source no primary is missed, but WAL that piles up there is noticed
+    interval: 1m
+    input_series:
+      - { series: 'freshet_source_retained_bytes{instance="d1"}', values: 0+1000000000x30 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - { value: 1, labels: '{alertname="FreshetSourceRetainsWal", instance="d1"}' }

@@ -9,8 +9,9 @@
 groups:
   - name: freshet
     rules:
+      # A cluster that follows PostgreSQL has no primary of its own.
       - alert: FreshetNoPrimary
-        expr: absent(freshet_ready{role="primary"} == 1)
+        expr: absent(freshet_ready{role="primary"} == 1) unless on () last_over_time(freshet_source_retained_bytes[1d])
         for: 1m
         labels: { severity: critical }
         annotations:

@@ -38,6 +38,12 @@ function gauge(whole, layers, used, rest) {
   return h("td", h("div.gauge", bar(whole, layers), h("span", h("b", size(used)), ` ${rest}`)));
 }
 
+function role(node, isRoot) {
+  const retained = node.disk.source_retained_bytes;
+  if (retained != null) return `decoder of PostgreSQL, holding ${size(retained)} of WAL`;
+  return isRoot && node.follows ? `${node.role} of ${node.follows}` : node.role;
+}
+
 function row({ node, rails }) {
   const { memory, disk } = node;
   const name = h(
@@ -56,7 +62,7 @@ function row({ node, rails }) {
   return h(
     node.is_silent ? "tr.silent" : "tr",
     h("td", name),
-    h("td.quiet", node.role, rails.length === 0 && node.follows && ` of ${node.follows}`),
+    h("td.quiet", role(node, rails.length === 0)),
     h(`td.state.${health(node)}`, state(node)),
     h("td.number", node.is_silent ? "–" : duration(node.lag_seconds)),
     gauge(memory.budget_bytes, resident, memory.resident_bytes, `of ${size(memory.budget_bytes)}`),

@@ -20,10 +20,11 @@ enum Stage {
 }
 
 /// By the start of a thread's name.
-const STAGES: [(&str, Stage); 7] = [
+const STAGES: [(&str, Stage); 8] = [
     ("commit lane", Stage::Receiving),
     ("bulk lane", Stage::Receiving),
     ("decoder", Stage::Receiving),
+    ("source", Stage::Receiving),
     ("sealer", Stage::Receiving),
     ("applier", Stage::Storing),
     ("stager", Stage::Storing),

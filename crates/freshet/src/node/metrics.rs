@@ -28,9 +28,11 @@ pub fn encode(monitor: &Monitor) -> String {
     }
     registry.register("limited", "1 for what is holding the node back, if anything is", limited);
 
+    let retained_bytes = status.disk.source_retained_bytes.map(|bytes| bytes as f64);
     let optional = [
         ("lag_seconds", "The age of the newest heartbeat passed", status.lag_seconds),
         ("lag_worst_seconds", "The most that this has been in the last minute", monitor.worst_lag_seconds()),
+        ("source_retained_bytes", "The WAL that a PostgreSQL source keeps for this decoder", retained_bytes),
     ];
     for (name, help, value) in optional {
         value.into_iter().for_each(|value| registry.register(name, help, ConstGauge::new(value)));

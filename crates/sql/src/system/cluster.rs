@@ -35,6 +35,7 @@ pub const TABLES: &[SystemTable] = &[
         spool_bytes: Int8 = it.status.disk.spool_bytes as i64,
         store_bytes: Int8 = it.status.disk.store_bytes as i64,
         disk_free_bytes: Int8 = it.status.disk.free_bytes as i64,
+        source_retained_bytes: Int8 = it.status.disk.source_retained_bytes.map(|bytes| bytes as i64),
     }),
     table!(pg_catalog.freshet_transactions with ask, |nodes| for (node, open) in open_transactions(nodes) => {
         node: Text = node,

@@ -76,6 +76,8 @@ fn inbound_limit(status: &NodeStatus, upstream: Option<&NodeStatus>) -> Option<L
         (Some(upstream), None) if has_it_all(upstream) => {
             (status.lag_seconds > Some(BULLETIN_SECONDS_MAX)).then_some(Limit::Upstream)
         }
+        // PostgreSQL sends no bulletins, so a slow one cannot be told from a thin link.
+        _ if status.disk.source_retained_bytes.is_some() => None,
         _ => Some(Limit::Link),
     }
 }

@@ -34,6 +34,7 @@ async fn the_slot_lets_go_of_wal_that_holds_nothing_for_us() {
     let retained = |status: &NodeStatus| status.disk.source_retained_bytes.unwrap();
     let job = trio.begin("INSERT INTO others SELECT generate_series(1, 100000)").await;
     trio.decoder.wait_until("holds the job's WAL", |status| retained(status) > 5_000_000).await;
+    assert_mentions(&trio.decoder.get("/metrics").await.unwrap().1, &["\nfreshet_source_retained_bytes{"]);
     // Nothing has flushed the job's last record, and the sender cannot pass half of it.
     let mut replica = Node::replica(&[&trio.decoder], &[]).await;
     replica.kill();
