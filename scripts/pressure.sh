@@ -89,7 +89,9 @@ await_calm() {
 }
 await_calm
 load=(bench --primary "$(url 0)" --replica "$(url 20)" "$@")
-if (($# == 0)); then load+=(--rate 10000 --jobs 4 --job-rows 600000 --savepoints 100 --customers 200000 --before 3 --after 5); fi
+if (($# == 0)); then
+    load+=(--jobs 8 --job-rows 1000000 --row-bytes 130 --savepoints 10 --customers 200000 --before 3 --after 5)
+fi
 "$freshet" "${load[@]}" --load-only >/dev/null 2>&1
 await_calm
 
@@ -113,6 +115,7 @@ while kill -0 "$bench" 2>/dev/null; do
     fi
 done
 wait "$bench" || { cat "$scratch/report" && exit 1; }
+tail -n 1 "$scratch/report"
 
 # The diagnosis that was given most often.
 jq -rs --arg kind "$kind" --arg memory "$memory" --argjson budget "$(numfmt --from=si "${memory%B}")" '
