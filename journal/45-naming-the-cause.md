@@ -34,8 +34,8 @@ disk. With a link of 40 Mbit/s, `link` was named while the job was still open an
 
 **Wrong guesses.**
 
-- That a tiny budget would be easy to provoke. It was not: in five runs at 80 or 128 MB the replica kept up, or nearly, and
-  rightly named nothing. It takes several jobs of narrow rows in key order.
+- That a tiny budget would be easy to provoke. It was not: in four runs at 80 or 128 MB the replica kept up, or nearly, and
+  rightly named nothing. It takes several jobs in key order. The worst run, at 80 MB and a load near 90, reached 7.1 s.
 - That there is one cause. On a crowded machine a cramped store also waits for cores, because it merges so much more. So
   the budget is named first, and the other shortage after it.
 - That the link is whatever is left over. At a load of over 100, a decoder blamed the loopback "link" for 0.6 s of lag.
