@@ -39,8 +39,6 @@ pub struct Head {
 pub struct Newest {
     shared: Arc<Shared>,
     table: TableId,
-    /// Sees only the memtables, and so is to be believed only above this waterline.
-    recent: Option<(Reading, Lsn)>,
     /// Skips the files that lack a row, but must seek for each.
     lookup: Option<Reading>,
     /// Steps from row to row. With it is the key at or before which it is of no use without a seek.
@@ -51,7 +49,7 @@ pub struct Newest {
 
 impl Newest {
     pub(crate) fn new(shared: Arc<Shared>, table: TableId) -> Newest {
-        Newest { shared, table, recent: None, lookup: None, walk: None, lookups_left: LOOKUPS_AT_FIRST, far_moves: 0 }
+        Newest { shared, table, lookup: None, walk: None, lookups_left: LOOKUPS_AT_FIRST, far_moves: 0 }
     }
 
     /// Cheapest for keys that ascend and lie close together.
@@ -108,13 +106,8 @@ impl Newest {
         Ok(first)
     }
 
+    /// The primary remembers recent commits for longer than the memtables do, so those get no look of their own.
     fn look_up(&mut self, target: &Target) -> Result<Head, Fault> {
-        let (recent, waterline) = self.recent.get_or_insert_with(|| self.shared.read_recent());
-        recent.cursor.seek(target.bytes());
-        let found = head(&self.shared, recent, target.prefix())?;
-        if found.committed.as_ref().is_some_and(|(_, version)| version.position > *waterline) {
-            return Ok(found);
-        }
         let reading = self.lookup.get_or_insert_with(|| self.shared.read(Access::Row));
         reading.cursor.seek(target.bytes());
         head(&self.shared, reading, target.prefix())

@@ -15,6 +15,9 @@ use rustc_hash::FxHashMap;
 use crate::budget::{Budget, Counted};
 use crate::locks::RowId;
 
+/// Room for a small transaction, so that its batch need not grow again and again.
+const FIRST_BYTES: usize = 512;
+
 pub type SharedBatch = Arc<RwLock<Batch>>;
 
 #[derive(Clone, Default)]
@@ -59,6 +62,7 @@ impl Batch {
     /// Returns the change's bytes.
     pub fn push(&mut self, id: &RowId, op: Op, row: &[u8]) -> &[u8] {
         let offset = self.bytes.len();
+        self.bytes.reserve(FIRST_BYTES.saturating_sub(offset));
         Change { op, table: id.table, key: &id.key, row }.encode(&mut self.bytes);
         let previous = self.last.insert(id.hash, self.links.len() as u32);
         self.links.push(Link { offset: offset as u32, previous });
