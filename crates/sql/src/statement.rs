@@ -12,7 +12,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::namespace::SearchPath;
-use crate::plan::Helpers;
+use crate::plan::{Helpers, Plans};
 use crate::report::Reports;
 use crate::system::{Catalog, Cluster, LazyCatalog};
 
@@ -42,6 +42,7 @@ pub struct Context {
     pub interrupt: Interrupt,
     pub reports: Arc<Reports>,
     pub helpers: Arc<Helpers>,
+    pub plans: Arc<Plans>,
     pub read_only: bool,
     /// The session's last commit, which its views must show even before it is acknowledged.
     pub after: Lsn,

@@ -3,14 +3,17 @@
 //! Replies gather for as long as there is input to work on. They leave when the session has to wait,
 //! for input or in a statement, so a pipelined transaction costs one read and one write.
 
+mod bind;
 mod outbox;
 mod replies;
 mod requests;
 
 use std::panic::AssertUnwindSafe;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use bind::Bind;
 use freshet_log::env::Connection;
 use freshet_types::database::Database;
 use freshet_types::{SqlError, SqlResult, SqlState};
@@ -44,12 +47,13 @@ impl Client {
 }
 
 /// Runs a statement's work until it ends, it is interrupted, or its client vanishes. While it waits,
-/// earlier replies leave: the client may need them to end the wait.
+/// earlier replies leave: the client may need them to end the wait. The work is pinned by the caller since it
+/// is large, and would otherwise be copied twice.
 pub async fn attend<T>(
     requests: &mut Requests,
     replies: &Replies,
     interrupt: &Interrupt,
-    work: impl Future<Output = SqlResult<T>>,
+    work: Pin<&mut impl Future<Output = SqlResult<T>>>,
 ) -> SqlResult<T> {
     interrupt.check()?;
     tokio::select! {

@@ -99,6 +99,11 @@ impl Replies {
         bytes.len() >= BATCH_BYTES_MAX
     }
 
+    /// For the messages that come with every statement.
+    pub fn send_short(&self, kind: u8, body: &[u8]) {
+        self.append(|out| put_message(out, kind, |out| out.extend_from_slice(body)));
+    }
+
     pub fn complete(&self, tag: impl std::fmt::Display) {
         use std::io::Write;
         self.append(|out| put_message(out, b'C', |out| write!(out, "{tag}\0").expect("writing to memory")));

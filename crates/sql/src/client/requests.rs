@@ -28,6 +28,8 @@ const KINDS: &[u8] = b"QPBDECHSXdcf";
 
 pub enum Request {
     Message(PgWireFrontendMessage),
+    /// The body of a [`Bind`](super::Bind).
+    Bind(BytesMut),
     /// A message that was framed well, so that the connection can go on after it.
     Refused {
         kind: u8,
@@ -125,6 +127,10 @@ impl Requests {
         if length > READ_AHEAD_BYTES_MAX {
             // Lets the long message's memory go with it.
             self.buffer = BytesMut::from(&self.buffer[..]);
+        }
+        if kind == b'B' {
+            frame.advance(5);
+            return Ok(Some(Request::Bind(frame)));
         }
         Ok(Some(self.decode(&mut frame).map_or_else(|error| Request::Refused { kind, error }, Request::Message)))
     }

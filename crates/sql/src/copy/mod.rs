@@ -5,6 +5,8 @@ mod encode;
 mod fields;
 mod options;
 
+use std::pin::pin;
+
 use async_trait::async_trait;
 use decode::Decoder;
 use encode::Encoder;
@@ -34,7 +36,7 @@ pub async fn copy_from(
     context: &Context,
 ) -> SqlResult<u64> {
     let open = Loader::open(&copy.table, &copy.columns, transaction, context);
-    let mut loader = attend(&mut client.requests, &client.replies, &context.interrupt, open).await?;
+    let mut loader = attend(&mut client.requests, &client.replies, &context.interrupt, pin!(open)).await?;
     let mut decoder = Decoder::new(&copy.options, loader.columns())?;
     let (format, formats) = format_codes(&copy.options, loader.columns());
     client.replies.rest_on(transaction.rests_on());
@@ -63,7 +65,7 @@ pub async fn copy_from(
             if due && !batch.is_empty() {
                 (count, batch_bytes) = (count + batch.len() as u64, 0);
                 let load = loader.load(std::mem::take(&mut batch), transaction, context);
-                attend(&mut client.requests, &client.replies, &context.interrupt, load).await?;
+                attend(&mut client.requests, &client.replies, &context.interrupt, pin!(load)).await?;
             }
             if drained {
                 break;
@@ -87,7 +89,9 @@ async fn next_data(client: &mut Client, interrupt: &Interrupt) -> SqlResult<Opti
             }
             // A client may send these before it knows that its statement is a COPY.
             Some(Request::Message(Frontend::Flush(_) | Frontend::Sync(_))) => {}
-            Some(Request::Message(_)) => return Err(protocol_violation("unexpected message during COPY from stdin")),
+            Some(Request::Message(_) | Request::Bind(_)) => {
+                return Err(protocol_violation("unexpected message during COPY from stdin"));
+            }
             Some(Request::Refused { error, .. }) => return Err(error),
             None => tokio::select! {
                 biased;
@@ -114,7 +118,7 @@ pub async fn copy_to(
     let encoder = Err(SqlError::unsupported("COPY of a statement that returns no rows"));
     let mut writer = CopyWriter { replies, options: &copy.options, encoder };
     let work = plan::run(&copy.query, transaction, context, &mut writer);
-    let tag = attend(requests, replies, &context.interrupt, work).await?;
+    let tag = attend(requests, replies, &context.interrupt, pin!(work)).await?;
     writer.encoder?;
     replies.rest_on(transaction.rests_on());
     if copy.options.layout == Layout::Binary {

@@ -75,6 +75,23 @@ impl Bound {
         }
     }
 
+    /// `None` if the statement is in error, or its plan would not be [self-contained](Bound::is_self_contained).
+    pub fn self_contained(
+        statement: &Statement,
+        table: Option<Arc<Table>>,
+        declared: &[Option<Type>],
+    ) -> Option<Bound> {
+        let mut binder = Binder::new(declared, &[]);
+        let (action, columns) = plan(statement, table.as_ref(), false, &mut binder).ok()?;
+        let (parameters, sets, _) = binder.finish();
+        Some(Bound { table, parameters, columns, sets, has_subqueries: false, action }).filter(Bound::is_self_contained)
+    }
+
+    /// Whether it rests on nothing but its statement and its table's definition.
+    pub fn is_self_contained(&self) -> bool {
+        !self.has_subqueries && !matches!(self.action, Action::Report | Action::Ddl)
+    }
+
     pub async fn describe(&mut self, statement: &Statement, execution: &mut Execution<'_>) -> SqlResult<Signature> {
         if let Action::Report = self.action {
             let (view, context) = (execution.view().await?, execution.context);
@@ -82,6 +99,11 @@ impl Bound {
             self.columns.clone_from(&signature.columns);
             return Ok(signature);
         }
+        self.signature()
+    }
+
+    /// Not for a report.
+    pub fn signature(&self) -> SqlResult<Signature> {
         let parameters = self.parameters.iter().zip(1..).map(|(ty, number)| {
             ty.ok_or_else(|| {
                 let message = format!("could not determine data type of parameter ${number}");

@@ -9,7 +9,8 @@
 //! ```
 //!
 //! A plan holds the definition of the one table that it names. Each execution finds that definition
-//! anyway, when it locks the table or takes its view, and plans again if the two differ.
+//! anyway, when it locks the table or takes its view, and plans again if the two differ. So sessions
+//! can [share](shared) plans.
 //!
 //! Rows move in bounded batches, so memory does not grow with the number that a statement touches.
 
@@ -29,6 +30,7 @@ mod output;
 mod rows;
 mod select;
 mod shape;
+mod shared;
 mod source;
 mod subquery;
 mod target;
@@ -40,37 +42,57 @@ use std::sync::Arc;
 pub use self::team::Helpers;
 use datafusion::sql::sqlparser::ast::Statement;
 use freshet_types::database::Transaction;
-use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
+use freshet_types::{SqlError, SqlResult, SqlState, Table, Value};
 pub use load::Loader;
 use parking_lot::Mutex;
 
 use self::bound::Bound;
 use self::execution::Execution;
+pub use self::shared::{Plans, Templated};
 use self::target::Subject;
 use crate::statement::{Context, RowSink, Signature};
+use crate::syntax::{self, Wording};
 
 /// A prepared statement.
 pub struct Plan {
     statement: Arc<Statement>,
     subject: Subject<'static>,
     signature: Signature,
-    bound: Mutex<Arc<Bound>>,
+    first: Bound,
+    /// With the same signature, for a table that has changed since.
+    latest: Mutex<Option<Arc<Bound>>>,
 }
 
 impl Plan {
-    /// Takes no locks.
+    fn new(statement: Arc<Statement>, signature: Signature, first: Bound) -> SqlResult<Plan> {
+        let subject = Subject::of(&statement)?.into_owned();
+        Ok(Plan { statement, subject, signature, first, latest: Mutex::default() })
+    }
+
+    /// Takes no locks. `statement` is what `wording` says.
     pub async fn prepare(
+        wording: &Wording,
         statement: Arc<Statement>,
-        declared: &[Option<Type>],
         txn: &mut dyn Transaction,
         context: &Context,
-    ) -> SqlResult<Plan> {
-        let subject = Subject::of(&statement)?.into_owned();
+    ) -> SqlResult<Arc<Plan>> {
         let mut execution = Execution::new(txn, context);
-        let table = subject.look_up(&mut execution).await?;
-        let mut bound = Bound::new(&statement, table, declared, &mut execution).await?;
-        let signature = bound.describe(&statement, &mut execution).await?;
-        Ok(Plan { statement, subject, signature, bound: Mutex::new(Arc::new(bound)) })
+        let table = Subject::of(&statement)?.look_up(&mut execution).await?;
+        if let Some(plan) = context.plans.get(wording).filter(|plan| plan.first.is_current(&table)) {
+            return Ok(plan);
+        }
+        let mut bound = Box::pin(Bound::new(&statement, table, &wording.declared, &mut execution)).await?;
+        let signature = Box::pin(bound.describe(&statement, &mut execution)).await?;
+        Ok(context.plans.keep(wording, Plan::new(statement, signature, bound)?))
+    }
+
+    pub fn statement(&self) -> Arc<Statement> {
+        self.statement.clone()
+    }
+
+    /// Whether it neither writes nor locks.
+    pub fn only_reads(&self) -> bool {
+        syntax::only_reads(&self.statement)
     }
 
     pub fn signature(&self) -> &Signature {
@@ -88,17 +110,23 @@ impl Plan {
         assert_eq!(parameters.len(), self.signature.parameters.len(), "the session checks what is bound");
         let mut execution = Execution::new(txn, context).with_parameters(&self.signature.parameters, parameters);
         let table = self.subject.open(&mut execution).await?;
-        let mut bound = self.bound.lock().clone();
-        if !bound.is_current(&table) {
-            let declared: Vec<_> = self.signature.parameters.iter().copied().map(Some).collect();
-            let mut again = Box::pin(Bound::new(&self.statement, table, &declared, &mut execution)).await?;
-            if Box::pin(again.describe(&self.statement, &mut execution)).await? != self.signature {
-                return Err(result_type_changed());
-            }
-            bound = Arc::new(again);
-            *self.bound.lock() = bound.clone();
+        let latest = match self.first.is_current(&table) {
+            true => None,
+            false => Some(Box::pin(self.bind_again(table, &mut execution)).await?),
+        };
+        latest.as_deref().unwrap_or(&self.first).execute(&self.statement, &mut execution, sink).await
+    }
+
+    async fn bind_again(&self, table: Option<Arc<Table>>, execution: &mut Execution<'_>) -> SqlResult<Arc<Bound>> {
+        if let Some(latest) = self.latest.lock().clone().filter(|latest| latest.is_current(&table)) {
+            return Ok(latest);
         }
-        bound.execute(&self.statement, &mut execution, sink).await
+        let declared: Vec<_> = self.signature.parameters.iter().copied().map(Some).collect();
+        let mut again = Bound::new(&self.statement, table, &declared, execution).await?;
+        if again.describe(&self.statement, execution).await? != self.signature {
+            return Err(result_type_changed());
+        }
+        Ok(self.latest.lock().insert(Arc::new(again)).clone())
     }
 }
 

@@ -24,7 +24,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::client::{Client, Severity};
 use crate::memory::Memory;
-use crate::plan::Helpers;
+use crate::plan::{Helpers, Plans};
 use crate::report::Reports;
 use crate::session::Session;
 use crate::statement::{Context, Interrupt, User};
@@ -57,10 +57,10 @@ pub fn serve(
     let reports = Arc::new(Reports::new(options.query_memory_bytes, options.query_threads, &options.spill_dir)?);
     let memory = Memory::new(options.query_memory_bytes as usize, reports.reservation("sessions"));
     let crowd = Crowd::within(env, memory.clone(), options.query_threads, options.limits.threads_max)?;
-    let helpers = Arc::new(Helpers::new(options.query_threads));
+    let (helpers, plans) = (Arc::new(Helpers::new(options.query_threads)), Arc::default());
     let SqlOptions { cluster, limits, logins, .. } = options;
     let registry = Registry::new(limits.connections_max);
-    let server = Server { env: crowd, memory, database, cluster, reports, helpers, registry, limits, logins };
+    let server = Server { env: crowd, memory, database, cluster, reports, helpers, plans, registry, limits, logins };
     Ok(env.spawn("session-logins", Priority::Normal, Arc::new(server).accept(listener)))
 }
 
@@ -71,6 +71,7 @@ struct Server {
     cluster: Cluster,
     reports: Arc<Reports>,
     helpers: Arc<Helpers>,
+    plans: Arc<Plans>,
     registry: Registry,
     limits: Limits,
     logins: Option<Logins>,
@@ -124,6 +125,7 @@ impl Server {
             interrupt,
             reports: self.reports.clone(),
             helpers: self.helpers.clone(),
+            plans: self.plans.clone(),
             read_only: false,
             after: Lsn::ZERO,
             max_staleness: None,

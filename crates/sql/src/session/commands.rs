@@ -1,10 +1,12 @@
 //! Runs one command, whichever half of the protocol it came by.
 
 use std::fmt;
+use std::pin::pin;
 
 use freshet_types::{Lsn, SqlError, SqlResult, SqlState, Type, Value};
 
 use super::Session;
+use super::name::Name;
 use super::rows::{Formats, RowWriter};
 use super::settings::{self, Settings};
 use super::transaction::Block;
@@ -47,17 +49,18 @@ impl Command {
 }
 
 impl Session<'_> {
+    /// The caller must [hold the replies](Session::hold_replies) before it sends the tag.
     pub(super) async fn run_command(&mut self, command: &Command, call: Call<'_>) -> SqlResult<Outcome> {
         self.enter(command.ends_failure())?;
         let alone = !matches!(call, Call::Simple { alone: false });
         let Client { requests, replies } = &mut *self.client;
         let (context, notices) = (&self.context, self.settings.now().wants_notices());
-        let outcome = match command {
+        Ok(match command {
             Command::Transaction(control) => Outcome::Done(self.control(control, alone).await?),
             Command::Data(statement) => {
                 let mut sink = RowWriter::announcing(replies, notices);
-                let work = plan::run(statement, Block::query(&mut self.block), context, &mut sink);
-                Outcome::Data(attend(requests, replies, &context.interrupt, work).await?)
+                let mut work = Box::pin(plan::run(statement, Block::query(&mut self.block), context, &mut sink));
+                Outcome::Data(attend(requests, replies, &context.interrupt, work.as_mut()).await?)
             }
             Command::CopyFrom(copy) => {
                 let transaction = Block::query(&mut self.block);
@@ -90,9 +93,7 @@ impl Session<'_> {
             }
             Command::Maintenance(tag @ "VACUUM") => self.refuse_block(tag, alone).map(|()| Outcome::Done(tag))?,
             Command::Maintenance(tag) => Outcome::Done(tag),
-        };
-        self.hold_replies();
-        Ok(outcome)
+        })
     }
 
     fn refuse_block(&self, command: &str, alone: bool) -> SqlResult<()> {
@@ -135,7 +136,8 @@ impl Session<'_> {
             return Err(wait::holds_snapshot());
         }
         let Client { requests, replies } = &mut *self.client;
-        let status = attend(requests, replies, &self.context.interrupt, wait.run(&*self.context.database)).await?;
+        let status =
+            attend(requests, replies, &self.context.interrupt, pin!(wait.run(&*self.context.database))).await?;
         self.send_rows(&wait_columns(), &[vec![status]], call).await.map(|()| "WAIT")
     }
 
@@ -164,10 +166,10 @@ impl Session<'_> {
 
     fn deallocate(&mut self, name: Option<&str>) -> SqlResult<&'static str> {
         let Some(name) = name else {
-            self.statements.retain(|name, _| name.is_none());
+            self.statements.retain(|name, _| !name.is_given());
             return Ok("DEALLOCATE ALL");
         };
-        let name = Some(name.to_owned());
+        let name = Name::new(name.as_bytes());
         self.statement(&name)?;
         self.statements.remove(&name);
         Ok("DEALLOCATE")

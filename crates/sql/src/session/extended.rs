@@ -1,154 +1,155 @@
 //! The extended protocol: Parse makes a statement, Bind makes a portal of it, and Execute runs that.
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
 use pgwire::messages::data::{NoData, ParameterDescription};
-use pgwire::messages::extendedquery::{
-    Bind, BindComplete, Close, CloseComplete, Describe, Execute, Parse, ParseComplete, PortalSuspended,
-};
+use pgwire::messages::extendedquery::{Close, CloseComplete, Describe, Execute, Parse, ParseComplete, PortalSuspended};
 use pgwire::messages::response::EmptyQueryResponse;
 
 use super::Session;
 use super::commands::{Call, show_columns, wait_columns};
+use super::name::Name;
 use super::portal::Portal;
 use super::rows::{Formats, description};
 use super::transaction::Block;
-use crate::client::{Client, attend, protocol_violation};
+use crate::client::{Bind, Client, attend, protocol_violation};
 use crate::format::{type_of_oid, type_oid};
 use crate::memory::Claim;
 use crate::plan::Plan;
 use crate::statement::{OutputColumn, Signature};
-use crate::syntax::{self, Command};
+use crate::syntax::{self, Command, Wording};
 
 const STATEMENTS_MAX: usize = 1 << 16;
 const PORTALS_MAX: usize = 1 << 12;
+const BIND_COMPLETE: u8 = b'2';
 
 pub struct Prepared {
-    pub signature: Signature,
     pub body: Body,
     _claim: Claim,
 }
 
 pub enum Body {
-    Empty,
-    /// A statement that `only_reads` neither writes nor locks.
-    Planned {
-        plan: Arc<Plan>,
-        only_reads: bool,
-    },
-    Other(Command),
+    Empty(Signature),
+    Planned(Arc<Plan>),
+    Other(Command, Signature),
 }
 
 impl Prepared {
+    pub fn signature(&self) -> &Signature {
+        match &self.body {
+            Body::Planned(plan) => plan.signature(),
+            Body::Empty(signature) | Body::Other(_, signature) => signature,
+        }
+    }
+
     pub fn columns(&self) -> &[OutputColumn] {
-        self.signature.columns.as_deref().unwrap_or_default()
+        self.signature().columns.as_deref().unwrap_or_default()
     }
 
     fn ends_failure(&self) -> bool {
-        matches!(&self.body, Body::Other(command) if command.ends_failure())
+        matches!(&self.body, Body::Other(command, _) if command.ends_failure())
     }
 }
 
 impl Session<'_> {
     pub(super) async fn parse(&mut self, Parse { name, query, type_oids, .. }: Parse) -> SqlResult<()> {
-        if name.is_none() {
-            self.statements.remove(&None);
+        let name = Name::from(name);
+        if !name.is_given() {
+            self.statements.remove(&name);
         }
         let _parsing = self.room_to_parse(&query).await?;
-        let mut commands = syntax::commands(&query);
-        let command = commands.next().transpose()?;
-        if commands.next().is_some() {
-            let message = "cannot insert multiple commands into a prepared statement";
-            return Err(SqlError::new(SqlState::SYNTAX_ERROR, message));
-        }
+        let declared = type_oids.into_iter().map(declared_type).collect::<SqlResult<_>>()?;
+        let wording = Wording { text: query, declared };
+        let command = match self.context.plans.get(&wording) {
+            Some(plan) => Some(Command::Data(plan.statement())),
+            None => only_command(&wording.text)?,
+        };
         self.start_statement();
         self.enter(command.as_ref().is_none_or(Command::ends_failure))?;
-        let declared = type_oids.into_iter().map(declared_type).collect::<SqlResult<Vec<_>>>()?;
-        let (signature, body) = self.prepare(command, &declared).await?;
+        let body = self.prepare(command, &wording).await?;
         self.hold_replies();
         if self.statements.contains_key(&name) {
-            let message = format!("prepared statement \"{}\" already exists", shown(&name));
+            let message = format!("prepared statement {name} already exists");
             return Err(SqlError::new(SqlState::DUPLICATE_PREPARED_STATEMENT, message));
         }
         check_room(self.statements.len(), STATEMENTS_MAX, "prepared statements")?;
-        let _claim = self.client.requests.memory.for_prepared(&query, name.is_some())?;
-        self.statements.insert(name, Arc::new(Prepared { signature, body, _claim }));
+        let _claim = self.client.requests.memory.for_prepared(&wording.text, name.is_given())?;
+        self.statements.insert(name, Arc::new(Prepared { body, _claim }));
         self.client.replies.send(ParseComplete::new());
         Ok(())
     }
 
-    async fn prepare(&mut self, command: Option<Command>, declared: &[Option<Type>]) -> SqlResult<(Signature, Body)> {
+    async fn prepare(&mut self, command: Option<Command>, wording: &Wording) -> SqlResult<Body> {
         if let Some(Command::Data(statement)) = command {
-            let only_reads = syntax::only_reads(&statement);
             let Client { requests, replies } = &mut *self.client;
-            let work = Plan::prepare(statement, declared, Block::query(&mut self.block), &self.context);
-            let plan = Arc::new(attend(requests, replies, &self.context.interrupt, work).await?);
-            return Ok((plan.signature().clone(), Body::Planned { plan, only_reads }));
+            let work = pin!(Plan::prepare(wording, statement, Block::query(&mut self.block), &self.context));
+            return attend(requests, replies, &self.context.interrupt, work).await.map(Body::Planned);
         }
-        let parameters = declared.iter().map(|ty| ty.unwrap_or(Type::Text)).collect();
+        let parameters = wording.declared.iter().map(|ty| ty.unwrap_or(Type::Text)).collect();
         let columns = match &command {
             Some(Command::Show(setting)) => Some(show_columns(setting.as_deref())?),
             Some(Command::Wait(_)) => Some(wait_columns()),
             _ => None,
         };
-        Ok((Signature { parameters, columns }, command.map_or(Body::Empty, Body::Other)))
+        let signature = Signature { parameters, columns };
+        Ok(match command {
+            Some(command) => Body::Other(command, signature),
+            None => Body::Empty(signature),
+        })
     }
 
     pub(super) fn bind(&mut self, bind: Bind) -> SqlResult<()> {
-        let statement = self.statement(&bind.statement_name)?.clone();
-        let types = &statement.signature.parameters;
-        let parameter_formats = Formats::new(bind.parameter_format_codes, bind.parameters.len(), "parameter")?;
-        if bind.parameters.len() != types.len() {
+        let statement = self.statement(&Name::new(bind.statement))?.clone();
+        let Signature { parameters: types, columns } = statement.signature();
+        let parameter_formats = Formats::new(bind.parameter_formats, bind.parameters.count, "parameter")?;
+        if bind.parameters.count != types.len() {
             return Err(protocol_violation(format!(
-                "bind message supplies {} parameters, but prepared statement \"{}\" requires {}",
-                bind.parameters.len(),
-                shown(&bind.statement_name),
+                "bind message supplies {} parameters, but prepared statement {} requires {}",
+                bind.parameters.count,
+                Name::new(bind.statement),
                 types.len()
             )));
         }
         self.start_statement();
         self.enter(statement.ends_failure())?;
-        let name = bind.portal_name;
-        if name.is_some() && self.portals.contains_key(&name) {
-            return Err(SqlError::new(
-                SqlState::DUPLICATE_CURSOR,
-                format!("cursor \"{}\" already exists", shown(&name)),
-            ));
+        let name = Name::new(bind.portal);
+        if name.is_given() && self.portals.contains_key(&name) {
+            return Err(SqlError::new(SqlState::DUPLICATE_CURSOR, format!("cursor {name} already exists")));
         }
         check_room(self.portals.len(), PORTALS_MAX, "portals")?;
         let mut parameters = Vec::with_capacity(types.len());
-        for (index, (bytes, &ty)) in bind.parameters.iter().zip(types).enumerate() {
-            parameters
-                .push(bytes.as_ref().map_or(Ok(Value::Null), |bytes| parameter_formats.of(index).parse(bytes, ty))?);
+        for (index, (bytes, &ty)) in bind.parameters.zip(types).enumerate() {
+            parameters.push(bytes.map_or(Ok(Value::Null), |bytes| parameter_formats.of(index).parse(bytes, ty))?);
         }
-        let mut codes = bind.result_column_format_codes;
-        codes.retain(|_| statement.signature.columns.is_some());
+        let codes = if columns.is_some() { bind.result_formats } else { &[] };
         let formats = Formats::new(codes, statement.columns().len(), "result")?;
         self.portals.insert(name, Portal::new(statement, parameters, formats, self.epoch));
-        self.client.replies.send(BindComplete::new());
+        self.client.replies.send_short(BIND_COMPLETE, &[]);
         Ok(())
     }
 
     pub(super) async fn execute(&mut self, execute: Execute) -> SqlResult<()> {
-        let name = execute.name;
+        let name = Name::from(execute.name);
         let mut portal = self.portals.remove(&name).ok_or_else(|| no_portal(&name))?;
         self.start_statement();
         self.enter(portal.statement.ends_failure())?;
         let outcome = match &portal.statement.body {
-            Body::Planned { .. } => {
+            Body::Planned(_) => {
                 let limit = u64::try_from(execute.max_rows).ok().filter(|&limit| limit > 0);
                 self.run_portal(&mut portal, limit).await?
             }
-            Body::Other(command) => {
+            Body::Other(command, _) => {
                 portal.state.start_once()?;
                 Some(self.run_command(command, Call::Extended { formats: &portal.formats }).await?)
             }
-            Body::Empty => None,
+            Body::Empty(_) => None,
         };
+        self.hold_replies();
         match (outcome, &portal.statement.body) {
             (Some(outcome), _) => self.client.replies.complete(outcome),
-            (None, Body::Empty) => self.client.replies.send(EmptyQueryResponse::new()),
+            (None, Body::Empty(_)) => self.client.replies.send(EmptyQueryResponse::new()),
             (None, _) => self.client.replies.send(PortalSuspended::new()),
         }
         if !portal.statement.ends_failure() {
@@ -158,7 +159,7 @@ impl Session<'_> {
     }
 
     pub(super) fn describe(&mut self, describe: Describe) -> SqlResult<()> {
-        let name = describe.name;
+        let name = Name::from(describe.name);
         let (statement, formats) = match describe.target_type {
             b'S' => (self.statement(&name)?, Formats::text()),
             b'P' => self
@@ -168,7 +169,7 @@ impl Session<'_> {
                 .ok_or_else(|| no_portal(&name))?,
             other => return Err(protocol_violation(format!("invalid DESCRIBE message subtype {other}"))),
         };
-        let Signature { parameters, columns } = &statement.signature;
+        let Signature { parameters, columns } = statement.signature();
         if columns.is_some() {
             self.refuse_if_failed()?;
         }
@@ -183,7 +184,7 @@ impl Session<'_> {
     }
 
     pub(super) fn close(&mut self, close: Close) -> SqlResult<()> {
-        let name = close.name;
+        let name = Name::from(close.name);
         match close.target_type {
             b'S' => drop(self.statements.remove(&name)),
             b'P' => drop(self.portals.remove(&name)),
@@ -193,9 +194,9 @@ impl Session<'_> {
         Ok(())
     }
 
-    pub(super) fn statement(&self, name: &Option<String>) -> SqlResult<&Arc<Prepared>> {
+    pub(super) fn statement(&self, name: &Name) -> SqlResult<&Arc<Prepared>> {
         self.statements.get(name).ok_or_else(|| {
-            let message = format!("prepared statement \"{}\" does not exist", shown(name));
+            let message = format!("prepared statement {name} does not exist");
             SqlError::new(SqlState::INVALID_SQL_STATEMENT_NAME, message)
         })
     }
@@ -212,12 +213,19 @@ fn declared_type(oid: u32) -> SqlResult<Option<Type>> {
     }
 }
 
-fn shown(name: &Option<String>) -> &str {
-    name.as_deref().unwrap_or_default()
+/// `None` if the text is empty.
+fn only_command(text: &str) -> SqlResult<Option<Command>> {
+    let mut commands = syntax::commands(text);
+    let command = commands.next().transpose()?;
+    if commands.next().is_some() {
+        let message = "cannot insert multiple commands into a prepared statement";
+        return Err(SqlError::new(SqlState::SYNTAX_ERROR, message));
+    }
+    Ok(command)
 }
 
-fn no_portal(name: &Option<String>) -> SqlError {
-    SqlError::new(SqlState::INVALID_CURSOR_NAME, format!("portal \"{}\" does not exist", shown(name)))
+fn no_portal(name: &Name) -> SqlError {
+    SqlError::new(SqlState::INVALID_CURSOR_NAME, format!("portal {name} does not exist"))
 }
 
 fn check_room(count: usize, count_max: usize, what: &str) -> SqlResult<()> {

@@ -5,6 +5,7 @@
 
 mod commands;
 mod extended;
+mod name;
 mod portal;
 mod rows;
 mod settings;
@@ -17,8 +18,8 @@ use std::time::Duration;
 use extended::Prepared;
 use freshet_log::env::Clock;
 use freshet_types::{SqlError, SqlResult, SqlState};
+use name::Name;
 use pgwire::messages::PgWireFrontendMessage as Frontend;
-use pgwire::messages::response::ReadyForQuery;
 use portal::Portal;
 use rustc_hash::FxHashMap;
 use settings::Scoped;
@@ -26,7 +27,7 @@ pub use settings::{Settings, duration, switch};
 use tokio::time::Instant;
 use transaction::Block;
 
-use crate::client::{Client, Request, Severity, attend};
+use crate::client::{Bind, Client, Request, Severity, attend};
 use crate::memory::Claim;
 use crate::statement::Context;
 
@@ -40,10 +41,8 @@ pub struct Session<'a> {
     block: Option<Block>,
     /// Counts up with each transaction and savepoint, which tells what began inside which.
     epoch: u64,
-    /// The unnamed statement and portal are at `None`. Comparing two empty strings is slow on some
-    /// processors, as it probes an address that is not mapped.
-    statements: FxHashMap<Option<String>, Arc<Prepared>>,
-    portals: FxHashMap<Option<String>, Portal>,
+    statements: FxHashMap<Name, Arc<Prepared>>,
+    portals: FxHashMap<Name, Portal>,
     /// After an error in the extended protocol, all is ignored until the next Sync.
     skipping: bool,
 }
@@ -110,7 +109,7 @@ impl<'a> Session<'a> {
             _ => false,
         };
         let outcome = match request {
-            Request::Message(Frontend::Bind(bind)) => self.bind(bind),
+            Request::Bind(body) => Bind::read(&body).and_then(|bind| self.bind(bind)),
             Request::Message(Frontend::Execute(execute)) => self.execute(execute).await,
             Request::Message(Frontend::Sync(_)) => self.commit_implicit().await,
             Request::Message(Frontend::Query(query)) => self.query(&query.query).await,
@@ -139,7 +138,7 @@ impl<'a> Session<'a> {
         let Some(wait) = requests.memory.for_parsing(text, self.block.is_some()) else { return Ok(Claim::default()) };
         // The wait is no part of the last statement, whose deadline this is.
         self.context.interrupt.set_deadline(None);
-        Box::pin(attend(requests, replies, &self.context.interrupt, wait)).await
+        Box::pin(attend(requests, replies, &self.context.interrupt, Box::pin(wait).as_mut())).await
     }
 
     async fn fail(&mut self, error: SqlError) -> SqlResult<()> {
@@ -159,7 +158,7 @@ impl<'a> Session<'a> {
             let changed = self.reported.reported().filter(|status| !known.contains(status));
             changed.for_each(|status| self.client.replies.send(status));
         }
-        self.client.replies.send(ReadyForQuery::new(self.status()));
+        self.client.replies.send_short(b'Z', &[self.status() as u8]);
     }
 
     fn start_statement(&mut self) {

@@ -6,6 +6,7 @@
 //! does need the transaction: it runs to its end at once, and its rows wait in memory.
 
 use std::collections::VecDeque;
+use std::pin::pin;
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -60,14 +61,14 @@ impl Session<'_> {
     /// Runs a planned statement. `None` if it has stopped at the limit.
     pub(super) async fn run_portal(&mut self, portal: &mut Portal, limit: Option<u64>) -> SqlResult<Option<Outcome>> {
         let Portal { statement, formats, epoch, state, parameters } = portal;
-        let Body::Planned { plan, only_reads } = &statement.body else { unreachable!("the caller has checked") };
+        let Body::Planned(plan) = &statement.body else { unreachable!("the caller has checked") };
         let Client { requests, replies } = &mut *self.client;
         let (transaction, context) = (Block::query(&mut self.block), &self.context);
         let mut sink = RowWriter::described(replies, statement.columns(), formats, self.settings.now().wants_notices());
-        let has_rows = statement.signature.columns.is_some();
-        let work = async {
+        let has_rows = statement.signature().columns.is_some();
+        let work = pin!(async {
             if matches!(state, State::Bound) && limit.is_some() && has_rows {
-                let open = Cursor::open(plan.clone(), std::mem::take(parameters), *only_reads, transaction, context);
+                let open = Cursor::open(plan.clone(), std::mem::take(parameters), transaction, context);
                 (*state, *epoch) = (State::Open(Box::new(Box::pin(open).await?)), self.epoch);
             }
             let tag = match state {
@@ -82,9 +83,8 @@ impl Session<'_> {
                 *state = State::Done(tag.filter(|_| has_rows));
             }
             Ok(tag)
-        };
+        });
         let tag = attend(requests, replies, &context.interrupt, work).await?;
-        self.hold_replies();
         Ok(tag.map(Outcome::Data))
     }
 }
@@ -104,11 +104,10 @@ impl Cursor {
     async fn open(
         plan: Arc<Plan>,
         parameters: Vec<Value>,
-        only_reads: bool,
         transaction: &mut dyn Transaction,
         context: &Context,
     ) -> SqlResult<Cursor> {
-        if !only_reads {
+        if !plan.only_reads() {
             let mut held = Held::default();
             let tag = plan.execute(&parameters, transaction, context, &mut held).await?;
             return Ok(Cursor { rows: held.rows, rests_on: transaction.rests_on(), source: Source::Ended(tag) });

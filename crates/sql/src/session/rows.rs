@@ -10,31 +10,39 @@ use crate::client::{Replies, Severity, protocol_violation, put_message};
 use crate::format::{Format, type_modifier, type_oid, type_size};
 use crate::statement::{OutputColumn, RowSink};
 
-/// Bind's format codes: none for text throughout, one for all values, or one for each.
-pub struct Formats(Vec<i16>);
-
-static TEXT: Formats = Formats(Vec::new());
+/// What Bind's format codes say: there are none for text throughout, one for all values, or one for each.
+pub enum Formats {
+    All(Format),
+    Each(Vec<Format>),
+}
 
 impl Formats {
-    pub fn new(codes: Vec<i16>, values: usize, what: &str) -> SqlResult<Formats> {
+    pub fn new(codes: &[[u8; 2]], values: usize, what: &str) -> SqlResult<Formats> {
         if codes.len() > 1 && codes.len() != values {
             let message = format!("bind message has {} {what} formats but needs {values}", codes.len());
             return Err(protocol_violation(message));
         }
-        match codes.iter().find(|code| !matches!(code, 0 | 1)) {
-            Some(code) => {
-                Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, format!("unsupported format code: {code}")))
-            }
-            None => Ok(Formats(codes)),
+        let format = |code: &[u8; 2]| match i16::from_be_bytes(*code) {
+            0 => Ok(Format::Text),
+            1 => Ok(Format::Binary),
+            code => Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, format!("unsupported format code: {code}"))),
+        };
+        match codes {
+            [] => Ok(Formats::All(Format::Text)),
+            [first, rest @ ..] if rest.iter().all(|code| code == first) => format(first).map(Formats::All),
+            _ => codes.iter().map(format).collect::<SqlResult<_>>().map(Formats::Each),
         }
     }
 
     pub fn text() -> &'static Formats {
-        &TEXT
+        &Formats::All(Format::Text)
     }
 
     pub fn of(&self, index: usize) -> Format {
-        if self.0.get(index).or(self.0.first()) == Some(&1) { Format::Binary } else { Format::Text }
+        match self {
+            Formats::All(format) => *format,
+            Formats::Each(formats) => formats[index],
+        }
     }
 }
 

@@ -9,6 +9,7 @@ mod depth;
 mod dialect;
 mod lists;
 mod split;
+mod template;
 mod wait;
 mod words;
 
@@ -20,7 +21,8 @@ use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::tokenizer::Tokenizer;
 use freshet_types::{SqlError, SqlResult, SqlState};
 use lists::NumberLists;
-pub use split::{PARSED_ONCE_BYTES_MAX, tokens_at_once};
+pub use split::{PARSED_ONCE_BYTES_MAX, statements, tokens_at_once};
+pub use template::{Template, Wording};
 use words::Words;
 
 use crate::copy::Options;
@@ -88,7 +90,8 @@ pub fn only_reads(statement: &ast::Statement) -> bool {
         if query.locks.is_empty() && !matches!(*query.body, Insert(_) | Update(_) | Delete(_)))
 }
 
-fn parse(statement: &str) -> SqlResult<Command> {
+/// One of a text's [`statements`].
+pub fn parse(statement: &str) -> SqlResult<Command> {
     let tokens = Tokenizer::new(&PostgreSqlDialect {}, statement).tokenize_with_location();
     let mut tokens = tokens.map_err(|cause| SqlError::new(SqlState::SYNTAX_ERROR, format!("syntax error: {cause}")))?;
     let maybe_deep = depth::check_tokens(&tokens)?;

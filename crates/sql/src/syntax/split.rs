@@ -43,7 +43,7 @@ fn too_long() -> SqlError {
         .with_hint("Send several statements, or use COPY.")
 }
 
-enum Lexeme {
+pub enum Lexeme {
     Blank,
     Semicolon,
     Other,
@@ -51,7 +51,7 @@ enum Lexeme {
 
 /// The length and kind of what `text` starts with. An unclosed quote or comment runs to the end,
 /// for the tokenizer to refuse.
-fn lexeme(text: &[u8]) -> (usize, Lexeme) {
+pub fn lexeme(text: &[u8]) -> (usize, Lexeme) {
     let run =
         |from: usize, belongs: fn(u8) -> bool| from + text[from..].iter().take_while(|&&byte| belongs(byte)).count();
     let length = match text {

@@ -98,6 +98,24 @@ async fn a_prepared_statement_follows_its_table() {
 }
 
 #[tokio::test]
+async fn sessions_share_a_plan_only_while_they_mean_the_same_table() {
+    let node = Node::start().await;
+    let (mut wire, mut other) = (node.wire().await, node.wire().await);
+    reply(&mut other, "CREATE SCHEMA s; SET search_path = s; CREATE TABLE t (k int PRIMARY KEY, v date)").await;
+    for key in 10..12 {
+        let insert = format!("INSERT INTO t VALUES ({key}, '2020-1-{key}') RETURNING v");
+        wire.says(&insert, &format!("(2020-1-{key}); INSERT 0 1; idle")).await;
+        other.says(&insert, &format!("(2020-01-{key}); INSERT 0 1; idle")).await;
+    }
+    other.says("INSERT INTO t VALUES (12, 'soon') RETURNING v", "ERROR 22007; idle").await;
+
+    let (first, second, update) = (node.client().await, node.client().await, "UPDATE t SET v = $1 WHERE k = 10");
+    assert_eq!(first.prepare(update).await.unwrap().params()[0].name(), "text");
+    first.batch_execute("DROP TABLE t; CREATE TABLE t (k int PRIMARY KEY, v bool)").await.unwrap();
+    assert_eq!(second.prepare(update).await.unwrap().params()[0].name(), "bool");
+}
+
+#[tokio::test]
 async fn a_parameter_takes_the_type_that_is_asked_of_it() {
     let node = Node::start().await;
     let client = node.client().await;

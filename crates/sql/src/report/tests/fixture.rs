@@ -42,6 +42,7 @@ impl Fixture {
             interrupt: Interrupt::default(),
             reports: Arc::new(Reports::new(query_memory_bytes, 4, &folder.path().join("spill")).unwrap()),
             helpers: Arc::new(Helpers::new(1)),
+            plans: Arc::default(),
             user: Default::default(),
             read_only: true,
             after: Lsn::FIRST,
