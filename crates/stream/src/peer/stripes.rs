@@ -1,9 +1,12 @@
 //! One ordered stream over several connections, for links that one cannot fill.
 //!
 //! A connection keeps at most its send buffer in flight, and only an administrator can raise that
-//! beyond a few megabytes. So on a long link a stream is dealt out over a bundle of connections, a fixed
-//! turn of bytes to each. Both ends count the same turns, so nothing is numbered, reordered or
-//! buffered here: what arrives early waits in its socket. If any stripe breaks, the stream does.
+//! beyond a few megabytes. So on a long link a stream is dealt out over a bundle of connections. They take
+//! turns, each a length and then that many bytes, so nothing is numbered or reordered here: what arrives
+//! early waits in its socket. If any stripe breaks, the stream does.
+//!
+//! Every write ends a turn, however small it is. Else the stripes of a light stream would idle, and TCP
+//! would shut their windows.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -11,6 +14,7 @@ use std::pin::{Pin, pin};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use bytes::{Buf, BufMut, BytesMut};
 use freshet_log::Env;
 use freshet_log::env::Connection;
 use futures::future::try_join_all;
@@ -22,7 +26,7 @@ use tokio::time::timeout;
 
 use super::{Broken, Link, Message, SILENCE_MAX, connect};
 
-const TURN_BYTES: usize = 32 << 10;
+const TURN_BYTES_MAX: usize = 32 << 10;
 /// With Linux's default buffers, one connection fills 1 Gbit/s up to about this round trip.
 const SHORT_LINK: Duration = Duration::from_millis(20);
 /// Enough for 1 Gbit/s at 140 ms.
@@ -88,27 +92,36 @@ struct Striped {
     /// Each one's limit is what is left to read in its turn.
     stripes: Vec<Take<Connection>>,
     reading: usize,
+    /// What has arrived of the next turn's length.
+    length: Vec<u8>,
     writing: usize,
-    written_in_turn: usize,
+    /// What that stripe has yet to take of its turn.
+    unwritten: BytesMut,
 }
 
 impl Striped {
     fn boxed(stripes: impl IntoIterator<Item = Connection>) -> Connection {
-        let stripes = stripes.into_iter().map(|stripe| stripe.take(TURN_BYTES as u64)).collect();
-        Box::new(Striped { stripes, reading: 0, writing: 0, written_in_turn: 0 })
-    }
-
-    fn writer(&mut self) -> Pin<&mut Connection> {
-        Pin::new(self.stripes[self.writing].get_mut())
+        let stripes = stripes.into_iter().map(|stripe| stripe.take(0)).collect();
+        Box::new(Striped { stripes, reading: 0, length: Vec::new(), writing: 0, unwritten: BytesMut::new() })
     }
 }
 
 impl AsyncRead for Striped {
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        let Striped { stripes, reading, .. } = self.get_mut();
-        if stripes[*reading].limit() == 0 {
-            stripes[*reading].set_limit(TURN_BYTES as u64);
-            *reading = (*reading + 1) % stripes.len();
+        let Striped { stripes, reading, length, .. } = self.get_mut();
+        while stripes[*reading].limit() == 0 {
+            let (next, mut space) = ((*reading + 1) % stripes.len(), [0; size_of::<u16>()]);
+            let mut part = ReadBuf::new(&mut space[length.len()..]);
+            ready!(Pin::new(stripes[next].get_mut()).poll_read(cx, &mut part))?;
+            if part.filled().is_empty() {
+                return Poll::Ready(Ok(()));
+            }
+            length.extend(part.filled());
+            if let Some(&whole) = length.first_chunk() {
+                stripes[next].set_limit(u16::from_le_bytes(whole).into());
+                length.clear();
+                *reading = next;
+            }
         }
         Pin::new(&mut stripes[*reading]).poll_read(cx, buffer)
     }
@@ -116,22 +129,29 @@ impl AsyncRead for Striped {
 
 impl AsyncWrite for Striped {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        if self.written_in_turn == TURN_BYTES {
-            // The reader will not move on without the end of this turn, so none of it may stay in a buffer.
-            ready!(self.writer().poll_flush(cx))?;
-            (self.writing, self.written_in_turn) = ((self.writing + 1) % self.stripes.len(), 0);
-        }
-        let fitting = bytes.len().min(TURN_BYTES - self.written_in_turn);
-        let written = ready!(self.writer().poll_write(cx, &bytes[..fitting]))?;
-        self.written_in_turn += written;
-        Poll::Ready(Ok(written))
+        // The reader will not move on without the end of the last turn, so none of it may stay in a buffer.
+        ready!(self.as_mut().poll_flush(cx))?;
+        let turn = &bytes[..bytes.len().min(TURN_BYTES_MAX)];
+        self.writing = (self.writing + 1) % self.stripes.len();
+        self.unwritten.put_u16_le(turn.len() as u16);
+        self.unwritten.put_slice(turn);
+        Poll::Ready(Ok(turn.len()))
     }
 
-    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        self.writer().poll_flush(cx)
+    fn poll_flush(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        let Striped { stripes, writing, unwritten, .. } = self.get_mut();
+        let mut stripe = Pin::new(stripes[*writing].get_mut());
+        while !unwritten.is_empty() {
+            match ready!(stripe.as_mut().poll_write(cx, unwritten))? {
+                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                written => unwritten.advance(written),
+            }
+        }
+        stripe.poll_flush(cx)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        ready!(self.as_mut().poll_flush(cx))?;
         for stripe in &mut self.stripes {
             ready!(Pin::new(stripe.get_mut()).poll_shutdown(cx))?;
         }
@@ -146,19 +166,19 @@ mod tests {
 
     use super::*;
 
-    /// Both ends of connections that hold less than a turn, and keep back what is not flushed.
+    /// Both ends of connections that hold a byte at a time, and keep back what is not flushed.
     fn pipes(count: usize) -> (Vec<Connection>, Vec<Connection>) {
         let end = |end| Box::new(BufWriter::new(end)) as Connection;
-        (0..count).map(|_| duplex(5_000)).map(|(near, far)| (end(near), end(far))).unzip()
+        (0..count).map(|_| duplex(1)).map(|(near, far)| (end(near), end(far))).unzip()
     }
 
     #[tokio::test(start_paused = true)]
     async fn bytes_keep_their_order_whichever_stripe_joins_first() {
         let (bundles, (near, far)) = (&Bundles::default(), pipes(3));
-        let sent: &Vec<u8> = &(0..10 * TURN_BYTES + 7).map(|at| (at % 251) as u8).collect();
+        let sent: &Vec<u8> = &(0..4 * TURN_BYTES_MAX + 7).map(|at| (at % 251) as u8).collect();
         let sending = async {
             let mut stream = Striped::boxed(near);
-            for part in sent.chunks(777) {
+            for part in sent.chunks(TURN_BYTES_MAX + 777) {
                 stream.write_all(part).await.unwrap();
             }
             stream.shutdown().await.unwrap();
