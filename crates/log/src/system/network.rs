@@ -12,7 +12,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use rustix::net::sockopt;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream, lookup_host};
 
 use crate::env::{Connection, Listener, Network};
 
@@ -27,14 +27,22 @@ const KEEPALIVE_PROBES: u32 = 6;
 /// seconds to measure the round trip, and on a long link the commits behind it wait for several.
 const CONGESTION_CONTROLS: [&str; 2] = ["cubic", "reno"];
 
+/// Streams flow to whoever dialled. Left to itself, the kernel takes seconds to grow a buffer to suit a long link.
+const RECEIVE_BYTES: u32 = 4 << 20;
+
 pub struct Tcp;
 
 #[async_trait]
 impl Network for Tcp {
     async fn connect(&self, address: &str) -> io::Result<Connection> {
-        let stream = TcpStream::connect(address).await?;
-        tune(&stream)?;
-        Ok(Box::new(stream))
+        let mut failure = io::Error::new(ErrorKind::NotFound, "the name has no address");
+        for address in lookup_host(address).await? {
+            match dial(address).await {
+                Ok(stream) => return Ok(Box::new(stream)),
+                Err(error) => failure = error,
+            }
+        }
+        Err(failure)
     }
 
     fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
@@ -44,6 +52,18 @@ impl Network for Tcp {
         socket.set_nonblocking(true)?;
         Ok(Box::new(TcpListener { address: socket.local_addr()?, socket }))
     }
+}
+
+async fn dial(address: SocketAddr) -> io::Result<TcpStream> {
+    let open = if address.is_ipv4() { TcpSocket::new_v4 } else { TcpSocket::new_v6 };
+    let mut socket = open()?;
+    socket.set_recv_buffer_size(RECEIVE_BYTES)?;
+    // Less than we asked for would be all that it ever got, where an untouched buffer grows.
+    if socket.recv_buffer_size()? < RECEIVE_BYTES {
+        socket = open()?;
+    }
+    tune(&socket)?;
+    socket.connect(address).await
 }
 
 fn tune(socket: &impl AsFd) -> io::Result<()> {
