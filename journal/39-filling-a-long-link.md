@@ -20,7 +20,7 @@ so this is not only the bulk lane's problem, as we had assumed.
 - *Tell the administrator to raise it.* That gave half the link, with 9% of the bytes sent twice.
 - *Several bulk lanes, a transaction on each.* One huge transaction is the very case to serve. Not tried.
 - *QUIC.* It has its own buffers, but needs UDP let through and a second network in the simulator. Not tried.
-- **One byte stream, dealt out over eight connections in turns of 32 kB.** Chosen. Both ends count turns, so there are no
+- **One byte stream, dealt out over eight connections in turns of up to 32 kB.** Chosen. The order of turns is fixed, so there are no
   sequence numbers and no buffer for reordering, and lanes, seeds and the WAL do not know of it. The price is that a
   loss on any stripe holds up all of them.
 
@@ -50,3 +50,16 @@ window to four packets to measure the path. Freshet's sockets now ask for CUBIC.
 The first seconds are TCP's slow start, when the load leaps from nothing to its peak. Eight connections start with eight
 windows, which is the second reason to stripe the commit lane. CUBIC does worse than BBR on a link that loses packets
 at random, and we have not measured one.
+
+## Two mistakes in the first version
+
+**Turns of a fixed size.** They needed no length on the wire, and did well at 5,000 and 40,000 transactions a second. At
+2,000, the median lag across 80 ms was 126 ms. Each stripe sat idle for half a second between its turns, which is long
+enough for TCP to go back to ten packets a round trip, and a turn was many small packets. Now every write ends a turn, and
+the median is 80 ms. The tables above are from the first version.
+
+**Trusting the receive buffer to grow.** After a change of upstream at 40,000 a second, lag stayed near a second for 3 to
+6 s. `ss` showed the new stripes held back by the receiver's window nine tenths of the time. Our guess is that the kernel
+grows a buffer only when its reader speeds up, and each stripe's reader waits for the other seven. A dialled socket now
+asks for 4 MB, and the same faults are over in a second: their worst lag fell from 1.31 s to 0.71 s. Where
+`net.core.rmem_max` is less than that, as it is by default on older kernels, the socket is left to grow by itself.
