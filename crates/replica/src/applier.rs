@@ -100,6 +100,7 @@ impl Applier {
             }
             self.publish()?;
             self.node.activity.lock().awaited = Some((xid, last.through));
+            self.staging.hurry(xid);
             progress.changed().await.map_err(|_| Fault::Stopping)?;
         }
         self.node.activity.lock().awaited = None;

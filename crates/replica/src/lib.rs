@@ -16,6 +16,7 @@ mod applier;
 mod folder;
 mod life;
 mod node;
+mod piles;
 mod reads;
 mod staging;
 mod staleness;
@@ -80,6 +81,10 @@ pub enum Apply {
     Eager,
     /// Once it has committed. Every later commit waits meanwhile.
     AtCommit,
+    /// As they arrive, but sorted into files that go around the memtable.
+    FilesEarly,
+    /// Sorted into files as they arrive, which the store takes in at the commit.
+    FilesAtCommit,
 }
 
 impl fmt::Display for Apply {
@@ -87,6 +92,8 @@ impl fmt::Display for Apply {
         f.write_str(match self {
             Apply::Eager => "eager",
             Apply::AtCommit => "at-commit",
+            Apply::FilesEarly => "files-early",
+            Apply::FilesAtCommit => "files-at-commit",
         })
     }
 }
@@ -98,7 +105,9 @@ impl FromStr for Apply {
         match text {
             "eager" => Ok(Apply::Eager),
             "at-commit" => Ok(Apply::AtCommit),
-            _ => Err("expected eager or at-commit".into()),
+            "files-early" => Ok(Apply::FilesEarly),
+            "files-at-commit" => Ok(Apply::FilesAtCommit),
+            _ => Err("expected eager, at-commit, files-early or files-at-commit".into()),
         }
     }
 }
