@@ -28,7 +28,8 @@ use crate::{Interruption, Result, Source};
 
 /// Nearly a minute's worth.
 const PROBES_QUEUED_MAX: usize = 1024;
-const READS_QUEUED_MAX: usize = 4;
+/// One read may hold the largest row twice over, and the socket buffers well enough.
+const READS_QUEUED_MAX: usize = 1;
 
 /// What sessions and the rest of the node tell each other.
 #[derive(Default)]

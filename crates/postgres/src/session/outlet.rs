@@ -1,9 +1,10 @@
 //! Where frames leave a session. None does before the lease covers it.
 
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::mpsc;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::{Instant, timeout_at};
 
 use crate::source::Connection;
@@ -14,12 +15,15 @@ use crate::{Interruption, Result};
 
 /// A frame is closed at this size, whatever else is waiting.
 const FRAME_BYTES: usize = 1 << 20;
+/// Of frames that have left and are not yet durable. A larger one travels alone.
+const IN_FLIGHT_BYTES_MAX: usize = 16 << 20;
 const RUNNING_PERIOD: Duration = Duration::from_secs(1);
 
 pub(crate) struct Delivery {
     pub batch: Batch,
     /// The stream now holds every commit that the source had made by this moment.
     pub current_at: Option<Instant>,
+    _memory: OwnedSemaphorePermit,
 }
 
 pub(super) struct Outlet {
@@ -27,6 +31,7 @@ pub(super) struct Outlet {
     /// For the next delivery.
     pub current_at: Option<Instant>,
     lease: Lease,
+    memory: Arc<Semaphore>,
     deliveries: mpsc::Sender<Delivery>,
     sent_at: Instant,
     listed_at: Instant,
@@ -34,7 +39,8 @@ pub(super) struct Outlet {
 
 impl Outlet {
     pub fn new(sql: Connection, lease: Lease, deliveries: mpsc::Sender<Delivery>) -> Outlet {
-        Outlet { sql, current_at: None, lease, deliveries, sent_at: Instant::now(), listed_at: Instant::now() }
+        let (memory, now) = (Arc::new(Semaphore::new(IN_FLIGHT_BYTES_MAX)), Instant::now());
+        Outlet { sql, current_at: None, lease, memory, deliveries, sent_at: now, listed_at: now }
     }
 
     pub async fn send(&mut self, log: &mut Sequencer) -> Result<()> {
@@ -44,7 +50,9 @@ impl Outlet {
         }
         let batch = log.finish_frame();
         self.lease.cover(&mut self.sql, batch.frame.end).await?;
-        let sent = self.deliveries.send(Delivery { batch, current_at: self.current_at.take() }).await;
+        let bytes = batch.frame.payload.len().min(IN_FLIGHT_BYTES_MAX) as u32;
+        let _memory = self.memory.clone().acquire_many_owned(bytes).await.expect("the semaphore is never closed");
+        let sent = self.deliveries.send(Delivery { batch, current_at: self.current_at.take(), _memory }).await;
         self.sent_at = Instant::now();
         sent.map_err(|_| Interruption::Reconnect("the decoder is stopping".into()))
     }

@@ -20,7 +20,7 @@ use crate::{Interruption, Result, Source};
 
 const READERS: usize = 4;
 const PIECE_PAGES: u64 = 4096;
-const RUNS_QUEUED_MAX: usize = 8;
+const RUNS_QUEUED_MAX: usize = 2;
 
 pub(crate) enum Copied {
     Rows(Run),

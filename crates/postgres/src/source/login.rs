@@ -9,7 +9,7 @@ use postgres_protocol::message::frontend;
 use super::Connection;
 use crate::{Interruption, Result};
 
-const SETTINGS: [(&str, &str); 18] = [
+const SETTINGS: [(&str, &str); 17] = [
     ("application_name", "freshet"),
     ("client_encoding", "UTF8"),
     ("DateStyle", "ISO"),
@@ -29,15 +29,15 @@ const SETTINGS: [(&str, &str); 18] = [
     // If our machine vanishes, the server lets go of the slot within a minute.
     ("tcp_keepalives_idle", "20"),
     ("tcp_keepalives_interval", "5"),
-    // The sender streams a transaction once this much of all open ones is buffered.
-    ("logical_decoding_work_mem", "1MB"),
 ];
 
-/// Those that not every version has.
+/// Those that not every version has. The URL's `options` may say otherwise. The sender streams a transaction
+/// once the changes of all open ones fill `logical_decoding_work_mem`.
 const NEWER_SETTINGS: &str = "
     SELECT set_config(name, value, false) FROM pg_settings
-    JOIN (VALUES ('idle_session_timeout', '0'), ('transaction_timeout', '0'),
-                 ('client_connection_check_interval', '1s')) AS wanted (name, value) USING (name)";
+    JOIN (VALUES ('logical_decoding_work_mem', '1MB'), ('idle_session_timeout', '0'), ('transaction_timeout', '0'),
+                 ('client_connection_check_interval', '1s')) AS wanted (name, value) USING (name)
+    WHERE source <> 'client'";
 
 mod request {
     pub const NOTHING_MORE: u32 = 0;
@@ -56,10 +56,7 @@ pub(super) async fn log_in(connection: &mut Connection, server: &Server, replica
         ("options", config.get_options().unwrap_or_default()),
         ("replication", replication),
     ];
-    let is_overridden = |name| config.get_options().is_some_and(|options| options.contains(name));
-    let settings =
-        SETTINGS.into_iter().filter(|&(name, _)| name != "logical_decoding_work_mem" || !is_overridden(name));
-    connection.send(|out| frontend::startup_message(given.into_iter().chain(settings), out)).await?;
+    connection.send(|out| frontend::startup_message(given.into_iter().chain(SETTINGS), out)).await?;
 
     loop {
         let answer = match challenge(connection).await? {

@@ -1,12 +1,18 @@
 -- What keeps this user from following $TABLES, whose rows are in $HEAPS, through $PUBLICATION.
 WITH heap AS (
-    SELECT oid, oid::regclass AS name, relreplident, reltoastrelid, relnamespace FROM pg_class WHERE oid = ANY ($HEAPS::oid[])
+    SELECT *, oid::regclass AS name FROM pg_class WHERE oid = ANY ($HEAPS::oid[])
 ), publication AS (
     SELECT *, to_jsonb(pg_publication) AS all_versions FROM pg_publication WHERE pubname = $PUBLICATION
 )
 SELECT to_json(ARRAY(
     SELECT format('table %s has TOASTed values: run ALTER TABLE %1$s REPLICA IDENTITY FULL', name)
     FROM heap WHERE relreplident <> 'f' AND pg_relation_size(nullif(reltoastrelid, 0)) > 0
+UNION ALL
+    SELECT format('partition %s is not logged: run ALTER TABLE %1$s SET LOGGED', name)
+    FROM heap WHERE relpersistence <> 'p'
+UNION ALL
+    SELECT format('partition %s is chosen twice: name only its parent in --tables', oid::regclass)
+    FROM unnest($HEAPS::oid[]) AS oid GROUP BY oid HAVING count(*) > 1
 UNION ALL
     SELECT DISTINCT format('the user may not use schema %s: run GRANT USAGE ON SCHEMA %1$s TO %I',
                            relnamespace::regnamespace, current_user)

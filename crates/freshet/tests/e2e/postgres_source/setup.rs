@@ -16,6 +16,9 @@ async fn the_check_lists_all_that_must_change_and_changes_nothing() {
         CREATE TABLE nameless (n int PRIMARY KEY); ALTER TABLE nameless REPLICA IDENTITY NOTHING;
         CREATE TABLE papers (n int PRIMARY KEY, body text); ALTER TABLE papers ENABLE ROW LEVEL SECURITY;
         INSERT INTO papers SELECT 1, string_agg(md5(g::text), '') FROM generate_series(1, 1000) g;
+        CREATE TABLE whole (n int PRIMARY KEY) PARTITION BY LIST (n);
+        CREATE UNLOGGED TABLE fleeting PARTITION OF whole DEFAULT;
+        CREATE TABLE part PARTITION OF whole FOR VALUES IN (1);
         CREATE PUBLICATION inserts FOR TABLE papers WITH (publish = 'insert')";
     sql(&source, tables).await;
     let (site, url) = (Site::new(), format!("postgres://ann@{}/postgres", postgres.address));
@@ -34,6 +37,7 @@ async fn the_check_lists_all_that_must_change_and_changes_nothing() {
     assert_mentions(&error_of(&mut site.up(&format!("--source {url}"))), &advice);
     let check = |flags: &str| error_of(&mut site.freshet(&format!("source check --source {url} {flags}")));
     assert_mentions(&check("--tables papers,typo"), &["no permanent table typo"]);
+    assert_mentions(&check("--tables whole,part"), &["public.part is chosen twice", "public.fleeting SET LOGGED"]);
     assert_mentions(&check("--publication inserts"), &["publication inserts leaves changes out"]);
     assert_mentions(&check("--publication typo"), &["CREATE PUBLICATION typo"]);
     assert_eq!(sql(&source, "SELECT pubname FROM pg_publication").await, ["inserts"]);
