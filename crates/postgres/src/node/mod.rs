@@ -246,10 +246,7 @@ impl Node {
 
         files.durable.send_replace(group.last().expect("a group is not empty").batch.bookmark);
         *self.origin.lock() = files.catalogs.latest().origin;
-        if new_copy.is_some() {
-            self.copies.fetch_add(1, Relaxed);
-            *self.drought.lock() = None;
-        }
+        self.copies.fetch_add(new_copy.is_some().into(), Relaxed);
         if let Some(at) = group.iter().filter_map(|delivery| delivery.current_at).next_back() {
             self.current_at.send_replace(Some(at));
             self.trouble.clear();

@@ -80,8 +80,8 @@ impl Node {
         let is_current = self.current_at.borrow().is_some_and(|at| now - at < STALE_AFTER);
         let lasting = drought.filter(|drought| is_current && now - drought.last_request < SILENCE_MAX);
         let began = lasting.map_or(now, |drought| drought.began);
-        *drought = Some(Drought { began, last_request: now });
-        if now - began >= SEED_PATIENCE {
+        *drought = (now - began < SEED_PATIENCE).then_some(Drought { began, last_request: now });
+        if drought.is_none() {
             self.board.copy_wanted.notify_waiters();
         }
     }

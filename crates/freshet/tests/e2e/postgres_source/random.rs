@@ -38,13 +38,14 @@ async fn play(trio: &mut Trio, dice: &mut StdRng) {
         let (job, depth) = &mut jobs[number];
         // More than 4,096 spilled changes are what makes the source forget a rollback.
         let (first, rows) =
-            (number * KEYS_PER_JOB + dice.random_range(0..8000), [1, 40, 6000][dice.random_range(0..3)]);
+            (number * KEYS_PER_JOB + dice.random_range(0..8000), [1, 40, 6000, 6000][dice.random_range(0..4)]);
         let (keys, series) = (format!("id >= {first} AND id < {first} + {rows}"), format!("{first}, {first} + {rows}"));
+        let upsert = format!(
+            "INSERT INTO items SELECT g, {step}, repeat(md5(g::text), CASE g % 200 WHEN 0 THEN 100 ELSE 1 END)
+             FROM generate_series({series}) g ON CONFLICT (id) DO UPDATE SET n = excluded.n"
+        );
         let statement = match dice.random_range(0..100) {
-            0..20 => format!(
-                "INSERT INTO items SELECT g, {step}, repeat(md5(g::text), CASE g % 200 WHEN 0 THEN 100 ELSE 1 END)
-                 FROM generate_series({series}) g ON CONFLICT (id) DO UPDATE SET n = excluded.n"
-            ),
+            0..20 => upsert,
             20..32 => format!("UPDATE items SET n = n + {step} WHERE {keys}"),
             32..42 => format!(
                 "DELETE FROM items WHERE id - 20000 >= {first} AND id - 20000 < {first} + {rows};
@@ -53,7 +54,7 @@ async fn play(trio: &mut Trio, dice: &mut StdRng) {
             42..46 => format!("DELETE FROM items WHERE {keys}"),
             46..68 => {
                 *depth += 1;
-                format!("SAVEPOINT s{depth}")
+                format!("SAVEPOINT s{depth}; {}", if dice.random() { &upsert } else { "" })
             }
             68..80 if *depth > 0 => {
                 *depth = dice.random_range(1..=*depth);
@@ -71,7 +72,10 @@ async fn play(trio: &mut Trio, dice: &mut StdRng) {
             }
             90..96 => {
                 trio.reconnect().await;
-                continue;
+                if *depth == 0 || dice.random_bool(0.3) {
+                    continue;
+                }
+                format!("INSERT INTO items VALUES (-1 - {first}); ROLLBACK TO s{depth}")
             }
             96..98 => {
                 trio.decoder.restart().await;

@@ -46,7 +46,6 @@ async fn a_nullable_column_flows_through_once_its_transaction_has_committed() {
     sql(&job, &format!("ROLLBACK TO a; {} COMMIT", many_orders(100_000))).await;
     trio.assert_same("orders").await;
 
-    // The table is described only within the stream, and not again for the small commit after it.
     trio.run(widen).await;
     trio.run("UPDATE orders SET weight = 0 WHERE id = 2").await;
     trio.assert_same("orders").await;
@@ -57,6 +56,15 @@ async fn a_nullable_column_flows_through_once_its_transaction_has_committed() {
     trio.run("ANALYZE orders; CREATE INDEX ON orders (weight); DELETE FROM orders WHERE id = 3").await;
     trio.assert_same("orders").await;
     assert_eq!(trio.copies().await, 1);
+}
+
+#[tokio::test]
+async fn a_table_that_was_described_only_in_a_stream_is_known_to_all_once_that_commits() {
+    let trio = Trio::start(ORDERS).await;
+    trio.run(&many_orders(0)).await;
+    trio.run("DELETE FROM orders WHERE id = 1").await;
+    trio.assert_same("orders").await;
+    assert!(!trio.decoder.log().contains("out of turn"));
 }
 
 /// Each change comes with a write, whose commit must not show beside rows of the old shape.
