@@ -104,7 +104,8 @@ impl Replica {
 /// `wait` is how long a replica may take to reach the commit.
 pub async fn verify(env: &Env, overview: &Overview, wait: Duration) -> anyhow::Result<Report> {
     let role = |node: &Sighting| node.status.as_ref().map(|status| status.role);
-    let absent = "no primary answers; start it, or give its --http address along with the replicas'";
+    let absent = "no primary answers; start it, or give its --http address along with the replicas'. \
+                  Replicas of a PostgreSQL server cannot be verified";
     let source = overview.nodes.iter().find(|node| role(node) == Some(Role::Primary)).context(absent)?;
     let mut primary = Witness::summon(env, source, None).await.context("the primary failed")?;
 

@@ -116,7 +116,8 @@ impl Connection {
             )));
         }
         if self.input.len() < bytes {
-            self.input.reserve(bytes - self.input.len());
+            // With room to spare, or the last read of a huge message would move it all.
+            self.input.reserve(bytes - self.input.len() + READ_BYTES / 4);
             return Ok(None);
         }
         let body = self.input.split_to(bytes).freeze().slice(HEADER_BYTES..);
