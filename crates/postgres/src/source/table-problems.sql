@@ -8,6 +8,11 @@ SELECT to_json(ARRAY(
     SELECT format('table %s has TOASTed values: run ALTER TABLE %1$s REPLICA IDENTITY FULL', name)
     FROM heap WHERE relreplident <> 'f' AND pg_relation_size(nullif(reltoastrelid, 0)) > 0
 UNION ALL
+    -- From version 18, the source would refuse its own clients' updates of such a table.
+    SELECT format('table %s has a generated column and REPLICA IDENTITY FULL: leave it out with --tables', name)
+    FROM heap WHERE relreplident = 'f' AND current_setting('server_version_num')::int >= 180000
+        AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = heap.oid AND attgenerated <> '')
+UNION ALL
     SELECT format('partition %s is not logged: run ALTER TABLE %1$s SET LOGGED', name)
     FROM heap WHERE relpersistence <> 'p'
 UNION ALL

@@ -43,6 +43,17 @@ async fn the_check_lists_all_that_must_change_and_changes_nothing() {
     assert_eq!(sql(&source, "SELECT pubname FROM pg_publication").await, ["inserts"]);
 }
 
+/// What PostgreSQL lets a published table do depends on its version.
+#[tokio::test]
+async fn a_table_passes_the_check_only_if_publishing_it_leaves_it_writable() {
+    let table = "CREATE TABLE sums (id int PRIMARY KEY, n int, twice int GENERATED ALWAYS AS (2 * n) STORED)";
+    let postgres = source_with(&format!("{table}; ALTER TABLE sums REPLICA IDENTITY FULL")).await;
+    let passes = freshet().args(["source", "check", "--source", &postgres.url()]).output().unwrap().status.success();
+    let source = postgres.connect().await;
+    sql(&source, "CREATE PUBLICATION trial FOR TABLE sums").await;
+    assert_eq!(passes, source.simple_query("UPDATE sums SET n = 1").await.is_ok());
+}
+
 #[tokio::test]
 async fn a_cluster_follows_over_tls_with_a_password_that_it_shows_nobody() {
     const PASSWORD: &str = "tide-table-77";
