@@ -5,10 +5,10 @@
 //! the stagers have staged its spool, compares the checksum with the primary's, and changes one
 //! entry in the transaction table.
 
+use std::mem::take;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use bytes::Bytes;
 use freshet_log::Next;
 use freshet_store::Store;
 use freshet_stream::Stream;
@@ -17,21 +17,29 @@ use tokio::time::Instant;
 
 use crate::node::Node;
 use crate::staging::Staging;
+use crate::writers::{Commit, Writers};
 
 /// During a backlog, the snapshot moves after about this many bytes of changes.
 const BATCH_BYTES: usize = 1 << 20;
 
-pub(crate) async fn apply(node: Arc<Node>, stream: Stream, store: Store, staging: Arc<Staging>) -> Result<(), Fault> {
+pub(crate) async fn apply(
+    node: Arc<Node>,
+    stream: Stream,
+    store: Store,
+    staging: Arc<Staging>,
+    writers: Writers,
+) -> Result<(), Fault> {
     let lost = || Fault::Inconsistent("the commit log does not go back to the store".into());
     let mut reader = stream.read_commits(store.applied())?.ok_or_else(lost)?;
     let mut released = stream.watch_released();
-    let mut applier = Applier { node, end: store.applied(), store, staging, batch: vec![], bytes: 0, heartbeat: None };
+    let mut applier =
+        Applier { node, end: store.applied(), store, staging, writers, batch: vec![], bytes: 0, heartbeat: None };
     loop {
         let through = *released.borrow_and_update();
         match reader.next(through)? {
             Next::Frame(frame) => applier.take(frame).await?,
             Next::CaughtUp => {
-                applier.publish()?;
+                applier.publish().await?;
                 released.changed().await.map_err(|_| Fault::Stopping)?;
             }
             Next::Trimmed => return Err(lost()),
@@ -43,9 +51,10 @@ struct Applier {
     node: Arc<Node>,
     store: Store,
     staging: Arc<Staging>,
+    writers: Writers,
     /// The end of what has been read. All up to here is in the store or in `batch`.
     end: Lsn,
-    batch: Vec<(Lsn, Bytes)>,
+    batch: Vec<Commit>,
     bytes: usize,
     heartbeat: Option<Timestamp>,
 }
@@ -56,7 +65,7 @@ impl Applier {
             let (start, end) = (located.start, located.end());
             match located.record {
                 _ if end <= self.end => continue,
-                Record::Running { .. } | Record::Epoch { .. } => self.abort_ruled_out(&located)?,
+                Record::Running { .. } | Record::Epoch { .. } => self.abort_ruled_out(&located).await?,
                 Record::Commit { changes } => {
                     self.bytes += changes.len();
                     self.batch.push((start, changes));
@@ -76,16 +85,16 @@ impl Applier {
         let read = |unapplied: u64| Some(unapplied.saturating_sub(frame.payload.len() as u64));
         let _ = self.node.unapplied_bytes.fetch_update(Relaxed, Relaxed, read);
         if self.bytes >= BATCH_BYTES {
-            self.publish()?;
+            self.publish().await?;
             tokio::task::yield_now().await;
         }
         Ok(())
     }
 
     /// A stager may begin a transaction of the last epoch just as that ends, so every list is checked.
-    fn abort_ruled_out(&mut self, by: &Located) -> Result<(), Fault> {
+    async fn abort_ruled_out(&mut self, by: &Located) -> Result<(), Fault> {
         by.check_follows(self.end)?;
-        self.publish()?;
+        self.publish().await?;
         let unfinished = self.store.recovery_point().unfinished.into_iter().map(|(xid, _)| xid);
         unfinished.filter(|&xid| by.rules_out(xid)).try_for_each(|xid| self.store.abort(xid, by.end()))
     }
@@ -98,7 +107,7 @@ impl Applier {
                 Some(staged) if staged.through < last.through => {}
                 _ => return Err(Fault::Inconsistent(format!("the rows of transaction {xid} do not match its commit"))),
             }
-            self.publish()?;
+            self.publish().await?;
             self.node.activity.lock().awaited = Some((xid, last.through));
             self.staging.hurry(xid);
             progress.changed().await.map_err(|_| Fault::Stopping)?;
@@ -107,13 +116,11 @@ impl Applier {
         Ok(())
     }
 
-    fn publish(&mut self) -> Result<(), Fault> {
+    async fn publish(&mut self) -> Result<(), Fault> {
         if self.end > self.store.applied() {
-            self.store.apply(&self.batch)?;
+            self.writers.write(&mut self.batch, take(&mut self.bytes)).await?;
             self.store.publish(self.end, self.end)?;
             *self.node.moved_at.lock() = Instant::now();
-            self.batch.clear();
-            self.bytes = 0;
         }
         if let Some(time) = self.heartbeat.take() {
             self.node.activity.lock().heartbeat = Some(time);

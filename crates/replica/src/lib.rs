@@ -22,6 +22,7 @@ mod staging;
 mod staleness;
 mod status;
 mod upstreams;
+mod writers;
 
 use std::fmt;
 use std::path::PathBuf;

@@ -24,6 +24,7 @@ use tracing::info;
 
 use crate::node::{Node, Parts};
 use crate::staging::Staging;
+use crate::writers::Writers;
 use crate::{applier, staleness, upstreams};
 
 pub(crate) async fn run(node: Arc<Node>) -> Result<(), Fault> {
@@ -96,8 +97,13 @@ impl Attempt {
         self.node.parts.write().store = Some(store.clone());
 
         let (staging, stagers) = Staging::start(&self.node, &stream, &store);
-        self.tasks.extend(stagers);
-        self.spawn("applier", &stream, applier::apply(self.node.clone(), stream.clone(), store.clone(), staging));
+        let (writers, writing) = Writers::start(&self.node, &store);
+        self.tasks.extend(stagers.into_iter().chain(writing));
+        self.spawn(
+            "applier",
+            &stream,
+            applier::apply(self.node.clone(), stream.clone(), store.clone(), staging, writers),
+        );
         self.spawn("staleness", &stream, staleness::sound(self.node.clone(), stream.database(), store.clone()));
         self.spawn("readiness", &stream, become_ready(self.node.clone(), stream.clone(), store.clone()));
         tokio::select! {

@@ -1,0 +1,73 @@
+#!/usr/bin/env bash
+# How fast a replica applies small transactions: from a backlog, and on one core.
+set -euo pipefail
+
+usage() {
+    cat >&2 <<'USAGE'
+usage: backlog.sh drain|region|one-core [SECONDS [flags of freshet bench]]
+
+drain     pauses a replica while the primary works flat out for SECONDS (10), then times its catching up
+region    the same for all three replicas of a second region, which is fed through one of them
+one-core  confines a replica to one core (CORE, default 0), and offers 40,000 transactions a second
+
+FRESHET, PORT and TMPDIR are as in scratch-cluster.sh.
+
+example: backlog.sh region 300 --rate 40000
+USAGE
+    exit 2
+}
+
+[[ ${1:-} =~ ^(drain|region|one-core)$ ]] || usage
+scenario=$1 seconds=${2:-10}
+shift $(($# < 2 ? 1 : 2))
+# shellcheck source=scripts/scratch-cluster.sh
+source "$(dirname "$0")/scratch-cluster.sh"
+
+bench() { "$freshet" bench --primary "$(url 0)" --jobs 0 "$@" 2>"$scratch/log" || { cat "$scratch/log" >&2 && false; }; }
+
+# load RATE [flags]: the given rate, unless the flags have one.
+load() {
+    if [[ " ${*:2} " != *' --rate '* ]]; then set -- "$@" --rate "$1"; fi
+    bench --skip-load --connections 256 --readers 0 --before "$seconds" --after 0 "${@:2}"
+}
+
+await_replica() { psql -Xq -o /dev/null "$(url "$1")" -c "WAIT FOR LSN '$(psql -XAt "$(url 0)" -c 'SELECT pg_current_wal_lsn()')'"; }
+
+commits() { status primary .totals.commits; }
+
+processor_ms() { awk -v ticks="$(getconf CLK_TCK)" '{ print int(($14 + $15) * 1000 / ticks) }' "/proc/$(node "$1" pid)/stat"; }
+
+replicas=(1)
+if [[ $scenario == region ]]; then
+    replicas=(4 5 6)
+    start_cluster --replicas 6 --regions 2 --retain 20GB
+else
+    start_cluster --replicas 1 --retain 20GB
+fi
+bench --load-only >/dev/null
+pids=()
+for index in "${replicas[@]}"; do
+    await_replica "$index"
+    pids+=("$(node "r$index" pid)")
+done
+first=r${replicas[0]}
+commits_before=$(commits) processor_before=$(processor_ms "$first")
+
+if [[ $scenario == one-core ]]; then
+    taskset --all-tasks --pid --cpu-list "${CORE:-0}" "${pids[0]}" >/dev/null
+    load 40000 --replica "$(url 1)" "$@" | tail -n 1
+    made=$(($(commits) - commits_before))
+else
+    trap 'kill -CONT "${pids[@]}"; remove_cluster' EXIT
+    kill -STOP "${pids[@]}"
+    load 0 "$@" >/dev/null
+    made=$(($(commits) - commits_before)) resumed=$(now_ms)
+    kill -CONT "${pids[@]}"
+    echo "primary: $made transactions in $seconds s, $((made / seconds)) a second"
+    for index in "${replicas[@]}"; do
+        await_replica "$index"
+        took=$(($(now_ms) - resumed))
+        echo "r$index: level after $took ms, $((made * 1000 / took)) a second, new seeds $(($(status "r$index" .totals.seeds) - 1))"
+    done
+fi
+echo "$first: $((($(processor_ms "$first") - processor_before) * 1000000 / made)) ns of processor time for each transaction"
