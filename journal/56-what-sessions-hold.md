@@ -38,4 +38,4 @@ which idle connections kept for their next answer. They now keep 4 kB each.
 
 **Still over.** A stored row's size is known only once RocksDB has unpacked its block, which is too late to wait. Charging each
 statement for its table's widest row would make one wide row slow all the table's small transactions. Keeping wide values apart
-from their rows, with the length in the row, would let a reader wait first. Neither was built.
+from their rows, with the length in the row, would let a reader wait first. Neither was built; [entry 74](74-wide-rows.md) has what was.

@@ -11,6 +11,7 @@ use freshet_types::{Lsn, SqlError, SqlResult, SqlState, Timestamp, Type, Value};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use crate::memory::Memory;
 use crate::namespace::SearchPath;
 use crate::plan::{Helpers, Plans};
 use crate::report::Reports;
@@ -43,7 +44,10 @@ pub struct Context {
     pub reports: Arc<Reports>,
     pub helpers: Arc<Helpers>,
     pub plans: Arc<Plans>,
+    pub memory: Arc<Memory>,
     pub read_only: bool,
+    /// It may hold locks or portals that others are waiting for, so it must not wait for memory for ever.
+    pub in_transaction: bool,
     /// The session's last commit, which its views must show even before it is acknowledged.
     pub after: Lsn,
     pub max_staleness: Option<Duration>,

@@ -1,4 +1,4 @@
-//! Every change to the transaction table, and to the record of litter.
+//! Every change to the transaction table, and to the records of litter and of wide rows.
 //!
 //! Changes are made under one lock, first in the engine and then in memory, so that both see them in
 //! one order. Each writes a row or two; versions are never written under the lock.
@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use freshet_types::{Fault, Lsn, Progress, RecoveryPoint, TableId, Xid};
+use freshet_types::{Change, Fault, Lsn, Progress, RecoveryPoint, TableId, Xid};
 use parking_lot::MutexGuard;
 
 use crate::engine::{Batch, Engine};
@@ -135,6 +135,18 @@ impl<'a> Ledger<'a> {
 
     pub fn recovery_point(&self) -> RecoveryPoint {
         system::recovery_point(self.visibility.readers.applied(), &self.fates, &self.books.accounts)
+    }
+
+    /// Comes before the row is written.
+    pub fn note_wide(&mut self, Change { table, key, row, .. }: &Change) -> Result<(), Fault> {
+        let known = self.visibility.wide_rows().unwrap_or_default();
+        if known.at(*table, key) < row.len() {
+            let mut rows = Arc::unwrap_or_clone(known);
+            rows.add(*table, key, row.len());
+            self.engine.write(Key::WideRows.set(&rows))?;
+            self.visibility.set_wide_rows(rows);
+        }
+        Ok(())
     }
 
     pub fn note_markers(&mut self, markers: BTreeMap<TableId, Litter>) -> Result<(), Fault> {

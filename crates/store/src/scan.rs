@@ -2,12 +2,16 @@
 //!
 //! A scan reads a page at a time, each through a new cursor. So one that waits an hour for its client
 //! holds a page, and no memtable or file. Pages start small, for a query that wants a few rows.
+//! A reader that can take rows as they come is fed from the cursor, with no page between.
 
-use freshet_types::database::Scan;
-use freshet_types::{Fault, Lsn, Op, SqlResult, TableId};
+use std::mem::take;
 
-use crate::engine::Access;
-use crate::layout::{self, Span, Target};
+use freshet_types::database::{Scan, Take};
+use freshet_types::{Fault, Lsn, Malformed, Op, SqlResult, TableId};
+
+use crate::engine::{Access, STEPS_BEFORE_SEEK};
+use crate::layout::{Span, Stored, Target};
+use crate::shared::Reading;
 use crate::snapshot::Snapshot;
 
 const PAGE_BYTES_MIN: usize = 8 << 10;
@@ -42,36 +46,57 @@ impl RowScan {
     }
 
     fn read_page(&mut self) -> Result<(), Fault> {
-        self.page.clear();
-        self.rows.clear();
+        let (mut page, mut rows, page_bytes) = (take(&mut self.page), take(&mut self.rows), self.page_bytes);
+        page.clear();
+        rows.clear();
         self.returned = 0;
-        let access = if self.page_bytes < PAGE_BYTES_MAX { Access::Until } else { Access::Bulk };
-        let (mut reading, mut target) = (self.snapshot.read(access(&self.rest.end)), Target::default());
-        reading.cursor.seek(&self.rest.start);
-        for visited in 0.. {
-            let Some((key, _)) = reading.cursor.entry()? else {
-                self.rest.start.clone_from(&self.rest.end);
-                break;
-            };
-            if self.page.len() >= self.page_bytes || visited == PAGE_ROWS_MAX {
-                layout::prefix_of(key).clone_into(&mut self.rest.start);
-                break;
-            }
-            target.move_to_row(layout::prefix_of(key));
-            self.snapshot.find(&mut reading, &mut target, |version| {
-                if version.op == Op::Delete {
-                    return;
-                }
-                let (key, row) = (self.page.len(), self.page.len() + version.key().len());
-                self.page.extend_from_slice(version.key());
-                self.page.extend_from_slice(version.row);
-                self.rows.push([key, row, self.page.len()]);
-            })?;
-            target.move_to_position(Lsn::ZERO);
-            reading.cursor.advance(target.bytes())?;
-        }
-        self.page_bytes = (4 * self.page_bytes).min(PAGE_BYTES_MAX);
+        self.walk(|version| {
+            let (key, row) = (page.len(), page.len() + version.key().len());
+            page.extend_from_slice(version.key());
+            page.extend_from_slice(version.row);
+            rows.push([key, row, page.len()]);
+            Ok(page.len() < page_bytes)
+        })?;
+        (self.page, self.rows) = (page, rows);
         Ok(())
+    }
+
+    /// Takes rows off the rest, through one cursor, and returns whether `show` still wants more. Each version is
+    /// fetched from the cursor once, since that is most of what a scan costs.
+    #[inline]
+    fn walk(&mut self, mut show: impl FnMut(&Stored) -> Result<bool, Malformed>) -> Result<bool, Fault> {
+        let access = if self.page_bytes < PAGE_BYTES_MAX { Access::Until } else { Access::Bulk };
+        self.page_bytes = (4 * self.page_bytes).min(PAGE_BYTES_MAX);
+        let Reading { judge, cursor } = &mut self.snapshot.read(access(&self.rest.end));
+        cursor.seek(&self.rest.start);
+        let (mut target, mut visited, mut wants_more) = (Target::default(), 0, true);
+        // Versions of the row above the ceiling are passed over, and so are all once one has shown.
+        let (mut ceiling, mut passed) = (Lsn::ZERO, 0);
+        while let Some(entry) = cursor.entry()? {
+            let version = Stored::decode(entry)?;
+            if version.prefix != target.prefix() {
+                if !wants_more || visited == PAGE_ROWS_MAX {
+                    version.prefix.clone_into(&mut self.rest.start);
+                    return Ok(wants_more);
+                }
+                target.move_to_row(version.prefix);
+                (ceiling, passed, visited) = (self.snapshot.ceiling(), 0, visited + 1);
+            }
+            if version.position > ceiling {
+                passed += 1;
+                if passed % STEPS_BEFORE_SEEK == 0 {
+                    target.move_to_position(ceiling);
+                    cursor.seek(target.bytes());
+                    continue;
+                }
+            } else if self.snapshot.shows(judge, &version, &mut ceiling)? {
+                wants_more = version.op == Op::Delete || show(&version)?;
+                ceiling = Lsn::ZERO;
+            }
+            cursor.step();
+        }
+        self.rest.start.clone_from(&self.rest.end);
+        Ok(wants_more)
     }
 }
 
@@ -81,11 +106,23 @@ impl Scan for RowScan {
             if self.rest.is_empty() {
                 return Ok(None);
             }
-            self.read_page().inspect_err(|_| self.rows.clear())?;
+            self.read_page()?;
         }
         let [key, row, end] = self.rows[self.returned];
         self.returned += 1;
         Ok(Some((&self.page[key..row], &self.page[row..end])))
+    }
+
+    fn feed(&mut self, take: Take<'_>) -> SqlResult<bool> {
+        let mut wants_more = true;
+        while wants_more && let Some(&[_, row, end]) = self.rows.get(self.returned) {
+            self.returned += 1;
+            wants_more = take(&self.page[row..end])?;
+        }
+        while wants_more && !self.rest.is_empty() {
+            wants_more = self.walk(|version| take(version.row))?;
+        }
+        Ok(wants_more)
     }
 
     fn rest(&mut self) {
@@ -96,6 +133,6 @@ impl Scan for RowScan {
         if let Some(&[key, row, _]) = self.rows.get(self.returned) {
             self.rest.start = [&self.table.0.to_be_bytes(), &self.page[key..row]].concat();
         }
-        *self = RowScan::new(self.snapshot.clone(), self.table, std::mem::take(&mut self.rest));
+        *self = RowScan::new(self.snapshot.clone(), self.table, take(&mut self.rest));
     }
 }

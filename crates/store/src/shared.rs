@@ -1,9 +1,9 @@
 //! What a store, its snapshots and its background tasks all hold.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
-use freshet_types::{Fault, Lsn, Xid};
+use freshet_types::{Fault, Lsn, WideRows, Xid};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -20,6 +20,8 @@ pub struct Shared {
     pub engine: Box<dyn Engine>,
     pub visibility: Arc<Visibility>,
     pub books: Mutex<Books>,
+    /// Held while a range of wide rows is split, which reads some of them.
+    pub splitting: Mutex<()>,
 }
 
 /// Everything that decides who sees a version. The engine's filters hold it too. As first made it
@@ -29,6 +31,8 @@ pub struct Visibility {
     pub fates: Latest<Fates>,
     pub readers: Readers,
     pub waterline: Arc<Waterline>,
+    /// Knows of a wide row before it is written. Until there is one, readers share no lock here.
+    wide_rows: OnceLock<Latest<WideRows>>,
     /// The first damage that the engine has found.
     pub damage: watch::Sender<Option<String>>,
     flushed: Mutex<Flushed>,
@@ -47,6 +51,14 @@ impl Visibility {
 
     pub fn collector(&self, sight: Sight) -> Collector {
         Collector::new(Judge::new(self.fates.load()), self.bounds(), sight)
+    }
+
+    pub fn wide_rows(&self) -> Option<Arc<WideRows>> {
+        self.wide_rows.get().map(Latest::load)
+    }
+
+    pub fn set_wide_rows(&self, rows: WideRows) {
+        self.wide_rows.get_or_init(Latest::default).store(Arc::new(rows));
     }
 
     pub fn note_catalog_commit(&self, at: Lsn) {

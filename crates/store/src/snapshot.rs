@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use freshet_types::database::{Finder, Scan, View};
-use freshet_types::{Fault, KeyRange, Lsn, Op, SqlResult, Table, TableId, Xid};
+use freshet_types::{Fault, KeyRange, Lsn, Op, SqlResult, Table, TableId, WideRows, Xid};
 
 use crate::engine::Access;
-use crate::fates::{Hold, Standing, Transaction};
+use crate::fates::{Hold, Judge, Standing, Transaction};
 use crate::layout::{self, Origin, Stored, TABLE_BYTES, Target};
 use crate::readers::Pin;
 use crate::scan::RowScan;
@@ -75,14 +75,30 @@ impl Snapshot {
     }
 
     /// No version that this snapshot shows has a later position.
-    fn ceiling(&self) -> Lsn {
+    #[inline]
+    pub(crate) fn ceiling(&self) -> Lsn {
         self.own.as_ref().map_or(self.pin.lsn, |own| own.before.max(self.pin.lsn))
+    }
+
+    /// Asked of a row's versions in turn, until one passes. One that does not may lower the row's ceiling.
+    #[inline]
+    pub(crate) fn shows(&self, judge: &mut Judge, version: &Stored, ceiling: &mut Lsn) -> Result<bool, Fault> {
+        let standing = judge.standing(version);
+        if is_visible(version, standing, self.pin.lsn, self.own.as_deref()) {
+            return Ok(true);
+        }
+        match (standing, version.origin) {
+            (Standing::Later(xid), _) => self.shared.check_begun(xid)?,
+            // Our own write would have locked this one out, so none lies beneath it.
+            (_, Origin::Committed(_)) => *ceiling = self.pin.lsn,
+            _ => {}
+        }
+        Ok(false)
     }
 
     /// Walks down the target's row from the cursor, and hands over the version that shows, which
     /// may be a delete marker. The cursor is left within the row, or just after it.
-    #[inline]
-    pub(crate) fn find<T>(
+    fn find<T>(
         &self,
         Reading { judge, cursor }: &mut Reading,
         target: &mut Target,
@@ -99,15 +115,8 @@ impl Snapshot {
                 cursor.advance(target.bytes())?;
                 continue;
             }
-            let standing = judge.standing(&version);
-            if is_visible(&version, standing, self.pin.lsn, self.own.as_deref()) {
+            if self.shows(judge, &version, &mut ceiling)? {
                 return Ok(Some(found(&version)));
-            }
-            match (standing, version.origin) {
-                (Standing::Later(xid), _) => self.shared.check_begun(xid)?,
-                // Our own write would have locked this one out, so none lies beneath it.
-                (_, Origin::Committed(_)) => ceiling = self.pin.lsn,
-                _ => {}
             }
             cursor.step();
         }
@@ -177,6 +186,8 @@ impl View for Snapshot {
     }
 
     fn split(&self, table: TableId, range: &KeyRange, parts: usize) -> Vec<KeyRange> {
+        let is_wide = self.wide_rows().is_some_and(|rows| rows.within(table, std::slice::from_ref(range)) > 0);
+        let _alone = is_wide.then(|| self.shared.splitting.lock());
         // If the engine cannot be read, the scan of the one part will say so.
         let borders = split::borders(&*self.shared.engine, &layout::span(table, range), parts).unwrap_or_default();
         let keys = || borders.iter().map(|prefix| prefix[TABLE_BYTES..].to_vec());
@@ -192,5 +203,9 @@ impl View for Snapshot {
 
     fn estimate_bytes(&self, table: TableId, range: &KeyRange) -> u64 {
         if range.is_empty() { 0 } else { self.shared.engine.span_bytes(&layout::span(table, range)) }
+    }
+
+    fn wide_rows(&self) -> Option<Arc<WideRows>> {
+        self.shared.visibility.wide_rows()
     }
 }

@@ -9,7 +9,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use freshet_log::Env;
 use freshet_types::change::positioned;
-use freshet_types::{Change, DatabaseId, FORMAT_VERSION, Fault, Lsn, Op, Progress, RecoveryPoint, TableId, Xid};
+use freshet_types::{
+    Change, DatabaseId, FORMAT_VERSION, Fault, Lsn, Op, Progress, RecoveryPoint, TableId, WideRows, Xid,
+};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 
@@ -89,7 +91,7 @@ impl Store {
     }
 
     fn recover(env: &Env, engine: Box<dyn Engine>, visibility: Arc<Visibility>) -> Result<Store, Fault> {
-        let Recovered { mark, staged_below, fates, accounts, markers } =
+        let Recovered { mark, staged_below, wide_rows, fates, accounts, markers } =
             Recovered::read(engine.cursor(Access::Bulk(&system::span().end)))?;
         for transaction in fates.transactions.values().filter(|transaction| transaction.writes_catalog) {
             if let Fate::Committed(at) = transaction.fate {
@@ -99,10 +101,11 @@ impl Store {
         // The files may hold later small transactions too, but those are written again before they show.
         visibility.waterline.before_write(staged_below.max(mark.applied));
         visibility.waterline.before_flush();
+        wide_rows.into_iter().for_each(|rows| visibility.set_wide_rows(rows));
         visibility.fates.store(Arc::new(fates));
         visibility.publish(mark.applied);
         let books = Mutex::new(Books { staged_below, accounts, markers, ..Books::default() });
-        let shared = Arc::new(Shared { engine, visibility, books });
+        let shared = Arc::new(Shared { engine, visibility, books, splitting: Mutex::default() });
         shared.note_flushes()?;
         Ok(Store(Arc::new(Inner {
             env: env.clone(),
@@ -324,6 +327,11 @@ impl Store {
         cursor.seek_last();
         let last = cursor.entry()?.filter(|(key, _)| layout::table_of(key) == Some(table));
         Ok(last.map(Stored::decode).transpose()?.map(|version| version.key().to_vec()))
+    }
+
+    /// `None` if no row has ever been wide.
+    pub fn wide_rows(&self) -> Option<Arc<WideRows>> {
+        self.0.shared.visibility.wide_rows()
     }
 
     pub fn vantage(&self) -> Vantage {

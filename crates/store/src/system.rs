@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use freshet_types::wire::Cursor as Bytes;
-use freshet_types::{FORMAT_VERSION, Fault, Lsn, Malformed, Progress, RecoveryPoint, TableId, Xid};
+use freshet_types::{FORMAT_VERSION, Fault, Lsn, Malformed, Progress, RecoveryPoint, TableId, WideRows, Xid};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +34,8 @@ pub enum Key {
     Retired,
     /// An LSN above every position that has been staged.
     StagedBelow,
+    /// [`WideRows`].
+    WideRows,
     /// The [`Litter`] of small transactions' deletes.
     Markers(TableId),
     /// Nothing.
@@ -55,6 +57,7 @@ impl Key {
             Key::Mark => words(&[1]),
             Key::Retired => words(&[2]),
             Key::StagedBelow => words(&[5]),
+            Key::WideRows => words(&[6]),
             Key::Markers(table) => words(&[3, table.0]),
             Key::Cut(xid, range) => words(&[TRANSACTION, xid.0.0, 0, range.start.0, range.end.0]),
             Key::Litter(xid, table) => words(&[TRANSACTION, xid.0.0, 1, table.0]),
@@ -73,6 +76,7 @@ impl Key {
             [_, 1] => Key::Mark,
             [_, 2] => Key::Retired,
             [_, 5] => Key::StagedBelow,
+            [_, 6] => Key::WideRows,
             [_, 3, table] => Key::Markers(TableId(table)),
             [_, TRANSACTION, xid, 0, start, end] => Key::Cut(Xid(Lsn(xid)), Lsn(start)..Lsn(end)),
             [_, TRANSACTION, xid, 1, table] => Key::Litter(Xid(Lsn(xid)), TableId(table)),
@@ -123,6 +127,7 @@ pub struct Account {
 pub struct Recovered {
     pub mark: Flushed,
     pub staged_below: Lsn,
+    pub wide_rows: Option<WideRows>,
     pub fates: Fates,
     pub accounts: BTreeMap<Xid, Account>,
     pub markers: BTreeMap<TableId, Litter>,
@@ -146,6 +151,7 @@ impl Recovered {
                 Key::Mark => all.mark = value(bytes)?,
                 Key::Retired => all.fates.retired = value(bytes)?,
                 Key::StagedBelow => all.staged_below = value(bytes)?,
+                Key::WideRows => all.wide_rows = Some(value(bytes)?),
                 Key::Markers(table) => drop(all.markers.insert(table, value(bytes)?)),
                 Key::Cut(xid, range) => all.fates.entry(xid).cuts.insert(range),
                 Key::Litter(xid, table) => {

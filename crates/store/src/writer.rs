@@ -2,6 +2,7 @@
 
 use std::mem::replace;
 
+use freshet_types::wide::ORDINARY_ROW_BYTES_MAX;
 use freshet_types::{Change, Fault, Lsn, Malformed};
 
 use crate::engine::Batch;
@@ -25,6 +26,9 @@ impl VersionWriter<'_> {
     pub fn put(&mut self, position: Lsn, origin: Origin, change: &Change) -> Result<(), Fault> {
         if change.table == SYSTEM {
             return Err(Malformed("a change names a reserved table").into());
+        }
+        if change.row.len() > ORDINARY_ROW_BYTES_MAX {
+            self.shared.ledger().note_wide(change)?;
         }
         if self.batch.bytes() >= BATCH_BYTES {
             replace(self, VersionWriter::new(self.shared, BATCH_BYTES)).finish()?;

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 
-use crate::{Checksum, KeyRange, Lsn, SqlError, SqlResult, Table, TableId};
+use crate::{Checksum, KeyRange, Lsn, Malformed, SqlError, SqlResult, Table, TableId, WideRows};
 
 #[async_trait]
 pub trait Database: Send + Sync {
@@ -71,14 +71,31 @@ pub trait View: Send + Sync {
 
     /// A rough size, for planning.
     fn estimate_bytes(&self, table: TableId, range: &KeyRange) -> u64;
+
+    /// `None` if no row has ever been wide.
+    fn wide_rows(&self) -> Option<Arc<WideRows>>;
 }
 
 pub type Finder<'a> = Box<dyn FnMut(&[u8]) -> SqlResult<Option<Vec<u8>>> + 'a>;
+
+/// Is given a row, and says whether it wants another. It must not wait.
+pub type Take<'a> = &'a mut dyn FnMut(&[u8]) -> Result<bool, Malformed>;
 
 /// Rows in key order.
 pub trait Scan: Send {
     /// The next key and row.
     fn next(&mut self) -> SqlResult<Option<(&[u8], &[u8])>>;
+
+    /// Hands rows to `take` for as long as that wants more, and says whether it did to the end. It is cheaper
+    /// than [`Scan::next`] over many rows, and reads none ahead.
+    fn feed(&mut self, take: Take<'_>) -> SqlResult<bool> {
+        while let Some((_, row)) = self.next()? {
+            if !take(row)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
 
     /// Lets go of the rows that it has read ahead, since it may have long to wait.
     fn rest(&mut self) {}
@@ -189,6 +206,9 @@ pub trait Writer: Send {
 
     /// A key for a row of a table that has no primary key.
     fn new_hidden_key(&mut self) -> Vec<u8>;
+
+    /// [`View::wide_rows`], for a statement that needs no view.
+    fn wide_rows(&self) -> Option<Arc<WideRows>>;
 
     /// Only a few statements work on full batches of rows at once, which bounds their memory. One asks
     /// for its turn before each batch. It loses the turn by waiting for a lock, or by rolling back.

@@ -19,6 +19,7 @@ pub mod schema;
 pub mod sql_error;
 pub mod status;
 pub mod value;
+pub mod wide;
 pub mod wire;
 
 pub use bookmark::Bookmark;
@@ -33,6 +34,7 @@ pub use run::Run;
 pub use schema::{Column, Table, Type};
 pub use sql_error::{SqlError, SqlResult, SqlState};
 pub use value::{Numeric, Value};
+pub use wide::WideRows;
 
 /// The version of every disk and wire format.
 pub const FORMAT_VERSION: u16 = 1;

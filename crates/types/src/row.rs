@@ -37,7 +37,7 @@ pub enum Field<'a> {
 }
 
 impl<'a> Field<'a> {
-    #[inline]
+    #[inline(always)]
     pub fn decode(cursor: &mut Cursor<'a>) -> Result<Field<'a>, Malformed> {
         Ok(match cursor.byte()? {
             tag::NULL => Field::Null,

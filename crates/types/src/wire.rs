@@ -43,7 +43,7 @@ impl<'a> Cursor<'a> {
         Ok(*head)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn varint(&mut self) -> Result<u64, Malformed> {
         let mut value = 0;
         for shift in (0..64).step_by(7) {
@@ -56,7 +56,7 @@ impl<'a> Cursor<'a> {
         Err(Malformed("a varint is too long"))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn signed(&mut self) -> Result<i64, Malformed> {
         self.varint().map(|zigzag| (zigzag >> 1) as i64 ^ -((zigzag & 1) as i64))
     }

@@ -4,6 +4,7 @@ use freshet_types::status::Role;
 use futures::future::join_all;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio_postgres::Client;
+use tokio_postgres::error::SqlState;
 
 use crate::harness::{Node, assert_mentions, error_of, sql};
 
@@ -101,6 +102,45 @@ async fn a_crowd_of_reports_fits_a_replica() {
     })
     .await;
     assert_within_budget(&replica).await;
+}
+
+#[tokio::test]
+async fn a_crowd_takes_turns_at_wide_rows() {
+    const ROWS: usize = 4;
+    const ROW_BYTES: usize = 15 << 20;
+    let primary = Node::primary(&["--memory", "640MB"]).await;
+    let decoder = Node::decoder(&primary, &[]).await;
+    let mut replica = Node::replica(&[&decoder], &["--memory", "256MB"]).await;
+    sql(&primary.connect().await, TABLE).await;
+    fill(&primary, ROWS, ROW_BYTES).await;
+    replica.catch_up_with(&primary).await;
+    replica.restart().await;
+    for node in [&primary, &replica] {
+        together(node, 40, async |index, client| {
+            let by_key_or_report = ["id", "id + 0"][index / ROWS % 2];
+            let query = format!("SELECT v FROM t WHERE {by_key_or_report} = {}", index % ROWS);
+            assert_eq!(sql(client, &query).await[0].len(), ROW_BYTES);
+        })
+        .await;
+        assert_within_budget(node).await;
+    }
+}
+
+#[tokio::test]
+async fn ordinary_rows_do_not_wait_for_a_reader_of_wide_ones() {
+    let primary = small_primary().await;
+    fill(&primary, 2, 8 << 20).await;
+    let (mut reader, other) = (primary.connect().await, primary.connect().await);
+    let transaction = reader.transaction().await.unwrap();
+    let portal = transaction.bind("SELECT v FROM t", &[]).await.unwrap();
+    transaction.query_portal(&portal, 1).await.unwrap();
+
+    sql(&other, "INSERT INTO t VALUES (2, 'a'); UPDATE t SET v = 'b' WHERE id = 2").await;
+    assert_eq!(sql(&other, "SELECT max(v) FROM t WHERE id >= 2").await, ["b"]);
+    let wide_read = "SET statement_timeout = 100; COMMIT; SELECT length(v) FROM t WHERE id = 1";
+    assert_eq!(other.batch_execute(wide_read).await.unwrap_err().code(), Some(&SqlState::QUERY_CANCELED));
+    transaction.commit().await.unwrap();
+    assert_eq!(sql(&primary.connect().await, "SELECT length(v) FROM t WHERE id = 1").await, ["8388608"]);
 }
 
 #[test]

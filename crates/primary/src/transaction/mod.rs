@@ -21,7 +21,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use freshet_store::Snapshot;
 use freshet_types::database::{Isolation, KeyedRow, Qualifies, Savepoint, TableLock, Transaction, View, Writer};
-use freshet_types::{Lsn, Op, SqlError, SqlResult, SqlState, Table, TableId};
+use freshet_types::{Lsn, Op, SqlError, SqlResult, SqlState, Table, TableId, WideRows};
 pub use moves::Moves;
 pub use write_set::{SharedBatch, WriteSet};
 
@@ -177,6 +177,10 @@ impl Writer for OpenTransaction {
 
     fn new_hidden_key(&mut self) -> Vec<u8> {
         self.changes.node.new_hidden_key()
+    }
+
+    fn wide_rows(&self) -> Option<Arc<WideRows>> {
+        self.changes.node.store.wide_rows()
     }
 
     fn try_turn(&mut self) -> bool {

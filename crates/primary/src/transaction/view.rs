@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use freshet_store::Snapshot;
 use freshet_types::database::{Finder, Scan, View};
-use freshet_types::{Change, KeyRange, Lsn, Op, SqlResult, Table, TableId, Xid};
+use freshet_types::{Change, KeyRange, Lsn, Op, SqlResult, Table, TableId, WideRows, Xid};
 
 use super::SharedBatch;
 use super::write_set::WriteSet;
@@ -102,6 +102,10 @@ impl View for OwnView {
 
     fn estimate_bytes(&self, table: TableId, range: &KeyRange) -> u64 {
         self.stored.estimate_bytes(table, range)
+    }
+
+    fn wide_rows(&self) -> Option<Arc<WideRows>> {
+        self.stored.wide_rows()
     }
 }
 

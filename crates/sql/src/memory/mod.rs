@@ -6,6 +6,7 @@
 //! | 3/32  | long messages, and the copies that are made of them          | they wait, unread          |
 //! | 1/8   | the trees and plans of long statements                       | they wait, unparsed        |
 //! | 1/32  | COPY's batches                                               | it loads smaller ones      |
+//! | 1/8   | wide stored rows, and the copies that are made of them       | they wait, unread          |
 //!
 //! What is used of the first is taken from the reports' pool, so reports spill sooner. A statement of ordinary
 //! length is part of its connection's cost, and never comes here.
@@ -14,6 +15,7 @@
 //! in a transaction does not wait on a queue that has stopped moving: it borrows from the first share, and if that
 //! stays full too, its statement fails.
 
+mod ballast;
 mod queue;
 
 use std::sync::Arc;
@@ -24,6 +26,7 @@ use freshet_types::{SqlError, SqlResult, SqlState};
 use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
 
+pub use self::ballast::{Ballast, ROW_COPIES};
 use self::queue::Queue;
 use crate::syntax;
 
@@ -50,6 +53,7 @@ pub struct Memory {
     messages: Queue,
     trees: Queue,
     copies: Queue,
+    rows: Queue,
 }
 
 /// Dropping it gives the memory back.
@@ -69,8 +73,8 @@ impl Drop for Held {
 
 impl Memory {
     pub fn new(budget_bytes: usize, held: MemoryReservation) -> Arc<Memory> {
-        let [messages, trees, copies] = [3, 4, 1].map(|share| Queue::new(budget_bytes / 32 * share));
-        Arc::new(Memory { budget_bytes, held: Mutex::new(held), messages, trees, copies })
+        let [messages, trees, copies, rows] = [3, 4, 1, 4].map(|share| Queue::new(budget_bytes / 32 * share));
+        Arc::new(Memory { budget_bytes, held: Mutex::new(held), messages, trees, copies, rows })
     }
 
     pub fn threads_max(&self) -> usize {
@@ -147,7 +151,7 @@ impl Memory {
                 }
             }
             Err(out_of_memory(
-                "for another long statement, and those that have it may be waiting for this transaction",
+                "for another long statement or wide row, and those that have it may be waiting for this transaction",
                 "Run the transaction again, send shorter statements",
             ))
         };

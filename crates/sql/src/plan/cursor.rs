@@ -2,12 +2,16 @@
 //!
 //! Rows are chosen in the statement's view. Locking may then wait for another transaction, and finds
 //! the row as that left it: the writer asks the clause again, and returns only what still qualifies.
+//!
+//! A cursor that may meet a wide row waits for memory before each batch. It keeps the memory until the next one
+//! only if it did meet one.
 
 use std::sync::Arc;
 use std::vec;
 
 use freshet_types::database::{KeyedRow, Scan, View};
 use freshet_types::row::Field;
+use freshet_types::wide::ORDINARY_ROW_BYTES_MAX;
 use freshet_types::{Column, KeyRange, SqlResult, Table, TableId};
 
 use super::access::{Access, Keys};
@@ -15,6 +19,7 @@ use super::backwards::Backwards;
 use super::execution::{Execution, Portion};
 use super::rows::{BATCH_ROWS_MAX, fields};
 use super::team::WideBatches;
+use crate::memory::Claim;
 use crate::scalar::{Expr, Scope};
 
 /// A batch closes after this many rows have been looked at, so that a search can be cancelled.
@@ -46,6 +51,9 @@ pub struct Cursor<'a> {
     locks: Option<TableId>,
     wide: Option<WideBatches<'a>>,
     started: bool,
+    /// The widest row that it may meet, or zero if all are ordinary.
+    row_bytes_max: usize,
+    claim: Option<Arc<Claim>>,
 }
 
 enum Feed {
@@ -76,7 +84,17 @@ impl<'a> Cursor<'a> {
         locking: bool,
         execution: &mut Execution<'_>,
     ) -> SqlResult<Cursor<'a>> {
-        let feed = match access.keys(&filter.scope)? {
+        let keys = access.keys(&filter.scope)?;
+        let wide_rows = match keys {
+            Keys::One(_) if locking => execution.txn.writer()?.wide_rows(),
+            _ => execution.view().await?.wide_rows(),
+        };
+        let row_bytes_max = wide_rows.map_or(0, |rows| match &keys {
+            Keys::One(key) => rows.at(table.id, key),
+            Keys::List(keys) => keys.iter().map(|key| rows.at(table.id, key)).max().unwrap_or(0),
+            Keys::Ranges(ranges) => rows.within(table.id, ranges),
+        });
+        let feed = match keys {
             Keys::One(key) if locking => Feed::LockedKey(table.id, key),
             Keys::One(key) => Feed::Keys(execution.view().await?, table.id, vec![key].into_iter()),
             Keys::List(keys) if access.descending => {
@@ -93,28 +111,30 @@ impl<'a> Cursor<'a> {
             feed => locking && matches!(feed, Feed::Ranges(..)),
         };
         let wide = may_be_long.then(|| filter.scope.context.helpers.wide_batches()).flatten();
-        Ok(Cursor { filter, feed: Some(feed), locks: locking.then_some(table.id), wide, started: false })
+        Ok(Cursor { wide, row_bytes_max, ..Cursor::new(feed, locking.then_some(table.id), filter) })
+    }
+
+    fn new(feed: Feed, locks: Option<TableId>, filter: Filter<'a>) -> Cursor<'a> {
+        Cursor { filter, feed: Some(feed), locks, wide: None, started: false, row_bytes_max: 0, claim: None }
     }
 
     /// Rows of one integer, and no key.
     pub fn series(first: i64, last: i64, step: i64, filter: Filter<'a>) -> Cursor<'a> {
-        Cursor {
-            filter,
-            feed: Some(Feed::Series { next: Some(first), last, step }),
-            locks: None,
-            wide: None,
-            started: false,
-        }
+        Cursor::new(Feed::Series { next: Some(first), last, step }, None, filter)
     }
 
     /// Rows that are already in hand. Any that are to be locked must be from the statement's view.
     pub fn listed(rows: Vec<KeyedRow>, locks: Option<TableId>, filter: Filter<'a>) -> Cursor<'a> {
-        Cursor { filter, feed: Some(Feed::Listed(rows.into_iter())), locks, wide: None, started: false }
+        Cursor::new(Feed::Listed(rows.into_iter()), locks, filter)
     }
 
     /// At most `rows_max` rows, and perhaps none, until the end.
     pub async fn next(&mut self, rows_max: usize, execution: &mut Execution<'_>) -> SqlResult<Option<Vec<KeyedRow>>> {
         let Some(mut feed) = self.feed.take() else { return Ok(None) };
+        if self.row_bytes_max > 0 {
+            self.claim = None;
+            self.claim = Some(execution.room_for_row(self.row_bytes_max).await?);
+        }
         let filter = &self.filter;
         let qualifies = |row: &[u8]| filter.passes(row);
         if let Feed::LockedKey(table, key) = &feed {
@@ -127,11 +147,15 @@ impl<'a> Cursor<'a> {
         let portion = execution.take_turn(|| feed.rest()).await?;
         let rows_max = rows_max.min(portion.rows);
         let (rows, has_more) = match &mut feed {
-            Feed::Keys(view, table, keys) if keys.len().min(rows_max) >= KEYS_TOGETHER_MIN => {
+            Feed::Keys(view, table, keys) if keys.len().min(rows_max) >= KEYS_TOGETHER_MIN && self.claim.is_none() => {
                 (look_up(&**view, *table, keys, rows_max, filter)?, keys.len() > 0)
             }
             feed => feed.steps(Portion { rows: rows_max, ..portion }, filter)?,
         };
+        if self.claim.is_some() {
+            feed.rest();
+            self.claim.take_if(|_| rows.iter().all(|found| found.row.len() <= ORDINARY_ROW_BYTES_MAX));
+        }
         self.feed = has_more.then_some(feed);
         match self.locks {
             Some(table) if !rows.is_empty() => {

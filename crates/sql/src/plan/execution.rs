@@ -7,6 +7,7 @@ use freshet_types::database::{TableLock, Transaction, View};
 use freshet_types::{SqlError, SqlResult, SqlState, Table, Type, Value};
 
 use super::rows::BATCH_BYTES_MAX;
+use crate::memory::{Ballast, Claim};
 use crate::namespace::Reference;
 use crate::report::Rows;
 use crate::scalar::{Scope, ValueSet};
@@ -30,12 +31,13 @@ pub struct Execution<'a> {
     parameter_types: &'a [Type],
     parameters: &'a [Value],
     view: Option<Arc<dyn View>>,
+    ballast: Option<Arc<Ballast>>,
     writes_rows: bool,
 }
 
 impl<'a> Execution<'a> {
     pub fn new(txn: &'a mut dyn Transaction, context: &'a Context) -> Execution<'a> {
-        Execution { txn, context, parameter_types: &[], parameters: &[], view: None, writes_rows: false }
+        Execution { txn, context, parameter_types: &[], parameters: &[], view: None, ballast: None, writes_rows: false }
     }
 
     pub fn with_parameters(self, parameter_types: &'a [Type], parameters: &'a [Value]) -> Execution<'a> {
@@ -117,7 +119,18 @@ impl<'a> Execution<'a> {
     pub async fn start_report(&mut self, query: &Statement) -> SqlResult<Rows> {
         let parameters: Vec<_> = self.parameter_types.iter().copied().zip(self.parameters.iter().cloned()).collect();
         let view = self.view().await?;
-        self.context.reports.run(query, &parameters, view, self.context).await
+        self.context.reports.run(query, &parameters, view, self.context, self.ballast()).await
+    }
+
+    /// Waits until there is memory to read a row of `row_bytes`.
+    pub async fn room_for_row(&mut self, row_bytes: usize) -> SqlResult<Arc<Claim>> {
+        self.end_turn()?;
+        Ok(Box::pin(self.ballast().room_for(row_bytes)).await?.0)
+    }
+
+    fn ballast(&mut self) -> Arc<Ballast> {
+        let new = || Ballast::new(self.context.memory.clone(), self.writes_rows || self.context.in_transaction);
+        self.ballast.get_or_insert_with(new).clone()
     }
 
     /// Between two batches of a long statement, lets its session notice a cancel or a shutdown.

@@ -218,8 +218,12 @@ impl<'a> Inserter<'a> {
             true => execution.txn.writer()?.new_hidden_key(),
             false => key_of(self.table, &row)?,
         };
+        // The row that is in its way will be read, so a batch ends with any that may be wide.
+        let in_the_way_bytes = execution.txn.writer()?.wide_rows().map_or(0, |rows| rows.at(self.table.id, &key));
         self.batch.push(KeyedRow { key, row });
-        if self.batch.is_full() {
+        if self.batch.is_full() || in_the_way_bytes > 0 {
+            let _claim =
+                if in_the_way_bytes > 0 { Some(execution.room_for_row(in_the_way_bytes).await?) } else { None };
             self.flush(execution).await?;
             execution.pause().await?;
         }

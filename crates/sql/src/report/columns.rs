@@ -56,7 +56,7 @@ impl Builder {
     }
 
     /// Returns about how many bytes the array has grown by.
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, field: Field<'_>) -> Result<usize, Malformed> {
         match (self, field) {
             (Builder::Int(array), Field::Int(value) | Field::Timestamp(value)) => array.append_value(value),

@@ -12,26 +12,27 @@ use std::path::Path;
 use std::sync::Arc;
 
 use datafusion::arrow::array::RecordBatch;
-use datafusion::common::tree_node::TreeNodeRecursion;
-use datafusion::datasource::source_as_provider;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use datafusion::execution::{SendableRecordBatchStream, SessionState, SessionStateBuilder};
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_plan::execute_stream;
 use datafusion::prelude::SessionConfig;
-use freshet_types::{Fault, KeyRange, SqlResult, SqlState};
+use freshet_types::{Fault, SqlResult, SqlState};
 use futures::{FutureExt, TryStreamExt};
 use tokio::runtime::Runtime;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 
 use super::error::{Explained, panicked};
 use super::pool::Pool;
+use super::reading::Reading;
 use super::retained::charge_windows;
 use super::scan::{BATCH_ROWS_MAX, BatchSizing};
+use super::starts::Starts;
 use super::stop::{Stop, yield_after_joins};
-use super::table::{PARTITION_BYTES_MIN, StoredTable};
+use super::table::PARTITION_BYTES_MIN;
+use crate::memory::{Ballast, Claim};
 
 const NICENESS: i32 = 10;
 
@@ -44,15 +45,8 @@ const BATCHES_AHEAD_MAX: usize = 1;
 /// For a query that has run out of memory once. Merging spilled runs takes a batch of each.
 const BATCH_ROWS_FRUGAL: usize = 512;
 
-/// Queries that have run out of memory once take turns, until their first row, lest they do so together again.
-const SECOND_TRIES_MAX: usize = 2;
-
 /// The budget that pays for each partition of a query.
 const PARTITION_MEMORY_BYTES: u64 = 16 << 20;
-
-/// The budget that pays for each query that is working towards its first row. Others wait to start.
-const QUERY_MEMORY_BYTES: u64 = 12 << 20;
-const QUERIES_MIN: usize = 4;
 
 pub struct Engine {
     /// Always present; taken only to shut it down.
@@ -64,14 +58,17 @@ struct Planners {
     /// It has no catalog, functions or file formats: a plan brings all that it uses.
     template: SessionState,
     width_max: usize,
-    first_tries: Semaphore,
-    second_tries: Semaphore,
+    starts: Starts,
 }
 
 struct Query {
     plan: LogicalPlan,
     stop: Stop,
+    ballast: Arc<Ballast>,
 }
+
+/// With the claim for any wide values in it.
+type Output = (RecordBatch, Option<Arc<Claim>>);
 
 #[derive(Clone, Copy)]
 struct Tuning {
@@ -82,7 +79,9 @@ struct Tuning {
 
 /// A running query. Dropping it stops the query.
 pub struct Batches {
-    batches: mpsc::Receiver<SqlResult<Option<RecordBatch>>>,
+    batches: mpsc::Receiver<SqlResult<Option<Output>>>,
+    /// That of the last batch.
+    claim: Option<Arc<Claim>>,
     task: AbortHandle,
     stop: Stop,
 }
@@ -90,7 +89,10 @@ pub struct Batches {
 impl Batches {
     /// Must not be called again after the end, or after an error.
     pub async fn next(&mut self) -> SqlResult<Option<RecordBatch>> {
-        self.batches.recv().await.unwrap_or_else(|| Err(Fault::Stopping.into()))
+        self.claim = None;
+        let (batch, claim) = self.batches.recv().await.unwrap_or_else(|| Err(Fault::Stopping.into()))?.unzip();
+        self.claim = claim.flatten();
+        Ok(batch)
     }
 }
 
@@ -126,10 +128,8 @@ impl Engine {
             .build()
             .map_err(|cause| cannot_start(&cause))?;
         let width_max = threads.min((memory_bytes / PARTITION_MEMORY_BYTES) as usize).max(1);
-        let first_tries = Semaphore::new(QUERIES_MIN.max((memory_bytes / QUERY_MEMORY_BYTES) as usize));
-        let second_tries = Semaphore::new(SECOND_TRIES_MAX);
-        let planners =
-            Arc::new(Planners { template: template(shared, pool_bytes), width_max, first_tries, second_tries });
+        let starts = Starts::new(memory_bytes as usize);
+        let planners = Arc::new(Planners { template: template(shared, pool_bytes), width_max, starts });
         Ok(Engine { runtime: Some(runtime), planners })
     }
 
@@ -137,17 +137,17 @@ impl Engine {
         MemoryConsumer::new(name).register(&self.planners.template.runtime_env().memory_pool)
     }
 
-    pub fn start(&self, plan: LogicalPlan) -> Batches {
+    pub fn start(&self, plan: LogicalPlan, ballast: Arc<Ballast>) -> Batches {
         let (sender, batches) = mpsc::channel(BATCHES_AHEAD_MAX);
         let (planners, stop) = (self.planners.clone(), Stop::default());
-        let query = Query { plan, stop: stop.clone() };
+        let query = Query { plan, stop: stop.clone(), ballast };
         let task = self.runtime.as_ref().expect("present until dropped").spawn(async move {
             let outcome = AssertUnwindSafe(planners.run(&query, &sender)).catch_unwind().await;
             // The query has given up its snapshot by the time that its client hears of the end.
             drop((query, planners));
             let _ = sender.send(outcome.unwrap_or_else(|panic| Err(panicked(panic))).map(|()| None)).await;
         });
-        Batches { batches, task: task.abort_handle(), stop }
+        Batches { batches, claim: None, task: task.abort_handle(), stop }
     }
 }
 
@@ -161,12 +161,17 @@ impl Drop for Engine {
 }
 
 impl Planners {
-    async fn run(self: &Arc<Self>, query: &Query, out: &mpsc::Sender<SqlResult<Option<RecordBatch>>>) -> SqlResult<()> {
-        let mut tuning = Tuning { width: self.width(&query.plan)?, batch_rows: BATCH_ROWS_MAX, hash_joins: true };
+    async fn run(self: &Arc<Self>, query: &Query, out: &mpsc::Sender<SqlResult<Option<Output>>>) -> SqlResult<()> {
+        let plan = self.template.optimize(&query.plan).and_then(|plan| query.stop.watch_joins(plan)).explained()?;
+        let reading = Reading::of(&plan)?;
+        let mut tuning = Tuning { width: self.width(reading), batch_rows: BATCH_ROWS_MAX, hash_joins: true };
         let (mut batch, mut stream) = loop {
-            let _turn = if tuning.hash_joins { &self.first_tries } else { &self.second_tries }.acquire().await;
+            let _place = match tuning.hash_joins {
+                true => self.starts.first(reading, query.ballast.in_transaction).await,
+                false => self.starts.second().await,
+            };
             let sizing = Arc::new(BatchSizing::default());
-            let started = self.first_batch(query, tuning, &sizing).await;
+            let started = self.first_batch(&plan, query, tuning, &sizing).await;
             match (started, sizing.settle()) {
                 (Err(_), Some(batch_rows)) => tuning.batch_rows = batch_rows,
                 (Err(error), None) if error.state == SqlState::OUT_OF_MEMORY && tuning.hash_joins => {
@@ -177,21 +182,24 @@ impl Planners {
                 (started, _) => break started?,
             }
         };
-        while batch.is_some() && out.send(Ok(batch)).await.is_ok() {
+        while let Some(rows) = batch
+            && out.send(Ok(Some((rows, query.ballast.claim())))).await.is_ok()
+        {
             batch = stream.try_next().await.explained()?;
         }
         Ok(())
     }
 
-    fn width(self: &Arc<Self>, plan: &LogicalPlan) -> SqlResult<usize> {
+    fn width(self: &Arc<Self>, reading: Reading) -> usize {
         // The engine holds one reference, and each query another.
         let running = Arc::strong_count(self).saturating_sub(1).max(1);
-        let worth = (largest_table_bytes(plan)? / PARTITION_BYTES_MIN) as usize;
-        Ok((self.width_max / running).min(worth).max(1))
+        let worth = (reading.largest_scan_bytes / PARTITION_BYTES_MIN) as usize;
+        (self.width_max / running).min(worth).max(1)
     }
 
     async fn first_batch(
         &self,
+        plan: &LogicalPlan,
         query: &Query,
         tuning: Tuning,
         sizing: &Arc<BatchSizing>,
@@ -200,26 +208,13 @@ impl Planners {
         let config = planner.config_mut();
         *config = config.clone().with_target_partitions(tuning.width).with_batch_size(tuning.batch_rows);
         config.set_extension(sizing.clone());
+        config.set_extension(query.ballast.clone());
         config.options_mut().optimizer.prefer_hash_join = tuning.hash_joins;
-        let logical = planner.optimize(&query.plan).and_then(|plan| query.stop.watch_joins(plan)).explained()?;
-        let physical = planner.query_planner().create_physical_plan(&logical, &planner).await;
+        let physical = planner.query_planner().create_physical_plan(plan, &planner).await;
         let physical = physical.and_then(charge_windows).and_then(yield_after_joins).explained()?;
         let mut stream = execute_stream(physical, planner.task_ctx()).explained()?;
         Ok((stream.try_next().await.explained()?, stream))
     }
-}
-
-fn largest_table_bytes(plan: &LogicalPlan) -> SqlResult<u64> {
-    let mut largest = 0;
-    let visited = plan.apply_with_subqueries(|node| {
-        if let LogicalPlan::TableScan(scan) = node
-            && let Some(table) = source_as_provider(&scan.source)?.downcast_ref::<StoredTable>()
-        {
-            largest = largest.max(table.estimate_bytes(&[KeyRange::default()]));
-        }
-        Ok(TreeNodeRecursion::Continue)
-    });
-    visited.explained().map(|_| largest)
 }
 
 fn template(shared: Arc<RuntimeEnv>, pool_bytes: usize) -> SessionState {

@@ -22,10 +22,12 @@ mod only;
 mod operation;
 mod pool;
 mod ranges;
+mod reading;
 mod refold;
 mod retained;
 mod same;
 mod scan;
+mod starts;
 mod stop;
 mod table;
 #[cfg(test)]
@@ -43,6 +45,7 @@ use freshet_types::{Fault, SqlResult, Type, Value};
 
 use self::columns::Reader;
 use self::engine::{Batches, Engine};
+use crate::memory::Ballast;
 use crate::statement::{Context, OutputColumn, Signature};
 
 /// Rows handed over at a time.
@@ -79,9 +82,10 @@ impl Reports {
         parameters: &[(Type, Value)],
         view: Arc<dyn View>,
         context: &Context,
+        ballast: Arc<Ballast>,
     ) -> SqlResult<Rows> {
         let report = bind::bind(statement, parameters, view, context)?;
-        let batches = Some(self.engine.start(report.plan));
+        let batches = Some(self.engine.start(report.plan, ballast));
         Ok(Rows { columns: report.columns, explains: report.explains, batches, unread: None })
     }
 }

@@ -3,6 +3,8 @@
 //!
 //! A scan yields its thread after every batch, which is where queries take turns and where a
 //! cancelled one stops. Batches start small and double, so that a LIMIT reads little more than it needs.
+//!
+//! A partition that may hold a wide row reads each batch under its statement's [`Ballast`].
 
 use std::sync::Arc;
 use std::vec;
@@ -15,6 +17,7 @@ use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::prelude::SessionConfig;
 use freshet_types::database::Scan;
 use freshet_types::row::Field;
+use freshet_types::wide::ORDINARY_ROW_BYTES_MAX;
 use freshet_types::wire::Cursor;
 use freshet_types::{KeyRange, SqlResult};
 use futures::stream;
@@ -23,6 +26,7 @@ use parking_lot::Mutex;
 use super::columns::Builder;
 use super::error::{Explained, external, out_of_memory};
 use super::table::{StoredTable, TableScan};
+use crate::memory::{Ballast, Claim};
 
 const BATCH_ROWS_FIRST: usize = 128;
 pub const BATCH_ROWS_MAX: usize = 4096;
@@ -86,12 +90,15 @@ impl Scales {
 
 pub fn batches(plan: &TableScan, partition: usize, config: &SessionConfig) -> SendableRecordBatchStream {
     let decoded = plan.projection.iter().max().map_or(0, |last| last + 1);
+    let ranges = &plan.partitions[partition];
+    let row_bytes_max = plan.source.row_bytes_max(ranges);
+    let ballast = config.get_extension::<Ballast>().filter(|_| row_bytes_max > 0);
     let reader = Reader {
         source: plan.source.clone(),
         schema: plan.schema(),
         projection: plan.projection.clone(),
         outputs: (0..decoded).map(|index| plan.projection.iter().position(|&read| read == index)).collect(),
-        ranges: plan.partitions[partition].clone().into_iter(),
+        ranges: ranges.clone().into_iter(),
         scan: None,
         scales: Scales {
             sizing: config.get_extension().unwrap_or_default(),
@@ -101,10 +108,12 @@ pub fn batches(plan: &TableScan, partition: usize, config: &SessionConfig) -> Se
         },
         batch_rows: BATCH_ROWS_FIRST,
         rows_left: plan.limit.unwrap_or(usize::MAX),
+        wide: ballast.map(|ballast| (ballast, row_bytes_max)),
+        carried: None,
     };
     let batches = stream::try_unfold(reader, async |mut reader| {
         tokio::task::yield_now().await;
-        Ok(reader.next_batch().map_err(external)?.map(|batch| (batch, reader)))
+        Ok(reader.next().await.map_err(external)?.map(|batch| (batch, reader)))
     });
     Box::pin(RecordBatchStreamAdapter::new(plan.schema(), batches))
 }
@@ -120,23 +129,37 @@ struct Reader {
     scales: Scales,
     batch_rows: usize,
     rows_left: usize,
+    /// If it may meet a wide row, with the most that one may weigh.
+    wide: Option<(Arc<Ballast>, usize)>,
+    /// The claim for a wide value, and for how many more rows an operator may still be gathering that.
+    carried: Option<(Arc<Claim>, usize)>,
 }
 
 impl Reader {
-    fn next_batch(&mut self) -> SqlResult<Option<RecordBatch>> {
+    async fn next(&mut self) -> SqlResult<Option<RecordBatch>> {
+        let Some((ballast, row_bytes_max)) = self.wide.clone() else { return self.read_batch() };
+        self.carried.take_if(|(_, rows)| *rows == 0);
+        let (claim, _turn) = ballast.room_for(row_bytes_max).await?;
+        let batch = self.read_batch()?;
+        self.scan.iter_mut().for_each(|scan| scan.rest());
+        let Some(batch) = batch else {
+            self.carried.take().into_iter().for_each(|(claim, _)| ballast.keep_to_the_end(claim));
+            return Ok(None);
+        };
+        if batch.get_array_memory_size() > 2 * BATCH_BYTES_MAX + ORDINARY_ROW_BYTES_MAX {
+            self.carried = Some((claim, self.scales.batch_rows));
+        }
+        self.carried.iter_mut().for_each(|(_, rows)| *rows = rows.saturating_sub(batch.num_rows()));
+        Ok(Some(batch))
+    }
+
+    fn read_batch(&mut self) -> SqlResult<Option<RecordBatch>> {
         let StoredTable { view, table } = &self.source;
         let wanted = self.batch_rows.min(self.scales.batch_rows).min(self.rows_left);
         let mut builders: Vec<_> =
             self.projection.iter().map(|&index| Builder::new(table.columns[index].ty, wanted)).collect();
         let (mut rows, mut bytes) = (0, 0);
-        while rows < wanted && bytes < BATCH_BYTES_MAX {
-            let Some((_, row)) = self.scan.as_mut().map(|scan| scan.next()).transpose()?.flatten() else {
-                self.scan = self.ranges.next().map(|range| view.scan(table.id, &range)).transpose()?;
-                match self.scan {
-                    Some(_) => continue,
-                    None => break,
-                }
-            };
+        let mut take = |row: &[u8]| {
             let mut cursor = Cursor(row);
             for (column, output) in table.columns.iter().zip(&self.outputs) {
                 let field = if cursor.is_empty() { Field::from(&column.missing) } else { Field::decode(&mut cursor)? };
@@ -145,6 +168,13 @@ impl Reader {
                 }
             }
             rows += 1;
+            Ok(rows < wanted && bytes < BATCH_BYTES_MAX)
+        };
+        while wanted > 0 && self.scan.as_mut().map_or(Ok(true), |scan| scan.feed(&mut take))? {
+            self.scan = self.ranges.next().map(|range| view.scan(table.id, &range)).transpose()?;
+            if self.scan.is_none() {
+                break;
+            }
         }
         if rows == 0 {
             return Ok(None);

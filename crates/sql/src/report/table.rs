@@ -47,6 +47,11 @@ impl StoredTable {
         ranges.iter().map(|range| self.view.estimate_bytes(self.table.id, range)).sum()
     }
 
+    /// Zero if all the rows in `ranges` are ordinary.
+    pub fn row_bytes_max(&self, ranges: &[KeyRange]) -> usize {
+        self.view.wide_rows().map_or(0, |rows| rows.within(self.table.id, ranges))
+    }
+
     fn partition(&self, ranges: Vec<KeyRange>, parts: usize) -> Vec<Vec<KeyRange>> {
         match &ranges[..] {
             [range] if parts > 1 => {

@@ -164,6 +164,7 @@ impl<'a> Session<'a> {
     fn start_statement(&mut self) {
         self.context.statement_time = self.clock.now();
         self.context.search_path = self.settings.now().search_path().clone();
+        self.context.in_transaction = self.has_queried();
         self.context.max_staleness = self.settings.now().max_staleness();
         let timeout = self.settings.now().statement_timeout();
         self.context.interrupt.set_deadline(timeout.map(|timeout| Instant::now() + timeout));

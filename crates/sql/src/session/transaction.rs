@@ -60,10 +60,13 @@ impl Session<'_> {
         self.block.as_ref().map_or_else(|| self.settings.now().default_isolation(), |block| block.isolation)
     }
 
+    pub(super) fn has_queried(&self) -> bool {
+        self.block.as_ref().is_some_and(|block| block.queried)
+    }
+
     /// Whether the transaction will see no later commit.
     pub(super) fn holds_snapshot(&self) -> SqlResult<bool> {
-        let has_queried = self.block.as_ref().is_some_and(|block| block.queried);
-        Ok(has_queried && isolation_of(self.isolation())? == Isolation::RepeatableRead)
+        Ok(self.has_queried() && isolation_of(self.isolation())? == Isolation::RepeatableRead)
     }
 
     /// Makes sure of a block for a statement. A failed one takes only those that end the failure.

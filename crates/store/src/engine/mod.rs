@@ -157,7 +157,7 @@ pub trait Cursor: Send {
 pub type Entry<'a> = (&'a [u8], &'a [u8]);
 
 /// About as many steps as cost the same as one seek.
-const STEPS_BEFORE_SEEK: usize = 8;
+pub const STEPS_BEFORE_SEEK: usize = 8;
 
 impl dyn Cursor {
     /// Moves forward to the first entry at or after `key`. Returns whether that was near enough to

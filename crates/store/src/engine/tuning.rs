@@ -75,6 +75,8 @@ impl Budget {
         let mut table = BlockBasedOptions::default();
         table.set_block_cache(&self.cache);
         table.set_block_size(8 << 10);
+        // A wide row begins a block, or whoever read the rows before it would unpack it too.
+        table.set_block_size_deviation(99);
         table.set_bloom_filter(10.0, false);
         table.set_whole_key_filtering(false);
         table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);

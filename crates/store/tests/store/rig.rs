@@ -72,5 +72,20 @@ pub fn scan(snapshot: &Snapshot, table: TableId, range: &KeyRange) -> Vec<(Vec<u
     while let Some((key, row)) = scan.next().unwrap() {
         rows.push((key.to_vec(), row.to_vec()));
     }
+    // Fed a few at a time, between calls of `next`, they are the same rows.
+    let (mut scan, mut fed) = (snapshot.scan(table, range).unwrap(), Vec::new());
+    loop {
+        let mut take = |row: &[u8]| {
+            fed.push(row.to_vec());
+            Ok(fed.len() % 3 > 0)
+        };
+        if scan.feed(&mut take).unwrap() {
+            break;
+        }
+        if fed.len() % 9 == 0 {
+            fed.extend(scan.next().unwrap().map(|(_, row)| row.to_vec()));
+        }
+    }
+    assert!(fed.iter().eq(rows.iter().map(|(_, row)| row)));
     rows
 }

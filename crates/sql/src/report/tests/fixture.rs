@@ -11,11 +11,12 @@ use freshet_log::env::Env;
 use freshet_store::{EngineKind, Snapshot, Store, StoreOptions};
 use freshet_types::database::{Database, Isolation, Scan, Transaction, View};
 use freshet_types::{
-    Change, Column, KeyRange, Lsn, Op, SqlError, SqlResult, Table, TableId, Timestamp, Type, Value, row,
+    Change, Column, KeyRange, Lsn, Op, SqlError, SqlResult, Table, TableId, Timestamp, Type, Value, WideRows, row,
 };
 use tempfile::TempDir;
 
 use crate::format::write_text;
+use crate::memory::{Ballast, Memory};
 use crate::plan::Helpers;
 use crate::report::{Reports, Rows};
 use crate::statement::{Context, Interrupt};
@@ -33,6 +34,7 @@ impl Fixture {
         let (env, folder) = (Env::system(), TempDir::new().unwrap());
         let options = StoreOptions { memory_bytes: 256 << 20, engine: EngineKind::Rocks };
         let store = Store::create(&env, &folder.path().join("store"), Lsn::FIRST, options).unwrap();
+        let reports = Arc::new(Reports::new(query_memory_bytes, 4, &folder.path().join("spill")).unwrap());
         let context = Context {
             cluster: Arc::new(Vec::new),
             transaction_time: Timestamp(1_700_000_000_000_000),
@@ -40,11 +42,13 @@ impl Fixture {
             random: env.random.clone(),
             database: Arc::new(Standby),
             interrupt: Interrupt::default(),
-            reports: Arc::new(Reports::new(query_memory_bytes, 4, &folder.path().join("spill")).unwrap()),
+            memory: Memory::new(query_memory_bytes as usize, reports.reservation("sessions")),
+            reports,
             helpers: Arc::new(Helpers::new(1)),
             plans: Arc::default(),
             user: Default::default(),
             read_only: true,
+            in_transaction: false,
             after: Lsn::FIRST,
             max_staleness: None,
             search_path: Arc::default(),
@@ -100,7 +104,10 @@ impl Fixture {
     }
 
     pub async fn start(&self, sql: &str, parameters: &[(Type, Value)]) -> SqlResult<Rows> {
-        self.context.reports.run(&parse(sql), parameters, self.view(), &self.context).await
+        self.context
+            .reports
+            .run(&parse(sql), parameters, self.view(), &self.context, Ballast::new(self.context.memory.clone(), false))
+            .await
     }
 
     pub async fn try_query(&self, sql: &str, parameters: &[(Type, Value)]) -> SqlResult<Vec<String>> {
@@ -179,6 +186,10 @@ impl View for Watched<Snapshot> {
 
     fn estimate_bytes(&self, table: TableId, range: &KeyRange) -> u64 {
         self.view.estimate_bytes(table, range)
+    }
+
+    fn wide_rows(&self) -> Option<Arc<WideRows>> {
+        self.view.wide_rows()
     }
 }
 

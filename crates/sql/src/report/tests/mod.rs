@@ -172,6 +172,18 @@ async fn dropping_the_rows_stops_a_query_that_would_never_end() {
     assert_eq!(fixture.query("SELECT count(*) FROM events").await, ["100000"]);
 }
 
+#[tokio::test]
+async fn a_brief_query_does_not_wait_behind_long_ones() {
+    let (fixture, mut endless) = (events(48 * MB, 50_000), Vec::new());
+    for _ in 0..12 {
+        let long = "SELECT count(*) FROM events, generate_series(1, 9000000000000000000) g WHERE id = 1 AND g = kind";
+        endless.push(fixture.start(long, &[]).await.unwrap());
+    }
+    wait_until(|| fixture.read.load(Ordering::Relaxed) >= 4).await;
+    let brief = fixture.query("SELECT count(*), max(kind) FROM events WHERE id BETWEEN 100 AND 199");
+    assert_eq!(tokio::time::timeout(Duration::from_secs(60), brief).await.unwrap(), ["100|6"]);
+}
+
 async fn wait_until(condition: impl Fn() -> bool) {
     let poll = async {
         while !condition() {

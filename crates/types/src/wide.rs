@@ -1,0 +1,108 @@
+//! Where the wide rows are. A row's size is otherwise known only once it has been read, and that is too late to
+//! wait for memory.
+//!
+//! The answers err only on the high side. A key stays wide when its row is replaced or deleted, keys that begin
+//! alike are not told apart, and once the list is full its nearest entries are joined, with all that lies between.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{KeyRange, TableId};
+
+/// A row that is longer than this is wide.
+pub const ORDINARY_ROW_BYTES_MAX: usize = 256 << 10;
+const STRETCHES_MAX: usize = 1024;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct WideRows {
+    /// Ascending, and disjoint.
+    stretches: Vec<Stretch>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Stretch {
+    first: Place,
+    last: Place,
+    row_bytes: usize,
+}
+
+/// A table, and the first sixteen bytes of a key.
+type Place = (u64, u128);
+
+fn place(table: TableId, key: &[u8]) -> Place {
+    (table.0, u128::from_be_bytes(std::array::from_fn(|index| key.get(index).copied().unwrap_or(0))))
+}
+
+impl WideRows {
+    /// The most that a version of this row may weigh, or zero if all are ordinary.
+    pub fn at(&self, table: TableId, key: &[u8]) -> usize {
+        self.between(place(table, key), place(table, key))
+    }
+
+    /// The same for any row in `ranges`.
+    pub fn within(&self, table: TableId, ranges: &[KeyRange]) -> usize {
+        let last = |range: &KeyRange| match range.end.as_deref().map(|end| (place(table, end), end)) {
+            // No key before such an end has the same place.
+            Some(((table, point), end)) if end.len() <= 16 && end.last() > Some(&0) => (table, point - 1),
+            Some((place, _)) => place,
+            None => (table.0, u128::MAX),
+        };
+        ranges.iter().map(|range| self.between(place(table, &range.start), last(range))).max().unwrap_or(0)
+    }
+
+    pub fn add(&mut self, table: TableId, key: &[u8], row_bytes: usize) {
+        let place = place(table, key);
+        let index = self.stretches.partition_point(|stretch| stretch.last < place);
+        match self.stretches.get_mut(index).filter(|stretch| stretch.first <= place) {
+            Some(stretch) => stretch.row_bytes = stretch.row_bytes.max(row_bytes),
+            None => self.stretches.insert(index, Stretch { first: place, last: place, row_bytes }),
+        }
+        if self.stretches.len() > STRETCHES_MAX {
+            self.join_nearest();
+        }
+    }
+
+    fn between(&self, first: Place, last: Place) -> usize {
+        let from = &self.stretches[self.stretches.partition_point(|stretch| stretch.last < first)..];
+        from.iter().take_while(|stretch| stretch.first <= last).map(|stretch| stretch.row_bytes).max().unwrap_or(0)
+    }
+
+    fn join_nearest(&mut self) {
+        let gap = |&index: &usize| {
+            let (before, after) = (self.stretches[index - 1].last, self.stretches[index].first);
+            (after.0 - before.0, after.1.abs_diff(before.1))
+        };
+        let index = (1..self.stretches.len()).min_by_key(gap).expect("the list is full");
+        let (after, before) = (self.stretches.remove(index), &mut self.stretches[index - 1]);
+        (before.last, before.row_bytes) = (after.last, before.row_bytes.max(after.row_bytes));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TABLE: TableId = TableId(7);
+
+    fn keys(keys: std::ops::Range<u64>) -> [KeyRange; 1] {
+        [KeyRange { start: keys.start.to_be_bytes().into(), end: Some(keys.end.to_be_bytes().into()) }]
+    }
+
+    #[test]
+    fn a_wide_rows_neighbours_stay_ordinary() {
+        let mut wide = WideRows::default();
+        [900, 700].into_iter().for_each(|bytes| wide.add(TABLE, &5_u64.to_be_bytes(), bytes));
+        assert_eq!([4, 5, 6].map(|key: u64| wide.at(TABLE, &key.to_be_bytes())), [0, 900, 0]);
+        assert_eq!([0..5, 5..6, 6..9].map(|range| wide.within(TABLE, &keys(range))), [0, 900, 0]);
+        assert_eq!([6, 7, 8].map(|table| wide.within(TableId(table), &[KeyRange::default()])), [0, 900, 0]);
+    }
+
+    #[test]
+    fn a_full_list_forgets_no_row() {
+        let (mut wide, rows) = (WideRows::default(), (1..3000_u64).map(|row| (row * 7907 % 100_003, row as usize)));
+        wide.add(TableId(9), b"lone", 1);
+        rows.clone().for_each(|(key, bytes)| wide.add(TABLE, &key.to_be_bytes(), bytes));
+        assert_eq!(wide.stretches.len(), STRETCHES_MAX);
+        assert!(rows.clone().all(|(key, bytes)| wide.at(TABLE, &key.to_be_bytes()) >= bytes));
+        assert_eq!(wide.within(TableId(8), &[KeyRange::default()]), 0);
+    }
+}
