@@ -9,7 +9,7 @@ usage: night.sh SYSTEM REPLICAS [flags of freshet bench]
 
 SYSTEM  freshet[:FLAGS]          FLAGS go to `freshet cluster up`
         freshet-tls[:FLAGS]      the same with TLS on every connection, and passwords
-        pg-freshet[:FLAGS]       a PostgreSQL primary with Freshet's decoder and replicas
+        pg-freshet[:SETTINGS]    a PostgreSQL primary with Freshet's decoder and replicas
         pg-on[:SETTINGS]         PostgreSQL's logical replication with streaming = on
         pg-parallel[:SETTINGS]   the same with streaming = parallel
         pg-physical[:SETTINGS]   its physical standbys; SETTINGS are NAME=VALUE, separated by spaces
@@ -100,10 +100,10 @@ if [[ $system == freshet* ]]; then
     "$freshet" cluster up --dir "$dir" --replicas "$replicas" --port "$port" --detach "${extras[@]}" >&2
     "$freshet" bench "${nodes[@]}" --load-only "$@" >/dev/null
 elif [[ $system == pg-freshet ]]; then
-    "$scripts/postgres-peer.sh" primary "$postgres" "$port"
+    "$scripts/postgres-peer.sh" primary "$postgres" "$port" "${extras[@]}"
     "$freshet" bench "${nodes[@]}" --load-only "$@" >/dev/null
     psql -Xq "$(url 0)" -c 'VACUUM ANALYZE' -c CHECKPOINT
-    "$freshet" cluster up --dir "$dir" --source "$(url 0)" --replicas "$replicas" --port "$port" --detach "${extras[@]}" >&2
+    "$freshet" cluster up --dir "$dir" --source "$(url 0)" --replicas "$replicas" --port "$port" --detach >&2
 else
     "$scripts/postgres-peer.sh" primary "$postgres" "$port" "${extras[@]}"
     "$freshet" bench "${nodes[@]}" --load-only "$@" >/dev/null
