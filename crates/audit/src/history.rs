@@ -1,9 +1,10 @@
 //! All that the clients sent and got back. Times are the recorder's own, since it began. Nodes are
-//! numbered: the primary is 0, and the replicas follow.
+//! numbered: the first primary is 0, and the replicas follow.
 
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, BufReader, BufWriter, Write};
+use std::ops::Range;
 use std::path::Path;
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::statement::{Statement, Table};
 
-pub const PRIMARY: usize = 0;
+pub const FIRST_PRIMARY: usize = 0;
 
 #[derive(Clone, Debug, Default)]
 pub struct History(pub Vec<Event>);
@@ -37,6 +38,11 @@ pub enum Event {
     Restarted {
         node: usize,
         at: Duration,
+    },
+    /// The same must say when a node has been promoted: from before the command, until after it.
+    Promoted {
+        node: usize,
+        during: Range<Duration>,
     },
     /// The same may say how much memory a process has had at most.
     Weighed {
@@ -137,6 +143,19 @@ impl History {
     /// How many nodes and writers there are.
     pub fn shape(&self) -> (usize, usize) {
         if let Some(&Event::Began { nodes, writers }) = self.0.first() { (nodes, writers) } else { (0, 0) }
+    }
+
+    /// The times in which the node was surely the primary, in order.
+    pub fn terms(&self, of: usize) -> Vec<Range<Duration>> {
+        let (mut terms, mut since) = (Vec::new(), (of == FIRST_PRIMARY).then_some(Duration::ZERO));
+        for event in &self.0 {
+            if let Event::Promoted { node, during } = event {
+                terms.extend(since.map(|since| since..during.start));
+                since = (*node == of).then_some(during.end);
+            }
+        }
+        terms.extend(since.map(|since| since..Duration::MAX));
+        terms
     }
 
     pub fn tally(&self) -> Tally {

@@ -14,6 +14,8 @@ const VIOLATIONS_SHOWN: usize = 20;
 
 /// What a fault may make a node say: not ready, shutting down, connection lost, disk full.
 const EXCUSES: [&str; 4] = ["57P03", "57P01", "08006", "53100"];
+/// What a deposed primary says to a writer.
+const READ_ONLY: &str = "25006";
 
 /// The promises of docs/guarantees.md, in its order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -52,12 +54,15 @@ pub fn check(history: &History) -> Verdict {
     }
     reads::check_freshness(history, &mut verdict);
     reads::check_monotonicity(history, &mut verdict);
+    let is_excused = |node, at, state: &str| {
+        EXCUSES.contains(&state) || state == READ_ONLY && !history.terms(node).iter().any(|term| term.contains(at))
+    };
     for event in &history.0 {
         match event {
             Event::Weighed { process, peak_bytes, budget_bytes } if peak_bytes > budget_bytes => {
                 verdict.broken(Promise::Memory, format!("{process} took {peak_bytes} bytes of {budget_bytes}"))
             }
-            Event::Failed { node, at, state: Some(state), message } if !EXCUSES.contains(&state.as_str()) => {
+            Event::Failed { node, at, state: Some(state), message } if !is_excused(*node, at, state) => {
                 verdict.broken(Promise::Sql, format!("node {node} at {at:?} said {state}: {message}"))
             }
             _ => {}

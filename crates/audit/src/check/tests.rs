@@ -212,6 +212,17 @@ fn a_primary_that_hides_an_acknowledged_commit() {
 }
 
 #[test]
+fn a_promoted_replica_that_hides_an_acknowledged_commit() {
+    let promoted = || Event::Promoted { node: REPLICA, during: second(9)..second(10) };
+    let stale = read(REPLICA, 11, &[SETUP, A, D], &[FILL, MOVE, BY_D]);
+    assert_breaks(&[Monotonicity], |events| events.extend([promoted(), stale.clone()]));
+
+    let refusal = |node| Event::Failed { node, at: second(11), state: Some("25006".into()), message: String::new() };
+    assert_breaks(&[], |events| events.extend([promoted(), refusal(0)]));
+    assert_breaks(&[Sql], |events| events.extend([promoted(), refusal(REPLICA)]));
+}
+
+#[test]
 fn a_wrong_count_of_rows() {
     assert_breaks(&[Sql], |events| events[7] = wrote(D, &[(BY_D, 3)], Some(7), None));
 }

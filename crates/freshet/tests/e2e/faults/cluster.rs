@@ -8,13 +8,13 @@
 
 use std::fs;
 use std::ops::Range;
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use freshet_audit::{Event, Recorder};
 use freshet_types::status::Role;
 
 use super::link::{Link, State};
-use crate::harness::{Budgets, Node, output_of};
+use crate::harness::{Budgets, Node, freshet, output_of, wait_for};
 use crate::security::Secrets;
 
 pub const PRIMARY: Range<usize> = 0..1;
@@ -35,6 +35,7 @@ pub enum Fault {
     /// The link to the node's preferred upstream.
     FirstLink(State),
     AllLinks(State),
+    Promote,
 }
 
 /// How many disks hold a commit before it is acknowledged.
@@ -49,6 +50,8 @@ pub struct Cluster {
     /// What clients log in with, if the nodes ask.
     pub secrets: Option<Secrets>,
     members: Vec<Member>,
+    primary: usize,
+    has_promoted: bool,
 }
 
 struct Member {
@@ -80,12 +83,11 @@ impl Cluster {
             members.push(Member { node, links, memory_bytes, is_down: false });
         }
         if copies == Copies::Two {
-            let decoders = members[DECODERS].iter().map(|member| member.node.peer_address.as_str());
-            let decoders = decoders.collect::<Vec<_>>().join(",");
+            let decoders = peer_addresses(&members[DECODERS]);
             members[PRIMARY.start].node.flags.extend(["--decoders".into(), decoders]);
         }
         members.iter_mut().for_each(|member| member.node.start());
-        let cluster = Cluster { members, copies, secrets: None };
+        let cluster = Cluster { members, copies, secrets: None, primary: PRIMARY.start, has_promoted: false };
         cluster.until_ready().await;
         cluster
     }
@@ -105,14 +107,30 @@ impl Cluster {
         }
     }
 
+    /// The node that now plays the part which `number` played at first.
+    pub fn in_place_of(&self, number: usize) -> usize {
+        match number {
+            _ if PRIMARY.contains(&number) => self.primary,
+            _ if number == self.primary => PRIMARY.start,
+            _ => number,
+        }
+    }
+
     pub async fn inflict(&mut self, fault: Fault, number: usize, recorder: &Recorder) {
         println!("{:.1?}: {fault:?} at node {number}", recorder.now());
         self.weigh(number, recorder);
         let Member { node, links, is_down, .. } = &mut self.members[number];
         match fault {
             Fault::Pause => return node.pause(),
-            Fault::FirstLink(state) => return links[0].set(state),
+            Fault::FirstLink(state) => return links.iter().take(1).for_each(|link| link.set(state)),
             Fault::AllLinks(state) => return links.iter().for_each(|link| link.set(state)),
+            Fault::Promote => {
+                let began = recorder.now();
+                (self.primary, self.has_promoted) = (number, true);
+                self.renew_promotion().await;
+                let node = among_those_with_sql(number).expect("a decoder cannot be promoted");
+                return recorder.record(Event::Promoted { node, during: began..recorder.now() });
+            }
             Fault::Kill => node.kill(),
             Fault::Terminate => {
                 // A process that has only just started does not handle the signal yet.
@@ -134,12 +152,25 @@ impl Cluster {
         *is_down = true;
     }
 
+    /// A promoted primary forgets its promotion with its disk.
+    pub async fn renew_promotion(&self) {
+        if !self.has_promoted {
+            return;
+        }
+        let (heir, decoders) = (&self.members[self.primary].node, peer_addresses(&self.members[DECODERS]));
+        heir.status().await;
+        let mut promote = freshet();
+        promote.args(["promote", "--replica", &heir.peer_address, "--decoders", &decoders]);
+        let mut command = promote.stdout(Stdio::null()).spawn().unwrap();
+        assert!(wait_for("the promotion", async || command.try_wait().unwrap()).await.success());
+    }
+
     /// Ends every fault, and waits for nothing.
     pub fn mend(&mut self, recorder: &Recorder) {
         for (number, Member { node, links, is_down, .. }) in self.members.iter_mut().enumerate() {
             links.iter().for_each(|link| link.set(State::Open));
             if std::mem::take(is_down) {
-                if let Some(node) = PRIMARY.chain(REPLICAS).position(|with_sql| with_sql == number) {
+                if let Some(node) = among_those_with_sql(number) {
                     recorder.record(Event::Restarted { node, at: recorder.now() });
                 }
                 node.start();
@@ -158,7 +189,7 @@ impl Cluster {
     pub async fn until_copied(&self) {
         self.until_ready().await;
         for decoder in &self.members[DECODERS] {
-            decoder.node.catch_up_with(&self.members[PRIMARY.start].node).await;
+            decoder.node.catch_up_with(&self.members[self.primary].node).await;
         }
     }
 
@@ -175,4 +206,12 @@ impl Cluster {
             budget_bytes: memory_bytes + if node.role == Role::Replica { QUERY_MEMORY_BYTES } else { 0 },
         });
     }
+}
+
+fn among_those_with_sql(number: usize) -> Option<usize> {
+    PRIMARY.chain(REPLICAS).position(|with_sql| with_sql == number)
+}
+
+fn peer_addresses(members: &[Member]) -> String {
+    members.iter().map(|member| member.node.peer_address.as_str()).collect::<Vec<_>>().join(",")
 }

@@ -22,6 +22,9 @@ use crate::security::Secrets;
 
 const NODES: Range<usize> = PRIMARY.start..REPLICAS.end;
 
+/// Faults that strike together, each at another node.
+type Round = Vec<(Fault, usize)>;
+
 /// Each fault, and the nodes of which it strikes one.
 const DECK: [(Fault, Range<usize>); 22] = [
     (Fault::Kill, PRIMARY),
@@ -54,19 +57,19 @@ const RESPITE_MILLISECONDS: Range<u64> = 0..1500;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_promises_hold_with_ordinary_budgets() {
-    storm("ordinary", Cluster::start(Budgets::default(), &[], Copies::One).await, 4000).await;
+    storm("ordinary", Cluster::start(Budgets::default(), &[], Copies::One).await, 4000, deal).await;
 }
 
 /// Nearly every statement of a job is several chunks, and a follower that was away has to start anew.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_promises_hold_with_tiny_budgets() {
-    storm("tiny", Cluster::start(Budgets::TINY, &["--retain", "1MB"], Copies::One).await, 1000).await;
+    storm("tiny", Cluster::start(Budgets::TINY, &["--retain", "1MB"], Copies::One).await, 1000, deal).await;
 }
 
 /// The primary's disk is lost too, though never together with a decoder's.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_promises_hold_with_two_copies() {
-    storm("two-copies", Cluster::start(Budgets::TINY, &[], Copies::Two).await, 2000).await;
+    storm("two-copies", Cluster::start(Budgets::TINY, &[], Copies::Two).await, 2000, deal).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -74,10 +77,16 @@ async fn the_promises_hold_over_tls() {
     let secrets = Secrets::new();
     let mut cluster = Cluster::start(Budgets::default(), &["--credentials", secrets.dir()], Copies::Two).await;
     cluster.secrets = Some(secrets);
-    storm("tls", cluster, 3000).await;
+    storm("tls", cluster, 3000, deal).await;
 }
 
-async fn storm(name: &str, mut cluster: Cluster, job_rows: i64) {
+/// The primary is deposed while it is well, paused, dead and without its disk, and each time comes back.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_promises_hold_through_promotions() {
+    storm("promotions", Cluster::start(Budgets::TINY, &[], Copies::Two).await, 1500, deal_with_promotions).await;
+}
+
+async fn storm(name: &str, mut cluster: Cluster, job_rows: i64, deal: fn(&mut StdRng, Copies) -> Vec<Round>) {
     let setting = |name| std::env::var(name).map_or(1, |value| value.parse().expect("a number"));
     let (seed, decks) = (setting("FAULT_SEED"), setting("FAULT_DECKS"));
     let (urls, timeout, patience) = (cluster.urls(), DEADLINE, DEADLINE);
@@ -89,17 +98,21 @@ async fn storm(name: &str, mut cluster: Cluster, job_rows: i64) {
     for round in (0..decks).flat_map(|_| deal(&mut dice, cluster.copies)).collect::<Vec<_>>() {
         let takes_primarys_disk =
             matches!(round[..], [(Fault::Wipe | Fault::Restore, node)] if PRIMARY.contains(&node));
-        if takes_primarys_disk {
+        let promotes = matches!(round[..], [.., (Fault::Promote, _)]);
+        if takes_primarys_disk || promotes {
             cluster.until_copied().await;
         }
         sleep(Duration::from_millis(dice.random_range(RESPITE_MILLISECONDS))).await;
         for (fault, node) in round {
-            cluster.inflict(fault, node, &recorder).await;
+            cluster.inflict(fault, cluster.in_place_of(node), &recorder).await;
         }
         sleep(Duration::from_millis(dice.random_range(FAULT_MILLISECONDS))).await;
         cluster.mend(&recorder);
+        if takes_primarys_disk {
+            cluster.renew_promotion().await;
+        }
         // Otherwise the next faults may strike in the middle of recovery.
-        if dice.random() || takes_primarys_disk {
+        if dice.random() || takes_primarys_disk || promotes {
             cluster.until_ready().await;
         }
     }
@@ -116,9 +129,9 @@ async fn storm(name: &str, mut cluster: Cluster, job_rows: i64) {
     }
 }
 
-/// Rounds of faults that strike together, each at another node. One of them kills every node.
-fn deal(dice: &mut StdRng, copies: Copies) -> Vec<Vec<(Fault, usize)>> {
-    let (mut deck, mut rounds) = (DECK, Vec::<Vec<_>>::new());
+/// One of the rounds kills every node.
+fn deal(dice: &mut StdRng, copies: Copies) -> Vec<Round> {
+    let (mut deck, mut rounds) = (DECK, Vec::<Round>::new());
     deck.shuffle(dice);
     for (fault, nodes) in deck {
         let node = dice.random_range(nodes);
@@ -132,6 +145,16 @@ fn deal(dice: &mut StdRng, copies: Copies) -> Vec<Vec<(Fault, usize)>> {
         for fault in [Fault::Wipe, Fault::Restore] {
             rounds.insert(dice.random_range(1..rounds.len()), vec![(fault, PRIMARY.start)]);
         }
+    }
+    rounds
+}
+
+fn deal_with_promotions(dice: &mut StdRng, copies: Copies) -> Vec<Round> {
+    let mut rounds = deal(dice, copies);
+    for cause in [None, Some(Fault::Pause), Some(Fault::Kill), Some(Fault::Wipe)] {
+        let mut round = Round::from_iter(cause.map(|fault| (fault, PRIMARY.start)));
+        round.push((Fault::Promote, dice.random_range(REPLICAS)));
+        rounds.insert(dice.random_range(0..rounds.len()), round);
     }
     rounds
 }
