@@ -24,7 +24,7 @@ handshakes to one processor for each port. 3,000 jobs that log in at once, by TL
 
 **Still weak.** A flood from the same address as an honest client, fast enough to turn the whole port over during that
 client's handshake, keeps it out. A flood's memory is bounded by the limits on connections, but is not counted against
-`--memory`. The HTTP port simply drops its oldest connection.
+`--memory` ([77](77-a-lobby.md) makes that bound much smaller). The HTTP port simply drops its oldest connection.
 
 **Timeouts.** A client that reads nothing holds its locks and its snapshot, so it is cut off after five minutes. The limits
 on statements and idle transactions are off unless asked for, since the main job is a transaction that lasts an hour.

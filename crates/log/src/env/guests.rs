@@ -4,6 +4,10 @@
 //! flood of them costs no threads and at most one processor. When every place is taken, a newcomer gets
 //! that of the oldest stranger from the host that has the most. So a flood only displaces itself, and no
 //! one who has been let in is ever displaced.
+//!
+//! A stranger can make us hold some 200 kB that no budget counts, so few are in the [`Lobby`] at once. A crowd of
+//! honest clients fills it too, but soon moves on. So newcomers are left in the kernel's queue for as long as our
+//! patience lasts, and each guest that is let in adds to that. A flood uses it up, and then displaces itself.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -12,23 +16,35 @@ use std::time::Duration;
 use futures::future::{AbortHandle, abortable, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use tokio::time::{Instant, sleep};
 use tracing::warn;
 
 use super::{Connection, Env, Listener, Priority, Task};
 
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+const PATIENCE_FOR_A_GUEST: Duration = Duration::from_millis(10);
+/// Patience also returns by itself, so many times more slowly than it is spent.
+const PATIENCE_RETURNS_SLOWER: u32 = 20;
+const WAIT_MIN: Duration = Duration::from_millis(5);
+
+#[derive(Clone, Copy)]
+pub struct Lobby {
+    pub strangers_max: usize,
+    pub patience_max: Duration,
+}
 
 pub struct Guests {
     env: Env,
     task_name: &'static str,
     places: usize,
+    lobby: Lobby,
     known: Vec<Task>,
     strangers: Strangers,
 }
 
 impl Guests {
-    pub fn new(env: &Env, task_name: &'static str, places: usize) -> Guests {
-        Guests { env: env.clone(), task_name, places, known: Vec::new(), strangers: Strangers::default() }
+    pub fn new(env: &Env, task_name: &'static str, places: usize, lobby: Lobby) -> Guests {
+        Guests { env: env.clone(), task_name, places, lobby, known: Vec::new(), strangers: Strangers::default() }
     }
 
     /// Accepts for ever. `greet` is given each connection and its peer's address. It must not block, and
@@ -42,17 +58,20 @@ impl Guests {
         Greeting: Future<Output = Option<Work>>,
         Work: Future<Output = ()> + Send + 'static,
     {
-        let mut greetings = FuturesUnordered::new();
+        let (mut greetings, mut patience) = (FuturesUnordered::new(), self.lobby.patience_max);
         loop {
+            let (is_waiting, began) = (self.is_lobby_full() && patience >= WAIT_MIN, Instant::now());
             tokio::select! {
                 biased;
                 Some((ticket, outcome)) = greetings.next() => {
                     self.strangers.remove(&ticket);
                     if let Ok(Some(work)) = outcome {
                         self.start(work);
+                        patience += PATIENCE_FOR_A_GUEST;
                     }
                 }
-                accepted = listener.accept() => match accepted {
+                () = sleep(patience), if is_waiting => {}
+                accepted = listener.accept(), if !is_waiting => match accepted {
                     Ok((connection, address)) if self.make_room() => {
                         let (greeting, eviction) = abortable(greet(connection, address.clone()));
                         let ticket = self.strangers.add(&address, eviction);
@@ -61,11 +80,20 @@ impl Guests {
                     Ok((_, address)) => warn!(%address, "no room for another {}; spread them over more nodes", self.task_name),
                     Err(error) => {
                         warn!(%error, "cannot accept a {}; check the limit on open files", self.task_name);
-                        tokio::time::sleep(ACCEPT_PAUSE).await;
+                        sleep(ACCEPT_PAUSE).await;
                     }
                 },
             }
+            patience = match is_waiting {
+                true => patience.saturating_sub(began.elapsed()),
+                false => patience + began.elapsed() / PATIENCE_RETURNS_SLOWER,
+            };
+            patience = patience.min(self.lobby.patience_max);
         }
+    }
+
+    fn is_lobby_full(&self) -> bool {
+        self.strangers.count() >= self.lobby.strangers_max
     }
 
     fn start(&mut self, work: impl Future<Output = ()> + Send + 'static) {
@@ -74,7 +102,7 @@ impl Guests {
 
     fn make_room(&mut self) -> bool {
         self.known.retain(|task| !task.has_ended());
-        self.known.len() + self.strangers.count() < self.places || self.strangers.evict_one()
+        !self.is_lobby_full() && self.known.len() + self.strangers.count() < self.places || self.strangers.evict_one()
     }
 
     /// Stops every task, and waits for them all.
@@ -141,6 +169,44 @@ mod tests {
         })
     }
 
+    const LOBBY: Lobby = Lobby { strangers_max: 10, patience_max: Duration::from_secs(1) };
+
+    fn open_port(world: &World, places: usize) -> Task {
+        let env = world.machine("node").env();
+        let (listener, mut guests) = (env.network.listen("node:1").unwrap(), Guests::new(&env, "guest", places, LOBBY));
+        env.spawn("port", Priority::Normal, async move { guests.receive(listener, greet).await })
+    }
+
+    async fn crowd(world: &World, host: &str, count: usize) -> Vec<Connection> {
+        let env = &world.machine(host).env();
+        futures::stream::iter(0..count).then(async |_| env.network.connect("node:1").await.unwrap()).collect().await
+    }
+
+    #[test]
+    fn a_crowd_that_keeps_moving_all_gets_through_a_small_lobby() {
+        World::run(0, async |world| {
+            let _port = open_port(&world, 2000);
+            let mut guests = crowd(&world, "clients", 200).await;
+            let serve = async |(turn, guest): (u64, _)| {
+                sleep(Duration::from_millis(8 * turn)).await;
+                is_served(guest).await
+            };
+            assert!(join_all((0..).zip(&mut guests).map(serve)).await.into_iter().all(|is_served| is_served));
+        });
+    }
+
+    #[test]
+    fn a_flood_gets_no_more_than_the_lobby_and_holds_up_others_only_at_first() {
+        World::run(0, async |world| {
+            let (_port, began) = (open_port(&world, 2000), Instant::now());
+            let mut flood = crowd(&world, "flooder", 200).await;
+            assert!(is_served(&mut crowd(&world, "other", 1).await[0]).await);
+            assert!(began.elapsed() < 2 * LOBBY.patience_max);
+            let outcomes = join_all(flood.iter_mut().map(is_served)).await;
+            assert!(outcomes.into_iter().filter(|&is_served| is_served).count() <= LOBBY.strangers_max);
+        });
+    }
+
     async fn is_served(connection: &mut Connection) -> bool {
         connection.write_u8(1).await.is_ok() && connection.read_u8().await.is_ok()
     }
@@ -148,13 +214,11 @@ mod tests {
     #[test]
     fn a_flood_displaces_only_itself() {
         World::run(0, async |world| {
-            let env = world.machine("node").env();
-            let (listener, mut guests) = (env.network.listen("node:1").unwrap(), Guests::new(&env, "guest", 4));
-            let _port = env.spawn("port", Priority::Normal, async move { guests.receive(listener, greet).await });
+            let _port = open_port(&world, 4);
             let [flooder, other] = ["flooder", "other"].map(|name| world.machine(name).env());
             let connect = async |from: &Env| {
                 let connection = from.network.connect("node:1").await.unwrap();
-                tokio::time::sleep(Duration::from_secs(1)).await;
+                sleep(Duration::from_secs(1)).await;
                 connection
             };
 

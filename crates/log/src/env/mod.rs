@@ -14,7 +14,7 @@ use std::sync::Arc;
 pub(crate) use disk::folder_of;
 pub use disk::{Disk, File, Space};
 use freshet_types::Timestamp;
-pub use guests::Guests;
+pub use guests::{Guests, Lobby};
 pub use network::{Connection, Listener, Network, Socket};
 pub use room::Room;
 pub use tasks::{Priority, Task, Tasks};

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use crowd::Crowd;
 use freshet_credentials::Logins;
-use freshet_log::env::{Connection, Env, Guests, Listener, Priority, Task};
+use freshet_log::env::{Connection, Env, Guests, Listener, Lobby, Priority, Task};
 use freshet_types::database::Database;
 use freshet_types::{Fault, Lsn, SqlResult, SqlState, Timestamp};
 use futures::FutureExt;
@@ -32,6 +32,7 @@ use crate::system::Cluster;
 
 /// Connections beyond `connections_max`, so that a full node can still hear a cancel or say why it refuses.
 const SPARE_CONNECTIONS: usize = 64;
+const LOBBY: Lobby = Lobby { strangers_max: 256, patience_max: Duration::from_secs(5) };
 const FAREWELL_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
@@ -79,7 +80,7 @@ struct Server {
 
 impl Server {
     async fn accept(self: Arc<Self>, listener: Box<dyn Listener>) -> Result<(), Fault> {
-        let guests = Guests::new(&self.env, "session", self.limits.connections_max + SPARE_CONNECTIONS);
+        let guests = Guests::new(&self.env, "session", self.limits.connections_max + SPARE_CONNECTIONS, LOBBY);
         let mut connections = Connections { server: self.clone(), guests };
         let greet = |socket, peer| {
             AssertUnwindSafe(self.clone().greet(socket, peer)).catch_unwind().map(|outcome| outcome.ok().flatten())

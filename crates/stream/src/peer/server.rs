@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use freshet_log::Env;
-use freshet_log::env::{Guests, Listener, Priority, Task};
+use freshet_log::env::{Guests, Listener, Lobby, Priority, Task};
 use freshet_types::DatabaseId;
 use tokio::time::timeout;
 use tracing::debug;
@@ -16,6 +16,8 @@ use super::{Broken, Link, Message, Refusal, Request, SILENCE_MAX};
 
 /// Connections at once. A follower uses a few, and about twenty across a long link.
 const CONNECTIONS_MAX: usize = 512;
+/// A flood must not keep a caller waiting until it gives up.
+const LOBBY: Lobby = Lobby { strangers_max: 128, patience_max: Duration::from_millis(500) };
 /// For all of the first message, and a handshake before it.
 const HELLO_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -38,7 +40,7 @@ pub async fn refer(service: &Option<Arc<dyn Service>>, request: Request, link: &
 }
 
 pub fn serve(env: &Env, listener: Box<dyn Listener>, service: Arc<dyn Service>) -> Task {
-    let (mut peers, bundles) = (Guests::new(env, "peer", CONNECTIONS_MAX), Arc::new(Bundles::default()));
+    let (mut peers, bundles) = (Guests::new(env, "peer", CONNECTIONS_MAX, LOBBY), Arc::new(Bundles::default()));
     let greet = move |connection, address: String| {
         let (service, bundles, mut link) = (service.clone(), bundles.clone(), Link::new(connection));
         async move {

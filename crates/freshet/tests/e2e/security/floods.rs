@@ -66,6 +66,27 @@ async fn a_flood_of_half_open_connections_keeps_no_one_out() {
     all_cut_off(flood(&cluster.replica.sql_address, 2, TLS_REQUEST).await).await;
 }
 
+#[tokio::test]
+async fn a_flood_of_long_handshakes_stays_within_a_replicas_memory() {
+    drop(Env::system());
+    let mut cluster = Secured::start(&[]).await;
+    cluster.replica.flags.extend(["--memory=128MB", "--query-memory=128MB"].map(String::from));
+    cluster.replica.restart().await;
+    // Four records of a greeting that promises 64 kB.
+    let record = |start: &[u8]| [b"\x16\x03\x01\x3e\x80", start, &vec![0; 16_000 - start.len()]].concat();
+    let greeting = [record(b"\x01\x00\xff\xf0"), record(b""), record(b""), record(b"")].concat();
+    let mut sockets = Vec::new();
+    for _ in 0..4000 {
+        let mut socket = TcpStream::connect(&cluster.replica.sql_address).await.unwrap();
+        socket.write_all(TLS_REQUEST).await.unwrap();
+        socket.read_u8().await.unwrap();
+        socket.write_all(&greeting).await.unwrap();
+        sockets.push(socket);
+    }
+    cluster.replicates(1).await;
+    assert!(cluster.replica.status().await.memory.peak_bytes < 256_000_000);
+}
+
 fn secured_env(cluster: &Secured) -> Env {
     Credentials::read(Path::new(cluster.secrets.dir())).unwrap().secure(Env::system()).unwrap()
 }
