@@ -6,7 +6,7 @@ use freshet_log::sim::World;
 use freshet_member::{Member, promote};
 use tokio::time::timeout;
 
-use crate::nodes::{DECODERS, PATIENCE, addresses, start_decoder, start_member, until};
+use crate::nodes::{DECODERS, PATIENCE, addresses, launch_member, start_decoder, start_member, until};
 
 /// Of simulated time, and less than it takes to give up an upstream that is alive.
 const DETOUR_MAX: Duration = Duration::from_secs(1);
@@ -46,6 +46,26 @@ fn a_promoted_replica_soon_relays_both_lanes_of_a_follower_to_a_decoder_that_is_
             d1.stop().await.unwrap();
             world.reset("r2", "r1");
             timeout(DETOUR_MAX, hears_from(&heir, &follower)).await.expect("r2 is relayed to d2");
+        });
+    }
+}
+
+#[test]
+fn a_replica_that_is_catching_up_does_not_keep_its_only_upstream_waiting_for_a_seed() {
+    for seed in 0..5 {
+        World::run(seed, async |world| {
+            let _decoders = DECODERS.map(|host| start_decoder(&world, host));
+            let _primary = start_member(&world, "primary", &[]).await;
+            world.cap("d2", "r2", Some(2_000));
+            let r2 = launch_member(&world, "r2", &["d2", "r1"]).await;
+            until(|| r2.status().seed.is_some()).await;
+            let r1 = launch_member(&world, "r1", &["r2", "d1"]).await;
+            until(|| r2.status().totals.seeds == 1).await;
+            assert!(r1.status().database.is_none(), "r1 should be waiting for r2's seed");
+
+            world.machine("d2").power_cut();
+            timeout(Duration::from_secs(10), until(|| r1.status().ready)).await.expect("r1 turns to d1");
+            timeout(PATIENCE, until(|| r2.status().ready)).await.expect("r2 follows r1");
         });
     }
 }

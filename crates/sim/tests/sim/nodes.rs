@@ -27,8 +27,15 @@ pub fn start_decoder(world: &World, host: &str) -> Decoder {
     Decoder::start(&env, options, env.network.listen(&format!("{host}:1")).unwrap()).unwrap()
 }
 
-/// With no upstreams, it is the first primary.
+/// Returns once it is ready.
 pub async fn start_member(world: &World, host: &str, upstreams: &[&str]) -> Member {
+    let member = launch_member(world, host, upstreams).await;
+    timeout(PATIENCE, until(|| member.status().ready)).await.expect("it becomes ready");
+    member
+}
+
+/// With no upstreams, it is the first primary.
+pub async fn launch_member(world: &World, host: &str, upstreams: &[&str]) -> Member {
     let (env, engine, is_founder) = (world.machine(host).env(), EngineKind::Simulated, upstreams.is_empty());
     let options = MemberOptions {
         gossip: None,
@@ -42,9 +49,7 @@ pub async fn start_member(world: &World, host: &str, upstreams: &[&str]) -> Memb
             ..ReplicaOptions::new("/data".into(), addresses(upstreams))
         },
     };
-    let member = Member::start(&env, options, env.network.listen(&format!("{host}:1")).unwrap()).await.unwrap();
-    timeout(PATIENCE, until(|| member.status().ready)).await.expect("it becomes ready");
-    member
+    Member::start(&env, options, env.network.listen(&format!("{host}:1")).unwrap()).await.unwrap()
 }
 
 pub async fn until(holds: impl Fn() -> bool) {
