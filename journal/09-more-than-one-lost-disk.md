@@ -30,7 +30,7 @@ whenever all decoders are empty would turn an ordinary repair into an outage.
 **Choice.** Listen to whoever is there. Decoders that have all just started count only after a second, in which a running
 successor fences them. And they report the furthest replica that has called; a primary that is behind it waits, and says
 whom to promote. This also saves the replicas when the primary's disk is old *and* the decoders' are empty. The price is
-that second, whenever a sole decoder or a whole cluster restarts.
+that second, whenever a sole decoder or a whole cluster restarts. It has since become three ([78](78-attacking-failover.md)).
 
 A tempting extra was to let a later owner's fence replace a higher epoch of an earlier owner. That is unsafe: both could
 then write the same positions. Instead the doubts come before the first fence is offered.

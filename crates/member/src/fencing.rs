@@ -20,8 +20,9 @@ use futures::future::join_all;
 
 /// One to look, and two to agree, with some to spare for decoders that restart meanwhile.
 const ROUNDS_MAX: usize = 6;
-/// Long enough for a primary's next round, and for a replica's next call.
-const HEARING: Duration = Duration::from_secs(1);
+/// Long enough for a primary's next round, and for a replica's next call, even if they are far away and
+/// their last attempt is still waiting for a machine that was switched off.
+const HEARING: Duration = Duration::from_secs(3);
 
 pub(crate) enum Setback {
     /// Another node has been promoted since.
@@ -130,11 +131,11 @@ impl Fencing {
         self.fence.as_ref().map(|fence| Fenced { epoch: fence.epoch, decoders })
     }
 
-    /// Fails while the decoders may have forgotten a successor. A new database has none.
+    /// Fails while the decoders may have forgotten a successor. A new database waits for no hearing.
     fn weigh(&self, standings: &[Standing], own: Lsn) -> Result<(), Setback> {
         let known = furthest(standings, own);
         let remembers = |it: &Standing| self.trusted.contains(&it.incarnation);
-        if known == Lsn::ZERO || self.is_new_promotion || standings.iter().any(remembers) {
+        if self.is_new_promotion || standings.iter().any(remembers) {
             return Ok(());
         }
         match standings.iter().flat_map(|it| &it.witness).find(|witness| witness.received > known) {
@@ -142,7 +143,9 @@ impl Fencing {
                 "the replica at {address} is at {received}, past this node and every decoder; start the primary that \
                  it followed, or promote it, or else empty its folder to give up those commits"
             ))),
-            None if standings.is_empty() || standings.iter().any(|it| it.age >= HEARING) => Ok(()),
+            None if known == Lsn::ZERO || standings.is_empty() || standings.iter().any(|it| it.age >= HEARING) => {
+                Ok(())
+            }
             None => Err(Setback::Unanswered("the decoders have only just started".into())),
         }
     }

@@ -133,7 +133,7 @@ impl Database for Node {
     async fn await_fresh(&self, bound: Duration) -> SqlResult<()> {
         match self.replica_database() {
             Some(replica) => replica.await_fresh(bound).await,
-            None => self.primary().map(drop).ok_or_else(between_roles),
+            None => self.primary().ok_or_else(between_roles)?.await_fresh(bound).await,
         }
     }
 }

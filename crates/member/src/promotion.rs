@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use freshet_log::Env;
 use freshet_stream::peer::{self, Broken, Link, Message, Owner, Request, SILENCE_MAX, Service};
-use freshet_types::Lsn;
+use freshet_types::database::Database;
+use freshet_types::{Epoch, Lsn};
 
 use crate::claim::Claim;
 use crate::fencing;
@@ -57,12 +58,14 @@ async fn stake(node: &Node, address: String, decoders: Vec<String>) -> Result<Cl
     let answers = fencing::Calls::to(&node.env, &decoders).ask(Service::database(node), None).await;
     let standings: Vec<_> = answers.into_iter().collect::<Result<_, _>>().map_err(Broken::Peer)?;
     let latest = standings.iter().flat_map(|standing| &standing.fence).map(|fence| fence.owner.since()).max();
+    // Decoders that were emptied know of no earlier promotion, but this node has applied its epoch.
+    let since = fencing::next_epoch(&standings).max(Epoch::after(node.position()));
 
     let mut claim = node.claim.lock();
     let is_repeat = claim.decoders == decoders
         && claim.owner.as_ref().is_some_and(|it| it.address() == Some(&address) && Some(it.since()) >= latest);
     if !is_repeat {
-        *claim = Claim { owner: Some(Owner::Promoted { since: fencing::next_epoch(&standings), address }), decoders };
+        *claim = Claim { owner: Some(Owner::Promoted { since, address }), decoders };
     }
     Ok(claim.clone())
 }

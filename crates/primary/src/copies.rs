@@ -30,6 +30,8 @@ pub struct Copies {
     last_running: Mutex<Lsn>,
     /// When a confirmation last made something durable.
     advanced_at: Mutex<Option<Instant>>,
+    /// The latest moment at which, as a confirmation has since shown, there was no later primary.
+    pub sole_at: Mutex<Option<Instant>>,
 }
 
 impl Copies {

@@ -248,4 +248,15 @@ impl Database for Primary {
     async fn durable(&self, lsn: Lsn) -> SqlResult<()> {
         Ok(self.node.durable.reached(lsn).await?)
     }
+
+    async fn await_fresh(&self, bound: Duration) -> SqlResult<()> {
+        if self.node.copies.sole_at.lock().is_some_and(|at| at.elapsed() <= bound) {
+            return Ok(());
+        }
+        self.confirm().await.map(drop).map_err(|why| {
+            SqlError::new(SqlState::CANNOT_CONNECT_NOW, "this primary may be staler than max_staleness allows")
+                .with_detail(format!("Another node may have been promoted: {why}."))
+                .with_hint("Try again shortly, or use another node. `freshet status` shows which is the primary.")
+        })
+    }
 }

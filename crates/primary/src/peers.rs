@@ -8,6 +8,7 @@ use freshet_stream::peer::{Broken, Incarnation, Link, Message, Request, SILENCE_
 use freshet_stream::{lanes, seed, verify};
 use freshet_types::{DatabaseId, Fault, Frame, FrameBuilder, Located, Lsn, Record};
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use crate::crew::Crew;
 use crate::{Primary, copies};
@@ -21,8 +22,11 @@ impl Primary {
     pub async fn confirm(&self) -> Result<Lsn, Broken> {
         let node = &self.node;
         if node.options.two_copies {
+            let asked = Some(Instant::now());
             let confirmed = tokio::time::timeout(2 * STALE_AFTER, node.durable.reached(node.wal.end() + 1)).await;
             confirmed.map_err(|_| Broken::Peer("no decoder confirms its log".into()))??;
+            let mut sole_at = node.copies.sole_at.lock();
+            *sole_at = asked.max(*sole_at);
         }
         Ok(node.durable.get())
     }

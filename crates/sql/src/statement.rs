@@ -76,10 +76,15 @@ pub struct User {
 impl Context {
     /// A view for one statement, no staler than the session allows.
     pub async fn view(&self, transaction: &mut dyn Transaction) -> SqlResult<Arc<dyn View>> {
-        if let Some(bound) = self.max_staleness {
-            self.database.await_fresh(bound).await?;
-        }
+        self.await_fresh().await?;
         transaction.view(self.after).await
+    }
+
+    pub async fn await_fresh(&self) -> SqlResult<()> {
+        match self.max_staleness {
+            Some(bound) => self.database.await_fresh(bound).await,
+            None => Ok(()),
+        }
     }
 }
 

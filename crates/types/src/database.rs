@@ -28,7 +28,7 @@ pub trait Database: Send + Sync {
     /// On a replica, waits until [`Database::position`] has reached `lsn`, or for a short while.
     async fn await_replay(&self, _lsn: Lsn) {}
 
-    /// On a replica, returns once it is sure to show every commit that was acknowledged `bound` ago, and
+    /// Returns once the node is sure to show every commit that any primary had acknowledged `bound` ago, and
     /// fails with `57P03` if it cannot be.
     async fn await_fresh(&self, _bound: Duration) -> SqlResult<()> {
         Ok(())

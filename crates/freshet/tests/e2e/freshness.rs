@@ -1,5 +1,6 @@
 //! Reading one's own writes on a replica, and refusing to read from a stale one.
 
+use freshet_types::status::Role;
 use tokio_postgres::{Client, NoTls};
 
 use crate::harness::{Node, sql, wait_for};
@@ -86,6 +87,20 @@ async fn a_wait_that_cannot_succeed_says_why_and_can_be_cancelled() {
     assert_eq!(sql(&writer, "WAIT FOR LSN '0/1' WITH (NO_THROW)").await, ["not in recovery"]);
     assert_eq!(cancel(&reader, &format!("WAIT FOR LSN '{NEVER}'")).await, "57014");
     assert_eq!(cancel(&leaf.connect().await, &format!("SELECT wait_for_lsn('{NEVER}', '0')")).await, "57014");
+}
+
+#[tokio::test]
+async fn a_primary_that_may_have_been_deposed_refuses_the_sessions_that_mind() {
+    let mut primary = Node::new(Role::Primary, &["--init"]);
+    let mut decoder = Node::new(Role::Decoder, &["--source", &primary.peer_address]);
+    primary.flags.extend(["--decoders".into(), decoder.peer_address.clone()]);
+    decoder.start();
+    primary.restart().await;
+    let client = primary.connect().await;
+    sql(&client, "CREATE TABLE orders (id int PRIMARY KEY)").await;
+    decoder.kill();
+    sql(&client, "SELECT pg_sleep(0.1); SELECT * FROM orders; SET max_staleness = '100ms'").await;
+    assert_eq!(state_of(&client, "SELECT * FROM orders WHERE id = 1 FOR UPDATE").await, "57P03");
 }
 
 #[tokio::test]

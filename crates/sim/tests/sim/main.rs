@@ -5,6 +5,7 @@ mod nodes;
 mod regions;
 mod regressions;
 mod seeds;
+mod succession;
 
 use std::num::NonZero;
 

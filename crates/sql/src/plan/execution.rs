@@ -96,6 +96,7 @@ impl<'a> Execution<'a> {
             let message = format!("cannot execute {command} in a read-only transaction");
             return Err(SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, message));
         }
+        self.context.await_fresh().await?;
         self.writes_rows = lock == TableLock::Shared;
         self.txn.writer()?.lock_table(name, lock).await
     }
