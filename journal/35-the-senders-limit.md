@@ -5,7 +5,7 @@ The source did not hold 10,000 small transactions a second there with any kind o
 
 **The sender alone.** A backlog of 684,000 messages from one job of 330-byte rows cost it 5.6 s of processor time: about
 **120,000 rows a second**. Decoding the same WAL with no socket took 2.0 s. The rest is a `send` and a `recv` for nearly every row. The
-decoder spent 3.2 s, on several threads. A job of 50,000 to 56,000 rows a second beside 8,000 to 10,000 small transactions kept the
+decoder spent 3.2 s, on several threads. A job of 50,000 rows a second beside 8,000 small transactions kept the
 sender at 89%, so that is about the edge. Past it, lag grows for as long as the job runs.
 
 **Nights** of 750,000 rows and 5,000 savepoints, Zipf keys, one replica, 10,000 small transactions a second offered:

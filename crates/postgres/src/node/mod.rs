@@ -170,9 +170,6 @@ impl Node {
         let (env, dir) = (&self.env, &self.dir());
         let options = StreamOptions { retain_bytes: self.options.retain_bytes, log: self.options.log };
         let (catalogs, stream) = match Stream::open(env, dir, options)? {
-            Some((stream, _)) if stream.holdings().whole < stream.received() => {
-                return Err(Fault::Inconsistent("a committed transaction's spool has lost its end".into()));
-            }
             Some((stream, _)) => (Catalogs::open(env, dir, &stream)?, stream),
             None => {
                 let (database, applied) = loop {
@@ -186,6 +183,9 @@ impl Node {
                 (Catalogs::create(env, dir)?, stream)
             }
         };
+        if stream.holdings().whole < stream.received() {
+            return Err(Fault::Inconsistent("a committed transaction's spool has lost its end".into()));
+        }
         let durable = watch::Sender::new(last_bookmark(&stream)?);
         let sorter = Sorter::start(env, &self.options, stream.clone(), stream.received(), self.buffered_bytes.clone());
         Ok(Files { stream, sorter, catalogs, durable, copy_hold: None })

@@ -6,7 +6,7 @@ use freshet_types::status::Role;
 use tokio_postgres::error::SqlState;
 
 use super::{ORDERS, Trio, decoder_at, many_orders, source_with};
-use crate::harness::{Node, Tap, connect, output_of, sql};
+use crate::harness::{Node, Tap, assert_mentions, connect, error_of, output_of, sql};
 
 /// So little that the stream soon no longer goes back to the copy.
 const FORGETFUL: [&str; 4] = ["--retain", "100kB", "--segment-size", "20kB"];
@@ -82,6 +82,26 @@ async fn a_decoder_with_an_old_or_empty_disk_never_gives_out_a_position_twice() 
         assert!(trio.decoder.status().await.position > before);
         assert_eq!(trio.copies().await, 1);
     }
+}
+
+#[tokio::test]
+async fn a_damaged_folder_is_replaced_but_one_of_another_primary_is_left_alone() {
+    let mut trio = Trio::start(&format!("{ORDERS} INSERT INTO orders VALUES (1)")).await;
+    trio.decoder.kill();
+    std::fs::write(trio.decoder.data.join("stream/catalog"), "damage").unwrap();
+    trio.run("INSERT INTO orders VALUES (2)").await;
+    trio.decoder.restart().await;
+    trio.assert_same("orders").await;
+
+    // Such a folder may hold the only second copy of a commit.
+    let primary = Node::primary(&[]).await;
+    let mut decoder = Node::decoder(&primary, &[]).await;
+    sql(&primary.connect().await, ORDERS).await;
+    decoder.catch_up_with(&primary).await;
+    decoder.kill();
+    decoder.flags = trio.decoder.flags.clone();
+    assert_mentions(&error_of(&mut decoder.command()), &["has followed a Freshet primary"]);
+    assert!(decoder.data.join("stream/checkpoint").exists());
 }
 
 #[tokio::test]
