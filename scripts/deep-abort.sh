@@ -1,66 +1,103 @@
 #!/usr/bin/env bash
-# usage: deep-abort.sh GIGABYTES commit|abort SECONDS
+# usage: deep-abort.sh GIGABYTES commit|abort...
 #
-# Streams GIGABYTES of rows that compress well in one transaction, beside SECONDS of small transactions. Then either
-# rolls back to a quarter of the way in, rolls back a tiny savepoint, writes more and commits; or aborts it all.
-# Needs psql, curl and jq.
+# For each ending named, one transaction streams GIGABYTES of rows that compress well, all at the same time, beside
+# small transactions and reports. `commit` then rolls back to a quarter of the way in, rolls back a tiny savepoint,
+# writes more and commits. `abort` rolls back everything.
+#
+# RATE  small transactions a second (40000)    REPLICAS  (3)    Needs psql, curl and jq.
 set -euo pipefail
 source "$(dirname "$0")/scratch-cluster.sh"
-rows=$((${1:?how many gigabytes} * 250000)) ending=${2:?commit or abort} seconds=${3:?how many seconds}
+rows=$((${1:?how many gigabytes} * 250000))
+: "${2:?commit or abort}"
+endings=("${@:2}")
+declare -A input output xid expected
 
-start_cluster --replicas 1 --decoders 1
-load=(bench --primary "$(url 0)" --replica "$(url 1)" --jobs 0 --rate "${RATE:-40000}")
-"$freshet" "${load[@]}" --load-only >/dev/null 2>&1
-"$freshet" "${load[@]}" --skip-load --before "$seconds" 2>/dev/null >"$scratch/report" &
-meter=$!
+open_session() {
+    mkfifo "$scratch/$1".{in,out}
+    psql -XqAt -v ON_ERROR_STOP=1 "$(url 0)" <"$scratch/$1.in" >"$scratch/$1.out" &
+    exec {to}>"$scratch/$1.in" {from}<"$scratch/$1.out"
+    input[$1]=$to output[$1]=$from
+}
+send() { printf '%s;\n\\echo done\n' "$2" >&"${input[$1]}"; }
+await() { read -r _ <&"${output[$1]}"; }
+run() { send "$1" "$2" && await "$1"; }
+insert() { echo "INSERT INTO deep_$1 SELECT g, md5(g::text) || repeat('freight ', 495) FROM generate_series($2, $3) g"; }
 
-coproc JOB { psql -XqAt -v ON_ERROR_STOP=1 "$(url 0)"; }
-run() { echo "$1; SELECT 'done';" >&"${JOB[1]}" && read -r _ <&"${JOB[0]}"; }
-insert() { run "INSERT INTO deep SELECT g, md5(g::text) || repeat('freight ', 495) FROM generate_series($1, $2) g"; }
-space() { du -sk "$dir/$1/stream/spools" | cut -f 1; }
+# on_followers COMMAND...: the largest figure that it prints, given each decoder's and replica's name in turn.
+on_followers() { for name in $(followers); do "$@" "$name"; done | sort -g | tail -n 1; }
+figure() { status "$2" "$1"; }
+spool_kb() { find "$dir/$2/stream/spools" -name "${xid[$1]}.*" -printf '%k\n' | awk '{ sum += $1 } END { print sum + 0 }'; }
+written() { for name in $(followers); do status "$name" .totals.spool_written_bytes; done; }
 
-# Times a statement, and what it costs the decoder and the replica. The second argument is a jq test of their status.
+# step SESSION STATEMENT STALE PERCENT: what the statement costs the follower that it costs most. It has arrived when no
+# status holds the text STALE, and then no more than PERCENT of the spool's space should stay.
 step() {
-    local name written=() used=() began
-    sleep 1
-    for name in d1 r1; do written+=("$(status "$name" .totals.spool_written_bytes)") used+=("$(space "$name")"); done
-    began=$(now_ms)
-    run "$1"
-    echo -n "$1: $(($(now_ms) - began)) ms"
-    for name in d1 r1; do until [[ $(status "$name" "$2") == true ]]; do :; done; done
-    sleep 3
-    set -- 0
-    for name in d1 r1; do
-        echo -n "; $name wrote $(($(status "$name" .totals.spool_written_bytes) - written[$1])) B"
-        echo -n ", spools ${used[$1]} to $(space "$name") kB in 3 s"
-        set -- 1
-    done
-    echo
+    local before used began took arrived
+    sleep 1.5
+    before=$(written) used=$(on_followers spool_kb "$1") began=$(now_ms)
+    run "$1" "$2"
+    took=$(($(now_ms) - began))
+    while [[ $(curl -fsS "${statuses[@]}") == *"$3"* ]]; do :; done
+    arrived=$(($(now_ms) - began))
+    until (($(on_followers spool_kb "$1") <= used * $4 / 100 || $(now_ms) - began > 90000)); do sleep 0.1; done
+    echo -n "$2: $took ms, seen everywhere by $arrived ms; spool $used to $(on_followers spool_kb "$1") kB"
+    echo -n " in $(($(now_ms) - began)) ms"
+    sleep 1.5
+    echo "; wrote $(paste <(written) <(echo "$before") | awk '{ print $1 - $2 }' | sort -g | tail -n 1) B"
 }
 
-run 'CREATE TABLE deep (id bigint PRIMARY KEY, v text); BEGIN'
+start_cluster --replicas "$replicas"
+mapfile -t statuses < <(for name in $(followers); do echo "http://$(node "$name" http)/status"; done)
+
+# The bench's own job waits for a row that `gate` has locked, so its night lasts just as long as ours.
+seed=$RANDOM
+bench=("$freshet" bench --primary "$(url 0)" --replica "$(replica_urls)" --rate "${RATE:-40000}" --seed "$seed"
+    --connections 200 --job-rows 100000 --savepoints 1 --rollback-share 0)
+"${bench[@]}" --load-only >/dev/null 2>&1
+open_session gate
+run gate 'BEGIN; UPDATE tidewater_invoices SET amount = amount WHERE id = 1'
+"${bench[@]}" --skip-load --before 3 --after 3 >"$scratch/report" 2>"$scratch/progress" &
+meter=$!
+until grep -q 'job running' "$scratch/progress"; do kill -0 "$meter" && sleep 0.1; done
+
 began=$(now_ms)
-insert 1 $((rows / 4))
-run 'SAVEPOINT deep'
-insert $((rows / 4 + 1)) "$rows"
-echo "streamed $(status d1 '.open_transactions[0].received_bytes') B in $(($(now_ms) - began)) ms"
-expected='0|'
-if [[ $ending == commit ]]; then
-    step 'ROLLBACK TO deep' '.totals.cuts == 1'
-    run 'SAVEPOINT tiny'
-    insert -100 -1
-    step 'ROLLBACK TO tiny' '.totals.cuts == 2'
-    kept=$((rows / 4 + 1000))
-    insert $((rows / 4 + 1)) "$kept"
-    step COMMIT '.open_transactions == []'
-    expected="$kept|$((kept * (kept + 1) / 2))"
-else
-    step ROLLBACK '.open_transactions == []'
-fi
-kill -0 "$meter" || { echo "the small transactions ended before the job; give more seconds"; exit 1; }
-for name in d1 r1; do echo "$name: slowest cut $(status "$name" '.totals.cut_seconds_max * 1000') ms"; done
-wait "$meter"
-tail -n 1 "$scratch/report"
-found=$(psql -XAt "$(url 1)" -c 'SELECT count(*), sum(id) FROM deep')
-[[ $found == "$expected" ]] || { echo "the replica has $found, not $expected"; exit 1; }
-echo "the replica is exact; peak memory $(for name in primary d1 r1; do status "$name" .memory.peak_bytes; done | xargs)"
+for ending in "${endings[@]}"; do
+    open_session "$ending"
+    run "$ending" "CREATE TABLE deep_$ending (id bigint PRIMARY KEY, v text)"
+    run "$ending" "BEGIN; $(insert "$ending" 1 1000)"
+    xid[$ending]=$(status primary '[.open_transactions[].xid] | max')
+done
+for ending in "${endings[@]}"; do
+    send "$ending" "$(insert "$ending" 1001 $((rows / 4))); SAVEPOINT deep; $(insert "$ending" $((rows / 4 + 1)) "$rows")"
+done
+for ending in "${endings[@]}"; do await "$ending"; done
+echo "streamed $(status primary '[.open_transactions[].received_bytes] | join(" and ")') B in $(($(now_ms) - began)) ms"
+
+for ending in "${endings[@]}"; do
+    still_open="\"xid\":${xid[$ending]},"
+    if [[ $ending == commit ]]; then
+        kept=$((rows / 4 + 1000))
+        step commit 'ROLLBACK TO deep' '"cuts":0,' 27
+        run commit "SAVEPOINT tiny; $(insert commit -100 -1)"
+        step commit 'ROLLBACK TO tiny' '"cuts":1,' 101
+        run commit "$(insert commit $((rows / 4 + 1)) "$kept")"
+        step commit COMMIT "$still_open" 101
+        expected[commit]="$kept|$((kept * (kept + 1) / 2))|$((kept * 3992))"
+    else
+        step abort ROLLBACK "$still_open" 0
+        expected[abort]='0||'
+    fi
+done
+echo "slowest cut: $(on_followers figure '.totals.cut_seconds_max * 1e5 | round / 100') ms"
+
+run gate ROLLBACK
+wait "$meter" || { tail -n 5 "$scratch/progress" "$scratch/report" && exit 1; }
+echo "seed=$seed $(tail -n 1 "$scratch/report")"
+for ending in "${endings[@]}"; do
+    seq 0 "$replicas" | while read -r index; do url "$index"; done |
+        xargs -P 0 -n 1 psql -XAt -c "SELECT count(*), sum(id), sum(length(v)) FROM deep_$ending" >"$scratch/found"
+    found=$(sort -u "$scratch/found")
+    [[ $found == "${expected[$ending]}" ]] || { echo "after $ending, found $found, not ${expected[$ending]}" && exit 1; }
+done
+echo "every node is exact; $(peak_memory)"

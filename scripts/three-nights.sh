@@ -2,20 +2,23 @@
 # Every night rewrites every invoice. Do the disk, the memory and the reports' time stay flat? Stores and logs are
 # measured apart, since logs grow by design until they reach --retain. Order keys are recycled, so orders add nothing.
 #
-# usage: three-nights.sh [NIGHTS [INVOICES [flags of freshet bench]]]     RETAIN is --retain (64MB)
+# usage: three-nights.sh [NIGHTS [INVOICES [flags of freshet bench]]]
+#
+# RATE  small transactions a second (5000)    REPLICAS  (3)    RETAIN  --retain (64MB)
+# HOLD  the night through which one snapshot is held (none)
 set -euo pipefail
 # shellcheck source=scripts/scratch-cluster.sh
 source "$(dirname "$0")/scratch-cluster.sh"
 
 nights=${1:-3} invoices=${2:-1000000}
 shift "$(($# < 2 ? $# : 2))"
-start_cluster --replicas 1 --decoders 1 --retain "${RETAIN:-64MB}"
-bench=("$freshet" bench --primary "$(url 0)" --replica "$(url 1)" --job-rows "$invoices" --customers 100000
-    --recycle-orders 50000 --rate 5000 --before 5 --after 2 "$@")
+start_cluster --replicas "$replicas" --decoders 1 --retain "${RETAIN:-64MB}"
+bench=("$freshet" bench --primary "$(url 0)" --replica "$(replica_urls)" --job-rows "$invoices" --customers 100000
+    --recycle-orders 50000 --rate "${RATE:-5000}" --before 5 --after 2 "$@")
 
 megabytes() { { du -sm "$@" 2>/dev/null || true; } | awk '{ sum += $1 } END { print sum + 0 }'; }
 
-stores() { megabytes "$(node primary data)/store" "$(node r1 data)/store"; }
+stores() { megabytes "$dir"/*/store; }
 
 # The sweeper looks for garbage every ten seconds, and a store is larger while it is being rewritten.
 settle() {
@@ -39,10 +42,16 @@ row() {
 "${bench[@]}" --load-only >/dev/null 2>&1
 printf '%-8s' ''
 jq -r '.nodes[].name' "$dir/cluster.json" | xargs printf '%24s'
-printf '\n%-8s%s%12s\n' MiB "$(printf '     store   logs memory%.0s' 1 2 3)" 'report, ms'
+printf '\n%-8s%s%12s\n' MiB "$(printf '     store   logs memory%.0s' $(seq $((replicas + 2))))" 'report, ms'
 row loaded -
 for ((night = 1; night <= nights; night++)); do
-    "${bench[@]}" --skip-load --json "$scratch/night.json" >"$scratch/output" 2>&1 || { cat "$scratch/output"; exit 1; }
+    flags=(--skip-load --json "$scratch/night.json")
+    if ((night == ${HOLD:-0})); then flags+=(--hold-snapshot); fi
+    "${bench[@]}" "${flags[@]}" >"$scratch/output" 2>&1 || { cat "$scratch/output"; exit 1; }
+    jq -r --arg night "$night" '"night \($night): \(.summary)", (.nights[0].replicas | max_by(.first_report.max_ms)
+        | "  the slowest first report took \(.first_report.max_ms | round) ms, where \(.usual_report_ms | round) is usual")
+    ' "$scratch/night.json" >>"$scratch/summaries"
     settle
     row "night $night" "$(jq '.nights[0].replicas[0].billing_reports.p50_ms' "$scratch/night.json")"
 done
+cat "$scratch/summaries"
