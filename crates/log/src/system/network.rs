@@ -1,18 +1,19 @@
 //! TCP. Each task has a runtime of its own, and a socket is woken only by the runtime that it is
-//! registered with; so an accepted socket moves to the runtime of the task that takes it over.
+//! registered with; so an accepted socket moves to the runtime of the task that takes it over, and from
+//! then on follows its reader. Others may write to it where it is.
 
 use std::io::{self, ErrorKind, IoSlice};
 use std::net::{self, SocketAddr};
 use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::task::{Context, Poll};
-use std::thread::{self, ThreadId};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use rustix::net::sockopt;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpSocket, TcpStream, lookup_host};
+use tokio::runtime::{Handle, Id};
 
 use crate::env::{Connection, Listener, Network};
 
@@ -91,10 +92,8 @@ impl Listener for TcpListener {
                 accepted => accepted?,
             };
             tune(&stream)?;
-            return Ok((
-                Box::new(Accepted { stream: Some(stream), acceptor: Some(thread::current().id()) }),
-                peer.to_string(),
-            ));
+            let accepted = Accepted { stream: Some(stream), runtime: Handle::current().id(), has_moved: false };
+            return Ok((Box::new(accepted), peer.to_string()));
         }
     }
 
@@ -106,34 +105,45 @@ impl Listener for TcpListener {
 struct Accepted {
     /// `None` if it could not be moved.
     stream: Option<TcpStream>,
-    /// `None` once another thread has taken it over.
-    acceptor: Option<ThreadId>,
+    runtime: Id,
+    has_moved: bool,
 }
 
 impl Accepted {
-    fn stream(&mut self) -> io::Result<Pin<&mut TcpStream>> {
-        if self.acceptor.take_if(|acceptor| *acceptor != thread::current().id()).is_some()
+    fn here(&mut self, cx: &Context) -> io::Result<Pin<&mut TcpStream>> {
+        let runtime = Handle::current().id();
+        if std::mem::replace(&mut self.runtime, runtime) != runtime
             && let Some(stream) = self.stream.take()
         {
-            self.stream = Some(TcpStream::from_std(stream.into_std()?)?);
+            (self.stream, self.has_moved) = (Some(TcpStream::from_std(stream.into_std()?)?), true);
+            // A write of this task's may have been waiting on the old registration.
+            cx.waker().wake_by_ref();
         }
+        self.anywhere()
+    }
+
+    fn for_writing(&mut self, cx: &Context) -> io::Result<Pin<&mut TcpStream>> {
+        if self.has_moved { self.anywhere() } else { self.here(cx) }
+    }
+
+    fn anywhere(&mut self) -> io::Result<Pin<&mut TcpStream>> {
         self.stream.as_mut().map(Pin::new).ok_or_else(|| ErrorKind::NotConnected.into())
     }
 }
 
 impl AsyncRead for Accepted {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        self.stream()?.poll_read(cx, buffer)
+        self.here(cx)?.poll_read(cx, buffer)
     }
 }
 
 impl AsyncWrite for Accepted {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        self.stream()?.poll_write(cx, bytes)
+        self.for_writing(cx)?.poll_write(cx, bytes)
     }
 
     fn poll_write_vectored(mut self: Pin<&mut Self>, cx: &mut Context, parts: &[IoSlice]) -> Poll<io::Result<usize>> {
-        self.stream()?.poll_write_vectored(cx, parts)
+        self.for_writing(cx)?.poll_write_vectored(cx, parts)
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -141,10 +151,10 @@ impl AsyncWrite for Accepted {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        self.stream()?.poll_flush(cx)
+        self.for_writing(cx)?.poll_flush(cx)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        self.stream()?.poll_shutdown(cx)
+        self.for_writing(cx)?.poll_shutdown(cx)
     }
 }

@@ -11,6 +11,7 @@ use crate::memory::{Ballast, Claim};
 use crate::namespace::Reference;
 use crate::report::Rows;
 use crate::scalar::{Scope, ValueSet};
+use crate::server::step_aside;
 use crate::statement::Context;
 use crate::system::{self, PG_CATALOG};
 
@@ -118,6 +119,7 @@ impl<'a> Execution<'a> {
     }
 
     pub async fn start_report(&mut self, query: &Statement) -> SqlResult<Rows> {
+        step_aside().await;
         let parameters: Vec<_> = self.parameter_types.iter().copied().zip(self.parameters.iter().cloned()).collect();
         let view = self.view().await?;
         self.context.reports.run(query, &parameters, view, self.context, self.ballast()).await
@@ -136,7 +138,7 @@ impl<'a> Execution<'a> {
 
     /// Between two batches of a long statement, lets its session notice a cancel or a shutdown.
     pub async fn pause(&mut self) -> SqlResult<()> {
-        tokio::task::yield_now().await;
+        step_aside().await;
         self.context.interrupt.check()
     }
 }

@@ -1,7 +1,8 @@
 //! Threads for sessions. A thread of its own answers a session soonest, but costs many times what all the rest of a
-//! connection does. So the first few hundred have one, and those that come later share a pool.
+//! connection does. So the first few hundred have one, and those that come later share a pool. From either, a
+//! session that is brisk [commutes](super::commute) to a few threads that are kept for such.
 //!
-//! A session waits for locks, the log and its client only by `.await`, so one in the pool can delay another by
+//! A session waits for locks, the log and its client only by `.await`, so one in a pool can delay another by
 //! computing or by reading the disk, but never keep it out.
 
 use std::sync::Arc;
@@ -9,41 +10,44 @@ use std::sync::Arc;
 use freshet_log::env::{Env, Priority, Tasks};
 use freshet_types::Fault;
 use futures::future::BoxFuture;
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::Semaphore;
 
+use super::commute::commute;
 use crate::memory::Memory;
 
 /// Parsing and planning recurse. Only the pages that are touched cost memory.
 const STACK_BYTES: usize = 8 << 20;
 const SHARED_THREADS_MIN: usize = 8;
+/// Few enough to stay awake, and so warm.
+const BRISK_THREADS_MIN: usize = 4;
+const CORES_FOR_A_BRISK_THREAD: usize = 4;
 
 pub struct Crowd {
     own: Arc<dyn Tasks>,
     own_places: Arc<Semaphore>,
-    /// Always present; taken only to shut it down.
-    shared: Option<Runtime>,
+    shared: Pool,
+    brisk: Pool,
     memory: Arc<Memory>,
 }
 
 impl Crowd {
     /// `env`, with its tasks started as a crowd's.
     pub fn within(env: &Env, memory: Arc<Memory>, cores: usize, threads_max: usize) -> Result<Env, Fault> {
-        let shared = Builder::new_multi_thread()
-            .worker_threads(cores.max(SHARED_THREADS_MIN))
-            .thread_name("session-shared")
-            .thread_stack_size(STACK_BYTES)
-            .enable_all()
-            .build()
-            .map_err(|cause| Fault::Setup(format!("cannot start threads for sessions: {cause}")))?;
-        let own_places = Arc::new(Semaphore::new(memory.threads_max().min(threads_max)));
-        let crowd = Crowd { own: env.tasks.clone(), own_places, shared: Some(shared), memory };
+        let crowd = Crowd {
+            own: env.tasks.clone(),
+            own_places: Arc::new(Semaphore::new(memory.threads_max().min(threads_max))),
+            shared: Pool::start("session-shared", cores.max(SHARED_THREADS_MIN))?,
+            brisk: Pool::start("session-brisk", (cores / CORES_FOR_A_BRISK_THREAD).max(BRISK_THREADS_MIN))?,
+            memory,
+        };
         Ok(Env { tasks: Arc::new(crowd), ..env.clone() })
     }
 }
 
 impl Tasks for Crowd {
     fn start(&self, name: &str, priority: Priority, work: BoxFuture<'static, ()>) {
+        let work = commute(work, self.brisk.handle().clone());
         match self.own_places.clone().try_acquire_owned().ok().zip(self.memory.for_thread()) {
             Some(paid) => {
                 let work = async move {
@@ -52,7 +56,7 @@ impl Tasks for Crowd {
                 };
                 self.own.start(name, priority, Box::pin(work));
             }
-            None => drop(self.shared.as_ref().expect("present until dropped").spawn(work)),
+            None => drop(self.shared.handle().spawn(work)),
         }
     }
 
@@ -61,9 +65,25 @@ impl Tasks for Crowd {
     }
 }
 
-impl Drop for Crowd {
+/// Its runtime is taken only to shut it down.
+struct Pool(Option<Runtime>);
+
+impl Pool {
+    fn start(name: &str, threads: usize) -> Result<Pool, Fault> {
+        let mut builder = Builder::new_multi_thread();
+        let built =
+            builder.worker_threads(threads).thread_name(name).thread_stack_size(STACK_BYTES).enable_all().build();
+        Ok(Pool(Some(built.map_err(|cause| Fault::Setup(format!("cannot start threads for sessions: {cause}")))?)))
+    }
+
+    fn handle(&self) -> &Handle {
+        self.0.as_ref().expect("present until dropped").handle()
+    }
+}
+
+impl Drop for Pool {
     fn drop(&mut self) {
-        if let Some(runtime) = self.shared.take() {
+        if let Some(runtime) = self.0.take() {
             runtime.shutdown_background();
         }
     }

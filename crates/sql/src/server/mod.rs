@@ -1,5 +1,6 @@
 //! Accepts connections, and gives each that logs in a task of its own.
 
+mod commute;
 mod crowd;
 mod limits;
 mod login;
@@ -11,6 +12,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub(crate) use commute::step_aside;
 use crowd::Crowd;
 use freshet_credentials::Logins;
 use freshet_log::env::{Connection, Env, Guests, Listener, Lobby, Priority, Task};

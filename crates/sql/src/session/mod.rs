@@ -29,6 +29,7 @@ use transaction::Block;
 
 use crate::client::{Bind, Client, Request, Severity, attend};
 use crate::memory::Claim;
+use crate::server::step_aside;
 use crate::statement::Context;
 
 pub struct Session<'a> {
@@ -136,6 +137,7 @@ impl<'a> Session<'a> {
     async fn room_to_parse(&mut self, text: &str) -> SqlResult<Claim> {
         let Client { requests, replies } = &mut *self.client;
         let Some(wait) = requests.memory.for_parsing(text, self.block.is_some()) else { return Ok(Claim::default()) };
+        step_aside().await;
         // The wait is no part of the last statement, whose deadline this is.
         self.context.interrupt.set_deadline(None);
         Box::pin(attend(requests, replies, &self.context.interrupt, Box::pin(wait).as_mut())).await
