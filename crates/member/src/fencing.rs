@@ -23,6 +23,8 @@ const ROUNDS_MAX: usize = 6;
 /// Long enough for a primary's next round, and for a replica's next call, even if they are far away and
 /// their last attempt is still waiting for a machine that was switched off.
 const HEARING: Duration = Duration::from_secs(3);
+/// Every first start of a cluster waits this long, so it is only enough for those that are near.
+const HEARING_BEFORE_NEW_DATABASE: Duration = Duration::from_secs(1);
 
 pub(crate) enum Setback {
     /// Another node has been promoted since.
@@ -131,21 +133,20 @@ impl Fencing {
         self.fence.as_ref().map(|fence| Fenced { epoch: fence.epoch, decoders })
     }
 
-    /// Fails while the decoders may have forgotten a successor. A new database waits for no hearing.
+    /// Fails while the decoders may have forgotten a successor.
     fn weigh(&self, standings: &[Standing], own: Lsn) -> Result<(), Setback> {
         let known = furthest(standings, own);
         let remembers = |it: &Standing| self.trusted.contains(&it.incarnation);
         if self.is_new_promotion || standings.iter().any(remembers) {
             return Ok(());
         }
+        let hearing = if known == Lsn::ZERO { HEARING_BEFORE_NEW_DATABASE } else { HEARING };
         match standings.iter().flat_map(|it| &it.witness).find(|witness| witness.received > known) {
             Some(Witness { address, received }) => Err(Setback::Unanswered(format!(
                 "the replica at {address} is at {received}, past this node and every decoder; start the primary that \
                  it followed, or promote it, or else empty its folder to give up those commits"
             ))),
-            None if known == Lsn::ZERO || standings.is_empty() || standings.iter().any(|it| it.age >= HEARING) => {
-                Ok(())
-            }
+            None if standings.is_empty() || standings.iter().any(|it| it.age >= hearing) => Ok(()),
             None => Err(Setback::Unanswered("the decoders have only just started".into())),
         }
     }

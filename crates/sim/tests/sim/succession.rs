@@ -1,12 +1,13 @@
-//! Primaries that have been deposed and do not know it, and decoders that have all forgotten who deposed them.
+//! Changes of primary that no storm brings about: the decoders have all forgotten the last, or the heir is far behind.
 
 use std::time::Duration;
 
 use freshet_decoder::Decoder;
 use freshet_log::sim::World;
 use freshet_member::{Member, promote};
-use freshet_types::SqlState;
+use freshet_types::database::{Isolation, KeyedRow};
 use freshet_types::status::Role;
+use freshet_types::{SqlState, TableId};
 use tokio::time::{sleep, timeout};
 
 use crate::nodes::{DECODERS, PATIENCE, addresses, launch_member, start_decoder, start_member, until};
@@ -80,10 +81,9 @@ fn no_new_database_is_made_while_a_replica_shows_the_old_one() {
         let _decoders = DECODERS.map(|host| start_decoder(&world, host));
         let _primary = start_member(&world, "primary", &[]).await;
         let survivor = start_member(&world, "r1", &DECODERS).await;
+        DECODERS.iter().for_each(|decoder| world.delay("r1", decoder, Duration::from_millis(70)));
         empty(&world, "primary");
         let _decoders = start_empty_decoders(&world);
-        sleep(Duration::from_secs(2)).await;
-
         let primary = launch_member(&world, "primary", &[]).await;
         never("the primary shows an empty database", || is_primary(&primary)).await;
         promote_to_primary(&world, "r1").await;
@@ -110,5 +110,29 @@ fn a_promotion_on_emptied_decoders_outranks_the_one_before() {
         let first = launch_member(&world, "r1", &DECODERS).await;
         never("the earlier heir has taken over again", || !is_primary(&second)).await;
         assert!(first.status().ready);
+    });
+}
+
+#[test]
+fn decoders_keep_the_last_job_of_a_lost_primary_for_an_heir_that_lacks_it() {
+    World::run(0, async |world| {
+        let _decoders = DECODERS.map(|host| start_decoder(&world, host));
+        let primary = start_member(&world, "primary", &[]).await;
+        let _heir = start_member(&world, "r1", &DECODERS).await;
+        sleep(Duration::from_secs(10)).await;
+        world.machine("r1").pause();
+        let mut job = primary.database().begin(Isolation::ReadCommitted).unwrap();
+        for key in 0..3000u16 {
+            let row =
+                KeyedRow { key: key.to_be_bytes().into(), row: (0..1000).map(|_| world.random(256) as u8).collect() };
+            job.writer().unwrap().insert(TableId(2), &[row]).await.unwrap();
+        }
+        let commit = job.commit().await.unwrap();
+        primary.database().durable(commit).await.unwrap();
+        world.machine("primary").power_cut();
+
+        sleep(2 * PATIENCE).await;
+        world.machine("r1").resume();
+        promote_to_primary(&world, "r1").await;
     });
 }
