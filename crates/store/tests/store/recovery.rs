@@ -4,7 +4,7 @@ use freshet_types::database::View;
 use freshet_types::{Checksum, Fault, Lsn, Progress, RecoveryPoint, Xid};
 
 use crate::history::{History, ORDERS, delete, insert, update};
-use crate::rig::{on_both_engines, on_rocks, simulated};
+use crate::rig::{key, on_both_engines, on_rocks, simulated};
 
 #[test]
 fn the_recovery_point_lists_every_transaction_that_had_not_ended_by_it() {
@@ -123,5 +123,21 @@ fn a_million_cuts_survive_a_restart_and_are_retired() {
         assert_eq!(history.rows(), ["kept"]);
         history.collect().await;
         assert_eq!((history.versions(ORDERS), history.store.status().transactions), (1, 0));
+    });
+}
+
+#[test]
+fn a_store_still_knows_where_its_wide_rows_are() {
+    on_both_engines(async |rig| {
+        let (mut history, wide) = (History::new(rig.create()), "w".repeat(300 << 10));
+        history.small(insert(0..1, "ordinary"));
+        assert!(history.store.wide_rows().is_none());
+        history.small(insert(1..2, &wide));
+        let job = history.begin();
+        history.stage(job, insert(3..4, &wide));
+        history.store.flush().unwrap();
+
+        let known = rig.crash(history.store).wide_rows().unwrap();
+        assert_eq!([0, 1, 2, 3].map(|row| known.at(ORDERS, &key(row))), [0, wide.len(), 0, wide.len()]);
     });
 }
