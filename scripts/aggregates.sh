@@ -69,7 +69,7 @@ if [[ $system == postgres ]]; then
     chmod 755 "$scratch"
     trap '"$scripts/postgres-peer.sh" destroy "$dir"; remove_cluster' EXIT
     "$scripts/postgres-peer.sh" primary "$dir" "$port" max_parallel_workers=32 min_parallel_table_scan_size=0 \
-        wal_level=replica max_wal_size=1GB
+        parallel_setup_cost=0 parallel_tuple_cost=0 wal_level=replica max_wal_size=1GB
 else
     start_cluster --replicas 1
 fi
