@@ -15,7 +15,7 @@ use crate::scalar::{Binder, SetSource};
 use crate::statement::{OutputColumn, RowSink, Signature};
 
 pub struct Bound {
-    table: Option<Arc<Table>>,
+    pub table: Option<Arc<Table>>,
     pub parameters: Vec<Option<Type>>,
     /// A report's are known only once it is described, or started.
     pub columns: Option<Vec<OutputColumn>>,

@@ -21,9 +21,12 @@ use super::{Plan, Tag};
 use crate::statement::{Context, RowSink};
 use crate::syntax::{self, Command, Template, Wording};
 
-const TEXT_BYTES_MAX: usize = 1 << 10;
-/// With more, all are forgotten, and those in use are planned again. A plan takes about a hundred times its text.
-const ALL_TEXT_BYTES_MAX: usize = 32 << 10;
+/// A longer statement is seldom sent twice.
+const TEMPLATE_BYTES_MAX: usize = 512;
+/// See [`weight`].
+const WEIGHT_MAX: usize = 2 << 10;
+/// With more, all are forgotten, and those in use are planned again.
+const ALL_WEIGHT_MAX: usize = 32 << 10;
 
 #[derive(Default)]
 pub struct Plans(RwLock<Kept>);
@@ -31,7 +34,7 @@ pub struct Plans(RwLock<Kept>);
 #[derive(Default)]
 struct Kept {
     plans: FxHashMap<Wording, Arc<Plan>>,
-    text_bytes: usize,
+    weight: usize,
 }
 
 impl Plans {
@@ -41,14 +44,14 @@ impl Plans {
     }
 
     pub(super) fn keep(&self, wording: &Wording, plan: Plan) -> Arc<Plan> {
-        let (plan, bytes) = (Arc::new(plan), wording.text.len() + wording.declared.len());
-        if plan.first.is_self_contained() && bytes <= TEXT_BYTES_MAX {
+        let (weight, plan) = (weight(wording, &plan), Arc::new(plan));
+        if plan.first.is_self_contained() && weight <= WEIGHT_MAX {
             let kept = &mut *self.0.write();
-            if kept.text_bytes + bytes > ALL_TEXT_BYTES_MAX {
+            if kept.weight + weight > ALL_WEIGHT_MAX {
                 *kept = Kept::default();
             }
             if kept.plans.insert(wording.clone(), plan.clone()).is_none() {
-                kept.text_bytes += bytes;
+                kept.weight += weight;
             }
         }
         plan
@@ -56,13 +59,19 @@ impl Plans {
 
     /// `None` if the statement has no template, or that cannot be parsed.
     pub fn recognize<'t>(&self, text: &'t str) -> Option<Templated<'t>> {
-        let template = (text.len() <= TEXT_BYTES_MAX / 2).then(|| Template::of(text))??;
+        let template = (text.len() <= TEMPLATE_BYTES_MAX).then(|| Template::of(text))??;
         let known = match self.get(&template.wording) {
             Some(plan) => Known::Plan(plan),
             None => Known::Tree(tree(&template.wording.text).ok()?),
         };
         Some(Templated { text, template, known })
     }
+}
+
+/// A plan's size, in about hundreds of bytes. Each row of VALUES, and each `*`, stands for all of the table's columns.
+fn weight(Wording { text, declared }: &Wording, plan: &Plan) -> usize {
+    let columns = plan.first.table.as_ref().map_or(0, |table| table.columns.len());
+    text.len() + declared.len() + columns * (1 + text.matches(['(', '*']).count())
 }
 
 /// A statement that was not prepared, and is to be run as if it had been.
