@@ -24,9 +24,9 @@ primary has offered its own by the time it looks, and an old disk forgets as muc
 commits when a sole decoder or a whole cluster restarts. It is still a bet on time, and no proof.
 
 A new database first waited for no hearing, since every first start would. With the operator allowed to empty every decoder,
-3 seeds of 2,000 then made a second database. It now waits one second. If nobody who knows better reaches a decoder in that
+3 seeds of 2,000 then made a second database. It now waits one second, and 3,000 such seeds pass. If nobody who knows better reaches a decoder in that
 time, it still makes one; the replicas then refuse it, and keep their data.
 
 **Still weak.** With the operator allowed to lose a primary under tight retention, 2 seeds of 2,000 ended with no store that
-a decoder's logs could go on from. While the primary lives, a decoder trims to `--retain` whether or not any replica has what
+a decoder's logs could go on from, and after these fixes 5 of 3,000 still do. While the primary lives, a decoder trims to `--retain` whether or not any replica has what
 goes. Keeping it all would let dead replicas fill its disk.
