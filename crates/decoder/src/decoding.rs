@@ -1,8 +1,8 @@
 //! Reads the primary's log, has it sorted, and confirms it.
 //!
 //! Invariant: a commit is released only once it, every earlier commit and all their spools are synced
-//! here, and the primary has said that they are synced there. That is also when it is confirmed. Chunks
-//! are offered at once, since they show nothing by themselves.
+//! here. That is also when it is confirmed to the primary. Chunks are offered at once, since they show
+//! nothing by themselves.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use freshet_log::Env;
 use freshet_stream::lanes::receive_frames;
 use freshet_stream::peer::{Broken, Fence, Link, Message, PING_INTERVAL, Request, STALE_AFTER, WalReader, dial};
 use freshet_stream::{Stream, Trouble};
-use freshet_types::{DatabaseId, Fault, Lsn, Record, RecoveryPoint};
+use freshet_types::{DatabaseId, Fault, Record, RecoveryPoint};
 use tokio::time::Instant;
 
 use crate::gate::Gate;
@@ -66,19 +66,17 @@ impl Decoding {
             let (after, received, incarnation) = (self.sorter.position(), self.stream.received(), gate.incarnation);
             let request = Request::Wal(Some(WalReader { after, received, incarnation, fence: fence.clone() }));
             let (mut link, _) = dial(env, source, Some(self.stream.database()), request).await?;
+            // The last confirmation may have been lost, and a primary that is waiting for it may log no more.
+            self.confirm(&mut link, &fence).await?;
             let (mut reported, mut reported_at) = (self.sorter.position(), Instant::now());
-            let (mut synced, mut confirmed) = (Lsn::ZERO, Lsn::ZERO);
             loop {
-                let frames =
-                    receive_frames(&mut link.receiver, self.sorter.position(), |through| synced = through).await?;
+                let frames = receive_frames(&mut link.receiver, self.sorter.position()).await?;
                 let pass = gate.enter(&fence).await?;
-                // Only the first frames show that the primary's log goes on from ours.
-                let heard = if confirmed > Lsn::ZERO { synced } else { Lsn::ZERO };
-                let earlier = self.settle(&mut link, &fence, heard, &mut confirmed).await;
                 self.sorter.sort(&frames).await?;
-                let these = self.settle(&mut link, &fence, synced, &mut confirmed).await;
+                let confirmed = self.confirm(&mut link, &fence).await;
+                self.stream.release();
                 pass.leave(self.stream.received());
-                earlier.and(these)?;
+                confirmed?;
                 trouble.clear();
 
                 // A slow disk here holds back the primary's large writers, and not its small ones.
@@ -93,19 +91,12 @@ impl Decoding {
         broken
     }
 
-    /// Confirms and releases what both disks have. Every commit on the primary is waiting for this, unless
-    /// it has set no fence.
-    async fn settle(
-        &self,
-        link: &mut Link,
-        fence: &Option<Fence>,
-        synced: Lsn,
-        confirmed: &mut Lsn,
-    ) -> Result<(), Broken> {
-        let through = self.sorter.position().min(synced);
-        let is_news = std::mem::replace(confirmed, through) < through && fence.is_some();
-        let sent = if is_news { link.sender.send(&self.partial.confirmation(through)).await } else { Ok(()) };
-        self.stream.release(through);
-        sent
+    /// Every commit on the primary is waiting for this. One that has set no fence waits for nobody.
+    async fn confirm(&self, link: &mut Link, fence: &Option<Fence>) -> Result<(), Broken> {
+        if fence.is_some() {
+            link.sender.send(&self.partial.confirmation(self.sorter.position())).await
+        } else {
+            Ok(())
+        }
     }
 }

@@ -7,7 +7,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use freshet_stream::peer::Caller;
+use freshet_stream::peer::Witness;
+use freshet_types::Lsn;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -16,12 +17,12 @@ const REMEMBERED_MAX: usize = 32;
 const TESTIMONY_LASTS: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
-pub struct Followers(Mutex<VecDeque<(Caller, Instant)>>);
+pub struct Followers(Mutex<VecDeque<(Witness, Instant)>>);
 
 impl Followers {
-    pub fn note(&self, caller: &Caller) {
-        let (mut known, call) = (self.0.lock(), (caller.clone(), Instant::now()));
-        match known.iter_mut().find(|(witness, _)| witness.address == caller.address) {
+    pub fn note(&self, address: &str, received: Lsn) {
+        let (mut known, call) = (self.0.lock(), (Witness { address: address.to_owned(), received }, Instant::now()));
+        match known.iter_mut().find(|(witness, _)| witness.address == address) {
             Some(earlier) => *earlier = call,
             None => known.push_front(call),
         }
@@ -40,7 +41,7 @@ impl Followers {
         self.0.lock().iter().map(|(witness, _)| witness.address.clone()).collect()
     }
 
-    pub fn furthest(&self) -> Option<Caller> {
+    pub fn furthest(&self) -> Option<Witness> {
         let known = self.0.lock();
         let recent = known.iter().filter(|(_, called_at)| called_at.elapsed() < TESTIMONY_LASTS);
         recent.map(|(witness, _)| witness).max_by_key(|witness| witness.received).cloned()

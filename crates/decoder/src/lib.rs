@@ -31,9 +31,8 @@ use std::time::Duration;
 use async_trait::async_trait;
 use freshet_log::env::{Listener, Priority, Task};
 use freshet_log::{Env, LogOptions};
-use freshet_stream::lanes::Pulse;
 use freshet_stream::peer::{
-    self, Broken, Caller, FULL_DISK_PAUSE, Fence, Link, Message, RETRY_PAUSE, Request, Service, Standing,
+    self, Broken, FULL_DISK_PAUSE, Fence, Link, Message, RETRY_PAUSE, Request, Service, Standing,
 };
 use freshet_stream::{Stream, StreamOptions, Trouble, lanes, seed};
 use freshet_types::status::{Holdup, NOTABLE_LAG_SECONDS, NodeStatus, Role};
@@ -127,7 +126,7 @@ impl Decoder {
         let stream = stream.lock().clone();
         let mut status = stream.as_ref().map(|stream| stream.status(Lsn::MAX, |xid| xid.0)).unwrap_or_default();
         status.role = Role::Decoder;
-        status.position = stream.as_ref().map_or(Lsn::ZERO, |stream| stream.released());
+        status.position = stream.as_ref().map_or(Lsn::ZERO, |stream| *stream.watch_released().borrow());
         let full = self.node.env.room.check().err().map(|full| full.to_string());
         status.cause = full.or(trouble.latest()).or(stream.is_none().then(|| "starting".into()));
         status.cause = status.cause.or(self.node.admission.obstacle());
@@ -230,9 +229,6 @@ impl Node {
         let (dir, options) = (data.join("stream"), StreamOptions { retain_bytes: *retain_bytes, log: *log });
         if let Some((stream, resume)) = Stream::open(&self.env, &dir, options)? {
             *self.database.lock() = Some(stream.database());
-            if self.gate.fence().is_some() {
-                stream.withhold(resume);
-            }
             self.gate.found(stream.received()).await;
             return Ok((stream, resume));
         }
@@ -244,12 +240,6 @@ impl Node {
         *self.database.lock() = Some(database);
         pass.leave(point.applied);
         Ok((stream, point.applied))
-    }
-
-    /// What the caller may have even if it is not released. A primary that has lost power may lack our last
-    /// commits, and cannot tell that from an old disk. So it takes them over, and makes their second copy.
-    async fn owed_to(&self, caller: &Caller) -> Result<Lsn, Broken> {
-        if caller.is_levelling { Ok(self.gate.offer(None).await?.1) } else { Ok(Lsn::ZERO) }
     }
 
     fn source(&self) -> String {
@@ -276,8 +266,8 @@ impl Service for Node {
     }
 
     fn notice(&self, request: &Request) {
-        if let Request::Commits(caller) | Request::Watch(caller) = request {
-            self.followers.note(caller);
+        if let Request::Commits { after: received, follower } | Request::Watch { received, follower } = request {
+            self.followers.note(follower, *received);
         }
     }
 
@@ -285,9 +275,7 @@ impl Service for Node {
         let stream = || self.stream.lock().clone().ok_or_else(|| Broken::Peer("it is refilling".into()));
         let source = &self.source();
         match request {
-            Request::Commits(caller) => {
-                lanes::send_commits(&stream()?, caller.received, self.owed_to(&caller).await?, link).await
-            }
+            Request::Commits { after, .. } => lanes::send_commits(&stream()?, after, link).await,
             Request::Spools(holdings) => lanes::send_spools(&stream()?, holdings, link).await,
             Request::Seed => seed::relay(&self.env, source, stream()?.database(), request, link).await,
             Request::Salvage => {
@@ -306,13 +294,11 @@ impl Service for Node {
                 link.sender.send(&Message::Position(position)).await
             }
             Request::Bulletins => peer::refer(&self.options.gossip, request, link).await,
-            Request::Watch(caller) => {
-                let owed = self.owed_to(&caller).await?;
+            Request::Watch { received, follower } => {
                 let pulse = || {
                     // For as long as its watch stands, the follower holds at least what it said.
-                    self.followers.note(&caller);
-                    let pulse = stream().ok()?.pulse();
-                    Some(Pulse { commits: pulse.commits.max(owed), ..pulse })
+                    self.followers.note(&follower, received);
+                    stream().ok().map(|stream| stream.pulse())
                 };
                 lanes::send_pulses(link, pulse).await
             }

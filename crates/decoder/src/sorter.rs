@@ -51,16 +51,15 @@ impl Sorter {
         let (sealers, mut tasks) = Sealers::start(env, &stream, share);
         let handed_over = Arc::new(Mutex::new(resume));
         tasks.extend(stream.maintain({
-            let (stream, handed_over, unsealed) = (stream.clone(), handed_over.clone(), sealers.unsealed.clone());
+            let (handed_over, unsealed) = (handed_over.clone(), sealers.unsealed.clone());
             let (room, seen) = (env.room.clone(), Mutex::new(resume));
             move || {
                 // In the order that records travel, so that none can slip past both.
-                let (handed_over, released) = (*handed_over.lock(), stream.released());
+                let handed_over = *handed_over.lock();
                 // While the source is away nothing grows, and what is here may be the only copy.
                 let is_away = std::mem::replace(&mut *seen.lock(), handed_over) == handed_over;
-                let needed = if is_away && room.check().is_ok() { Lsn::ZERO } else { released };
-                let resume = unsealed.oldest().map_or(handed_over, |it| it.min(handed_over));
-                Marks { needed, resume: resume.min(released) }
+                let needed = if is_away && room.check().is_ok() { Lsn::ZERO } else { Lsn::MAX };
+                Marks { needed, resume: unsealed.oldest().map_or(handed_over, |it| it.min(handed_over)) }
             }
         }));
         Sorter {

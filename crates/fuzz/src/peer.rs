@@ -2,7 +2,7 @@
 
 use freshet_log::sim::World;
 use freshet_stream::lanes::continuing;
-use freshet_stream::peer::{Broken, Caller, Link, Message, Refusal, Request, SILENCE_MAX};
+use freshet_stream::peer::{Broken, Link, Message, Refusal, Request, SILENCE_MAX};
 use freshet_stream::{Holdings, Stream};
 use freshet_types::Lsn;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex};
@@ -18,8 +18,12 @@ fn samples() -> Vec<Vec<u8>> {
     let lanes = (chunks.into_iter().map(|frame| Message::Chunk { xid: XID, frame }))
         .chain(commits.into_iter().map(Message::Frame));
     let holdings = Holdings { whole: Lsn::FIRST, known: Lsn::FIRST, held: [(XID, XID.0)].into() };
-    let caller = Caller { address: "replica:1".into(), received: Lsn::FIRST, is_levelling: false };
-    let requests = [Request::Spools(holdings), Request::Commits(caller.clone()), Request::Seed, Request::Watch(caller)];
+    let requests = [
+        Request::Spools(holdings),
+        Request::Commits { after: Lsn::FIRST, follower: "replica:1".into() },
+        Request::Seed,
+        Request::Watch { received: Lsn::FIRST, follower: "replica:1".into() },
+    ];
     let hellos = requests.map(|request| Message::Hello { database: None, request });
     let others = [Message::Piece("piece".into()), Message::Ping, Message::Refused(Refusal::TooOld("why".into()))];
     vec![encoded(lanes.chain(hellos)), encoded(others)]
@@ -56,7 +60,7 @@ fn take(stream: &Stream, message: Message) -> Result<(), Broken> {
             stream.spool(xid).map_or(Ok(()), |spool| stream.append_chunk(&spool, frame))?
         }
         Message::Hello { request: Request::Spools(holdings), .. } => feed(stream, holdings)?,
-        Message::Hello { request: Request::Commits(caller), .. } => _ = stream.read_commits(caller.received)?,
+        Message::Hello { request: Request::Commits { after, .. }, .. } => _ = stream.read_commits(after)?,
         Message::Manifest(manifest) => _ = manifest.total_bytes(),
         _ => {}
     }

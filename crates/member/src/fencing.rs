@@ -14,7 +14,7 @@
 use std::time::Duration;
 
 use freshet_log::Env;
-use freshet_stream::peer::{self, Broken, Caller, Fence, Incarnation, Link, Message, Owner, Request, Standing};
+use freshet_stream::peer::{self, Broken, Fence, Incarnation, Link, Message, Owner, Request, Standing, Witness};
 use freshet_types::{DatabaseId, Epoch, Lsn};
 use futures::future::join_all;
 
@@ -142,7 +142,7 @@ impl Fencing {
         }
         let hearing = if known == Lsn::ZERO { HEARING_BEFORE_NEW_DATABASE } else { HEARING };
         match standings.iter().flat_map(|it| &it.witness).find(|witness| witness.received > known) {
-            Some(Caller { address, received, .. }) => Err(Setback::Unanswered(format!(
+            Some(Witness { address, received }) => Err(Setback::Unanswered(format!(
                 "the replica at {address} is at {received}, past this node and every decoder; start the primary that \
                  it followed, or promote it, or else empty its folder to give up those commits"
             ))),

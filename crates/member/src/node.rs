@@ -155,10 +155,10 @@ impl Service for Node {
         match request {
             Request::Bulletins => peer::refer(&self.options.gossip, request, link).await,
             Request::Promote { address, decoders } => promotion::answer(self, address, decoders, link).await,
-            Request::Commits(_) | Request::Spools(_) if is_promoted => {
+            Request::Commits { .. } | Request::Spools(_) if is_promoted => {
                 relay::lane(self, &decoders, request, link).await
             }
-            Request::Watch(_) if is_promoted => relay::pulses(self, link).await,
+            Request::Watch { .. } if is_promoted => relay::pulses(self, link).await,
             _ => {
                 let service = self.service().ok_or_else(|| Broken::Peer("it is changing its role".into()))?;
                 service.answer(request, link).await

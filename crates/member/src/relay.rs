@@ -12,7 +12,7 @@ use crate::node::Node;
 /// A follower needs both of its lanes, so both go to the decoder whose turn it is. That one may be down,
 /// or not go back far enough, so the turn passes on when a commit lane ends.
 pub(crate) async fn lane(node: &Node, decoders: &[String], request: Request, link: &mut Link) -> Result<(), Broken> {
-    let (turn, is_commits) = (node.relay_turn.load(Relaxed), matches!(request, Request::Commits(_)));
+    let (turn, is_commits) = (node.relay_turn.load(Relaxed), matches!(request, Request::Commits { .. }));
     let ended = relay(node, &decoders[turn % decoders.len()], request, link).await;
     if is_commits {
         node.relay_turn.fetch_max(turn + 1, Relaxed);
@@ -30,7 +30,7 @@ async fn relay(node: &Node, decoder: &str, request: Request, link: &mut Link) ->
     let changing = || Broken::Peer("it is changing its role".into());
     let primary = node.primary().ok_or_else(changing)?;
     // Without pings a commit lane ends, and the turn passes on, if its decoder has stopped hearing from us.
-    let with_pings = !matches!(request, Request::Commits(_));
+    let with_pings = !matches!(request, Request::Commits { .. });
     let (mut upstream, _) = peer::dial(&node.env, decoder, node.database(), request).await?;
     tokio::select! {
         biased;

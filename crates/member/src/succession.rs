@@ -203,7 +203,7 @@ impl Succession {
         upstreams: Vec<String>,
         is_levelling: bool,
     ) -> Result<(), Fault> {
-        let options = ReplicaOptions { upstreams, is_levelling, ..self.node.options.replica.clone() };
+        let options = ReplicaOptions { upstreams, salvages: is_levelling, ..self.node.options.replica.clone() };
         let replica = Replica::start(&self.node.env, options, open.map(|handover| handover.store))?;
         self.node.office.write().replica = Some(replica);
         self.is_levelling = is_levelling;

@@ -7,6 +7,7 @@
 //! An empty decoder starts at the WAL's first `Running` or `Epoch` record, and its confirmations cover
 //! all before that. So the WAL always keeps one such record that is durable already.
 
+use std::convert::Infallible;
 use std::time::Duration;
 
 use freshet_stream::peer::Incarnation;
@@ -64,7 +65,7 @@ impl Copies {
 pub fn confirm(node: &Node, through: Lsn, except: &[Lsn], wakers: &Crew) {
     let settled = node.durable.get().max(node.epoch.first());
     let short_of = except.iter().filter(|&&commit| commit > settled).map(|commit| Lsn(commit.0 - 1));
-    let confirmed = short_of.fold(through.min(node.synced()), Lsn::min);
+    let confirmed = short_of.fold(through.min(*node.synced.borrow()), Lsn::min);
     if confirmed > node.durable.get() {
         node.durable.advance_with(confirmed, wakers);
         *node.copies.advanced_at.lock() = Some(Instant::now());
@@ -84,5 +85,23 @@ pub fn needed_after(node: &Node) -> Lsn {
 /// Whether the log has been waiting for its second copy for so long that people should be told.
 pub fn are_overdue(node: &Node) -> bool {
     let advanced_at = *node.copies.advanced_at.lock();
-    advanced_at.is_some_and(|at| at.elapsed() > OVERDUE_AFTER) && node.durable.get() < node.synced()
+    advanced_at.is_some_and(|at| at.elapsed() > OVERDUE_AFTER) && node.durable.get() < *node.synced.borrow()
+}
+
+/// Keeps `allowance` at the end of what the decoder may have, for ever.
+pub async fn allow(node: &Node, decoder: Incarnation, allowance: watch::Sender<Lsn>) -> Infallible {
+    let (mut counted, mut synced) = (node.copies.counted.subscribe(), node.synced.subscribe());
+    while !counted.borrow_and_update().contains(&decoder) {
+        let durable = node.durable.get();
+        allowance.send_replace(durable);
+        tokio::select! {
+            biased;
+            _ = counted.changed() => {}
+            Ok(()) = node.durable.reached(durable + 1) => {}
+        }
+    }
+    loop {
+        allowance.send_replace(*synced.borrow_and_update());
+        synced.changed().await.expect("the node keeps the sender");
+    }
 }

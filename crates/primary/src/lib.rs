@@ -47,7 +47,7 @@ use freshet_types::{DatabaseId, Epoch, Fault, Lsn, SqlError, SqlResult, SqlState
 pub use pace::DecoderLink;
 use parking_lot::Mutex;
 pub use recovery::Recovered;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 
 use crate::node::Node;
 use crate::transaction::OpenTransaction;
@@ -153,8 +153,6 @@ impl Primary {
     /// These decoders hold the epoch's fence, so their confirmations count.
     pub fn count_as_copies(&self, decoders: Vec<Incarnation>) {
         self.node.copies.count(decoders);
-        // Their senders may have more for them now.
-        self.node.reach.send_modify(|_| {});
     }
 
     /// The end of its log, beyond which no follower of this history can be.
@@ -212,8 +210,13 @@ impl Primary {
         &self.node.store
     }
 
+    /// Read it no further than [`Primary::watch_synced`] says.
     pub fn wal(&self) -> LogHandle {
         self.node.log.clone()
+    }
+
+    pub fn watch_synced(&self) -> watch::Receiver<Lsn> {
+        self.node.synced.subscribe()
     }
 
     pub fn decoder_link(&self) -> DecoderLink {

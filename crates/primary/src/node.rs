@@ -24,7 +24,7 @@ use crate::locks::{Locker, LockerId};
 use crate::pace::Pace;
 use crate::stager::Job;
 use crate::transaction::Moves;
-use crate::wal::{Reach, Wal};
+use crate::wal::Wal;
 use crate::watermark::Watermark;
 
 pub struct Node {
@@ -35,8 +35,9 @@ pub struct Node {
 
     pub wal: Wal,
     pub log: LogHandle,
-    pub reach: watch::Sender<Reach>,
-    /// With two copies it is zero until a decoder has confirmed something, and trails what is synced.
+    /// The end of what is synced on this disk.
+    pub synced: watch::Sender<Lsn>,
+    /// With two copies it is zero until a decoder has confirmed something, and trails `synced`.
     pub durable: Watermark,
     pub copies: Copies,
     pub store_dir: PathBuf,
@@ -82,7 +83,7 @@ impl Node {
             store_dir,
             wal: Wal::new(end),
             log,
-            reach: watch::Sender::new(Reach { written: end, synced: end }),
+            synced: watch::Sender::new(end),
             durable: Watermark::new(if options.two_copies { Lsn::ZERO } else { end }),
             copies: Copies::default(),
             overlay: Overlay::new(budget::recent_bytes(&options)),
@@ -103,10 +104,6 @@ impl Node {
             hidden_keys: AtomicU64::new(0),
             lockers: AtomicU64::new(0),
         })
-    }
-
-    pub fn synced(&self) -> Lsn {
-        self.reach.borrow().synced
     }
 
     /// Until its epoch's first record is durable, the store may show what the next primary will not have.

@@ -5,12 +5,13 @@ use async_trait::async_trait;
 use freshet_log::Next;
 use freshet_log::env::Priority;
 use freshet_stream::peer::{Broken, Incarnation, Link, Message, Request, SILENCE_MAX, STALE_AFTER, Service, WalReader};
-use freshet_stream::{seed, verify};
-use freshet_types::{DatabaseId, Fault, FrameBuilder, Located, Lsn, Record};
+use freshet_stream::{lanes, seed, verify};
+use freshet_types::{DatabaseId, Fault, Frame, FrameBuilder, Located, Lsn, Record};
+use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::crew::Crew;
-use crate::{Primary, copies, wal};
+use crate::{Primary, copies};
 
 /// Checkpoints on their way to replicas.
 pub const SEEDS: &str = "seeds";
@@ -42,9 +43,10 @@ impl Primary {
 
     /// For a decoder that is looking for a place to start.
     async fn send_oldest_wal(&self, link: &mut Link) -> Result<(), Broken> {
+        let (log, synced) = (&self.node.log, self.node.synced.subscribe());
         tokio::select! {
             biased;
-            Err(broken) = wal::send(&self.node, None, self.node.log.start(), &mut link.sender) => Err(broken),
+            broken = lanes::send_log(log.reader(log.start())?, synced, &mut link.sender, Frame::compressed, drop) => Err(broken),
             _ = link.receiver.receive(SILENCE_MAX) => Ok(()),
         }
     }
@@ -74,15 +76,18 @@ impl Primary {
                 }
             }
         };
+        let (allowance, allowed) = watch::channel(Lsn::ZERO);
+        let end = if two_copies { allowed } else { node.synced.subscribe() };
         tokio::select! {
             biased;
             ended = reports => ended,
-            Err(broken) = wal::send(node, Some(decoder.incarnation), after, &mut link.sender) => Err(broken),
+            never = copies::allow(node, decoder.incarnation, allowance), if two_copies => match never {},
+            broken = lanes::send_log(node.log.reader(after)?, end, &mut link.sender, Frame::compressed, drop) => Err(broken),
         }
     }
 
     fn admit(&self, decoder: &WalReader) -> Result<(), Broken> {
-        let (after, end) = (decoder.after, self.node.wal.end());
+        let (after, end) = (decoder.after, *self.node.synced.borrow());
         if decoder.fence.as_ref().is_some_and(|fence| fence.epoch > self.node.epoch) {
             return Err(Broken::Peer(
                 "this decoder is fenced for a later epoch; start the primary with --decoders".into(),
@@ -150,7 +155,7 @@ impl Service for Primary {
             Request::Fence(_) | Request::Promote { .. } | Request::Bulletins | Request::Salvage | Request::Vouch(_) => {
                 Err(Broken::Peer("it is the primary".into()))
             }
-            Request::Commits(_) | Request::Spools(_) | Request::Watch(_) => {
+            Request::Commits { .. } | Request::Spools(_) | Request::Watch { .. } => {
                 Err(Broken::Peer("it is the primary; --upstream must name a decoder or a replica".into()))
             }
         }

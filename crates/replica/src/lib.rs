@@ -49,9 +49,8 @@ pub struct ReplicaOptions {
     pub upstreams: Vec<String>,
     /// Its own peer address, which it tells them.
     pub address: String,
-    /// It is to be the primary. So any replica's store will do as a seed, and it takes commits that may
-    /// have no second copy yet, which it passes on to nobody.
-    pub is_levelling: bool,
+    /// There is no primary, so if it needs a seed, any replica's store will do.
+    pub salvages: bool,
     pub memory_bytes: u64,
     pub retain_bytes: u64,
     pub apply: Apply,
@@ -65,7 +64,7 @@ impl ReplicaOptions {
             data,
             upstreams,
             address: String::new(),
-            is_levelling: false,
+            salvages: false,
             memory_bytes: 512_000_000,
             retain_bytes: 1_000_000_000,
             apply: Apply::default(),

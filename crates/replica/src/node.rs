@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use freshet_log::Env;
 use freshet_store::Store;
 use freshet_stream::lanes::{Intake, Mark, Pulse};
-use freshet_stream::peer::{Broken, Caller, Link, Message, PING_INTERVAL, Request, STALE_AFTER, Service};
+use freshet_stream::peer::{Broken, Link, Message, PING_INTERVAL, Request, STALE_AFTER, Service};
 use freshet_stream::{Stream, Trouble, lanes, seed, verify};
 use freshet_types::status::SeedStatus;
 use freshet_types::{DatabaseId, Lsn, Timestamp, Xid};
@@ -134,8 +134,8 @@ fn empty() -> Broken {
 }
 
 impl Intake for Node {
-    fn caller(&self, received: Lsn) -> Caller {
-        Caller { address: self.options.address.clone(), received, is_levelling: self.options.is_levelling }
+    fn address(&self) -> String {
+        self.options.address.clone()
     }
 
     fn on_commits(&self, bytes: u64) {
@@ -163,10 +163,7 @@ impl Service for Node {
     async fn answer(&self, request: Request, link: &mut Link) -> Result<(), Broken> {
         let stream = self.stream()?;
         match request {
-            Request::Commits(_) | Request::Watch(_) if self.options.is_levelling => {
-                Err(Broken::Peer("it is about to be the primary".into()))
-            }
-            Request::Commits(caller) => lanes::send_commits(&stream, caller.received, Lsn::ZERO, link).await,
+            Request::Commits { after, .. } => lanes::send_commits(&stream, after, link).await,
             Request::Spools(holdings) => lanes::send_spools(&stream, holdings, link).await,
             Request::Seed => {
                 self.await_own_seed(link).await?;
@@ -183,7 +180,7 @@ impl Service for Node {
                 let position = upstreams::ask_position(self, stream.database(), hops).await?;
                 link.sender.send(&Message::Position(position)).await
             }
-            Request::Watch(_) => lanes::send_pulses(link, || self.pulse()).await,
+            Request::Watch { .. } => lanes::send_pulses(link, || self.pulse()).await,
             Request::Vouch(origins) => {
                 self.parts.read().store.as_ref().ok_or_else(empty)?;
                 for (xid, through) in origins {

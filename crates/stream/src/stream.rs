@@ -139,19 +139,9 @@ impl Stream {
         self.0.log.sync().map(drop)
     }
 
-    /// Lets readers have what was appended to the commit log, but nothing after `limit`.
-    pub fn release(&self, limit: Lsn) {
-        let through = self.received().min(limit);
-        self.0.released.send_if_modified(|released| std::mem::replace(released, through.max(*released)) < through);
-    }
-
-    /// A stream that has just been opened releases all that it holds, unless told otherwise.
-    pub fn withhold(&self, after: Lsn) {
-        self.0.released.send_modify(|released| *released = after.min(*released));
-    }
-
-    pub fn released(&self) -> Lsn {
-        *self.0.released.borrow()
+    /// Lets readers have all that was appended to the commit log.
+    pub fn release(&self) {
+        self.0.released.send_replace(self.received());
     }
 
     pub fn watch_released(&self) -> watch::Receiver<Lsn> {

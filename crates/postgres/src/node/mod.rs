@@ -99,7 +99,7 @@ impl PostgresDecoder {
         let stream = self.node.stream.lock().clone();
         let mut status = stream.as_ref().map(|stream| stream.status(Lsn::MAX, |xid| xid.0)).unwrap_or_default();
         status.role = Role::Decoder;
-        status.position = stream.as_ref().map_or(Lsn::ZERO, |stream| stream.released());
+        status.position = stream.as_ref().map_or(Lsn::ZERO, |stream| *stream.watch_released().borrow());
         let phase = *board.phase.lock();
         status.cause = env.room.check().err().map(|full| full.to_string()).or(match phase {
             Phase::Connecting => trouble.latest().or(Some("connecting to the source".into())),
@@ -242,7 +242,7 @@ impl Node {
             files.copy_hold = Some((Instant::now(), files.stream.hold_for_followers(origin..end)));
         }
         files.sorter.sort(&frames).await?;
-        files.stream.release(Lsn::MAX);
+        files.stream.release();
 
         files.durable.send_replace(group.last().expect("a group is not empty").batch.bookmark);
         *self.origin.lock() = files.catalogs.latest().origin;

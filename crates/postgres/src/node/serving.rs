@@ -10,7 +10,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use freshet_stream::peer::{self, Broken, Link, Message, Request, SILENCE_MAX, STALE_AFTER, Service};
 use freshet_stream::{Stream, lanes, seed};
-use freshet_types::{DatabaseId, Lsn};
+use freshet_types::DatabaseId;
 use tokio::time::{Instant, timeout};
 
 use super::Node;
@@ -32,25 +32,25 @@ impl Service for Node {
     }
 
     fn notice(&self, request: &Request) {
-        if let Request::Commits(caller) | Request::Watch(caller) = request {
-            self.followers.note(caller);
+        if let Request::Commits { after: received, follower } | Request::Watch { received, follower } = request {
+            self.followers.note(follower, *received);
         }
     }
 
     async fn answer(&self, request: Request, link: &mut Link) -> Result<(), Broken> {
         let stream = || self.stream.lock().clone().ok_or_else(|| Broken::Peer("it is starting".into()));
         match request {
-            Request::Commits(caller) => lanes::send_commits(&stream()?, caller.received, Lsn::ZERO, link).await,
+            Request::Commits { after, .. } => lanes::send_commits(&stream()?, after, link).await,
             Request::Spools(holdings) => lanes::send_spools(&stream()?, holdings, link).await,
             Request::Seed => self.send_seed(&stream()?, link).await,
             Request::Position { .. } => {
                 let (asked, mut current_at) = (Some(Instant::now()), self.current_at.subscribe());
                 let caught_up = timeout(STALE_AFTER, current_at.wait_for(|&at| at >= asked)).await.is_ok();
                 caught_up.then_some(()).ok_or_else(|| Broken::Peer("it has not caught up with the source".into()))?;
-                let released = stream()?.released();
+                let released = *stream()?.watch_released().borrow();
                 link.sender.send(&Message::Position(released)).await
             }
-            Request::Watch(_) => lanes::send_pulses(link, || stream().ok().map(|it| it.pulse())).await,
+            Request::Watch { .. } => lanes::send_pulses(link, || stream().ok().map(|it| it.pulse())).await,
             Request::Bulletins => peer::refer(&self.options.gossip, request, link).await,
             _ => Err(Broken::Peer("it is a decoder, whose primary is a PostgreSQL server".into())),
         }

@@ -5,7 +5,6 @@
 //! lock, so that `Running` and `StreamCommit` records are exact at their positions.
 
 mod recycler;
-mod sender;
 mod writer;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,7 +16,6 @@ use freshet_types::status::Totals;
 use freshet_types::{Checksum, Fault, Located, Lsn, Progress, Record, Run, Timestamp, Xid};
 use parking_lot::Mutex;
 pub use recycler::recycle;
-pub use sender::{Reach, send};
 use tokio::sync::Notify;
 pub use writer::write_groups;
 

@@ -8,7 +8,6 @@ use freshet_types::{Fault, Frame, FrameBuilder, Located};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
-use super::Reach;
 use crate::crew::Crew;
 use crate::node::Running;
 
@@ -39,13 +38,8 @@ pub async fn write_groups(node: Running, mut log: Log, synced: mpsc::Sender<Vec<
             continue;
         }
         log.append_when_room(&frames(&group)).await?;
-        if node.options.two_copies {
-            node.reach.send_modify(|reach| reach.written = node.log.end());
-            // Here, so that in a simulation too the group can leave before it is synced.
-            tokio::task::yield_now().await;
-        }
         let end = node.log.sync()?;
-        node.reach.send_replace(Reach { written: end, synced: end });
+        node.synced.send_replace(end);
         if !node.options.two_copies {
             node.durable.advance_with(end, &wakers);
         }

@@ -147,7 +147,7 @@ impl Lane {
 
 /// Returns the seed, and which upstream is sending it.
 pub(crate) async fn request_seed(node: &Node) -> (Incoming, usize) {
-    let request = if node.options.is_levelling { Request::Salvage } else { Request::Seed };
+    let request = if node.options.salvages { Request::Salvage } else { Request::Seed };
     loop {
         for (index, address) in node.options.upstreams.iter().enumerate() {
             let database = *node.database.lock();

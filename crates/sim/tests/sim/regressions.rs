@@ -53,15 +53,3 @@ fn a_decoder_halts_with_the_failed_sync_and_not_with_its_echo() {
         Plan { script, storm: Duration::from_secs(40), clients: 1, ..Plan::shaped(seed, &[DECODER]) }
     });
 }
-
-#[test]
-fn what_a_decoder_had_before_the_primary_lost_power_is_shown_only_once_both_have_it() {
-    let batch = run(40, |seed| {
-        let hosts = [DECODER, ("d2", &["primary"]), ("r1", &["d1", "d2"]), ("r2", &["d2", "r1"])];
-        let strikes =
-            |second| [cue(second, Blow::PowerCutAtWrite, "primary", 1), cue(second + 1, Blow::EmptyDisk, "d1", 0)];
-        let script = (1..8).flat_map(|round| strikes(4 * round)).collect();
-        Plan { two_copies: true, script, storm: Duration::from_secs(32), ..Plan::shaped(seed, &hosts) }
-    });
-    assert!(batch.coverage.count(Event::PrimaryLevelled) > 0);
-}

@@ -11,12 +11,12 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{Pulse, ping};
 use crate::Stream;
-use crate::peer::{Broken, Caller, Link, Message, PING_INTERVAL, Receiver, Request, STALE_AFTER, dial};
+use crate::peer::{Broken, Link, Message, PING_INTERVAL, Receiver, Request, STALE_AFTER, dial};
 
 /// The follower's say in how fast the lanes run.
 pub trait Intake: Send + Sync + 'static {
-    /// How the follower introduces itself, when its commit log ends here.
-    fn caller(&self, received: Lsn) -> Caller;
+    /// The follower's own peer address.
+    fn address(&self) -> String;
 
     /// Called for each batch that the commit lane has appended.
     fn on_commits(&self, bytes: u64);
@@ -44,13 +44,13 @@ impl Follower {
     /// The commit lane. Several may run at once, and each record is taken from the first to bring it.
     pub async fn commits(&self, address: &str) -> Ended {
         let mut held = self.stream.received();
-        let mut link = self.dial(address, Request::Commits(self.intake.caller(held))).await?;
+        let mut link = self.dial(address, Request::Commits { after: held, follower: self.intake.address() }).await?;
         let receiving = async {
             loop {
                 while !self.intake.has_room_for_commits() {
                     sleep(PING_INTERVAL).await;
                 }
-                let frames = receive_frames(&mut link.receiver, held, drop).await?;
+                let frames = receive_frames(&mut link.receiver, held).await?;
                 held = frames.last().map_or(held, |frame| frame.end);
                 self.append(frames)?;
             }
@@ -69,7 +69,8 @@ impl Follower {
 
     /// Passes on an upstream's pulses.
     pub async fn watch(&self, address: &str, hear: impl Fn(Pulse)) -> Ended {
-        let mut link = self.dial(address, Request::Watch(self.intake.caller(self.stream.received()))).await?;
+        let request = Request::Watch { received: self.stream.received(), follower: self.intake.address() };
+        let mut link = self.dial(address, request).await?;
         let hearing = async {
             loop {
                 match link.receiver.receive(STALE_AFTER).await? {
@@ -98,24 +99,18 @@ impl Follower {
         *first = continuing(received, first.clone())?;
         self.stream.append_commits(&frames)?;
         self.intake.on_commits(bytes(&frames));
-        self.stream.release(Lsn::MAX);
+        self.stream.release();
         Ok(())
     }
 }
 
 /// Waits for a log to go on from `held`, and returns all of it that has arrived: nothing, if that was a ping.
-/// `synced` is told how far the sender's disk has the log, whenever it says so.
-pub async fn receive_frames(
-    receiver: &mut Receiver,
-    held: Lsn,
-    mut synced: impl FnMut(Lsn),
-) -> Result<Vec<Frame>, Broken> {
+pub async fn receive_frames(receiver: &mut Receiver, held: Lsn) -> Result<Vec<Frame>, Broken> {
     let mut frames: Vec<Frame> = Vec::new();
     let mut next = Some(receiver.receive(STALE_AFTER).await?);
     while let Some(message) = next {
         match message {
             Message::Frame(frame) => frames.push(continuing(frames.last().map_or(held, |last| last.end), frame)?),
-            Message::Synced(through) => synced(through),
             Message::Ping => {}
             other => return Err(Broken::unexpected(&other)),
         }

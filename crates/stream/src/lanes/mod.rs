@@ -12,7 +12,7 @@ use std::time::Duration;
 
 pub use follow::{Follower, Intake, continuing, receive_frames};
 pub use pulse::{Mark, Pulse, send_pulses};
-pub use send::{queue_frames, send_commits, send_spools, too_old};
+pub use send::{send_commits, send_log, send_spools};
 
 use crate::peer::{Broken, Message, Receiver, SILENCE_MAX, Sender};
 

@@ -33,7 +33,7 @@ pub struct Pulse {
 impl Stream {
     /// As a decoder gives it.
     pub fn pulse(&self) -> Pulse {
-        Pulse { commits: self.released(), spools: self.ledger().spooled(), ..Pulse::default() }
+        Pulse { commits: *self.watch_released().borrow(), spools: self.ledger().spooled(), ..Pulse::default() }
     }
 }
 

@@ -3,6 +3,7 @@
 
 use freshet_log::{LogReader, Next};
 use freshet_types::{Fault, Frame, Lsn, Xid};
+use tokio::sync::watch;
 use tokio::time::{Instant, MissedTickBehavior, sleep_until};
 
 use super::pings;
@@ -13,43 +14,66 @@ use crate::{Due, Feed, Holdings, Scope, Stream};
 /// Frames are gathered up to about this for one write.
 const WRITE_BYTES: usize = 256 << 10;
 
-/// Queues a log's frames through `through`, or as many as make one write. Returns whether there may be more.
-pub fn queue_frames(
-    reader: &mut LogReader,
-    through: Lsn,
+/// Sends a log's frames as `end` moves, for ever. It sends no pings: the primary's heartbeats are in
+/// the log, so silence tells a decoder the truth.
+pub async fn send_log(
+    reader: Option<LogReader>,
+    mut end: watch::Receiver<Lsn>,
     sender: &mut Sender,
     prepare: fn(Frame) -> Frame,
-) -> Result<bool, Broken> {
-    while sender.queued_bytes() < WRITE_BYTES {
-        match reader.next(through)? {
-            Next::Frame(frame) => drop(sender.queue(&Message::Frame(prepare(frame)))),
-            Next::CaughtUp => return Ok(false),
-            Next::Trimmed => return Err(too_old()),
+    sent: impl Fn(u64),
+) -> Broken {
+    let Some(mut reader) = reader else { return too_old() };
+    loop {
+        if let Err(broken) = send_released(&mut reader, &mut end, sender, prepare, &sent).await {
+            return broken;
+        }
+        if end.changed().await.is_err() {
+            return Fault::Stopping.into();
         }
     }
-    Ok(true)
 }
 
-pub fn too_old() -> Broken {
+/// Returns once it has caught up with `end`.
+async fn send_released(
+    reader: &mut LogReader,
+    end: &mut watch::Receiver<Lsn>,
+    sender: &mut Sender,
+    prepare: fn(Frame) -> Frame,
+    sent: &impl Fn(u64),
+) -> Result<(), Broken> {
+    loop {
+        let through = *end.borrow_and_update();
+        let mut bytes = 0;
+        while bytes < WRITE_BYTES {
+            match reader.next(through)? {
+                Next::Frame(frame) => bytes += sender.queue(&Message::Frame(prepare(frame))),
+                Next::CaughtUp => break,
+                Next::Trimmed => return Err(too_old()),
+            }
+        }
+        sender.flush().await?;
+        sent(bytes as u64);
+        if bytes < WRITE_BYTES {
+            return Ok(());
+        }
+    }
+}
+
+fn too_old() -> Broken {
     Broken::TooOld("its log no longer goes back that far".into())
 }
 
-/// The commit lane. It pings too, so it stands however long the primary is away. It carries what has been
-/// released, and whatever lies before `at_least`.
-pub async fn send_commits(stream: &Stream, after: Lsn, at_least: Lsn, link: &mut Link) -> Result<(), Broken> {
+/// The commit lane. It pings too, so it stands however long the primary is away.
+pub async fn send_commits(stream: &Stream, after: Lsn, link: &mut Link) -> Result<(), Broken> {
     let _following = stream.0.followers.clone();
     let sending = async {
         let (mut reader, mut end) = (stream.read_commits(after)?.ok_or_else(too_old)?, stream.watch_released());
         let mut pinged = tokio::time::interval(PING_INTERVAL);
         pinged.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let count = |bytes| stream.count(|totals| totals.sent_bytes += bytes);
         loop {
-            let through = at_least.max(*end.borrow_and_update());
-            let has_more = queue_frames(&mut reader, through, &mut link.sender, |frame| frame)?;
-            stream.count(|totals| totals.sent_bytes += link.sender.queued_bytes() as u64);
-            link.sender.flush().await?;
-            if has_more {
-                continue;
-            }
+            send_released(&mut reader, &mut end, &mut link.sender, |frame| frame, &count).await?;
             tokio::select! {
                 biased;
                 _ = pinged.tick() => drop(link.sender.queue(&Message::Ping)),

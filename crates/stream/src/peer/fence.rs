@@ -6,8 +6,6 @@ use std::time::Duration;
 use freshet_types::{DatabaseId, Epoch, Lsn};
 use serde::{Deserialize, Serialize};
 
-use super::Caller;
-
 /// The node that may be the primary. Only a promotion changes it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Owner {
@@ -74,5 +72,12 @@ pub struct Standing {
     /// How long this incarnation has been listening.
     pub age: Duration,
     /// The furthest of the replicas that have called on it lately.
-    pub witness: Option<Caller>,
+    pub witness: Option<Witness>,
+}
+
+/// A replica's word that the log goes at least so far.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Witness {
+    pub address: String,
+    pub received: Lsn,
 }

@@ -70,10 +70,6 @@ impl Sender {
         self.buffer.len() - before
     }
 
-    pub fn queued_bytes(&self) -> usize {
-        self.buffer.len()
-    }
-
     /// If this is cancelled, the next call goes on where it stopped.
     pub async fn flush(&mut self) -> Result<(), Broken> {
         while self.written < self.buffer.len() {

@@ -18,8 +18,8 @@ use crate::verify::{Sum, Summed};
 pub enum Request {
     /// The primary's log, from where a decoder needs it, or else from the oldest that it keeps.
     Wal(Option<WalReader>),
-    /// The commit lane.
-    Commits(Caller),
+    /// The commit lane. `follower` is the peer address of the replica that asks.
+    Commits { after: Lsn, follower: String },
     /// The bulk lane.
     Spools(Holdings),
     /// The primary's durable position, now.
@@ -35,7 +35,7 @@ pub enum Request {
     /// The node that others reach at `address` is to be the primary.
     Promote { address: String, decoders: Vec<String> },
     /// An upstream's [`Pulse`], again and again. `received` is the end of the follower's commit log.
-    Watch(Caller),
+    Watch { received: Lsn, follower: String },
     /// A replica answers with a ping once its disk holds each of these transactions through that position.
     Vouch(BTreeMap<Xid, Lsn>),
     /// One [`Message::Bulletins`] each way. No role answers this: it is for the process around them.
@@ -52,18 +52,11 @@ impl Request {
 
     /// The answers to these may need more of a long link than one connection can use.
     pub(super) fn is_striped(&self) -> bool {
-        matches!(self, Request::Wal(_) | Request::Commits(_) | Request::Spools(_) | Request::Seed | Request::Salvage)
+        matches!(
+            self,
+            Request::Wal(_) | Request::Commits { .. } | Request::Spools(_) | Request::Seed | Request::Salvage
+        )
     }
-}
-
-/// A replica that follows a node, or may do.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Caller {
-    pub address: String,
-    /// The end of its commit log.
-    pub received: Lsn,
-    /// It is to be the primary, and so needs even what a decoder has not released.
-    pub is_levelling: bool,
 }
 
 /// A decoder that asks for the primary's log.
@@ -130,8 +123,6 @@ pub enum Message {
     Pulse(Pulse),
     /// Comes first on each connection of a bundle. The hello follows, on the stream that they make.
     Stripe(Stripe),
-    /// From the primary: its own disk has the log through here.
-    Synced(Lsn),
 }
 
 impl Message {
@@ -152,7 +143,6 @@ impl Message {
             Message::Sum(_) => "a range to sum",
             Message::Summed(_) => "a checksum",
             Message::Confirmed(_) | Message::ConfirmedExcept { .. } => "a confirmation",
-            Message::Synced(_) => "word of a sync",
             Message::Standing(_) => "a decoder's standing",
             Message::Bulletins { .. } => "nodes' statuses",
             Message::Progress(_) => "a report of progress",

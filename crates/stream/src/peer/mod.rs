@@ -9,12 +9,12 @@ mod stripes;
 
 use std::time::Duration;
 
-pub use fence::{Fence, Incarnation, Owner, Standing};
+pub use fence::{Fence, Incarnation, Owner, Standing, Witness};
 use freshet_log::Env;
 use freshet_log::env::Connection;
 use freshet_types::{DatabaseId, Fault, Lsn};
 pub use link::{Link, Receiver, Sender};
-pub use message::{Caller, Message, Refusal, Request, WalReader};
+pub use message::{Message, Refusal, Request, WalReader};
 pub use server::{Service, refer, serve};
 
 /// How often a side with nothing to say shows that it is there.

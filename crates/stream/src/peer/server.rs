@@ -88,8 +88,8 @@ async fn converse(service: &dyn Service, hello: Message, link: &mut Link, from: 
              correct the address, or empty this node's folder to join that database"
         )));
     }
-    if let Request::Commits(caller) | Request::Watch(caller) = &mut request {
-        caller.address = reachable(&caller.address, from);
+    if let Request::Commits { follower, .. } | Request::Watch { follower, .. } = &mut request {
+        *follower = reachable(follower, from);
     }
     service.notice(&request);
     if !request.is_call() {

@@ -6,7 +6,7 @@ use std::path::Path;
 use bytes::BytesMut;
 use freshet_credentials::Credentials;
 use freshet_log::Env;
-use freshet_stream::peer::{self, Caller, Message, PING_INTERVAL, Request};
+use freshet_stream::peer::{self, Message, PING_INTERVAL, Request};
 use futures::future::join_all;
 use postgres_protocol::message::frontend;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -113,8 +113,7 @@ async fn a_sql_client_that_never_reads_is_cut_off_and_its_locks_are_freed() {
 async fn a_follower_that_never_reads_is_cut_off() {
     let cluster = Secured::start(&[]).await;
     let followers = cluster.decoder.status().await.followers;
-    let received = cluster.decoder.status().await.position;
-    let request = Request::Commits(Caller { address: "127.0.0.1:1".into(), received, is_levelling: false });
+    let request = Request::Commits { after: cluster.decoder.status().await.position, follower: "127.0.0.1:1".into() };
     let (mut deaf, _) = peer::dial(&secured_env(&cluster), &cluster.decoder.peer_address, None, request).await.unwrap();
     let pinging = tokio::spawn(async move {
         while deaf.sender.send(&Message::Ping).await.is_ok() {
