@@ -7,6 +7,7 @@ mod reads;
 mod tests;
 
 use std::fmt;
+use std::time::Duration;
 
 use crate::history::{Event, History, Tally};
 
@@ -54,8 +55,10 @@ pub fn check(history: &History) -> Verdict {
     }
     reads::check_freshness(history, &mut verdict);
     reads::check_monotonicity(history, &mut verdict);
-    let is_excused = |node, at, state: &str| {
-        EXCUSES.contains(&state) || state == READ_ONLY && !history.terms(node).iter().any(|term| term.contains(at))
+    let is_excused = |node, at: &Duration, state: &str| {
+        let is_deposed =
+            || history.terms(node).iter().rfind(|term| term.start <= *at).is_some_and(|term| term.end <= *at);
+        EXCUSES.contains(&state) || state == READ_ONLY && is_deposed()
     };
     for event in &history.0 {
         match event {

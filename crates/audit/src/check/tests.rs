@@ -218,6 +218,7 @@ fn a_promoted_replica_that_hides_an_acknowledged_commit() {
     assert_breaks(&[Monotonicity], |events| events.extend([promoted(), stale.clone()]));
 
     let refusal = |node| Event::Failed { node, at: second(11), state: Some("25006".into()), message: String::new() };
+    assert_breaks(&[Sql], |events| events.push(refusal(REPLICA)));
     assert_breaks(&[], |events| events.extend([promoted(), refusal(0)]));
     assert_breaks(&[Sql], |events| events.extend([promoted(), refusal(REPLICA)]));
 }
