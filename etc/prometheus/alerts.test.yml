@@ -10,6 +10,7 @@ tests:
       - { series: 'freshet_followers{role="primary", instance="p"}', values: 2x60 }
       - { series: 'freshet_disk_free_bytes{instance="p"}', values: 100000000000-300000000x60 }
       - { series: 'freshet_lag_seconds{role="replica", instance="r1"}', values: 0.03x28 12 0.03x30 }
+      - { series: 'freshet_ready{role="replica", instance="r1"}', values: 1x60 }
       - { series: 'freshet_limited{limit="disk", instance="r1"}', values: 0x28 1 0x30 }
       - { series: 'freshet_ready{role="replica", instance="r2"}', values: 0x60 }
       - { series: 'freshet_limited{limit="seed", instance="r2"}', values: 1x60 }
@@ -33,6 +34,21 @@ tests:
         exp_alerts:
           - exp_labels: { severity: critical, role: replica, instance: r1 }
             exp_annotations: { summary: "r1 is 1m 30s behind. `freshet status` says why." }
+
+  - name: a primary whose last replica stops is the only store
+    interval: 1m
+    input_series:
+      - { series: 'freshet_ready{role="primary", instance="p"}', values: 1x20 }
+      - { series: 'freshet_ready{role="replica", instance="r1"}', values: 1x9 stale }
+      - { series: 'freshet_lag_seconds{role="replica", instance="r1"}', values: 0.03x9 stale }
+    alert_rule_test:
+      - { eval_time: 9m, alertname: FreshetNoCurrentReplica }
+      - eval_time: 12m
+        alertname: FreshetNoCurrentReplica
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: "No replica is up to date, so losing the primary's disk could lose commits. Start or mend one."
 
   - name: each of the other troubles fires its own alert
     interval: 1m

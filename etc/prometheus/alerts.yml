@@ -45,6 +45,16 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is {{ $value | humanizeDuration }} behind. `freshet status` says why."
 
+      # A decoder keeps only a stream, and only up to --retain: it is a second copy only together with a replica's store.
+      - alert: FreshetNoCurrentReplica
+        expr: >
+          count(freshet_ready{role="primary"} == 1)
+          unless on () (freshet_lag_seconds{role="replica"} < 10 and on (instance) freshet_ready == 1)
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "No replica is up to date, so losing the primary's disk could lose commits. Start or mend one."
+
       # It fires while a large transaction is still open, before its commit turns the backlog into lag.
       - alert: FreshetFallingBehind
         expr: avg_over_time(freshet_limited{limit=~"memory|processor|disk|link"}[5m]) > 0.5
