@@ -109,7 +109,6 @@ impl Applier {
             }
             self.publish().await?;
             self.node.activity.lock().awaited = Some((xid, last.through));
-            self.staging.hurry(xid);
             progress.changed().await.map_err(|_| Fault::Stopping)?;
         }
         self.node.activity.lock().awaited = None;

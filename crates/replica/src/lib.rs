@@ -16,7 +16,6 @@ mod applier;
 mod folder;
 mod life;
 mod node;
-mod piles;
 mod reads;
 mod staging;
 mod staleness;
@@ -82,10 +81,6 @@ pub enum Apply {
     Eager,
     /// Once it has committed. Every later commit waits meanwhile.
     AtCommit,
-    /// As they arrive, but sorted into files that go around the memtable.
-    FilesEarly,
-    /// Sorted into files as they arrive, which the store takes in at the commit.
-    FilesAtCommit,
 }
 
 impl fmt::Display for Apply {
@@ -93,8 +88,6 @@ impl fmt::Display for Apply {
         f.write_str(match self {
             Apply::Eager => "eager",
             Apply::AtCommit => "at-commit",
-            Apply::FilesEarly => "files-early",
-            Apply::FilesAtCommit => "files-at-commit",
         })
     }
 }
@@ -106,9 +99,7 @@ impl FromStr for Apply {
         match text {
             "eager" => Ok(Apply::Eager),
             "at-commit" => Ok(Apply::AtCommit),
-            "files-early" => Ok(Apply::FilesEarly),
-            "files-at-commit" => Ok(Apply::FilesAtCommit),
-            _ => Err("expected eager, at-commit, files-early or files-at-commit".into()),
+            _ => Err("expected eager or at-commit".into()),
         }
     }
 }

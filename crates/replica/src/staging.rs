@@ -6,7 +6,6 @@
 //! the first chunk that is still being written.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::mem::take;
 use std::sync::Arc;
 
 use freshet_log::env::{Priority, Task};
@@ -18,10 +17,7 @@ use tokio::sync::watch;
 
 use crate::Apply;
 use crate::node::Node;
-use crate::piles::{Pile, Piles};
 
-/// Less than this is not worth a file.
-const FILE_BYTES_MIN: usize = 1 << 20;
 const STAGERS: usize = 4;
 /// A job that runs flat out goes as fast as the primary's compactions allow. With the same limit, ours
 /// would hold us to that speed at best, and whatever we fell behind would still be there at the commit.
@@ -33,10 +29,6 @@ pub(crate) struct Staging {
     store: Store,
     feed: Mutex<Feed>,
     marks: Mutex<Marks>,
-    apply: Apply,
-    piles: Mutex<Piles>,
-    /// The last transaction that the applier has waited for.
-    hurried: watch::Sender<Option<Xid>>,
     /// Changes whenever a mark has moved.
     moved: watch::Sender<()>,
 }
@@ -44,19 +36,12 @@ pub(crate) struct Staging {
 impl Staging {
     pub fn start(node: &Arc<Node>, stream: &Stream, store: &Store) -> (Arc<Staging>, Vec<Task>) {
         let scope = match node.options.apply {
-            Apply::Eager | Apply::FilesEarly | Apply::FilesAtCommit => Scope::All,
+            Apply::Eager => Scope::All,
             Apply::AtCommit => Scope::Committed,
         };
         let feed = Mutex::new(Feed::new(stream, Holdings::from(&store.recovery_point()), scope));
-        let staging = Arc::new(Staging {
-            store: store.clone(),
-            feed,
-            marks: Mutex::default(),
-            apply: node.options.apply,
-            piles: Mutex::default(),
-            hurried: Default::default(),
-            moved: Default::default(),
-        });
+        let staging =
+            Arc::new(Staging { store: store.clone(), feed, marks: Mutex::default(), moved: Default::default() });
         let stager = |_| {
             let work = staging.clone().stage_all(stream.watch_spools(), node.clone());
             node.env.spawn("stager", Priority::Bulk, stream.clone().supervise(work))
@@ -69,70 +54,27 @@ impl Staging {
         self.moved.subscribe()
     }
 
-    pub fn hurry(&self, xid: Xid) {
-        if matches!(self.apply, Apply::FilesEarly | Apply::FilesAtCommit) {
-            self.hurried.send_if_modified(|last| last.replace(xid) != Some(xid));
-        }
-    }
-
     async fn stage_all(self: Arc<Self>, mut spools: watch::Receiver<()>, node: Arc<Node>) -> Result<(), Fault> {
-        let mut hurried = self.hurried.subscribe();
         loop {
             node.env.room.wait().await;
             self.store
                 .admit_bulk_with_slack(|| if node.activity.lock().awaited.is_some() { SLACK_AT_COMMIT } else { SLACK })
                 .await;
             spools.mark_unchanged();
-            let (awaited, due) = (*hurried.borrow_and_update(), self.claim()?);
-            if due.as_ref().is_none_or(|due| Some(due.spool.xid()) != awaited) {
-                let is_due = |xid| Some(xid) == awaited || !self.store.is_open(xid);
-                while let Some((xid, pile)) = self.take_pile(is_due) {
-                    self.stage_pile(xid, pile, false)?;
-                }
-            }
-            let Some(due) = due else {
-                tokio::select! {
-                    biased;
-                    changed = spools.changed() => changed.map_err(|_| Fault::Stopping)?,
-                    _ = hurried.changed() => {}
-                }
+            let Some(due) = self.claim()? else {
+                spools.changed().await.map_err(|_| Fault::Stopping)?;
                 continue;
             };
             // Here, so that a simulation too sees chunks overtaken, cut and aborted once claimed.
             tokio::task::yield_now().await;
-            let (xid, pile) = (due.spool.xid(), self.unpack(&due)?);
-            if matches!(self.apply, Apply::Eager | Apply::AtCommit) {
-                self.stage_pile(xid, pile, false)?;
-                continue;
+            self.stage(&due)?;
+            let xid = due.spool.xid();
+            let mark = self.marks.lock().finish(xid, due.chunk.progress.through);
+            if let Some(progress) = mark {
+                self.store.mark_staged(xid, progress)?;
+                self.moved.send_replace(());
             }
-            self.piles.lock().add(xid, pile);
-            let full = self.piles.lock().take_full();
-            full.map_or(Ok(()), |(xid, pile)| self.stage_pile(xid, pile, self.apply == Apply::FilesAtCommit))?;
         }
-    }
-
-    fn take_pile(&self, is_due: impl Fn(Xid) -> bool) -> Option<(Xid, Pile)> {
-        self.piles.lock().take_if(is_due)
-    }
-
-    fn stage_pile(&self, xid: Xid, mut pile: Pile, keeps_files: bool) -> Result<(), Fault> {
-        if matches!(self.apply, Apply::FilesEarly | Apply::FilesAtCommit) && pile.bytes() >= FILE_BYTES_MIN {
-            pile.files.push(self.store.sort(xid, take(&mut pile.runs))?);
-        }
-        take(&mut pile.runs).iter().try_for_each(|(start, changes)| self.store.stage(xid, *start, changes))?;
-        if keeps_files {
-            self.piles.lock().add(xid, pile);
-            return Ok(());
-        }
-        if !pile.files.is_empty() {
-            self.store.ingest(xid, pile.files)?;
-        }
-        let mark = pile.chunks.iter().filter_map(|&through| self.marks.lock().finish(xid, through)).last();
-        if let Some(progress) = mark {
-            self.store.mark_staged(xid, progress)?;
-            self.moved.send_replace(());
-        }
-        Ok(())
     }
 
     fn claim(&self) -> Result<Option<Due>, Fault> {
@@ -143,20 +85,18 @@ impl Staging {
         Ok(due)
     }
 
-    /// Cuts go to the store at once.
-    fn unpack(&self, Due { spool, chunk, held }: &Due) -> Result<Pile, Fault> {
-        let mut pile = Pile { chunks: vec![chunk.progress.through], ..Pile::default() };
+    fn stage(&self, Due { spool, chunk, held }: &Due) -> Result<(), Fault> {
         // A chunk that has gone meanwhile was cut or aborted, and the record that says so is to come.
-        let Some(frame) = spool.read(chunk)? else { return Ok(pile) };
+        let Some(frame) = spool.read(chunk)? else { return Ok(()) };
         self.store.begin(spool.xid())?;
         for located in frame.records()?.iter().filter(|located| located.start >= *held) {
             match &located.record {
-                Record::Changes { run, .. } => pile.runs.push((located.start, run.unpack()?)),
+                Record::Changes { xid, run } => self.store.stage(*xid, located.start, &run.unpack()?)?,
                 Record::Cut { xid, from, .. } => self.store.cut(*xid, *from..located.end())?,
                 _ => unreachable!("a spool takes only runs and cuts"),
             }
         }
-        Ok(pile)
+        Ok(())
     }
 }
 

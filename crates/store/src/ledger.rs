@@ -25,8 +25,6 @@ pub struct Books {
     pub markers: BTreeMap<TableId, Litter>,
     /// Those that the sweep under way has taken on. They stay on disk until it ends.
     pub sweeping: BTreeMap<TableId, Litter>,
-    /// Who may ingest files into which table without a flush.
-    pub flushed_claims: BTreeSet<(Xid, TableId)>,
 }
 
 /// What a sweep of one table would settle.

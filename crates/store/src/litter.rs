@@ -1,6 +1,5 @@
 //! Where garbage probably lies in one table, and about how much. It tells the sweeper where to look.
 
-use freshet_types::change::KEY_BYTES_MAX;
 use freshet_types::{Change, KeyRange, Lsn, Op, key};
 use serde::{Deserialize, Serialize};
 
@@ -24,10 +23,6 @@ pub struct Litter {
 impl Litter {
     pub fn at(key: &[u8], since: Lsn) -> Litter {
         Litter { first: key.to_vec(), last: key.to_vec(), since, written_bytes: 0, replaced_bytes: 0 }
-    }
-
-    pub fn everywhere(since: Lsn) -> Litter {
-        Litter { last: vec![u8::MAX; KEY_BYTES_MAX], ..Litter::at(&[], since) }
     }
 
     pub fn add(&mut self, change: &Change, since: Lsn) {

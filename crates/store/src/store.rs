@@ -23,7 +23,6 @@ use crate::layout::{self, Origin, Stored};
 use crate::ledger::Books;
 use crate::litter::Litter;
 use crate::shared::{Shared, Visibility};
-use crate::sorted::{self, Sorted};
 use crate::system::{self, Flushed, Key, Recovered};
 use crate::writer::VersionWriter;
 use crate::{Newest, Snapshot, Vantage, sweeper};
@@ -182,20 +181,6 @@ impl Store {
             writer.put(position, Origin::Staged(xid), &change)?;
         }
         writer.finish()
-    }
-
-    /// Writes runs of a large transaction, each with its start, to a file that is not yet part of the store.
-    pub fn sort(&self, xid: Xid, runs: Vec<(Lsn, Vec<u8>)>) -> Result<Sorted, Fault> {
-        sorted::sort(&self.0.shared, xid, runs)
-    }
-
-    /// Like [`Store::stage`]. Every other writer waits meanwhile.
-    pub fn ingest(&self, xid: Xid, files: Vec<Sorted>) -> Result<(), Fault> {
-        sorted::ingest(&self.0.shared, xid, files)
-    }
-
-    pub fn is_open(&self, xid: Xid) -> bool {
-        self.0.shared.visibility.fates.load().open(xid).is_some()
     }
 
     /// Voids an open transaction's changes in `range`, staged yet or not. Cuts may come in any order.

@@ -76,20 +76,8 @@ pub enum Access<'a> {
     Bulk(&'a [u8]),
 }
 
-/// Entries that are not yet part of the engine. A file goes when this is dropped.
-pub enum SortedFile {
-    OnDisk(tempfile::TempPath),
-    InMemory(Batch),
-}
-
 pub trait Engine: Send + Sync {
     fn write(&self, batch: Batch) -> Result<(), Fault>;
-
-    /// The batch must not be empty.
-    fn sort(&self, batch: Batch) -> Result<SortedFile, Fault>;
-
-    /// Like a write, but a crash may keep it and lose earlier ones.
-    fn ingest(&self, files: Vec<SortedFile>) -> Result<(), Fault>;
 
     fn delete_span(&self, span: &Span) -> Result<(), Fault>;
 

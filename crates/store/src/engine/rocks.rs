@@ -13,19 +13,17 @@ use rust_rocksdb::checkpoint::Checkpoint;
 use rust_rocksdb::compaction_filter::{CompactionFilter, Decision};
 use rust_rocksdb::compaction_filter_factory::{CompactionFilterContext, CompactionFilterFactory};
 use rust_rocksdb::{
-    BottommostLevelCompaction, CompactOptions, DB, DBRawIterator, ErrorKind, FlushOptions, IngestExternalFileOptions,
-    Range, ReadOptions, ReadTier, SizeApproximationOptions, SstFileWriter, WriteBatch, WriteOptions,
+    BottommostLevelCompaction, CompactOptions, DB, DBRawIterator, ErrorKind, FlushOptions, Range, ReadOptions,
+    ReadTier, SizeApproximationOptions, WriteBatch, WriteOptions,
 };
 
 use super::health::{Events, Health, is_full};
 use super::tuning::{Budget, bulk_limits, give_way, shares};
-use super::{Access, Batch, Cursor, Engine, Entry, Filter, Filters, Setup, SortedFile, Usage};
+use super::{Access, Batch, Cursor, Engine, Entry, Filter, Filters, Setup, Usage};
 use crate::layout::Span;
 
 /// The most that RocksDB adds to each key and value in a batch.
 const WRITE_OVERHEAD_BYTES: usize = 12;
-/// Within the store's folder, for files that are not yet ingested.
-const SORTED_DIR: &str = "sorted";
 const SWEEP_PAUSE: Duration = Duration::from_secs(10);
 const FLUSH_POLL: Duration = Duration::from_millis(1);
 /// A write stall with no flush at work for this many polls is not going to end.
@@ -58,8 +56,6 @@ impl Rocks {
         unlogged.disable_wal(true);
         unlogged.set_memtable_insert_hint_per_batch(true);
         let db = Arc::new(DB::open(&options, setup.dir).map_err(|error| health.fault_at_open(error))?);
-        let sorted = setup.dir.join(SORTED_DIR);
-        env.disk.remove_dir(&sorted).and_then(|()| env.disk.create_dir(&sorted)).map_err(Fault::disk(&sorted))?;
         let rocks = Rocks { db, budget, unlogged, disk: env.disk.clone(), health, is_stopped: AtomicBool::new(false) };
 
         // Until its first unlogged write has returned, RocksDB takes the memtable to be durable.
@@ -135,29 +131,6 @@ impl Engine for Rocks {
             }
         }
         self.write_batch(&writes)
-    }
-
-    fn sort(&self, mut batch: Batch) -> Result<SortedFile, Fault> {
-        let dir = self.health.dir.join(SORTED_DIR);
-        let path = tempfile::NamedTempFile::new_in(&dir).map_err(Fault::disk(&dir))?.into_temp_path();
-        let options = self.budget.writing();
-        let mut file = SstFileWriter::create(&options);
-        file.open(&path).map_err(self.failed())?;
-        for (key, value) in batch.sorted() {
-            value.map_or(Ok(()), |value| file.put(key, value)).map_err(self.failed())?;
-        }
-        file.finish().map_err(self.failed())?;
-        Ok(SortedFile::OnDisk(path))
-    }
-
-    fn ingest(&self, files: Vec<SortedFile>) -> Result<(), Fault> {
-        let paths = files.iter().map(|file| match file {
-            SortedFile::OnDisk(path) => path,
-            SortedFile::InMemory(_) => unreachable!("an engine ingests only its own files"),
-        });
-        let mut options = IngestExternalFileOptions::default();
-        options.set_move_files(true);
-        self.db.ingest_external_file_opts(&options, paths.collect()).map_err(self.failed())
     }
 
     fn delete_span(&self, span: &Span) -> Result<(), Fault> {

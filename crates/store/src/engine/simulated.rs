@@ -17,7 +17,7 @@ use freshet_types::Fault;
 use imbl::OrdMap;
 use parking_lot::Mutex;
 
-use super::{Access, Batch, Cursor, Engine, Entry, Filters, Setup, SortedFile, Usage};
+use super::{Access, Batch, Cursor, Engine, Entry, Filters, Setup, Usage};
 use crate::layout::{self, Span};
 use crate::waterline::Waterline;
 
@@ -170,17 +170,6 @@ impl Engine for Simulated {
             _ => Ok(()),
         }
         .or_else(Fault::unless_full_disk)
-    }
-
-    fn sort(&self, batch: Batch) -> Result<SortedFile, Fault> {
-        Ok(SortedFile::InMemory(batch))
-    }
-
-    fn ingest(&self, files: Vec<SortedFile>) -> Result<(), Fault> {
-        files.into_iter().try_for_each(|file| match file {
-            SortedFile::InMemory(batch) => self.write(batch),
-            SortedFile::OnDisk(_) => unreachable!("an engine ingests only its own files"),
-        })
     }
 
     fn delete_span(&self, span: &Span) -> Result<(), Fault> {
