@@ -21,13 +21,23 @@ const RESERVE_BYTES: u64 = 44 * MB;
 /// A scattered read that must open its file first costs several times as much. So more than this many are kept open
 /// if the process may have four times as many, and the budget has this much for each.
 const OPEN_FILES_MIN: u64 = 400;
-const BYTES_FOR_AN_OPEN_FILE: u64 = 256 << 10;
+const BYTES_FOR_AN_OPEN_FILE: u64 = 64 << 10;
+/// Files well under the base level's size move down unmerged more often, and deleting one holds up the disk for
+/// less long. But they are made larger, if need be, for all of a store of this size to stay open.
+const OPEN_BYTES: u64 = 32 << 30;
+/// LZ4 at twice its usual stride: compactions take about an eighth less time, and files are 3% larger.
+const COMPRESSION_LEVEL: i32 = -2;
+/// RocksDB's default, which LZ4 ignores.
+const COMPRESSION_WINDOW_BITS: i32 = -14;
 /// Compactions give way, but not by much: each file that they leave unmerged slows every read.
 const COMPACTION_NICENESS: i32 = 5;
 
 /// How much larger each level is than the one above. Ten would take a tenth less disk, but a job in random order
 /// would rewrite half as much again, on every node.
 const LEVEL_GROWTH: f64 = 5.0;
+
+/// Files go to the disk in pieces of this size, each after the last, so that a commit's sync queues behind little.
+const WRITE_BYTES: u64 = MB / 4;
 
 /// Bulk writers wait while any of these is reached.
 pub fn bulk_limits(slack: u64) -> [(&'static str, u64); 3] {
@@ -61,11 +71,12 @@ impl Budget {
     pub fn new(memory_bytes: u64) -> Budget {
         let (memtable_bytes, cache_bytes) = shares(memory_bytes);
         let files_allowed = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let open_files = (memory_bytes / BYTES_FOR_AN_OPEN_FILE).min(files_allowed / 4).max(OPEN_FILES_MIN);
         Budget {
             memtable_bytes,
-            file_bytes: (memory_bytes / 8).clamp(8 * MB, 64 * MB),
+            file_bytes: (OPEN_BYTES / open_files).clamp(memory_bytes / 24, memory_bytes / 8).clamp(8 * MB, 64 * MB),
             background_jobs: (memory_bytes / (64 * MB)).clamp(3, 6) as i32,
-            open_files: (memory_bytes / BYTES_FOR_AN_OPEN_FILE).min(files_allowed / 4).max(OPEN_FILES_MIN) as i32,
+            open_files: open_files as i32,
             cache: Cache::new_hyper_clock_cache(cache_bytes as usize, 0),
         }
     }
@@ -119,12 +130,16 @@ impl Budget {
         options.set_delayed_write_rate(16 << 30);
 
         options.set_compression_type(DBCompressionType::Lz4);
+        options.set_compression_options(COMPRESSION_WINDOW_BITS, COMPRESSION_LEVEL, 0, 0);
         options.set_target_file_size_base(self.file_bytes);
         // Emptying the first level rewrites most of this one, since every flush spans many tables.
         options.set_max_bytes_for_level_base(self.memtable_bytes * 3 / 2);
         options.set_max_bytes_for_level_multiplier(LEVEL_GROWTH);
         options.set_compaction_readahead_size(MB as usize / 4);
-        options.set_bytes_per_sync(MB);
+        options.set_bytes_per_sync(WRITE_BYTES);
+        options.set_strict_bytes_per_sync(true);
+        options.set_writable_file_max_buffer_size(WRITE_BYTES);
+        options.set_allow_fallocate(false);
         options.set_max_manifest_file_size(16 * MB as usize);
 
         options.set_max_background_jobs(self.background_jobs);
