@@ -37,7 +37,7 @@ read what it has staged, and one compaction sees both kinds of version, which co
   its uncommitted version was left.
 - *Memory is the cache plus the memtables.* The spike was given 384 MB and used 570. See entry 15.
 
-Ingesting at commit remains worth a real trial, for replicas whose jobs run flat out.
+Ingesting files was later given a real trial, and lost ([68](68-files-against-the-memtable.md)).
 
 ## What it costs
 
