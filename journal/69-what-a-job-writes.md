@@ -33,14 +33,14 @@ microseconds in the background, for each row of the job:
 None is a different order of cost, and each has a price. Cutting between tables makes a file for every table in every
 level. Tiers tripled the time to scan hot rows in random order. Fixed sizes must be steered by hand as a store grows.
 Choosing compactions ourselves is no way out either: RocksDB never moves a file unmerged on request if there is a filter.
-Small files made a lookup cost 80 µs instead of 35, presumably because there were four times as many as could stay open.
+Small files made a lookup cost 80 µs instead of 35 while only 400 could stay open, and 31 once all could.
 Ingested files are in [68](68-files-against-the-memtable.md).
 
 ## What was kept
 
 - Files go to the disk 256 kB at a time, each piece after the last, and are not preallocated.
 - LZ4 at stride 2. Strides 4 and 8 made files 11% and 15% larger, against 3%, and were hardly quicker.
-- Files of about 16 MB, not 48. The base level is no larger than one old file, so it was rewritten whole more often. And
+- Files of about 16 MB, not 48. The base level is no larger than one old file, so little could leave it unmerged. And
   deleting 48 MB took 11 ms on this disk, which discards. Four times as many files may now stay open; where the process
   may not open that many, files keep their old size.
 
@@ -53,7 +53,8 @@ Quiet machine, three replicas, 40,000 small transactions a second, 3.5M rows in 
 | **And 16 MB files** | 175, 161, 191 | 36, 57, 44 | 12, 15, 13 | 23, 26, 26 | 1,967, 2,285, 2,249 |
 
 The first run lost processor time to its host. The last two rows also had one more thread for flushes and one for
-compactions, which were not kept. The model above saw no fewer bytes from small files, so the gain at 60M rows may be less.
+compactions, which were not kept. **Do not expect the saving in bytes at 60M rows.** With these files and this stride, the
+model above wrote 1,277 bytes a row in key order and 1,695 in random order, no fewer than before, in 11.0 and 14.4 µs.
 
 **A miss:** before the job, the small transactions' p99 was 9 to 18 ms. We wanted at most twice that, and have three to
 four times. All the nodes shared one disk.
