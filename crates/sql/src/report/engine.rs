@@ -173,7 +173,8 @@ impl Planners {
             let sizing = Arc::new(BatchSizing::default());
             let started = self.first_batch(&plan, query, tuning, &sizing).await;
             match (started, sizing.settle()) {
-                (Err(_), Some(batch_rows)) => tuning.batch_rows = batch_rows,
+                // One partition may have given a batch while another was failing with its request.
+                (_, Some(batch_rows)) => tuning.batch_rows = batch_rows,
                 (Err(error), None) if error.state == SqlState::OUT_OF_MEMORY && tuning.hash_joins => {
                     // In one partition DataFusion plans only hash joins.
                     tuning =

@@ -115,7 +115,8 @@ async fn wide_rows_come_a_few_at_a_time() {
     let fixture = Fixture::new(64 * MB);
     let table = fixture.table("t", &[("id", Type::Int4), ("body", Type::Text)], 1);
     fixture.insert(&table, (0..20).map(|id| vec![Value::Int(id), Value::Text("x".repeat(1 << 20))]));
-    for sql in ["SELECT body FROM t", "SELECT body FROM t WHERE body <> ''"] {
+    // Many times, since the first batch races with a scan's request for smaller ones.
+    for sql in ["SELECT body FROM t", "SELECT body FROM t WHERE body <> ''"].repeat(25) {
         let (mut rows, mut seen) = (fixture.start(sql, &[]).await.unwrap(), 0);
         while let Some(batch) = rows.next().await.unwrap() {
             assert!(batch.len() <= 4, "{sql}: {} rows at once", batch.len());
