@@ -21,6 +21,7 @@ use super::rows::{BATCH_ROWS_MAX, fields};
 use super::team::WideBatches;
 use crate::memory::Claim;
 use crate::scalar::{Expr, Scope};
+use crate::server::stay_home;
 
 /// A batch closes after this many rows have been looked at, so that a search can be cancelled.
 const EXAMINED_ROWS_MAX: usize = 4096;
@@ -142,6 +143,8 @@ impl<'a> Cursor<'a> {
         }
         if std::mem::replace(&mut self.started, true) {
             execution.pause().await?;
+        } else if feed.may_be_many() {
+            stay_home().await;
         }
         let rows_max = rows_max.min(self.wide.as_ref().map_or(BATCH_ROWS_MAX, |wide| wide.rows));
         let portion = execution.take_turn(|| feed.rest()).await?;
@@ -188,6 +191,15 @@ fn look_up(
 }
 
 impl Feed {
+    fn may_be_many(&self) -> bool {
+        match self {
+            Feed::LockedKey(..) => false,
+            Feed::Keys(.., keys) => keys.len() >= KEYS_TOGETHER_MIN,
+            Feed::Listed(rows) => rows.len() >= KEYS_TOGETHER_MIN,
+            Feed::Ranges(..) | Feed::Backwards(_) | Feed::Series { .. } => true,
+        }
+    }
+
     fn rest(&mut self) {
         if let Feed::Ranges(.., Some(scan)) = self {
             scan.rest();

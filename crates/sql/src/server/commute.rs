@@ -22,6 +22,14 @@ const CREDIT_MIN: Duration = Duration::from_millis(12);
 thread_local! {
     /// Set during a turn that has asked to go home.
     static STEPS_ASIDE: Cell<bool> = const { Cell::new(false) };
+    /// Where the turn that is under way runs.
+    static PLACE: Cell<Place> = const { Cell::new(Place::Home) };
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Place {
+    Home,
+    Away,
 }
 
 /// For a session that is about to compute, or block, for long. It also lets a cancel be noticed.
@@ -30,12 +38,20 @@ pub async fn step_aside() {
     tokio::task::yield_now().await;
 }
 
+/// For a session whose next step may or may not be long. It costs nothing to one that is at home.
+pub async fn stay_home() {
+    match PLACE.get() {
+        Place::Home => STEPS_ASIDE.set(true),
+        Place::Away => step_aside().await,
+    }
+}
+
 /// Runs the session to its end. Call it on the session's own thread, which sleeps while the session is away.
 pub async fn commute(work: BoxFuture<'static, ()>, shared: Handle) {
     let mut at_home = Some(Commuter { work, credit: Credit::default() });
     while let Some(commuter) = at_home {
-        let Some(commuter) = commuter.run_until(Credit::may_share).await else { return };
-        at_home = shared.spawn(commuter.run_until(Credit::must_leave)).await.ok().flatten();
+        let Some(commuter) = commuter.run_at(Place::Home).await else { return };
+        at_home = shared.spawn(commuter.run_at(Place::Away)).await.ok().flatten();
     }
 }
 
@@ -45,9 +61,11 @@ struct Commuter {
 }
 
 impl Commuter {
-    /// `None` if the session has ended.
-    async fn run_until(mut self, is_time_to_move: fn(Credit) -> bool) -> Option<Commuter> {
+    /// Returns when it is time to move, or with `None` if the session has ended.
+    async fn run_at(mut self, place: Place) -> Option<Commuter> {
+        let is_time_to_move = if place == Place::Home { Credit::may_share } else { Credit::must_leave };
         let goes_on = poll_fn(|cx| {
+            PLACE.set(place);
             let began = Instant::now();
             if self.work.as_mut().poll(cx).is_ready() {
                 return Poll::Ready(false);

@@ -4,8 +4,14 @@
 //!
 //! A session waits for locks, the log and its client only by `.await`, so one in a pool can delay another by
 //! computing or by reading the disk, but never keep it out.
+//!
+//! Of a pool's idle threads only one watches the sockets and timers. When it leaves to take a turn, no other takes
+//! its place unless something wakes it. So each pool is nudged, or one long turn would hold up all its sessions.
 
 use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
+use std::{io, thread};
 
 use freshet_log::env::{Env, Priority, Tasks};
 use freshet_types::Fault;
@@ -22,6 +28,7 @@ const SHARED_THREADS_MIN: usize = 8;
 /// Few enough to stay awake, and so warm.
 const BRISK_THREADS_MIN: usize = 4;
 const CORES_FOR_A_BRISK_THREAD: usize = 4;
+const NUDGE_PERIOD: Duration = Duration::from_millis(5);
 
 pub struct Crowd {
     own: Arc<dyn Tasks>,
@@ -34,11 +41,15 @@ pub struct Crowd {
 impl Crowd {
     /// `env`, with its tasks started as a crowd's.
     pub fn within(env: &Env, memory: Arc<Memory>, cores: usize, threads_max: usize) -> Result<Env, Fault> {
+        let pool = |name, threads| {
+            Pool::start(name, threads)
+                .map_err(|cause| Fault::Setup(format!("cannot start threads for sessions: {cause}")))
+        };
         let crowd = Crowd {
             own: env.tasks.clone(),
             own_places: Arc::new(Semaphore::new(memory.threads_max().min(threads_max))),
-            shared: Pool::start("session-shared", cores.max(SHARED_THREADS_MIN))?,
-            brisk: Pool::start("session-brisk", (cores / CORES_FOR_A_BRISK_THREAD).max(BRISK_THREADS_MIN))?,
+            shared: pool("session-shared", cores.max(SHARED_THREADS_MIN))?,
+            brisk: pool("session-brisk", (cores / CORES_FOR_A_BRISK_THREAD).max(BRISK_THREADS_MIN))?,
             memory,
         };
         Ok(Env { tasks: Arc::new(crowd), ..env.clone() })
@@ -65,26 +76,58 @@ impl Tasks for Crowd {
     }
 }
 
-/// Its runtime is taken only to shut it down.
-struct Pool(Option<Runtime>);
+struct Pool {
+    /// Taken only to shut it down.
+    runtime: Option<Runtime>,
+    /// Dropping it ends the nudges.
+    _nudging: mpsc::Sender<()>,
+}
 
 impl Pool {
-    fn start(name: &str, threads: usize) -> Result<Pool, Fault> {
+    fn start(name: &str, threads: usize) -> io::Result<Pool> {
         let mut builder = Builder::new_multi_thread();
-        let built =
-            builder.worker_threads(threads).thread_name(name).thread_stack_size(STACK_BYTES).enable_all().build();
-        Ok(Pool(Some(built.map_err(|cause| Fault::Setup(format!("cannot start threads for sessions: {cause}")))?)))
+        let runtime =
+            builder.worker_threads(threads).thread_name(name).thread_stack_size(STACK_BYTES).enable_all().build()?;
+        let (handle, (_nudging, ended)) = (runtime.handle().clone(), mpsc::channel());
+        let pool = Pool { runtime: Some(runtime), _nudging };
+        thread::Builder::new().name("nudger".into()).spawn(move || {
+            while ended.recv_timeout(NUDGE_PERIOD) == Err(RecvTimeoutError::Timeout) {
+                handle.spawn(async {});
+            }
+        })?;
+        Ok(pool)
     }
 
     fn handle(&self) -> &Handle {
-        self.0.as_ref().expect("present until dropped").handle()
+        self.runtime.as_ref().expect("present until dropped").handle()
     }
 }
 
 impl Drop for Pool {
     fn drop(&mut self) {
-        if let Some(runtime) = self.0.take() {
+        if let Some(runtime) = self.runtime.take() {
             runtime.shutdown_background();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::sleep;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_long_turn_leaves_the_other_threads_working() {
+        let (pool, (done, is_done)) = (Pool::start("pool", 4).unwrap(), mpsc::channel());
+        let long = pool.handle().spawn(async move {
+            sleep(Duration::from_millis(50)).await;
+            is_done.recv_timeout(Duration::from_secs(60))
+        });
+        pool.handle().spawn(async move {
+            sleep(Duration::from_millis(200)).await;
+            done.send(())
+        });
+        long.await.unwrap().expect("the second task ran while the first held its thread");
     }
 }

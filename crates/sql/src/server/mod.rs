@@ -12,7 +12,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub(crate) use commute::step_aside;
+pub(crate) use commute::{stay_home, step_aside};
 use crowd::Crowd;
 use freshet_credentials::Logins;
 use freshet_log::env::{Connection, Env, Guests, Listener, Lobby, Priority, Task};

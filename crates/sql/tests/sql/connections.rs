@@ -108,6 +108,28 @@ async fn a_timeout_ends_a_wait_and_a_long_write() {
     wire.says("SELECT k FROM t", "(1); (2); (3); SELECT 3; idle").await;
 }
 
+/// There are more of them than the threads that brisk sessions share.
+#[tokio::test]
+async fn brisk_sessions_that_turn_to_long_work_hold_up_no_other() {
+    const ENDLESS: &str = "SELECT repeat('a', 20000000) LIKE '%' || repeat('a', g) || 'b' \
+        FROM generate_series(1000000, 1000100) g";
+    let be_brisk = async |wire: &mut Wire| {
+        for _ in 0..200 {
+            wire.says("SELECT v FROM t WHERE k = 1", "(a); SELECT 1; idle").await;
+        }
+    };
+    let node = Node::start().await;
+    let (mut other, mut busy) = (node.wire().await, Vec::new());
+    be_brisk(&mut other).await;
+    for _ in 0..5 {
+        let mut wire = node.wire().await;
+        be_brisk(&mut wire).await;
+        wire.query(ENDLESS).send().await;
+        busy.push(wire);
+    }
+    be_brisk(&mut other).await;
+}
+
 #[tokio::test]
 async fn a_client_that_vanishes_is_rolled_back_even_while_it_waits() {
     let node = Node::start().await;
