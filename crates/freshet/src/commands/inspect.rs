@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use freshet_log::Env;
-use freshet_types::{Change, Fault, Frame, Located, Lsn, Op, Record, Table, TableId, Value, change, row};
+use freshet_types::{Bookmark, Change, Fault, Frame, Located, Lsn, Op, Record, Table, TableId, Value, change, row};
 
 use crate::overview::size;
 
@@ -135,6 +135,10 @@ fn describe_record(located: &Located) -> String {
 fn describe_change(Change { op, table, key, row }: Change) -> anyhow::Result<String> {
     let is_catalog = table == TableId::CATALOG;
     Ok(match op {
+        Op::Update if table == Bookmark::TABLE => {
+            let Bookmark(at) = Bookmark::from_row(row).context("a bookmark does not decode")?;
+            format!("Bookmark at {at} of the source's WAL")
+        }
         Op::Insert | Op::Update if is_catalog => {
             let Table { id, name, columns, .. } = Table::from_catalog_row(row)?;
             let columns: Vec<_> = columns.into_iter().map(|column| column.name).collect();
