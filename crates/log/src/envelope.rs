@@ -9,7 +9,7 @@
 use std::path::Path;
 
 use crc_fast::{CrcAlgorithm, Digest};
-use freshet_types::{FORMAT_VERSION, Fault, Malformed};
+use freshet_types::{DISK_VERSION, Fault, Malformed};
 
 pub(crate) type Magic = [u8; 8];
 
@@ -30,7 +30,7 @@ pub fn checksum(parts: &[&[u8]]) -> u32 {
 }
 
 pub(crate) fn wrap(magic: &Magic, body: &[u8]) -> Vec<u8> {
-    let mut bytes = [magic, &FORMAT_VERSION.to_le_bytes()[..], body].concat();
+    let mut bytes = [magic, &DISK_VERSION.to_le_bytes()[..], body].concat();
     bytes.extend(checksum(&[&bytes]).to_le_bytes());
     bytes
 }
@@ -45,10 +45,10 @@ pub(crate) fn unwrap<'a>(magic: &Magic, path: &Path, bytes: &'a [u8]) -> Result<
         return Err(damaged("the checksum does not match"));
     }
     match u16::from_le_bytes(*version) {
-        FORMAT_VERSION => Ok(body),
+        DISK_VERSION => Ok(body),
         other => Err(Fault::Setup(format!(
-            "{} has format version {other}, and this program reads version {FORMAT_VERSION}; \
-             run the release that wrote it",
+            "{} has format version {other}, and this program reads version {DISK_VERSION}; \
+             run the release that wrote it, or give a decoder or replica an empty folder to fill",
             path.display()
         ))),
     }
@@ -66,7 +66,7 @@ mod tests {
 
     #[test]
     fn another_version_is_refused_and_not_called_damage() {
-        let mut bytes = [b"anything", &(FORMAT_VERSION + 1).to_le_bytes()[..]].concat();
+        let mut bytes = [b"anything", &(DISK_VERSION + 1).to_le_bytes()[..]].concat();
         bytes.extend(checksum(&[&bytes]).to_le_bytes());
         assert!(matches!(unwrap(b"anything", Path::new("file"), &bytes), Err(Fault::Setup(_))));
     }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use freshet_log::Env;
 use freshet_types::change::positioned;
 use freshet_types::{
-    Change, DatabaseId, FORMAT_VERSION, Fault, Lsn, Op, Progress, RecoveryPoint, TableId, WideRows, Xid,
+    Change, DISK_VERSION, DatabaseId, Fault, Lsn, Op, Progress, RecoveryPoint, TableId, WideRows, Xid,
 };
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
@@ -76,7 +76,7 @@ impl Store {
     pub fn create(env: &Env, dir: &Path, at: Lsn, options: StoreOptions) -> Result<Store, Fault> {
         env.disk.remove_dir(dir).and_then(|()| env.disk.create_dir(dir)).map_err(Fault::disk(dir))?;
         let (engine, visibility) = open_engine(env, dir, options, true)?;
-        let mut batch = Key::Format.set(&FORMAT_VERSION);
+        let mut batch = Key::Format.set(&DISK_VERSION);
         Key::Mark.put(&mut batch, &Flushed { applied: at, replay_from: at });
         engine.write(batch)?;
         engine.flush()?;

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use freshet_types::wire::Cursor as Bytes;
-use freshet_types::{FORMAT_VERSION, Fault, Lsn, Malformed, Progress, RecoveryPoint, TableId, WideRows, Xid};
+use freshet_types::{DISK_VERSION, Fault, Lsn, Malformed, Progress, RecoveryPoint, TableId, WideRows, Xid};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -26,7 +26,7 @@ pub struct Flushed {
 /// Names a row. Each comment gives the row's value.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Key {
-    /// [`FORMAT_VERSION`].
+    /// [`DISK_VERSION`].
     Format,
     /// [`Flushed`].
     Mark,
@@ -139,9 +139,9 @@ impl Recovered {
         let mut all = Recovered::default();
         cursor.seek(&span().start);
         match cursor.entry()?.filter(|(key, _)| *key == Key::Format.encode()).map(|(_, format)| value(format)) {
-            Some(Ok(FORMAT_VERSION)) => {}
+            Some(Ok(DISK_VERSION)) => {}
             _ => {
-                let problem = format!("the store is half made, or not of format {FORMAT_VERSION}");
+                let problem = format!("the store is half made, or not of format {DISK_VERSION}");
                 return Err(Fault::Setup(format!("{problem}; restore the folder from another copy")));
             }
         }

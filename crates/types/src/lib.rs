@@ -1,7 +1,7 @@
 //! The words that every other crate speaks: positions, rows, schemas, changes and log records.
 //!
-//! Nothing here does I/O. The encodings in [`row`], [`key`], [`change`] and [`record`] are the disk
-//! and wire formats, so changing one means raising [`FORMAT_VERSION`].
+//! Nothing here does I/O. The encodings in [`row`], [`key`], [`change`] and [`record`] are on disk and
+//! on the wire alike, so changing one means raising both [`DISK_VERSION`] and [`WIRE_VERSION`].
 
 pub mod bookmark;
 pub mod bulletin;
@@ -36,5 +36,7 @@ pub use sql_error::{SqlError, SqlResult, SqlState};
 pub use value::{Numeric, Value};
 pub use wide::WideRows;
 
-/// The version of every disk and wire format.
-pub const FORMAT_VERSION: u16 = 1;
+/// The version of every file in a data folder. CONTRIBUTING.md says when and how to raise it.
+pub const DISK_VERSION: u16 = 2;
+/// The version of all that nodes say to each other. A seed carries files, so it rises with the other.
+pub const WIRE_VERSION: u16 = 2;

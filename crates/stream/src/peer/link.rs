@@ -13,7 +13,7 @@ use std::time::Duration;
 use bytes::{Buf, BytesMut};
 use freshet_log::checksum;
 use freshet_log::env::Connection;
-use freshet_types::FORMAT_VERSION;
+use freshet_types::WIRE_VERSION;
 use freshet_types::frame::FRAME_BYTES_MAX;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -139,7 +139,7 @@ fn encode(message: &Message, out: &mut Vec<u8>) {
     postcard::to_io(message, &mut *out).expect("a message is plain data");
     let (header, body) = out[start..].split_at_mut(HEADER_BYTES);
     header[..2].copy_from_slice(&MAGIC);
-    header[2..4].copy_from_slice(&FORMAT_VERSION.to_le_bytes());
+    header[2..4].copy_from_slice(&WIRE_VERSION.to_le_bytes());
     header[4..8].copy_from_slice(&(body.len() as u32).to_le_bytes());
     header[8..12].copy_from_slice(&checksum(&[body]).to_le_bytes());
     let of_header = checksum(&[&header[..12]]);
@@ -158,9 +158,9 @@ fn decode(bytes: &[u8]) -> Result<Option<(Message, usize)>, String> {
         return Err("the peer does not speak Freshet's protocol; name a node's --peer-listen address".into());
     }
     let version = u16::from_le_bytes([header[2], header[3]]);
-    if version != FORMAT_VERSION {
+    if version != WIRE_VERSION {
         return Err(format!(
-            "the peer speaks protocol version {version} and this node {FORMAT_VERSION}; run the same release on both"
+            "the peer speaks protocol version {version} and this node {WIRE_VERSION}; run the same release on both"
         ));
     }
     let length = word(4) as usize;

@@ -1,4 +1,5 @@
-//! Everything that one node can say to another. Variants are only ever added at the end.
+//! Everything that one node can say to another. Variants are only ever added at the end, each with a
+//! sample in `crates/freshet/tests/samples`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -12,7 +12,7 @@ use std::ops::Range;
 
 use freshet_log::checksum;
 use freshet_types::wire::{Cursor, put_counted};
-use freshet_types::{Checksum, FORMAT_VERSION, Lsn, Malformed, Progress};
+use freshet_types::{Checksum, DISK_VERSION, Lsn, Malformed, Progress};
 use serde::{Deserialize, Serialize};
 
 /// One entry of the index.
@@ -56,7 +56,7 @@ impl Chunk {
     }
 
     pub(super) fn encode(&self, out: &mut Vec<u8>) {
-        let body = postcard::to_stdvec(&(FORMAT_VERSION, self)).expect("an entry is plain data");
+        let body = postcard::to_stdvec(&(DISK_VERSION, self)).expect("an entry is plain data");
         put_counted(out, &body);
         out.extend(checksum(&[&body]).to_le_bytes());
     }
@@ -65,7 +65,7 @@ impl Chunk {
         let body = cursor.counted()?;
         let intact = cursor.array()? == checksum(&[body]).to_le_bytes();
         match postcard::from_bytes::<(u16, Chunk)>(body) {
-            Ok((FORMAT_VERSION, chunk)) if intact && chunk.is_possible() => Ok(chunk),
+            Ok((DISK_VERSION, chunk)) if intact && chunk.is_possible() => Ok(chunk),
             _ => Err(Malformed("an entry of a spool's index fails its checksum")),
         }
     }

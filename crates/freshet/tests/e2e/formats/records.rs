@@ -1,0 +1,68 @@
+//! `records.frame` is the payload of a frame with every kind of record and of change.
+
+use std::collections::HashSet;
+use std::fs;
+use std::mem::discriminant;
+
+use freshet_types::{
+    Change, Checksum, Frame, FrameBuilder, Lsn, Malformed, Op, Progress, Record, Run, TableId, Timestamp, WIRE_VERSION,
+    Xid,
+};
+
+use super::{WIRE_VERSIONS_READ, is_recording, samples};
+
+const FILE: &str = "records.frame";
+const OPS: [Op; 4] = [Op::Insert, Op::Update, Op::Delete, Op::Lock];
+
+fn records() -> Vec<Record> {
+    let mut changes = Vec::new();
+    OPS.into_iter().for_each(|op| Change { op, table: TableId(5), key: b"key", row: &[7; 50] }.encode(&mut changes));
+    let (xid, last) = (Xid(Lsn(900)), Progress { through: Lsn(950), checksum: Checksum(12345) });
+    vec![
+        Record::Commit { changes: changes.clone().into() },
+        Record::Begin,
+        Record::Changes { xid, run: Run::pack(&changes).unwrap() },
+        Record::Cut { xid, from: Lsn(920), checksum: Checksum(678) },
+        Record::StreamCommit { xid, last },
+        Record::StreamAbort { xid },
+        Record::Heartbeat { time: Timestamp(1_000_000) },
+        Record::Running { open: vec![(xid, last)] },
+        Record::Epoch { after: Lsn(990) },
+    ]
+}
+
+fn decode(payload: Vec<u8>) -> Result<Vec<Record>, Malformed> {
+    let frame = Frame { start: Lsn::FIRST, end: Lsn::MAX, payload: payload.into() };
+    Ok(frame.records()?.into_iter().map(|located| located.record).collect())
+}
+
+/// Another release of zstd may pack the same changes differently.
+fn repacked(record: Record) -> Record {
+    match record {
+        Record::Changes { xid, run } => Record::Changes { xid, run: Run::pack(&run.unpack().unwrap()).unwrap() },
+        other => other,
+    }
+}
+
+#[test]
+fn every_record_reads_as_it_did() {
+    if is_recording() {
+        let mut frame = FrameBuilder::new(Lsn::FIRST);
+        records().iter().for_each(|record| _ = frame.append(record));
+        fs::write(samples("wire", WIRE_VERSION).join(FILE), frame.finish().compressed().payload).unwrap();
+    }
+    for version in WIRE_VERSIONS_READ {
+        let read = decode(fs::read(samples("wire", version).join(FILE)).unwrap()).unwrap();
+        let read: Vec<Record> = read.into_iter().map(repacked).collect();
+        let known = if version == WIRE_VERSION { records().len() } else { read.len() };
+        assert_eq!(read, records()[..known], "in version {version}");
+    }
+}
+
+#[test]
+fn every_kind_of_record_and_of_change_has_a_sample() {
+    let is_a_kind = |&tag: &u8| decode(vec![0, 0, tag]) != decode(vec![0, 0, 0]);
+    let sampled: HashSet<_> = records().iter().map(discriminant).collect();
+    assert_eq!(sampled.len(), (0..=u8::MAX).filter(is_a_kind).count(), "add the new record at the end of `records`");
+    assert_eq!((0..=u8::MAX).filter_map(|tag| Op::try_from(tag).ok()).collect::<Vec<_>>(), OPS);
+}
