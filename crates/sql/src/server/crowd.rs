@@ -92,7 +92,9 @@ impl Pool {
         let pool = Pool { runtime: Some(runtime), _nudging };
         thread::Builder::new().name("nudger".into()).spawn(move || {
             while ended.recv_timeout(NUDGE_PERIOD) == Err(RecvTimeoutError::Timeout) {
-                handle.spawn(async {});
+                if handle.metrics().num_alive_tasks() > 0 {
+                    handle.spawn(async {});
+                }
             }
         })?;
         Ok(pool)
