@@ -23,13 +23,14 @@ pub fn parse_binary(bytes: &[u8], ty: Type) -> SqlResult<Value> {
         Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Json => parse_text(utf8(bytes)?, ty)?,
         Type::Jsonb => parse_text(utf8(bytes.strip_prefix(&[JSONB_VERSION]).ok_or_else(|| invalid_binary(ty))?)?, ty)?,
         Type::Bytea => Value::Bytes(bytes.to_vec()),
-        Type::Date => {
-            Value::Date(time::checked_date(i64::from(i32::from_be_bytes(exactly(bytes, ty)?)) + DAYS_TO_2000)?)
-        }
-        Type::Timestamp | Type::TimestampTz => {
-            let micros = i128::from(i64::from_be_bytes(exactly(bytes, ty)?)) + i128::from(MICROS_TO_2000);
-            Value::Timestamp(time::checked_timestamp(micros)?)
-        }
+        Type::Date => Value::Date(match i32::from_be_bytes(exactly(bytes, ty)?) {
+            days if time::is_infinite_date(days) => days,
+            days => time::checked_date(i64::from(days) + DAYS_TO_2000)?,
+        }),
+        Type::Timestamp | Type::TimestampTz => Value::Timestamp(match i64::from_be_bytes(exactly(bytes, ty)?) {
+            micros if time::is_infinite_timestamp(micros) => micros,
+            micros => time::checked_timestamp(i128::from(micros) + i128::from(MICROS_TO_2000))?,
+        }),
         Type::Uuid => Value::Uuid(exactly(bytes, ty)?),
     })
 }
@@ -50,6 +51,8 @@ pub fn write_binary(value: &Value, ty: Type, out: &mut Vec<u8>) {
             out.extend_from_slice(text.as_bytes());
         }
         (Value::Bytes(bytes), _) => out.extend_from_slice(bytes),
+        (&Value::Date(days), _) if time::is_infinite_date(days) => out.extend(days.to_be_bytes()),
+        (&Value::Timestamp(micros), _) if time::is_infinite_timestamp(micros) => out.extend(micros.to_be_bytes()),
         (Value::Date(days), _) => out.extend(days.saturating_sub(DAYS_TO_2000 as i32).to_be_bytes()),
         (Value::Timestamp(micros), _) => out.extend(micros.saturating_sub(MICROS_TO_2000).to_be_bytes()),
         (Value::Uuid(uuid), _) => out.extend(uuid),

@@ -14,7 +14,9 @@ pub use binary::{parse_binary, write_binary};
 use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
 pub use identity::{catalog_name, type_modifier, type_name, type_of_oid, type_oid, type_size, types, with_modifier};
 pub use text::{parse_text, utf8, write_text};
-pub use time::{MICROS_PER_DAY, checked_date, checked_timestamp};
+pub use time::{
+    MICROS_PER_DAY, checked_date, checked_timestamp, date_of, is_infinite_date, is_infinite_timestamp, midnight_of,
+};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Format {

@@ -63,11 +63,13 @@ fn numerics_keep_their_scale_and_never_lose_a_digit_in_silence() {
 #[test]
 fn dates_and_timestamps() {
     reads(Type::Date, &[("2024-2-29", "2024-02-29"), ("20240229", "2024-02-29"), ("0044-03-15 BC", "0044-03-15 BC")]);
-    reads(Type::Date, &[("2023-02-29", "22008"), ("0000-01-01", "22008"), ("soon", "22007"), ("infinity", "0A000")]);
+    reads(Type::Date, &[("2023-02-29", "22008"), ("0000-01-01", "22008"), ("soon", "22007"), ("today", "0A000")]);
     reads(Type::Date, &[("5874897-12-31", "5874897-12-31"), ("5874898-01-01", "22008"), ("4714-11-23 BC", "22008")]);
     reads(Type::Timestamp, &[("2027-01-04T10:20:30.50+02", "2027-01-04 10:20:30.5"), ("2027-01-04 25:00", "22008")]);
     reads(Type::Timestamp, &[("1969-12-31 23:59:59.9999996", "1970-01-01 00:00:00")]);
     reads(Type::TimestampTz, &[("2027-01-01 01:00 +05:30", "2026-12-31 19:30:00+00"), ("2027-01-01 Mars", "22007")]);
+    reads(Type::TimestampTz, &[(" Infinity", "infinity"), ("-infinity", "-infinity")]);
+    assert_eq!(binary_of(&parse_text("infinity", Type::Date).unwrap(), Type::Date), i32::MAX.to_be_bytes());
     assert_eq!(binary_of(&parse_text("2000-01-02", Type::Date).unwrap(), Type::Date), [0, 0, 0, 1]);
 }
 
@@ -90,6 +92,8 @@ fn typed_values() -> impl Strategy<Value = (Type, Value)> {
         any::<f64>().prop_map(|value| (Type::Float8, Value::Float(value))),
         numeric.prop_map(|value| (NUMERIC, Value::Numeric(value))),
         any::<Vec<u8>>().prop_map(|value| (Type::Bytea, Value::Bytes(value))),
+        prop::sample::select(&[i32::MIN, i32::MAX][..]).prop_map(|days| (Type::Date, Value::Date(days))),
+        prop::sample::select(&[i64::MIN, i64::MAX][..]).prop_map(|micros| (Type::Timestamp, Value::Timestamp(micros))),
         (-2_440_588..3_000_000).prop_map(|days| (Type::Date, Value::Date(days))),
         (-(1i64 << 57)..1 << 58).prop_map(|micros| (Type::TimestampTz, Value::Timestamp(micros))),
         any::<[u8; 16]>().prop_map(|value| (Type::Uuid, Value::Uuid(value))),

@@ -1,4 +1,5 @@
-//! Dates and timestamps as ISO 8601 text, in the proleptic Gregorian calendar.
+//! Dates and timestamps as ISO 8601 text, in the proleptic Gregorian calendar. As in PostgreSQL, the two
+//! ends of each integer's range stand for the infinities, which therefore sort where they should.
 
 use std::ops::RangeInclusive;
 
@@ -21,16 +22,49 @@ pub fn checked_date(days: i64) -> SqlResult<i32> {
 }
 
 pub fn checked_timestamp(micros: i128) -> SqlResult<i64> {
-    let micros = i64::try_from(micros).ok().filter(|&micros| micros >= DAYS.start() * MICROS_PER_DAY);
+    let micros = i64::try_from(micros).ok().filter(|micros| (DAYS.start() * MICROS_PER_DAY..i64::MAX).contains(micros));
     micros.ok_or_else(|| SqlError::new(SqlState::DATETIME_FIELD_OVERFLOW, "timestamp out of range"))
 }
 
+pub fn is_infinite_date(days: i32) -> bool {
+    matches!(days, i32::MIN | i32::MAX)
+}
+
+pub fn is_infinite_timestamp(micros: i64) -> bool {
+    matches!(micros, i64::MIN | i64::MAX)
+}
+
+pub fn midnight_of(days: i32) -> SqlResult<i64> {
+    match days {
+        i32::MIN => Ok(i64::MIN),
+        i32::MAX => Ok(i64::MAX),
+        _ => checked_timestamp(i128::from(days) * i128::from(MICROS_PER_DAY)),
+    }
+}
+
+pub fn date_of(micros: i64) -> i32 {
+    match micros {
+        i64::MIN => i32::MIN,
+        i64::MAX => i32::MAX,
+        _ => micros.div_euclid(MICROS_PER_DAY) as i32,
+    }
+}
+
+/// As a date.
+fn parse_infinity(text: &str) -> Option<i32> {
+    let words = [("infinity", i32::MAX), ("+infinity", i32::MAX), ("-infinity", i32::MIN)];
+    words.into_iter().find(|(word, _)| text.trim_ascii().eq_ignore_ascii_case(word)).map(|(_, days)| days)
+}
+
 pub fn parse_date(text: &str) -> SqlResult<i32> {
-    checked_date(Moment::parse(text, Type::Date)?.days)
+    parse_infinity(text).map_or_else(|| checked_date(Moment::parse(text, Type::Date)?.days), Ok)
 }
 
 /// A timestamp without time zone ignores the text's zone.
 pub fn parse_timestamp(text: &str, ty: Type) -> SqlResult<i64> {
+    if let Some(days) = parse_infinity(text) {
+        return midnight_of(days);
+    }
     let Moment { days, micros, zone_seconds } = Moment::parse(text, ty)?;
     let zone = if ty == Type::TimestampTz { zone_seconds * MICROS_PER_SECOND } else { 0 };
     checked_timestamp(i128::from(days) * i128::from(MICROS_PER_DAY) + i128::from(micros - zone))
@@ -53,7 +87,7 @@ impl Moment {
         let lowercase = text.trim_ascii().to_ascii_lowercase();
         match lowercase.as_str() {
             "epoch" => Ok(Moment::default()),
-            "now" | "today" | "tomorrow" | "yesterday" | "infinity" | "-infinity" => {
+            "now" | "today" | "tomorrow" | "yesterday" => {
                 Err(SqlError::unsupported(format_args!("the {} \"{text}\"", base_name(ty))))
             }
             iso => Scanner(iso).moment().map_err(|flaw| match flaw {
@@ -181,10 +215,17 @@ fn write_around(days: i64, out: &mut Vec<u8>, time: impl FnOnce(&mut Vec<u8>)) {
 }
 
 pub fn write_date(days: i32, out: &mut Vec<u8>) {
-    write_around(days.into(), out, |_| {});
+    match days {
+        i32::MIN => out.extend(b"-infinity"),
+        i32::MAX => out.extend(b"infinity"),
+        _ => write_around(days.into(), out, |_| {}),
+    }
 }
 
 pub fn write_timestamp(micros: i64, ty: Type, out: &mut Vec<u8>) {
+    if is_infinite_timestamp(micros) {
+        return write_date(date_of(micros), out);
+    }
     let of_day = micros.rem_euclid(MICROS_PER_DAY);
     let (seconds, fraction) = (of_day / MICROS_PER_SECOND, of_day % MICROS_PER_SECOND);
     write_around(micros.div_euclid(MICROS_PER_DAY), out, |out| {

@@ -6,7 +6,7 @@ use super::arithmetic::{check_float, fit_integer};
 use super::mistyped;
 use super::numeric::{self, Rounding};
 use super::types::{is_integer, is_string, rank, unbounded};
-use crate::format::{MICROS_PER_DAY, checked_timestamp, parse_text, type_name, write_text};
+use crate::format::{date_of, midnight_of, parse_text, type_name, write_text};
 
 /// How plainly a conversion was asked for. Each level allows all that the ones before it do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -97,8 +97,8 @@ fn convert(value: Value, from: Type, to: Type) -> SqlResult<Value> {
             Value::Numeric(numeric::from_float(value, significant as usize, bounds.is_some())?)
         }
 
-        (Value::Date(days), _) => Value::Timestamp(checked_timestamp(i128::from(days) * i128::from(MICROS_PER_DAY))?),
-        (Value::Timestamp(micros), Type::Date) => Value::Date(micros.div_euclid(MICROS_PER_DAY) as i32),
+        (Value::Date(days), _) => Value::Timestamp(midnight_of(days)?),
+        (Value::Timestamp(micros), Type::Date) => Value::Date(date_of(micros)),
         (value @ Value::Timestamp(_), _) => value,
         _ => return Err(mistyped()),
     })

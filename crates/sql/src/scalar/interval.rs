@@ -4,7 +4,7 @@
 use chrono::{DateTime, Months};
 use freshet_types::{SqlError, SqlResult};
 
-use crate::format::{MICROS_PER_DAY, checked_timestamp};
+use crate::format::{MICROS_PER_DAY, checked_timestamp, is_infinite_timestamp};
 
 /// In UTC every day is as long as any other, so days count among the microseconds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -82,6 +82,9 @@ impl Interval {
 
     /// Months come first, and stop at the end of a shorter month.
     pub fn add_to(self, timestamp: i64) -> SqlResult<i64> {
+        if is_infinite_timestamp(timestamp) {
+            return Ok(timestamp);
+        }
         let add_months = || {
             let time = DateTime::from_timestamp_micros(timestamp)?;
             let months = Months::new(self.months.unsigned_abs().try_into().ok()?);

@@ -7,7 +7,7 @@ use freshet_types::Type::{Date, Float8, Int4, Int8, Text, Timestamp, TimestampTz
 use freshet_types::{Numeric, SqlError, SqlResult, SqlState, Value};
 
 use super::{Arguments, Function, NUMERIC, immutable, lacking, stable, volatile};
-use crate::format::{MICROS_PER_DAY, checked_date};
+use crate::format::{MICROS_PER_DAY, checked_date, is_infinite_date, is_infinite_timestamp};
 use crate::scalar::interval::Interval;
 
 pub(super) static FUNCTIONS: &[Function] = &[
@@ -29,7 +29,7 @@ pub(super) static FUNCTIONS: &[Function] = &[
     immutable("date_part", &[Text, Timestamp], Float8, date_part),
     immutable("+", &[Date, Int4], Date, |a| add_days(a.date(0)?, a.integer(1)?)),
     immutable("+", &[Int4, Date], Date, |a| add_days(a.date(1)?, a.integer(0)?)),
-    immutable("-", &[Date, Date], Int4, |a| Ok(Value::Int(i64::from(a.date(0)?) - i64::from(a.date(1)?)))),
+    immutable("-", &[Date, Date], Int4, |a| days_between(a.date(1)?, a.date(0)?)),
     immutable("-", &[Date, Int4], Date, |a| add_days(a.date(0)?, -a.integer(1)?)),
     // A timestamp, an interval's months and microseconds, and how many times to add it.
     immutable("+ interval", &[Timestamp, Int8, Int8, Float8], Timestamp, shift),
@@ -45,7 +45,14 @@ fn clock_time(_: Arguments<'_>) -> SqlResult<Value> {
 }
 
 fn add_days(date: i32, days: i64) -> SqlResult<Value> {
-    checked_date(i64::from(date) + days).map(Value::Date)
+    if is_infinite_date(date) { Ok(date) } else { checked_date(i64::from(date) + days) }.map(Value::Date)
+}
+
+fn days_between(from: i32, to: i32) -> SqlResult<Value> {
+    match is_infinite_date(from) || is_infinite_date(to) {
+        true => Err(SqlError::new(SqlState::DATETIME_FIELD_OVERFLOW, "cannot subtract infinite dates")),
+        false => Ok(Value::Int(i64::from(to) - i64::from(from))),
+    }
 }
 
 fn shift(a: Arguments<'_>) -> SqlResult<Value> {
@@ -59,6 +66,9 @@ fn shift(a: Arguments<'_>) -> SqlResult<Value> {
 
 fn truncate(a: Arguments<'_>) -> SqlResult<Value> {
     let (unit, micros) = (a.text(0)?.to_ascii_lowercase(), a.integer(1)?);
+    if is_infinite_timestamp(micros) {
+        return Ok(Value::Timestamp(micros));
+    }
     let floor = |unit_micros: i64| Some(micros - micros.rem_euclid(unit_micros));
     let date = DateTime::from_timestamp_micros(micros).map(|time| time.date_naive());
     let midnight = |date: Option<chrono::NaiveDate>| Some(date?.and_time(NaiveTime::MIN).and_utc().timestamp_micros());
@@ -84,6 +94,9 @@ fn date_part(a: Arguments<'_>) -> SqlResult<Value> {
 
 fn time_field(a: Arguments<'_>) -> SqlResult<Numeric> {
     let (field, micros) = (a.text(0)?, a.integer(1)?);
+    if is_infinite_timestamp(micros) {
+        return Err(SqlError::unsupported("a field of an infinite timestamp"));
+    }
     let of_day = micros.rem_euclid(MICROS_PER_DAY);
     let (digits, scale) = match field.to_ascii_lowercase().as_str() {
         "epoch" => (micros, 6),
