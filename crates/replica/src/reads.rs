@@ -42,7 +42,7 @@ impl Database for Reads {
         let Some(snapshot) = self.0.parts.read().store.as_ref().map(Store::snapshot) else { return Lsn::ZERO };
         match snapshot.get(Bookmark::TABLE, Bookmark::KEY) {
             Ok(None) => snapshot.lsn(),
-            row => row.ok().flatten().and_then(|row| Bookmark::from_row(&row)).unwrap_or_default().0,
+            row => row.ok().flatten().and_then(|row| Bookmark::from_row(&row)).unwrap_or_default().passed,
         }
     }
 

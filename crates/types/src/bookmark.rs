@@ -4,16 +4,30 @@
 use crate::wire::Cursor;
 use crate::{Change, Lsn, Op, TableId};
 
-/// Every commit up to this place in the source's WAL comes before the bookmark.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Bookmark(pub Lsn);
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Bookmark {
+    /// Every commit up to this place in the source's WAL comes before the bookmark.
+    pub passed: Lsn,
+    /// The last of them that changed a row.
+    pub landmark: Landmark,
+}
+
+/// A commit record in the source's WAL. A source that was put back to an earlier day has another in its place.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Landmark {
+    pub start: Lsn,
+    pub end: Lsn,
+    /// By the source's clock.
+    pub time: u64,
+}
 
 impl Bookmark {
     pub const TABLE: TableId = TableId(2);
     pub const KEY: &[u8] = &[0];
 
     pub fn to_changes(self) -> Vec<u8> {
-        let (mut changes, row) = (Vec::new(), &self.0.0.to_le_bytes());
+        let Bookmark { passed, landmark: Landmark { start, end, time } } = self;
+        let (mut changes, row) = (Vec::new(), &[passed.0, start.0, end.0, time].map(u64::to_le_bytes).concat());
         Change { op: Op::Update, table: Bookmark::TABLE, key: Bookmark::KEY, row }.encode(&mut changes);
         changes
     }
@@ -26,6 +40,7 @@ impl Bookmark {
     }
 
     pub fn from_row(row: &[u8]) -> Option<Bookmark> {
-        Some(Bookmark(Lsn(u64::from_le_bytes(row.try_into().ok()?))))
+        let [passed, start, end, time] = <[_; 4]>::try_from(row.as_chunks().0).ok()?.map(u64::from_le_bytes);
+        Some(Bookmark { passed: Lsn(passed), landmark: Landmark { start: Lsn(start), end: Lsn(end), time } })
     }
 }

@@ -22,7 +22,7 @@ pub mod value;
 pub mod wide;
 pub mod wire;
 
-pub use bookmark::Bookmark;
+pub use bookmark::{Bookmark, Landmark};
 pub use change::{Change, Checksum, Op};
 pub use fault::{Fault, Malformed};
 pub use frame::{Frame, FrameBuilder};

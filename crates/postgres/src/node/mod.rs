@@ -27,11 +27,9 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
-use crate::session::{self, Board, Delivery, Phase, Session};
+use crate::session::{self, Board, DELIVERIES_QUEUED_MAX, Delivery, Phase, Session};
 use crate::{Interruption, Source};
 
-/// Those that are waiting share one sync.
-const DELIVERIES_QUEUED_MAX: usize = 16;
 /// A copy is kept this long whatever `--retain` says, for replicas that are between two requests for a seed.
 const COPY_HOLD: Duration = Duration::from_secs(5);
 /// While it waits for a person, the decoder tries again after a pause some times as long as the attempt.

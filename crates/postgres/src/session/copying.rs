@@ -2,8 +2,8 @@
 //! replicas stage it as it comes, those that had tables go on answering from them until its commit, an
 //! interrupted copy is simply aborted, and its rows lie below every change that follows.
 
-use freshet_types::Run;
 use freshet_types::status::SeedStatus;
+use freshet_types::{Lsn, Run};
 use tracing::info;
 
 use super::{Outlet, Phase, Session};
@@ -14,13 +14,13 @@ use crate::translate::shape::Shape;
 use crate::translate::{Replicated, Sequencer};
 use crate::{Interruption, Result};
 
-/// On return, the sequencer stands at the start of a new slot.
+/// Returns the start of a new slot, which is where the sequencer then stands.
 pub(super) async fn copy(
     session: &Session,
     slot: &mut Slot<'_>,
     log: &mut Sequencer,
     outlet: &mut Outlet,
-) -> Result<()> {
+) -> Result<Lsn> {
     // First, so that the source keeps nothing for us while we wait for a person.
     slot.clear().await?;
     let mut sql = Connection::for_sql(&session.source.server).await?;
@@ -33,7 +33,7 @@ pub(super) async fn copy(
     if let Err(Interruption::Setup(_)) = copied {
         slot.clear().await?;
     }
-    copied
+    copied.map(|()| log.bookmark().passed)
 }
 
 async fn copy_tables(

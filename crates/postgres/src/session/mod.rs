@@ -14,16 +14,17 @@ use std::sync::atomic::AtomicU64;
 use freshet_log::Env;
 use freshet_types::status::SeedStatus;
 use freshet_types::{Bookmark, DatabaseId, Lsn};
-pub(crate) use outlet::Delivery;
 use outlet::Outlet;
+pub(crate) use outlet::{DELIVERIES_QUEUED_MAX, Delivery};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, watch};
 
 use crate::source::lease::Lease;
+use crate::source::sentry::Sentry;
 use crate::source::slot::Slot;
 use crate::source::survey::Surveyor;
-use crate::source::{Connection, preflight, prober, walsender};
-use crate::translate::{Catalog, Sequencer};
+use crate::source::{Connection, in_time, preflight, prober, walsender};
+use crate::translate::{Catalog, Sequencer, Translator};
 use crate::{Interruption, Result, Source};
 
 /// Nearly a minute's worth.
@@ -72,7 +73,7 @@ pub(crate) async fn identify(source: &Source) -> Result<(DatabaseId, Lsn)> {
 async fn connect(source: &Source) -> Result<(Connection, Slot<'_>, Lease)> {
     let mut sql = Connection::for_sql(&source.server).await?;
     preflight::check_server(&mut sql, source).await?;
-    let slot = Slot::claim(source).await?;
+    let slot = in_time(Slot::claim(source)).await?;
     let lease = Lease::take(&mut sql).await?;
     Ok((sql, slot, lease))
 }
@@ -103,19 +104,23 @@ impl Session {
         mut outlet: Outlet,
         (probes, probed): (mpsc::Sender<prober::Probe>, mpsc::Receiver<prober::Probe>),
     ) -> Result<Infallible> {
-        match log.catalog().timeline.filter(|_| !self.must_copy) {
+        let confirmed = match log.catalog().timeline.filter(|_| !self.must_copy) {
             None => copying::copy(self, &mut slot, &mut log, &mut outlet).await?,
-            Some(timeline) if timeline == slot.timeline => slot.check_reaches(log.bookmark().0).await?,
+            Some(timeline) if timeline == slot.timeline => slot.check_reaches(log.bookmark().passed).await?,
             Some(_) => return Err(Interruption::Recopy("the source has failed over, or been restored".into())),
-        }
+        };
         let surveyor = Surveyor::start(&self.source, log.catalog()).await?;
-        let connection = slot.start(log.bookmark().0).await?;
+        let guarding = outlet.guard(Sentry::start(&self.source, log.catalog()).await?);
+        let connection = slot.start(log.bookmark().landmark.start).await?;
         *self.board.phase.lock() = Phase::Streaming;
 
         let (messages, arrived) = mpsc::channel(READS_QUEUED_MAX);
+        let mut translator = Translator::new(log);
+        translator.resume_at(confirmed);
+        let streaming = streaming::run(&self.source, translator, outlet, arrived, probed);
         tokio::select! {
             ended = walsender::run(&self.env, connection, messages, self.durable.clone()) => ended,
-            ended = streaming::run(&self.source, log, outlet, arrived, probed) => ended,
+            (guarded, ended) = async { tokio::join!(guarding, streaming) } => guarded.and(ended),
             ended = surveyor.run(probes) => ended,
             () = self.board.copy_wanted.notified() => {
                 Err(Interruption::Recopy("a replica needs a seed, and no other can give one".into()))

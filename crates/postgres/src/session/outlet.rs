@@ -1,4 +1,5 @@
-//! Where frames leave a session. None does before the lease covers it.
+//! Where frames leave a session. None does before the lease covers it, and none of the stream's before the
+//! sentry has vouched for it.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -10,6 +11,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::source::Connection;
 use crate::source::lease::Lease;
 use crate::source::prober::PERIOD;
+use crate::source::sentry::Sentry;
 use crate::translate::{Batch, Sequencer};
 use crate::{Interruption, Result};
 
@@ -17,6 +19,8 @@ use crate::{Interruption, Result};
 const FRAME_BYTES: usize = 1 << 20;
 /// Of frames that have left and are not yet durable. A larger one travels alone.
 const IN_FLIGHT_BYTES_MAX: usize = 16 << 20;
+/// Those that are waiting share one look at the catalog, and one sync.
+pub(crate) const DELIVERIES_QUEUED_MAX: usize = 64;
 const RUNNING_PERIOD: Duration = Duration::from_secs(1);
 
 pub(crate) struct Delivery {
@@ -43,6 +47,25 @@ impl Outlet {
         Outlet { sql, current_at: None, lease, memory, deliveries, sent_at: now, listed_at: now }
     }
 
+    /// Later frames pass the sentry, in the future that is returned. That ends once the outlet is dropped and
+    /// the last of them has passed.
+    pub fn guard<'a>(&mut self, mut sentry: Sentry<'a>) -> impl Future<Output = Result<()>> + use<'a> {
+        let (entrance, mut waiting) = mpsc::channel(DELIVERIES_QUEUED_MAX);
+        let exit = std::mem::replace(&mut self.deliveries, entrance);
+        async move {
+            let mut group = Vec::new();
+            while waiting.recv_many(&mut group, DELIVERIES_QUEUED_MAX).await > 0 {
+                let committed: Vec<_> = group.iter().flat_map(|it| &it.batch.committed).copied().collect();
+                sentry.vouch_for(&committed).await?;
+                for delivery in group.drain(..) {
+                    exit.send(delivery).await.map_err(|_| stopping())?;
+                }
+                sentry.rest().await;
+            }
+            Ok(())
+        }
+    }
+
     pub async fn send(&mut self, log: &mut Sequencer) -> Result<()> {
         if self.listed_at.elapsed() >= RUNNING_PERIOD {
             self.listed_at = Instant::now();
@@ -54,7 +77,7 @@ impl Outlet {
         let _memory = self.memory.clone().acquire_many_owned(bytes).await.expect("the semaphore is never closed");
         let sent = self.deliveries.send(Delivery { batch, current_at: self.current_at.take(), _memory }).await;
         self.sent_at = Instant::now();
-        sent.map_err(|_| Interruption::Reconnect("the decoder is stopping".into()))
+        sent.map_err(|_| stopping())
     }
 
     pub async fn send_if_full(&mut self, log: &mut Sequencer) -> Result<()> {
@@ -73,4 +96,8 @@ impl Outlet {
             }
         }
     }
+}
+
+fn stopping() -> Interruption {
+    Interruption::Reconnect("the decoder is stopping".into())
 }

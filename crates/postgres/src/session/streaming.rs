@@ -10,17 +10,17 @@ use super::Outlet;
 use crate::source::prober::{Finding, Probe};
 use crate::source::{Connection, fates, survey};
 use crate::translate::pgoutput::{Message, Parser};
-use crate::translate::{Question, Sequencer, Translator};
+use crate::translate::{Question, Translator};
 use crate::{Result, Source};
 
 pub(super) async fn run(
     source: &Source,
-    log: Sequencer,
+    mut translator: Translator,
     mut outlet: Outlet,
     mut arrived: mpsc::Receiver<Vec<Bytes>>,
     mut probed: mpsc::Receiver<Probe>,
 ) -> Result<Infallible> {
-    let (mut translator, mut parser, mut awaited) = (Translator::new(log), Parser::default(), None::<Probe>);
+    let (mut parser, mut awaited) = (Parser::default(), None::<Probe>);
     loop {
         let input = async {
             tokio::select! {
@@ -35,7 +35,7 @@ pub(super) async fn run(
         let messages = read.iter().map(|bytes| Ok(parser.parse(bytes)?)).collect::<Result<Vec<_>>>()?;
         translate(source, &mut translator, &mut outlet, &messages).await?;
 
-        while let Some(probe) = awaited.take_if(|probe| probe.lsn <= translator.log.bookmark().0) {
+        while let Some(probe) = awaited.take_if(|probe| probe.lsn <= translator.log.bookmark().passed) {
             match probe.finding {
                 Finding::Time(instant, time) => {
                     outlet.current_at = Some(instant);

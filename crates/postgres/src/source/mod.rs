@@ -7,6 +7,7 @@ pub(crate) mod lease;
 mod login;
 pub(crate) mod preflight;
 pub(crate) mod prober;
+pub(crate) mod sentry;
 pub(crate) mod slot;
 pub(crate) mod survey;
 pub(crate) mod walsender;
@@ -14,4 +15,4 @@ mod wire;
 
 pub use preflight::check;
 pub use slot::remove;
-pub(crate) use wire::{Connection, array};
+pub(crate) use wire::{Connection, array, in_time};

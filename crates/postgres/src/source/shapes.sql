@@ -24,6 +24,7 @@ SELECT coalesce(json_agg(shape ORDER BY oid), '[]') FROM (
         relname AS table,
         coalesce(columns, '[]') AS columns,
         coalesce(histories, '[]') AS histories,
+        relnatts AS columns_numbered,
         ARRAY(SELECT array_position(numbers, number) - 1 FROM unnest(conkey) AS number WHERE conkey <@ numbers) AS key,
         relkind = 'p' AS is_partitioned,
         coalesce(heaps, '[]') AS heaps,

@@ -38,10 +38,10 @@ impl<'a> Slot<'a> {
     }
 
     /// Fails unless the slot can still send every commit after `passed`. If it had been confirmed further, it
-    /// would go on from there without a word.
-    pub async fn check_reaches(&mut self, passed: Lsn) -> Result<()> {
+    /// would go on from there without a word. Returns how far it has been.
+    pub async fn check_reaches(&mut self, passed: Lsn) -> Result<Lsn> {
         let query = format!(
-            "SELECT to_json(CASE
+            "SELECT json_build_array(confirmed_flush_lsn, CASE
                  WHEN wal_status = 'lost' OR to_json(slot) ->> 'invalidation_reason' IS NOT NULL
                      THEN 'the source has given up the WAL that our slot held'
                  WHEN coalesce(confirmed_flush_lsn > '{passed}', true)
@@ -51,9 +51,10 @@ impl<'a> Slot<'a> {
              FROM pg_replication_slots AS slot WHERE slot_name = {}",
             escape_literal(&self.source.slot)
         );
-        match self.connection.ask::<Option<String>>(&query).await? {
-            Some(problem) if problem.is_empty() => Ok(()),
-            problem => Err(Interruption::Recopy(problem.unwrap_or("the slot is gone".into()))),
+        match self.connection.ask::<Option<(Option<String>, String)>>(&query).await? {
+            Some((Some(confirmed), problem)) if problem.is_empty() => Ok(confirmed.parse()?),
+            Some((_, problem)) => Err(Interruption::Recopy(problem)),
+            None => Err(Interruption::Recopy("the slot is gone".into())),
         }
     }
 
@@ -100,11 +101,12 @@ impl<'a> Slot<'a> {
         Ok((start.parse()?, snapshot))
     }
 
-    /// The connection goes on to carry every transaction that commits after `passed`.
-    pub async fn start(mut self, passed: Lsn) -> Result<Connection> {
+    /// The connection goes on to carry every transaction that commits at `from` or later, unless the slot
+    /// has been confirmed past it.
+    pub async fn start(mut self, from: Lsn) -> Result<Connection> {
         let publication = escape_identifier(self.source.publication()).replace('\'', "''");
         let start = format!(
-            "START_REPLICATION SLOT {} LOGICAL {passed} \
+            "START_REPLICATION SLOT {} LOGICAL {from} \
              (proto_version '2', streaming 'on', publication_names '{publication}')",
             escape_identifier(&self.source.slot)
         );

@@ -20,6 +20,7 @@ use crate::translate::shape::Shape;
 use crate::{Interruption, Result, Selection, Source};
 
 const PAUSE_MIN: Duration = Duration::from_millis(500);
+const PAUSE_MAX: Duration = Duration::from_secs(10);
 /// With a catalog so large that a survey is slow, the pause is this many times as long.
 const PAUSE_FACTOR: u32 = 20;
 
@@ -62,10 +63,10 @@ async fn chosen_oids(sql: &mut Connection, source: &Source) -> Result<Vec<Oid>> 
 
 pub(crate) struct Surveyor<'a> {
     source: &'a Source,
-    sql: Connection,
+    pub(super) sql: Connection,
     last_seen: BTreeMap<Oid, Shape>,
     /// Columns that the stream has yet to be told of.
-    news: Vec<Shape>,
+    news: BTreeMap<Oid, Shape>,
 }
 
 impl Surveyor<'_> {
@@ -74,7 +75,8 @@ impl Surveyor<'_> {
         let sql = Connection::for_sql(&source.server).await?;
         let last_seen = catalog.tables.iter().map(|(&oid, table)| (oid, table.shape.clone())).collect();
         let unshown = catalog.tables.values().filter(|table| table.width < table.shape.columns.len());
-        let mut surveyor = Surveyor { source, sql, last_seen, news: unshown.map(|it| it.shape.clone()).collect() };
+        let mut surveyor =
+            Surveyor { source, sql, last_seen, news: unshown.map(|it| (it.shape.oid, it.shape.clone())).collect() };
         surveyor.look_at_replicated().await?;
         Ok(surveyor)
     }
@@ -83,8 +85,8 @@ impl Surveyor<'_> {
         loop {
             let began = Instant::now();
             self.look_at_replicated().await?;
-            let pause = PAUSE_MIN.max(began.elapsed() * PAUSE_FACTOR);
-            for shape in std::mem::take(&mut self.news) {
+            let pause = (began.elapsed() * PAUSE_FACTOR).clamp(PAUSE_MIN, PAUSE_MAX);
+            for shape in std::mem::take(&mut self.news).into_values() {
                 let probe = Probe { lsn: lease::flushed(&mut self.sql).await?, finding: Finding::Shape(shape.into()) };
                 let _ = probes.send(probe).await;
             }
@@ -93,14 +95,14 @@ impl Surveyor<'_> {
         }
     }
 
-    async fn look_at_replicated(&mut self) -> Result<()> {
+    pub(super) async fn look_at_replicated(&mut self) -> Result<()> {
         let oids: Vec<Oid> = self.last_seen.keys().copied().collect();
         let now = shapes(&mut self.sql, self.source, &oids).await?;
         let mut now: BTreeMap<Oid, Shape> = now.into_iter().map(|shape| (shape.oid, shape)).collect();
         for (oid, seen) in &mut self.last_seen {
             seen.check_successor(now.get(oid))?;
             if let Some(now) = now.remove(oid).filter(|now| now != seen) {
-                self.news.push(now.clone());
+                self.news.insert(*oid, now.clone());
                 *seen = now;
             }
         }

@@ -5,7 +5,7 @@ use std::convert::Infallible;
 
 use bytes::{BufMut, Bytes};
 use freshet_log::Env;
-use freshet_types::{Bookmark, Timestamp};
+use freshet_types::{Bookmark, Lsn, Timestamp};
 use postgres_protocol::message::frontend::CopyData;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until};
@@ -16,6 +16,9 @@ use super::wire::SILENCE_MAX;
 use crate::{Interruption, Result};
 
 /// Passes on the sender's messages, as many at a time as have arrived, and confirms what is `durable`.
+///
+/// It confirms nothing until that has moved. Only then has this source been seen to have the history that we
+/// hold, and a slot that is confirmed can no longer be asked.
 pub(crate) async fn run(
     env: &Env,
     mut connection: Connection,
@@ -23,11 +26,12 @@ pub(crate) async fn run(
     durable: watch::Receiver<Bookmark>,
 ) -> Result<Infallible> {
     let (mut report_due, mut heard) = (Instant::now(), Instant::now());
+    let inherited = durable.borrow().passed;
     loop {
         tokio::select! {
             biased;
             () = sleep_until(report_due) => {
-                let confirmed = *durable.borrow();
+                let confirmed = Some(durable.borrow().passed).filter(|&it| it > inherited).unwrap_or(Lsn::ZERO);
                 report(&mut connection, confirmed, env.clock.now()).await?;
                 report_due = Instant::now() + PERIOD;
                 if messages.capacity() == 0 {
@@ -46,7 +50,8 @@ pub(crate) async fn run(
 
 /// Loses nothing if it is cancelled.
 async fn pass_on(connection: &mut Connection, messages: &mpsc::Sender<Vec<Bytes>>) -> Result<()> {
-    let room = messages.reserve().await.map_err(|_| Interruption::Reconnect("the session is over".into()))?;
+    // Whoever took the messages has stopped, and it is their reason that must end the session.
+    let Ok(room) = messages.reserve().await else { return std::future::pending().await };
     let (mut next, mut arrived) = (Some(connection.receive().await?), Vec::new());
     while let Some((tag, body)) = next {
         match tag {
@@ -61,7 +66,7 @@ async fn pass_on(connection: &mut Connection, messages: &mpsc::Sender<Vec<Bytes>
 }
 
 /// It asks for a keepalive in return, which says how far the sender has read when it has nothing to send.
-async fn report(connection: &mut Connection, Bookmark(confirmed): Bookmark, now: Timestamp) -> Result<()> {
+async fn report(connection: &mut Connection, confirmed: Lsn, now: Timestamp) -> Result<()> {
     const MICROS_TO_2000: u64 = 946_684_800_000_000;
     const PLEASE_REPLY: u8 = 1;
     let mut status = vec![b'r'];

@@ -135,7 +135,7 @@ fn complaint(fields: &[u8]) -> Interruption {
     }
 }
 
-async fn in_time<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+pub(crate) async fn in_time<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
     let outcome = tokio::time::timeout(SILENCE_MAX, work).await;
     outcome.unwrap_or_else(|_| Err(Interruption::Reconnect("it does not answer".into())))
 }

@@ -22,7 +22,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 pub use catalog::{Catalog, Replicated};
 pub(crate) use codec::{Codec, Scratch};
-use freshet_types::{Lsn, Malformed};
+use freshet_types::{Landmark, Lsn, Malformed};
 use overtaking::Races;
 use pgoutput::{Description, Edit, Message, Oid, SourceXid};
 use rustc_hash::FxHashMap;
@@ -71,13 +71,20 @@ pub struct Translator {
     fates: Fates,
     /// The transaction whose outcome has been learned.
     vetted: Option<SourceXid>,
+    /// A commit that we hold, and that must be the first to come, or the source's history is not ours.
+    awaited: Option<Landmark>,
     scratch: Scratch,
 }
 
 impl Translator {
     pub fn new(log: Sequencer) -> Translator {
         let (relations, streams, races, fates, scratch) = Default::default();
-        Translator { log, relations, current: None, streams, races, fates, vetted: None, scratch }
+        Translator { log, relations, current: None, streams, races, fates, vetted: None, awaited: None, scratch }
+    }
+
+    /// The sender starts at the bookmark's landmark, or at the slot's `confirmed` position if that is later.
+    pub fn resume_at(&mut self, confirmed: Lsn) {
+        self.awaited = Some(self.log.bookmark().landmark).filter(|landmark| confirmed < landmark.end);
     }
 
     /// Call this whenever more messages have arrived: an answer holds only for those that came before it.
@@ -119,6 +126,7 @@ impl Translator {
     /// After an error, what is in [`Translator::log`] is still right, but no more messages may be taken.
     pub fn take(&mut self, message: &Message) -> Result<Option<Question>> {
         match (message, &self.current) {
+            (&Message::Keepalive(sent), None) if self.awaited.is_some_and(|it| it.end <= sent) => return Err(forked()),
             (&Message::Keepalive(sent), None) => self.log.pass(sent),
             (Message::Keepalive(_) | Message::Remark, _) => {}
             (&Message::Begin(xid), None) => self.current = Some((Transaction::new(xid), false)),
@@ -130,8 +138,8 @@ impl Translator {
             }
             (Message::Relation(description), Some(_)) => self.describe(description),
             (Message::Change(subxid, edit), Some(_)) => return self.change(*subxid, edit),
-            (&Message::Commit(end), Some((_, false))) => return self.commit(None, end),
-            (&Message::StreamCommit(xid, end), None) => return self.commit(Some(xid), end),
+            (&Message::Commit(record), Some((_, false))) => return self.commit(None, record),
+            (&Message::StreamCommit(xid, record), None) => return self.commit(Some(xid), record),
             (&Message::StreamAbort(xid, subxid), None) => return Ok(self.abort(xid, subxid)),
             _ => return Err(OUT_OF_TURN.into()),
         }
@@ -206,10 +214,15 @@ impl Translator {
         (!is_settled).then(|| ask_fates(transaction, &self.fates, None))
     }
 
-    fn commit(&mut self, streamed: Option<SourceXid>, end: Lsn) -> Result<Option<Question>> {
+    fn commit(&mut self, streamed: Option<SourceXid>, record: Landmark) -> Result<Option<Question>> {
         let current = self.current.as_ref().map(|(transaction, _)| transaction);
         let transaction = streamed.map_or(current, |xid| self.streams.get(&xid)).ok_or(OUT_OF_TURN)?;
         let xid = transaction.id;
+        if let Some(awaited) = self.awaited.take() {
+            self.end(xid).abort(&mut self.log);
+            self.races.end(xid);
+            return if record == awaited { Ok(None) } else { Err(forked()) };
+        }
         if self.vetted.take() != Some(xid) {
             let tables: BTreeSet<Oid> = transaction.used().map(|relation| relation.description.oid).collect();
             let subxids: Vec<SourceXid> = transaction.subtransactions().collect();
@@ -217,21 +230,29 @@ impl Translator {
                 return Ok(Some(Question::Outcome { xid, subxids, tables: tables.into_iter().collect() }));
             }
         }
-        let current = self.current.take().map(|(transaction, _)| transaction);
-        let mut transaction = current.or_else(|| self.streams.remove(&xid)).expect("it was found above");
+        let mut transaction = self.end(xid);
         transaction.cut_aborted(&self.fates, &mut self.log, &mut self.races);
         if transaction.subtransactions().any(|subxid| self.fates.get(&subxid) != Some(&false)) {
             return Err(Interruption::Recopy(format!("transaction {xid} has rolled back changes that were kept")));
         }
         self.redefine_tables(&mut transaction)?;
-        // The sender takes what it described in a stream for known, once that has committed.
-        self.relations.extend(transaction.relations.drain());
+        if transaction.has_changes(&self.log) {
+            self.log.note_commit(xid, record);
+        }
         transaction.commit(&mut self.log, &mut self.races);
-        self.log.pass(end);
+        self.log.pass(record.end);
         match self.races.end(xid) {
             true => Err(Interruption::Reconnect("a COPY must be sent again, after a delete that overtook it".into())),
             false => Ok(None),
         }
+    }
+
+    /// Takes out a transaction that has committed. From now on the sender takes what it described there for known.
+    fn end(&mut self, xid: SourceXid) -> Transaction {
+        let current = self.current.take().map(|(transaction, _)| transaction);
+        let mut transaction = current.or_else(|| self.streams.remove(&xid)).expect("it is open");
+        self.relations.extend(transaction.relations.drain());
+        transaction
     }
 
     /// Adds the changes to the catalog that the transaction's new columns and truncations amount to.
@@ -271,6 +292,10 @@ impl Translator {
     fn table_mut(&mut self, oid: Oid) -> &mut Replicated {
         self.log.catalog_mut().tables.get_mut(&oid).expect("tables come and go only with a copy")
     }
+}
+
+fn forked() -> Interruption {
+    Interruption::Recopy("the source has lost commits that it had sent".into())
 }
 
 /// Each question goes twice as deep as the answers so far, so a deep rollback takes few.

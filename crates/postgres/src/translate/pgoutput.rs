@@ -8,7 +8,7 @@
 //! Between `StreamStart` and `StreamStop`, a change names the subtransaction that made it.
 
 use freshet_types::wire::Cursor;
-use freshet_types::{Lsn, Malformed};
+use freshet_types::{Landmark, Lsn, Malformed};
 use smallvec::SmallVec;
 
 use super::shape::Attribute;
@@ -22,10 +22,10 @@ pub enum Message<'a> {
     /// Every commit up to here in the source's WAL has been sent.
     Keepalive(Lsn),
     Begin(SourceXid),
-    Commit(Lsn),
+    Commit(Landmark),
     StreamStart(SourceXid),
     StreamStop,
-    StreamCommit(SourceXid, Lsn),
+    StreamCommit(SourceXid, Landmark),
     /// Of the whole transaction only if the two ids are equal.
     StreamAbort(SourceXid, SourceXid),
     Relation(Description),
@@ -90,7 +90,7 @@ impl Parser {
         };
         Ok(match reader.0.byte()? {
             b'B' => Message::Begin(reader.skip::<16>()?.u32()?),
-            b'C' => Message::Commit(reader.skip::<9>()?.lsn()?),
+            b'C' => Message::Commit(reader.commit()?),
             b'S' => {
                 self.is_in_stream = true;
                 Message::StreamStart(reader.u32()?)
@@ -99,7 +99,7 @@ impl Parser {
                 self.is_in_stream = false;
                 Message::StreamStop
             }
-            b'c' => Message::StreamCommit(reader.u32()?, reader.skip::<9>()?.lsn()?),
+            b'c' => Message::StreamCommit(reader.u32()?, reader.commit()?),
             b'A' => Message::StreamAbort(reader.u32()?, reader.u32()?),
             b'Y' | b'O' | b'M' => Message::Remark,
             tag => {
@@ -125,6 +125,11 @@ pub fn data_row(bytes: &[u8]) -> Result<Row<'_>, Malformed> {
 struct Reader<'a>(Cursor<'a>);
 
 impl<'a> Reader<'a> {
+    fn commit(&mut self) -> Result<Landmark, Malformed> {
+        let _flags = self.0.byte()?;
+        Ok(Landmark { start: self.lsn()?, end: self.lsn()?, time: self.0.array().map(u64::from_be_bytes)? })
+    }
+
     fn description(&mut self) -> Result<Description, Malformed> {
         let mut description = Description { oid: self.u32()?, columns: Vec::new(), identity: Vec::new() };
         let (_schema, _table, _kind_of_identity) = (self.name()?, self.name()?, self.0.byte()?);

@@ -11,9 +11,12 @@
 use std::collections::BTreeMap;
 use std::mem::{replace, take};
 
-use freshet_types::{Bookmark, Frame, FrameBuilder, Located, Lsn, Progress, Record, Run, TableId, Timestamp, Xid};
+use freshet_types::{
+    Bookmark, Frame, FrameBuilder, Landmark, Located, Lsn, Progress, Record, Run, TableId, Timestamp, Xid,
+};
 
 use super::Catalog;
+use super::pgoutput::SourceXid;
 
 /// A frame, and what is true once it is durable.
 pub struct Batch {
@@ -21,6 +24,8 @@ pub struct Batch {
     pub bookmark: Bookmark,
     /// If the frame changes it.
     pub catalog: Option<Catalog>,
+    /// The source's transactions whose changes it commits.
+    pub committed: Vec<SourceXid>,
 }
 
 pub struct Sequencer {
@@ -30,13 +35,15 @@ pub struct Sequencer {
     bookmark: Bookmark,
     catalog: Catalog,
     is_catalog_changed: bool,
+    committed: Vec<SourceXid>,
 }
 
 impl Sequencer {
     /// The stream ends at `after`. `first` is beyond every position that any follower may have seen.
     pub fn new(after: Lsn, first: Lsn, bookmark: Bookmark, catalog: Catalog) -> Sequencer {
-        let (frame, open) = (FrameBuilder::new(after), BTreeMap::new());
-        let mut sequencer = Sequencer { frame, next: first, open, bookmark, catalog, is_catalog_changed: false };
+        let (frame, open, committed) = (FrameBuilder::new(after), BTreeMap::new(), Vec::new());
+        let mut sequencer =
+            Sequencer { frame, next: first, open, bookmark, catalog, is_catalog_changed: false, committed };
         sequencer.append(Record::Epoch { after });
         sequencer
     }
@@ -51,12 +58,19 @@ impl Sequencer {
 
     /// Every commit up to this LSN of the source's has been appended.
     pub fn pass(&mut self, source_lsn: Lsn) {
-        self.bookmark = self.bookmark.max(Bookmark(source_lsn));
+        self.bookmark.passed = self.bookmark.passed.max(source_lsn);
+    }
+
+    /// A commit that changes rows has been appended.
+    pub fn note_commit(&mut self, xid: SourceXid, commit: Landmark) {
+        self.bookmark.landmark = commit;
+        self.committed.push(xid);
     }
 
     /// A copy as of this LSN has been appended. The source may have been put back, so it need not be later.
     pub fn restart_at(&mut self, source_lsn: Lsn) {
-        self.bookmark = Bookmark(source_lsn);
+        let landmark = Landmark { start: source_lsn, end: source_lsn, time: 0 };
+        self.bookmark = Bookmark { passed: source_lsn, landmark };
     }
 
     pub fn catalog(&self) -> &Catalog {
@@ -81,6 +95,11 @@ impl Sequencer {
         let xid = Xid(self.append(Record::Begin));
         self.open.insert(xid, Progress::none(xid));
         xid
+    }
+
+    /// Whether any of the transaction's runs survives.
+    pub fn has_changes(&self, xid: Xid) -> bool {
+        self.open[&xid].checksum != Progress::none(xid).checksum
     }
 
     /// Returns the run's position, and the checksum of what survives before it.
@@ -126,7 +145,7 @@ impl Sequencer {
         self.commit_small(self.bookmark.to_changes());
         let frame = replace(&mut self.frame, FrameBuilder::new(self.next)).finish();
         let catalog = take(&mut self.is_catalog_changed).then(|| self.catalog.clone());
-        Batch { frame, bookmark: self.bookmark, catalog }
+        Batch { frame, bookmark: self.bookmark, catalog, committed: take(&mut self.committed) }
     }
 
     fn append(&mut self, record: Record) -> Lsn {

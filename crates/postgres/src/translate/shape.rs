@@ -19,6 +19,8 @@ pub struct Shape {
     pub columns: Vec<Attribute>,
     /// One for each column.
     pub histories: Vec<History>,
+    /// How many it has ever had, generated and dropped ones too.
+    pub columns_numbered: i16,
     /// Indexes into `columns`. Empty unless there is a primary key among them that cannot be deferred.
     pub key: Vec<usize>,
     pub is_partitioned: bool,
@@ -87,6 +89,8 @@ impl Shape {
             "has had its primary key, its replica identity or its publication changed"
         } else if self.is_partitioned && (is_rewritten || !added.is_empty()) {
             "has had its partitions changed"
+        } else if added.iter().any(|column| column.number <= self.columns_numbered) {
+            "has a column that is no longer generated"
         } else if added.iter().any(|column| column.has_missing_value || is_rewritten) {
             "has a new column with values for the rows that were there"
         } else if is_rewritten && pairs().any(|(old, new)| old.altered_by != new.altered_by) {

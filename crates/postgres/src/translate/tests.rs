@@ -151,9 +151,9 @@ fn a_keepalive_within_a_transaction_moves_no_bookmark() {
     let keepalive = [b"k", &9u64.to_be_bytes()[..], &[0; 9]].concat();
     story.say(b'B', &[0, 0, 0, 0, JOB], &[]);
     story.hear(&keepalive);
-    assert_eq!(story.translator.log.bookmark(), Bookmark(Lsn(0)));
+    assert_eq!(story.translator.log.bookmark().passed, Lsn(0));
     story.say(b'C', &[], &[&[0; 9][..], &5u64.to_be_bytes(), &[0; 8]].concat());
-    assert_eq!(story.translator.log.bookmark(), Bookmark(Lsn(5)));
+    assert_eq!(story.translator.log.bookmark().passed, Lsn(5));
     story.hear(&keepalive);
-    assert_eq!(story.translator.log.bookmark(), Bookmark(Lsn(9)));
+    assert_eq!(story.translator.log.bookmark().passed, Lsn(9));
 }

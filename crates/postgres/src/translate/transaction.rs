@@ -132,6 +132,10 @@ impl Transaction {
         self.pending = Vec::new();
     }
 
+    pub fn has_changes(&self, log: &Sequencer) -> bool {
+        !self.pending.is_empty() || self.xid.is_some_and(|xid| log.has_changes(xid))
+    }
+
     pub fn commit(mut self, log: &mut Sequencer, races: &mut Races) {
         match self.xid {
             Some(xid) => {

@@ -3,6 +3,7 @@
 mod copies;
 mod keys;
 mod random;
+mod restores;
 mod rollbacks;
 mod schemas;
 mod setup;

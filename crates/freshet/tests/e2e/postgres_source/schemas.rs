@@ -23,7 +23,7 @@ async fn values_are_the_same_whether_copied_or_streamed_and_whatever_the_servers
                ({id}, true, -2, 9007199254740993, 'NaN', 0.30000000000000004, -1.5, 1.250, E'é\t\\', 'ab', '\x00ff',
                 '0044-03-15 BC', '2027-01-04 23:59:59.000001', '2027-01-04 01:00+05:30', gen_random_uuid(),
                 '{{"a":  1}}', '{{"b": [2]}}', '{{1,NULL}}', '1 day 2 hours', 'calm');
-               INSERT INTO "Odd.One".things (id, h) VALUES ({id} + 1, '');"#
+               INSERT INTO "Odd.One".things (id, h, k, m) VALUES ({id} + 1, '', '-infinity', 'infinity');"#
         )
     };
     let trio = Trio::start(&format!("{tables} {}", rows(1))).await;
@@ -99,4 +99,28 @@ async fn tables_come_and_go_and_one_without_a_key_stops_nothing() {
     trio.run("INSERT INTO scratch VALUES (1); UPDATE scratch SET n = 2; DROP TABLE orders").await;
     trio.wait_for_copies(3).await;
     assert!(trio.catch_up(&trio.replica).await.simple_query("SELECT * FROM orders").await.is_err());
+}
+
+/// None of these writes a row to the table that it changes, so the stream has only the entry in the diary.
+#[tokio::test]
+async fn no_later_commit_shows_beside_the_rows_that_a_table_has_lost() {
+    let tables = "
+        CREATE TABLE diary (id int PRIMARY KEY);
+        CREATE TABLE prices (id int PRIMARY KEY, n int); INSERT INTO prices VALUES (1, 1);
+        CREATE TABLE tomorrow (id int PRIMARY KEY, n int); INSERT INTO tomorrow VALUES (1, 2);
+        CREATE TABLE events (id int PRIMARY KEY) PARTITION BY LIST (id);
+        CREATE TABLE old PARTITION OF events DEFAULT; INSERT INTO events VALUES (1);
+        CREATE TABLE sums (id int PRIMARY KEY, twice int GENERATED ALWAYS AS (2 * id) STORED);
+        INSERT INTO sums VALUES (1)";
+    let trio = Trio::start(tables).await;
+    let changes = [
+        ("prices", "DROP TABLE prices; ALTER TABLE tomorrow RENAME TO prices"),
+        ("prices", "ALTER TABLE prices ALTER n TYPE int USING n * 100"),
+        ("events", "DROP TABLE old"),
+        ("sums", "ALTER TABLE sums ALTER twice DROP EXPRESSION"),
+    ];
+    for (id, (table, change)) in changes.into_iter().enumerate() {
+        trio.run(&format!("{change}; INSERT INTO diary VALUES ({id})")).await;
+        trio.assert_same(table).await;
+    }
 }

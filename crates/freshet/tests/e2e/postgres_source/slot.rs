@@ -47,6 +47,26 @@ async fn the_slot_lets_go_of_wal_that_holds_nothing_for_us() {
     .await;
 }
 
+/// A reserve that no disk can meet stands in for a full one.
+#[tokio::test]
+async fn a_decoder_with_a_full_disk_confirms_nothing_and_loses_nothing() {
+    let mut trio = Trio::start(ORDERS).await;
+    let job = trio.begin(&many_orders(0)).await;
+    trio.wait_for_staging().await;
+    trio.decoder.kill();
+    trio.decoder.flags.extend(["--reserve", "1000PB"].map(String::from));
+    trio.decoder.start();
+    let before = trio.run("SELECT pg_current_wal_lsn()").await.remove(0);
+    sql(&job, "COMMIT; INSERT INTO orders VALUES (-1)").await;
+    trio.decoder.wait_until("is full", |status| status.cause.iter().any(|cause| cause.contains("is full"))).await;
+    assert_eq!(trio.run(&format!("SELECT confirmed_flush_lsn <= '{before}' FROM pg_replication_slots")).await, ["t"]);
+
+    trio.decoder.flags.truncate(trio.decoder.flags.len() - 2);
+    trio.decoder.restart().await;
+    trio.assert_same("orders").await;
+    assert_eq!(trio.copies().await, 0);
+}
+
 /// A commit that waits for a synchronous standby has been sent, but is still in progress for other sessions.
 #[tokio::test]
 async fn while_a_commit_is_in_doubt_nothing_is_confirmed_and_the_sender_still_hears_from_us() {

@@ -1,0 +1,66 @@
+//! Looks at the source's catalog before any commit is released. The stream never says that a table was
+//! dropped, swapped for another or lost a partition, and replicas would show its old rows beside later commits.
+//!
+//! A survey is too slow to stand in every commit's way. So the sentry asks only for a fingerprint of the
+//! catalog rows that a survey reads, and surveys when that has changed.
+
+use std::time::Duration;
+
+use postgres_protocol::escape::escape_literal;
+use tokio::time::{Instant, sleep_until};
+
+use super::array;
+use super::survey::Surveyor;
+use crate::translate::Catalog;
+use crate::translate::pgoutput::SourceXid;
+use crate::{Result, Source};
+
+/// Between two looks. The pause is some times as long as the look, so that a large catalog costs lag here
+/// and not a core of the source's.
+const PAUSE_MIN: Duration = Duration::from_millis(4);
+const PAUSE_MAX: Duration = Duration::from_millis(250);
+const PAUSE_FACTOR: u32 = 3;
+
+pub(crate) struct Sentry<'a> {
+    surveyor: Surveyor<'a>,
+    fingerprint: Option<String>,
+    next_look: Instant,
+}
+
+impl Sentry<'_> {
+    pub async fn start<'a>(source: &'a Source, catalog: &Catalog) -> Result<Sentry<'a>> {
+        let mut surveyor = Surveyor::start(source, catalog).await?;
+        let heaps = catalog.tables.values().flat_map(|table| &table.shape.heaps).map(|heap| &heap.oid);
+        let prepare = include_str!("fingerprint.sql")
+            .replace("$TABLES", &array(catalog.tables.keys()))
+            .replace("$HEAPS", &array(heaps))
+            .replace("$PUBLICATION", &escape_literal(source.publication()));
+        surveyor.sql.execute(&prepare).await?;
+        Ok(Sentry { surveyor, fingerprint: None, next_look: Instant::now() })
+    }
+
+    pub async fn rest(&self) {
+        sleep_until(self.next_look).await;
+    }
+
+    /// Fails unless the replicas' tables are still the source's once these transactions show there. A commit is
+    /// sent a moment before it does.
+    pub async fn vouch_for(&mut self, committed: &[SourceXid]) -> Result<()> {
+        loop {
+            let began = Instant::now();
+            let (fingerprint, next, running): (String, u64, Vec<u64>) =
+                self.surveyor.sql.ask("EXECUTE fingerprint").await?;
+            self.next_look = Instant::now() + (began.elapsed() * PAUSE_FACTOR).clamp(PAUSE_MIN, PAUSE_MAX);
+            if self.fingerprint.as_ref() != Some(&fingerprint) {
+                self.surveyor.look_at_replicated().await?;
+                self.fingerprint = Some(fingerprint);
+            }
+            // The stream has only the low half of an id.
+            let is_past = |xid: SourceXid| (xid.wrapping_sub(next as SourceXid) as i32) < 0;
+            if committed.iter().all(|&xid| is_past(xid) && running.iter().all(|&it| it as SourceXid != xid)) {
+                return Ok(());
+            }
+            self.rest().await;
+        }
+    }
+}
