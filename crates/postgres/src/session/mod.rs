@@ -119,7 +119,7 @@ impl Session {
         translator.resume_at(confirmed);
         let streaming = streaming::run(&self.source, translator, outlet, arrived, probed);
         tokio::select! {
-            ended = walsender::run(&self.env, connection, messages, self.durable.clone()) => ended,
+            ended = walsender::run(&self.env, connection, confirmed, messages, self.durable.clone()) => ended,
             (guarded, ended) = async { tokio::join!(guarding, streaming) } => guarded.and(ended),
             ended = surveyor.run(probes) => ended,
             () = self.board.copy_wanted.notified() => {

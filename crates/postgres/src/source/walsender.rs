@@ -17,11 +17,12 @@ use crate::{Interruption, Result};
 
 /// Passes on the sender's messages, as many at a time as have arrived, and confirms what is `durable`.
 ///
-/// It confirms nothing until that has moved. Only then has this source been seen to have the history that we
-/// hold, and a slot that is confirmed can no longer be asked.
+/// Until that moves, the slot stays at `start`. What an earlier session left may be of another history than this
+/// source's, and a slot that is confirmed can no longer be asked.
 pub(crate) async fn run(
     env: &Env,
     mut connection: Connection,
+    start: Lsn,
     messages: mpsc::Sender<Vec<Bytes>>,
     durable: watch::Receiver<Bookmark>,
 ) -> Result<Infallible> {
@@ -31,7 +32,7 @@ pub(crate) async fn run(
         tokio::select! {
             biased;
             () = sleep_until(report_due) => {
-                let confirmed = Some(durable.borrow().passed).filter(|&it| it > inherited).unwrap_or(Lsn::ZERO);
+                let confirmed = Some(durable.borrow().passed).filter(|&it| it != inherited).unwrap_or(start);
                 report(&mut connection, confirmed, env.clock.now()).await?;
                 report_due = Instant::now() + PERIOD;
                 if messages.capacity() == 0 {
