@@ -28,6 +28,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use crate::session::{self, Board, DELIVERIES_QUEUED_MAX, Delivery, Phase, Session};
+use crate::source::prober;
 use crate::{Interruption, Source};
 
 /// A copy is kept this long whatever `--retain` says, for replicas that are between two requests for a seed.
@@ -192,13 +193,28 @@ impl Node {
     async fn run_sessions(&self, files: &mut Files) -> Result<Infallible, Fault> {
         let mut must_copy = false;
         loop {
-            self.env.room.wait().await;
+            self.wait_for_room().await;
             let (began, copies) = (Instant::now(), self.copies.load(Relaxed));
             let interruption = self.run_session(files, must_copy).await?;
             must_copy &= self.copies.load(Relaxed) == copies;
             must_copy |= matches!(interruption, Interruption::Recopy(_));
             let was_streaming = matches!(std::mem::take(&mut *self.board.phase.lock()), Phase::Streaming);
             self.endure(interruption, if was_streaming { Duration::ZERO } else { began.elapsed() }).await;
+        }
+    }
+
+    /// The source keeps its WAL for us meanwhile, so this is no time to stop measuring that.
+    async fn wait_for_room(&self) {
+        let measure = async {
+            loop {
+                let Err(_) = prober::run(&self.env, &self.source, mpsc::channel(1).0, &self.board.retained_bytes).await;
+                sleep(SETUP_PAUSE_MIN).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = self.env.room.wait() => {}
+            () = measure => {}
         }
     }
 

@@ -28,7 +28,7 @@ SELECT coalesce(json_agg(shape ORDER BY oid), '[]') FROM (
         ARRAY(SELECT array_position(numbers, number) - 1 FROM unnest(conkey) AS number WHERE conkey <@ numbers) AS key,
         relkind = 'p' AS is_partitioned,
         coalesce(heaps, '[]') AS heaps,
-        concat(key.oid, to_json(publication), to_json(membership)) AS terms
+        concat(key.oid, ' ', publication.xmin, to_json(publication), to_json(membership)) AS terms
     FROM pg_class AS class
     JOIN pg_namespace AS schema ON schema.oid = relnamespace
     CROSS JOIN LATERAL (

@@ -79,6 +79,7 @@ async fn a_cluster_follows_over_tls_with_a_password_that_it_shows_nobody() {
         assert_eq!(sql(&connect(&site.url(replica)).await.unwrap(), "SELECT * FROM orders").await, ["1|first"]);
     }
     shown += &output_of(&mut site.freshet("status --json"));
+    assert_mentions(&error_of(&mut site.freshet("verify")), &["a PostgreSQL server cannot be verified"]);
     shown += &error_of(&mut site.freshet(&format!("source check --source {}&typo=1", url(PASSWORD))));
     shown.extend(["cluster.json", "d1.log", "r1.log"].map(|name| fs::read_to_string(folder.join(name)).unwrap()));
     shown.extend(site.nodes().iter().map(|node| fs::read_to_string(format!("/proc/{}/cmdline", node["pid"])).unwrap()));
@@ -107,6 +108,12 @@ async fn an_existing_publication_says_what_to_replicate_and_is_left_as_it_was() 
     assert!(trio.replica.connect().await.simple_query("SELECT * FROM lines").await.is_err());
     trio.run("ALTER PUBLICATION \"Reports\" ADD TABLE lines").await;
     trio.wait_for_copies(2).await;
+    trio.assert_same("lines").await;
+
+    // Nobody sees the publication as it is while the row is deleted.
+    let publish = |what| format!("ALTER PUBLICATION \"Reports\" SET (publish = '{what}');");
+    trio.run(&format!("{} DELETE FROM lines; {}", publish("insert"), publish("insert, update, delete, truncate")))
+        .await;
     trio.assert_same("lines").await;
 
     trio.decoder.kill();

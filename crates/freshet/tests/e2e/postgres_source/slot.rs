@@ -59,6 +59,7 @@ async fn a_decoder_with_a_full_disk_confirms_nothing_and_loses_nothing() {
     let before = trio.run("SELECT pg_current_wal_lsn()").await.remove(0);
     sql(&job, "COMMIT; INSERT INTO orders VALUES (-1)").await;
     trio.decoder.wait_until("is full", |status| status.cause.iter().any(|cause| cause.contains("is full"))).await;
+    trio.decoder.wait_until("shows the WAL that it holds", |it| it.disk.source_retained_bytes > Some(1_000_000)).await;
     assert_eq!(trio.run(&format!("SELECT confirmed_flush_lsn <= '{before}' FROM pg_replication_slots")).await, ["t"]);
 
     trio.decoder.flags.truncate(trio.decoder.flags.len() - 2);
