@@ -18,7 +18,8 @@ the sum has changed is there a survey. The query also returns its snapshot, and 
 the frames, since PostgreSQL sends a commit before it shows. It has its own connection, so translating goes on meanwhile, and
 the frames that have gathered share a look. Looks are at least 4 ms apart, and take at most a quarter of the time.
 
-**Price.** MEASURED
+**Price.** One more connection, and a look in the way of every commit. At 1,000 commits a second, on a busy machine, it took 6% of
+a core on the source with 2 tables, and 16% with 502.
 
 Commits that wait for a synchronous standby now reach replicas only once they show on the source.
 
