@@ -136,7 +136,7 @@ fn describe_change(Change { op, table, key, row }: Change) -> anyhow::Result<Str
     let is_catalog = table == TableId::CATALOG;
     Ok(match op {
         Op::Update if table == Bookmark::TABLE => {
-            let Bookmark(at) = Bookmark::from_row(row).context("a bookmark does not decode")?;
+            let at = Bookmark::from_row(row).context("a bookmark does not decode")?.passed;
             format!("Bookmark at {at} of the source's WAL")
         }
         Op::Insert | Op::Update if is_catalog => {
