@@ -63,3 +63,4 @@ the median is 80 ms. The tables above are from the first version.
 grows a buffer only when its reader speeds up, and each stripe's reader waits for the other seven. A dialled socket now
 asks for 4 MB, and the same faults are over in a second: their worst lag fell from 1.31 s to 0.71 s. Where
 `net.core.rmem_max` is less than that, as it is by default on older kernels, the socket is left to grow by itself.
+With the buffer, a seed across 140 ms reaches the link's full rate in its third second.
