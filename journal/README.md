@@ -1,0 +1,118 @@
+# The journal
+
+One entry for each design decision: the problem, the options with their measurements, and what went wrong. An entry tells
+how things stood when it was written; [the tour](../docs/architecture.md) tells how they stand now. Numbers are only names,
+and some are unused. Start with 01, 03 and 07.
+
+## The job, and the idea
+
+- [01](01-the-job.md) The load, the number that counts, and the arithmetic
+- [02](02-how-others-stream.md) How other databases stream open transactions
+- [07](07-eager-against-at-commit.md) Staging as changes arrive, measured against applying at commit
+- [27](27-measuring-lag.md) How lag is measured, and answers checked
+
+## Logs and the stream
+
+- [03](03-positions.md) One number for every change, and one format for every log
+- [04](04-spools.md) Spools, and what a rollback costs
+- [05](05-two-lanes.md) Keeping commits out of the bulk's queue
+- [06](06-chunks-and-eviction.md) Chunk size and age, and what the reorder buffer evicts
+- [10](10-torn-tails.md) Telling a torn tail from damage
+- [11](11-segments.md) Growing, zero-filled or recycled segments
+- [82](82-format-versions.md) Format versions, and samples that hold them
+
+## The store
+
+- [13](13-the-store.md) The choice of store
+- [14](14-garbage.md) Garbage collection
+- [15](15-store-tuning.md) The store's memory, and reading hot rows
+- [49](49-night-after-night.md) Does the disk grow from night to night?
+- [59](59-scattered-reads-and-writes.md) The store under a job in random order
+- [68](68-files-against-the-memtable.md) Ingesting sorted files, tried against the memtable
+- [69](69-what-a-job-writes.md) What a job writes, and what that does to commits
+
+## The primary
+
+- [17](17-row-locks.md) Row locks for transactions of any size
+- [18](18-group-commit.md) Group commit: the sync was not the slow part
+- [19](19-large-transactions.md) A large transaction's way to the store
+- [21](21-holding-replies.md) Holding replies until their commits are durable
+- [57](57-locking-without-a-second-read.md) Locking without a second read
+- [58](58-borrowed-threads.md) One statement on several cores
+
+## Small transactions' speed
+
+- [54](54-small-transactions.md) What a small transaction costs
+- [72](72-shared-plans.md) One plan for all sessions, and for all literals
+- [73](73-cold-cores.md) A small transaction is slow because its core is cold
+- [81](81-the-commits-round-trip.md) A commit's round trip, and warm threads
+- [75](75-sharing-a-backlog.md) Sharing a replica's backlog among threads
+
+## SQL
+
+- [22](22-between-client-and-parser.md) Between the client and the libraries that parse for us
+- [23](23-an-evaluator-for-writes.md) Why writes have an evaluator of their own
+- [25](25-reports-as-postgresql.md) Making DataFusion answer as PostgreSQL does
+- [47](47-schemas-and-system-tables.md) Schemas, and tables for psql
+- [76](76-full-scans.md) Full scans, beside PostgreSQL
+
+## Memory
+
+- [28](28-the-allocator.md) Setting up the allocator
+- [55](55-thousands-of-jobs.md) The primary under thousands of jobs
+- [56](56-what-sessions-hold.md) What sessions hold
+- [74](74-wide-rows.md) Waiting for wide rows, and not waiting behind reports
+
+## Regions
+
+- [36](36-choosing-an-upstream.md) When to leave an upstream, and when to return
+- [37](37-the-tree.md) One copy into each region, and 200 replicas
+- [38](38-staleness.md) A bound on staleness that no clock can break
+- [39](39-filling-a-long-link.md) Filling a long link
+- [40](40-what-three-regions-taught.md) What three regions on separate machines taught
+
+## Losing the primary
+
+- [65](65-two-copies.md) Two copies of each commit
+- [66](66-epochs.md) Epochs are ranges of positions
+- [67](67-promotion.md) One procedure for a start, a return and a promotion
+- [09](09-more-than-one-lost-disk.md) When more than one disk is lost
+- [78](78-attacking-failover.md) Five holes in failover
+
+## Behind PostgreSQL
+
+- [30](30-positions-behind-postgresql.md) Positions that never repeat
+- [31](31-lost-rollbacks.md) The source's word on rollbacks is only a hint
+- [32](32-an-insert-before-a-delete.md) An insert that is logged before the delete that makes room for it
+- [33](33-the-copy.md) The first copy is a large transaction
+- [34](34-schema-changes.md) Noticing a change of schema
+- [79](79-a-source-that-was-put-back.md) A source that was restored from a backup
+- [80](80-a-sentry-for-the-catalog.md) A sentry for the catalog
+- [35](35-the-senders-limit.md) Where PostgreSQL's sender becomes the limit
+
+## Security
+
+- [43](43-credentials.md) One folder of credentials, and what TLS costs
+- [44](44-floods.md) A flood displaces only itself
+- [77](77-a-lobby.md) A lobby for those who have not logged in
+
+## Operation
+
+- [29](29-finding-a-nodes-process.md) Finding a node's process
+- [45](45-naming-the-cause.md) Naming the cause of lag
+- [46](46-one-node-shows-all.md) How one node shows the whole cluster
+- [48](48-when-a-decoder-is-healthy.md) When a decoder is healthy
+- [62](62-a-full-disk.md) A full disk
+- [63](63-a-damaged-store.md) A damaged store
+- [64](64-verify.md) Verifying replicas at one commit
+
+## Testing
+
+- [12](12-the-simulated-world.md) One set of seams, two worlds
+- [50](50-the-simulator.md) A simulator for the whole cluster
+- [51](51-what-the-simulator-found.md) What the simulator found
+- [52](52-planted-bugs.md) Planted bugs: can the simulator fail?
+- [53](53-postgres-as-oracle.md) PostgreSQL as the oracle for concurrent sessions
+- [60](60-judging-from-outside.md) Judging real processes from outside
+- [08](08-what-separate-machines-found.md) What separate machines found
+- [61](61-fuzzing.md) Fuzzing without a second build
