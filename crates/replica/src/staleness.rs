@@ -35,6 +35,24 @@ struct Soundings {
     taken: VecDeque<Sounding>,
     /// When a question last went unanswered, and why.
     failure: Option<(Instant, String)>,
+    /// Nobody is asking, and after a promotion nobody ever will.
+    have_ceased: bool,
+}
+
+/// Lives for as long as questions are being asked.
+struct Asking<'a>(&'a Staleness);
+
+impl Asking<'_> {
+    fn begin(staleness: &Staleness) -> Asking<'_> {
+        staleness.soundings.send_modify(|soundings| soundings.have_ceased = false);
+        Asking(staleness)
+    }
+}
+
+impl Drop for Asking<'_> {
+    fn drop(&mut self) {
+        self.0.soundings.send_modify(|soundings| soundings.have_ceased = true);
+    }
 }
 
 /// The primary was at `position` at some moment between the two times.
@@ -82,6 +100,7 @@ impl Staleness {
 
 /// Asks the primary whenever a session wants it to.
 pub(crate) async fn sound(node: Arc<Node>, database: DatabaseId, store: Store) -> Result<(), Fault> {
+    let _asking = Asking::begin(&node.staleness);
     loop {
         node.staleness.wanted.notified().await;
         let asked = Instant::now();
@@ -114,6 +133,7 @@ impl Soundings {
             _ if self.taken.range(..passed).any(suffices) => Finding::Fresh,
             (Some(behind), _) => Finding::Stale(format!("It is at least {behind:.1?} behind the primary.")),
             (_, Some((at, why))) if *at >= began => Finding::Stale(format!("It cannot hear from the primary: {why}.")),
+            _ if self.have_ceased => Finding::Stale("It has stopped following the primary.".into()),
             _ => Finding::Unknown,
         }
     }

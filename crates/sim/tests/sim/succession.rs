@@ -54,6 +54,25 @@ fn a_deposed_primary_refuses_a_session_that_bounds_its_staleness() {
     });
 }
 
+/// With so tight a bound, the session is nearly always waiting for the answer to a question.
+#[test]
+fn a_session_that_bounds_its_staleness_is_not_left_waiting_by_its_replicas_promotion() {
+    World::run(0, async |world| {
+        let _decoders = DECODERS.map(|host| start_decoder(&world, host));
+        let _primary = start_member(&world, "primary", &[]).await;
+        let heir = start_member(&world, "r1", &DECODERS).await;
+        let database = heir.database();
+        let reading = async {
+            while database.is_replica() {
+                let _ = database.await_fresh(Duration::from_millis(1)).await;
+                sleep(Duration::from_millis(2)).await;
+            }
+        };
+        let both = async { tokio::join!(reading, promote_to_primary(&world, "r1")) };
+        tokio::time::timeout(Duration::from_secs(60), both).await.expect("every statement ends");
+    });
+}
+
 #[test]
 fn a_distant_successor_has_time_to_fence_emptied_decoders_before_the_first_primary_does() {
     for seed in 0..10 {
