@@ -50,7 +50,8 @@ A session took 93 µs of user time for five short statements, and about 60 on a 
 caches. Sharing threads does nothing for the round trip, but frees a quarter of the primary's processor time, and that is
 what runs out at night. The price is that one long turn delays everyone on the thread. So a session
 [earns](../crates/sql/src/server/commute.rs) its place there by short turns, and goes back to its own thread before a
-report, a long statement's second batch or a long parse, or after any turn of a few milliseconds.
+report, a statement that may read many rows or a long parse, or after any turn of a few milliseconds. At first one long
+turn held up every shared thread: see [journal 83](83-checking-every-promise.md).
 
 **What remains.** With two copies on this hardware, 40,000 a second takes about 128 connections, or pipelining, and more
 beside a job. 256 connections gave 70,000 to 75,000 before the warm threads.
