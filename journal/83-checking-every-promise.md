@@ -66,3 +66,7 @@ had looked sound failed once here, and then in 9 runs of 200. After the fix it p
 - **Sessions that move.** Sixteen clients went back and forth between short statements and slow reading, cancels, timeouts and
   vanishing, about 5,000 times in all, with TLS and without. None was left waiting, and a stop in their midst took 1.5 s.
 - **A backlog on four threads.** The 26 kills of a lagging replica in D left no wrong row.
+
+**One more failure, behind PostgreSQL.** A separate run of the outside checker, just before the second check, saw small commits
+wait 4.9 s beside a large one, against a limit of 2 s. No row was wrong. The machine's load was about 180, and the decoder
+logged that it waited for a core 94% of the time. It was not run again, and the cause is not proven.
