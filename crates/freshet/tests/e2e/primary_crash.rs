@@ -114,9 +114,16 @@ async fn kill_under_small_and_large_transactions() {
     }
 }
 
-/// A killed primary whose WAL is one segment, holding orders 1 to 20 in a commit each.
+fn segments(primary: &Node) -> BTreeSet<PathBuf> {
+    let files = fs::read_dir(primary.data.join("wal")).unwrap().map(|entry| entry.unwrap().path());
+    files.filter(|path| path.extension().is_some_and(|extension| extension == "log")).collect()
+}
+
+/// A killed primary, and the last segment of its WAL, which holds orders 1 to 20 in a commit each.
 async fn killed_after_twenty_orders() -> (Node, PathBuf, Vec<(u64, Frame)>) {
     let mut primary = Node::primary(&[]).await;
+    // The first segment is closed as soon as a spare is ready, which must not be among the orders.
+    let segment = wait_for("the WAL's second segment", async || segments(&primary).into_iter().nth(1)).await;
     let client = primary.connect().await;
     sql(&client, "CREATE TABLE orders (id bigint PRIMARY KEY)").await;
     for id in 1..=20 {
@@ -124,8 +131,7 @@ async fn killed_after_twenty_orders() -> (Node, PathBuf, Vec<(u64, Frame)>) {
     }
     primary.kill();
 
-    let mut files = fs::read_dir(primary.data.join("wal")).unwrap().map(|entry| entry.unwrap().path());
-    let segment = files.find(|path| path.extension().is_some_and(|extension| extension == "log")).unwrap();
+    assert_eq!(segments(&primary).last(), Some(&segment));
     let mut frames = Vec::new();
     inspect_segment(&Env::system(), &segment, &mut |offset, frame| frames.push((offset, frame))).unwrap();
     (primary, segment, frames)
