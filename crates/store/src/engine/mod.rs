@@ -10,12 +10,10 @@
 //! - a full disk fails a flush or a checkpoint, and never a write.
 
 mod batch;
-mod health;
 mod rocks;
 mod simulated;
 #[cfg(test)]
 mod tests;
-mod tuning;
 
 use std::path::Path;
 use std::sync::Arc;

@@ -1,6 +1,10 @@
 //! The engine on RocksDB: one column family, with its write-ahead log off.
 
-use std::ffi::CStr;
+mod cursor;
+mod filter;
+mod health;
+mod tuning;
+
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -10,16 +14,15 @@ use freshet_log::Env;
 use freshet_log::env::Disk;
 use freshet_types::Fault;
 use rust_rocksdb::checkpoint::Checkpoint;
-use rust_rocksdb::compaction_filter::{CompactionFilter, Decision};
-use rust_rocksdb::compaction_filter_factory::{CompactionFilterContext, CompactionFilterFactory};
 use rust_rocksdb::{
-    BottommostLevelCompaction, CompactOptions, DB, DBRawIterator, ErrorKind, FlushOptions, Range, ReadOptions,
-    ReadTier, SizeApproximationOptions, WriteBatch, WriteOptions,
+    BottommostLevelCompaction, CompactOptions, DB, ErrorKind, FlushOptions, Range, ReadOptions, ReadTier,
+    SizeApproximationOptions, WriteBatch, WriteOptions,
 };
 
-use super::health::{Events, Health, is_full};
-use super::tuning::{Budget, bulk_limits, give_way, shares};
-use super::{Access, Batch, Cursor, Engine, Entry, Filter, Filters, Setup, Usage};
+use self::filter::Factory;
+use self::health::{Events, Health, is_full};
+use self::tuning::{Budget, bulk_limits, shares};
+use super::{Access, Batch, Cursor, Engine, Setup, Usage};
 use crate::layout::Span;
 
 /// The most that RocksDB adds to each key and value in a batch.
@@ -140,7 +143,7 @@ impl Engine for Rocks {
     }
 
     fn cursor(&self, access: Access) -> Box<dyn Cursor> {
-        cursor((self.db.clone(), self.health.clone()), access)
+        cursor::open((self.db.clone(), self.health.clone()), access)
     }
 
     fn get_flushed(&self, key: &[u8]) -> Result<Option<Vec<u8>>, Fault> {
@@ -196,7 +199,7 @@ impl Engine for Rocks {
         options.set_max_open_files(32);
         options.set_skip_stats_update_on_db_open(true);
         let copy = DB::open_for_read_only(&options, into, false).map_err(self.failed())?;
-        Ok(cursor((Arc::new(copy), self.health.clone()), access))
+        Ok(cursor::open((Arc::new(copy), self.health.clone()), access))
     }
 
     fn span_bytes(&self, span: &Span) -> u64 {
@@ -231,90 +234,6 @@ impl Engine for Rocks {
 
     fn sweep_pause(&self) -> Duration {
         SWEEP_PAUSE
-    }
-}
-
-type Owner = (Arc<DB>, Arc<Health>);
-
-self_cell::self_cell!(
-    struct RocksCursor {
-        owner: Owner,
-        #[covariant]
-        dependent: DBRawIterator,
-    }
-);
-
-fn cursor(owner: Owner, access: Access) -> Box<dyn Cursor> {
-    let mut options = ReadOptions::default();
-    match access {
-        Access::Row => options.set_prefix_same_as_start(true),
-        Access::PassingRow => {
-            options.set_prefix_same_as_start(true);
-            options.fill_cache(false);
-        }
-        Access::RecentRow => {
-            options.set_prefix_same_as_start(true);
-            options.set_read_tier(ReadTier::Memtable);
-        }
-        Access::Until(end) | Access::Bulk(end) => {
-            options.set_total_order_seek(true);
-            options.set_iterate_upper_bound(end);
-            options.fill_cache(matches!(access, Access::Until(_)));
-        }
-    }
-    Box::new(RocksCursor::new(owner, |(db, _)| db.raw_iterator_opt(options)))
-}
-
-impl Cursor for RocksCursor {
-    fn seek(&mut self, key: &[u8]) {
-        self.with_dependent_mut(|_, iterator| iterator.seek(key));
-    }
-
-    fn seek_last(&mut self) {
-        self.with_dependent_mut(|_, iterator| iterator.seek_to_last());
-    }
-
-    fn step(&mut self) {
-        self.with_dependent_mut(|_, iterator| iterator.next());
-    }
-
-    fn step_back(&mut self) {
-        self.with_dependent_mut(|_, iterator| iterator.prev());
-    }
-
-    fn entry(&self) -> Result<Option<Entry<'_>>, Fault> {
-        let iterator = self.borrow_dependent();
-        match iterator.item() {
-            None => iterator.status().map(|()| None).map_err(|error| self.borrow_owner().1.fault(error)),
-            entry => Ok(entry),
-        }
-    }
-}
-
-struct Factory(Filters);
-
-impl CompactionFilterFactory for Factory {
-    type Filter = Filtering;
-
-    fn create(&mut self, _: CompactionFilterContext) -> Filtering {
-        give_way();
-        Filtering(self.0())
-    }
-
-    fn name(&self) -> &CStr {
-        c"freshet.garbage"
-    }
-}
-
-struct Filtering(Filter);
-
-impl CompactionFilter for Filtering {
-    fn filter(&mut self, _level: u32, key: &[u8], value: &[u8]) -> Decision {
-        if self.0(key, value) { Decision::Keep } else { Decision::Remove }
-    }
-
-    fn name(&self) -> &CStr {
-        c"freshet.garbage"
     }
 }
 
