@@ -7,9 +7,8 @@
 //!
 //! Invariant: `store's files <= applied <= durable <= synced <= end of the WAL`, where *durable* means on
 //! one disk or on [two](copies). Nothing reaches the store or a client before the WAL that it rests on is
-//! durable. Locks do not wait for that: a
-//! small commit frees them once it has its place in the log, and leaves its rows in the
-//! [overlay](locks::rows) for the next locker, whose replies are held back instead.
+//! durable. Locks do not wait for that: a small commit frees them once it has its place in the log, and
+//! leaves its rows in the [overlay](locks::rows) for the next locker, whose replies are held back instead.
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
@@ -26,6 +25,7 @@ mod pace;
 mod peers;
 mod recovery;
 mod stager;
+mod status;
 mod transaction;
 mod turns;
 mod wal;
@@ -42,12 +42,11 @@ use freshet_log::{Env, Log, LogHandle, LogOptions};
 use freshet_store::{EngineKind, Handover, Store};
 use freshet_stream::peer::Incarnation;
 use freshet_types::database::{Database, Isolation, Transaction};
-use freshet_types::status::{DiskStatus, Holdup, MemoryStatus, NodeStatus, Role};
 use freshet_types::{DatabaseId, Epoch, Fault, Lsn, SqlError, SqlResult, SqlState};
 pub use pace::DecoderLink;
 use parking_lot::Mutex;
 pub use recovery::Recovered;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::mpsc;
 
 use crate::node::Node;
 use crate::transaction::OpenTransaction;
@@ -164,44 +163,6 @@ impl Primary {
         self.node.epoch
     }
 
-    pub fn status(&self) -> NodeStatus {
-        let node = &self.node;
-        let (store, ready) = (node.store.status(), !node.halted.is_cancelled() && node.is_established());
-        let full = node.env.room.check().err().map(|full| full.to_string());
-        let first = |causes: [(bool, &str); 2]| causes.into_iter().find_map(|(holds, it)| holds.then(|| it.to_owned()));
-        let stopped_by = full.or(first([
-            (node.halted.is_cancelled(), "the node is stopping"),
-            (!ready, "waiting for a decoder to confirm the new epoch"),
-        ]));
-        let holdup = (stopped_by.is_none() && copies::are_overdue(node)).then_some(Holdup::Copy);
-        let trouble = stopped_by.or(holdup.map(|holdup| holdup.to_string()));
-        let pace = first([
-            (store.throttled, "large transactions are waiting for compaction"),
-            (node.pace.is_holding(node.wal.end()), "large transactions are waiting for a decoder"),
-        ]);
-        NodeStatus {
-            role: Role::Primary,
-            database: Some(node.database.to_string()),
-            ready,
-            is_pacing: trouble.is_none() && pace.is_some(),
-            cause: trouble.or(pace),
-            holdup,
-            position: node.durable.get(),
-            followers: node.pace.links(),
-            memory: MemoryStatus { budget_bytes: node.options.memory_bytes, ..Default::default() },
-            disk: DiskStatus {
-                retain_bytes: node.options.retain_bytes,
-                log_bytes: node.log.bytes(),
-                store_bytes: store.disk_bytes,
-                ..Default::default()
-            },
-            lock_waits: locks::deadlock::count_blocked(node),
-            open_transactions: node.large.status(),
-            totals: node.wal.totals(),
-            ..Default::default()
-        }
-    }
-
     pub fn database(&self) -> DatabaseId {
         self.node.database
     }
@@ -210,13 +171,9 @@ impl Primary {
         &self.node.store
     }
 
-    /// Read it no further than [`Primary::watch_synced`] says.
+    /// Its end may not be synced yet.
     pub fn wal(&self) -> LogHandle {
         self.node.log.clone()
-    }
-
-    pub fn watch_synced(&self) -> watch::Receiver<Lsn> {
-        self.node.synced.subscribe()
     }
 
     pub fn decoder_link(&self) -> DecoderLink {

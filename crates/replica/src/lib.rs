@@ -16,6 +16,7 @@ mod applier;
 mod folder;
 mod life;
 mod node;
+mod peers;
 mod reads;
 mod staging;
 mod staleness;

@@ -12,6 +12,7 @@
 //!
 //! A run uses one thread and no real time, so the same seed and the same code give the same run.
 
+mod blow;
 mod checks;
 mod client;
 mod cluster;
@@ -31,10 +32,10 @@ use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+pub use blow::{Blow, Cue};
 pub use checks::Violation;
 pub use coverage::{Coverage, Event};
 use freshet_log::sim::World;
-pub use nemesis::{Blow, Cue};
 use parking_lot::Mutex;
 pub use plan::{NodePlan, Plan, Retention};
 

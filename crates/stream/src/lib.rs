@@ -13,6 +13,7 @@
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod checkpoint;
+mod failure;
 mod feed;
 pub mod lanes;
 mod ledger;

@@ -42,14 +42,14 @@ pub(crate) struct Shared {
     /// A connected follower that has not come this far is kept all that it needs, whatever the cap.
     pub held_through: Mutex<Lsn>,
     /// `None` once the stream is closed.
-    writer: Mutex<Option<Log>>,
+    pub writer: Mutex<Option<Log>>,
     ledger: Mutex<Ledger>,
     pins: Mutex<Vec<Weak<Mutex<Lsn>>>>,
     released: watch::Sender<Lsn>,
     spools: watch::Sender<()>,
-    /// Set once; the fault is taken by the owner.
-    failed: watch::Sender<bool>,
-    fault: Mutex<Option<Fault>>,
+    /// Set once. [`Stream::close`] takes the fault.
+    pub failed: watch::Sender<bool>,
+    pub fault: Mutex<Option<Fault>>,
     heartbeat: Mutex<Option<Timestamp>>,
     totals: Mutex<Totals>,
 }
@@ -282,43 +282,6 @@ impl Stream {
         update(&mut self.0.totals.lock());
     }
 
-    /// Runs one of the tasks that work on this stream. A fault goes to the stream's owner, who may
-    /// prefer fetching everything again to halting.
-    pub async fn supervise(self, work: impl Future<Output = Result<(), Fault>>) -> Result<(), Fault> {
-        if let Err(fault) = work.await {
-            self.fail(fault);
-        }
-        Ok(())
-    }
-
-    /// Marks the stream as no longer to be trusted or written. Only the first fault is kept.
-    pub fn fail(&self, fault: Fault) {
-        let mut first = self.0.fault.lock();
-        // `Stopping` is the echo of another task's fault, which may not have been reported yet.
-        if first.as_ref().is_none_or(|first| matches!(first, Fault::Stopping)) {
-            *first = Some(fault);
-        }
-        self.0.failed.send_replace(true);
-    }
-
-    pub async fn failed(&self) {
-        let _ = self.0.failed.subscribe().wait_for(|&failed| failed).await;
-    }
-
-    /// Ends all writing and serving, so that the folder can be used again. Call it once the tasks
-    /// under [`Stream::supervise`] have stopped; it returns the first fault, if there was one.
-    pub fn close(&self) -> Option<Fault> {
-        self.0.failed.send_replace(true);
-        *self.0.writer.lock() = None;
-        let spools: Vec<_> = {
-            let ledger = self.ledger();
-            ledger.unfinished(Lsn::ZERO).chain(&ledger.discarded).cloned().collect()
-        };
-        spools.iter().for_each(|spool| spool.close());
-        // A task that finds another already stopped is no reason for the owner to stop too.
-        self.0.fault.lock().take().filter(|fault| !matches!(fault, Fault::Stopping))
-    }
-
     /// The stream's part of a node's status. `applied` and `staged` say how far its own reader is.
     pub fn status(&self, applied: Lsn, staged: impl Fn(Xid) -> Lsn) -> NodeStatus {
         let mut status = NodeStatus { database: Some(self.database().to_string()), ..NodeStatus::default() };
@@ -336,27 +299,5 @@ impl Stream {
         status.disk.spool_bytes = all.iter().map(|spool| spool.stored_bytes()).sum();
         status.totals = self.totals();
         status
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use freshet_log::sim::World;
-    use freshet_types::RecoveryPoint;
-
-    use super::*;
-    use crate::Marks;
-
-    #[test]
-    fn stopping_its_tasks_one_by_one_is_not_a_fault_of_the_stream() {
-        World::run(1, async |world| {
-            let options = StreamOptions { retain_bytes: 0, log: LogOptions { segment_bytes: 1024 } };
-            let (env, at) = (world.machine("replica").env(), RecoveryPoint { applied: Lsn::FIRST, unfinished: vec![] });
-            let stream = Stream::create(&env, Path::new("/stream"), options, DatabaseId(1), &at).unwrap();
-            let [mut checkpointer, reclaimer] = stream.maintain(|| Marks { needed: Lsn::FIRST, resume: Lsn::FIRST });
-            reclaimer.stop().await;
-            checkpointer.join().await;
-            assert!(stream.close().is_none());
-        });
     }
 }
