@@ -11,6 +11,7 @@ mod overview;
 mod postgres;
 mod settings;
 mod signals;
+mod text;
 mod verify;
 
 use std::io;

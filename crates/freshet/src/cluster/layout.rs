@@ -4,15 +4,14 @@
 //! for each node.
 
 use std::net::TcpListener;
-use std::path::{self, Path, PathBuf};
+use std::path::{self, Path};
 
 use anyhow::{Context, ensure};
-use bytesize::ByteSize;
 use freshet_credentials::AUTHORITY_CERTIFICATE;
-use freshet_replica::Apply;
 use freshet_types::status::Role;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 
+use super::PassedOn;
 use super::manifest::{Manifest, Member};
 use super::tree::{self, Feeder, HOME, Place};
 
@@ -48,83 +47,6 @@ pub struct Layout {
 
     #[command(flatten)]
     pub passed_on: PassedOn,
-}
-
-#[derive(clap::Args, Default)]
-#[command(next_help_heading = "Passed on to the nodes")]
-pub struct PassedOn {
-    /// Every node's --credentials
-    #[arg(long, value_name = "DIR")]
-    pub credentials: Option<PathBuf>,
-
-    /// Each replica's --apply
-    #[arg(long, value_name = "MODE")]
-    pub apply: Option<Apply>,
-
-    /// Every node's --retain
-    #[arg(long, value_name = "SIZE")]
-    pub retain: Option<ByteSize>,
-
-    /// The primary's --commit-copies [default: 2, if there is a decoder]
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=2))]
-    pub commit_copies: Option<u8>,
-
-    /// The primary's --memory
-    #[arg(long, value_name = "SIZE")]
-    pub primary_memory: Option<ByteSize>,
-
-    /// Each decoder's --memory
-    #[arg(long, value_name = "SIZE")]
-    pub decoder_memory: Option<ByteSize>,
-
-    /// Each replica's --memory
-    #[arg(long, value_name = "SIZE")]
-    pub replica_memory: Option<ByteSize>,
-
-    /// Each replica's --query-memory
-    #[arg(long, value_name = "SIZE")]
-    pub query_memory: Option<ByteSize>,
-
-    /// The primary's --large-transaction
-    #[arg(long, value_name = "SIZE")]
-    pub large_transaction: Option<ByteSize>,
-
-    /// Each decoder's --chunk-size
-    #[arg(long, value_name = "SIZE")]
-    pub chunk_size: Option<ByteSize>,
-
-    /// Each decoder's --chunk-age
-    #[arg(long, value_name = "TIME")]
-    pub chunk_age: Option<humantime::Duration>,
-
-    /// Every node's --segment-size
-    #[arg(long, value_name = "SIZE")]
-    pub segment_size: Option<ByteSize>,
-}
-
-impl PassedOn {
-    fn flags(&self, role: Role) -> Vec<String> {
-        let bytes = |size: Option<ByteSize>| size.map(|size| size.as_u64().to_string());
-        let mut flags = vec![("--retain", bytes(self.retain)), ("--segment-size", bytes(self.segment_size))];
-        flags.extend(match role {
-            Role::Primary => vec![
-                ("--memory", bytes(self.primary_memory)),
-                ("--large-transaction", bytes(self.large_transaction)),
-                ("--commit-copies", self.commit_copies.map(|copies| copies.to_string())),
-            ],
-            Role::Decoder => vec![
-                ("--memory", bytes(self.decoder_memory)),
-                ("--chunk-size", bytes(self.chunk_size)),
-                ("--chunk-age", self.chunk_age.map(|age| age.to_string())),
-            ],
-            Role::Replica => vec![
-                ("--memory", bytes(self.replica_memory)),
-                ("--query-memory", bytes(self.query_memory)),
-                ("--apply", self.apply.map(|apply| apply.to_string())),
-            ],
-        });
-        flags.into_iter().filter_map(|(flag, value)| Some([flag.to_owned(), value?])).flatten().collect()
-    }
 }
 
 impl Layout {

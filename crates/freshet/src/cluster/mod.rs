@@ -3,21 +3,25 @@
 //! A node is running if its folder is locked, and the process to signal is the one that holds the
 //! lock. So a node that someone restarted by hand is still found, and a recycled id never is.
 
+mod last;
 mod layout;
 mod manifest;
+mod passed_on;
 mod tree;
 
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
 use std::os::unix::process::CommandExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
-pub use layout::{Layout, PassedOn};
+pub use last::{last_started, remember};
+pub use layout::Layout;
 pub use manifest::{Manifest, Member};
+pub use passed_on::PassedOn;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::node::folder;
@@ -183,20 +187,4 @@ pub fn stop<'a>(nodes: impl IntoIterator<Item = &'a Member>) -> usize {
         running.iter().for_each(|(node, _)| eprintln!("{} has not stopped in {STOP_GRACE:?}.", node.name));
     }
     count - running.len()
-}
-
-/// Notes the folder for [`last_started`]. That is only a convenience, so it may fail.
-pub fn remember(dir: &Path) {
-    let (Some(note), Ok(dir)) = (last_started_note(), dir.canonicalize()) else { return };
-    let _ = fs::create_dir_all(note.parent().expect("the note is in a folder"));
-    let _ = fs::write(note, dir.as_os_str().as_encoded_bytes());
-}
-
-pub fn last_started() -> Option<PathBuf> {
-    fs::read_to_string(last_started_note()?).ok().map(PathBuf::from)
-}
-
-fn last_started_note() -> Option<PathBuf> {
-    let default = || Some(std::env::home_dir()?.join(".local/state"));
-    Some(std::env::var_os("XDG_STATE_HOME").map(PathBuf::from).or_else(default)?.join("freshet/last-cluster"))
 }

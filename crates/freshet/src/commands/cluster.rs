@@ -3,9 +3,9 @@
 use std::path::PathBuf;
 
 use crate::cluster::{self, Cluster, Layout, Manifest};
-use crate::overview::table;
 use crate::postgres::PostgresArgs;
 use crate::signals::StopSignals;
+use crate::text::table;
 
 const EXAMPLES: &str = "\
 Examples:

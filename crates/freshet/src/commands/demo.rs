@@ -11,8 +11,8 @@ use parking_lot::Mutex;
 use tempfile::TempDir;
 
 use crate::cluster::{Cluster, Layout, Manifest, PassedOn};
-use crate::overview::size;
 use crate::signals::StopSignals;
+use crate::text::size;
 
 /// What one node may need on disk: this much, and this much more for each row written. A row is in
 /// the store twice, and in the log or a spool.

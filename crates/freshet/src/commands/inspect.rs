@@ -10,7 +10,7 @@ use anyhow::{Context, ensure};
 use freshet_log::Env;
 use freshet_types::{Bookmark, Change, Fault, Frame, Located, Lsn, Op, Record, Table, TableId, Value, change, row};
 
-use crate::overview::size;
+use crate::text::size;
 
 /// Of one text, key or byte string.
 const CHARACTERS_SHOWN_MAX: usize = 60;

@@ -6,7 +6,7 @@ use anyhow::ensure;
 use freshet_credentials::{Access, Users};
 use rand::distr::{Alphanumeric, SampleString};
 
-use crate::overview::table;
+use crate::text::table;
 
 const PASSWORD_LENGTH: usize = 24;
 

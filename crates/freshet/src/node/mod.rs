@@ -3,6 +3,7 @@
 //! The order matters. Whatever can be refused is refused before a role touches its data, and HTTP is
 //! up before recovery starts, so that a slow start can be watched.
 
+mod args;
 mod dashboard;
 pub mod folder;
 mod http;
@@ -14,71 +15,22 @@ pub mod process;
 
 use std::io;
 use std::net::ToSocketAddrs;
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, anyhow, ensure};
+pub use args::{NodeArgs, at_least, peer_address};
 use bytesize::ByteSize;
 use freshet_credentials::Credentials;
+use freshet_log::Env;
 use freshet_log::env::{Listener, Network, Task};
-use freshet_log::{Env, LogOptions};
 use freshet_types::status::{NodeStatus, Role};
 pub use limits::LimitArgs;
 use parking_lot::RwLock;
 use tokio::sync::oneshot;
 use tracing::info;
 
-use crate::credentials::CredentialArgs;
 use crate::monitor::Monitor;
 use crate::signals::StopSignals;
-
-#[derive(clap::Args)]
-pub struct NodeArgs {
-    /// The node's folder, which is made if it is missing
-    #[arg(long, value_name = "DIR")]
-    pub data: PathBuf,
-
-    /// What status and the dashboard call this node; no two may share a name [default: its peer address]
-    #[arg(long)]
-    pub name: Option<String>,
-
-    /// Where other nodes connect
-    #[arg(long, value_name = "ADDR")]
-    pub peer_listen: String,
-
-    /// Where the dashboard, /health, /status, /cluster and /metrics are served
-    #[arg(long, value_name = "ADDR")]
-    pub http: String,
-
-    /// Where the node is. It is shown in the status, and decides nothing
-    #[arg(long, value_name = "NAME")]
-    pub region: Option<String>,
-
-    /// How much log, and how much of finished spools, to keep for followers that are behind
-    #[arg(long, value_name = "SIZE", default_value = "1GB")]
-    pub retain: ByteSize,
-
-    /// Take no more writes while less than this is free on the disk [default: 256MB, or 1/8 of a small disk]
-    #[arg(long, value_name = "SIZE")]
-    pub reserve: Option<ByteSize>,
-
-    #[command(flatten)]
-    pub credentials: CredentialArgs,
-
-    /// Listen beyond loopback without credentials, so that anyone who can connect may do anything
-    #[arg(long)]
-    pub insecure: bool,
-
-    /// The size of one file of the log
-    #[arg(long, value_name = "SIZE", help_heading = "Tuning")]
-    pub segment_size: Option<ByteSize>,
-}
-
-impl NodeArgs {
-    pub fn log_options(&self) -> LogOptions {
-        self.segment_size.map_or_else(LogOptions::default, |size| LogOptions { segment_bytes: size.as_u64() })
-    }
-}
 
 /// The process around a role, whose handle is an `R`.
 pub struct Node<R> {
@@ -175,24 +127,4 @@ async fn obey<R>(mut signals: StopSignals, running: Arc<RwLock<Option<R>>>, ask_
     let _ = ask_to_stop.send(());
     signals.received().await;
     process::exit(1);
-}
-
-/// For clap: a memory budget. Below some number of megabytes, a role cannot keep to it.
-pub fn at_least<const MEGABYTES: u64>(text: &str) -> Result<ByteSize, String> {
-    let size: ByteSize = text.parse()?;
-    if size < ByteSize::mb(MEGABYTES) {
-        return Err(format!("a node cannot keep within so little; give at least {MEGABYTES}MB"));
-    }
-    Ok(size)
-}
-
-/// For clap: another node's `--peer-listen`. It is not resolved here, since that node may not exist yet.
-pub fn peer_address(text: &str) -> Result<String, &'static str> {
-    if text.contains("://") {
-        return Err("only a decoder's --source may be a URL; give a Freshet node's --peer-listen address");
-    }
-    match text.rsplit_once(':') {
-        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(text.to_owned()),
-        _ => Err("give a host and a port, as in 127.0.0.1:7500"),
-    }
 }

@@ -1,18 +1,16 @@
-//! Nodes' statuses, fetched over HTTP and laid out for a person.
+//! Nodes' statuses, fetched over HTTP.
+
+mod display;
 
 use std::collections::BTreeMap;
-use std::fmt::{self, Display};
 use std::net::SocketAddr;
 
-use bytesize::ByteSize;
 use freshet_types::bulletin::{Bulletin, Heard};
 use freshet_types::status::NodeStatus;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 const ANSWER_SECONDS_MAX: u64 = 4;
-const TRANSACTIONS_SHOWN_MAX: usize = 5;
-
 /// What one node said, or why it said nothing.
 #[derive(Serialize)]
 pub struct Sighting {
@@ -75,54 +73,6 @@ impl Sighting {
     pub fn trouble(&self) -> Option<&str> {
         self.error.as_deref().or_else(|| self.status.as_ref()?.cause.as_deref())
     }
-
-    fn cells(&self) -> Vec<String> {
-        let Some(status) = &self.status else { return vec![self.name.clone(), "-".into(), "down".into()] };
-        let (memory, disk) = (status.memory, status.disk);
-        let state = match status.seed {
-            Some(seed) => format!("seeding {}%", seed.copied_bytes * 100 / seed.total_bytes.max(1)),
-            None if status.ready => "ready".into(),
-            None => "not ready".into(),
-        };
-        vec![
-            self.name.clone(),
-            status.role.to_string(),
-            state,
-            status.position.to_string(),
-            status.lag_seconds.map_or("-".into(), |seconds| format!("{seconds:.3} s")),
-            format!("{} of {}", size(memory.resident_bytes), size(memory.budget_bytes)),
-            size(disk.log_bytes + disk.spool_bytes + disk.store_bytes),
-            self.open_count.to_string(),
-            status.upstream.clone().unwrap_or("-".into()),
-        ]
-    }
-
-    fn write_trouble(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        if let Some(trouble) = self.trouble() {
-            write!(f, "\n{}: {trouble}", self.name)?;
-        }
-        if let Some(advice) = self.status.as_ref().and_then(|status| status.advice.as_ref()) {
-            write!(f, "; {advice}")?;
-        }
-        Ok(())
-    }
-
-    fn write_transactions(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let open = self.status.as_ref().map_or(&[][..], |status| &status.open_transactions);
-        for transaction in open.iter().take(TRANSACTIONS_SHOWN_MAX) {
-            let [received, staged, cut] =
-                [transaction.received_bytes, transaction.staged_bytes, transaction.cut_bytes].map(size);
-            write!(
-                f,
-                "\n{}: transaction {} is open: {received} received, {staged} staged, {cut} cut",
-                self.name, transaction.xid
-            )?;
-        }
-        if self.open_count > TRANSACTIONS_SHOWN_MAX {
-            write!(f, "\n{}: and {} more", self.name, self.open_count - TRANSACTIONS_SHOWN_MAX)?;
-        }
-        Ok(())
-    }
 }
 
 fn authority(http: &str) -> &str {
@@ -175,30 +125,4 @@ fn ask_all<Node: Send, Answer: Send>(
         let asked: Vec<_> = nodes.map(|node| scope.spawn(|| ask(node))).collect();
         asked.into_iter().map(|thread| thread.join().expect("asking does not panic")).collect()
     })
-}
-
-impl Display for Overview {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let header = ["NODE", "ROLE", "STATE", "POSITION", "LAG", "MEMORY", "DISK", "OPEN", "UPSTREAM"];
-        f.write_str(&table(&header, self.nodes.iter().map(Sighting::cells)))?;
-        self.nodes.iter().try_for_each(|node| node.write_transactions(f))?;
-        self.nodes.iter().try_for_each(|node| node.write_trouble(f))
-    }
-}
-
-/// Left-aligned columns, each line ended. A row may be shorter than the header.
-pub fn table(header: &[&str], rows: impl Iterator<Item = Vec<String>>) -> String {
-    let rows: Vec<_> = std::iter::once(header.iter().map(|title| title.to_string()).collect()).chain(rows).collect();
-    let width = |column| rows.iter().filter_map(|row| row.get(column)).map(String::len).max().unwrap_or(0);
-    let widths: Vec<usize> = (0..header.len()).map(width).collect();
-    let line = |row: &Vec<String>| {
-        let cells: Vec<_> = row.iter().zip(&widths).map(|(cell, &width)| format!("{cell:width$}")).collect();
-        format!("{}\n", cells.join("  ").trim_end())
-    };
-    rows.iter().map(line).collect()
-}
-
-/// In decimal units, as flags take them.
-pub fn size(bytes: u64) -> String {
-    ByteSize(bytes).display().si().to_string()
 }

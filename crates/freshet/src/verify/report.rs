@@ -9,7 +9,7 @@ use freshet_types::Table;
 use serde::Serialize;
 
 use super::{Span, Witness};
-use crate::overview::table;
+use crate::text::table;
 
 #[derive(Serialize)]
 pub struct Report {

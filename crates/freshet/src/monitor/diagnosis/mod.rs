@@ -7,7 +7,7 @@
 use freshet_types::bulletin::Bulletin;
 use freshet_types::status::{Holdup, Limit, NOTABLE_BACKLOG_BYTES, NodeStatus, ThreadTime, TransactionStatus};
 
-use crate::overview::size;
+use crate::text::size;
 
 /// Waiting counts once it keeps this many threads from their work, on average,
 const WAITING_THREADS_MIN: f64 = 0.4;

@@ -1,0 +1,67 @@
+//! An overview for a person: a row for each node, then the open transactions, then whatever is wrong.
+
+use std::fmt::{self, Display};
+
+use super::{Overview, Sighting};
+use crate::text::{size, table};
+
+const TRANSACTIONS_SHOWN_MAX: usize = 5;
+
+impl Display for Overview {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let header = ["NODE", "ROLE", "STATE", "POSITION", "LAG", "MEMORY", "DISK", "OPEN", "UPSTREAM"];
+        f.write_str(&table(&header, self.nodes.iter().map(Sighting::cells)))?;
+        self.nodes.iter().try_for_each(|node| node.write_transactions(f))?;
+        self.nodes.iter().try_for_each(|node| node.write_trouble(f))
+    }
+}
+
+impl Sighting {
+    fn cells(&self) -> Vec<String> {
+        let Some(status) = &self.status else { return vec![self.name.clone(), "-".into(), "down".into()] };
+        let (memory, disk) = (status.memory, status.disk);
+        let state = match status.seed {
+            Some(seed) => format!("seeding {}%", seed.copied_bytes * 100 / seed.total_bytes.max(1)),
+            None if status.ready => "ready".into(),
+            None => "not ready".into(),
+        };
+        vec![
+            self.name.clone(),
+            status.role.to_string(),
+            state,
+            status.position.to_string(),
+            status.lag_seconds.map_or("-".into(), |seconds| format!("{seconds:.3} s")),
+            format!("{} of {}", size(memory.resident_bytes), size(memory.budget_bytes)),
+            size(disk.log_bytes + disk.spool_bytes + disk.store_bytes),
+            self.open_count.to_string(),
+            status.upstream.clone().unwrap_or("-".into()),
+        ]
+    }
+
+    fn write_trouble(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        if let Some(trouble) = self.trouble() {
+            write!(f, "\n{}: {trouble}", self.name)?;
+        }
+        if let Some(advice) = self.status.as_ref().and_then(|status| status.advice.as_ref()) {
+            write!(f, "; {advice}")?;
+        }
+        Ok(())
+    }
+
+    fn write_transactions(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let open = self.status.as_ref().map_or(&[][..], |status| &status.open_transactions);
+        for transaction in open.iter().take(TRANSACTIONS_SHOWN_MAX) {
+            let [received, staged, cut] =
+                [transaction.received_bytes, transaction.staged_bytes, transaction.cut_bytes].map(size);
+            write!(
+                f,
+                "\n{}: transaction {} is open: {received} received, {staged} staged, {cut} cut",
+                self.name, transaction.xid
+            )?;
+        }
+        if self.open_count > TRANSACTIONS_SHOWN_MAX {
+            write!(f, "\n{}: and {} more", self.name, self.open_count - TRANSACTIONS_SHOWN_MAX)?;
+        }
+        Ok(())
+    }
+}
