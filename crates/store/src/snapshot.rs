@@ -154,14 +154,6 @@ impl View for Snapshot {
         Ok(if has_own_catalog { read()? } else { self.pin.definitions.get_or_read(name, read)? })
     }
 
-    fn tables(&self) -> SqlResult<Vec<Arc<Table>>> {
-        let (mut scan, mut tables) = (self.scan(TableId::CATALOG, &KeyRange::default())?, Vec::new());
-        while let Some((_, row)) = scan.next()? {
-            tables.push(Arc::new(Table::from_catalog_row(row).map_err(Fault::from)?));
-        }
-        Ok(tables)
-    }
-
     fn get(&self, table: TableId, key: &[u8]) -> SqlResult<Option<Vec<u8>>> {
         Ok(self.row(table, key)?)
     }

@@ -50,7 +50,13 @@ pub trait View: Send + Sync {
 
     fn table(&self, name: &str) -> SqlResult<Option<Arc<Table>>>;
 
-    fn tables(&self) -> SqlResult<Vec<Arc<Table>>>;
+    fn tables(&self) -> SqlResult<Vec<Arc<Table>>> {
+        let (mut scan, mut tables) = (self.scan(TableId::CATALOG, &KeyRange::default())?, Vec::new());
+        while let Some((_, row)) = scan.next()? {
+            tables.push(Arc::new(Table::from_catalog_row(row)?));
+        }
+        Ok(tables)
+    }
 
     fn get(&self, table: TableId, key: &[u8]) -> SqlResult<Option<Vec<u8>>>;
 

@@ -66,14 +66,6 @@ impl View for OwnView {
         }
     }
 
-    fn tables(&self) -> SqlResult<Vec<Arc<Table>>> {
-        let (mut scan, mut tables) = (self.scan(TableId::CATALOG, &KeyRange::default())?, Vec::new());
-        while let Some((_, row)) = scan.next()? {
-            tables.push(Arc::new(Table::from_catalog_row(row)?));
-        }
-        Ok(tables)
-    }
-
     fn get(&self, table: TableId, key: &[u8]) -> SqlResult<Option<Vec<u8>>> {
         self.written(table, key).map_or_else(|| self.stored.get(table, key), Ok)
     }
