@@ -103,8 +103,11 @@ impl Node {
         fs::remove_dir_all(&self.data).unwrap();
     }
 
+    /// Returns once every thread has stopped. Until one of them has its turn to take the signal, the others run on.
     pub fn pause(&self) {
         self.signal(Signal::STOP);
+        let stopped = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+        waitid(WaitId::Pid(self.pid()), stopped).unwrap();
     }
 
     pub fn resume(&self) {
