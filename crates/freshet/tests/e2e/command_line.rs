@@ -90,10 +90,10 @@ async fn listening_beyond_loopback_takes_insecure() {
 
 #[test]
 fn a_port_in_use_is_named() {
-    let node = Node::new(Role::Primary, &["--init"]);
-    for (flag, address) in
-        [("--listen", &node.sql_address), ("--peer-listen", &node.peer_address), ("--http", &node.http_address)]
-    {
+    for (index, flag) in ["--listen", "--peer-listen", "--http"].into_iter().enumerate() {
+        // New ports each time: a child that another thread is starting may still hold the last squatter.
+        let node = Node::new(Role::Primary, &["--init"]);
+        let address = [&node.sql_address, &node.peer_address, &node.http_address][index];
         let _squatter = TcpListener::bind(address).unwrap();
         assert_mentions(&error_of(&mut node.command()), &[address, "in use", &format!("give {flag} another port")]);
     }

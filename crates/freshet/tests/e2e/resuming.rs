@@ -70,8 +70,8 @@ async fn a_killed_decoder_reads_again_only_what_it_had_not_synced() {
 async fn followers_killed_again_and_again_as_rows_flow_lose_and_double_nothing() {
     let (mut chain, job) = halfway(Budgets::default()).await;
     for round in 0..6 {
+        let chunks = chain.decoder.status().await.totals.chunks;
         let kill = async {
-            let chunks = chain.decoder.status().await.totals.chunks;
             chain.decoder.wait_until("seals a chunk", |status| status.totals.chunks > chunks).await;
             match round % 2 {
                 0 => chain.decoder.restart().await,
