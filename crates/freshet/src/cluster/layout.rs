@@ -109,12 +109,19 @@ impl Layout {
             ensure!(first + count <= 1 << 16, "this cluster needs {count} ports in a row; pass a lower --port");
             return Ok(first);
         }
-        // Two clusters that start at the same moment begin their searches apart.
-        let runs: Vec<usize> = FREE_PORTS.step_by(count).collect();
-        let (before, after) = runs.split_at(std::process::id() as usize % runs.len());
-        let is_free =
-            |&first: &usize| (first..first + count).all(|port| TcpListener::bind(format!("{HOST}:{port}")).is_ok());
-        after.iter().chain(before).copied().find(is_free).context("found no free ports; pass --port")
+        // The nodes take a moment to listen. So that a cluster which starts meanwhile passes their run
+        // over, this process holds the port before it until it exits.
+        let listen = |port: usize| TcpListener::bind(format!("{HOST}:{port}")).ok();
+        let claim = |before: usize| {
+            let claim = listen(before)?;
+            (before + 1..=before + count).all(|port| listen(port).is_some()).then_some((before + 1, claim))
+        };
+        let runs: Vec<usize> = FREE_PORTS.step_by(1 + count).collect();
+        let (last, first) = runs.split_at(std::process::id() as usize % runs.len());
+        let (port, claim) =
+            first.iter().chain(last).copied().find_map(claim).context("found no free ports; pass --port")?;
+        std::mem::forget(claim);
+        Ok(port)
     }
 }
 
