@@ -9,6 +9,8 @@ build:
 	cargo build $(CARGO_FLAGS)
 
 ## Formatting, lints and every test; and `make deny`, once that has installed its tool.
+## Property tests draw the same cases each time. Plain `cargo test` draws new ones.
+test: export PROPTEST_RNG_SEED ?= 1
 test:
 	@scripts/install-dependencies test
 	cargo fmt --all --check
