@@ -28,7 +28,7 @@ impl Admission {
         async move {
             loop {
                 let Ok(target) = ask(node, stream).await else {
-                    tokio::time::sleep(node.env.jittered(RETRY_PAUSE)).await;
+                    tokio::time::sleep(node.shell.env.jittered(RETRY_PAUSE)).await;
                     continue;
                 };
                 *self.0.lock() = Some(BEHIND);
@@ -45,7 +45,7 @@ impl Admission {
 
 async fn ask(node: &Node, stream: &Stream) -> Result<Lsn, Broken> {
     let request = Request::Admission(node.gate.incarnation);
-    let (mut link, _) = peer::dial(&node.env, &node.source(), Some(stream.database()), request).await?;
+    let (mut link, _) = peer::dial(&node.shell.env, &node.source(), Some(stream.database()), request).await?;
     match link.receiver.receive(SILENCE_MAX).await? {
         Message::Position(lsn) => Ok(lsn),
         other => Err(Broken::unexpected(&other)),

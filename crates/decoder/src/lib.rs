@@ -7,8 +7,7 @@
 //! ```
 //!
 //! All that it holds can be read again from the primary. So when its files are damaged, or too old
-//! for the primary's log to continue, it empties them and refills itself. When its disk is full it
-//! closes them, opens them again as after a crash, and reads on once there is room.
+//! for the primary's log to continue, its [`Shell`] empties them, and it refills itself.
 //!
 //! It is also the second copy of each commit, and has a say in who the primary is: see [`gate`].
 
@@ -21,31 +20,29 @@ mod gate;
 mod partial;
 mod reorder_buffer;
 mod sealers;
+mod shell;
 mod sorter;
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use freshet_log::env::{Listener, Priority, Task};
+use freshet_log::env::Listener;
 use freshet_log::{Env, LogOptions};
-use freshet_stream::peer::{
-    self, Broken, FULL_DISK_PAUSE, Fence, Link, Message, RETRY_PAUSE, Request, Service, Standing,
-};
-use freshet_stream::{Stream, StreamOptions, Trouble, lanes, seed};
-use freshet_types::status::{Holdup, NOTABLE_LAG_SECONDS, NodeStatus, Role};
+use freshet_stream::peer::{self, Broken, Fence, Link, Message, RETRY_PAUSE, Request, Service, Standing};
+use freshet_stream::{Stream, lanes, seed};
+use freshet_types::status::NodeStatus;
 use freshet_types::{DatabaseId, Fault, Lsn};
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use tokio_util::sync::CancellationToken;
 
 use crate::admission::Admission;
 use crate::decoding::Decoding;
 pub use crate::followers::Followers;
 use crate::gate::Gate;
 use crate::partial::PartialSpools;
+pub use crate::shell::{Decoder, Intake, Setback, Shell};
 pub use crate::sorter::Sorter;
 
 #[derive(Clone)]
@@ -79,164 +76,110 @@ impl DecoderOptions {
     }
 }
 
-pub struct Decoder {
-    node: Arc<Node>,
-    peers: Task,
-    runner: Task,
-}
-
 struct Node {
-    env: Env,
-    options: DecoderOptions,
+    shell: Shell,
     /// Outlives a refill, so that a decoder never changes database by itself.
     database: Mutex<Option<DatabaseId>>,
-    stream: Mutex<Option<Stream>>,
     gate: Gate,
     admission: Admission,
-    followers: Followers,
     started_at: Instant,
-    buffered_bytes: Arc<AtomicU64>,
-    refills: AtomicU64,
-    trouble: Trouble,
-    stopping: CancellationToken,
 }
 
 impl Decoder {
+    /// Behind Freshet's own primary.
     pub fn start(env: &Env, options: DecoderOptions, peers: Box<dyn Listener>) -> Result<Decoder, Fault> {
-        let node = Arc::new(Node {
-            env: env.clone(),
+        let node = Node {
             gate: Gate::open(env, &options.data)?,
-            admission: Admission::default(),
-            followers: Followers::default(),
-            started_at: Instant::now(),
-            options,
+            shell: Shell::new(env, options),
             database: Mutex::default(),
-            stream: Mutex::default(),
-            buffered_bytes: Arc::default(),
-            refills: AtomicU64::new(0),
-            trouble: Trouble::default(),
-            stopping: CancellationToken::new(),
-        });
-        let runner = env.spawn("decoder", Priority::Normal, node.clone().run());
-        Ok(Decoder { peers: peer::serve(env, peers, node.clone()), runner, node })
+            admission: Admission::default(),
+            started_at: Instant::now(),
+        };
+        Ok(Decoder::start_with(node, peers))
+    }
+}
+
+#[async_trait]
+impl Intake for Node {
+    fn shell(&self) -> &Shell {
+        &self.shell
     }
 
-    pub fn status(&self) -> NodeStatus {
-        let Node { options, stream, trouble, .. } = &*self.node;
-        let stream = stream.lock().clone();
-        let mut status = stream.as_ref().map(|stream| stream.status(Lsn::MAX, |xid| xid.0)).unwrap_or_default();
-        status.role = Role::Decoder;
-        status.position = stream.as_ref().map_or(Lsn::ZERO, |stream| *stream.watch_released().borrow());
-        let full = self.node.env.room.check().err().map(|full| full.to_string());
-        status.cause = full.or(trouble.latest()).or(stream.is_none().then(|| "starting".into()));
-        status.cause = status.cause.or(self.node.admission.obstacle());
-        status.ready = status.cause.is_none();
-        let is_behind = status.ready && status.lag_seconds > Some(NOTABLE_LAG_SECONDS);
-        status.holdup = is_behind.then_some(Holdup::Arrival);
-        status.upstream = Some(self.node.source());
-        status.memory.budget_bytes = options.memory_bytes;
-        status.memory.buffered_bytes = self.node.buffered_bytes.load(Relaxed);
-        status.totals.refills = self.node.refills.load(Relaxed);
-        status
+    async fn run_stream(&self) -> Setback {
+        match self.decode().await {
+            Broken::TooOld(why) => Setback::Refill(format!("the primary at {} cannot continue: {why}", self.source())),
+            Broken::Local(Fault::Refused(why)) if self.gate.fence().is_some() => Setback::Refill(why),
+            // A primary that fences nobody cannot know that it has lost nothing.
+            Broken::Local(Fault::Refused(why)) => {
+                self.shell
+                    .trouble
+                    .alarm(format!("{why}; restore the primary's folder, or empty this one to follow it"));
+                Setback::Wait
+            }
+            Broken::Local(fault) => fault.into(),
+            Broken::Peer(why) => {
+                self.report(&why);
+                Setback::Wait
+            }
+        }
     }
 
-    pub async fn stop(mut self) -> Result<(), Fault> {
-        self.peers.stop().await;
-        self.node.stopping.cancel();
-        self.runner.join().await;
-        Ok(())
+    fn describe(&self, status: &mut NodeStatus) {
+        let starting = self.shell.stream().is_err().then(|| "starting".into());
+        status.cause = self.shell.trouble.latest().or(starting).or(self.admission.obstacle());
+        status.upstream = Some(self.source());
     }
 }
 
 impl Node {
-    async fn run(self: Arc<Self>) -> Result<(), Fault> {
-        let dir = self.options.data.join("stream");
-        loop {
-            let reason = match self.run_stream().await {
-                Broken::TooOld(why) => format!("the primary at {} cannot continue: {why}", self.source()),
-                Broken::Local(Fault::Refused(why)) if self.gate.fence().is_some() => why,
-                // A primary that fences nobody cannot know that it has lost nothing.
-                Broken::Local(Fault::Refused(why)) => {
-                    self.trouble.alarm(format!("{why}; restore the primary's folder, or empty this one to follow it"));
-                    self.unless_stopping(tokio::time::sleep(RETRY_PAUSE)).await?;
-                    continue;
-                }
-                Broken::Local(fault @ (Fault::Damaged { .. } | Fault::Inconsistent(_))) => fault.to_string(),
-                Broken::Local(fault) if fault.is_full_disk() => {
-                    self.trouble.report_full_disk(&fault);
-                    self.unless_stopping(tokio::time::sleep(FULL_DISK_PAUSE)).await?;
-                    continue;
-                }
-                Broken::Local(fault) => return Err(fault),
-                Broken::Peer(why) => {
-                    self.report(&why);
-                    self.unless_stopping(tokio::time::sleep(self.env.jittered(RETRY_PAUSE))).await?;
-                    continue;
-                }
-            };
-            self.trouble.alarm(format!("refilling from the primary, because {reason}"));
-            self.refills.fetch_add(1, Relaxed);
-            Stream::destroy(&self.env, &dir)?;
-            self.unless_stopping(tokio::time::sleep(RETRY_PAUSE)).await?;
-        }
-    }
-
-    /// Decodes into the stream on disk, or into a new one, for as long as that stream is good.
-    async fn run_stream(&self) -> Broken {
-        let (stream, resume) = match self.unless_stopping(self.open_or_begin()).await {
+    async fn decode(&self) -> Broken {
+        let shell @ Shell { env, followers, trouble, .. } = &self.shell;
+        let (stream, resume) = match shell.unless_stopping(self.open_or_begin()).await {
             Ok(Ok(opened)) => opened,
             Ok(Err(broken)) => return broken,
             Err(stopping) => return stopping.into(),
         };
         let admission = self.admission.seek(self, &stream);
-        *self.stream.lock() = Some(stream.clone());
-
         let partial = Arc::new(PartialSpools::of(&stream));
-        let sorter = Sorter::start(&self.env, &self.options, stream.clone(), resume, self.buffered_bytes.clone());
+        let sorter = shell.offer(&stream, resume);
         let mut decoding = Decoding { stream: stream.clone(), sorter, partial: partial.clone() };
         let vouching = async {
-            tokio::join!(admission, partial.find_voucher(&self.env, &self.followers));
+            tokio::join!(admission, partial.find_voucher(env, followers));
             std::future::pending().await
         };
         let following = async {
             loop {
-                self.env.room.wait().await;
+                env.room.wait().await;
                 let fence = self.gate.fence();
-                match decoding.follow(&self.env, &self.source_under(&fence), fence, &self.gate, &self.trouble).await {
+                match decoding.follow(env, &self.source_under(&fence), fence, &self.gate, trouble).await {
                     Broken::Peer(why) => self.report(&why),
-                    other => return other,
+                    Broken::Local(fault) => return Err(fault),
+                    too_old => return Ok(too_old),
                 }
-                tokio::time::sleep(self.env.jittered(RETRY_PAUSE)).await;
+                decoding.sorter.note_source_away();
+                tokio::time::sleep(env.jittered(RETRY_PAUSE)).await;
             }
         };
-        let mut ended = tokio::select! {
+        let ended = tokio::select! {
             biased;
-            () = stream.failed() => Fault::Stopping.into(),
-            ended = self.unless_stopping(following) => ended.unwrap_or_else(Broken::from),
+            ended = shell.while_good(&stream, following) => ended,
             never = vouching => never,
         };
-        // At once, so that the other tasks' failures, which follow from this one, do not take its place.
-        if let Broken::Local(fault) = &mut ended {
-            stream.fail(std::mem::replace(fault, Fault::Stopping));
-        }
-        *self.stream.lock() = None;
-        decoding.sorter.stop().await;
-        stream.close().map_or(ended, Broken::from)
+        shell.close(decoding.sorter).await.map(Broken::from).or(ended).unwrap_or(Fault::Stopping.into())
     }
 
     async fn open_or_begin(&self) -> Result<(Stream, Lsn), Broken> {
-        let DecoderOptions { data, retain_bytes, log, .. } = &self.options;
-        let (dir, options) = (data.join("stream"), StreamOptions { retain_bytes: *retain_bytes, log: *log });
-        if let Some((stream, resume)) = Stream::open(&self.env, &dir, options)? {
+        let (env, dir, options) = (&self.shell.env, self.shell.dir(), self.shell.stream_options());
+        if let Some((stream, resume)) = Stream::open(env, &dir, options)? {
             *self.database.lock() = Some(stream.database());
             self.gate.found(stream.received()).await;
             return Ok((stream, resume));
         }
         self.gate.found(Lsn::ZERO).await;
         let (known, fence) = (*self.database.lock(), self.gate.fence());
-        let (database, point) = decoding::find_start(&self.env, &self.source_under(&fence), known).await?;
+        let (database, point) = decoding::find_start(env, &self.source_under(&fence), known).await?;
         let pass = self.gate.enter(&fence).await?;
-        let stream = Stream::create(&self.env, &dir, options, database, &point)?;
+        let stream = Stream::create(env, &dir, options, database, &point)?;
         *self.database.lock() = Some(database);
         pass.leave(point.applied);
         Ok((stream, point.applied))
@@ -247,15 +190,11 @@ impl Node {
     }
 
     fn source_under(&self, fence: &Option<Fence>) -> String {
-        fence.as_ref().and_then(|fence| fence.owner.address()).unwrap_or(&self.options.source).clone()
-    }
-
-    async fn unless_stopping<T>(&self, work: impl Future<Output = T>) -> Result<T, Fault> {
-        self.stopping.run_until_cancelled(work).await.ok_or(Fault::Stopping)
+        fence.as_ref().and_then(|fence| fence.owner.address()).unwrap_or(&self.shell.options.source).clone()
     }
 
     fn report(&self, why: &str) {
-        self.trouble.report(format!("waiting for the primary at {}: {why}", self.source()));
+        self.shell.trouble.report(format!("waiting for the primary at {}: {why}", self.source()));
     }
 }
 
@@ -266,38 +205,36 @@ impl Service for Node {
     }
 
     fn notice(&self, request: &Request) {
-        if let Request::Commits { after: received, follower } | Request::Watch { received, follower } = request {
-            self.followers.note(follower, *received);
-        }
+        self.shell.note_follower(request);
     }
 
     async fn answer(&self, request: Request, link: &mut Link) -> Result<(), Broken> {
-        let stream = || self.stream.lock().clone().ok_or_else(|| Broken::Peer("it is refilling".into()));
-        let source = &self.source();
+        let Shell { env, options, followers, .. } = &self.shell;
+        let (stream, source) = (|| self.shell.stream(), &self.source());
         match request {
             Request::Commits { after, .. } => lanes::send_commits(&stream()?, after, link).await,
             Request::Spools(holdings) => lanes::send_spools(&stream()?, holdings, link).await,
-            Request::Seed => seed::relay(&self.env, source, stream()?.database(), request, link).await,
+            Request::Seed => seed::relay(env, source, stream()?.database(), request, link).await,
             Request::Salvage => {
-                let replica = self.followers.next().ok_or_else(|| Broken::Peer("no replica follows it".into()))?;
-                seed::relay(&self.env, &replica, stream()?.database(), request, link).await
+                let replica = followers.next().ok_or_else(|| Broken::Peer("no replica follows it".into()))?;
+                seed::relay(env, &replica, stream()?.database(), request, link).await
             }
             Request::Fence(offered) => {
                 let ((fence, position), incarnation) = (self.gate.offer(offered).await?, self.gate.incarnation);
-                let (age, witness) = (self.started_at.elapsed(), self.followers.furthest());
+                let (age, witness) = (self.started_at.elapsed(), followers.furthest());
                 let standing = Standing { incarnation, fence, database: self.database(), position, age, witness };
                 link.sender.send(&Message::Standing(standing)).await
             }
             Request::Promote { .. } => Err(Broken::Peer("it is a decoder; --replica must name a replica".into())),
             Request::Position { hops } => {
-                let position = peer::ask_position(&self.env, source, stream()?.database(), hops).await?;
+                let position = peer::ask_position(env, source, stream()?.database(), hops).await?;
                 link.sender.send(&Message::Position(position)).await
             }
-            Request::Bulletins => peer::refer(&self.options.gossip, request, link).await,
+            Request::Bulletins => peer::refer(&options.gossip, request, link).await,
             Request::Watch { received, follower } => {
                 let pulse = || {
                     // For as long as its watch stands, the follower holds at least what it said.
-                    self.followers.note(&follower, received);
+                    followers.note(&follower, received);
                     stream().ok().map(|stream| stream.pulse())
                 };
                 lanes::send_pulses(link, pulse).await

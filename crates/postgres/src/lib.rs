@@ -21,7 +21,7 @@ pub mod translate;
 
 use freshet_connect::Server;
 use freshet_types::Malformed;
-pub use node::PostgresDecoder;
+pub use node::start_decoder;
 pub use source::{check, remove};
 
 /// What to follow.

@@ -129,7 +129,7 @@ impl Node {
         self.spawn(async move {
             match process.server {
                 Server::Member(member) => member.stop().await,
-                Server::Decoder(decoder) => decoder.stop().await?,
+                Server::Decoder(decoder) => decoder.stop().await,
             }
             machine.kill();
             Ok(())

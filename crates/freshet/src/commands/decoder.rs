@@ -2,7 +2,6 @@
 
 use bytesize::ByteSize;
 use freshet_decoder::{Decoder, DecoderOptions};
-use freshet_postgres::PostgresDecoder;
 use freshet_types::status::Role;
 
 use crate::node::{Node, NodeArgs, at_least, peer_address};
@@ -60,15 +59,13 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         ..defaults
     };
 
-    if let Some(source) = source {
-        let node = Node::open(Role::Decoder, &args.node, args.memory, PostgresDecoder::status)?;
-        let (peers, gossip) = (node.listen_for_peers(&args.node.peer_listen)?, Some(node.monitor.clone() as _));
-        let decoder = PostgresDecoder::start(&node.env, DecoderOptions { gossip, ..options }, source, peers);
-        node.run_until_signal(decoder).await.stop().await;
-        return Ok(());
-    }
     let node = Node::open(Role::Decoder, &args.node, args.memory, Decoder::status)?;
     let peers = node.listen_for_peers(&args.node.peer_listen)?;
-    let decoder = Decoder::start(&node.env, DecoderOptions { gossip: Some(node.monitor.clone()), ..options }, peers)?;
-    Ok(node.run_until_signal(decoder).await.stop().await?)
+    let options = DecoderOptions { gossip: Some(node.monitor.clone()), ..options };
+    let decoder = match source {
+        Some(source) => freshet_postgres::start_decoder(&node.env, options, source, peers),
+        None => Decoder::start(&node.env, options, peers)?,
+    };
+    node.run_until_signal(decoder).await.stop().await;
+    Ok(())
 }

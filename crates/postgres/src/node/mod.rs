@@ -9,23 +9,22 @@ mod durable;
 mod serving;
 
 use std::convert::Infallible;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use async_trait::async_trait;
 use durable::{Catalogs, last_bookmark};
-use freshet_decoder::{DecoderOptions, Followers, Sorter};
+use freshet_decoder::{Decoder, DecoderOptions, Intake, Setback, Shell, Sorter};
 use freshet_log::Env;
-use freshet_log::env::{Listener, Priority, Task};
-use freshet_stream::peer::{self, FULL_DISK_PAUSE, RETRY_PAUSE};
-use freshet_stream::{Stream, StreamOptions, Trouble};
-use freshet_types::status::{Holdup, NOTABLE_LAG_SECONDS, NodeStatus, Role};
+use freshet_log::env::{Listener, Priority};
+use freshet_stream::Stream;
+use freshet_stream::peer::RETRY_PAUSE;
+use freshet_types::status::NodeStatus;
 use freshet_types::{Bookmark, Fault, Lsn, RecoveryPoint};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep};
-use tokio_util::sync::CancellationToken;
 
 use crate::session::{self, Board, DELIVERIES_QUEUED_MAX, Delivery, Phase, Session};
 use crate::source::prober;
@@ -38,28 +37,16 @@ const SETUP_PAUSE_FACTOR: u32 = 5;
 const SETUP_PAUSE_MIN: Duration = Duration::from_secs(1);
 const SETUP_PAUSE_MAX: Duration = Duration::from_secs(600);
 
-pub struct PostgresDecoder {
-    node: Arc<Node>,
-    peers: Task,
-    runner: Task,
-}
-
 struct Node {
-    env: Env,
-    options: DecoderOptions,
+    shell: Shell,
     source: Source,
     board: Arc<Board>,
-    stream: Mutex<Option<Stream>>,
     /// That of the durable catalog.
     origin: Mutex<Option<Lsn>>,
     /// Every commit that the source had made by this moment has been released.
     current_at: watch::Sender<Option<Instant>>,
-    followers: Followers,
     drought: Mutex<Option<serving::Drought>>,
-    buffered_bytes: Arc<AtomicU64>,
     copies: AtomicU64,
-    trouble: Trouble,
-    stopping: CancellationToken,
 }
 
 /// The stream's files, open.
@@ -71,37 +58,33 @@ struct Files {
     copy_hold: Option<(Instant, Arc<dyn Send + Sync>)>,
 }
 
-impl PostgresDecoder {
-    /// `options.source` only names the source to people.
-    pub fn start(env: &Env, options: DecoderOptions, source: Source, peers: Box<dyn Listener>) -> PostgresDecoder {
-        let node = Arc::new(Node {
-            env: env.clone(),
-            options,
-            source,
-            board: Arc::default(),
-            stream: Mutex::default(),
-            origin: Mutex::default(),
-            current_at: watch::Sender::default(),
-            followers: Followers::default(),
-            drought: Mutex::default(),
-            buffered_bytes: Arc::default(),
-            copies: AtomicU64::new(0),
-            trouble: Trouble::default(),
-            stopping: CancellationToken::new(),
-        });
-        let runner = env.spawn("decoder", Priority::Normal, node.clone().run());
-        PostgresDecoder { peers: peer::serve(env, peers, node.clone()), runner, node }
+/// `options.source` only names the source to people.
+pub fn start_decoder(env: &Env, options: DecoderOptions, source: Source, peers: Box<dyn Listener>) -> Decoder {
+    let (board, origin, current_at, drought, copies) = Default::default();
+    let shell = Shell::new(env, options);
+    Decoder::start_with(Node { shell, source, board, origin, current_at, drought, copies }, peers)
+}
+
+#[async_trait]
+impl Intake for Node {
+    fn shell(&self) -> &Shell {
+        &self.shell
     }
 
-    pub fn status(&self) -> NodeStatus {
-        let Node { env, options, board, trouble, .. } = &*self.node;
-        let stream = self.node.stream.lock().clone();
-        let mut status = stream.as_ref().map(|stream| stream.status(Lsn::MAX, |xid| xid.0)).unwrap_or_default();
-        status.role = Role::Decoder;
-        status.position = stream.as_ref().map_or(Lsn::ZERO, |stream| *stream.watch_released().borrow());
-        let phase = *board.phase.lock();
-        status.cause = env.room.check().err().map(|full| full.to_string()).or(match phase {
-            Phase::Connecting => trouble.latest().or(Some("connecting to the source".into())),
+    async fn run_stream(&self) -> Setback {
+        let mut files = match self.shell.unless_stopping(self.open()).await.flatten() {
+            Ok(files) => files,
+            Err(fault) => return fault.into(),
+        };
+        let None = self.shell.while_good(&files.stream.clone(), self.run_sessions(&mut files)).await;
+        *self.board.phase.lock() = Phase::Connecting;
+        self.shell.close(files.sorter).await.unwrap_or(Fault::Stopping).into()
+    }
+
+    fn describe(&self, status: &mut NodeStatus) {
+        let phase = *self.board.phase.lock();
+        status.cause = match phase {
+            Phase::Connecting => self.shell.trouble.latest().or(Some("connecting to the source".into())),
             Phase::AwaitingSnapshot => Some("a copy must wait for the source's open transactions to end".into()),
             Phase::Copying(progress) => {
                 status.seed = Some(progress);
@@ -109,65 +92,16 @@ impl PostgresDecoder {
                 Some(format!("copying the source: {copied} of {total} MB"))
             }
             Phase::Streaming => None,
-        });
-        status.ready = status.cause.is_none();
-        let is_behind = status.ready && status.lag_seconds > Some(NOTABLE_LAG_SECONDS);
-        status.holdup = is_behind.then_some(Holdup::Arrival);
-        status.upstream = Some(options.source.clone());
-        status.memory.budget_bytes = options.memory_bytes;
-        status.memory.buffered_bytes = self.node.buffered_bytes.load(Relaxed);
-        status.disk.source_retained_bytes = Some(board.retained_bytes.load(Relaxed));
-        status.totals.seeds = self.node.copies.load(Relaxed);
-        status
-    }
-
-    pub async fn stop(mut self) {
-        self.peers.stop().await;
-        self.node.stopping.cancel();
-        self.runner.join().await;
+        };
+        status.upstream = Some(self.shell.options.source.clone());
+        status.disk.source_retained_bytes = Some(self.board.retained_bytes.load(Relaxed));
+        status.totals.seeds = self.copies.load(Relaxed);
     }
 }
 
 impl Node {
-    async fn run(self: Arc<Self>) -> Result<(), Fault> {
-        loop {
-            match self.run_stream().await {
-                fault if fault.is_full_disk() => self.trouble.report_full_disk(&fault),
-                fault @ (Fault::Damaged { .. } | Fault::Inconsistent(_)) => {
-                    self.trouble.alarm(format!("copying the source afresh, after this error: {fault}"));
-                    Stream::destroy(&self.env, &self.dir())?;
-                }
-                fault => return Err(fault),
-            }
-            self.stopping.run_until_cancelled(sleep(FULL_DISK_PAUSE)).await.ok_or(Fault::Stopping)?;
-        }
-    }
-
-    /// Follows the source into the stream on disk, or into a new one, for as long as that stream is good.
-    async fn run_stream(&self) -> Fault {
-        let mut files = match self.stopping.run_until_cancelled(self.open()).await {
-            Some(Ok(files)) => files,
-            Some(Err(fault)) => return fault,
-            None => return Fault::Stopping,
-        };
-        let stream = files.stream.clone();
-        *self.origin.lock() = files.catalogs.latest().origin;
-        *self.stream.lock() = Some(stream.clone());
-        tokio::select! {
-            biased;
-            () = stream.failed() => {}
-            () = self.stopping.cancelled() => {}
-            Err(fault) = self.run_sessions(&mut files) => stream.fail(fault),
-        }
-        *self.stream.lock() = None;
-        *self.board.phase.lock() = Phase::Connecting;
-        files.sorter.stop().await;
-        stream.close().unwrap_or(Fault::Stopping)
-    }
-
     async fn open(&self) -> Result<Files, Fault> {
-        let (env, dir) = (&self.env, &self.dir());
-        let options = StreamOptions { retain_bytes: self.options.retain_bytes, log: self.options.log };
+        let (env, dir, options) = (&self.shell.env, &self.shell.dir(), self.shell.stream_options());
         let (catalogs, stream) = match Stream::open(env, dir, options)? {
             Some((stream, _)) => (Catalogs::open(env, dir, &stream)?, stream),
             None => {
@@ -186,7 +120,8 @@ impl Node {
             return Err(Fault::Inconsistent("a committed transaction's spool has lost its end".into()));
         }
         let durable = watch::Sender::new(last_bookmark(&stream)?);
-        let sorter = Sorter::start(env, &self.options, stream.clone(), stream.received(), self.buffered_bytes.clone());
+        *self.origin.lock() = catalogs.latest().origin;
+        let sorter = self.shell.offer(&stream, stream.received());
         Ok(Files { stream, sorter, catalogs, durable, copy_hold: None })
     }
 
@@ -196,6 +131,7 @@ impl Node {
             self.wait_for_room().await;
             let (began, copies) = (Instant::now(), self.copies.load(Relaxed));
             let interruption = self.run_session(files, must_copy).await?;
+            files.sorter.note_source_away();
             must_copy &= self.copies.load(Relaxed) == copies;
             must_copy |= matches!(interruption, Interruption::Recopy(_));
             let was_streaming = matches!(std::mem::take(&mut *self.board.phase.lock()), Phase::Streaming);
@@ -207,13 +143,14 @@ impl Node {
     async fn wait_for_room(&self) {
         let measure = async {
             loop {
-                let Err(_) = prober::run(&self.env, &self.source, mpsc::channel(1).0, &self.board.retained_bytes).await;
+                let Err(_) =
+                    prober::run(&self.shell.env, &self.source, mpsc::channel(1).0, &self.board.retained_bytes).await;
                 sleep(SETUP_PAUSE_MIN).await;
             }
         };
         tokio::select! {
             biased;
-            () = self.env.room.wait() => {}
+            () = self.shell.env.room.wait() => {}
             () = measure => {}
         }
     }
@@ -222,7 +159,7 @@ impl Node {
     async fn run_session(&self, files: &mut Files, must_copy: bool) -> Result<Interruption, Fault> {
         let ((deliveries, mut delivered), (end, ended)) = (mpsc::channel(DELIVERIES_QUEUED_MAX), oneshot::channel());
         let session = Session {
-            env: self.env.clone(),
+            env: self.shell.env.clone(),
             source: self.source.clone(),
             board: self.board.clone(),
             database: files.stream.database(),
@@ -232,7 +169,7 @@ impl Node {
             must_copy,
             deliveries,
         };
-        let _running = self.env.spawn("source", Priority::Normal, async move {
+        let _running = self.shell.env.spawn("source", Priority::Normal, async move {
             let Err(interruption) = session.run().await;
             let _ = end.send(interruption);
             Ok(())
@@ -263,26 +200,22 @@ impl Node {
         self.copies.fetch_add(new_copy.is_some().into(), Relaxed);
         if let Some(at) = group.iter().filter_map(|delivery| delivery.current_at).next_back() {
             self.current_at.send_replace(Some(at));
-            self.trouble.clear();
+            self.shell.trouble.clear();
         }
         Ok(())
     }
 
     /// Says why a session ended, and waits as long as is fitting before the next.
     async fn endure(&self, interruption: Interruption, attempt: Duration) {
-        let (source, mut pause) = (&self.options.source, RETRY_PAUSE);
+        let (source, mut pause) = (&self.shell.options.source, RETRY_PAUSE);
         match interruption {
-            Interruption::Reconnect(why) => self.trouble.report(format!("reconnecting to {source}: {why}")),
-            Interruption::Recopy(why) => self.trouble.alarm(format!("copying {source} afresh, because {why}")),
+            Interruption::Reconnect(why) => self.shell.trouble.report(format!("reconnecting to {source}: {why}")),
+            Interruption::Recopy(why) => self.shell.trouble.alarm(format!("copying {source} afresh, because {why}")),
             Interruption::Setup(advice) => {
-                self.trouble.alarm(format!("cannot follow {source}: {}", advice.replace('\n', "; ")));
+                self.shell.trouble.alarm(format!("cannot follow {source}: {}", advice.replace('\n', "; ")));
                 pause = (attempt * SETUP_PAUSE_FACTOR).clamp(SETUP_PAUSE_MIN, SETUP_PAUSE_MAX);
             }
         }
         sleep(pause).await;
-    }
-
-    fn dir(&self) -> PathBuf {
-        self.options.data.join("stream")
     }
 }

@@ -28,17 +28,15 @@ pub(super) struct Drought {
 #[async_trait]
 impl Service for Node {
     fn database(&self) -> Option<DatabaseId> {
-        self.stream.lock().as_ref().map(Stream::database)
+        self.shell.stream().ok().map(|stream| stream.database())
     }
 
     fn notice(&self, request: &Request) {
-        if let Request::Commits { after: received, follower } | Request::Watch { received, follower } = request {
-            self.followers.note(follower, *received);
-        }
+        self.shell.note_follower(request);
     }
 
     async fn answer(&self, request: Request, link: &mut Link) -> Result<(), Broken> {
-        let stream = || self.stream.lock().clone().ok_or_else(|| Broken::Peer("it is starting".into()));
+        let stream = || self.shell.stream();
         match request {
             Request::Commits { after, .. } => lanes::send_commits(&stream()?, after, link).await,
             Request::Spools(holdings) => lanes::send_spools(&stream()?, holdings, link).await,
@@ -51,7 +49,7 @@ impl Service for Node {
                 link.sender.send(&Message::Position(released)).await
             }
             Request::Watch { .. } => lanes::send_pulses(link, || stream().ok().map(|it| it.pulse())).await,
-            Request::Bulletins => peer::refer(&self.options.gossip, request, link).await,
+            Request::Bulletins => peer::refer(&self.shell.options.gossip, request, link).await,
             _ => Err(Broken::Peer("it is a decoder, whose primary is a PostgreSQL server".into())),
         }
     }
@@ -59,9 +57,9 @@ impl Service for Node {
 
 impl Node {
     async fn send_seed(&self, stream: &Stream, link: &mut Link) -> Result<(), Broken> {
-        for donor in self.followers.all() {
+        for donor in self.shell.followers.all() {
             link.sender.send(&Message::Ping).await?;
-            if seed::relay(&self.env, &donor, stream.database(), Request::Seed, link).await.is_ok() {
+            if seed::relay(&self.shell.env, &donor, stream.database(), Request::Seed, link).await.is_ok() {
                 *self.drought.lock() = None;
                 return Ok(());
             }

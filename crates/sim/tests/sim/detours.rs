@@ -43,7 +43,7 @@ fn a_promoted_replica_soon_relays_both_lanes_of_a_follower_to_a_decoder_that_is_
             let follower = start_member(&world, "r2", &["r1"]).await;
             promote(&world.machine("operator").env(), "r1:1", addresses(&DECODERS), drop).await.unwrap();
             timeout(PATIENCE, hears_from(&heir, &follower)).await.expect("r2 follows the new primary");
-            d1.stop().await.unwrap();
+            d1.stop().await;
             world.reset("r2", "r1");
             timeout(DETOUR_MAX, hears_from(&heir, &follower)).await.expect("r2 is relayed to d2");
         });

@@ -1,0 +1,173 @@
+//! What every decoder is, whatever its primary: a stream on disk, the followers who read it, and a loop that
+//! opens it again after each setback. An [`Intake`] fills it.
+//!
+//! The primary can always replace the stream. So one that is damaged is emptied. When the disk is full it is
+//! closed, and opened again as after a crash.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use async_trait::async_trait;
+use freshet_log::Env;
+use freshet_log::env::{Listener, Priority, Task};
+use freshet_stream::peer::{self, Broken, FULL_DISK_PAUSE, RETRY_PAUSE, Request, Service};
+use freshet_stream::{Stream, StreamOptions, Trouble};
+use freshet_types::status::{Holdup, NOTABLE_LAG_SECONDS, NodeStatus, Role};
+use freshet_types::{Fault, Lsn};
+use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
+
+use crate::{DecoderOptions, Followers, Sorter};
+
+/// The part of a decoder that knows its primary, which is Freshet's own or a PostgreSQL server.
+#[async_trait]
+pub trait Intake: Service {
+    fn shell(&self) -> &Shell;
+
+    /// Decodes into the stream on disk, or into a new one, for as long as that stream is good.
+    async fn run_stream(&self) -> Setback;
+
+    /// Adds what the shell cannot know: the upstream, and why the node is not ready.
+    fn describe(&self, status: &mut NodeStatus);
+}
+
+pub enum Setback {
+    /// It has been reported, and may pass.
+    Wait,
+    /// The stream is of no more use, for this reason.
+    Refill(String),
+    Fault(Fault),
+}
+
+impl From<Fault> for Setback {
+    fn from(fault: Fault) -> Setback {
+        match fault {
+            Fault::Damaged { .. } | Fault::Inconsistent(_) => Setback::Refill(fault.to_string()),
+            _ => Setback::Fault(fault),
+        }
+    }
+}
+
+pub struct Decoder {
+    intake: Arc<dyn Intake>,
+    peers: Task,
+    runner: Task,
+}
+
+impl Decoder {
+    pub fn start_with(intake: impl Intake, peers: Box<dyn Listener>) -> Decoder {
+        let intake = Arc::new(intake);
+        let env = intake.shell().env.clone();
+        let runner = env.spawn("decoder", Priority::Normal, run(intake.clone()));
+        Decoder { peers: peer::serve(&env, peers, intake.clone()), runner, intake }
+    }
+
+    pub fn status(&self) -> NodeStatus {
+        let shell = self.intake.shell();
+        let stream = shell.stream().ok();
+        let mut status = stream.as_ref().map(|stream| stream.status(Lsn::MAX, |xid| xid.0)).unwrap_or_default();
+        status.role = Role::Decoder;
+        status.position = stream.as_ref().map_or(Lsn::ZERO, |stream| *stream.watch_released().borrow());
+        status.memory.budget_bytes = shell.options.memory_bytes;
+        status.memory.buffered_bytes = shell.buffered_bytes.load(Relaxed);
+        status.totals.refills = shell.refills.load(Relaxed);
+        self.intake.describe(&mut status);
+        status.cause = shell.env.room.check().err().map(|full| full.to_string()).or(status.cause);
+        status.ready = status.cause.is_none();
+        let is_behind = status.ready && status.lag_seconds > Some(NOTABLE_LAG_SECONDS);
+        status.holdup = is_behind.then_some(Holdup::Arrival);
+        status
+    }
+
+    pub async fn stop(mut self) {
+        self.peers.stop().await;
+        self.intake.shell().stopping.cancel();
+        self.runner.join().await;
+    }
+}
+
+async fn run(intake: Arc<dyn Intake>) -> Result<(), Fault> {
+    let shell = intake.shell();
+    loop {
+        let pause = match intake.run_stream().await {
+            Setback::Wait => shell.env.jittered(RETRY_PAUSE),
+            Setback::Refill(reason) => {
+                shell.trouble.alarm(format!("refilling from the primary, because {reason}"));
+                shell.refills.fetch_add(1, Relaxed);
+                Stream::destroy(&shell.env, &shell.dir())?;
+                RETRY_PAUSE
+            }
+            Setback::Fault(fault) if fault.is_full_disk() => {
+                shell.trouble.report_full_disk(&fault);
+                FULL_DISK_PAUSE
+            }
+            Setback::Fault(fault) => return Err(fault),
+        };
+        shell.unless_stopping(tokio::time::sleep(pause)).await?;
+    }
+}
+
+pub struct Shell {
+    pub env: Env,
+    pub options: DecoderOptions,
+    pub followers: Followers,
+    pub trouble: Trouble,
+    stream: Mutex<Option<Stream>>,
+    buffered_bytes: Arc<AtomicU64>,
+    refills: AtomicU64,
+    stopping: CancellationToken,
+}
+
+impl Shell {
+    pub fn new(env: &Env, options: DecoderOptions) -> Shell {
+        let (followers, trouble, stream, buffered_bytes, refills, stopping) = Default::default();
+        Shell { env: env.clone(), options, followers, trouble, stream, buffered_bytes, refills, stopping }
+    }
+
+    pub fn dir(&self) -> PathBuf {
+        self.options.data.join("stream")
+    }
+
+    pub fn stream_options(&self) -> StreamOptions {
+        StreamOptions { retain_bytes: self.options.retain_bytes, log: self.options.log }
+    }
+
+    /// For a follower.
+    pub fn stream(&self) -> Result<Stream, Broken> {
+        self.stream.lock().clone().ok_or_else(|| Broken::Peer("it is refilling".into()))
+    }
+
+    pub fn note_follower(&self, request: &Request) {
+        if let Request::Commits { after: received, follower } | Request::Watch { received, follower } = request {
+            self.followers.note(follower, *received);
+        }
+    }
+
+    pub async fn unless_stopping<T>(&self, work: impl Future<Output = T>) -> Result<T, Fault> {
+        self.stopping.run_until_cancelled(work).await.ok_or(Fault::Stopping)
+    }
+
+    /// Offers the stream to followers, until [`Shell::close`].
+    pub fn offer(&self, stream: &Stream, resume: Lsn) -> Sorter {
+        *self.stream.lock() = Some(stream.clone());
+        Sorter::start(&self.env, &self.options, stream.clone(), resume, self.buffered_bytes.clone())
+    }
+
+    /// `None` if the stream fails, the work does, or the node stops. [`Shell::close`] then says why.
+    pub async fn while_good<T>(&self, stream: &Stream, work: impl Future<Output = Result<T, Fault>>) -> Option<T> {
+        tokio::select! {
+            biased;
+            () = stream.failed() => None,
+            // At once, so that the other tasks' failures, which follow from this one, do not take its place.
+            ended = self.unless_stopping(work) => ended.flatten().map_err(|fault| stream.fail(fault)).ok(),
+        }
+    }
+
+    /// Returns the first fault that the stream met.
+    pub async fn close(&self, sorter: Sorter) -> Option<Fault> {
+        let stream = self.stream.lock().take().expect("only a stream that was offered has a sorter");
+        sorter.stop().await;
+        stream.close()
+    }
+}
