@@ -198,6 +198,8 @@ async fn become_ready(node: Arc<Node>, stream: Stream, store: Store) -> Result<(
         }
     };
     store.watch_applied().wait_for(|&applied| applied >= target).await.map_err(|_| Fault::Stopping)?;
+    // A seed alone may reach the target, and would then be all that the replica ever showed.
+    node.has_upstream.subscribe().wait_for(|&has_one| has_one).await.map_err(|_| Fault::Stopping)?;
     node.parts.write().is_ready = true;
     info!(at = %target, "caught up with the primary; answering queries");
     Ok(())

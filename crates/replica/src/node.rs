@@ -9,6 +9,7 @@ use freshet_stream::{Stream, Trouble};
 use freshet_types::status::SeedStatus;
 use freshet_types::{DatabaseId, Lsn, Timestamp, Xid};
 use parking_lot::{Mutex, RwLock};
+use tokio::sync::watch;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
@@ -26,6 +27,8 @@ pub(crate) struct Node {
     pub mark: Mark,
     /// The replicas through which it gets the stream, itself first.
     pub route: Mutex<Vec<Mark>>,
+    /// An upstream has sent a pulse. A primary never does, though it gives seeds and positions.
+    pub has_upstream: watch::Sender<bool>,
     /// Outlives a new seed, so that a replica never changes database by itself.
     pub database: Mutex<Option<DatabaseId>>,
     pub parts: RwLock<Parts>,
@@ -69,6 +72,7 @@ impl Node {
             folder: Folder::new(env, &options),
             mark,
             route: Mutex::new(vec![mark]),
+            has_upstream: watch::Sender::new(false),
             options,
             database: Mutex::default(),
             parts: RwLock::default(),

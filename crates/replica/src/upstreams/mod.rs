@@ -48,7 +48,10 @@ pub(crate) async fn follow(node: Arc<Node>, stream: Stream, seeder: Option<usize
 }
 
 async fn watch(node: &Node, follower: &Follower, index: usize, choice: &Mutex<Choice>) -> Infallible {
-    let hear = |pulse| choice.lock().on_pulse(index, pulse);
+    let hear = |pulse| {
+        node.has_upstream.send_replace(true);
+        choice.lock().on_pulse(index, pulse);
+    };
     loop {
         let Err(_) = follower.watch(&node.options.upstreams[index], hear).await;
         choice.lock().on_watch_broken(index);
