@@ -23,6 +23,15 @@ pub struct OutputColumn {
     pub ty: Type,
 }
 
+/// PostgreSQL's limit on a select list, with what is sorted or grouped by.
+pub fn check_width(columns: usize) -> SqlResult<()> {
+    const COLUMNS_MAX: usize = 1664;
+    if columns <= COLUMNS_MAX {
+        return Ok(());
+    }
+    Err(SqlError::new(SqlState::TOO_MANY_COLUMNS, format!("target lists can have at most {COLUMNS_MAX} entries")))
+}
+
 /// What a statement takes and what it gives.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Signature {

@@ -2,7 +2,7 @@
 //!
 //! | Share | For                                                          | Beyond it                  |
 //! |-------|--------------------------------------------------------------|----------------------------|
-//! | 5/8   | connections, prepared statements, and middling statements    | refused; statements queue  |
+//! | 5/8   | connections, what they keep by name, and middling statements | refused; statements queue  |
 //! | 3/32  | long messages, and the copies that are made of them          | they wait, unread          |
 //! | 1/8   | the trees and plans of long statements                       | they wait, unparsed        |
 //! | 1/32  | COPY's batches                                               | it loads smaller ones      |
@@ -22,7 +22,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use datafusion::execution::memory_pool::MemoryReservation;
-use freshet_types::{SqlError, SqlResult, SqlState};
+use freshet_types::{SqlError, SqlResult, SqlState, Value};
 use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -101,6 +101,12 @@ impl Memory {
             .ok_or_else(|| out_of_memory("to keep this prepared statement", "Close some that are no longer needed"))
     }
 
+    /// For the parameters of a portal that has a name, and so outlasts the message that brought them.
+    pub fn for_portal(self: &Arc<Self>, parameters: &[Value]) -> SqlResult<Claim> {
+        self.hold(parameters.iter().map(footprint).sum())
+            .ok_or_else(|| out_of_memory("to keep this portal", "Close some that are no longer needed"))
+    }
+
     pub async fn for_message(self: &Arc<Self>, length: usize, in_transaction: bool) -> SqlResult<Claim> {
         self.claim(&self.messages, length * MESSAGE_COPIES, in_transaction).await
     }
@@ -167,6 +173,16 @@ impl Claim {
     fn queued(permit: OwnedSemaphorePermit) -> Claim {
         Claim { _held: None, _queued: Some(permit) }
     }
+}
+
+/// About how much memory a value takes.
+pub fn footprint(value: &Value) -> usize {
+    size_of::<Value>()
+        + match value {
+            Value::Text(text) => text.len(),
+            Value::Bytes(bytes) => bytes.len(),
+            _ => 0,
+        }
 }
 
 const MORE_MEMORY: &str = "or raise --query-memory on a replica, or --memory on a primary.";

@@ -9,9 +9,10 @@ use freshet_types::{SqlError, SqlResult, SqlState, Table, Value};
 use super::access::Access;
 use super::cursor::{Cursor, Filter};
 use super::execution::Execution;
-use super::output::{Item, footprint};
+use super::output::Item;
 use super::refuse;
 use super::rows::{BATCH_ROWS_MAX, fields};
+use crate::memory::footprint;
 use crate::scalar::{Binder, Expr, Scope, compare, comparison_type, identifier};
 
 /// For the rows that SELECT FOR UPDATE sorts before it locks any.

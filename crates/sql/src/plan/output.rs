@@ -6,11 +6,11 @@ use freshet_types::{Column, SqlError, SqlResult, SqlState, Value};
 use super::execution::Execution;
 use super::rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, fields};
 use super::syntax_error;
+use crate::memory::footprint;
 use crate::namespace::Reference;
 use crate::scalar::{Binder, Expr, Scope, Typed, identifier, output_name};
-use crate::statement::{OutputColumn, RowSink};
+use crate::statement::{OutputColumn, RowSink, check_width};
 
-const OUTPUT_COLUMNS_MAX: usize = 1664;
 const OUTPUT_ROW_BYTES_MAX: usize = 256 << 20;
 
 /// An output column whose type may still be open.
@@ -56,10 +56,7 @@ fn all(columns: &[Column]) -> impl Iterator<Item = Item> {
 }
 
 pub fn settle(items: Vec<Item>, binder: &mut Binder<'_>) -> SqlResult<(Vec<Expr>, Vec<OutputColumn>)> {
-    if items.len() > OUTPUT_COLUMNS_MAX {
-        let message = format!("target lists can have at most {OUTPUT_COLUMNS_MAX} entries");
-        return Err(SqlError::new(SqlState::TOO_MANY_COLUMNS, message));
-    }
+    check_width(items.len())?;
     let settled = items
         .into_iter()
         .map(|Item { name, value }| binder.settle(value).map(|(expr, ty)| (expr, OutputColumn { name, ty })));
@@ -71,16 +68,6 @@ pub type Returning = (Option<Vec<Expr>>, Option<Vec<OutputColumn>>);
 
 pub fn bind_returning(items: Option<&[SelectItem]>, binder: &mut Binder<'_>) -> SqlResult<Returning> {
     Ok(items.map(|items| settle(bind_items(items, binder)?, binder)).transpose()?.unzip())
-}
-
-/// About how much memory a value takes.
-pub fn footprint(value: &Value) -> usize {
-    size_of::<Value>()
-        + match value {
-            Value::Text(text) => text.len(),
-            Value::Bytes(bytes) => bytes.len(),
-            _ => 0,
-        }
 }
 
 /// Counts the rows of a statement, and sends them on if it returns any.

@@ -9,11 +9,12 @@ use freshet_types::row::Field;
 use freshet_types::{SqlError, SqlResult, SqlState, Table, Type, Value};
 
 use super::execution::Execution;
-use super::output::footprint;
+use crate::memory::footprint;
+use crate::report::too_many_rows;
 use crate::scalar::{Scope, SetSource, Subquery, SubqueryUse, ValueSet, identifier};
 
-/// For the answer of one `IN (SELECT ...)`: about two million integers.
-const SET_BYTES_MAX: usize = 64 << 20;
+/// For all the sets of a statement: about two million integers.
+const SETS_BYTES_MAX: usize = 64 << 20;
 
 /// Finds the query's columns, and the types of the parameters that it is the first to use.
 pub async fn describe(
@@ -61,12 +62,14 @@ fn references(query: &ast::Query, outer: Option<&Table>) -> (Vec<usize>, bool) {
 }
 
 pub async fn sets(sources: &[SetSource], execution: &mut Execution<'_>) -> SqlResult<Vec<ValueSet>> {
-    let mut sets = Vec::with_capacity(sources.len());
+    let (mut sets, mut room) = (Vec::with_capacity(sources.len()), Room(SETS_BYTES_MAX));
     for source in sources {
         let scope = execution.scope(&sets);
         let values = match source {
-            SetSource::List(members) => members.iter().map(|member| member.value(&scope)).collect::<SqlResult<_>>()?,
-            SetSource::Query(subquery, usage) => answer(subquery, usage, scope, execution).await?,
+            SetSource::List(members) => {
+                members.iter().map(|member| room.take(member.value(&scope)?)).collect::<SqlResult<_>>()?
+            }
+            SetSource::Query(subquery, usage) => answer(subquery, usage, scope, &mut room, execution).await?,
         };
         sets.push(ValueSet::new(values));
     }
@@ -77,31 +80,32 @@ async fn answer(
     subquery: &Subquery,
     usage: &SubqueryUse,
     scope: Scope<'_>,
+    room: &mut Room,
     execution: &mut Execution<'_>,
 ) -> SqlResult<Vec<Value>> {
-    let mut report = execution.start_report(&subquery.statement).await?;
-    let (mut values, mut bytes) = (Vec::new(), 0);
+    let (mut report, mut values) = (execution.start_report(&subquery.statement).await?, Vec::new());
     while let Some(rows) = report.next().await? {
         for mut row in rows {
-            let value = match usage {
+            values.push(room.take(match usage {
                 SubqueryUse::Exists => return Ok(vec![Value::Bool(true)]),
                 SubqueryUse::Scalar if values.is_empty() => row.swap_remove(0),
-                SubqueryUse::Scalar => {
-                    let message = "more than one row returned by a subquery used as an expression";
-                    return Err(SqlError::new(SqlState::CARDINALITY_VIOLATION, message));
-                }
+                SubqueryUse::Scalar => return Err(too_many_rows()),
                 SubqueryUse::Members(member) => member.value(&Scope { row: &[Field::from(&row[0])], ..scope })?,
-            };
-            bytes += footprint(&value);
-            values.push(value);
-        }
-        if bytes > SET_BYTES_MAX {
-            return Err(SqlError::new(
-                SqlState::PROGRAM_LIMIT_EXCEEDED,
-                "a subquery of a write returned too many rows",
-            )
-            .with_hint("Split the write into ranges of its key."));
+            })?);
         }
     }
     Ok(values)
+}
+
+/// The bytes that the statement's sets may still take.
+struct Room(usize);
+
+impl Room {
+    fn take(&mut self, value: Value) -> SqlResult<Value> {
+        self.0 = self.0.checked_sub(footprint(&value)).ok_or_else(|| {
+            let message = format!("a statement's IN lists and subqueries may hold {} MB", SETS_BYTES_MAX >> 20);
+            SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).with_hint("Split it into ranges of its key.")
+        })?;
+        Ok(value)
+    }
 }

@@ -9,7 +9,7 @@ use datafusion::logical_expr::expr::Case;
 use datafusion::logical_expr::{Expr, Operator, binary_expr, lit, when};
 use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
 
-use super::bind::Typed;
+use super::bind::{Conditions, Typed};
 use super::columns;
 use super::comparable::comparable;
 use super::error::Explained;
@@ -30,6 +30,7 @@ pub struct Lowering<'a> {
     pub parameter_types: &'a [Option<Type>],
     pub sets: &'a [SetSource],
     pub context: &'a Context,
+    pub conditions: &'a Conditions,
     /// How many operations enclose the node that is being lowered.
     pub depth: Cell<usize>,
 }
@@ -142,6 +143,7 @@ impl Lowering<'_> {
     /// Arrow evaluates every condition for every row. One that may fail, as in `n <> 0 AND x / n > 1`,
     /// is asked only of the rows that the conditions before it have left undecided.
     fn connect(&self, conditions: &[Node], operator: Operator) -> SqlResult<Expr> {
+        self.conditions.count(conditions.len())?;
         let connect = |exprs: &[Expr]| exprs.iter().cloned().reduce(|all, next| binary_expr(all, operator, next));
         let (mut lowered, mut guards) = (Vec::new(), Vec::new());
         for condition in conditions {

@@ -9,9 +9,14 @@ use crate::format::catalog_name;
 
 const IDENTIFIER_BYTES_MAX: usize = 63;
 
-/// Lower case unless quoted, and cut to PostgreSQL's length.
+/// Cut to PostgreSQL's length.
+pub fn truncated(name: &str) -> &str {
+    &name[..name.floor_char_boundary(IDENTIFIER_BYTES_MAX)]
+}
+
+/// Lower case unless quoted, and [`truncated`].
 pub fn identifier(ident: &Ident) -> Cow<'_, str> {
-    let name = &ident.value[..ident.value.floor_char_boundary(IDENTIFIER_BYTES_MAX)];
+    let name = truncated(&ident.value);
     if ident.quote_style.is_none() && name.bytes().any(|byte| byte.is_ascii_uppercase()) {
         Cow::Owned(name.to_ascii_lowercase())
     } else {

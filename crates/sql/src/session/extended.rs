@@ -125,7 +125,8 @@ impl Session<'_> {
         }
         let codes = if columns.is_some() { bind.result_formats } else { &[] };
         let formats = Formats::new(codes, statement.columns().len(), "result")?;
-        self.portals.insert(name, Portal::new(statement, parameters, formats, self.epoch));
+        let claim = if name.is_given() { self.context.memory.for_portal(&parameters)? } else { Claim::default() };
+        self.portals.insert(name, Portal::new(statement, parameters, formats, self.epoch, claim));
         self.client.replies.send_short(BIND_COMPLETE, &[]);
         Ok(())
     }

@@ -4,13 +4,15 @@ use std::fmt;
 
 use smallvec::SmallVec;
 
+use crate::scalar::truncated;
+
 /// Empty for the unnamed one. Most are short enough to be made and compared with no look at the heap.
 #[derive(Default, PartialEq, Eq, Hash)]
 pub struct Name(SmallVec<[u8; 16]>);
 
 impl Name {
     pub fn new(bytes: &[u8]) -> Name {
-        Name(SmallVec::from_slice(String::from_utf8_lossy(bytes).as_bytes()))
+        Name(SmallVec::from_slice(truncated(&String::from_utf8_lossy(bytes)).as_bytes()))
     }
 
     pub fn is_given(&self) -> bool {

@@ -21,6 +21,7 @@ use super::extended::{Body, Prepared};
 use super::rows::{Formats, RowWriter};
 use super::transaction::Block;
 use crate::client::{Client, attend};
+use crate::memory::{Claim, footprint};
 use crate::plan::{Plan, Tag};
 use crate::statement::{Context, RowSink};
 
@@ -33,6 +34,7 @@ pub struct Portal {
     pub epoch: u64,
     pub state: State,
     parameters: Vec<Value>,
+    _claim: Claim,
 }
 
 pub enum State {
@@ -43,8 +45,14 @@ pub enum State {
 }
 
 impl Portal {
-    pub fn new(statement: Arc<Prepared>, parameters: Vec<Value>, formats: Formats, epoch: u64) -> Portal {
-        Portal { statement, formats, epoch, state: State::Bound, parameters }
+    pub fn new(
+        statement: Arc<Prepared>,
+        parameters: Vec<Value>,
+        formats: Formats,
+        epoch: u64,
+        _claim: Claim,
+    ) -> Portal {
+        Portal { statement, formats, epoch, state: State::Bound, parameters, _claim }
     }
 }
 
@@ -60,7 +68,7 @@ impl State {
 impl Session<'_> {
     /// Runs a planned statement. `None` if it has stopped at the limit.
     pub(super) async fn run_portal(&mut self, portal: &mut Portal, limit: Option<u64>) -> SqlResult<Option<Outcome>> {
-        let Portal { statement, formats, epoch, state, parameters } = portal;
+        let Portal { statement, formats, epoch, state, parameters, .. } = portal;
         let Body::Planned(plan) = &statement.body else { unreachable!("the caller has checked") };
         let Client { requests, replies } = &mut *self.client;
         let (transaction, context) = (Block::query(&mut self.block), &self.context);
@@ -171,12 +179,7 @@ struct Held {
 #[async_trait]
 impl RowSink for Held {
     async fn rows(&mut self, rows: &[Vec<Value>], _: Lsn) -> SqlResult<()> {
-        let heap_bytes = |value: &Value| match value {
-            Value::Text(text) => text.len(),
-            Value::Bytes(bytes) => bytes.len(),
-            _ => 0,
-        };
-        self.bytes += rows.iter().flatten().map(|value| size_of::<Value>() + heap_bytes(value)).sum::<usize>();
+        self.bytes += rows.iter().flatten().map(footprint).sum::<usize>();
         if self.bytes > HELD_BYTES_MAX {
             let message = format!("a statement that writes or locks can hold back {} MB of rows", HELD_BYTES_MAX >> 20);
             return Err(

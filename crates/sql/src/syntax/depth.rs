@@ -14,6 +14,8 @@ use freshet_types::{SqlError, SqlResult, SqlState};
 /// Parentheses, calls and subqueries inside one another.
 pub const NESTING_MAX: usize = 200;
 const DEPTH_MAX: usize = 1000;
+/// The parser reads `a JOIN b JOIN c ON … ON …` by a recursion that it does not count.
+const JOINS_MAX: usize = 500;
 const DEPTH_BOUND_MAX: usize = 10 * DEPTH_MAX;
 
 pub fn too_deep() -> SqlError {
@@ -41,7 +43,7 @@ pub fn check_tokens(tokens: &[TokenWithSpan]) -> SqlResult<bool> {
     if tokens.len() <= DEPTH_MAX {
         return Ok(false);
     }
-    let (mut list, mut outer, mut set_operations) = (List::default(), Vec::new(), 0);
+    let (mut list, mut outer, mut set_operations, mut joins) = (List::default(), Vec::new(), 0, 0);
     for TokenWithSpan { token, .. } in tokens {
         match token {
             Token::Whitespace(_) => {}
@@ -49,11 +51,12 @@ pub fn check_tokens(tokens: &[TokenWithSpan]) -> SqlResult<bool> {
             Token::LParen | Token::LBracket | Token::LBrace => outer.push(std::mem::take(&mut list)),
             Token::RParen | Token::RBracket | Token::RBrace => close(&mut list, outer.pop().unwrap_or_default()),
             Token::Word(word) if is_set_operator(word.keyword) => set_operations += 1,
+            Token::Word(word) if word.keyword == Keyword::JOIN => joins += 1,
             _ => list.item_tokens += 1,
         }
     }
     outer.into_iter().rev().for_each(|unclosed| close(&mut list, unclosed));
-    if list.end_item() > DEPTH_BOUND_MAX || set_operations > DEPTH_MAX {
+    if list.end_item() > DEPTH_BOUND_MAX || set_operations > DEPTH_MAX || joins > JOINS_MAX {
         return Err(too_deep());
     }
     Ok(list.depth > DEPTH_MAX)

@@ -7,6 +7,7 @@ use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use freshet_types::{SqlError, SqlResult, SqlState};
 
 use super::depth;
+use crate::scalar::truncated;
 
 pub struct Words(Parser<'static>);
 
@@ -62,11 +63,11 @@ impl Words {
         }
     }
 
-    /// An identifier, in lower case unless it is quoted.
+    /// An identifier, in lower case unless it is quoted, and truncated.
     pub fn name(&mut self) -> SqlResult<String> {
         let name = match self.peek() {
-            Token::Word(word) if word.quote_style.is_some() => word.value.clone(),
-            Token::Word(word) => word.value.to_ascii_lowercase(),
+            Token::Word(word) if word.quote_style.is_some() => truncated(&word.value).to_owned(),
+            Token::Word(word) => truncated(&word.value).to_ascii_lowercase(),
             _ => return Err(self.unexpected()),
         };
         self.0.advance_token();

@@ -3,7 +3,7 @@
 use freshet_types::change::ROW_BYTES_MAX;
 use tokio::io::AsyncReadExt;
 
-use crate::node::{CONNECTIONS_MAX, Node};
+use crate::node::{CONNECTIONS_MAX, Node, QUERY_MEMORY_BYTES};
 use crate::wire::Wire;
 
 /// Returns a client that holds row 1, and one that holds row 2 and waits for row 1. That the second
@@ -85,6 +85,45 @@ async fn the_deepest_statement_runs_and_a_deeper_one_is_only_an_error() {
     wire.says(&format!("SELECT k{} FROM t WHERE k = 1", " + 1".repeat(499)), "(500); SELECT 1; idle").await;
     wire.says(&format!("SELECT k FROM t WHERE k = 1{}", " OR k = 0".repeat(998)), "(1); SELECT 1; idle").await;
     wire.says(&format!("SELECT k{} FROM t", " + 1".repeat(200_000)), "ERROR 54001; idle").await;
+}
+
+/// None of these is nested, but each list would become a chain too long for a thread's stack, or for memory.
+#[tokio::test]
+async fn a_list_that_would_end_the_node_is_only_an_error() {
+    let node = Node::start().await;
+    let mut wire = node.wire().await;
+    let list = |count, item: fn(usize) -> String| (1..=count).map(item).collect::<Vec<_>>().join(", ");
+    let windows = list(20_000, |n| format!("w{n} AS (w{})", n - 1));
+    for (sql, state) in [
+        (format!("SELECT count(*) OVER w20000 FROM t WINDOW w0 AS (), {windows}"), "54001"),
+        (format!("SELECT count(*) FROM t WHERE 7 IN ({})", list(100_000, |_| "k".into())), "54001"),
+        (format!("SELECT 1 FROM t {}", "JOIN t ".repeat(3000)), "54001"),
+        (format!("SELECT 1 FROM t {}", "JOIN t ".repeat(500)), "54001"),
+        (format!("SELECT {} FROM t", list(1000, |n| format!("sum(k + {n}) OVER ()"))), "54001"),
+        (format!("SELECT {} FROM t", list(1000, |n| format!("sum(DISTINCT k + {n})"))), "54001"),
+        (format!("SELECT count(*) FROM t GROUP BY ROLLUP ({})", list(50_000, |_| "k".into())), "54001"),
+        (format!("SELECT DISTINCT {} FROM t", list(70_000, |_| "k".into())), "54011"),
+        (format!("DELETE FROM t WHERE v IN ({})", list(100, |_| "repeat('a', 30000000)".into())), "54000"),
+    ] {
+        wire.says(&sql, &format!("ERROR {state}; idle")).await;
+    }
+}
+
+#[tokio::test]
+async fn named_portals_cannot_hold_more_than_the_budget() {
+    let node = Node::start().await;
+    let mut client = node.client().await;
+    let transaction = client.transaction().await.unwrap();
+    let statement = transaction.prepare("SELECT length($1)").await.unwrap();
+    let (text, mut portals) = ("x".repeat(ROW_BYTES_MAX), Vec::new());
+    let refusal = loop {
+        match transaction.bind(&statement, &[&text]).await {
+            Ok(portal) => portals.push(portal),
+            Err(error) => break error,
+        }
+        assert!(portals.len() * text.len() <= QUERY_MEMORY_BYTES);
+    };
+    assert_eq!(refusal.code().unwrap().code(), "53200");
 }
 
 #[tokio::test]

@@ -14,6 +14,7 @@ use tokio_postgres::NoTls;
 use crate::wire::Wire;
 
 pub const CONNECTIONS_MAX: usize = 8;
+pub const QUERY_MEMORY_BYTES: usize = 512 << 20;
 
 pub struct Node {
     pub front: Front,
@@ -64,7 +65,7 @@ impl Front {
         let spill_dir = folder.path().join(address.replace(':', "-"));
         let limits = Limits { connections_max: CONNECTIONS_MAX, ..Limits::default() };
         let options = SqlOptions {
-            query_memory_bytes: 512 << 20,
+            query_memory_bytes: QUERY_MEMORY_BYTES as u64,
             query_threads: 2,
             spill_dir,
             cluster: Arc::new(Vec::new),

@@ -181,6 +181,7 @@ impl Binder<'_> {
             let message = "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list";
             return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
         }
+        self.count_relations(1)?;
         let repeat = self.attribute("repeat", Type::Int8);
         let is_first = repeat.expr().eq(lit(1_u64));
         self.scope().repeats.push((repeat, feed.filter.iter().cloned().chain([key.clone()]).collect()));

@@ -107,9 +107,16 @@ impl Binder<'_> {
         let (inferred, sets) = (std::mem::take(&mut binder.parameters), std::mem::take(&mut binder.sets));
         drop(binder);
         self.learn_parameters(inferred)?;
-        let Binder { parameters, parameter_types, context, .. } = self;
-        let lowering =
-            Lowering { columns: &columns, parameters, parameter_types, sets: &sets, context, depth: 0.into() };
+        let Binder { parameters, parameter_types, context, conditions, .. } = self;
+        let lowering = Lowering {
+            columns: &columns,
+            parameters,
+            parameter_types,
+            sets: &sets,
+            context,
+            conditions,
+            depth: 0.into(),
+        };
         Ok(bound.map(|(node, ty)| Ok(Typed { expr: lower(&lowering, &node, ty)?, ty })))
     }
 

@@ -72,6 +72,7 @@ impl Binder<'_> {
         kind: JoinType,
         names: Vec<String>,
     ) -> SqlResult<Relation> {
+        self.conditions.count(names.len())?;
         let (mut on, mut attributes, mut merged) = (Vec::new(), Vec::new(), Vec::new());
         for name in names {
             let (ours, theirs) = (merge(&mut left, &name, "left")?, merge(&mut right, &name, "right")?);

@@ -2,14 +2,13 @@
 
 use datafusion::logical_expr::Expr;
 use datafusion::sql::sqlparser::ast::{self, GroupByExpr};
-use freshet_types::{SqlError, SqlResult, SqlState, Type};
+use freshet_types::{SqlError, SqlResult, Type};
 
+use super::limits::{GROUPING_SETS_MAX, at_most};
 use super::relation::{Attribute, Typed};
 use super::scope::Clause;
 use super::{Binder, aggregate, identifier, window};
-
-/// Each set reads the input again.
-const SETS_MAX: usize = 64;
+use crate::statement::check_width;
 
 /// `grouping` gives one bit of an int for each.
 const GROUPING_ARGUMENTS_MAX: usize = 31;
@@ -27,11 +26,12 @@ impl GroupKeys {
         GroupKeys { values: Vec::new(), sets: vec![Vec::new()] }
     }
 
-    fn index_of(&mut self, value: Typed) -> usize {
-        self.values.iter().position(|known| known.expr == value.expr).unwrap_or_else(|| {
+    fn index_of(&mut self, value: Typed) -> SqlResult<usize> {
+        let index = self.values.iter().position(|known| known.expr == value.expr).unwrap_or_else(|| {
             self.values.push(value);
             self.values.len() - 1
-        })
+        });
+        check_width(self.values.len()).map(|()| index)
     }
 }
 
@@ -45,12 +45,13 @@ impl Binder<'_> {
         let mut keys = GroupKeys::none();
         for item in items {
             let mut bind = |exprs: &[ast::Expr]| -> SqlResult<Vec<usize>> {
-                exprs.iter().map(|expr| Ok(keys.index_of(self.group_key(expr, outputs)?))).collect()
+                exprs.iter().map(|expr| keys.index_of(self.group_key(expr, outputs)?)).collect()
             };
             let mut bind_all = |lists: &[Vec<_>]| lists.iter().map(|exprs| bind(exprs)).collect::<SqlResult<Vec<_>>>();
             let choices = match item {
                 ast::Expr::GroupingSets(lists) => bind_all(lists)?,
                 ast::Expr::Rollup(lists) => {
+                    at_most(lists.len() + 1, GROUPING_SETS_MAX, "grouping sets")?;
                     let parts = bind_all(lists)?;
                     (0..=parts.len()).rev().map(|end| parts[..end].concat()).collect()
                 }
@@ -100,11 +101,6 @@ impl Binder<'_> {
 }
 
 fn product(left: &[Vec<usize>], right: &[Vec<usize>]) -> SqlResult<Vec<Vec<usize>>> {
-    if left.len() * right.len() > SETS_MAX {
-        return Err(SqlError::new(
-            SqlState::STATEMENT_TOO_COMPLEX,
-            format!("a query may have {SETS_MAX} grouping sets"),
-        ));
-    }
+    at_most(left.len() * right.len(), GROUPING_SETS_MAX, "grouping sets")?;
     Ok(left.iter().flat_map(|first| right.iter().map(move |second| [&first[..], second].concat())).collect())
 }

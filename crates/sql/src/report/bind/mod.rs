@@ -10,6 +10,7 @@ mod from;
 mod group;
 mod join;
 mod keys;
+mod limits;
 mod query;
 mod relation;
 mod scope;
@@ -29,6 +30,7 @@ use datafusion::sql::sqlparser::ast;
 use freshet_types::database::View;
 use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
 
+pub use self::limits::Conditions;
 use self::query::CommonTable;
 pub use self::relation::Typed;
 use self::relation::build;
@@ -54,8 +56,9 @@ struct Binder<'a> {
     common_tables: Vec<CommonTable>,
     /// The last number given to a column.
     ids: usize,
-    /// Tables and subqueries in the plan, counting each use of a WITH query.
+    /// Tables, subqueries and windows in the plan, counting each use of a WITH query.
     relations: usize,
+    conditions: Conditions,
 }
 
 /// A parameter that nothing gives a type is text. The caller may know of others, so none is an error.
@@ -95,8 +98,8 @@ impl<'a> Binder<'a> {
         parameters: &'a [(Type, Value)],
         parameter_types: Vec<Option<Type>>,
     ) -> Binder<'a> {
-        let (scopes, common_tables, ids, relations) = Default::default();
-        Binder { view, context, parameters, parameter_types, scopes, common_tables, ids, relations }
+        let (scopes, common_tables, ids, relations, conditions) = Default::default();
+        Binder { view, context, parameters, parameter_types, scopes, common_tables, ids, relations, conditions }
     }
 
     fn statement(&mut self, statement: &ast::Statement) -> SqlResult<Report> {

@@ -17,9 +17,6 @@ use crate::report::columns::data_type;
 use crate::report::comparable::sorts_as_stored;
 use crate::report::error::Explained;
 
-/// Planning cannot be cancelled, and WITH queries that use each other twice double a plan at each step.
-const RELATIONS_MAX: usize = 500;
-
 /// As good as no limit, with room left for adding an offset.
 pub const ROWS_MAX: usize = 1 << 48;
 
@@ -145,25 +142,6 @@ impl Binder<'_> {
         refuse(table.uses > 1 && is_volatile(&relation.plan)?, "using a WITH query that calls random() twice")?;
         self.count_copy(&relation.plan)?;
         self.renumber(relation).map(Some)
-    }
-
-    /// Accounts for one more use of a plan that is already in the query.
-    pub fn count_copy(&mut self, plan: &LogicalPlan) -> SqlResult<()> {
-        let mut leaves = 0;
-        let counted = plan.apply_with_subqueries(|node| {
-            leaves += usize::from(node.inputs().is_empty());
-            Ok(TreeNodeRecursion::Continue)
-        });
-        counted.explained().and_then(|_| self.count_relations(leaves))
-    }
-
-    pub fn count_relations(&mut self, more: usize) -> SqlResult<()> {
-        self.relations += more;
-        if self.relations > RELATIONS_MAX {
-            let message = format!("a query may have {RELATIONS_MAX} tables and subqueries");
-            return Err(SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, message));
-        }
-        Ok(())
     }
 
     /// ORDER BY on anything but a SELECT.

@@ -15,6 +15,7 @@ use crate::namespace::Reference;
 use crate::report::comparable::sort_key;
 use crate::report::error::Explained;
 use crate::scalar::output_name;
+use crate::statement::check_width;
 
 /// What a SELECT computes. The first `shown` values are its answer; the rest only order it.
 struct Outputs {
@@ -35,6 +36,7 @@ impl Outputs {
 impl Binder<'_> {
     pub fn select(&mut self, select: &ast::Select, order: &[ast::OrderByExpr]) -> SqlResult<Relation> {
         check_clauses(select)?;
+        self.count_relations(select.named_window.len())?;
         let Relation { mut plan, attributes } = self.from(&select.from)?;
         self.in_scope(attributes, Clause::Output, |binder| {
             binder.scope().named_windows = select.named_window.clone();
@@ -101,6 +103,7 @@ impl Binder<'_> {
     fn outputs(&mut self, items: &[SelectItem]) -> SqlResult<Outputs> {
         let (mut values, mut untyped) = (Vec::new(), Vec::new());
         for item in items {
+            check_width(values.len())?;
             let plain =
                 |options: &ast::WildcardAdditionalOptions| *options == ast::WildcardAdditionalOptions::default();
             let (name, expr) = match item {
@@ -122,6 +125,7 @@ impl Binder<'_> {
             untyped.push(self.is_untyped(expr));
             values.push((name, self.output(expr)?));
         }
+        check_width(values.len())?;
         Ok(Outputs { shown: values.len(), values, untyped })
     }
 
@@ -145,7 +149,8 @@ impl Binder<'_> {
     ) -> SqlResult<Vec<usize>> {
         let place = |expr| {
             let value = self.output_or_expr(expr, &outputs.values[..outputs.shown], clause)?;
-            Ok(outputs.index_of(value))
+            let index = outputs.index_of(value);
+            check_width(outputs.values.len()).map(|()| index)
         };
         exprs.map(place).collect()
     }

@@ -14,6 +14,7 @@ use crate::report::comparable::sort_key;
 use crate::report::error::Explained;
 use crate::report::same::same;
 use crate::scalar::unbounded;
+use crate::statement::check_width;
 
 impl Binder<'_> {
     pub fn values(&mut self, values: &ast::Values) -> SqlResult<Relation> {
@@ -21,6 +22,7 @@ impl Binder<'_> {
         if width == 0 || values.rows.iter().any(|row| row.len() != width) {
             return Err(syntax_error("VALUES lists must all be the same length"));
         }
+        check_width(width)?;
         let (mut rows, mut columns) = (vec![Vec::new(); values.rows.len()], Vec::new());
         self.in_scope(Vec::new(), Clause::Rows("VALUES"), |binder| {
             for index in 0..width {

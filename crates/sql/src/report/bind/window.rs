@@ -64,6 +64,7 @@ pub fn row_number(partition_by: Vec<Expr>, order_by: Vec<SortExpr>) -> Expr {
 
 impl Binder<'_> {
     pub fn window(&mut self, over: &WindowType) -> SqlResult<Window> {
+        self.count_relations(1)?;
         let named = self.scope().named_windows.clone();
         let spec = match over {
             WindowType::NamedWindow(name) => look_up(name, &named)?,
