@@ -1,6 +1,8 @@
 //! Threads for one kind of work, so that the meter never queues behind the load that it measures.
 
 use anyhow::Result;
+use futures::TryStreamExt;
+use futures::stream::FuturesUnordered;
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinHandle;
 
@@ -23,5 +25,29 @@ impl Drop for Crew {
         if let Some(runtime) = self.0.take() {
             runtime.shutdown_background();
         }
+    }
+}
+
+pub async fn joined<T>(task: JoinHandle<Result<T>>) -> Result<T> {
+    task.await?
+}
+
+/// Fails as soon as any one does. Beyond thirty, `try_join_all` reports an error only after all earlier ones have ended.
+pub async fn all<T>(tasks: impl Iterator<Item = impl Future<Output = Result<T>>>) -> Result<Vec<T>> {
+    FuturesUnordered::from_iter(tasks).try_collect().await
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn one_connection_that_fails_is_heard_while_the_others_hang() {
+        let connection = |number| async move {
+            if number < 63 { std::future::pending::<Result<()>>().await } else { anyhow::bail!("reset") }
+        };
+        assert!(all((0..64).map(connection)).now_or_never().is_some_and(|outcome| outcome.is_err()));
     }
 }

@@ -13,7 +13,7 @@ use crate::lag::Beat;
 use crate::ledger::Ledger;
 use crate::node::{only_row, select};
 
-pub const BEAT_EVERY: Duration = Duration::from_millis(5);
+const BEAT_EVERY: Duration = Duration::from_millis(5);
 pub const READ_BEAT: &str = "SELECT beat FROM tidewater_heartbeat WHERE id = 1";
 
 /// When the beat numbered `number` is due.
@@ -26,8 +26,10 @@ pub async fn read(client: &Client) -> Result<i64> {
     Ok(beat)
 }
 
-pub async fn write(primary: &Client, number: i64) -> Result<()> {
-    Ok(primary.batch_execute(&format!("UPDATE tidewater_heartbeat SET beat = {number} WHERE id = 1")).await?)
+pub async fn write(primary: &Client, number: i64, patience: Duration) -> Result<()> {
+    let sql = format!("UPDATE tidewater_heartbeat SET beat = {number} WHERE id = 1");
+    let answered = timeout(patience, primary.batch_execute(&sql)).await;
+    Ok(answered.with_context(|| format!("the primary was silent for {patience:?} (--catch-up allows longer)"))??)
 }
 
 /// Beats until the night stops.
@@ -36,9 +38,7 @@ pub async fn run(ledger: &Ledger, primary: Client) -> Result<()> {
         ledger.sleep_until(due(ledger, ledger.beat_sent() + 1)).await;
         let number = ledger.opening_beat + (ledger.now().as_micros() / BEAT_EVERY.as_micros()) as i64;
         ledger.sending_beat(number);
-        let patience = ledger.args.catch_up.0;
-        let answered = timeout(patience, write(&primary, number)).await;
-        answered.with_context(|| format!("the primary was silent for {patience:?} (--catch-up allows longer)"))??;
+        write(&primary, number, ledger.args.catch_up.0).await?;
         ledger.beats_acknowledged.lock().push(Beat { number, at: ledger.now() });
     }
     Ok(())

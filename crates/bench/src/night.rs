@@ -13,16 +13,15 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::task::JoinHandle;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep};
 use tokio_postgres::Client;
 
 use crate::args::BenchArgs;
-use crate::crew::Crew;
+use crate::crew::{Crew, all, joined};
 use crate::job::JobTimes;
 use crate::ledger::Ledger;
 use crate::measure::{Observed, measure};
-use crate::node::{Node, RETRY_PAUSE, is_outage};
+use crate::node::{Node, RETRY_PAUSE, is_outage, retry};
 use crate::pipeline::Pipeline;
 use crate::progress::{Phase, Progress};
 use crate::reader::BEGIN_SNAPSHOT;
@@ -101,7 +100,7 @@ pub async fn run(args: &BenchArgs, progress: &(dyn Fn(&Progress) + Sync)) -> Res
 /// may not have the tables yet.
 async fn level_replicas(primary: &Client, args: &BenchArgs) -> Result<i64> {
     let beat = heartbeat::read(primary).await? + 1;
-    heartbeat::write(primary, beat).await?;
+    heartbeat::write(primary, beat, args.catch_up.0).await?;
     let present = args.all_replicas().filter(|(_, attendance)| *attendance != Attendance::Joining);
     try_join_all(present.map(|(node, _)| async move {
         let shows_beat = || async {
@@ -128,27 +127,6 @@ where
     F: Future<Output = Result<T>> + Send + 'static,
 {
     stream::iter(0..count).map(|_| joined(crew.spawn(open(node.clone())))).buffered(CONNECTING_MAX).try_collect().await
-}
-
-async fn joined<T>(task: JoinHandle<Result<T>>) -> Result<T> {
-    task.await?
-}
-
-async fn retry<T, F: Future<Output = Result<T>>>(
-    patience: Duration,
-    passes: fn(&anyhow::Error) -> bool,
-    attempt: impl Fn() -> F,
-) -> Result<T> {
-    let deadline = Instant::now() + patience;
-    let mut last_error = anyhow!("it did not answer");
-    while let Ok(result) = timeout_at(deadline, attempt()).await {
-        match result {
-            Err(error) if passes(&error) => last_error = error,
-            result => return result,
-        }
-        sleep(RETRY_PAUSE).await;
-    }
-    Err(last_error.context(format!("gave up after {patience:?} (--catch-up allows longer)")))
 }
 
 impl Night {
@@ -180,7 +158,7 @@ impl Night {
         beat_client: Client,
         job_clients: Vec<Client>,
     ) -> Result<(Vec<orders::Latencies>, Vec<JobTimes>)> {
-        let orders = try_join_all(pipelines.into_iter().zip(0..).map(|(pipeline, connection)| {
+        let orders = all(pipelines.into_iter().zip(0..).map(|(pipeline, connection)| {
             let ledger = self.ledger.clone();
             joined(self.crews.orders.spawn(async move {
                 orders::run(&ledger, connection, pipeline).await.context("a small transaction failed on the primary")
@@ -201,18 +179,13 @@ impl Night {
         let mut jobs = Vec::new();
         if !job_clients.is_empty() {
             ledger.jobs_began.get_or_init(|| ledger.now());
-            let mut running =
-                stream::FuturesUnordered::from_iter(job_clients.into_iter().enumerate().map(|(index, client)| {
-                    let ledger = ledger.clone();
-                    joined(self.crews.batch.spawn(async move {
-                        job::run(&ledger, index, client)
-                            .await
-                            .with_context(|| format!("job {index} failed on the primary"))
-                    }))
-                }));
-            while let Some(times) = running.try_next().await? {
-                jobs.push(times);
-            }
+            jobs = all(job_clients.into_iter().enumerate().map(|(index, client)| {
+                let ledger = ledger.clone();
+                joined(self.crews.batch.spawn(async move {
+                    job::run(&ledger, index, client).await.with_context(|| format!("job {index} failed on the primary"))
+                }))
+            }))
+            .await?;
             ledger.jobs_ended.get_or_init(|| ledger.now());
             let beat = ledger.beat_sent() + 1;
             self.await_replicas("show the end of the jobs and report on it", |replica| {
@@ -272,7 +245,7 @@ impl Night {
         let (ledger, night) = (&self.ledger, self.ledger.layout.night);
         let closing_beat = ledger.beat_sent() + 1;
         ledger.sending_beat(closing_beat);
-        heartbeat::write(primary, closing_beat).await?;
+        heartbeat::write(primary, closing_beat, ledger.args.catch_up.0).await?;
         let level = self.await_replicas("catch up", |replica| replica.has_shown_beat(closing_beat)).await;
         let ended = ledger.now();
         self.await_replicas("answer a report", |replica| !reader::owes_a_report(ledger, replica)).await;

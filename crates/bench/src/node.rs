@@ -4,10 +4,10 @@ use std::fmt;
 use std::str::FromStr;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use freshet_connect::{Server, Socket};
 use tokio::time::error::Elapsed;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, SimpleQueryMessage};
 
@@ -94,6 +94,24 @@ pub fn is_outage(error: &anyhow::Error) -> bool {
         Some(None) => true,
         None => error.is::<Elapsed>(),
     }
+}
+
+/// Tries again after each error that `passes`, for as long as `patience`.
+pub async fn retry<T, F: Future<Output = Result<T>>>(
+    patience: Duration,
+    passes: fn(&anyhow::Error) -> bool,
+    attempt: impl Fn() -> F,
+) -> Result<T> {
+    let deadline = Instant::now() + patience;
+    let mut last_error = anyhow!("it did not answer");
+    while let Ok(result) = timeout_at(deadline, attempt()).await {
+        match result {
+            Err(error) if passes(&error) => last_error = error,
+            result => return result,
+        }
+        sleep(RETRY_PAUSE).await;
+    }
+    Err(last_error.context(format!("gave up after {patience:?} (--catch-up allows longer)")))
 }
 
 #[cfg(test)]
