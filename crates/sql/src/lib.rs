@@ -25,6 +25,7 @@ mod session;
 mod statement;
 mod syntax;
 mod system;
+mod threads;
 mod wait;
 
 pub use quote::{quote_name, quote_table, quote_value};

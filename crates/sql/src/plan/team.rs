@@ -12,6 +12,7 @@ use rayon_core::{ThreadPool, ThreadPoolBuilder};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX};
+use crate::threads::lower_priority;
 
 const THREADS_MAX: usize = 16;
 /// Expressions are evaluated by recursion.
@@ -32,8 +33,10 @@ impl Helpers {
     /// If the threads cannot be started, statements do without.
     pub fn new(cores: usize) -> Helpers {
         let threads = cores.clamp(1, THREADS_MAX) - 1;
-        let builder =
-            ThreadPoolBuilder::new().num_threads(threads).stack_size(STACK_BYTES).start_handler(|_| give_way());
+        let builder = ThreadPoolBuilder::new()
+            .num_threads(threads)
+            .stack_size(STACK_BYTES)
+            .start_handler(|_| lower_priority(NICENESS));
         let pool = (threads > 0).then(|| builder.thread_name(|_| "session-helper".into()).build().ok()).flatten();
         Helpers {
             idle: AtomicUsize::new(pool.as_ref().map_or(0, ThreadPool::current_num_threads)),
@@ -65,12 +68,6 @@ impl Helpers {
 pub struct WideBatches<'a> {
     pub rows: usize,
     _permit: SemaphorePermit<'a>,
-}
-
-fn give_way() {
-    if let Err(cause) = rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICENESS) {
-        tracing::debug!("a helper runs at normal priority: {cause}");
-    }
 }
 
 /// Gives its helpers back when it is dropped.

@@ -20,7 +20,6 @@ use datafusion::physical_plan::execute_stream;
 use datafusion::prelude::SessionConfig;
 use freshet_types::{Fault, SqlResult, SqlState};
 use futures::{FutureExt, TryStreamExt};
-use tokio::runtime::Runtime;
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 
@@ -33,6 +32,7 @@ use super::starts::Starts;
 use super::stop::{Stop, yield_after_joins};
 use super::table::PARTITION_BYTES_MIN;
 use crate::memory::{Ballast, Claim};
+use crate::threads::{Background, lower_priority};
 
 const NICENESS: i32 = 10;
 
@@ -49,8 +49,7 @@ const BATCH_ROWS_FRUGAL: usize = 512;
 const PARTITION_MEMORY_BYTES: u64 = 16 << 20;
 
 pub struct Engine {
-    /// Always present; taken only to shut it down.
-    runtime: Option<Runtime>,
+    runtime: Background,
     planners: Arc<Planners>,
 }
 
@@ -123,14 +122,14 @@ impl Engine {
             .max_blocking_threads(threads.max(1))
             .thread_name("report")
             .thread_stack_size(STACK_BYTES)
-            .on_thread_start(lower_priority)
+            .on_thread_start(|| lower_priority(NICENESS))
             .enable_time()
             .build()
             .map_err(|cause| cannot_start(&cause))?;
         let width_max = threads.min((memory_bytes / PARTITION_MEMORY_BYTES) as usize).max(1);
         let starts = Starts::new(memory_bytes as usize);
         let planners = Arc::new(Planners { template: template(shared, pool_bytes), width_max, starts });
-        Ok(Engine { runtime: Some(runtime), planners })
+        Ok(Engine { runtime: runtime.into(), planners })
     }
 
     pub fn reservation(&self, name: &str) -> MemoryReservation {
@@ -141,22 +140,13 @@ impl Engine {
         let (sender, batches) = mpsc::channel(BATCHES_AHEAD_MAX);
         let (planners, stop) = (self.planners.clone(), Stop::default());
         let query = Query { plan, stop: stop.clone(), ballast };
-        let task = self.runtime.as_ref().expect("present until dropped").spawn(async move {
+        let task = self.runtime.spawn(async move {
             let outcome = AssertUnwindSafe(planners.run(&query, &sender)).catch_unwind().await;
             // The query has given up its snapshot by the time that its client hears of the end.
             drop((query, planners));
             let _ = sender.send(outcome.unwrap_or_else(|panic| Err(panicked(panic))).map(|()| None)).await;
         });
         Batches { batches, claim: None, task: task.abort_handle(), stop }
-    }
-}
-
-impl Drop for Engine {
-    fn drop(&mut self) {
-        // Dropping a runtime blocks, which is forbidden where sessions run.
-        if let Some(runtime) = self.runtime.take() {
-            runtime.shutdown_background();
-        }
     }
 }
 
@@ -232,10 +222,4 @@ fn template(shared: Arc<RuntimeEnv>, pool_bytes: usize) -> SessionState {
     options.optimizer.enable_topk_dynamic_filter_pushdown = false;
     options.optimizer.enable_aggregate_dynamic_filter_pushdown = false;
     SessionStateBuilder::new().with_config(config).with_runtime_env(shared).build()
-}
-
-fn lower_priority() {
-    if let Err(cause) = rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICENESS) {
-        tracing::debug!("reports run at normal priority: {cause}");
-    }
 }

@@ -3,14 +3,21 @@
 //! A small transaction on a thread that has just woken spends half its time on cold caches. On a thread that
 //! serves many sessions it does not, but then each delays the others for as long as it runs. So a session
 //! joins them once its turns have been short for a while, and goes home when they are not, or are about not to be.
+//!
+//! Not every long turn can be foreseen. If such turns take all the shared threads, every other session's own thread
+//! fetches it home.
 
 use std::cell::Cell;
 use std::future::poll_fn;
-use std::task::Poll;
+use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
-use futures::future::BoxFuture;
-use tokio::runtime::Handle;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Fuse, FusedFuture};
+use parking_lot::Mutex;
+
+use super::pool::Pool;
 
 /// A turn earns what it leaves of this, and pays what it takes beyond it.
 const FAIR_TURN: Duration = Duration::from_micros(300);
@@ -47,33 +54,56 @@ pub async fn stay_home() {
 }
 
 /// Runs the session to its end. Call it on the session's own thread, which sleeps while the session is away.
-pub async fn commute(work: BoxFuture<'static, ()>, shared: Handle) {
-    let mut at_home = Some(Commuter { work, credit: Credit::default() });
-    while let Some(commuter) = at_home {
-        let Some(commuter) = commuter.run_at(Place::Home).await else { return };
-        at_home = shared.spawn(commuter.run_at(Place::Away)).await.ok().flatten();
+pub async fn commute(work: BoxFuture<'static, ()>, shared: Arc<Pool>) {
+    let mut session = Commuter { work: work.fuse(), credit: Credit::default() };
+    while poll_fn(|cx| session.take_turn(Place::Home, cx)).await == Next::Move {
+        let Some(returned) = visit(session, &shared).await else { return };
+        session = returned;
+    }
+}
+
+/// Lends the session to the pool, until it leaves or the pool stalls. `None` if it has ended there.
+async fn visit(session: Commuter, shared: &Pool) -> Option<Commuter> {
+    let seat = Arc::new(Mutex::new(Some(session)));
+    let lent = seat.clone();
+    let mut away = shared.spawn(poll_fn(move |cx| match &mut *lent.lock() {
+        Some(session) => session.take_turn(Place::Away, cx),
+        None => Poll::Ready(Next::Move),
+    }));
+    loop {
+        tokio::select! {
+            next = &mut away => return seat.lock().take().filter(|_| matches!(next, Ok(Next::Move))),
+            // The seat is locked for as long as the session's own turn lasts.
+            () = shared.stalled() => if let Some(session) = seat.try_lock().and_then(|mut seat| seat.take()) {
+                away.abort();
+                return Some(Commuter { credit: Credit::default(), ..session });
+            }
+        }
     }
 }
 
 struct Commuter {
-    work: BoxFuture<'static, ()>,
+    /// Fused, since a stall may fetch home a session that has just ended.
+    work: Fuse<BoxFuture<'static, ()>>,
     credit: Credit,
 }
 
+#[derive(PartialEq)]
+enum Next {
+    Move,
+    End,
+}
+
 impl Commuter {
-    /// Returns when it is time to move, or with `None` if the session has ended.
-    async fn run_at(mut self, place: Place) -> Option<Commuter> {
-        let is_time_to_move = if place == Place::Home { Credit::may_share } else { Credit::must_leave };
-        let goes_on = poll_fn(|cx| {
-            PLACE.set(place);
-            let began = Instant::now();
-            if self.work.as_mut().poll(cx).is_ready() {
-                return Poll::Ready(false);
-            }
-            self.credit = if STEPS_ASIDE.take() { Credit::default() } else { self.credit.after(began.elapsed()) };
-            if is_time_to_move(self.credit) { Poll::Ready(true) } else { Poll::Pending }
-        });
-        goes_on.await.then_some(self)
+    fn take_turn(&mut self, place: Place, cx: &mut Context) -> Poll<Next> {
+        PLACE.set(place);
+        let began = Instant::now();
+        if self.work.is_terminated() || self.work.poll_unpin(cx).is_ready() {
+            return Poll::Ready(Next::End);
+        }
+        self.credit = if STEPS_ASIDE.take() { Credit::default() } else { self.credit.after(began.elapsed()) };
+        let moves = if place == Place::Home { self.credit.may_share() } else { self.credit.must_leave() };
+        if moves { Poll::Ready(Next::Move) } else { Poll::Pending }
     }
 }
 
@@ -112,7 +142,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_session_is_back_on_its_own_thread_before_it_does_anything_long() {
-        let (shared, home) = (tokio::runtime::Runtime::new().unwrap(), current().id());
+        let (shared, home) = (Pool::start("shared", 2).unwrap(), current().id());
         let (done, has_ended) = tokio::sync::oneshot::channel();
         let work = async move {
             for _ in 0..3 {
@@ -124,8 +154,27 @@ mod tests {
             }
             done.send(()).unwrap();
         };
-        commute(Box::pin(work), shared.handle().clone()).await;
-        shared.shutdown_background();
+        commute(Box::pin(work), shared.into()).await;
         has_ended.await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_session_goes_on_at_home_while_others_hold_every_shared_thread() {
+        let (shared, home) = (Arc::new(Pool::start("shared", 1).unwrap()), current().id());
+        let (pool, (done, is_done)) = (shared.clone(), std::sync::mpsc::channel());
+        let (started, long_turn) = tokio::sync::oneshot::channel();
+        let work = async move {
+            while current().id() == home {
+                tokio::task::yield_now().await;
+            }
+            started.send(pool.spawn(async move { is_done.recv_timeout(Duration::from_secs(60)) })).unwrap();
+            while current().id() != home {
+                tokio::task::yield_now().await;
+            }
+            done.send(()).unwrap();
+        };
+        let session = commute(Box::pin(work), shared.clone());
+        let ((), long_turn) = tokio::join!(session, async { long_turn.await.unwrap().await.unwrap() });
+        long_turn.expect("the session ended while the long turn held the pool");
     }
 }

@@ -4,6 +4,7 @@ mod commute;
 mod crowd;
 mod limits;
 mod login;
+mod pool;
 mod proof;
 mod registry;
 

@@ -147,11 +147,8 @@ async fn a_timeout_ends_a_wait_and_a_long_write() {
     wire.says("SELECT k FROM t", "(1); (2); (3); SELECT 3; idle").await;
 }
 
-/// There are more of them than the threads that brisk sessions share.
-#[tokio::test]
-async fn brisk_sessions_that_turn_to_long_work_hold_up_no_other() {
-    const ENDLESS: &str = "SELECT repeat('a', 20000000) LIKE '%' || repeat('a', g) || 'b' \
-        FROM generate_series(1000000, 1000100) g";
+/// More sessions turn to `endless` than there are threads for brisk sessions to share.
+async fn others_go_on_beside(endless: &str) {
     let be_brisk = async |wire: &mut Wire| {
         for _ in 0..200 {
             wire.says("SELECT v FROM t WHERE k = 1", "(a); SELECT 1; idle").await;
@@ -163,10 +160,23 @@ async fn brisk_sessions_that_turn_to_long_work_hold_up_no_other() {
     for _ in 0..5 {
         let mut wire = node.wire().await;
         be_brisk(&mut wire).await;
-        wire.query(ENDLESS).send().await;
+        wire.query(endless).send().await;
         busy.push(wire);
     }
     be_brisk(&mut other).await;
+}
+
+#[tokio::test]
+async fn brisk_sessions_that_turn_to_long_work_hold_up_no_other() {
+    const ENDLESS: &str = "SELECT repeat('a', 20000000) LIKE '%' || repeat('a', g) || 'b' \
+        FROM generate_series(1000000, 1000100) g";
+    others_go_on_beside(ENDLESS).await;
+}
+
+/// Nothing warns that these will be long.
+#[tokio::test]
+async fn brisk_sessions_that_each_compute_one_endless_row_hold_up_no_other() {
+    others_go_on_beside("SELECT repeat('a', 20000000) LIKE '%' || repeat('a', 1000000) || 'b'").await;
 }
 
 #[tokio::test]

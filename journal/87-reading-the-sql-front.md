@@ -1,0 +1,47 @@
+# Reading the SQL front with fresh eyes
+
+Someone who had written none of it read all of `sql`, `bench`, `connect` and `credentials`, and tried what looked weak.
+The machine was shared, so times are rough.
+
+## Three statements that ended a node
+
+Depth was limited wherever the *text* nests. But a flat list can become a chain later. Of 34 statements written to find
+that, three ended the primary. None of them writes, so any user could have sent them.
+
+| Statement | The chain | Now |
+|---|---|---|
+| 20,000 named windows, each built on the last | our look-up of a name | `54001` beyond 500 |
+| `7 IN (a, a, …)` with 100,000 columns | ORs, nested to the left | `54001` beyond 4,000 conditions |
+| `t JOIN t JOIN t …`, 3,000 times | a recursion that the parser does not count | `54001` beyond 500 |
+
+Four more took memory without bound: a ROLLUP of 50,000 keys (3.9 GB when we stopped it), an IN list of sixty 30 MB values
+(2.6 GB), 1,500 DISTINCT aggregates (1.3 GB) and 5,000 windows (0.5 GB). Named portals kept their parameters uncounted.
+All are now refused. The [limits](../crates/sql/src/report/bind/limits.rs) count for the whole query, since limits on each
+list would multiply by nesting.
+
+*What remains.* Planning cannot be cancelled, and within the limits it can be slow: an IN list of 3,990 expressions, and a
+natural join of 1,600 columns, each took over 15 s. Values that one expression holds at once are limited each, not together.
+
+## Long turns on every shared thread
+
+[Journal 83](83-checking-every-promise.md) left this: as many long one-row statements as there are warm threads hold up all
+the other brisk sessions. The options were weighed, not measured.
+
+| Option | |
+|---|---|
+| Send home any plan that calls `repeat`, `LIKE` and the like | Most such statements are short, and would lose the warm threads. It misses a slow disk |
+| Give up the thread inside a function that meets a large value | Every function must remember to. It misses a slow disk too |
+| More threads | Moves the bound, and cools them |
+| **Fetch the others home** | Needs to know nothing of why a turn is long. A turn costs one more uncontended lock |
+
+The [watchdog](../crates/sql/src/server/pool.rs) already nudged each pool every 5 ms. If a nudge has not run after 35 ms, every
+session that is not itself in a turn is taken back by its own thread. A timer that such a session had already set stays
+with the stalled pool, and is late. Sessions beyond the first few hundred have no thread of their own, and can still be held up by
+as many long turns as there are cores.
+
+## A bench that outlived its primary
+
+`freshet bench` once sat for a minute after the primary's machine lost power. It had no TCP probes then, and has since
+gained them: with the network cut under a killed primary, it gave up after 29 s. But a second cause was still there. It
+joined its 64 connections with `try_join_all`, which beyond thirty futures reports them in order. So a connection's error
+went unheard for as long as any before it was waiting.
