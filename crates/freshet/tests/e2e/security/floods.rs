@@ -6,7 +6,7 @@ use std::path::Path;
 use bytes::BytesMut;
 use freshet_credentials::Credentials;
 use freshet_log::Env;
-use freshet_stream::peer::{self, Message, PING_INTERVAL, Request};
+use freshet_stream::peer::{self, Link, Message, PING_INTERVAL, Request};
 use futures::future::join_all;
 use postgres_protocol::message::frontend;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -112,15 +112,17 @@ async fn a_sql_client_that_never_reads_is_cut_off_and_its_locks_are_freed() {
 #[tokio::test]
 async fn a_follower_that_never_reads_is_cut_off() {
     let cluster = Secured::start(&[]).await;
-    let followers = cluster.decoder.status().await.followers;
-    let request = Request::Commits { after: cluster.decoder.status().await.position, follower: "127.0.0.1:1".into() };
-    let (mut deaf, _) = peer::dial(&secured_env(&cluster), &cluster.decoder.peer_address, None, request).await.unwrap();
+    let after = cluster.decoder.wait_until("has its follower", |status| status.followers == 1).await.position;
+    // Not `dial`: after a slow handshake that opens a bundle of connections, which would hold all that is sent.
+    let mut deaf = Link::new(secured_env(&cluster).network.connect(&cluster.decoder.peer_address).await.unwrap());
+    let request = Request::Commits { after, follower: "127.0.0.1:1".into() };
+    deaf.sender.send(&Message::Hello { database: None, request }).await.unwrap();
     let pinging = tokio::spawn(async move {
         while deaf.sender.send(&Message::Ping).await.is_ok() {
             sleep(PING_INTERVAL).await;
         }
     });
-    cluster.decoder.wait_until("has another follower", |status| status.followers > followers).await;
+    cluster.decoder.wait_until("has another follower", |status| status.followers == 2).await;
 
     // Far more than the sockets hold, in small transactions that do not compress.
     let client = cluster.secrets.connect(&cluster.primary).await;
@@ -130,7 +132,7 @@ async fn a_follower_that_never_reads_is_cut_off() {
             .await;
     }
     cluster.replicates(1).await;
-    cluster.decoder.wait_until("has dropped it", |status| status.followers == followers).await;
+    cluster.decoder.wait_until("has dropped it", |status| status.followers == 1).await;
     pinging.abort();
     cluster.replicates(2).await;
 }
