@@ -45,7 +45,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is {{ $value | humanizeDuration }} behind. `freshet status` says why."
 
-      # A decoder keeps only a stream, and only up to --retain: it is a second copy only together with a replica's store.
+      # A decoder keeps only a stream, and not for ever: it is a second copy only together with a replica's store.
       - alert: FreshetNoCurrentReplica
         expr: >
           count(freshet_ready{role="primary"} == 1)

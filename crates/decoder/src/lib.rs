@@ -9,11 +9,12 @@
 //! All that it holds can be read again from the primary. So when its files are damaged, or too old
 //! for the primary's log to continue, its [`Shell`] empties them, and it refills itself.
 //!
-//! It is also the second copy of each commit, and has a say in who the primary is: see [`gate`].
+//! It is also the second copy of each commit, and has a say in who the primary is: see [`custody`] and [`gate`].
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod admission;
+mod custody;
 mod decoding;
 mod followers;
 mod gate;
@@ -38,6 +39,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::admission::Admission;
+use crate::custody::Custody;
 use crate::decoding::Decoding;
 pub use crate::followers::Followers;
 use crate::gate::Gate;
@@ -52,6 +54,8 @@ pub struct DecoderOptions {
     pub source: String,
     pub memory_bytes: u64,
     pub retain_bytes: u64,
+    /// It holds even while every replica is gone, so that commits are left with one copy.
+    pub is_cap_strict: bool,
     /// A transaction's buffered changes are sealed once they reach this size, uncompressed,
     pub chunk_bytes: u64,
     /// or this age.
@@ -68,6 +72,7 @@ impl DecoderOptions {
             source,
             memory_bytes: 256_000_000,
             retain_bytes: 1_000_000_000,
+            is_cap_strict: false,
             chunk_bytes: 1 << 20,
             chunk_age: Duration::from_millis(200),
             log: LogOptions::default(),
@@ -81,6 +86,7 @@ struct Node {
     /// Outlives a refill, so that a decoder never changes database by itself.
     database: Mutex<Option<DatabaseId>>,
     gate: Gate,
+    custody: Arc<Custody>,
     admission: Admission,
     started_at: Instant,
 }
@@ -90,6 +96,7 @@ impl Decoder {
     pub fn start(env: &Env, options: DecoderOptions, peers: Box<dyn Listener>) -> Result<Decoder, Fault> {
         let node = Node {
             gate: Gate::open(env, &options.data)?,
+            custody: Arc::new(Custody::open(env, &options.data, options.is_cap_strict)),
             shell: Shell::new(env, options),
             database: Mutex::default(),
             admission: Admission::default(),
@@ -141,7 +148,8 @@ impl Node {
         };
         let admission = self.admission.seek(self, &stream);
         let partial = Arc::new(PartialSpools::of(&stream));
-        let sorter = shell.offer(&stream, resume);
+        let (custody, kept) = (self.custody.clone(), stream.clone());
+        let sorter = shell.offer(&stream, resume, move || custody.needed_after(&kept));
         let mut decoding = Decoding { stream: stream.clone(), sorter, partial: partial.clone() };
         let vouching = async {
             tokio::join!(admission, partial.find_voucher(env, followers));
@@ -206,6 +214,7 @@ impl Service for Node {
 
     fn notice(&self, request: &Request) {
         self.shell.note_follower(request);
+        self.custody.note_call(request);
     }
 
     async fn answer(&self, request: Request, link: &mut Link) -> Result<(), Broken> {
@@ -237,7 +246,13 @@ impl Service for Node {
                     followers.note(&follower, received);
                     stream().ok().map(|stream| stream.pulse())
                 };
-                lanes::send_pulses(link, pulse).await
+                // A primary that sets no fence counts on no second copy.
+                let on_secured = |position| {
+                    if let (Ok(stream), Some(_)) = (stream(), self.gate.fence()) {
+                        self.custody.note(&stream, position);
+                    }
+                };
+                lanes::send_pulses(link, pulse, on_secured).await
             }
             Request::Vouch(_) => Err(Broken::Peer("it is a decoder".into())),
             Request::Verify => Err(Broken::Peer("it is a decoder, and holds no rows".into())),

@@ -148,10 +148,10 @@ impl Shell {
         self.stopping.run_until_cancelled(work).await.ok_or(Fault::Stopping)
     }
 
-    /// Offers the stream to followers, until [`Shell::close`].
-    pub fn offer(&self, stream: &Stream, resume: Lsn) -> Sorter {
+    /// Offers the stream to followers, until [`Shell::close`]. All after `needed_after` is kept, whatever the cap.
+    pub fn offer(&self, stream: &Stream, resume: Lsn, needed_after: impl Fn() -> Lsn + Send + 'static) -> Sorter {
         *self.stream.lock() = Some(stream.clone());
-        Sorter::start(&self.env, &self.options, stream.clone(), resume, self.buffered_bytes.clone())
+        Sorter::start(&self.env, &self.options, stream.clone(), resume, self.buffered_bytes.clone(), needed_after)
     }
 
     /// `None` if the stream fails, the work does, or the node stops. [`Shell::close`] then says why.

@@ -44,6 +44,7 @@ impl Sorter {
         stream: Stream,
         resume: Lsn,
         buffered_bytes: Arc<AtomicU64>,
+        needed_after: impl Fn() -> Lsn + Send + 'static,
     ) -> Sorter {
         let share = (options.memory_bytes.saturating_sub(OVERHEAD_BYTES) / 3)
             .max(QUEUE_BYTES_MIN)
@@ -57,7 +58,7 @@ impl Sorter {
             move || {
                 // In the order that records travel, so that none can slip past both.
                 let handed_over = *handed_over.lock();
-                let needed = if is_away.load(Relaxed) && room.check().is_ok() { Lsn::ZERO } else { Lsn::MAX };
+                let needed = if is_away.load(Relaxed) && room.check().is_ok() { Lsn::ZERO } else { needed_after() };
                 Marks { needed, resume: unsealed.oldest().map_or(handed_over, |it| it.min(handed_over)) }
             }
         }));

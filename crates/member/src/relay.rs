@@ -23,7 +23,7 @@ pub(crate) async fn lane(node: &Node, decoders: &[String], request: Request, lin
 /// The lanes that it relays are as far as it is itself.
 pub(crate) async fn pulses(node: &Node, link: &mut Link) -> Result<(), Broken> {
     let pulse = |at| Pulse { commits: at, spools: at, ..Pulse::default() };
-    lanes::send_pulses(link, || node.primary().map(|primary| pulse(primary.position()))).await
+    lanes::send_pulses(link, || node.primary().map(|primary| pulse(primary.position())), drop).await
 }
 
 async fn relay(node: &Node, decoder: &str, request: Request, link: &mut Link) -> Result<(), Broken> {

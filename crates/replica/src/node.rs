@@ -100,6 +100,10 @@ impl Intake for Node {
         self.trouble.clear();
     }
 
+    fn has_store(&self) -> bool {
+        self.parts.read().store.is_some()
+    }
+
     fn has_room_for_commits(&self) -> bool {
         self.unapplied_bytes.load(Relaxed) < self.backlog_bytes_max()
     }

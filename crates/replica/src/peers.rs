@@ -42,7 +42,7 @@ impl Service for Node {
                 let position = upstreams::ask_position(self, stream.database(), hops).await?;
                 link.sender.send(&Message::Position(position)).await
             }
-            Request::Watch { .. } => lanes::send_pulses(link, || self.pulse()).await,
+            Request::Watch { .. } => lanes::send_pulses(link, || self.pulse(), drop).await,
             Request::Vouch(origins) => {
                 self.parts.read().store.as_ref().ok_or_else(empty)?;
                 for (xid, through) in origins {

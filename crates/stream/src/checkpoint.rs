@@ -60,6 +60,7 @@ pub struct Marks {
 struct Draft {
     marks: Marks,
     received: Lsn,
+    whole: Lsn,
     floor: Lsn,
     /// Each with its commit, if it has one.
     spools: Vec<(Arc<Spool>, Option<Commit>)>,
@@ -192,10 +193,10 @@ impl Stream {
         let committed = ledger.committed.iter().map(|entry| (entry.spool.clone(), Some((entry.at, entry.last))));
         let spools: Vec<_> = committed.chain(ledger.open.values().map(|spool| (spool.clone(), None))).collect();
         let discarded = std::mem::take(&mut ledger.discarded);
-        Draft { marks, received: ledger.received, floor: ledger.floor, spools, discarded }
+        Draft { marks, received: ledger.received, whole: ledger.whole(), floor: ledger.floor, spools, discarded }
     }
 
-    fn save(&self, &Draft { marks, received, floor, ref spools, .. }: &Draft) -> Result<(), Fault> {
+    fn save(&self, &Draft { marks, received, whole, floor, ref spools, .. }: &Draft) -> Result<(), Fault> {
         self.0.log.sync()?;
         let mut listed = Vec::with_capacity(spools.len());
         for (spool, committed) in spools {
@@ -208,7 +209,9 @@ impl Stream {
             });
         }
         let saved = Checkpoint { database: self.database(), received, floor, resume: marks.resume, spools: listed };
-        control::write(&self.0.env, &self.0.dir.join(FILE), &saved)
+        control::write(&self.0.env, &self.0.dir.join(FILE), &saved)?;
+        *self.0.secured.lock() = whole;
+        Ok(())
     }
 
     /// Gives up what the saved draft does without.

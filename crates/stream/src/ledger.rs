@@ -107,6 +107,12 @@ impl Ledger {
         self.spooled
     }
 
+    /// How far the commit log goes before a commit whose spool is still arriving.
+    pub fn whole(&self) -> Lsn {
+        let partial = self.committed.iter().find(|committed| !committed.is_whole());
+        partial.map_or(self.received, |committed| Lsn(committed.at.0 - 1))
+    }
+
     pub fn committed_after(&self, lsn: Lsn) -> impl DoubleEndedIterator<Item = &Committed> {
         self.committed.range(self.committed.partition_point(|entry| entry.at <= lsn)..)
     }

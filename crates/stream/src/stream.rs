@@ -41,6 +41,8 @@ pub(crate) struct Shared {
     pub checkpoint_due: Notify,
     /// A connected follower that has not come this far is kept all that it needs, whatever the cap.
     pub held_through: Mutex<Lsn>,
+    /// See [`Stream::secured`].
+    pub secured: Mutex<Lsn>,
     /// `None` once the stream is closed.
     pub writer: Mutex<Option<Log>>,
     ledger: Mutex<Ledger>,
@@ -72,6 +74,7 @@ impl Stream {
             followers: Arc::new(()),
             checkpoint_due: Notify::new(),
             held_through: Mutex::default(),
+            secured: Mutex::default(),
             released: watch::Sender::new(log.handle().end()),
             writer: Mutex::new(Some(log)),
             ledger: Mutex::new(ledger),
@@ -208,8 +211,7 @@ impl Stream {
     /// Where the bulk lane into this node must resume.
     pub fn holdings(&self) -> Holdings {
         let ledger = self.ledger();
-        let partial = ledger.committed.iter().find(|committed| !committed.is_whole());
-        let whole = partial.map_or(ledger.received, |committed| Lsn(committed.at.0 - 1));
+        let whole = ledger.whole();
         let held = ledger.unfinished(whole).map(|spool| (spool.xid(), spool.progress().through)).collect();
         Holdings { whole, known: ledger.received, held }
     }
@@ -224,7 +226,22 @@ impl Stream {
     /// Whether a follower that stands there, with no transaction open, can be served.
     pub fn holds_all_after(&self, position: Lsn) -> bool {
         let is_whole = self.late_origins().keys().all(|xid| xid.0 < position);
-        is_whole && self.0.log.start().max(self.ledger().floor) <= position
+        is_whole && self.oldest_served() <= position
+    }
+
+    /// A follower that stands before here needs a seed.
+    pub fn oldest_served(&self) -> Lsn {
+        self.0.log.start().max(self.ledger().floor)
+    }
+
+    /// Every commit through here is on this node's disk, whole, as of the last checkpoint.
+    pub fn secured(&self) -> Lsn {
+        *self.0.secured.lock()
+    }
+
+    /// The size of what the cap applies to.
+    pub fn retained_bytes(&self) -> u64 {
+        self.0.log.bytes() + self.ledger().finished_bytes()
     }
 
     /// For commits that would cost too much to make again, were a slow follower to miss them. What is returned

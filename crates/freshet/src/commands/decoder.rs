@@ -52,7 +52,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let defaults = DecoderOptions::new(args.node.data.clone(), name);
     let options = DecoderOptions {
         memory_bytes: args.memory.as_u64(),
-        retain_bytes: args.node.retain.as_u64(),
+        retain_bytes: args.node.retain_bytes(),
+        is_cap_strict: args.node.retain.is_some(),
         chunk_bytes: args.chunk_size.map_or(defaults.chunk_bytes, |size| size.as_u64()),
         chunk_age: args.chunk_age.map_or(defaults.chunk_age, Into::into),
         log: args.node.log_options(),

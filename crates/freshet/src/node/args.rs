@@ -29,9 +29,10 @@ pub struct NodeArgs {
     #[arg(long, value_name = "NAME")]
     pub region: Option<String>,
 
-    /// How much log, and how much of finished spools, to keep for followers that are behind
-    #[arg(long, value_name = "SIZE", default_value = "1GB")]
-    pub retain: ByteSize,
+    /// How much log, and how much of finished spools, to keep for followers that are behind. A decoder keeps more
+    /// while no replica has it; if this is given, only for replicas that are running [default: 1GB]
+    #[arg(long, value_name = "SIZE")]
+    pub retain: Option<ByteSize>,
 
     /// Take no more writes while less than this is free on the disk [default: 256MB, or 1/8 of a small disk]
     #[arg(long, value_name = "SIZE")]
@@ -50,6 +51,10 @@ pub struct NodeArgs {
 }
 
 impl NodeArgs {
+    pub fn retain_bytes(&self) -> u64 {
+        self.retain.unwrap_or(ByteSize::gb(1)).as_u64()
+    }
+
     pub fn log_options(&self) -> LogOptions {
         self.segment_size.map_or_else(LogOptions::default, |size| LogOptions { segment_bytes: size.as_u64() })
     }

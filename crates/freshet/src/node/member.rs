@@ -14,7 +14,7 @@ use super::{LimitArgs, Node, NodeArgs};
 
 /// What the flags that all nodes share say about both roles. `memory` leaves out the reports'.
 pub fn options(node: &NodeArgs, memory: ByteSize) -> MemberOptions {
-    let (memory_bytes, retain_bytes, log) = (memory.as_u64(), node.retain.as_u64(), node.log_options());
+    let (memory_bytes, retain_bytes, log) = (memory.as_u64(), node.retain_bytes(), node.log_options());
     let (primary, replica) = (PrimaryOptions::new(&node.data), ReplicaOptions::new(node.data.clone(), Vec::new()));
     MemberOptions {
         gossip: None,

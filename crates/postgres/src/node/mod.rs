@@ -121,7 +121,7 @@ impl Node {
         }
         let durable = watch::Sender::new(last_bookmark(&stream)?);
         *self.origin.lock() = catalogs.latest().origin;
-        let sorter = self.shell.offer(&stream, stream.received());
+        let sorter = self.shell.offer(&stream, stream.received(), || Lsn::MAX);
         Ok(Files { stream, sorter, catalogs, durable, copy_hold: None })
     }
 

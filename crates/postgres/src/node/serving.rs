@@ -48,7 +48,7 @@ impl Service for Node {
                 let released = *stream()?.watch_released().borrow();
                 link.sender.send(&Message::Position(released)).await
             }
-            Request::Watch { .. } => lanes::send_pulses(link, || stream().ok().map(|it| it.pulse())).await,
+            Request::Watch { .. } => lanes::send_pulses(link, || stream().ok().map(|it| it.pulse()), drop).await,
             Request::Bulletins => peer::refer(&self.shell.options.gossip, request, link).await,
             _ => Err(Broken::Peer("it is a decoder, whose primary is a PostgreSQL server".into())),
         }

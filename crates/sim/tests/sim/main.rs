@@ -1,4 +1,5 @@
 mod copies;
+mod custody;
 mod damage;
 mod detours;
 mod nodes;

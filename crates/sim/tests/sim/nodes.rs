@@ -5,7 +5,7 @@ use std::time::Duration;
 use freshet_decoder::{Decoder, DecoderOptions};
 use freshet_log::LogOptions;
 use freshet_log::sim::World;
-use freshet_member::{Member, MemberOptions};
+use freshet_member::{Member, MemberOptions, promote};
 use freshet_primary::PrimaryOptions;
 use freshet_replica::ReplicaOptions;
 use freshet_store::EngineKind;
@@ -14,17 +14,21 @@ use tokio::time::{sleep, timeout};
 pub const DECODERS: [&str; 2] = ["d1", "d2"];
 pub const PATIENCE: Duration = Duration::from_secs(60);
 /// A few minutes of heartbeats.
-const RETAIN_BYTES: u64 = 256 << 10;
+pub const RETAIN_BYTES: u64 = 256 << 10;
 const LOG: LogOptions = LogOptions { segment_bytes: 16 << 10 };
 
 pub fn addresses(hosts: &[&str]) -> Vec<String> {
     hosts.iter().map(|host| format!("{host}:1")).collect()
 }
 
+pub fn decoder_options() -> DecoderOptions {
+    let defaults = DecoderOptions::new("/data".into(), "primary:1".into());
+    DecoderOptions { retain_bytes: RETAIN_BYTES, is_cap_strict: true, log: LOG, ..defaults }
+}
+
 pub fn start_decoder(world: &World, host: &str) -> Decoder {
-    let (env, defaults) = (world.machine(host).env(), DecoderOptions::new("/data".into(), "primary:1".into()));
-    let options = DecoderOptions { retain_bytes: RETAIN_BYTES, log: LOG, ..defaults };
-    Decoder::start(&env, options, env.network.listen(&format!("{host}:1")).unwrap()).unwrap()
+    let env = world.machine(host).env();
+    Decoder::start(&env, decoder_options(), env.network.listen(&format!("{host}:1")).unwrap()).unwrap()
 }
 
 /// Returns once it is ready.
@@ -50,6 +54,16 @@ pub async fn launch_member(world: &World, host: &str, upstreams: &[&str]) -> Mem
         },
     };
     Member::start(&env, options, env.network.listen(&format!("{host}:1")).unwrap()).await.unwrap()
+}
+
+pub async fn promote_to_primary(world: &World, host: &str) {
+    let env = world.machine("operator").env();
+    timeout(PATIENCE, promote(&env, &format!("{host}:1"), addresses(&DECODERS), drop)).await.unwrap().unwrap();
+}
+
+pub fn empty(world: &World, host: &str) {
+    world.machine(host).wipe();
+    world.machine(host).restart();
 }
 
 pub async fn until(holds: impl Fn() -> bool) {

@@ -4,23 +4,13 @@ use std::time::Duration;
 
 use freshet_decoder::Decoder;
 use freshet_log::sim::World;
-use freshet_member::{Member, promote};
+use freshet_member::Member;
 use freshet_types::database::{Isolation, KeyedRow};
 use freshet_types::status::Role;
 use freshet_types::{SqlState, TableId};
 use tokio::time::{sleep, timeout};
 
-use crate::nodes::{DECODERS, PATIENCE, addresses, launch_member, start_decoder, start_member, until};
-
-async fn promote_to_primary(world: &World, host: &str) {
-    let env = world.machine("operator").env();
-    timeout(PATIENCE, promote(&env, &format!("{host}:1"), addresses(&DECODERS), drop)).await.unwrap().unwrap();
-}
-
-fn empty(world: &World, host: &str) {
-    world.machine(host).wipe();
-    world.machine(host).restart();
-}
+use crate::nodes::{DECODERS, PATIENCE, empty, launch_member, promote_to_primary, start_decoder, start_member, until};
 
 fn start_empty_decoders(world: &World) -> [Decoder; 2] {
     DECODERS.map(|host| {

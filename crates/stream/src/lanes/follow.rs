@@ -9,7 +9,7 @@ use freshet_types::{Frame, Lsn};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::{Pulse, ping};
+use super::{Pulse, repeat};
 use crate::Stream;
 use crate::peer::{Broken, Link, Message, PING_INTERVAL, Receiver, Request, STALE_AFTER, dial};
 
@@ -20,6 +20,9 @@ pub trait Intake: Send + Sync + 'static {
 
     /// Called for each batch that the commit lane has appended.
     fn on_commits(&self, bytes: u64);
+
+    /// Not while it copies a seed.
+    fn has_store(&self) -> bool;
 
     fn has_room_for_commits(&self) -> bool;
 
@@ -57,7 +60,7 @@ impl Follower {
         };
         tokio::select! {
             ended = receiving => ended,
-            ended = ping(&mut link.sender) => ended,
+            ended = repeat(&mut link.sender, || Message::Ping) => ended,
         }
     }
 
@@ -67,7 +70,7 @@ impl Follower {
         receive_chunks(&self.stream, link, &*self.intake).await
     }
 
-    /// Passes on an upstream's pulses.
+    /// Passes on an upstream's pulses, and tells it how much of the database is safe here.
     pub async fn watch(&self, address: &str, hear: impl Fn(Pulse)) -> Ended {
         let request = Request::Watch { received: self.stream.received(), follower: self.intake.address() };
         let mut link = self.dial(address, request).await?;
@@ -79,9 +82,10 @@ impl Follower {
                 }
             }
         };
+        let report = || if self.intake.has_store() { Message::Position(self.stream.secured()) } else { Message::Ping };
         tokio::select! {
             ended = hearing => ended,
-            ended = ping(&mut link.sender) => ended,
+            ended = repeat(&mut link.sender, report) => ended,
         }
     }
 

@@ -19,16 +19,16 @@ use crate::peer::{Broken, Message, Receiver, SILENCE_MAX, Sender};
 /// How often a follower with nothing to say shows that it is still listening.
 const LISTENING_INTERVAL: Duration = Duration::from_secs(1);
 
-async fn ping(sender: &mut Sender) -> Result<Infallible, Broken> {
+async fn repeat(sender: &mut Sender, message: impl Fn() -> Message) -> Result<Infallible, Broken> {
     loop {
+        sender.send(&message()).await?;
         tokio::time::sleep(LISTENING_INTERVAL).await;
-        sender.send(&Message::Ping).await?;
     }
 }
 
-/// The other end of [`ping`]. Fails once the follower is gone.
-async fn pings(receiver: &mut Receiver) -> Result<(), Broken> {
+/// The other end of [`repeat`]. Fails once the follower is gone.
+async fn listen(receiver: &mut Receiver, hear: impl Fn(Message)) -> Result<(), Broken> {
     loop {
-        receiver.receive(SILENCE_MAX).await?;
+        hear(receiver.receive(SILENCE_MAX).await?);
     }
 }

@@ -7,7 +7,7 @@ use freshet_types::Lsn;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
-use super::pings;
+use super::listen;
 use crate::Stream;
 use crate::peer::{Broken, Link, Message};
 
@@ -37,8 +37,17 @@ impl Stream {
     }
 }
 
-/// Answers a watch, until there is no more pulse to take.
-pub async fn send_pulses(link: &mut Link, take: impl Fn() -> Option<Pulse>) -> Result<(), Broken> {
+/// Answers a watch, until there is no more pulse to take. `on_secured` hears the follower's [`Stream::secured`].
+pub async fn send_pulses(
+    link: &mut Link,
+    take: impl Fn() -> Option<Pulse>,
+    on_secured: impl Fn(Lsn),
+) -> Result<(), Broken> {
+    let hear = |message| {
+        if let Message::Position(secured) = message {
+            on_secured(secured);
+        }
+    };
     let sending = async {
         while let Some(pulse) = take() {
             link.sender.send(&Message::Pulse(pulse)).await?;
@@ -48,6 +57,6 @@ pub async fn send_pulses(link: &mut Link, take: impl Fn() -> Option<Pulse>) -> R
     };
     tokio::select! {
         ended = sending => ended,
-        ended = pings(&mut link.receiver) => ended,
+        ended = listen(&mut link.receiver, hear) => ended,
     }
 }

@@ -6,7 +6,7 @@ use freshet_types::{Fault, Frame, Lsn, Xid};
 use tokio::sync::watch;
 use tokio::time::{Instant, MissedTickBehavior, sleep_until};
 
-use super::pings;
+use super::listen;
 use super::window::Window;
 use crate::peer::{Broken, Link, Message, PING_INTERVAL, SILENCE_MAX, Sender};
 use crate::{Due, Feed, Holdings, Scope, Stream};
@@ -84,7 +84,7 @@ pub async fn send_commits(stream: &Stream, after: Lsn, link: &mut Link) -> Resul
     until_failure(stream, async {
         tokio::select! {
             outcome = sending => outcome,
-            outcome = pings(&mut link.receiver) => outcome,
+            outcome = listen(&mut link.receiver, drop) => outcome,
         }
     })
     .await

@@ -97,7 +97,8 @@ pub enum Message {
     },
     /// One more piece or chunk has been taken off the bulk lane.
     Receipt,
-    /// The answer to [`Request::Position`]; from a decoder, how far it has room for more.
+    /// The answer to [`Request::Position`]; from a decoder, how far it has room for more; on a watch, how far
+    /// the follower's disk holds the database.
     Position(Lsn),
     Manifest(Manifest),
     /// The next bytes of a chunk, or of a seed's files in the manifest's order.
