@@ -183,7 +183,15 @@ impl Process {
         let clients = Arc::default();
         if plan.role == Role::Decoder {
             let defaults = DecoderOptions::new(data, upstreams[0].clone());
-            let options = DecoderOptions { memory_bytes, retain_bytes, chunk_bytes, chunk_age, log, ..defaults };
+            let options = DecoderOptions {
+                memory_bytes,
+                retain_bytes,
+                is_cap_strict: true,
+                chunk_bytes,
+                chunk_age,
+                log,
+                ..defaults
+            };
             let server = Server::Decoder(Decoder::start(env, options, listen()?)?);
             return Ok(Process { server, reader: None, clients, _tasks: Vec::new() });
         }

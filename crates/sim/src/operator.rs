@@ -15,7 +15,7 @@ use tracing::info;
 use crate::checks::delivery::has_passed;
 use crate::node::{Node, address};
 use crate::scene::Scene;
-use crate::{Blow, Event, Retention};
+use crate::{Blow, Event};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(300);
 
@@ -93,7 +93,6 @@ impl Operator {
             index != self.owner() && node.plan.role != Role::Decoder && is_known && is_current
         };
         plan.two_copies
-            && plan.retention == Retention::Ample
             && self.loss.is_none()
             && nodes.iter().all(|node| !node.may_be_damaged)
             && nodes.iter().enumerate().any(is_salvage)

@@ -96,7 +96,7 @@ impl Plan {
     fn draw_succession(&mut self, dice: &mut StdRng) {
         self.two_copies = true;
         self.nodes.iter_mut().filter(|node| node.role == Role::Decoder).for_each(|node| node.joins_at = Duration::ZERO);
-        if self.retention == Retention::Ample && dice.random_bool(0.7) {
+        if dice.random_bool(0.7) {
             self.blows.retain(|&blow| blow != Blow::FlippedBit && dice.random_bool(0.7));
             let weight = 1 + self.blows.len() / 4;
             self.blows.extend(std::iter::repeat_n(Blow::LostPrimary, weight));
