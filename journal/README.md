@@ -78,6 +78,7 @@ and some are unused. Start with 01, 03 and 07.
 - [67](67-promotion.md) One procedure for a start, a return and a promotion
 - [09](09-more-than-one-lost-disk.md) When more than one disk is lost
 - [78](78-attacking-failover.md) Five holes in failover
+- [96](96-custody.md) A log is a second copy only with a replica
 
 ## Behind PostgreSQL
 
