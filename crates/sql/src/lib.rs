@@ -9,11 +9,14 @@
 //! plan      writes, DDL and reads by key      report   other queries, on DataFusion      copy
 //! namespace which table a name means          system   pg_catalog and other computed tables
 //! scalar    typed expressions                 format   values as text and binary
+//! memory    what sessions may hold            wait     reading one's own writes on a replica
 //! ```
 
 mod client;
 mod copy;
+mod error;
 pub mod format;
+mod interrupt;
 mod memory;
 mod namespace;
 mod plan;

@@ -10,6 +10,7 @@ use freshet_types::database::View;
 use freshet_types::name::{PUBLIC, split_names};
 use freshet_types::{SqlError, SqlResult, SqlState, Table, TableName};
 
+use crate::error::syntax_error;
 use crate::scalar::identifier;
 use crate::system::{self, DATABASE, PG_CATALOG, SystemTable};
 
@@ -65,13 +66,12 @@ impl<'a> Reference<'a> {
     }
 
     pub fn of_parts(mut parts: impl DoubleEndedIterator<Item = Cow<'a, str>>) -> SqlResult<Reference<'a>> {
-        let syntax_error = |message| Err(SqlError::new(SqlState::SYNTAX_ERROR, message));
         let (table, schema, database) = (parts.next_back().unwrap_or_default(), parts.next_back(), parts.next_back());
         match database {
             _ if table.is_empty() || schema.as_ref().is_some_and(|schema| schema.is_empty()) => {
-                syntax_error("zero-length delimited identifier")
+                Err(syntax_error("zero-length delimited identifier"))
             }
-            _ if parts.next().is_some() => syntax_error("improper qualified name (too many dotted names)"),
+            _ if parts.next().is_some() => Err(syntax_error("improper qualified name (too many dotted names)")),
             Some(database) if database != DATABASE => Err(SqlError::unsupported("a reference to another database")),
             _ => Ok(Reference { schema, table }),
         }

@@ -1,16 +1,14 @@
 //! What a session hands to a running statement, and what it gets back.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use freshet_log::env::Random;
 use freshet_types::database::{Database, Transaction, View};
 use freshet_types::{Lsn, SqlError, SqlResult, SqlState, Timestamp, Type, Value};
-use tokio::sync::Notify;
-use tokio::time::Instant;
 
+use crate::interrupt::Interrupt;
 use crate::memory::Memory;
 use crate::namespace::SearchPath;
 use crate::plan::{Helpers, Plans};
@@ -38,6 +36,13 @@ pub struct Signature {
     pub parameters: Vec<Type>,
     /// `None` if the statement returns no rows.
     pub columns: Option<Vec<OutputColumn>>,
+}
+
+#[derive(Clone, Default)]
+pub struct User {
+    pub name: Arc<str>,
+    /// If not, every transaction of theirs is read-only.
+    pub may_write: bool,
 }
 
 /// All that a statement may know besides its parameters and its transaction.
@@ -73,16 +78,7 @@ impl Context {
     pub fn catalog(&self) -> SqlResult<&Catalog> {
         self.catalog.as_ref().ok_or_else(|| SqlError::unsupported("reading the catalog here"))?.get()
     }
-}
 
-#[derive(Clone, Default)]
-pub struct User {
-    pub name: Arc<str>,
-    /// If not, every transaction of theirs is read-only.
-    pub may_write: bool,
-}
-
-impl Context {
     /// A view for one statement, no staler than the session allows.
     pub async fn view(&self, transaction: &mut dyn Transaction) -> SqlResult<Arc<dyn View>> {
         self.await_fresh().await?;
@@ -107,72 +103,4 @@ pub trait RowSink: Send {
     async fn rows(&mut self, rows: &[Vec<Value>], rests_on: Lsn) -> SqlResult<()>;
 
     fn notice(&mut self, message: String);
-}
-
-/// Tells a running statement to stop. One that is waiting is simply dropped; one that is computing
-/// has to [`check`](Interrupt::check).
-#[derive(Clone, Default)]
-pub struct Interrupt {
-    signal: Arc<Signal>,
-    deadline: Option<Instant>,
-}
-
-#[derive(Default)]
-struct Signal {
-    raised: AtomicBool,
-    /// Never cleared.
-    stopping: AtomicBool,
-    waiters: Notify,
-}
-
-impl Interrupt {
-    #[inline]
-    pub fn check(&self) -> SqlResult<()> {
-        let cancelled = |cause| SqlError::new(SqlState::QUERY_CANCELED, format!("canceling statement due to {cause}"));
-        if self.signal.stopping.load(Ordering::Acquire) {
-            return Err(SqlError::new(SqlState::ADMIN_SHUTDOWN, "the node is stopping")
-                .with_hint("Connect again once it has started, or use another node."));
-        }
-        if self.signal.raised.load(Ordering::Acquire) {
-            return Err(cancelled("user request"));
-        }
-        if self.deadline.is_some_and(|deadline| Instant::now() >= deadline) {
-            return Err(cancelled("statement timeout"));
-        }
-        Ok(())
-    }
-
-    pub fn raise(&self) {
-        self.signal.raised.store(true, Ordering::Release);
-        self.signal.waiters.notify_waiters();
-    }
-
-    /// Ends this statement and every later one, with an error that tells the client to reconnect.
-    pub fn stop(&self) {
-        self.signal.stopping.store(true, Ordering::Release);
-        self.signal.waiters.notify_waiters();
-    }
-
-    /// Forgets a request that came when there was nothing to cancel, or that has had its effect.
-    pub fn clear(&self) {
-        self.signal.raised.store(false, Ordering::Release);
-    }
-
-    pub fn set_deadline(&mut self, deadline: Option<Instant>) {
-        self.deadline = deadline;
-    }
-
-    /// Waits until [`check`](Interrupt::check) fails.
-    pub async fn raised(&self) -> SqlError {
-        loop {
-            let notified = self.signal.waiters.notified();
-            if let Err(error) = self.check() {
-                return error;
-            }
-            match self.deadline {
-                Some(deadline) => drop(tokio::time::timeout_at(deadline, notified).await),
-                None => notified.await,
-            }
-        }
-    }
 }

@@ -21,8 +21,8 @@ use futures::FutureExt;
 pub use replies::{Replies, Severity, put_message};
 pub use requests::{MESSAGE_BYTES_MAX, Request, Requests};
 
+use crate::interrupt::Interrupt;
 use crate::memory::Memory;
-use crate::statement::Interrupt;
 
 pub struct Client {
     pub requests: Requests,

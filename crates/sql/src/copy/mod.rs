@@ -18,8 +18,9 @@ use pgwire::messages::PgWireFrontendMessage as Frontend;
 use pgwire::messages::copy::{CopyDone, CopyInResponse, CopyOutResponse};
 
 use crate::client::{Client, Replies, Request, attend, protocol_violation, put_message};
+use crate::interrupt::Interrupt;
 use crate::plan::{self, Loader};
-use crate::statement::{Context, Interrupt, OutputColumn, RowSink};
+use crate::statement::{Context, OutputColumn, RowSink};
 use crate::syntax::{CopyFrom, CopyTo};
 
 const BATCH_ROWS_MAX: usize = 512;

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
 
+use crate::error::syntax_error;
 use crate::format::parse_text;
 use crate::statement::OutputColumn;
 
@@ -59,7 +60,7 @@ impl Options {
         let count = list.len();
         let mut given = Given(list.into_iter().collect());
         if given.0.len() < count {
-            return Err(SqlError::new(SqlState::SYNTAX_ERROR, "conflicting or redundant options"));
+            return Err(syntax_error("conflicting or redundant options"));
         }
         let layout = match given.text("format")?.as_deref() {
             None | Some("text") => Layout::Text,
@@ -86,7 +87,7 @@ impl Options {
             force_null: given.columns("force_null")?,
         };
         match given.0.keys().next() {
-            Some(name) => Err(SqlError::new(SqlState::SYNTAX_ERROR, format!("option \"{name}\" not recognized"))),
+            Some(name) => Err(syntax_error(format!("option \"{name}\" not recognized"))),
             None => options.check_unambiguous().map(|()| options),
         }
     }
@@ -140,7 +141,7 @@ impl Given {
         match self.0.remove(name) {
             None => Ok(None),
             Some(Argument::Text(text)) => Ok(Some(text)),
-            Some(_) => Err(SqlError::new(SqlState::SYNTAX_ERROR, format!("{name} requires a parameter"))),
+            Some(_) => Err(syntax_error(format!("{name} requires a parameter"))),
         }
     }
 
@@ -157,8 +158,7 @@ impl Given {
             return Ok(self.0.remove(name).is_some());
         }
         let value = self.text(name)?.map(|text| parse_text(&text, Type::Bool)).transpose();
-        let value =
-            value.map_err(|_| SqlError::new(SqlState::SYNTAX_ERROR, format!("{name} requires a Boolean value")))?;
+        let value = value.map_err(|_| syntax_error(format!("{name} requires a Boolean value")))?;
         Ok(value == Some(Value::Bool(true)))
     }
 

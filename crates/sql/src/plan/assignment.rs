@@ -5,8 +5,8 @@ use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use freshet_types::{Column, SqlError, SqlResult, Table, Value};
 
-use super::syntax_error;
 use super::target::{column_index, column_name};
+use crate::error::syntax_error;
 use crate::scalar::{Binder, Expr};
 
 /// An expression, or the word DEFAULT.

@@ -13,8 +13,8 @@ use super::execution::Execution;
 use super::modify::Updater;
 use super::output::Output;
 use super::rows::fields;
-use super::syntax_error;
 use super::target::column_index;
+use crate::error::syntax_error;
 use crate::scalar::{Binder, Expr, Relation, Scope, name_in_schema};
 
 /// About 35 MB of hashes.

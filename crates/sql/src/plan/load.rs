@@ -8,7 +8,7 @@ use freshet_types::{SqlResult, Table, Value};
 
 use super::conflict::OnConflict;
 use super::execution::Execution;
-use super::insert::Inserter;
+use super::inserter::Inserter;
 use super::target::column_list;
 use super::{assignment, subquery};
 use crate::namespace::Reference;

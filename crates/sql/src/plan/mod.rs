@@ -23,6 +23,7 @@ mod cursor;
 mod ddl;
 mod execution;
 mod insert;
+mod inserter;
 mod load;
 mod modify;
 mod order;
@@ -50,6 +51,7 @@ use self::bound::Bound;
 use self::execution::Execution;
 pub use self::shared::{Plans, Templated};
 use self::target::Subject;
+use crate::error::no_parameter;
 use crate::statement::{Context, RowSink, Signature};
 use crate::syntax::{self, Wording};
 
@@ -141,7 +143,7 @@ pub async fn run(
     let table = Subject::of(statement)?.open(&mut execution).await?;
     let bound = Bound::new(statement, table, &[], &mut execution).await?;
     if let count @ 1.. = bound.parameters.len() {
-        return Err(SqlError::new(SqlState::UNDEFINED_PARAMETER, format!("there is no parameter ${count}")));
+        return Err(no_parameter(format_args!("${count}")));
     }
     if let Some(columns) = &bound.columns {
         sink.describe(columns);
@@ -190,8 +192,4 @@ fn result_type_changed() -> SqlError {
 /// Fails on the first clause that is present. The parser accepts much that we must not pass over.
 fn refuse(clauses: &[(bool, &str)]) -> SqlResult<()> {
     clauses.iter().find(|(present, _)| *present).map_or(Ok(()), |(_, clause)| Err(SqlError::unsupported(clause)))
-}
-
-fn syntax_error(message: impl Into<String>) -> SqlError {
-    SqlError::new(SqlState::SYNTAX_ERROR, message)
 }

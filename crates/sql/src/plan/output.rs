@@ -5,7 +5,7 @@ use freshet_types::{Column, SqlError, SqlResult, SqlState, Value};
 
 use super::execution::Execution;
 use super::rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, fields};
-use super::syntax_error;
+use crate::error::syntax_error;
 use crate::memory::footprint;
 use crate::namespace::Reference;
 use crate::scalar::{Binder, Expr, Scope, Typed, identifier, output_name};

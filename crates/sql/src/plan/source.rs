@@ -13,6 +13,7 @@ use super::output::{Item, bind_items};
 use super::shape::Shape;
 use super::target::Named;
 use crate::scalar::{Binder, Coercion, Expr, Relation, Typed, identifier, name_in_schema};
+use crate::system::PG_CATALOG;
 
 const SERIES: &str = "generate_series";
 const WAIT: &str = "wait_for_lsn";
@@ -78,7 +79,7 @@ pub fn in_select_list(shape: &Shape<'_>, binder: &mut Binder<'_>) -> SqlResult<(
 }
 
 pub fn is_named(name: &ObjectName, function: &str) -> bool {
-    name_in_schema(name, "pg_catalog").is_some_and(|name| name == function)
+    name_in_schema(name, PG_CATALOG).is_some_and(|name| name == function)
 }
 
 /// The function, its arguments and the item's alias.

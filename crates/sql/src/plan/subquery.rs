@@ -9,8 +9,8 @@ use freshet_types::row::Field;
 use freshet_types::{SqlError, SqlResult, SqlState, Table, Type, Value};
 
 use super::execution::Execution;
+use crate::error::too_many_rows;
 use crate::memory::footprint;
-use crate::report::too_many_rows;
 use crate::scalar::{Scope, SetSource, Subquery, SubqueryUse, ValueSet, identifier};
 
 /// For all the sets of a statement: about two million integers.

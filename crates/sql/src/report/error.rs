@@ -8,6 +8,8 @@ use datafusion::arrow::error::ArrowError;
 use datafusion::error::DataFusionError;
 use freshet_types::{SqlError, SqlResult, SqlState};
 
+use crate::error::too_many_rows;
+
 pub trait Explained<T> {
     fn explained(self) -> SqlResult<T>;
 }
@@ -46,10 +48,6 @@ fn explain(error: &DataFusionError) -> SqlError {
 pub fn out_of_memory() -> SqlError {
     SqlError::new(SqlState::OUT_OF_MEMORY, "out of memory for queries")
         .with_hint("Run fewer reports at once, or start the node with a larger --query-memory.")
-}
-
-pub fn too_many_rows() -> SqlError {
-    SqlError::new(SqlState::CARDINALITY_VIOLATION, "more than one row returned by a subquery used as an expression")
 }
 
 pub fn panicked(panic: Box<dyn Any + Send>) -> SqlError {

@@ -7,7 +7,7 @@ use std::cell::Cell;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::expr::Case;
 use datafusion::logical_expr::{Expr, Operator, binary_expr, lit, when};
-use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
+use freshet_types::{SqlError, SqlResult, Type, Value};
 
 use super::bind::{Conditions, Typed};
 use super::columns;
@@ -15,6 +15,7 @@ use super::comparable::comparable;
 use super::error::Explained;
 use super::operation::Operation;
 use super::same::same;
+use crate::error::expression_too_deep;
 use crate::format::type_name;
 use crate::scalar::{Arithmetic, Comparison, Expr as Node, SetSource};
 use crate::statement::Context;
@@ -119,8 +120,7 @@ impl Lowering<'_> {
         returns: Type,
     ) -> SqlResult<Expr> {
         if self.depth.get() == DEPTH_MAX {
-            return Err(SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, "expression is nested too deeply")
-                .with_hint(format!("Keep it within {DEPTH_MAX} levels.")));
+            return Err(expression_too_deep(DEPTH_MAX));
         }
         self.depth.update(|depth| depth + 1);
         let lowered = operands.into_iter().map(|(operand, ty)| Ok((self.lower(operand, ty)?, ty)));

@@ -45,7 +45,6 @@ use freshet_types::{Fault, SqlResult, Type, Value};
 
 use self::columns::Reader;
 use self::engine::{Batches, Engine};
-pub use self::error::too_many_rows;
 use crate::memory::Ballast;
 use crate::statement::{Context, OutputColumn, Signature};
 

@@ -8,8 +8,9 @@ use datafusion::logical_expr::{
     ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
 };
 
-use super::error::{external, too_many_rows};
+use super::error::external;
 use super::operation::check_typed;
+use crate::error::too_many_rows;
 
 pub fn only(first: Expr, rows: Expr) -> Expr {
     ScalarUDF::from(Only(Signature::any(2, Volatility::Immutable))).call(vec![first, rows])

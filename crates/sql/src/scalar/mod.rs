@@ -25,7 +25,7 @@ pub use expr::{Expr, Scope};
 use freshet_types::{SqlError, SqlResult, SqlState};
 pub use functions::{Function, Volatility};
 pub use names::{identifier, name_in_schema, output_name, truncated};
-pub use types::{common, type_of, unbounded};
+pub use types::{common_type, type_of, unbounded};
 
 /// No expression builds a text or bytea value longer than this. It is a few times the largest row.
 const VALUE_BYTES_MAX: usize = 64 << 20;

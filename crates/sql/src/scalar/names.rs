@@ -6,6 +6,7 @@ use datafusion::sql::sqlparser::ast::{self, Ident, ObjectName, ObjectNamePart, T
 
 use super::type_of;
 use crate::format::catalog_name;
+use crate::system::PG_CATALOG;
 
 const IDENTIFIER_BYTES_MAX: usize = 63;
 
@@ -87,7 +88,7 @@ fn fallback_name(mut expr: &ast::Expr) -> Option<Cow<'_, str>> {
 pub(super) fn system_type_name(data_type: &ast::DataType) -> Option<Cow<'_, str>> {
     match data_type {
         ast::DataType::Regclass => Some("regclass".into()),
-        ast::DataType::Custom(name, modifiers) if modifiers.is_empty() => name_in_schema(name, "pg_catalog"),
+        ast::DataType::Custom(name, modifiers) if modifiers.is_empty() => name_in_schema(name, PG_CATALOG),
         _ => None,
     }
 }

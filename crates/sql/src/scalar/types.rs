@@ -4,6 +4,8 @@ use datafusion::sql::sqlparser::ast::{CharacterLength, DataType, ExactNumberInfo
 use freshet_types::{Numeric, SqlError, SqlResult, SqlState, Type};
 
 use super::name_in_schema;
+use crate::format::{catalog_name, type_name, types};
+use crate::system::PG_CATALOG;
 
 const CHARACTERS_MAX: u64 = 10 << 20;
 
@@ -33,35 +35,18 @@ pub fn type_of(data_type: &DataType) -> SqlResult<Type> {
         JSON => Type::Json,
         JSONB => Type::Jsonb,
         Custom(name, modifiers) if modifiers.is_empty() => {
-            by_catalog_name(&name_in_schema(name, "pg_catalog").unwrap_or_else(|| name.to_string().into()))?
+            by_catalog_name(&name_in_schema(name, PG_CATALOG).unwrap_or_else(|| name.to_string().into()))?
         }
         other => return Err(SqlError::unsupported(format_args!("type {}", other.to_string().to_lowercase()))),
     })
 }
 
 fn by_catalog_name(name: &str) -> SqlResult<Type> {
-    Ok(match name {
-        "bool" => Type::Bool,
-        "int2" => Type::Int2,
-        "int4" => Type::Int4,
-        "int8" => Type::Int8,
-        "float4" => Type::Float4,
-        "float8" => Type::Float8,
-        "numeric" => Type::Numeric(None),
-        "text" => Type::Text,
-        "varchar" => Type::Varchar(None),
-        "bpchar" => Type::Char(None),
-        "bytea" => Type::Bytea,
-        "date" => Type::Date,
-        "timestamp" => Type::Timestamp,
-        "timestamptz" => Type::TimestampTz,
-        "uuid" => Type::Uuid,
-        "json" => Type::Json,
-        "jsonb" => Type::Jsonb,
-        _ if name == "char" || UNSUPPORTED.split(' ').any(|known| known == name) => {
-            return Err(SqlError::unsupported(format_args!("type {name}")));
+    types().find(|&ty| catalog_name(ty) == name).ok_or_else(|| {
+        if name == "char" || UNSUPPORTED.split(' ').any(|known| known == name) {
+            return SqlError::unsupported(format_args!("type {name}"));
         }
-        _ => return Err(SqlError::new(SqlState::UNDEFINED_OBJECT, format!("type \"{name}\" does not exist"))),
+        SqlError::new(SqlState::UNDEFINED_OBJECT, format!("type \"{name}\" does not exist"))
     })
 }
 
@@ -141,7 +126,7 @@ pub(super) fn is_integer(ty: Type) -> bool {
 }
 
 /// The one type of two results, as of CASE or COALESCE. Among strings, the first wins.
-pub fn common(first: Type, second: Type) -> Option<Type> {
+pub(super) fn common(first: Type, second: Type) -> Option<Type> {
     if first == second {
         Some(first)
     } else if is_string(first) && is_string(second) {
@@ -149,6 +134,18 @@ pub fn common(first: Type, second: Type) -> Option<Type> {
     } else {
         wider(first, second)
     }
+}
+
+/// The type that all of `types` can be given. Of none, it is text.
+pub fn common_type(types: impl IntoIterator<Item = Type>, construct: &str) -> SqlResult<Type> {
+    let mut types = types.into_iter();
+    let first = types.next().unwrap_or(Type::Text);
+    types.try_fold(first, |all, next| {
+        common(all, next).ok_or_else(|| {
+            let (all, next) = (type_name(unbounded(all)), type_name(unbounded(next)));
+            SqlError::new(SqlState::DATATYPE_MISMATCH, format!("{construct} types {all} and {next} cannot be matched"))
+        })
+    })
 }
 
 /// The type in which an operator takes two operands. A real meets any other number as a float8.

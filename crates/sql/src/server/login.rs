@@ -1,4 +1,4 @@
-//! The start of a connection. A node with credentials asks for [proof](super::proof) of who the client is.
+//! The start of a connection. A node with credentials asks for [proof](super::authentication) of who the client is.
 //! One without declines encryption, and lets any user in to the one database.
 
 use freshet_credentials::Access;
@@ -7,9 +7,10 @@ use freshet_types::{SqlError, SqlResult, SqlState};
 use pgwire::messages::startup::{Authentication, BackendKeyData, NegotiateProtocolVersion, SecretKey, Startup};
 use pgwire::messages::{PgWireFrontendMessage, ProtocolVersion};
 
-use super::registry::{CancelKey, Seat};
-use super::{Server, proof};
+use super::registry::{CancelKey, Slot};
+use super::{Server, authentication};
 use crate::client::{Client, protocol_violation};
+use crate::error::syntax_error;
 use crate::session::Settings;
 use crate::statement::User;
 
@@ -30,15 +31,15 @@ pub async fn identify(client: &mut Client, server: &Server, is_encrypted: bool) 
 }
 
 impl Login {
-    pub fn admit<'a>(&self, client: &Client, server: &'a Server) -> SqlResult<(Settings, Seat<'a>)> {
+    pub fn admit<'a>(&self, client: &Client, server: &'a Server) -> SqlResult<(Settings, Slot<'a>)> {
         // Fails while the node is not ready.
         drop(server.database.begin(Isolation::default())?);
         let requested = [server.limits.settings(), requested_settings(&self.startup)?].concat();
         let settings = Settings::at_login(&self.user, server.database.is_replica(), &requested)?;
-        let seat = server.registry.admit(&*server.env.random)?;
+        let slot = server.registry.admit(&*server.env.random)?;
         settings.reported().for_each(|status| client.replies.send(status));
-        client.replies.send(BackendKeyData::new(seat.key.process, SecretKey::I32(seat.key.secret)));
-        Ok((settings, seat))
+        client.replies.send(BackendKeyData::new(slot.key.process, SecretKey::I32(slot.key.secret)));
+        Ok((settings, slot))
     }
 }
 
@@ -85,7 +86,7 @@ async fn authenticate(client: &mut Client, server: &Server, startup: &Startup, i
     let name = startup.parameters.get("user").ok_or_else(|| refused("no user name specified in startup packet"))?;
     let access = match &server.logins {
         None => Access::ReadWrite,
-        Some(logins) if is_encrypted => proof::authenticate(client, logins, name).await?,
+        Some(logins) if is_encrypted => authentication::authenticate(client, logins, name).await?,
         Some(_) => {
             return Err(refused("this node takes only encrypted connections")
                 .with_hint("Connect with sslmode=verify-full, and sslrootcert set to the cluster's ca.crt."));
@@ -114,9 +115,9 @@ fn command_line(options: &str) -> SqlResult<Vec<(String, String)>> {
     let assignments = options.split_ascii_whitespace().filter(|&word| word != "-c");
     let setting = |word: &str| {
         let assignment = word.strip_prefix("-c").or(word.strip_prefix("--")).unwrap_or(word);
-        let (name, value) = assignment.split_once('=').ok_or_else(|| {
-            SqlError::new(SqlState::SYNTAX_ERROR, format!("invalid command-line argument for server process: {word}"))
-        })?;
+        let (name, value) = assignment
+            .split_once('=')
+            .ok_or_else(|| syntax_error(format!("invalid command-line argument for server process: {word}")))?;
         Ok((name.replace('-', "_"), value.replace('\0', " ")))
     };
     assignments.map(setting).collect()

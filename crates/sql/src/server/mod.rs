@@ -1,20 +1,24 @@
 //! Accepts connections, and gives each that logs in a task of its own.
+//!
+//! ```text
+//! login, authentication        from a socket to a user
+//! registry, limits             how many sessions, how long, and how to cancel one
+//! scheduler, pool, migration   which thread a session runs on
+//! ```
 
-mod commute;
-mod crowd;
+mod authentication;
 mod limits;
 mod login;
+mod migration;
 mod pool;
-mod proof;
 mod registry;
+mod scheduler;
 
 use std::panic::AssertUnwindSafe;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub(crate) use commute::{stay_home, step_aside};
-use crowd::Crowd;
 use freshet_credentials::Logins;
 use freshet_log::env::{Connection, Env, Guests, Listener, Lobby, Priority, Task};
 use freshet_types::database::Database;
@@ -22,15 +26,18 @@ use freshet_types::{Fault, Lsn, SqlResult, SqlState, Timestamp};
 use futures::FutureExt;
 pub use limits::Limits;
 use login::Login;
+pub(crate) use migration::{stay_home, step_aside};
 use registry::Registry;
+use scheduler::Scheduler;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::client::{Client, Severity};
+use crate::interrupt::Interrupt;
 use crate::memory::Memory;
 use crate::plan::{Helpers, Plans};
 use crate::report::Reports;
 use crate::session::Session;
-use crate::statement::{Context, Interrupt, User};
+use crate::statement::{Context, User};
 use crate::system::Cluster;
 
 /// Connections beyond `connections_max`, so that a full node can still hear a cancel or say why it refuses.
@@ -60,11 +67,11 @@ pub fn serve(
 ) -> Result<Task, Fault> {
     let reports = Arc::new(Reports::new(options.query_memory_bytes, options.query_threads, &options.spill_dir)?);
     let memory = Memory::new(options.query_memory_bytes as usize, reports.reservation("sessions"));
-    let crowd = Crowd::within(env, memory.clone(), options.query_threads, options.limits.threads_max)?;
+    let sessions = Scheduler::within(env, memory.clone(), options.query_threads, options.limits.threads_max)?;
     let (helpers, plans) = (Arc::new(Helpers::new(options.query_threads)), Arc::default());
     let SqlOptions { cluster, limits, logins, .. } = options;
     let registry = Registry::new(limits.connections_max);
-    let server = Server { env: crowd, memory, database, cluster, reports, helpers, plans, registry, limits, logins };
+    let server = Server { env: sessions, memory, database, cluster, reports, helpers, plans, registry, limits, logins };
     Ok(env.spawn("session-logins", Priority::Normal, Arc::new(server).accept(listener)))
 }
 
@@ -96,7 +103,7 @@ impl Server {
         let deadline = Instant::now() + self.limits.login_timeout;
         let (socket, is_encrypted) = match &self.logins {
             None => (socket, false),
-            Some(logins) => timeout_at(deadline, proof::encrypt(socket, logins)).await.ok()?.ok()?,
+            Some(logins) => timeout_at(deadline, authentication::encrypt(socket, logins)).await.ok()?.ok()?,
         };
         let mut client = Client::new(socket, self.memory.clone(), self.database.clone(), self.limits.send_timeout);
         let identified = timeout_at(deadline, login::identify(&mut client, &self, is_encrypted)).await;
@@ -113,9 +120,9 @@ impl Server {
     }
 
     async fn run_session(&self, client: &mut Client, login: Login) -> SqlResult<()> {
-        let (settings, seat) = login.admit(client, self)?;
+        let (settings, slot) = login.admit(client, self)?;
         let _claim = self.memory.for_connection()?;
-        Session::new(client, settings, self.context(login.user, seat.interrupt()), self.env.clock.clone()).run().await
+        Session::new(client, settings, self.context(login.user, slot.interrupt()), self.env.clock.clone()).run().await
     }
 
     fn context(&self, user: User, interrupt: Interrupt) -> Context {

@@ -7,7 +7,7 @@ use freshet_types::{SqlError, SqlResult, SqlState};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-use crate::statement::Interrupt;
+use crate::interrupt::Interrupt;
 
 /// What a client must show to cancel a statement. Both halves are random.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -22,7 +22,7 @@ pub struct Registry {
 }
 
 /// A session's place, which is free again when this is dropped.
-pub struct Seat<'a> {
+pub struct Slot<'a> {
     registry: &'a Registry,
     pub key: CancelKey,
 }
@@ -32,7 +32,7 @@ impl Registry {
         Registry { sessions: Mutex::default(), sessions_max }
     }
 
-    pub fn admit(&self, random: &dyn Random) -> SqlResult<Seat<'_>> {
+    pub fn admit(&self, random: &dyn Random) -> SqlResult<Slot<'_>> {
         let mut sessions = self.sessions.lock();
         if sessions.len() >= self.sessions_max {
             return Err(SqlError::new(SqlState::TOO_MANY_CONNECTIONS, "sorry, too many clients already")
@@ -43,7 +43,7 @@ impl Registry {
             let key = CancelKey { process: (bits >> 33) as i32 | 1, secret: bits as i32 };
             if let Entry::Vacant(entry) = sessions.entry(key) {
                 entry.insert(Interrupt::default());
-                return Ok(Seat { registry: self, key });
+                return Ok(Slot { registry: self, key });
             }
         }
     }
@@ -57,13 +57,13 @@ impl Registry {
     }
 }
 
-impl Seat<'_> {
+impl Slot<'_> {
     pub fn interrupt(&self) -> Interrupt {
         self.registry.sessions.lock()[&self.key].clone()
     }
 }
 
-impl Drop for Seat<'_> {
+impl Drop for Slot<'_> {
     fn drop(&mut self) {
         self.registry.sessions.lock().remove(&self.key);
     }
@@ -78,9 +78,9 @@ mod tests {
     #[test]
     fn a_stopping_node_does_not_say_that_the_user_cancelled() {
         let registry = Registry::new(1);
-        let seat = registry.admit(&*Env::system().random).unwrap();
+        let slot = registry.admit(&*Env::system().random).unwrap();
         registry.stop_all();
-        seat.interrupt().clear();
-        assert_eq!(seat.interrupt().check().unwrap_err().state, SqlState::ADMIN_SHUTDOWN);
+        slot.interrupt().clear();
+        assert_eq!(slot.interrupt().check().unwrap_err().state, SqlState::ADMIN_SHUTDOWN);
     }
 }

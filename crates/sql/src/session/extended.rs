@@ -15,6 +15,7 @@ use super::portal::Portal;
 use super::rows::{Formats, description};
 use super::transaction::Block;
 use crate::client::{Bind, Client, attend, protocol_violation};
+use crate::error::syntax_error;
 use crate::format::{type_of_oid, type_oid};
 use crate::memory::Claim;
 use crate::plan::Plan;
@@ -126,7 +127,7 @@ impl Session<'_> {
         let codes = if columns.is_some() { bind.result_formats } else { &[] };
         let formats = Formats::new(codes, statement.columns().len(), "result")?;
         let claim = if name.is_given() { self.context.memory.for_portal(&parameters)? } else { Claim::default() };
-        self.portals.insert(name, Portal::new(statement, parameters, formats, self.epoch, claim));
+        self.portals.insert(name, Portal::new(statement, parameters, formats, self.last_mark, claim));
         self.client.replies.send_short(BIND_COMPLETE, &[]);
         Ok(())
     }
@@ -220,7 +221,7 @@ fn only_command(text: &str) -> SqlResult<Option<Command>> {
     let command = commands.next().transpose()?;
     if commands.next().is_some() {
         let message = "cannot insert multiple commands into a prepared statement";
-        return Err(SqlError::new(SqlState::SYNTAX_ERROR, message));
+        return Err(syntax_error(message));
     }
     Ok(command)
 }

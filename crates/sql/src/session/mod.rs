@@ -41,7 +41,7 @@ pub struct Session<'a> {
     reported: Settings,
     block: Option<Block>,
     /// Counts up with each transaction and savepoint, which tells what began inside which.
-    epoch: u64,
+    last_mark: u64,
     statements: FxHashMap<Name, Arc<Prepared>>,
     portals: FxHashMap<Name, Portal>,
     /// After an error in the extended protocol, all is ignored until the next Sync.
@@ -57,7 +57,7 @@ impl<'a> Session<'a> {
             reported: settings.clone(),
             settings: Scoped::new(settings),
             block: None,
-            epoch: 0,
+            last_mark: 0,
             statements: FxHashMap::default(),
             portals: FxHashMap::default(),
             skipping: false,

@@ -30,8 +30,8 @@ const HELD_BYTES_MAX: usize = 64 << 20;
 pub struct Portal {
     pub statement: Arc<Prepared>,
     pub formats: Formats,
-    /// When it was bound or began to run. A rollback to before then ends it.
-    pub epoch: u64,
+    /// The session's last when it was bound or began to run. A rollback to that or an earlier one ends it.
+    pub mark: u64,
     pub state: State,
     parameters: Vec<Value>,
     _claim: Claim,
@@ -45,14 +45,8 @@ pub enum State {
 }
 
 impl Portal {
-    pub fn new(
-        statement: Arc<Prepared>,
-        parameters: Vec<Value>,
-        formats: Formats,
-        epoch: u64,
-        _claim: Claim,
-    ) -> Portal {
-        Portal { statement, formats, epoch, state: State::Bound, parameters, _claim }
+    pub fn new(statement: Arc<Prepared>, parameters: Vec<Value>, formats: Formats, mark: u64, _claim: Claim) -> Portal {
+        Portal { statement, formats, mark, state: State::Bound, parameters, _claim }
     }
 }
 
@@ -68,7 +62,7 @@ impl State {
 impl Session<'_> {
     /// Runs a planned statement. `None` if it has stopped at the limit.
     pub(super) async fn run_portal(&mut self, portal: &mut Portal, limit: Option<u64>) -> SqlResult<Option<Outcome>> {
-        let Portal { statement, formats, epoch, state, parameters, .. } = portal;
+        let Portal { statement, formats, mark, state, parameters, .. } = portal;
         let Body::Planned(plan) = &statement.body else { unreachable!("the caller has checked") };
         let Client { requests, replies } = &mut *self.client;
         let (transaction, context) = (Block::query(&mut self.block), &self.context);
@@ -77,7 +71,7 @@ impl Session<'_> {
         let work = pin!(async {
             if matches!(state, State::Bound) && limit.is_some() && has_rows {
                 let open = Cursor::open(plan.clone(), std::mem::take(parameters), transaction, context);
-                (*state, *epoch) = (State::Open(Box::new(Box::pin(open).await?)), self.epoch);
+                (*state, *mark) = (State::Open(Box::new(Box::pin(open).await?)), self.last_mark);
             }
             let tag = match state {
                 State::Open(cursor) => Box::pin(cursor.fetch(limit.unwrap_or(u64::MAX), &mut sink)).await?,

@@ -54,7 +54,7 @@ pub fn description(columns: &[OutputColumn], formats: &Formats) -> RowDescriptio
     RowDescription::new(columns.iter().enumerate().map(field).collect())
 }
 
-pub fn put_row(out: &mut Vec<u8>, row: &[Value], columns: &[OutputColumn], formats: &Formats) {
+fn put_row(out: &mut Vec<u8>, row: &[Value], columns: &[OutputColumn], formats: &Formats) {
     assert_eq!(row.len(), columns.len(), "a row has the columns that were described");
     put_message(out, b'D', |out| {
         out.extend((row.len() as u16).to_be_bytes());

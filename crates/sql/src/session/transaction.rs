@@ -29,7 +29,7 @@ pub struct Block {
 /// What a rollback restores besides the data.
 #[derive(Clone)]
 struct Mark {
-    epoch: u64,
+    number: u64,
     settings: Scoped,
     read_only: bool,
 }
@@ -250,7 +250,7 @@ impl Session<'_> {
     async fn rollback_to_innermost(&mut self) -> SqlResult<()> {
         let block = self.block.as_mut().expect("a statement runs in a block");
         let (_, savepoint, mark) = block.savepoints.last().expect("the caller has found a savepoint");
-        self.portals.retain(|_, portal| portal.epoch < mark.epoch);
+        self.portals.retain(|_, portal| portal.mark < mark.number);
         (self.settings, self.context.read_only) = (mark.settings.clone(), mark.read_only);
         let transaction = block.transaction.as_mut().expect("a block with savepoints has its transaction");
         let outcome = transaction.rollback_to(*savepoint).await;
@@ -258,8 +258,8 @@ impl Session<'_> {
     }
 
     fn mark(&mut self) -> Mark {
-        self.epoch += 1;
-        Mark { epoch: self.epoch, settings: self.settings.clone(), read_only: self.context.read_only }
+        self.last_mark += 1;
+        Mark { number: self.last_mark, settings: self.settings.clone(), read_only: self.context.read_only }
     }
 
     fn find_savepoint(&mut self, command: &str, name: &str) -> SqlResult<usize> {

@@ -19,13 +19,14 @@ pub use control::{Control, Modes};
 use datafusion::sql::sqlparser::ast;
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::tokenizer::Tokenizer;
-use freshet_types::{SqlError, SqlResult, SqlState};
+use freshet_types::{SqlError, SqlResult};
 use lists::NumberLists;
 pub use split::{PARSED_ONCE_BYTES_MAX, statements, tokens_at_once};
 pub use template::{Template, Wording};
 use words::Words;
 
 use crate::copy::Options;
+use crate::error::syntax_error;
 use crate::wait::Wait;
 
 /// PostgreSQL's other commands, by their first word.
@@ -93,7 +94,7 @@ pub fn only_reads(statement: &ast::Statement) -> bool {
 /// One of a text's [`statements`].
 pub fn parse(statement: &str) -> SqlResult<Command> {
     let tokens = Tokenizer::new(&PostgreSqlDialect {}, statement).tokenize_with_location();
-    let mut tokens = tokens.map_err(|cause| SqlError::new(SqlState::SYNTAX_ERROR, format!("syntax error: {cause}")))?;
+    let mut tokens = tokens.map_err(|cause| syntax_error(format!("syntax error: {cause}")))?;
     let maybe_deep = depth::check_tokens(&tokens)?;
     dialect::respell(&mut tokens)?;
     let lists = NumberLists::set_aside(&mut tokens);

@@ -7,6 +7,7 @@ use freshet_types::{SqlError, SqlResult, SqlState};
 
 use super::Command;
 use super::words::Words;
+use crate::error::syntax_error;
 use crate::session::{duration, switch};
 use crate::wait::{Wait, parse_lsn};
 
@@ -25,17 +26,16 @@ pub fn parse(words: &mut Words) -> SqlResult<Command> {
         options = words.list(option)?;
         words.expect_token(Token::RParen)?;
     }
-    let syntax_error = |message: String| Err(SqlError::new(SqlState::SYNTAX_ERROR, message));
     for (index, (name, value)) in options.iter().enumerate() {
         match (name.as_str(), value) {
             _ if options[..index].iter().any(|(earlier, _)| earlier == name) => {
-                return syntax_error("conflicting or redundant options".into());
+                return Err(syntax_error("conflicting or redundant options"));
             }
             ("no_throw", value) => wait.throws = !value.as_deref().map_or(Ok(true), switch)?,
             ("timeout", Some(time)) => wait.timeout = duration(time)?,
             ("mode", Some(mode)) => check_mode(mode)?,
-            ("timeout" | "mode", None) => return syntax_error(format!("{name} requires a parameter")),
-            _ => return syntax_error(format!("option \"{name}\" not recognized")),
+            ("timeout" | "mode", None) => return Err(syntax_error(format!("{name} requires a parameter"))),
+            _ => return Err(syntax_error(format!("option \"{name}\" not recognized"))),
         }
     }
     Ok(Command::Wait(wait))

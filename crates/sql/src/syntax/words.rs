@@ -4,9 +4,10 @@ use datafusion::sql::sqlparser::ast;
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
-use freshet_types::{SqlError, SqlResult, SqlState};
+use freshet_types::{SqlError, SqlResult};
 
 use super::depth;
+use crate::error::syntax_error;
 use crate::scalar::truncated;
 
 pub struct Words(Parser<'static>);
@@ -126,7 +127,7 @@ impl Words {
 
 fn syntax_error_at(token: &str) -> SqlError {
     let place = if token == "EOF" { "end of input".to_owned() } else { format!("or near \"{token}\"") };
-    SqlError::new(SqlState::SYNTAX_ERROR, format!("syntax error at {place}"))
+    syntax_error(format!("syntax error at {place}"))
 }
 
 fn refused(error: ParserError) -> SqlError {
@@ -135,6 +136,6 @@ fn refused(error: ParserError) -> SqlError {
     };
     match cause.split_once(", found: ").and_then(|(_, found)| found.split(" at Line: ").next()) {
         Some(token) => syntax_error_at(token).with_detail(cause),
-        None => SqlError::new(SqlState::SYNTAX_ERROR, format!("syntax error: {cause}")),
+        None => syntax_error(format!("syntax error: {cause}")),
     }
 }

@@ -16,8 +16,8 @@ macro_rules! table {
             schema: stringify!($schema),
             name: stringify!($name),
             columns: &[$((stringify!($column), freshet_types::Type::$ty)),*],
-            rows: |source| {
-                let $facts = $read(source.context)?;
+            rows: |context| {
+                let $facts = $read(context)?;
                 Ok($items.into_iter().map(|$item| vec![$(super::Cell::value($value)),*]).collect())
             },
         }
@@ -37,6 +37,8 @@ pub use vacant::is_vacant;
 
 use crate::statement::Context;
 
+/// Clients choose their SQL by the first number.
+pub const SERVER_VERSION: &str = concat!("15.0 (Freshet ", env!("CARGO_PKG_VERSION"), ")");
 pub const DATABASE: &str = "freshet";
 pub const PG_CATALOG: &str = "pg_catalog";
 /// Objects have no owners of their own, so all show this one.
@@ -46,12 +48,7 @@ pub struct SystemTable {
     pub schema: &'static str,
     pub name: &'static str,
     pub columns: &'static [(&'static str, Type)],
-    pub rows: fn(&Source) -> SqlResult<Vec<Vec<Value>>>,
-}
-
-/// What a system table's rows are made from.
-pub struct Source<'a> {
-    pub context: &'a Context,
+    pub rows: fn(&Context) -> SqlResult<Vec<Vec<Value>>>,
 }
 
 fn all() -> impl Iterator<Item = &'static SystemTable> {

@@ -12,7 +12,7 @@ use super::skip_if;
 use crate::namespace::Reference;
 use crate::plan::conflict::OnConflict;
 use crate::plan::execution::Execution;
-use crate::plan::insert::Inserter;
+use crate::plan::inserter::Inserter;
 use crate::plan::rows::fields;
 use crate::plan::{assignment, refuse, subquery};
 use crate::scalar::{Binder, Expr, Scope, identifier};

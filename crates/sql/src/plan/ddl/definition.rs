@@ -3,9 +3,10 @@
 use datafusion::sql::sqlparser::ast::{self, ColumnOption, OrderByOptions, PrimaryKeyConstraint, TableConstraint};
 use freshet_types::{Column, SqlError, SqlResult, SqlState, Table, Type, Value};
 
+use crate::error::syntax_error;
 use crate::plan::assignment::parse_default;
+use crate::plan::refuse;
 use crate::plan::target::column_list;
-use crate::plan::{refuse, syntax_error};
 use crate::scalar::{Binder, identifier, type_of};
 
 const COLUMNS_MAX: usize = 1600;

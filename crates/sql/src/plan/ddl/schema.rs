@@ -9,9 +9,10 @@ use freshet_types::name::PUBLIC;
 use freshet_types::{SqlError, SqlResult, SqlState, Table, TableName};
 
 use super::skip_if;
+use crate::error::syntax_error;
 use crate::namespace::Reference;
 use crate::plan::execution::Execution;
-use crate::plan::{refuse, syntax_error};
+use crate::plan::refuse;
 use crate::statement::RowSink;
 use crate::system;
 

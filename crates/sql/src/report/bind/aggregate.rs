@@ -24,6 +24,7 @@ use crate::report::error::Explained;
 use crate::report::exact::Fold;
 use crate::report::refold::refold;
 use crate::scalar::{self, Arithmetic, unbounded};
+use crate::system::PG_CATALOG;
 
 const NUMERIC: Type = Type::Numeric(None);
 
@@ -60,7 +61,7 @@ struct Feed {
 impl Binder<'_> {
     /// `None` for a scalar function.
     pub fn call(&mut self, call: &ast::Function) -> SqlResult<Option<Typed>> {
-        let Some(name) = scalar::name_in_schema(&call.name, "pg_catalog") else { return Ok(None) };
+        let Some(name) = scalar::name_in_schema(&call.name, PG_CATALOG) else { return Ok(None) };
         let is_aggregate = AGGREGATES.contains(&&*name);
         let ast::FunctionArguments::List(list) = &call.args else { return Ok(None) };
         if name == "grouping" {

@@ -9,7 +9,6 @@ use super::Binder;
 use super::relation::Typed;
 use super::scope::Clause;
 use super::system::is_array_of_query;
-use crate::format::type_name;
 use crate::report::columns;
 use crate::report::lower::Lowering;
 use crate::scalar::{self, Arithmetic, Coercion, comparison_type, unbounded};
@@ -156,16 +155,4 @@ impl Binder<'_> {
 
 fn operand(index: usize, ty: Type) -> scalar::Typed {
     scalar::Typed::new(scalar::Expr::Column(index), ty)
-}
-
-/// The type that all of `types` can be given. Of none, it is text.
-pub fn common_type(types: impl IntoIterator<Item = Type>, construct: &str) -> SqlResult<Type> {
-    let mut types = types.into_iter();
-    let first = types.next().unwrap_or(Type::Text);
-    types.try_fold(first, |all, next| {
-        scalar::common(all, next).ok_or_else(|| {
-            let (all, next) = (type_name(unbounded(all)), type_name(unbounded(next)));
-            SqlError::new(SqlState::DATATYPE_MISMATCH, format!("{construct} types {all} and {next} cannot be matched"))
-        })
-    })
 }

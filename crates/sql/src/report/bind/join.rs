@@ -6,9 +6,11 @@ use datafusion::sql::sqlparser::ast::{self, JoinConstraint, TableFactor};
 use freshet_types::{SqlError, SqlResult, SqlState};
 
 use super::relation::{Attribute, Relation, build, extend};
-use super::scope::{Clause, ambiguous, visible};
-use super::{Binder, refuse, syntax_error};
+use super::scope::{Clause, visible};
+use super::{Binder, refuse};
+use crate::error::{ambiguous_column, syntax_error};
 use crate::report::error::Explained;
+use crate::scalar::common_type;
 
 impl Binder<'_> {
     pub fn join(
@@ -78,7 +80,7 @@ impl Binder<'_> {
             let (ours, theirs) = (merge(&mut left, &name, "left")?, merge(&mut right, &name, "right")?);
             let keys = self.comparables(ours.typed(), theirs.typed())?;
             on.push(binary_expr(keys.0, Operator::Eq, keys.1));
-            let ty = super::expr::common_type([ours.ty, theirs.ty], "JOIN/USING")?;
+            let ty = common_type([ours.ty, theirs.ty], "JOIN/USING")?;
             let (first, second) = (self.cast(ours.typed(), ty)?, self.cast(theirs.typed(), ty)?);
             let value = match kind {
                 JoinType::Right => second,
@@ -132,7 +134,7 @@ fn merge(relation: &mut Relation, name: &str, side: &str) -> SqlResult<Attribute
             attribute.merged = true;
             Ok(found)
         }
-        (Some(_), Some(_)) => Err(ambiguous(name)),
+        (Some(_), Some(_)) => Err(ambiguous_column(name)),
         (None, _) => {
             let message = format!("column \"{name}\" specified in USING clause does not exist in {side} table");
             Err(SqlError::new(SqlState::UNDEFINED_COLUMN, message))

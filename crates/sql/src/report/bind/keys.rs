@@ -8,6 +8,7 @@ use super::limits::{GROUPING_SETS_MAX, at_most};
 use super::relation::{Attribute, Typed};
 use super::scope::Clause;
 use super::{Binder, aggregate, identifier, window};
+use crate::error::syntax_error;
 use crate::statement::check_width;
 
 /// `grouping` gives one bit of an int for each.
@@ -91,7 +92,7 @@ impl Binder<'_> {
             return Err(aggregate::misplaced(clause));
         }
         if !(1..=GROUPING_ARGUMENTS_MAX).contains(&args.len()) {
-            return Err(super::syntax_error(format!("GROUPING takes 1 to {GROUPING_ARGUMENTS_MAX} arguments")));
+            return Err(syntax_error(format!("GROUPING takes 1 to {GROUPING_ARGUMENTS_MAX} arguments")));
         }
         let args = args.iter().map(|arg| Ok(self.expr(arg)?.expr)).collect::<SqlResult<_>>()?;
         let result = self.attribute("grouping", Type::Int4);

@@ -28,7 +28,7 @@ use datafusion::common::tree_node::Transformed;
 use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder};
 use datafusion::sql::sqlparser::ast;
 use freshet_types::database::View;
-use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
+use freshet_types::{SqlError, SqlResult, Type, Value};
 
 pub use self::limits::Conditions;
 use self::query::CommonTable;
@@ -36,6 +36,7 @@ pub use self::relation::Typed;
 use self::relation::build;
 use self::scope::Scope;
 use super::error::Explained;
+use crate::error::no_parameter;
 use crate::scalar;
 use crate::statement::{Context, OutputColumn, Signature};
 
@@ -84,9 +85,7 @@ pub fn bind(
     let mut binder = Binder::new(view, context, parameters, parameters.iter().map(|(ty, _)| Some(*ty)).collect());
     let report = binder.statement(statement)?;
     match binder.parameter_types.len() {
-        last if last > parameters.len() => {
-            Err(SqlError::new(SqlState::UNDEFINED_PARAMETER, format!("there is no parameter ${last}")))
-        }
+        last if last > parameters.len() => Err(no_parameter(format_args!("${last}"))),
         _ => Ok(report),
     }
 }
@@ -156,8 +155,4 @@ fn identifier(ident: &ast::Ident) -> String {
 
 fn refuse(condition: bool, what: impl Display) -> SqlResult<()> {
     if condition { Err(SqlError::unsupported(what)) } else { Ok(()) }
-}
-
-fn syntax_error(message: impl Into<String>) -> SqlError {
-    SqlError::new(SqlState::SYNTAX_ERROR, message)
 }

@@ -11,7 +11,8 @@ use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
 
 use super::relation::{Attribute, Relation, Typed, build};
 use super::scope::Clause;
-use super::{Binder, identifier, refuse, syntax_error};
+use super::{Binder, identifier, refuse};
+use crate::error::syntax_error;
 use crate::format::type_name;
 use crate::report::columns::data_type;
 use crate::report::comparable::sorts_as_stored;

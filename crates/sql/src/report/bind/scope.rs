@@ -7,6 +7,7 @@ use freshet_types::{SqlError, SqlResult, SqlState};
 
 use super::relation::{Attribute, Typed};
 use super::{Binder, identifier};
+use crate::error::ambiguous_column;
 use crate::namespace::Reference;
 use crate::report::columns::data_type;
 
@@ -80,7 +81,7 @@ impl Binder<'_> {
             let visible = columns_of(&scope.attributes, table.as_ref())?;
             let mut named = visible.iter().filter(|attribute| attribute.name == name);
             match (named.next(), named.next()) {
-                (Some(_), Some(_)) => return Err(ambiguous(&name)),
+                (Some(_), Some(_)) => return Err(ambiguous_column(&name)),
                 (Some(found), None) if depth == 0 => return Ok(found.typed()),
                 (Some(found), None) => {
                     return Ok(Typed { expr: out_ref_col(data_type(found.ty), found.id.clone()), ty: found.ty });
@@ -115,8 +116,4 @@ pub fn columns_of<'a>(attributes: &'a [Attribute], table: Option<&Reference<'_>>
         return Err(SqlError::new(SqlState::AMBIGUOUS_ALIAS, format!("table reference \"{table}\" is ambiguous")));
     }
     Ok(named)
-}
-
-pub fn ambiguous(name: &str) -> SqlError {
-    SqlError::new(SqlState::AMBIGUOUS_COLUMN, format!("column reference \"{name}\" is ambiguous"))
 }

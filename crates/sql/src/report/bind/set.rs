@@ -5,15 +5,15 @@ use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
 use datafusion::sql::sqlparser::ast::{self, SetOperator};
 use freshet_types::{SqlError, SqlResult, Type};
 
-use super::expr::common_type;
+use super::Binder;
 use super::relation::{Attribute, Relation, build};
 use super::scope::Clause;
 use super::window::row_number;
-use super::{Binder, syntax_error};
+use crate::error::syntax_error;
 use crate::report::comparable::sort_key;
 use crate::report::error::Explained;
 use crate::report::same::same;
-use crate::scalar::unbounded;
+use crate::scalar::{common_type, unbounded};
 use crate::statement::check_width;
 
 impl Binder<'_> {

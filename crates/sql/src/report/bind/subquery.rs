@@ -7,8 +7,9 @@ use datafusion::logical_expr::{Expr, Operator, Subquery, exists, scalar_subquery
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator};
 use freshet_types::{SqlError, SqlResult, Type};
 
+use super::Binder;
 use super::relation::{Attribute, Relation, Typed, build};
-use super::{Binder, syntax_error};
+use crate::error::syntax_error;
 
 impl Binder<'_> {
     /// `None` for any other expression.

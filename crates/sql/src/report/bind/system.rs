@@ -17,11 +17,11 @@ use super::relation::{Relation, Typed};
 use crate::namespace::Reference;
 use crate::report::columns::{Builder, data_type};
 use crate::report::error::Explained;
-use crate::system::{self, Source, SystemTable};
+use crate::system::{self, SystemTable};
 
 impl Binder<'_> {
     pub fn system_table(&mut self, table: &SystemTable) -> SqlResult<Relation> {
-        let rows = (table.rows)(&Source { context: self.context })?;
+        let rows = (table.rows)(self.context)?;
         let (mut fields, mut arrays) = (Vec::new(), Vec::new());
         for (index, &(name, ty)) in table.columns.iter().enumerate() {
             let mut array = Builder::new(ty, rows.len());

@@ -16,10 +16,11 @@ use freshet_types::{
 use tempfile::TempDir;
 
 use crate::format::write_text;
+use crate::interrupt::Interrupt;
 use crate::memory::{Ballast, Memory};
 use crate::plan::Helpers;
 use crate::report::{Reports, Rows};
-use crate::statement::{Context, Interrupt};
+use crate::statement::Context;
 
 pub struct Fixture {
     pub store: Store,

@@ -5,19 +5,20 @@ use datafusion::sql::sqlparser::ast::{
 };
 use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
 
-use super::operators::comparison_type;
+use super::comparison_type;
 use super::{Binder, Typed, unsupported};
 use crate::format::type_name;
 use crate::scalar::names::trim_function;
-use crate::scalar::types::common;
+use crate::scalar::types::common_type;
 use crate::scalar::{Coercion, Comparison, Expr, Function, name_in_schema, unbounded};
+use crate::system::PG_CATALOG;
 
 const AGGREGATES: [&str; 5] = ["count", "sum", "min", "max", "avg"];
 
 impl Binder<'_> {
     pub(super) fn function(&mut self, call: &ast::Function) -> SqlResult<Typed> {
         let refuse = || SqlError::unsupported(format_args!("this call of {}", call.name));
-        let name = name_in_schema(&call.name, "pg_catalog").filter(|_| call.over.is_none()).ok_or_else(refuse)?;
+        let name = name_in_schema(&call.name, PG_CATALOG).filter(|_| call.over.is_none()).ok_or_else(refuse)?;
         if AGGREGATES.contains(&&*name) {
             return Err(SqlError::new(SqlState::GROUPING_ERROR, "aggregate functions are not allowed here"));
         }
@@ -170,14 +171,7 @@ impl Binder<'_> {
 
     /// Brings the alternative results of `construct` to one type.
     fn unify(&mut self, construct: &str, values: Vec<Typed>) -> SqlResult<(Vec<Expr>, Type)> {
-        let mut known = values.iter().filter_map(|value| value.ty);
-        let first = known.next().unwrap_or(Type::Text);
-        let mut ty = known.try_fold(first, |a, b| {
-            common(a, b).ok_or_else(|| {
-                let (a, b) = (type_name(unbounded(a)), type_name(unbounded(b)));
-                SqlError::new(SqlState::DATATYPE_MISMATCH, format!("{construct} types {a} and {b} cannot be matched"))
-            })
-        })?;
+        let mut ty = common_type(values.iter().filter_map(|value| value.ty), construct)?;
         if values.iter().any(|value| value.ty.is_none()) {
             ty = unbounded(ty);
         }

@@ -4,9 +4,12 @@
 //! asks one of them; then the literal is parsed, or the parameter's type is settled for good.
 
 mod calls;
+mod coercions;
+mod intervals;
 mod oids;
 mod operators;
 mod positions;
+mod predicates;
 mod rows;
 mod sets;
 
@@ -14,14 +17,15 @@ use std::borrow::Cow;
 
 use datafusion::sql::sqlparser::ast::{self, CastKind, Ident};
 use freshet_types::{Column, SqlError, SqlResult, SqlState, Type, Value};
-pub use operators::comparison_type;
+pub use predicates::comparison_type;
 pub use sets::{SetSource, Subquery, SubqueryUse};
 
-use super::cast::{can_cast, cannot_cast, changes_nothing};
 use super::types::is_string;
-use super::{Coercion, Expr, cast, identifier, name_in_schema, type_of, unbounded};
+use super::{Coercion, Expr, identifier, name_in_schema, unbounded};
+use crate::error::{ambiguous_column, expression_too_deep, no_parameter};
 use crate::format::{parse_text, type_name};
 use crate::namespace::Reference;
+use crate::system::PG_CATALOG;
 
 /// Binding and evaluation recurse, and must fit a thread's stack. Chains of AND, OR and `||` count as one level.
 const DEPTH_MAX: usize = 500;
@@ -103,8 +107,7 @@ impl<'a> Binder<'a> {
 
     pub fn bind(&mut self, expr: &ast::Expr) -> SqlResult<Typed> {
         if self.depth >= DEPTH_MAX {
-            return Err(SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, "expression is nested too deeply")
-                .with_hint(format!("Keep it within {DEPTH_MAX} levels.")));
+            return Err(expression_too_deep(DEPTH_MAX));
         }
         if let Some(value) = self.resolver.as_mut().map_or(Ok(None), |resolve| resolve(expr))? {
             return Ok(value);
@@ -184,8 +187,7 @@ impl<'a> Binder<'a> {
                 && let Some(index) = relation.columns.iter().position(|column| column.name == name)
                 && found.replace(Typed::new(Expr::Column(offset + index), relation.columns[index].ty)).is_some()
             {
-                let message = format!("column reference \"{name}\" is ambiguous");
-                return Err(SqlError::new(SqlState::AMBIGUOUS_COLUMN, message));
+                return Err(ambiguous_column(&name));
             }
             offset += relation.columns.len();
         }
@@ -218,7 +220,7 @@ impl<'a> Binder<'a> {
             }
             Placeholder(name) => {
                 let Some(number @ 1..=PARAMETERS_MAX) = name.strip_prefix('$').and_then(|n| n.parse().ok()) else {
-                    return Err(SqlError::new(SqlState::UNDEFINED_PARAMETER, format!("there is no parameter {name}")));
+                    return Err(no_parameter(name));
                 };
                 if self.parameters.len() < number {
                     self.parameters.resize(number, None);
@@ -231,7 +233,7 @@ impl<'a> Binder<'a> {
 
     /// Text always sorts bytewise, so naming that order changes nothing.
     fn collate(&mut self, value: &ast::Expr, collation: &ast::ObjectName) -> SqlResult<Typed> {
-        if !name_in_schema(collation, "pg_catalog").is_some_and(|name| ["C", "POSIX", "default"].contains(&&*name)) {
+        if !name_in_schema(collation, PG_CATALOG).is_some_and(|name| ["C", "POSIX", "default"].contains(&&*name)) {
             return Err(SqlError::unsupported(format_args!("the collation {collation}")));
         }
         let value = self.bind(value)?;
@@ -240,80 +242,6 @@ impl<'a> Binder<'a> {
             return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message));
         }
         Ok(value)
-    }
-
-    fn explicit_cast(&mut self, value: Typed, data_type: &ast::DataType) -> SqlResult<Typed> {
-        if positions::is_position_type(data_type) {
-            return self.call("pg_lsn", vec![value]);
-        }
-        if let Some(value) = self.catalog_cast(&value, data_type)? {
-            return Ok(value);
-        }
-        let ty = type_of(data_type)?;
-        if value.ty == Some(Type::Jsonb) && !can_cast(Type::Jsonb, ty, Coercion::Explicit) {
-            return Err(SqlError::unsupported(format_args!("a cast from jsonb to {}", type_name(ty))));
-        }
-        Ok(Typed::new(self.coerce(value, ty, Coercion::Explicit)?, ty))
-    }
-
-    pub fn coerce(&mut self, value: Typed, to: Type, coercion: Coercion) -> SqlResult<Expr> {
-        let value = if coercion == Coercion::Explicit && is_string(to) { self.oid_as_name(value)? } else { value };
-        let (expr, from) = match value {
-            Typed { expr: Expr::Cast { ref value, from: Type::Text, to: Type::Numeric(None), .. }, .. }
-                if matches!(to, Type::Float4 | Type::Float8)
-                    && let Expr::Constant(Value::Text(wide)) = &**value =>
-            {
-                (Expr::Constant(parse_text(wide, to)?), to)
-            }
-            Typed { expr, ty: Some(ty) } => (expr, ty),
-            Typed { expr: Expr::Parameter(index), .. } => {
-                (Expr::Parameter(index), *self.parameters[index].get_or_insert(unbounded(to)))
-            }
-            Typed { expr: Expr::Constant(Value::Text(text)), .. } if to != Type::Text => {
-                (Expr::Constant(parse_text(&text, to)?), unbounded(to))
-            }
-            Typed { expr, .. } => (expr, to),
-        };
-        if !can_cast(from, to, coercion) {
-            return Err(cannot_cast(from, to));
-        }
-        if changes_nothing(from, to) {
-            return Ok(expr);
-        }
-        // A cast that fails is left for later, since its branch may never be taken.
-        if let Expr::Constant(value) = &expr
-            && let Ok(value) = cast(value.clone(), from, to, coercion)
-        {
-            return Ok(Expr::Constant(value));
-        }
-        Ok(Expr::Cast { value: Box::new(expr), from, to, coercion })
-    }
-
-    /// A value that is to be stored in `column`.
-    pub fn assign(&mut self, value: Typed, column: &Column) -> SqlResult<Expr> {
-        if value.ty.is_some_and(|ty| !can_cast(ty, column.ty, Coercion::Assignment)) {
-            let (name, wanted, given) = (&column.name, type_name(unbounded(column.ty)), value.type_name());
-            let message = format!("column \"{name}\" is of type {wanted} but expression is of type {given}");
-            return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message).with_hint("Cast the expression."));
-        }
-        self.coerce(value, column.ty, Coercion::Assignment)
-    }
-
-    /// The argument of a clause or operator that takes one type only.
-    pub fn argument(&mut self, expr: &ast::Expr, ty: Type, of: &str) -> SqlResult<Expr> {
-        let value = self.bind(expr)?;
-        if value.ty.is_some_and(|given| !can_cast(given, ty, Coercion::Assignment)) {
-            let message = format!("argument of {of} must be type {}, not type {}", type_name(ty), value.type_name());
-            return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message));
-        }
-        self.coerce(value, ty, Coercion::Assignment)
-    }
-
-    /// A value that nothing asks a type of. If that is still open, it is text.
-    pub fn settle(&mut self, value: Typed) -> SqlResult<(Expr, Type)> {
-        let inferred = if let Expr::Parameter(index) = value.expr { self.parameters[index] } else { None };
-        let ty = value.ty.or(inferred).unwrap_or(Type::Text);
-        Ok((self.coerce(value, ty, Coercion::Implicit)?, ty))
     }
 }
 

@@ -1,13 +1,13 @@
-//! Operators and predicates.
+//! Operators: arithmetic, AND and OR, `||`, and the choice among the others.
 
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, UnaryOperator};
-use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
+use freshet_types::{SqlError, SqlResult, SqlState, Type};
 
+use super::intervals::interval_term;
 use super::positions::is_position;
-use super::{Binder, Typed, condition, number, unsupported};
-use crate::scalar::interval::Interval;
+use super::{Binder, Typed, condition, number};
 use crate::scalar::types::{Category, category, is_string, operand};
-use crate::scalar::{Arithmetic, Coercion, Comparison, Expr, Function, unbounded};
+use crate::scalar::{Arithmetic, Coercion, Comparison, Expr, Function};
 
 impl Binder<'_> {
     pub(super) fn unary(&mut self, operator: &UnaryOperator, value: &ast::Expr) -> SqlResult<Typed> {
@@ -106,7 +106,7 @@ impl Binder<'_> {
         }
     }
 
-    fn operator_call(&mut self, symbol: &str, left: Typed, right: Typed) -> SqlResult<Typed> {
+    pub(super) fn operator_call(&mut self, symbol: &str, left: Typed, right: Typed) -> SqlResult<Typed> {
         match Function::resolve(symbol, &[left.ty, right.ty]) {
             Ok(_) => self.call(symbol, vec![left, right]),
             Err(_) => Err(no_such_operator(&describe(&left, symbol, &right))),
@@ -142,129 +142,6 @@ impl Binder<'_> {
         }
         Ok(joined)
     }
-
-    fn shift(&mut self, time: &ast::Expr, term: IntervalTerm<'_>, backwards: bool) -> SqlResult<Typed> {
-        let mut time = self.bind(time)?;
-        let ty = match time.ty {
-            Some(Type::Date | Type::Timestamp) => Type::Timestamp,
-            Some(Type::TimestampTz) => Type::TimestampTz,
-            Some(_) => return Err(no_such_operator(&format!("{} + interval", time.type_name()))),
-            None => return Err(SqlError::unsupported("adding an interval to a value of no known type")),
-        };
-        time = Typed::new(self.coerce(time, ty, Coercion::Implicit)?, ty);
-        let interval = Interval::parse(&term.text)?.times(if backwards { -1.0 } else { 1.0 });
-        let interval =
-            interval.ok_or_else(|| SqlError::new(SqlState::DATETIME_FIELD_OVERFLOW, "interval out of range"))?;
-        let factor = match term.factor {
-            Some(factor) => self.bind(factor)?,
-            None => Typed::constant(Value::Float(1.0), Type::Float8),
-        };
-        let [months, micros] = [interval.months, interval.micros].map(|n| Typed::constant(Value::Int(n), Type::Int8));
-        self.call("+ interval", vec![time, months, micros, factor])
-    }
-
-    pub(super) fn predicate(&mut self, expr: &ast::Expr) -> SqlResult<Typed> {
-        use ast::Expr::*;
-        match expr {
-            IsNull(value) | IsNotNull(value) => {
-                let value = Box::new(self.bind(value)?.expr);
-                Ok(condition(Expr::IsNull(value), matches!(expr, IsNotNull(_))))
-            }
-            IsTrue(value) | IsNotTrue(value) => self.is(value, Some(true), matches!(expr, IsNotTrue(_))),
-            IsFalse(value) | IsNotFalse(value) => self.is(value, Some(false), matches!(expr, IsNotFalse(_))),
-            IsUnknown(value) | IsNotUnknown(value) => self.is(value, None, matches!(expr, IsNotUnknown(_))),
-            IsDistinctFrom(left, right) | IsNotDistinctFrom(left, right) => {
-                let (left, right) = (self.bind(left)?, self.bind(right)?);
-                let distinct = Expr::IsDistinct(self.comparable_pair(left, right)?);
-                Ok(condition(distinct, matches!(expr, IsNotDistinctFrom(..))))
-            }
-            Between { expr, negated, low, high } => {
-                let (before, value) = (self.nodes, self.bind(expr)?);
-                self.allow_copies(self.nodes - before, 1)?;
-                let (low, high) = (self.bind(low)?, self.bind(high)?);
-                let above = self.compare(value.clone(), Comparison::GreaterOrEqual, low)?;
-                let below = self.compare(value, Comparison::LessOrEqual, high)?;
-                Ok(condition(Expr::And(vec![above, below]), *negated))
-            }
-            Like { negated, any: false, expr, pattern, escape_char } => {
-                self.like("~~", expr, pattern, escape_char.as_deref(), *negated)
-            }
-            ILike { negated, any: false, expr, pattern, escape_char } => {
-                self.like("~~*", expr, pattern, escape_char.as_deref(), *negated)
-            }
-            _ => Err(unsupported(expr)),
-        }
-    }
-
-    fn is(&mut self, value: &ast::Expr, truth: Option<bool>, negated: bool) -> SqlResult<Typed> {
-        let operands =
-            [self.argument(value, Type::Bool, "IS")?, Expr::Constant(truth.map_or(Value::Null, Value::Bool))];
-        Ok(condition(Expr::IsDistinct(Box::new(operands)), !negated))
-    }
-
-    fn like(
-        &mut self,
-        symbol: &str,
-        value: &ast::Expr,
-        pattern: &ast::Expr,
-        escape: Option<&ast::Expr>,
-        negated: bool,
-    ) -> SqlResult<Typed> {
-        let (value, pattern) = (self.bind(value)?, self.bind(pattern)?);
-        if [value.ty, pattern.ty].into_iter().flatten().any(|ty| !is_string(ty)) {
-            return Err(no_such_operator(&describe(&value, symbol, &pattern)));
-        }
-        let escape = match escape {
-            Some(escape) => self.bind(escape)?,
-            None => Typed::constant(Value::Text("\\".to_owned()), Type::Text),
-        };
-        Ok(condition(self.call(symbol, vec![value, pattern, escape])?.expr, negated))
-    }
-
-    fn matches(&mut self, value: &ast::Expr, pattern: &ast::Expr, negated: bool) -> SqlResult<Typed> {
-        let (value, pattern) = (self.bind(value)?, self.bind(pattern)?);
-        if matches!(value.ty, Some(Type::Char(_))) {
-            return Err(SqlError::unsupported("operator ~ on character").with_hint("Cast it to text."));
-        }
-        Ok(condition(self.operator_call("~", value, pattern)?.expr, negated))
-    }
-
-    pub(super) fn compare(&mut self, left: Typed, comparison: Comparison, right: Typed) -> SqlResult<Expr> {
-        if is_position(&left) || is_position(&right) {
-            let distance = self.distance(left, right)?;
-            return self.compare(distance, comparison, number("0"));
-        }
-        Ok(Expr::Compare { comparison, operands: self.comparable_pair(left, right)? })
-    }
-
-    pub(super) fn comparable_pair(&mut self, left: Typed, right: Typed) -> SqlResult<Box<[Expr; 2]>> {
-        let ty = comparison_type([&left, &right])?;
-        Ok(Box::new([self.comparable(left, ty)?, self.comparable(right, ty)?]))
-    }
-
-    /// An operand of a comparison in the type `ty`. A char is compared without its padding.
-    pub fn comparable(&mut self, value: Typed, ty: Type) -> SqlResult<Expr> {
-        let expr = self.coerce(value, ty, Coercion::Implicit)?;
-        match ty {
-            Type::Char(_) => self.coerce(Typed::new(expr, ty), Type::Text, Coercion::Implicit),
-            _ => Ok(expr),
-        }
-    }
-}
-
-/// The type in which all of `values` can be compared.
-pub fn comparison_type<'v>(values: impl IntoIterator<Item = &'v Typed>) -> SqlResult<Type> {
-    let mut known = values.into_iter().filter_map(|value| Some((value, value.ty?)));
-    let Some((first, mut common)) = known.next() else { return Ok(Type::Text) };
-    for (value, ty) in known {
-        common = operand(common, ty).ok_or_else(|| no_such_operator(&describe(first, "=", value)))?;
-    }
-    match common {
-        Type::Json => Err(no_such_operator("json = json")),
-        Type::Jsonb => Err(SqlError::unsupported("comparing jsonb values")),
-        Type::Varchar(_) => Ok(Type::Text),
-        ty => Ok(unbounded(ty)),
-    }
 }
 
 fn comparison(operator: &BinaryOperator) -> Option<Comparison> {
@@ -293,53 +170,11 @@ fn chain<'e>(mut left: &'e ast::Expr, operator: &BinaryOperator, right: &'e ast:
     operands
 }
 
-/// An interval literal, perhaps multiplied by a number.
-struct IntervalTerm<'e> {
-    text: String,
-    factor: Option<&'e ast::Expr>,
-}
-
-fn interval_term(expr: &ast::Expr) -> Option<IntervalTerm<'_>> {
-    match unnested(expr) {
-        ast::Expr::BinaryOp { left, op: BinaryOperator::Multiply, right } => [(left, right), (right, left)]
-            .into_iter()
-            .find_map(|(literal, factor)| Some(IntervalTerm { text: interval_text(literal)?, factor: Some(factor) })),
-        literal => Some(IntervalTerm { text: interval_text(literal)?, factor: None }),
-    }
-}
-
-fn interval_text(expr: &ast::Expr) -> Option<String> {
-    let quoted = |expr: &ast::Expr| if let ast::Expr::Value(value) = expr { value.clone().into_string() } else { None };
-    match unnested(expr) {
-        ast::Expr::Interval(ast::Interval {
-            value,
-            leading_field,
-            leading_precision: None,
-            last_field: None,
-            fractional_seconds_precision: None,
-        }) => match leading_field {
-            None => quoted(value),
-            Some(unit) => Some(format!("{} {unit}", quoted(value)?.trim().parse::<i64>().ok()?)),
-        },
-        ast::Expr::Cast { expr, data_type: ast::DataType::Interval { fields: None, precision: None }, .. } => {
-            quoted(expr)
-        }
-        _ => None,
-    }
-}
-
-fn unnested(mut expr: &ast::Expr) -> &ast::Expr {
-    while let ast::Expr::Nested(inner) = expr {
-        expr = inner;
-    }
-    expr
-}
-
-fn describe(left: &Typed, symbol: &str, right: &Typed) -> String {
+pub(super) fn describe(left: &Typed, symbol: &str, right: &Typed) -> String {
     format!("{} {symbol} {}", left.type_name(), right.type_name())
 }
 
-fn no_such_operator(operation: &str) -> SqlError {
+pub(super) fn no_such_operator(operation: &str) -> SqlError {
     SqlError::new(SqlState::UNDEFINED_FUNCTION, format!("operator does not exist: {operation}"))
         .with_hint("Cast the operands to types that it takes.")
 }

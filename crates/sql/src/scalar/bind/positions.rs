@@ -6,9 +6,10 @@ use freshet_types::SqlResult;
 
 use super::{Binder, Typed};
 use crate::scalar::{Expr, name_in_schema};
+use crate::system::PG_CATALOG;
 
 pub(super) fn is_position_type(data_type: &DataType) -> bool {
-    matches!(data_type, DataType::Custom(name, _) if name_in_schema(name, "pg_catalog").is_some_and(|name| name == "pg_lsn"))
+    matches!(data_type, DataType::Custom(name, _) if name_in_schema(name, PG_CATALOG).is_some_and(|name| name == "pg_lsn"))
 }
 
 pub(super) fn is_position(value: &Typed) -> bool {

@@ -1,9 +1,10 @@
 //! Comparisons of rows, such as `(a, b) > (1, 2)`, spelled out column by column so that a key can serve them.
 
 use datafusion::sql::sqlparser::ast;
-use freshet_types::{SqlError, SqlResult, SqlState};
+use freshet_types::{SqlError, SqlResult};
 
 use super::Binder;
+use crate::error::syntax_error;
 use crate::scalar::{Comparison, Expr};
 
 /// Each column nests the next.
@@ -17,7 +18,7 @@ impl Binder<'_> {
         right: &[ast::Expr],
     ) -> SqlResult<Expr> {
         if left.len() != right.len() {
-            return Err(SqlError::new(SqlState::SYNTAX_ERROR, "unequal number of entries in row expressions"));
+            return Err(syntax_error("unequal number of entries in row expressions"));
         }
         if !(1..=COLUMNS_MAX).contains(&left.len()) {
             return Err(SqlError::unsupported(format_args!("comparing rows of {} values", left.len())));

@@ -4,11 +4,13 @@
 use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast;
-use freshet_types::{SqlError, SqlResult, SqlState, Type};
+use freshet_types::{SqlError, SqlResult, Type};
 
-use super::operators::comparison_type;
+use super::comparison_type;
 use super::{Binder, Typed};
-use crate::scalar::{Coercion, Comparison, Expr, common, unbounded};
+use crate::error::syntax_error;
+use crate::scalar::types::common;
+use crate::scalar::{Coercion, Comparison, Expr, unbounded};
 use crate::statement::OutputColumn;
 
 /// A query within a statement, which refers to none of that statement's rows.
@@ -100,6 +102,6 @@ impl Binder<'_> {
 fn only_column(subquery: &Subquery) -> SqlResult<Type> {
     match subquery.columns.as_slice() {
         [column] => Ok(column.ty),
-        _ => Err(SqlError::new(SqlState::SYNTAX_ERROR, "subquery must return only one column")),
+        _ => Err(syntax_error("subquery must return only one column")),
     }
 }

@@ -4,14 +4,15 @@ use freshet_types::Type::{Bool, Float8, Text, Uuid};
 use freshet_types::{Lsn, Numeric, SqlError, SqlResult, SqlState, Value};
 
 use super::{Arguments, Function, NUMERIC, immutable, stable, text, volatile};
+use crate::system::{DATABASE, SERVER_VERSION};
 use crate::wait::parse_lsn;
 
 pub(super) static FUNCTIONS: &[Function] = &[
     volatile("random", Float8, |a| Ok(Value::Float((a.context.random.next_u64() >> 11) as f64 / (1_u64 << 53) as f64))),
     volatile("gen_random_uuid", Uuid, random_uuid),
-    stable("version", Text, |_| text(concat!("PostgreSQL 15.0 (Freshet ", env!("CARGO_PKG_VERSION"), ")"))),
-    stable("current_database", Text, |_| text("freshet")),
-    stable("current_catalog", Text, |_| text("freshet")),
+    stable("version", Text, |_| text(format!("PostgreSQL {SERVER_VERSION}"))),
+    stable("current_database", Text, |_| text(DATABASE)),
+    stable("current_catalog", Text, |_| text(DATABASE)),
     stable("current_user", Text, |a| text(&*a.context.user.name)),
     stable("session_user", Text, |a| text(&*a.context.user.name)),
     stable("user", Text, |a| text(&*a.context.user.name)),

@@ -6,8 +6,8 @@ use md5::{Digest, Md5};
 use rustc_hash::FxHashSet;
 
 use super::{Arguments, Function, immutable, lacking, text};
+use crate::interrupt::Interrupt;
 use crate::scalar::check_length;
-use crate::statement::Interrupt;
 
 pub(super) static FUNCTIONS: &[Function] = &[
     immutable("length", &[Text], Int4, |a| count(a.text(0)?.chars().count())),

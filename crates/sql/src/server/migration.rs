@@ -54,8 +54,8 @@ pub async fn stay_home() {
 }
 
 /// Runs the session to its end. Call it on the session's own thread, which sleeps while the session is away.
-pub async fn commute(work: BoxFuture<'static, ()>, shared: Arc<Pool>) {
-    let mut session = Commuter { work: work.fuse(), credit: Credit::default() };
+pub async fn run_migrating(work: BoxFuture<'static, ()>, shared: Arc<Pool>) {
+    let mut session = Migrant { work: work.fuse(), credit: Credit::default() };
     while poll_fn(|cx| session.take_turn(Place::Home, cx)).await == Next::Move {
         let Some(returned) = visit(session, &shared).await else { return };
         session = returned;
@@ -63,26 +63,26 @@ pub async fn commute(work: BoxFuture<'static, ()>, shared: Arc<Pool>) {
 }
 
 /// Lends the session to the pool, until it leaves or the pool stalls. `None` if it has ended there.
-async fn visit(session: Commuter, shared: &Pool) -> Option<Commuter> {
-    let seat = Arc::new(Mutex::new(Some(session)));
-    let lent = seat.clone();
+async fn visit(session: Migrant, shared: &Pool) -> Option<Migrant> {
+    let slot = Arc::new(Mutex::new(Some(session)));
+    let lent = slot.clone();
     let mut away = shared.spawn(poll_fn(move |cx| match &mut *lent.lock() {
         Some(session) => session.take_turn(Place::Away, cx),
         None => Poll::Ready(Next::Move),
     }));
     loop {
         tokio::select! {
-            next = &mut away => return seat.lock().take().filter(|_| matches!(next, Ok(Next::Move))),
-            // The seat is locked for as long as the session's own turn lasts.
-            () = shared.stalled() => if let Some(session) = seat.try_lock().and_then(|mut seat| seat.take()) {
+            next = &mut away => return slot.lock().take().filter(|_| matches!(next, Ok(Next::Move))),
+            // The slot is locked for as long as the session's own turn lasts.
+            () = shared.stalled() => if let Some(session) = slot.try_lock().and_then(|mut slot| slot.take()) {
                 away.abort();
-                return Some(Commuter { credit: Credit::default(), ..session });
+                return Some(Migrant { credit: Credit::default(), ..session });
             }
         }
     }
 }
 
-struct Commuter {
+struct Migrant {
     /// Fused, since a stall may fetch home a session that has just ended.
     work: Fuse<BoxFuture<'static, ()>>,
     credit: Credit,
@@ -94,7 +94,7 @@ enum Next {
     End,
 }
 
-impl Commuter {
+impl Migrant {
     fn take_turn(&mut self, place: Place, cx: &mut Context) -> Poll<Next> {
         PLACE.set(place);
         let began = Instant::now();
@@ -154,7 +154,7 @@ mod tests {
             }
             done.send(()).unwrap();
         };
-        commute(Box::pin(work), shared.into()).await;
+        run_migrating(Box::pin(work), shared.into()).await;
         has_ended.await.unwrap();
     }
 
@@ -173,7 +173,7 @@ mod tests {
             }
             done.send(()).unwrap();
         };
-        let session = commute(Box::pin(work), shared.clone());
+        let session = run_migrating(Box::pin(work), shared.clone());
         let ((), long_turn) = tokio::join!(session, async { long_turn.await.unwrap().await.unwrap() });
         long_turn.expect("the session ended while the long turn held the pool");
     }

@@ -1,0 +1,26 @@
+//! Errors that more than one part of the front gives, in PostgreSQL's words.
+
+use std::fmt::Display;
+
+use freshet_types::{SqlError, SqlState};
+
+pub fn syntax_error(message: impl Into<String>) -> SqlError {
+    SqlError::new(SqlState::SYNTAX_ERROR, message)
+}
+
+pub fn ambiguous_column(name: &str) -> SqlError {
+    SqlError::new(SqlState::AMBIGUOUS_COLUMN, format!("column reference \"{name}\" is ambiguous"))
+}
+
+pub fn no_parameter(placeholder: impl Display) -> SqlError {
+    SqlError::new(SqlState::UNDEFINED_PARAMETER, format!("there is no parameter {placeholder}"))
+}
+
+pub fn too_many_rows() -> SqlError {
+    SqlError::new(SqlState::CARDINALITY_VIOLATION, "more than one row returned by a subquery used as an expression")
+}
+
+pub fn expression_too_deep(depth_max: usize) -> SqlError {
+    SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, "expression is nested too deeply")
+        .with_hint(format!("Keep it within {depth_max} levels."))
+}

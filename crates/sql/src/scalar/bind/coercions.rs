@@ -1,0 +1,86 @@
+//! Giving a value the type that its place asks for. This is where an open type is settled.
+
+use datafusion::sql::sqlparser::ast;
+use freshet_types::{Column, SqlError, SqlResult, SqlState, Type, Value};
+
+use super::{Binder, Typed, positions};
+use crate::format::{parse_text, type_name};
+use crate::scalar::cast::{can_cast, cannot_cast, changes_nothing};
+use crate::scalar::types::is_string;
+use crate::scalar::{Coercion, Expr, cast, type_of, unbounded};
+
+impl Binder<'_> {
+    pub(super) fn explicit_cast(&mut self, value: Typed, data_type: &ast::DataType) -> SqlResult<Typed> {
+        if positions::is_position_type(data_type) {
+            return self.call("pg_lsn", vec![value]);
+        }
+        if let Some(value) = self.catalog_cast(&value, data_type)? {
+            return Ok(value);
+        }
+        let ty = type_of(data_type)?;
+        if value.ty == Some(Type::Jsonb) && !can_cast(Type::Jsonb, ty, Coercion::Explicit) {
+            return Err(SqlError::unsupported(format_args!("a cast from jsonb to {}", type_name(ty))));
+        }
+        Ok(Typed::new(self.coerce(value, ty, Coercion::Explicit)?, ty))
+    }
+
+    pub fn coerce(&mut self, value: Typed, to: Type, coercion: Coercion) -> SqlResult<Expr> {
+        let value = if coercion == Coercion::Explicit && is_string(to) { self.oid_as_name(value)? } else { value };
+        let (expr, from) = match value {
+            Typed { expr: Expr::Cast { ref value, from: Type::Text, to: Type::Numeric(None), .. }, .. }
+                if matches!(to, Type::Float4 | Type::Float8)
+                    && let Expr::Constant(Value::Text(wide)) = &**value =>
+            {
+                (Expr::Constant(parse_text(wide, to)?), to)
+            }
+            Typed { expr, ty: Some(ty) } => (expr, ty),
+            Typed { expr: Expr::Parameter(index), .. } => {
+                (Expr::Parameter(index), *self.parameters[index].get_or_insert(unbounded(to)))
+            }
+            Typed { expr: Expr::Constant(Value::Text(text)), .. } if to != Type::Text => {
+                (Expr::Constant(parse_text(&text, to)?), unbounded(to))
+            }
+            Typed { expr, .. } => (expr, to),
+        };
+        if !can_cast(from, to, coercion) {
+            return Err(cannot_cast(from, to));
+        }
+        if changes_nothing(from, to) {
+            return Ok(expr);
+        }
+        // A cast that fails is left for later, since its branch may never be taken.
+        if let Expr::Constant(value) = &expr
+            && let Ok(value) = cast(value.clone(), from, to, coercion)
+        {
+            return Ok(Expr::Constant(value));
+        }
+        Ok(Expr::Cast { value: Box::new(expr), from, to, coercion })
+    }
+
+    /// A value that is to be stored in `column`.
+    pub fn assign(&mut self, value: Typed, column: &Column) -> SqlResult<Expr> {
+        if value.ty.is_some_and(|ty| !can_cast(ty, column.ty, Coercion::Assignment)) {
+            let (name, wanted, given) = (&column.name, type_name(unbounded(column.ty)), value.type_name());
+            let message = format!("column \"{name}\" is of type {wanted} but expression is of type {given}");
+            return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message).with_hint("Cast the expression."));
+        }
+        self.coerce(value, column.ty, Coercion::Assignment)
+    }
+
+    /// The argument of a clause or operator that takes one type only.
+    pub fn argument(&mut self, expr: &ast::Expr, ty: Type, of: &str) -> SqlResult<Expr> {
+        let value = self.bind(expr)?;
+        if value.ty.is_some_and(|given| !can_cast(given, ty, Coercion::Assignment)) {
+            let message = format!("argument of {of} must be type {}, not type {}", type_name(ty), value.type_name());
+            return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message));
+        }
+        self.coerce(value, ty, Coercion::Assignment)
+    }
+
+    /// A value that nothing asks a type of. If that is still open, it is text.
+    pub fn settle(&mut self, value: Typed) -> SqlResult<(Expr, Type)> {
+        let inferred = if let Expr::Parameter(index) = value.expr { self.parameters[index] } else { None };
+        let ty = value.ty.or(inferred).unwrap_or(Type::Text);
+        Ok((self.coerce(value, ty, Coercion::Implicit)?, ty))
+    }
+}

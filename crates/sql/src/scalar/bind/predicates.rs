@@ -1,0 +1,115 @@
+//! Comparisons, IS, BETWEEN and pattern matches.
+
+use datafusion::sql::sqlparser::ast;
+use freshet_types::{SqlError, SqlResult, Type, Value};
+
+use super::operators::{describe, no_such_operator};
+use super::positions::is_position;
+use super::{Binder, Typed, condition, number, unsupported};
+use crate::scalar::types::{is_string, operand};
+use crate::scalar::{Coercion, Comparison, Expr, unbounded};
+
+impl Binder<'_> {
+    pub(super) fn predicate(&mut self, expr: &ast::Expr) -> SqlResult<Typed> {
+        use ast::Expr::*;
+        match expr {
+            IsNull(value) | IsNotNull(value) => {
+                let value = Box::new(self.bind(value)?.expr);
+                Ok(condition(Expr::IsNull(value), matches!(expr, IsNotNull(_))))
+            }
+            IsTrue(value) | IsNotTrue(value) => self.is(value, Some(true), matches!(expr, IsNotTrue(_))),
+            IsFalse(value) | IsNotFalse(value) => self.is(value, Some(false), matches!(expr, IsNotFalse(_))),
+            IsUnknown(value) | IsNotUnknown(value) => self.is(value, None, matches!(expr, IsNotUnknown(_))),
+            IsDistinctFrom(left, right) | IsNotDistinctFrom(left, right) => {
+                let (left, right) = (self.bind(left)?, self.bind(right)?);
+                let distinct = Expr::IsDistinct(self.comparable_pair(left, right)?);
+                Ok(condition(distinct, matches!(expr, IsNotDistinctFrom(..))))
+            }
+            Between { expr, negated, low, high } => {
+                let (before, value) = (self.nodes, self.bind(expr)?);
+                self.allow_copies(self.nodes - before, 1)?;
+                let (low, high) = (self.bind(low)?, self.bind(high)?);
+                let above = self.compare(value.clone(), Comparison::GreaterOrEqual, low)?;
+                let below = self.compare(value, Comparison::LessOrEqual, high)?;
+                Ok(condition(Expr::And(vec![above, below]), *negated))
+            }
+            Like { negated, any: false, expr, pattern, escape_char } => {
+                self.like("~~", expr, pattern, escape_char.as_deref(), *negated)
+            }
+            ILike { negated, any: false, expr, pattern, escape_char } => {
+                self.like("~~*", expr, pattern, escape_char.as_deref(), *negated)
+            }
+            _ => Err(unsupported(expr)),
+        }
+    }
+
+    fn is(&mut self, value: &ast::Expr, truth: Option<bool>, negated: bool) -> SqlResult<Typed> {
+        let operands =
+            [self.argument(value, Type::Bool, "IS")?, Expr::Constant(truth.map_or(Value::Null, Value::Bool))];
+        Ok(condition(Expr::IsDistinct(Box::new(operands)), !negated))
+    }
+
+    pub(super) fn like(
+        &mut self,
+        symbol: &str,
+        value: &ast::Expr,
+        pattern: &ast::Expr,
+        escape: Option<&ast::Expr>,
+        negated: bool,
+    ) -> SqlResult<Typed> {
+        let (value, pattern) = (self.bind(value)?, self.bind(pattern)?);
+        if [value.ty, pattern.ty].into_iter().flatten().any(|ty| !is_string(ty)) {
+            return Err(no_such_operator(&describe(&value, symbol, &pattern)));
+        }
+        let escape = match escape {
+            Some(escape) => self.bind(escape)?,
+            None => Typed::constant(Value::Text("\\".to_owned()), Type::Text),
+        };
+        Ok(condition(self.call(symbol, vec![value, pattern, escape])?.expr, negated))
+    }
+
+    pub(super) fn matches(&mut self, value: &ast::Expr, pattern: &ast::Expr, negated: bool) -> SqlResult<Typed> {
+        let (value, pattern) = (self.bind(value)?, self.bind(pattern)?);
+        if matches!(value.ty, Some(Type::Char(_))) {
+            return Err(SqlError::unsupported("operator ~ on character").with_hint("Cast it to text."));
+        }
+        Ok(condition(self.operator_call("~", value, pattern)?.expr, negated))
+    }
+
+    pub(super) fn compare(&mut self, left: Typed, comparison: Comparison, right: Typed) -> SqlResult<Expr> {
+        if is_position(&left) || is_position(&right) {
+            let distance = self.distance(left, right)?;
+            return self.compare(distance, comparison, number("0"));
+        }
+        Ok(Expr::Compare { comparison, operands: self.comparable_pair(left, right)? })
+    }
+
+    pub(super) fn comparable_pair(&mut self, left: Typed, right: Typed) -> SqlResult<Box<[Expr; 2]>> {
+        let ty = comparison_type([&left, &right])?;
+        Ok(Box::new([self.comparable(left, ty)?, self.comparable(right, ty)?]))
+    }
+
+    /// An operand of a comparison in the type `ty`. A char is compared without its padding.
+    pub fn comparable(&mut self, value: Typed, ty: Type) -> SqlResult<Expr> {
+        let expr = self.coerce(value, ty, Coercion::Implicit)?;
+        match ty {
+            Type::Char(_) => self.coerce(Typed::new(expr, ty), Type::Text, Coercion::Implicit),
+            _ => Ok(expr),
+        }
+    }
+}
+
+/// The type in which all of `values` can be compared.
+pub fn comparison_type<'v>(values: impl IntoIterator<Item = &'v Typed>) -> SqlResult<Type> {
+    let mut known = values.into_iter().filter_map(|value| Some((value, value.ty?)));
+    let Some((first, mut common)) = known.next() else { return Ok(Type::Text) };
+    for (value, ty) in known {
+        common = operand(common, ty).ok_or_else(|| no_such_operator(&describe(first, "=", value)))?;
+    }
+    match common {
+        Type::Json => Err(no_such_operator("json = json")),
+        Type::Jsonb => Err(SqlError::unsupported("comparing jsonb values")),
+        Type::Varchar(_) => Ok(Type::Text),
+        ty => Ok(unbounded(ty)),
+    }
+}
