@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use freshet_credentials::Logins;
 use freshet_log::env::Random;
 use freshet_types::database::{Database, Transaction, View};
 use freshet_types::{Lsn, SqlError, SqlResult, SqlState, Timestamp, Type, Value};
@@ -53,6 +54,7 @@ pub struct Context {
     pub random: Arc<dyn Random>,
     pub database: Arc<dyn Database>,
     pub user: User,
+    pub logins: Option<Arc<Logins>>,
     pub cluster: Cluster,
     pub interrupt: Interrupt,
     pub reports: Arc<Reports>,

@@ -69,6 +69,8 @@ async fn psql_describes_primary_and_replica_as_it_describes_postgres() {
         // Sizes, storage and the owner of `public` are our own.
         let own = psql(&node.url(), &[r"\dt+ orders", r"\dn"]);
         assert_mentions(&own, &["public | orders | table | freshet | permanent   | lsm ", " bytes", "Old Data"]);
+        let details = psql(&node.url(), &[r"\d+ orders", r"\du+", r"\d+", r"\dn+", r"\di+"]);
+        assert_mentions(&details, &["| plain ", "Access method: lsm", "freshet   | Superuser"]);
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use freshet_credentials::{Access, Logins};
+use freshet_credentials::{Access, Logins, Users};
 use freshet_log::env::Connection;
 use freshet_types::{SqlError, SqlResult, SqlState};
 use pgwire::error::PgWireError;
@@ -36,11 +36,7 @@ pub async fn encrypt(mut socket: Connection, logins: &Logins) -> io::Result<(Con
 }
 
 pub async fn authenticate(client: &mut Client, logins: &Logins, user: &str) -> SqlResult<Access> {
-    let users = logins.users().map_err(|error| {
-        tracing::warn!("no one can log in: {error:#}");
-        SqlError::new(SqlState::IO_ERROR, "the node cannot read its users").with_hint("Its log says why.")
-    })?;
-    let (secret, access) = users.challenge(user);
+    let (secret, access) = read_users(logins)?.challenge(user);
     let refusal = |cause| match cause {
         PgWireError::InvalidPassword(_) => wrong_password(user),
         other => protocol_violation(format!("malformed SCRAM message: {other}")),
@@ -60,6 +56,13 @@ pub async fn authenticate(client: &mut Client, logins: &Logins, user: &str) -> S
     let access = access.ok_or_else(|| wrong_password(user))?;
     client.replies.send(Authentication::SASLFinal(signature.into()));
     Ok(access)
+}
+
+pub fn read_users(logins: &Logins) -> SqlResult<Users> {
+    logins.users().map_err(|error| {
+        tracing::warn!("no one can log in: {error:#}");
+        SqlError::new(SqlState::IO_ERROR, "the node cannot read its users").with_hint("Its log says why.")
+    })
 }
 
 async fn answer(client: &mut Client) -> SqlResult<PasswordMessageFamily> {

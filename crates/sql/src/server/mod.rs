@@ -19,6 +19,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub(crate) use authentication::read_users;
 use freshet_credentials::Logins;
 use freshet_log::env::{Connection, Env, Guests, Listener, Lobby, Priority, Task};
 use freshet_types::database::Database;
@@ -70,7 +71,7 @@ pub fn serve(
     let sessions = Scheduler::within(env, memory.clone(), options.query_threads, options.limits.threads_max)?;
     let (helpers, plans) = (Arc::new(Helpers::new(options.query_threads)), Arc::default());
     let SqlOptions { cluster, limits, logins, .. } = options;
-    let registry = Registry::new(limits.connections_max);
+    let (registry, logins) = (Registry::new(limits.connections_max), logins.map(Arc::new));
     let server = Server { env: sessions, memory, database, cluster, reports, helpers, plans, registry, limits, logins };
     Ok(env.spawn("session-logins", Priority::Normal, Arc::new(server).accept(listener)))
 }
@@ -85,7 +86,7 @@ struct Server {
     plans: Arc<Plans>,
     registry: Registry,
     limits: Limits,
-    logins: Option<Logins>,
+    logins: Option<Arc<Logins>>,
 }
 
 impl Server {
@@ -133,6 +134,7 @@ impl Server {
             database: self.database.clone(),
             cluster: self.cluster.clone(),
             user,
+            logins: self.logins.clone(),
             interrupt,
             reports: self.reports.clone(),
             helpers: self.helpers.clone(),

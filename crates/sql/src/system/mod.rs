@@ -28,6 +28,7 @@ mod catalog;
 mod cluster;
 mod information_schema;
 mod pg_catalog;
+mod roles;
 mod vacant;
 
 pub use catalog::{Catalog, Kind, LazyCatalog, Relation};
@@ -52,7 +53,9 @@ pub struct SystemTable {
 }
 
 fn all() -> impl Iterator<Item = &'static SystemTable> {
-    [pg_catalog::TABLES, vacant::TABLES, information_schema::TABLES, cluster::TABLES].into_iter().flatten()
+    [pg_catalog::TABLES, vacant::TABLES, roles::TABLES, information_schema::TABLES, cluster::TABLES]
+        .into_iter()
+        .flatten()
 }
 
 pub fn find(name: &TableName<'_>) -> Option<&'static SystemTable> {

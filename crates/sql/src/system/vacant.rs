@@ -10,6 +10,7 @@ const fn vacant(name: &'static str, columns: &'static [(&'static str, Type)]) ->
 }
 
 pub static TABLES: &[SystemTable] = &[
+    vacant("pg_auth_members", &[("roleid", Int8), ("member", Int8), ("grantor", Int8), ("admin_option", Bool)]),
     vacant("pg_description", &[("objoid", Int8), ("classoid", Int8), ("objsubid", Int4), ("description", Text)]),
     vacant("pg_inherits", &[("inhrelid", Int8), ("inhparent", Int8), ("inhseqno", Int4), ("inhdetachpending", Bool)]),
     vacant(

@@ -8,7 +8,7 @@ use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
 use super::Binder;
 use super::relation::Typed;
 use super::scope::Clause;
-use super::system::is_array_of_query;
+use super::system::{empty_array, is_array_of_query};
 use crate::report::columns;
 use crate::report::lower::Lowering;
 use crate::scalar::{self, Arithmetic, Coercion, comparison_type, unbounded};
@@ -136,6 +136,7 @@ impl Binder<'_> {
             ast::Expr::Identifier(name) => self.column(std::slice::from_ref(name)).map(Some),
             ast::Expr::CompoundIdentifier(path) => self.column(path).map(Some),
             ast::Expr::Function(call) if !is_array_of_query(expr) => self.call(call),
+            _ if let Some(array) = empty_array(expr) => Ok(Some(array)),
             _ if self.scopes.last().is_some_and(|scope| scope.is_vacant) => self.uncomputed_subquery(expr),
             _ => self.subquery(expr),
         }

@@ -2,22 +2,27 @@
 //!
 //! psql asks the vacant ones questions whose subqueries are full of arrays. No row can come of such a
 //! query, so nothing in it is ever computed, and a subquery that is beyond us need not be refused.
+//! Likewise an array of their rows is known to be empty.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::datatypes::{Field, Schema};
 use datafusion::common::DataFusionError;
 use datafusion::datasource::MemTable;
+use datafusion::logical_expr::lit;
 use datafusion::sql::sqlparser::ast::{self, JoinOperator, TableFactor};
 use freshet_types::{SqlResult, SqlState, Type};
 
 use super::Binder;
+use super::aggregate::positional;
 use super::relation::{Relation, Typed};
 use crate::namespace::Reference;
 use crate::report::columns::{Builder, data_type};
 use crate::report::error::Explained;
-use crate::system::{self, SystemTable};
+use crate::scalar::{identifier, name_in_schema};
+use crate::system::{self, PG_CATALOG, SystemTable};
 
 impl Binder<'_> {
     pub fn system_table(&mut self, table: &SystemTable) -> SqlResult<Relation> {
@@ -49,6 +54,35 @@ impl Binder<'_> {
 
 pub fn is_array_of_query(expr: &ast::Expr) -> bool {
     matches!(expr, ast::Expr::Function(call) if matches!(call.args, ast::FunctionArguments::Subquery(_)))
+}
+
+/// The value of `ARRAY(SELECT …)`, if its query is sure to give no rows.
+pub fn empty_array(expr: &ast::Expr) -> Option<Typed> {
+    let ast::Expr::Function(ast::Function { args: ast::FunctionArguments::Subquery(query), .. }) = expr else {
+        return None;
+    };
+    let select = query.body.as_select()?;
+    // An aggregate or a grouping set makes a row out of nothing.
+    let find_call = |expr: &ast::Expr| match expr {
+        ast::Expr::Function(_) => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    };
+    let is_plain = select.having.is_none()
+        && select.group_by == ast::GroupByExpr::Expressions(Vec::new(), Vec::new())
+        && ast::visit_expressions(query, find_call).is_continue();
+    (is_plain && (is_vacant(&select.from) || lists_options(&select.from)))
+        .then(|| Typed { expr: lit("{}"), ty: Type::Text })
+}
+
+/// Whether FROM is `unnest(….reloptions)`. No relation has options.
+fn lists_options(from: &[ast::TableWithJoins]) -> bool {
+    let [ast::TableWithJoins { relation: TableFactor::Table { name, args: Some(call), .. }, joins }] = from else {
+        return false;
+    };
+    let is_options = |path: &[ast::Ident]| path.last().is_some_and(|column| identifier(column) == "reloptions");
+    joins.is_empty()
+        && name_in_schema(name, PG_CATALOG).is_some_and(|name| name == "unnest")
+        && matches!(positional(&call.args).as_deref(), Ok([ast::Expr::CompoundIdentifier(path)]) if is_options(path))
 }
 
 /// Whether FROM is sure to give no rows.

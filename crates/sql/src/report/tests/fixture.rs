@@ -48,6 +48,7 @@ impl Fixture {
             helpers: Arc::new(Helpers::new(1)),
             plans: Arc::default(),
             user: Default::default(),
+            logins: None,
             read_only: true,
             in_transaction: false,
             after: Lsn::FIRST,

@@ -70,6 +70,7 @@ pub(super) static FUNCTIONS: &[Function] = &[
     immutable("pg_size_pretty", &[Int8], Text, |a| text(pretty_size(a.integer(0)?))),
     immutable("obj_description", &[Int8], Text, NOTHING),
     immutable("obj_description", &[Int8, Text], Text, NOTHING),
+    immutable("shobj_description", &[Int8, Text], Text, NOTHING),
     immutable("col_description", &[Int8, Int4], Text, NOTHING),
     immutable("pg_partition_ancestors", &[Int8], Int8, NOTHING),
     immutable("pg_get_statisticsobjdef_columns", &[Int8], Text, NOTHING),
