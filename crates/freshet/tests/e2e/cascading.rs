@@ -1,6 +1,6 @@
 //! Replicas that feed replicas, and what their followers do when they fail.
 
-use freshet_types::status::NodeStatus;
+use freshet_types::status::{NodeStatus, TransactionStatus};
 
 use crate::harness::{Budgets, Node, sql, wait_for};
 
@@ -22,11 +22,14 @@ async fn follows(replica: &Node, upstream: &Node) {
     replica.wait_until(&what, |status| status.upstream.as_ref() == Some(&upstream.peer_address)).await;
 }
 
-/// Waits until the replica has staged all that the primary has logged of the open job.
+/// Waits until the replica has staged all that the primary has logged of the open job, and not cut. What was cut
+/// before it arrived is never fetched.
 async fn has_staged(replica: &Node, primary: &Node) {
+    let surviving = |job: TransactionStatus| job.received_bytes - job.cut_bytes;
     wait_for("the job to be staged", async || {
-        let logged = primary.status().await.open_transactions.first()?.received_bytes;
-        (replica.status().await.open_transactions.first()?.staged_bytes == logged).then_some(())
+        let logged = *primary.status().await.open_transactions.first()?;
+        let held = *replica.status().await.open_transactions.first()?;
+        (surviving(held) == surviving(logged) && held.unstaged_bytes() == 0).then_some(())
     })
     .await;
 }
