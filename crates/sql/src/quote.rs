@@ -27,7 +27,8 @@ pub fn quote_value(value: &Value, ty: Type) -> String {
     write_text(value, ty, &mut text);
     let text = String::from_utf8_lossy(&text);
     match value {
-        Value::Int(_) | Value::Numeric(_) => text.into_owned(),
+        Value::Int(_) => text.into_owned(),
+        Value::Numeric(number) if number.is_finite() => text.into_owned(),
         _ => format!("'{}'", text.replace('\'', "''")),
     }
 }

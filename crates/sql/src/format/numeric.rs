@@ -8,8 +8,12 @@ const NUMERIC: Type = Type::Numeric(None);
 const DIGITS_MAX: i64 = Numeric::PRECISION_MAX as i64;
 const POSITIVE: u16 = 0;
 const NEGATIVE: u16 = 0x4000;
-/// NaN and the infinities have these bits set in their sign.
-const SPECIAL: u16 = 0xc000;
+/// Each with its name, and the sign that stands for it in the binary form.
+const SPECIALS: [(Numeric, &str, u16); 3] = [
+    (Numeric::NAN, "NaN", 0xc000),
+    (Numeric::INFINITY, "Infinity", 0xd000),
+    (Numeric::NEG_INFINITY, "-Infinity", 0xf000),
+];
 
 /// Precision and scale, if the type has them.
 type Declared = Option<(u8, u8)>;
@@ -17,8 +21,11 @@ type Declared = Option<(u8, u8)>;
 pub fn parse(text: &str, declared: Declared) -> SqlResult<Numeric> {
     let number = text.trim_ascii();
     let unsigned = number.strip_prefix(['+', '-']).unwrap_or(number);
-    if ["nan", "inf", "infinity"].iter().any(|word| unsigned.eq_ignore_ascii_case(word)) {
-        return Err(not_finite());
+    if number.eq_ignore_ascii_case("nan") {
+        return Ok(Numeric::NAN);
+    }
+    if ["inf", "infinity"].iter().any(|word| unsigned.eq_ignore_ascii_case(word)) {
+        return Ok(if number.starts_with('-') { Numeric::NEG_INFINITY } else { Numeric::INFINITY });
     }
     let (mantissa, exponent) = unsigned.split_once(['e', 'E']).unwrap_or((unsigned, "0"));
     let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
@@ -33,8 +40,8 @@ pub fn parse_binary(bytes: &[u8], declared: Declared) -> SqlResult<Numeric> {
     let (words, odd) = bytes.as_chunks::<2>();
     let words: Vec<u16> = words.iter().copied().map(u16::from_be_bytes).collect();
     let (&[count, weight, sign, scale], groups) = words.split_first_chunk().ok_or_else(|| invalid_binary(NUMERIC))?;
-    if sign & SPECIAL == SPECIAL {
-        return Err(not_finite());
+    if let Some(&(special, ..)) = SPECIALS.iter().find(|special| special.2 == sign) {
+        return Ok(special);
     }
     let whole = odd.is_empty() && groups.len() == usize::from(count);
     if !whole || !matches!(sign, POSITIVE | NEGATIVE) || groups.iter().any(|&group| group > 9999) {
@@ -62,11 +69,10 @@ fn assemble(negative: bool, digits: &[u8], exponent: i64, scale: i64, declared: 
     Ok(Numeric { digits: if negative { -magnitude } else { magnitude }, scale: kept_scale as u8 })
 }
 
-fn not_finite() -> SqlError {
-    SqlError::unsupported("a numeric that is NaN or infinite")
-}
-
 pub fn write(number: Numeric, out: &mut Vec<u8>) {
+    if let Some((_, name, _)) = SPECIALS.iter().find(|special| special.0 == number) {
+        return out.extend(name.bytes());
+    }
     let (mut buffer, scale) = (itoa::Buffer::new(), usize::from(number.scale));
     let digits = buffer.format(number.digits.unsigned_abs()).as_bytes();
     out.extend((number.digits < 0).then_some(b'-'));
@@ -78,6 +84,9 @@ pub fn write(number: Numeric, out: &mut Vec<u8>) {
 }
 
 pub fn write_binary(number: Numeric, out: &mut Vec<u8>) {
+    if let Some(&(.., sign)) = SPECIALS.iter().find(|special| special.0 == number) {
+        return out.extend([0, 0, sign, 0].map(u16::to_be_bytes).as_flattened());
+    }
     let fraction_groups = number.scale.div_ceil(4);
     // The last group is filled up with zeros, so it takes only part of its digits from the number.
     let mut padding = 10u128.pow(u32::from(fraction_groups) * 4 - u32::from(number.scale));

@@ -52,7 +52,8 @@ fn floats_avoid_digits_that_are_halfway_and_break_ties_to_even() {
 #[test]
 fn numerics_keep_their_scale_and_never_lose_a_digit_in_silence() {
     reads(NUMERIC, &[("1.50", "1.50"), ("-.05", "-0.05"), ("1.5e3", "1500"), ("15e-3", "0.015"), ("-0.0", "0.0")]);
-    reads(NUMERIC, &[("1e38", "22003"), ("1e-39", "22003"), (".", "22P02"), ("1e", "22P02"), ("NaN", "0A000")]);
+    reads(NUMERIC, &[("1e38", "22003"), ("1e-39", "22003"), (".", "22P02"), ("1e", "22P02")]);
+    reads(NUMERIC, &[("nan", "NaN"), ("+inf", "Infinity"), ("-INFINITY", "-Infinity"), ("-NaN", "22P02")]);
     let third = format!("0.{}", "3".repeat(50));
     reads(NUMERIC, &[(&third, "22003")]);
     reads(Type::Numeric(Some((10, 2))), &[(&third, &third[..40])]);
@@ -90,6 +91,8 @@ fn typed_values() -> impl Strategy<Value = (Type, Value)> {
         any::<i32>().prop_map(|value| (Type::Int4, Value::Int(value.into()))),
         any::<f32>().prop_map(|value| (Type::Float4, Value::Float(value.into()))),
         any::<f64>().prop_map(|value| (Type::Float8, Value::Float(value))),
+        prop::sample::select(&[Numeric::NAN, Numeric::INFINITY, Numeric::NEG_INFINITY][..])
+            .prop_map(|value| (NUMERIC, Value::Numeric(value))),
         numeric.prop_map(|value| (NUMERIC, Value::Numeric(value))),
         any::<Vec<u8>>().prop_map(|value| (Type::Bytea, Value::Bytes(value))),
         prop::sample::select(&[i32::MIN, i32::MAX][..]).prop_map(|days| (Type::Date, Value::Date(days))),

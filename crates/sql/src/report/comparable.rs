@@ -60,7 +60,7 @@ pub fn value_of(literal: &ScalarValue, ty: Type) -> Option<Value> {
         (ScalarValue::Decimal256(Some(wide), ..), Type::Numeric(Some((_, scale)))) => {
             let digits = wide.checked_div(unit(scale))?.to_i128()?;
             let number = Numeric { digits, scale };
-            (widen(number) == *wide).then_some(Value::Numeric(number))
+            (number.is_finite() && widen(number) == *wide).then_some(Value::Numeric(number))
         }
         (_, Type::Numeric(_)) => None,
         (ScalarValue::Utf8(Some(text)), Type::Char(_)) if text.ends_with(' ') => None,

@@ -16,8 +16,10 @@ use freshet_types::{Numeric, SqlError, SqlState, Type, Value};
 use super::columns::{self, Builder};
 use super::comparable::widen;
 use super::error::external;
+use crate::scalar::Arithmetic;
 
 const RESULT: Type = Type::Numeric(None);
+const SPECIALS: [Numeric; 3] = [Numeric::NEG_INFINITY, Numeric::INFINITY, Numeric::NAN];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Fold {
@@ -47,13 +49,15 @@ impl Fold {
 
 #[inline]
 fn sum(left: Numeric, right: Numeric) -> Option<Numeric> {
+    if !left.is_finite() || !right.is_finite() {
+        return Arithmetic::Add.on_numerics(left, right).ok();
+    }
     let scale = left.scale.max(right.scale);
     let digits = |number: Numeric| match scale - number.scale {
         0 => Some(number.digits),
         places => number.digits.checked_mul(10_i128.pow(places.into())),
     };
-    let digits = digits(left)?.checked_add(digits(right)?)?;
-    (digits.unsigned_abs() < const { 10_u128.pow(Numeric::PRECISION_MAX as u32) }).then_some(Numeric { digits, scale })
+    Some(Numeric { digits: digits(left)?.checked_add(digits(right)?)?, scale }).filter(|sum| sum.is_finite())
 }
 
 /// Visits the values of an array of integers or numerics that are not NULL and pass the filter.
@@ -114,7 +118,7 @@ impl AggregateUDFImpl for Exact {
     }
 
     fn accumulator(&self, _: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
-        Ok(Box::new(Total { fold: self.fold, total: None, scales: [0; _] }))
+        Ok(Box::new(Total { fold: self.fold, total: None, scales: [0; _], specials: [0; _] }))
     }
 
     fn groups_accumulator_supported(&self, _: AccumulatorArgs) -> bool {
@@ -133,13 +137,25 @@ struct Total {
     total: Option<Numeric>,
     /// How many values of each scale are in the total. A sum has the largest scale among them.
     scales: [u64; Numeric::PRECISION_MAX as usize + 1],
+    /// How many there are of each of [`SPECIALS`]. They stay out of the total, which could not give them back.
+    specials: [u64; SPECIALS.len()],
+}
+
+impl Total {
+    #[inline]
+    fn count_of(&mut self, number: Numeric) -> &mut u64 {
+        match number.is_finite() {
+            true => &mut self.scales[usize::from(number.scale)],
+            false => &mut self.specials[SPECIALS.partition_point(|special| special.digits < number.digits)],
+        }
+    }
 }
 
 impl Accumulator for Total {
     fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
         for_each(&values[0], None, |_, number| {
-            self.scales[usize::from(number.scale)] += 1;
-            self.fold.add(&mut self.total, number)
+            *self.count_of(number) += 1;
+            if number.is_finite() { self.fold.add(&mut self.total, number) } else { Ok(()) }
         })
     }
 
@@ -149,8 +165,9 @@ impl Accumulator for Total {
 
     fn retract_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
         for_each(&values[0], None, |_, number| {
-            self.scales[usize::from(number.scale)] -= 1;
-            self.fold.add(&mut self.total, Numeric { digits: -number.digits, ..number })
+            *self.count_of(number) -= 1;
+            let opposite = Numeric { digits: -number.digits, ..number };
+            if number.is_finite() { self.fold.add(&mut self.total, opposite) } else { Ok(()) }
         })?;
         let largest = self.scales.iter().rposition(|&count| count > 0);
         self.total = self.total.zip(largest).map(|(total, scale)| {
@@ -165,7 +182,11 @@ impl Accumulator for Total {
     }
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
-        columns::scalar(&self.total.map_or(Value::Null, Value::Numeric), RESULT).map_err(external)
+        let mut total = self.total;
+        for (special, _) in SPECIALS.into_iter().zip(self.specials).filter(|&(_, count)| count > 0) {
+            self.fold.add(&mut total, special)?;
+        }
+        columns::scalar(&total.map_or(Value::Null, Value::Numeric), RESULT).map_err(external)
     }
 
     fn state(&mut self) -> Result<Vec<ScalarValue>> {

@@ -57,13 +57,25 @@ impl Arithmetic {
         check_float(result, left.is_infinite() || right.is_infinite(), may_be_zero)
     }
 
-    fn on_numerics(self, left: Numeric, right: Numeric) -> SqlResult<Numeric> {
+    pub fn on_numerics(self, left: Numeric, right: Numeric) -> SqlResult<Numeric> {
         match self {
+            _ if !left.is_finite() || !right.is_finite() => self.on_special_numerics(left, right),
             Arithmetic::Add => numeric::add(left, right),
             Arithmetic::Subtract => numeric::add(left, numeric::negate(right)),
             Arithmetic::Multiply => numeric::multiply(left, right),
             Arithmetic::Divide => numeric::divide(left, right),
             Arithmetic::Modulo => numeric::modulo(left, right),
+        }
+    }
+
+    /// Beside NaN or an infinity, only a number's sign matters, and the rules are those of floats.
+    fn on_special_numerics(self, left: Numeric, right: Numeric) -> SqlResult<Numeric> {
+        let [a, b] = [left, right].map(|number| number.to_special().unwrap_or(number.digits.signum() as f64));
+        match (Numeric::from_special(self.on_floats(a, b, Type::Float8)?), self) {
+            (_, Arithmetic::Modulo) if b == 0.0 && !a.is_nan() => Err(division_by_zero()),
+            (Some(special), _) => Ok(special),
+            (None, Arithmetic::Modulo) => Ok(left),
+            (None, _) => Ok(numeric::from_integer(0)),
         }
     }
 }

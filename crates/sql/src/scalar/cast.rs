@@ -118,6 +118,9 @@ fn to_integer(value: &Value) -> SqlResult<Option<i64>> {
     Ok(match *value {
         Value::Int(value) => Some(value),
         Value::Float(value) => Some(value.round_ties_even()).filter(|v| (-LIMIT..LIMIT).contains(v)).map(|v| v as i64),
+        Value::Numeric(number) if !number.is_finite() => {
+            return Err(SqlError::unsupported("converting NaN or infinity to an integer"));
+        }
         Value::Numeric(number) => numeric::round(number, 0, Rounding::Nearest)?.digits.try_into().ok(),
         _ => return Err(mistyped()),
     })

@@ -1,7 +1,7 @@
 //! Exact decimal arithmetic, with PostgreSQL's result scales and its rounding (half away from zero).
 //!
 //! Work is done in 256 bits, which hold any product of two operands. Only a result that needs more than
-//! 38 digits is an error.
+//! 38 digits is an error. The four operations and the remainder take only finite operands.
 
 use std::cmp::Ordering;
 
@@ -61,7 +61,7 @@ pub(super) fn compare(left: Numeric, right: Numeric) -> Ordering {
 }
 
 pub(super) fn negate(number: Numeric) -> Numeric {
-    Numeric { digits: -number.digits, ..number }
+    if number == Numeric::NAN { number } else { Numeric { digits: -number.digits, ..number } }
 }
 
 pub(super) fn add(left: Numeric, right: Numeric) -> SqlResult<Numeric> {
@@ -114,6 +114,9 @@ pub(super) enum Rounding {
 
 /// Rounds to `places` after the point, or before it if that is negative.
 pub(super) fn round(number: Numeric, places: i64, rounding: Rounding) -> SqlResult<Numeric> {
+    if !number.is_finite() {
+        return Ok(number);
+    }
     if places > DIGITS_MAX.into() {
         return Err(too_wide());
     }
@@ -136,7 +139,9 @@ pub(super) fn round(number: Numeric, places: i64, rounding: Rounding) -> SqlResu
 /// The number as a `numeric(precision, scale)`.
 pub(super) fn fit(number: Numeric, precision: u8, scale: u8) -> SqlResult<Numeric> {
     let rounded = if number.scale == scale { Ok(number) } else { round(number, scale.into(), Rounding::Nearest) };
-    rounded.ok().filter(|number| number.digits.unsigned_abs() < 10_u128.pow(precision.into())).ok_or_else(|| {
+    let fits =
+        |number: &Numeric| number.digits.unsigned_abs() < 10_u128.pow(precision.into()) || *number == Numeric::NAN;
+    rounded.ok().filter(fits).ok_or_else(|| {
         out_of_range("numeric field overflow").with_detail(format!(
             "A field with precision {precision}, scale {scale} must round to an absolute value less than 10^{}.",
             precision - scale
@@ -147,10 +152,11 @@ pub(super) fn fit(number: Numeric, precision: u8, scale: u8) -> SqlResult<Numeri
 /// Keeps `significant` digits of a float, less any trailing zeros. Digits past the 38th place are
 /// dropped only if `rounded_later` says that the caller would drop them anyway.
 pub(super) fn from_float(value: f64, significant: usize, rounded_later: bool) -> SqlResult<Numeric> {
+    if let Some(special) = Numeric::from_special(value) {
+        return Ok(special);
+    }
     let text = format!("{value:.*e}", significant - 1);
-    let Some((mantissa, exponent)) = text.split_once('e') else {
-        return Err(SqlError::unsupported("a numeric that is NaN or infinite"));
-    };
+    let (mantissa, exponent) = text.split_once('e').expect("a finite float has an exponent");
     let mut digits: i128 = mantissa.replace('.', "").parse().expect("a mantissa is decimal digits");
     let mut scale = significant as i32 - 1 - exponent.parse::<i32>().expect("an exponent is a small integer");
     while scale > 0 && (digits % 10 == 0 || rounded_later && scale > DIGITS_MAX) {
@@ -164,5 +170,6 @@ pub(super) fn from_float(value: f64, significant: usize, rounded_later: bool) ->
 
 /// Goes through text, so that the result is rounded once.
 pub(super) fn to_float<F: std::str::FromStr<Err: std::fmt::Debug>>(number: Numeric) -> F {
-    format!("{}e-{}", number.digits, number.scale).parse().expect("digits and an exponent make a float")
+    let text = number.to_special().map_or_else(|| format!("{}e-{}", number.digits, number.scale), |it| it.to_string());
+    text.parse().expect("digits and an exponent make a float")
 }

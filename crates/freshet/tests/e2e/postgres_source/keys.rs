@@ -34,7 +34,7 @@ async fn a_value_that_cannot_be_filled_in_or_held_stops_the_stream_until_a_perso
     trio.run("ALTER TABLE papers REPLICA IDENTITY FULL").await;
     trio.assert_same("papers").await;
 
-    trio.run("UPDATE papers SET price = 'NaN'").await;
+    trio.run("UPDATE papers SET price = 1e40").await;
     assert_eq!(stop("column price of papers").await, ["320000|2"]);
     trio.run("UPDATE papers SET price = 3").await;
     trio.assert_same("papers").await;

@@ -23,7 +23,8 @@ async fn values_are_the_same_whether_copied_or_streamed_and_whatever_the_servers
                ({id}, true, -2, 9007199254740993, 'NaN', 0.30000000000000004, -1.5, 1.250, E'é\t\\', 'ab', '\x00ff',
                 '0044-03-15 BC', '2027-01-04 23:59:59.000001', '2027-01-04 01:00+05:30', gen_random_uuid(),
                 '{{"a":  1}}', '{{"b": [2]}}', '{{1,NULL}}', '1 day 2 hours', 'calm');
-               INSERT INTO "Odd.One".things (id, h, k, m) VALUES ({id} + 1, '', '-infinity', 'infinity');"#
+               INSERT INTO "Odd.One".things (id, f, g, h, k, m)
+               VALUES ({id} + 1, 'NaN', '-Infinity', '', '-infinity', 'infinity');"#
         )
     };
     let trio = Trio::start(&format!("{tables} {}", rows(1))).await;

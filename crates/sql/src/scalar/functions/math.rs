@@ -94,7 +94,12 @@ fn absolute(a: Arguments<'_>) -> SqlResult<Value> {
 }
 
 fn sign(a: Arguments<'_>) -> SqlResult<Value> {
-    Ok(Value::Numeric(Numeric { digits: a.numeric(0)?.digits.signum(), scale: 0 }))
+    let number = a.numeric(0)?;
+    Ok(Value::Numeric(if number == Numeric::NAN {
+        number
+    } else {
+        numeric::from_integer(number.digits.signum() as i64)
+    }))
 }
 
 fn modulo(a: Arguments<'_>) -> SqlResult<Value> {
