@@ -5,6 +5,7 @@ pub(crate) mod copy;
 pub(crate) mod fates;
 pub(crate) mod lease;
 mod login;
+mod pace;
 pub(crate) mod preflight;
 pub(crate) mod prober;
 pub(crate) mod sentry;
