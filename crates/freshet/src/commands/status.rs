@@ -49,19 +49,21 @@ pub struct Nodes {
 }
 
 impl Nodes {
-    /// `is_wanted` can leave out members of a local cluster, whose roles are known without asking.
-    pub fn overview(&self, is_wanted: impl Fn(Role) -> bool) -> anyhow::Result<Overview> {
+    /// Of a local cluster, whose roles are known without asking, decoders count only if they read PostgreSQL.
+    pub fn holders_of_rows(&self) -> anyhow::Result<Overview> {
         if !self.addresses.is_empty() {
             return Ok(Overview::fetch(self.addresses.iter().map(|address| (address.as_str(), address.as_str()))));
         }
         let mut manifest = self.manifest()?;
-        manifest.nodes.retain(|node| is_wanted(node.role));
+        if manifest.nodes.iter().any(|node| node.role == Role::Primary) {
+            manifest.nodes.retain(|node| node.role != Role::Decoder);
+        }
         Ok(manifest.overview())
     }
 
     /// These, and all that they have heard of. A local cluster's list is complete as it is.
     fn survey(&self) -> anyhow::Result<Overview> {
-        if self.addresses.is_empty() { self.overview(|_| true) } else { Ok(Overview::survey(&self.addresses)) }
+        if self.addresses.is_empty() { Ok(self.manifest()?.overview()) } else { Ok(Overview::survey(&self.addresses)) }
     }
 
     /// Those that a local cluster was started with.

@@ -3,7 +3,6 @@
 use std::io::{self, Write};
 
 use anyhow::ensure;
-use freshet_types::status::Role;
 
 use super::status::Nodes;
 use crate::credentials::{self, CredentialArgs};
@@ -12,7 +11,7 @@ use crate::verify::verify;
 const EXAMPLES: &str = "\
 With neither --dir nor addresses, it checks the cluster that `freshet cluster up` started last.
 It reads every row on every node, at low priority, and needs to reach their --peer-listen ports too.
-It fails if any replica differs, or cannot be compared.
+It fails if any replica differs, or cannot be compared. Behind PostgreSQL, the decoder reads the primary's rows.
 
 Examples:
   freshet verify
@@ -39,7 +38,7 @@ pub struct Args {
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let env = credentials::env(args.credentials.dir.or_else(|| args.nodes.credentials()).as_deref())?;
-    let report = verify(&env, &args.nodes.overview(|role| role != Role::Decoder)?, args.wait.into()).await?;
+    let report = verify(&env, &args.nodes.holders_of_rows()?, args.wait.into()).await?;
     let text = if args.json { serde_json::to_string_pretty(&report)? } else { report.to_string() };
     writeln!(io::stdout(), "{}", text.trim_end())?;
     ensure!(report.all_agree(), "not every replica was found to agree with the primary");

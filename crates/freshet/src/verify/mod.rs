@@ -3,6 +3,8 @@
 //! The primary's rows divide each table into pieces, and every node sums each piece. One that differs
 //! is divided again, down to single rows. Only checksums and the borders of pieces cross the network,
 //! and nothing is kept of a piece that agrees, so no table is too large.
+//!
+//! Behind PostgreSQL the decoder speaks for the primary, and each table is one piece.
 
 mod report;
 mod witness;
@@ -20,6 +22,7 @@ use report::{Difference, ReplicaReport, TableReport};
 use witness::Witness;
 
 use crate::overview::{Overview, Sighting};
+use crate::postgres;
 
 const PIECE_ROWS: u64 = 32 * 32 * 32;
 const PARTS: u64 = 32;
@@ -105,18 +108,24 @@ impl Replica {
 pub async fn verify(env: &Env, overview: &Overview, wait: Duration) -> anyhow::Result<Report> {
     let role = |node: &Sighting| node.status.as_ref().map(|status| status.role);
     let absent = "no primary answers; start it, or give its --http address along with the replicas'. \
-                  Replicas of a PostgreSQL server cannot be verified";
-    let source = overview.nodes.iter().find(|node| role(node) == Some(Role::Primary)).context(absent)?;
+                  Behind PostgreSQL, give the decoder's";
+    let is_source = |node: &&Sighting| role(node) == Some(Role::Primary) || reads_postgres(node);
+    let source = overview.nodes.iter().find(is_source).context(absent)?;
     let mut primary = Witness::summon(env, source, None).await.context("the primary failed")?;
 
     let others = overview.nodes.iter().filter(|node| role(node).is_none_or(|role| role == Role::Replica));
     let mut replicas = join_all(others.map(|node| Replica::summon(env, node, &primary))).await;
     ensure!(!replicas.is_empty(), "there is no replica to compare; give the replicas' --http addresses too");
 
-    let acknowledged = source.status.iter().map(|status| status.position);
-    let earliest = replicas.iter().flat_map(|replica| &replica.witness).map(|witness| witness.earliest);
-    let at = earliest.chain(acknowledged).fold(primary.earliest, Ord::max);
-    primary.go_to(at, wait).await.context("the primary failed")?;
+    let (at, divisions) = if reads_postgres(source) {
+        (primary.choose(wait).await.context("the primary failed")?, 0)
+    } else {
+        let acknowledged = source.status.iter().map(|status| status.position);
+        let earliest = replicas.iter().flat_map(|replica| &replica.witness).map(|witness| witness.earliest);
+        let at = earliest.chain(acknowledged).fold(primary.earliest, Ord::max);
+        primary.go_to(at, wait).await.context("the primary failed")?;
+        (at, DIVISIONS_MAX)
+    };
     let arrivals = replicas.iter_mut().map(async |replica| {
         let arrived = replica.witness.as_mut()?.go_to(at, wait).await;
         replica.unless_failed(arrived)?;
@@ -127,13 +136,17 @@ pub async fn verify(env: &Env, overview: &Overview, wait: Duration) -> anyhow::R
 
     let mut tables = Vec::new();
     for table in primary.tables.clone().into_iter().filter(|table| !table.is_schema()) {
+        replicas.iter_mut().for_each(|replica| replica.divisions_left = divisions);
         tables.push(compare(&mut primary, &mut replicas, &table).await?);
     }
     Ok(Report { commit: at.to_string(), tables, replicas: replicas.into_iter().map(|it| it.report).collect() })
 }
 
+fn reads_postgres(node: &Sighting) -> bool {
+    node.status.as_ref().and_then(|status| status.upstream.as_deref()).is_some_and(postgres::is_url)
+}
+
 async fn compare(primary: &mut Witness, replicas: &mut [Replica], table: &Table) -> anyhow::Result<TableReport> {
-    replicas.iter_mut().for_each(|replica| replica.divisions_left = DIVISIONS_MAX);
     let (mut rest, mut whole) = (Some(Span::default()), Summed::default());
     let mut next = cut(primary, table, &mut rest, PIECE_ROWS).await?;
     while let Some(piece) = next {

@@ -40,6 +40,19 @@ impl Witness {
         Ok(())
     }
 
+    /// For a decoder that speaks for PostgreSQL. It chooses a commit itself, later than any that replicas have.
+    pub async fn choose(&mut self, wait: Duration) -> anyhow::Result<Lsn> {
+        let late = |_| anyhow!("it gives a snapshot only once its open transactions have ended; give a longer --wait");
+        let chosen = tokio::time::timeout(wait, self.ask(Message::VerifyAt(self.earliest))).await.map_err(late)??;
+        match (chosen, self.link.receiver.receive(SILENCE_MAX).await?) {
+            (Message::Position(at), Message::Tables(tables)) => {
+                self.tables = tables;
+                Ok(at)
+            }
+            (other, _) => bail!(Broken::unexpected(&other)),
+        }
+    }
+
     /// Whether it has this table, with this very definition.
     pub fn has(&self, table: &Table) -> bool {
         self.tables.iter().any(|own| own.name == table.name && own.to_catalog_row() == table.to_catalog_row())

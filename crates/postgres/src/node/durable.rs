@@ -50,9 +50,9 @@ impl Catalogs {
     }
 
     /// Comes before the batches are appended, and after all earlier ones are durable.
-    pub fn write_ahead<'a>(&mut self, batches: impl Iterator<Item = &'a mut Batch>) -> Result<(), Fault> {
+    pub fn write_ahead<'a>(&mut self, batches: impl Iterator<Item = &'a Batch>) -> Result<(), Fault> {
         self.versions.drain(..self.versions.len() - 1);
-        self.versions.extend(batches.filter_map(|batch| Some((batch.frame.end, batch.catalog.take()?))));
+        self.versions.extend(batches.filter_map(|batch| Some((batch.frame.end, batch.catalog.clone()?))));
         if self.versions.len() > 1 { control::write(&self.env, &self.path, &self.versions) } else { Ok(()) }
     }
 }

@@ -6,7 +6,9 @@
 //! damaged, the decoder empties it and copies the source afresh.
 
 mod durable;
+mod released;
 mod serving;
+mod witness;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -23,6 +25,7 @@ use freshet_stream::peer::RETRY_PAUSE;
 use freshet_types::status::NodeStatus;
 use freshet_types::{Bookmark, Fault, Lsn, RecoveryPoint};
 use parking_lot::Mutex;
+use released::Released;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep};
 
@@ -41,8 +44,7 @@ struct Node {
     shell: Shell,
     source: Source,
     board: Arc<Board>,
-    /// That of the durable catalog.
-    origin: Mutex<Option<Lsn>>,
+    released: watch::Sender<Released>,
     /// Every commit that the source had made by this moment has been released.
     current_at: watch::Sender<Option<Instant>>,
     drought: Mutex<Option<serving::Drought>>,
@@ -60,9 +62,9 @@ struct Files {
 
 /// `options.source` only names the source to people.
 pub fn start_decoder(env: &Env, options: DecoderOptions, source: Source, peers: Box<dyn Listener>) -> Decoder {
-    let (board, origin, current_at, drought, copies) = Default::default();
+    let (board, released, current_at, drought, copies) = Default::default();
     let shell = Shell::new(env, options);
-    Decoder::start_with(Node { shell, source, board, origin, current_at, drought, copies }, peers)
+    Decoder::start_with(Node { shell, source, board, released, current_at, drought, copies }, peers)
 }
 
 #[async_trait]
@@ -120,7 +122,11 @@ impl Node {
             return Err(Fault::Inconsistent("a committed transaction's spool has lost its end".into()));
         }
         let durable = watch::Sender::new(last_bookmark(&stream)?);
-        *self.origin.lock() = catalogs.latest().origin;
+        self.released.send_replace(Released::new(
+            catalogs.latest().clone(),
+            durable.borrow().passed,
+            stream.received(),
+        ));
         let sorter = self.shell.offer(&stream, stream.received(), || Lsn::MAX);
         Ok(Files { stream, sorter, catalogs, durable, copy_hold: None })
     }
@@ -181,10 +187,10 @@ impl Node {
         ended.await.map_err(|_| Fault::Stopping)
     }
 
-    async fn store(&self, files: &mut Files, mut group: Vec<Delivery>) -> Result<(), Fault> {
+    async fn store(&self, files: &mut Files, group: Vec<Delivery>) -> Result<(), Fault> {
         let copy_of = |files: &Files| files.catalogs.latest().timeline.and(files.catalogs.latest().origin);
         let last_copy = copy_of(files);
-        files.catalogs.write_ahead(group.iter_mut().map(|delivery| &mut delivery.batch))?;
+        files.catalogs.write_ahead(group.iter().map(|delivery| &delivery.batch))?;
         let frames: Vec<_> = group.iter().map(|delivery| delivery.batch.frame.clone()).collect();
         let end = frames.last().expect("a group is not empty").end;
         let new_copy = copy_of(files).filter(|&origin| Some(origin) != last_copy);
@@ -196,10 +202,11 @@ impl Node {
         files.stream.release();
 
         files.durable.send_replace(group.last().expect("a group is not empty").batch.bookmark);
-        *self.origin.lock() = files.catalogs.latest().origin;
+        let current_at = group.iter().filter_map(|delivery| delivery.current_at).next_back();
+        self.released.send_modify(|released| group.into_iter().for_each(|delivery| released.extend(delivery.batch)));
         self.copies.fetch_add(new_copy.is_some().into(), Relaxed);
-        if let Some(at) = group.iter().filter_map(|delivery| delivery.current_at).next_back() {
-            self.current_at.send_replace(Some(at));
+        if current_at.is_some() {
+            self.current_at.send_replace(current_at);
             self.shell.trouble.clear();
         }
         Ok(())

@@ -49,6 +49,7 @@ impl Service for Node {
                 link.sender.send(&Message::Position(released)).await
             }
             Request::Watch { .. } => lanes::send_pulses(link, || stream().ok().map(|it| it.pulse()), drop).await,
+            Request::Verify => self.testify(link).await,
             Request::Bulletins => peer::refer(&self.shell.options.gossip, request, link).await,
             _ => Err(Broken::Peer("it is a decoder, whose primary is a PostgreSQL server".into())),
         }
@@ -64,7 +65,7 @@ impl Node {
                 return Ok(());
             }
         }
-        let origin = *self.origin.lock();
+        let origin = self.released.borrow().catalog.origin;
         if let Some(origin) = origin.filter(|&origin| stream.holds_all_after(origin)) {
             return seed::send_empty(origin, link).await;
         }

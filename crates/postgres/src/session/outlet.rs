@@ -55,7 +55,7 @@ impl Outlet {
         async move {
             let mut group = Vec::new();
             while waiting.recv_many(&mut group, DELIVERIES_QUEUED_MAX).await > 0 {
-                let committed: Vec<_> = group.iter().flat_map(|it| &it.batch.committed).copied().collect();
+                let committed: Vec<_> = group.iter().flat_map(|it| &it.batch.committed).map(|it| it.xid).collect();
                 sentry.vouch_for(&committed).await?;
                 for delivery in group.drain(..) {
                     exit.send(delivery).await.map_err(|_| stopping())?;

@@ -96,9 +96,7 @@ impl<'a> Slot<'a> {
             );
             self.connection.execute(&publish).await?;
         }
-        let create = format!("CREATE_REPLICATION_SLOT {name} LOGICAL pgoutput EXPORT_SNAPSHOT");
-        let [_, start, snapshot, _] = fields(self.connection.execute(&create).await?)?;
-        Ok((start.parse()?, snapshot))
+        create_slot(&mut self.connection, &name).await
     }
 
     /// The connection goes on to carry every transaction that commits at `from` or later, unless the slot
@@ -112,6 +110,29 @@ impl<'a> Slot<'a> {
         );
         self.connection.execute(&start).await.map(|_| self.connection)
     }
+}
+
+/// The source as of one place in its WAL, for as long as this is kept.
+pub(crate) struct Glimpse {
+    pub lsn: Lsn,
+    pub snapshot: String,
+    _connection: Connection,
+}
+
+impl Glimpse {
+    /// Waits for every transaction that is open on the source. The slot that it needs goes with the connection.
+    pub async fn take(source: &Source) -> Result<Glimpse> {
+        let mut connection = Connection::for_replication(&source.server).await?;
+        let process: u32 = connection.ask("SELECT to_json(pg_backend_pid())").await?;
+        let (lsn, snapshot) = create_slot(&mut connection, &format!("freshet_verify_{process} TEMPORARY")).await?;
+        Ok(Glimpse { lsn, snapshot, _connection: connection })
+    }
+}
+
+async fn create_slot(connection: &mut Connection, slot: &str) -> Result<(Lsn, String)> {
+    let create = format!("CREATE_REPLICATION_SLOT {slot} LOGICAL pgoutput EXPORT_SNAPSHOT");
+    let [_, start, snapshot, _] = fields(connection.execute(&create).await?)?;
+    Ok((start.parse()?, snapshot))
 }
 
 /// Takes from the source all that a decoder has left there, and says what that was.

@@ -28,6 +28,13 @@ pub struct Replicated {
 }
 
 impl Catalog {
+    /// Whether they are of one copy, and give replicas the same tables.
+    pub fn looks_like(&self, other: &Catalog) -> bool {
+        let outline = |table: &Replicated| (table.id, table.width);
+        (self.origin, self.timeline) == (other.origin, other.timeline)
+            && self.tables.values().map(outline).eq(other.tables.values().map(outline))
+    }
+
     /// Ends a copy. Returns the changes that do the same on replicas, a table's at a time.
     pub fn replace_tables(&mut self, tables: Vec<Replicated>, timeline: u32) -> Vec<Vec<u8>> {
         let changes = self.tables.values().map(Replicated::removal).chain(tables.iter().map(Replicated::definition));
@@ -43,16 +50,20 @@ impl Replicated {
         Replicated { id, width: shape.columns.len(), shape }
     }
 
-    /// The change that gives replicas this definition.
-    pub fn definition(&self) -> Vec<u8> {
+    /// As replicas have it.
+    pub fn table(&self) -> Table {
         let Shape { columns, key, .. } = &self.shape;
         let column = |index: usize| {
             let (name, is_key) = (columns[index].name.clone(), key.contains(&index));
             Column { name, ty: columns[index].ty(is_key), not_null: is_key, default: None, missing: Value::Null }
         };
         let columns = (0..self.width).map(column).collect();
-        let table = Table { id: self.id, name: self.shape.name(), columns, primary_key: key.clone() };
-        self.catalog_change(Op::Update, &table.to_catalog_row())
+        Table { id: self.id, name: self.shape.name(), columns, primary_key: key.clone() }
+    }
+
+    /// The change that gives replicas this definition.
+    pub fn definition(&self) -> Vec<u8> {
+        self.catalog_change(Op::Update, &self.table().to_catalog_row())
     }
 
     fn removal(&self) -> Vec<u8> {

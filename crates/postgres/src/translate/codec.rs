@@ -84,9 +84,11 @@ impl Codec {
         self.check_size("key", out, KEY_BYTES_MAX)
     }
 
+    /// NULLs at the end are left out, so a row has the same bytes before and after its table gains a column.
     fn encode_row(&self, row: &Row, out: &mut Vec<u8>) -> Result<()> {
         out.clear();
-        for (index, &datum) in row.iter().enumerate() {
+        let width = row.iter().rposition(|&datum| datum != Datum::Null).map_or(0, |last| last + 1);
+        for (index, &datum) in row[..width].iter().enumerate() {
             match self.text(index, datum)? {
                 None => Field::Null.encode(out),
                 Some(text) if is_text(self.columns[index].1) => Field::Text(text).encode(out),

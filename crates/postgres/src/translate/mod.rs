@@ -26,7 +26,7 @@ use freshet_types::{Landmark, Lsn, Malformed};
 use overtaking::Races;
 use pgoutput::{Description, Edit, Message, Oid, SourceXid};
 use rustc_hash::FxHashMap;
-pub use sequencer::{Batch, Sequencer};
+pub use sequencer::{Batch, Committed, Sequencer};
 use shape::Shape;
 pub use transaction::Fates;
 use transaction::{Deed, Transaction};

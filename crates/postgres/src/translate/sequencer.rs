@@ -25,7 +25,16 @@ pub struct Batch {
     /// If the frame changes it.
     pub catalog: Option<Catalog>,
     /// The source's transactions whose changes it commits.
-    pub committed: Vec<SourceXid>,
+    pub committed: Vec<Committed>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Committed {
+    pub xid: SourceXid,
+    /// Of its commit record, in the source's WAL.
+    pub end: Lsn,
+    /// A position of ours that shows every earlier commit, and not this one.
+    pub before: Lsn,
 }
 
 pub struct Sequencer {
@@ -35,7 +44,7 @@ pub struct Sequencer {
     bookmark: Bookmark,
     catalog: Catalog,
     is_catalog_changed: bool,
-    committed: Vec<SourceXid>,
+    committed: Vec<Committed>,
 }
 
 impl Sequencer {
@@ -61,10 +70,10 @@ impl Sequencer {
         self.bookmark.passed = self.bookmark.passed.max(source_lsn);
     }
 
-    /// A commit that changes rows has been appended.
+    /// A commit that changes rows is about to be appended.
     pub fn note_commit(&mut self, xid: SourceXid, commit: Landmark) {
         self.bookmark.landmark = commit;
-        self.committed.push(xid);
+        self.committed.push(Committed { xid, end: commit.end, before: self.next });
     }
 
     /// A copy as of this LSN has been appended. The source may have been put back, so it need not be later.

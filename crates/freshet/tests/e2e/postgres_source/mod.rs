@@ -8,6 +8,7 @@ mod rollbacks;
 mod schemas;
 mod setup;
 mod slot;
+mod verify;
 
 use freshet_types::Lsn;
 use freshet_types::status::Role;

@@ -79,7 +79,7 @@ async fn a_cluster_follows_over_tls_with_a_password_that_it_shows_nobody() {
         assert_eq!(sql(&connect(&site.url(replica)).await.unwrap(), "SELECT * FROM orders").await, ["1|first"]);
     }
     shown += &output_of(&mut site.freshet("status --json"));
-    assert_mentions(&error_of(&mut site.freshet("verify")), &["a PostgreSQL server cannot be verified"]);
+    assert_mentions(&output_of(&mut site.freshet("verify")), &["r1 agrees", "r2 agrees"]);
     shown += &error_of(&mut site.freshet(&format!("source check --source {}&typo=1", url(PASSWORD))));
     shown.extend(["cluster.json", "d1.log", "r1.log"].map(|name| fs::read_to_string(folder.join(name)).unwrap()));
     shown.extend(site.nodes().iter().map(|node| fs::read_to_string(format!("/proc/{}/cmdline", node["pid"])).unwrap()));

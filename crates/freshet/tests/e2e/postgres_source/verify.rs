@@ -1,0 +1,51 @@
+//! `freshet verify`, with the decoder reading the source's rows.
+
+use std::cell::Cell;
+
+use super::{ORDERS, Trio, many_orders};
+use crate::harness::{assert_mentions, freshet, sql};
+
+/// Whether it succeeded, and what it printed.
+async fn verify(trio: &Trio, flags: &[&str]) -> (bool, String) {
+    let mut command = freshet();
+    command.arg("verify").args(flags).args([&trio.decoder.http_address, &trio.replica.http_address]);
+    let output = tokio::task::spawn_blocking(move || command.output().unwrap()).await.unwrap();
+    (output.status.success(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+}
+
+#[tokio::test]
+async fn a_replica_agrees_with_the_source_while_commits_go_on() {
+    let trio = Trio::start(&format!("{ORDERS} {}", many_orders(0))).await;
+    trio.run("ALTER TABLE orders ADD edits int; UPDATE orders SET edits = 0 WHERE id < 3").await;
+    trio.catch_up(&trio.replica).await;
+
+    let is_done = Cell::new(false);
+    let write = async |id: u32| {
+        let client = trio.postgres.connect().await;
+        while !is_done.get() {
+            sql(&client, &format!("UPDATE orders SET edits = edits + 1 WHERE id = {id}")).await;
+        }
+    };
+    let check = async {
+        for _ in 0..5 {
+            let (agree, report) = verify(&trio, &[]).await;
+            assert!(agree && report.contains(" 20000 "), "{report}");
+        }
+        is_done.set(true);
+    };
+    tokio::join!(write(0), write(1), write(2), check);
+    trio.wait_on_source("count(*) = 1 FROM pg_replication_slots").await;
+}
+
+#[tokio::test]
+async fn a_change_that_the_stream_cannot_reveal_is_found() {
+    let moods = "CREATE TYPE mood AS ENUM ('calm'); CREATE TABLE seas (id int PRIMARY KEY, mood mood);";
+    let trio = Trio::start(&format!("{ORDERS} {moods} INSERT INTO seas VALUES (1, 'calm')")).await;
+    let job = trio.begin("INSERT INTO orders VALUES (1)").await;
+    assert_mentions(&verify(&trio, &["--wait", "200ms"]).await.1, &["once its open transactions have ended"]);
+    sql(&job, "ALTER TYPE mood RENAME VALUE 'calm' TO 'still'; COMMIT").await;
+
+    let (agree, report) = verify(&trio, &[]).await;
+    let differing: Vec<_> = report.lines().filter_map(|line| line.strip_prefix("  ")?.split(' ').next()).collect();
+    assert_eq!((agree, differing), (false, vec!["seas"]), "{report}");
+}

@@ -1,0 +1,46 @@
+//! What has been released to replicas: their tables, and where the source's latest commits lie in our stream.
+
+use std::collections::VecDeque;
+
+use freshet_types::Lsn;
+
+use crate::translate::{Batch, Catalog, Committed};
+
+/// Some seconds' worth, at the sender's best.
+const COMMITS_KEPT_MAX: usize = 1 << 16;
+
+#[derive(Default)]
+pub(super) struct Released {
+    pub catalog: Catalog,
+    /// From `since` to `passed` in the source's WAL, the catalog holds and every commit is listed.
+    since: Lsn,
+    pub passed: Lsn,
+    commits: VecDeque<Committed>,
+    /// Of our stream.
+    end: Lsn,
+}
+
+impl Released {
+    pub fn new(catalog: Catalog, passed: Lsn, end: Lsn) -> Released {
+        Released { catalog, since: passed, passed, commits: VecDeque::new(), end }
+    }
+
+    pub fn extend(&mut self, Batch { frame, bookmark, catalog, committed }: Batch) {
+        match catalog {
+            Some(catalog) if catalog.looks_like(&self.catalog) => self.catalog = catalog,
+            Some(catalog) => return *self = Released::new(catalog, bookmark.passed, frame.end),
+            None => {}
+        }
+        (self.passed, self.end) = (bookmark.passed, frame.end);
+        self.commits.extend(committed);
+        let excess = self.commits.len().saturating_sub(COMMITS_KEPT_MAX);
+        self.since = self.commits.drain(..excess).next_back().map_or(self.since, |forgotten| forgotten.end);
+    }
+
+    /// The last position at which replicas show just what the source had committed by this LSN, if that is known.
+    pub fn position_of(&self, source_lsn: Lsn) -> Option<Lsn> {
+        let next = self.commits.get(self.commits.partition_point(|commit| commit.end <= source_lsn));
+        let is_known = self.catalog.timeline.is_some() && (self.since..=self.passed).contains(&source_lsn);
+        is_known.then(|| next.map_or(self.end, |next| next.before))
+    }
+}

@@ -1,0 +1,74 @@
+//! The decoder speaks for the source in `freshet verify`. It differs from [a node](freshet_stream::verify) in
+//! two ways.
+//!
+//! It cannot show a commit of the asker's choosing. Only the snapshot of a new slot is known to be a prefix of the
+//! WAL, so it makes one, and answers `VerifyAt` with the position that matches, and then the tables.
+//!
+//! And it sums each table whole, since the source does not sort keys as we do.
+
+use freshet_stream::peer::{Broken, Link, Message};
+use freshet_stream::verify::{PATIENCE, Summed};
+use freshet_types::Lsn;
+use freshet_types::change::positioned;
+
+use super::Node;
+use crate::source::copy::{Copied, Copy, connect_at};
+use crate::source::slot::Glimpse;
+use crate::source::survey;
+use crate::translate::Replicated;
+use crate::{Interruption, Result};
+
+impl Node {
+    pub(super) async fn testify(&self, link: &mut Link) -> std::result::Result<(), Broken> {
+        let released = *self.shell.stream()?.watch_released().borrow();
+        link.sender.send(&Message::Position(released)).await?;
+        match link.receiver.receive(PATIENCE).await? {
+            Message::VerifyAt(_) => {}
+            other => return Err(Broken::unexpected(&other)),
+        }
+        let (glimpse, at, tables) = unless_hung_up(link, self.glimpse()).await?;
+        link.sender.send(&Message::Position(at)).await?;
+        link.sender.send(&Message::Tables(tables.iter().map(Replicated::table).collect())).await?;
+        loop {
+            let table = match link.receiver.receive(PATIENCE).await? {
+                Message::Sum(asked) if asked.table < tables.len() => &tables[asked.table],
+                other => return Err(Broken::unexpected(&other)),
+            };
+            let summed = unless_hung_up(link, self.sum(&glimpse, table)).await?;
+            link.sender.send(&Message::Summed(summed)).await?;
+        }
+    }
+
+    /// A snapshot of the source, the position that matches it, and the tables that replicas have there.
+    async fn glimpse(&self) -> Result<(Glimpse, Lsn, Vec<Replicated>)> {
+        let glimpse = Glimpse::take(&self.source).await?;
+        let mut released = self.released.subscribe();
+        let released = released.wait_for(|it| it.passed >= glimpse.lsn).await.expect("the node holds the sender");
+        let changing = || Interruption::Reconnect("its tables are changing; try again".into());
+        let at = released.position_of(glimpse.lsn).ok_or_else(changing)?;
+        Ok((glimpse, at, released.catalog.tables.values().cloned().collect()))
+    }
+
+    async fn sum(&self, Glimpse { snapshot, .. }: &Glimpse, table: &Replicated) -> Result<Summed> {
+        let mut sql = connect_at(&self.source, snapshot).await?;
+        let shape = survey::shapes(&mut sql, &self.source, &[table.shape.oid]).await?.pop();
+        let tables: Vec<_> = shape.map(|shape| Replicated::new(table.id, shape)).into_iter().collect();
+        let (mut copy, mut summed) =
+            (Copy::start(&self.shell.env, &self.source, snapshot, &tables).await?, Summed::default());
+        while let Some(copied) = copy.next().await? {
+            if let Copied::Rows(run) = copied {
+                summed.rows += positioned(Lsn::ZERO, &run.unpack()?).count() as u64;
+                summed.checksum += run.checksum;
+            }
+        }
+        Ok(summed)
+    }
+}
+
+/// The source is not kept busy for an asker who has gone.
+async fn unless_hung_up<T>(link: &mut Link, work: impl Future<Output = Result<T>>) -> std::result::Result<T, Broken> {
+    tokio::select! {
+        done = work => done.map_err(|why| Broken::Peer(why.to_string())),
+        early = link.receiver.receive(PATIENCE) => Err(Broken::unexpected(&early?)),
+    }
+}
