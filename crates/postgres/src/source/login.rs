@@ -31,12 +31,14 @@ const SETTINGS: [(&str, &str); 17] = [
     ("tcp_keepalives_interval", "5"),
 ];
 
-/// Those that not every version has. The URL's `options` may say otherwise. The sender streams a transaction
-/// once the changes of all open ones fill `logical_decoding_work_mem`.
-const NEWER_SETTINGS: &str = "
+/// Those that not every version has, or that the URL's `options` may overrule. The sender streams a transaction
+/// once the changes of all open ones fill `logical_decoding_work_mem`. With no `wal_sender_timeout`, it would look for
+/// our reports after every row.
+const PREFERENCES: &str = "
     SELECT set_config(name, value, false) FROM pg_settings
     JOIN (VALUES ('logical_decoding_work_mem', '1MB'), ('idle_session_timeout', '0'), ('transaction_timeout', '0'),
-                 ('client_connection_check_interval', '1s')) AS wanted (name, value) USING (name)
+                 ('client_connection_check_interval', '1s'), ('wal_sender_timeout', '1min'))
+        AS wanted (name, value) USING (name)
     WHERE source <> 'client'";
 
 mod request {
@@ -75,7 +77,7 @@ pub(super) async fn log_in(connection: &mut Connection, server: &Server, replica
         connection.send(|out| frontend::password_message(&answer, out)).await?;
     }
     connection.next_row().await?;
-    connection.execute(NEWER_SETTINGS).await.map(drop)
+    connection.execute(PREFERENCES).await.map(drop)
 }
 
 async fn scram(connection: &mut Connection, password: &[u8]) -> Result<()> {
