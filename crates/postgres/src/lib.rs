@@ -12,7 +12,7 @@
 //! | [`translate`] | the state machine from messages to records; no I/O |
 //! | `source` | everything that is said to the server |
 //! | `session` | one connection's story: check, copy if need be, stream |
-//! | `node` | the files, the followers, and a new session whenever one ends |
+//! | `node` | the files, what replicas and `freshet verify` ask, and a new session whenever one ends |
 
 mod node;
 mod session;

@@ -2,8 +2,8 @@
 //!
 //! Invariant: the slot is confirmed only up to a bookmark that is synced here, with every commit before it.
 //!
-//! The stream is the only copy of the commits that the slot has let go of, but it can be replaced: if it is
-//! damaged, the decoder empties it and copies the source afresh.
+//! The stream is the only copy of the commits that the slot has let go of, but it can be replaced: once the
+//! [`Shell`] has emptied it, the decoder copies the source afresh.
 
 mod durable;
 mod released;
@@ -188,20 +188,19 @@ impl Node {
     }
 
     async fn store(&self, files: &mut Files, group: Vec<Delivery>) -> Result<(), Fault> {
-        let copy_of = |files: &Files| files.catalogs.latest().timeline.and(files.catalogs.latest().origin);
-        let last_copy = copy_of(files);
+        let last_copy = files.catalogs.latest().whole_copy();
         files.catalogs.write_ahead(group.iter().map(|delivery| &delivery.batch))?;
         let frames: Vec<_> = group.iter().map(|delivery| delivery.batch.frame.clone()).collect();
-        let end = frames.last().expect("a group is not empty").end;
-        let new_copy = copy_of(files).filter(|&origin| Some(origin) != last_copy);
+        let last = &group.last().expect("a group is not empty").batch;
+        let new_copy = files.catalogs.latest().whole_copy().filter(|&origin| Some(origin) != last_copy);
         files.copy_hold.take_if(|(since, _)| since.elapsed() > COPY_HOLD);
         if let Some(origin) = new_copy {
-            files.copy_hold = Some((Instant::now(), files.stream.hold_for_followers(origin..end)));
+            files.copy_hold = Some((Instant::now(), files.stream.hold_for_followers(origin..last.frame.end)));
         }
         files.sorter.sort(&frames).await?;
         files.stream.release();
 
-        files.durable.send_replace(group.last().expect("a group is not empty").batch.bookmark);
+        files.durable.send_replace(last.bookmark);
         let current_at = group.iter().filter_map(|delivery| delivery.current_at).next_back();
         self.released.send_modify(|released| group.into_iter().for_each(|delivery| released.extend(delivery.batch)));
         self.copies.fetch_add(new_copy.is_some().into(), Relaxed);

@@ -40,7 +40,7 @@ impl Released {
     /// The last position at which replicas show just what the source had committed by this LSN, if that is known.
     pub fn position_of(&self, source_lsn: Lsn) -> Option<Lsn> {
         let next = self.commits.get(self.commits.partition_point(|commit| commit.end <= source_lsn));
-        let is_known = self.catalog.timeline.is_some() && (self.since..=self.passed).contains(&source_lsn);
+        let is_known = self.catalog.whole_copy().is_some() && (self.since..=self.passed).contains(&source_lsn);
         is_known.then(|| next.map_or(self.end, |next| next.before))
     }
 }

@@ -12,7 +12,7 @@ use freshet_types::Lsn;
 use freshet_types::change::positioned;
 
 use super::Node;
-use crate::source::copy::{Copied, Copy, connect_at};
+use crate::source::copy::{Copied, Copier, connect_at};
 use crate::source::slot::Glimpse;
 use crate::source::survey;
 use crate::translate::Replicated;
@@ -54,7 +54,7 @@ impl Node {
         let shape = survey::shapes(&mut sql, &self.source, &[table.shape.oid]).await?.pop();
         let tables: Vec<_> = shape.map(|shape| Replicated::new(table.id, shape)).into_iter().collect();
         let (mut copy, mut summed) =
-            (Copy::start(&self.shell.env, &self.source, snapshot, &tables).await?, Summed::default());
+            (Copier::start(&self.shell.env, &self.source, snapshot, &tables).await?, Summed::default());
         while let Some(copied) = copy.next().await? {
             if let Copied::Rows(run) = copied {
                 summed.rows += positioned(Lsn::ZERO, &run.unpack()?).count() as u64;

@@ -7,7 +7,7 @@ use freshet_types::{Lsn, Run};
 use tracing::info;
 
 use super::{Outlet, Phase, Session};
-use crate::source::copy::{Copied, Copy, connect_at};
+use crate::source::copy::{Copied, Copier, connect_at};
 use crate::source::slot::Slot;
 use crate::source::{Connection, preflight, survey};
 use crate::translate::shape::Shape;
@@ -52,7 +52,7 @@ async fn copy_tables(
     }
     let tables: Vec<_> = shapes.into_iter().map(|shape| Replicated::new(log.new_table_id(), shape)).collect();
 
-    let mut copy = outlet.meanwhile(log, Copy::start(env, source, &snapshot, &tables)).await??;
+    let mut copy = outlet.meanwhile(log, Copier::start(env, source, &snapshot, &tables)).await??;
     let (xid, mut progress) = (log.begin(), SeedStatus { copied_bytes: 0, total_bytes: copy.total_bytes });
     info!(tables = tables.len(), bytes = copy.total_bytes, at = %start, "copying from the source");
     *board.phase.lock() = Phase::Copying(progress);

@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, watch};
 
 use crate::source::lease::Lease;
+use crate::source::prober::Probe;
 use crate::source::sentry::Sentry;
 use crate::source::slot::Slot;
 use crate::source::survey::Surveyor;
@@ -102,7 +103,7 @@ impl Session {
         mut slot: Slot<'_>,
         mut log: Sequencer,
         mut outlet: Outlet,
-        (probes, probed): (mpsc::Sender<prober::Probe>, mpsc::Receiver<prober::Probe>),
+        (probes, probed): (mpsc::Sender<Probe>, mpsc::Receiver<Probe>),
     ) -> Result<Infallible> {
         let confirmed = match log.catalog().timeline.filter(|_| !self.must_copy) {
             None => copying::copy(self, &mut slot, &mut log, &mut outlet).await?,

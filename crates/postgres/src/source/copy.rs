@@ -28,7 +28,7 @@ pub(crate) enum Copied {
     Piece(u64),
 }
 
-pub(crate) struct Copy {
+pub(crate) struct Copier {
     pub total_bytes: u64,
     pieces_left: usize,
     copied: mpsc::Receiver<Result<Copied>>,
@@ -54,8 +54,8 @@ pub(crate) async fn connect_at(source: &Source, snapshot: &str) -> Result<Connec
     sql.execute(&begin).await.map(|_| sql)
 }
 
-impl Copy {
-    pub async fn start(env: &Env, source: &Source, snapshot: &str, tables: &[Replicated]) -> Result<Copy> {
+impl Copier {
+    pub async fn start(env: &Env, source: &Source, snapshot: &str, tables: &[Replicated]) -> Result<Copier> {
         let pieces = plan(&mut Connection::for_sql(&source.server).await?, tables).await?;
         let (total_bytes, pieces_left) = (pieces.iter().map(|piece| piece.bytes).sum(), pieces.len());
         let (pieces, (sender, copied)) = (Arc::new(Mutex::new(pieces)), mpsc::channel(RUNS_QUEUED_MAX));
@@ -69,7 +69,7 @@ impl Copy {
                 Ok(())
             })
         };
-        Ok(Copy { total_bytes, pieces_left, copied, _readers: (0..READERS.min(pieces_left)).map(reader).collect() })
+        Ok(Copier { total_bytes, pieces_left, copied, _readers: (0..READERS.min(pieces_left)).map(reader).collect() })
     }
 
     /// `None` once every row has been returned.

@@ -47,7 +47,7 @@ pub(crate) async fn run(
          FROM pg_current_wal_flush_lsn() AS lsn",
         escape_literal(&source.slot)
     );
-    let (mut last, mut warn_at) = (Lsn::ZERO, RETAINED_BYTES_NOTABLE);
+    let (mut last, mut alarm) = (Lsn::ZERO, Alarm::default());
     loop {
         let finding = Finding::Time(Instant::now(), env.clock.now());
         let (lsn, retained): (String, Option<u64>) = sql.ask(&query).await?;
@@ -60,16 +60,41 @@ pub(crate) async fn run(
             lease::push_wal(&mut sql, 0).await?;
         }
         retained_bytes.store(retained, Relaxed);
-        if retained >= warn_at {
+        if alarm.rings_at(retained) {
             warn!(
                 "our slot holds {} GB of WAL on the source, which keeps all since its oldest open transaction \
                  began; see that its disk has room, or set max_slot_wal_keep_size",
                 retained / 1_000_000_000
             );
-            warn_at = 2 * retained;
-        } else if retained < RETAINED_BYTES_NOTABLE / 2 {
-            warn_at = RETAINED_BYTES_NOTABLE;
         }
         tokio::time::sleep(PERIOD).await;
+    }
+}
+
+/// Decides when the WAL that we hold is worth a warning.
+#[derive(Default)]
+struct Alarm {
+    rang_at_bytes: u64,
+}
+
+impl Alarm {
+    fn rings_at(&mut self, retained_bytes: u64) -> bool {
+        let rings = retained_bytes >= RETAINED_BYTES_NOTABLE.max(2 * self.rang_at_bytes);
+        if rings || retained_bytes < RETAINED_BYTES_NOTABLE / 2 {
+            self.rang_at_bytes = retained_bytes;
+        }
+        rings
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn retained_wal_is_warned_of_at_each_doubling_and_anew_once_it_has_gone() {
+        let (mut alarm, mut gigabytes) = (Alarm::default(), vec![4, 9, 10, 11, 9, 19, 20, 39, 1, 10]);
+        gigabytes.retain(|held| alarm.rings_at(held * 1_000_000_000));
+        assert_eq!(gigabytes, [10, 20, 10]);
     }
 }

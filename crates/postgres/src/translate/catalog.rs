@@ -28,10 +28,16 @@ pub struct Replicated {
 }
 
 impl Catalog {
+    /// The origin, unless that copy is still being taken.
+    pub fn whole_copy(&self) -> Option<Lsn> {
+        self.timeline.and(self.origin)
+    }
+
     /// Whether they are of one copy, and give replicas the same tables.
     pub fn looks_like(&self, other: &Catalog) -> bool {
         let outline = |table: &Replicated| (table.id, table.width);
-        (self.origin, self.timeline) == (other.origin, other.timeline)
+        self.origin == other.origin
+            && self.timeline == other.timeline
             && self.tables.values().map(outline).eq(other.tables.values().map(outline))
     }
 
