@@ -11,10 +11,14 @@ use serde_json::Value as Json;
 
 use crate::harness::{Budgets, Chain, Node, assert_mentions, freshet, sql};
 
-/// Whether it succeeded, and what it printed.
 async fn verify(chain: &Chain, flags: &[&str]) -> (bool, String) {
+    verify_nodes(chain.followers().chain([&chain.primary]), flags).await
+}
+
+/// Whether it succeeded, and what it printed.
+pub async fn verify_nodes(nodes: impl IntoIterator<Item = &Node>, flags: &[&str]) -> (bool, String) {
     let mut command = freshet();
-    command.arg("verify").args(flags).args(chain.followers().chain([&chain.primary]).map(|node| &node.http_address));
+    command.arg("verify").args(flags).args(nodes.into_iter().map(|node| &node.http_address));
     let output = tokio::task::spawn_blocking(move || command.output().unwrap()).await.unwrap();
     assert!(matches!(output.status.code(), Some(0 | 1)));
     (output.status.success(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())

@@ -43,6 +43,17 @@ async fn an_interrupted_copy_starts_over_and_writes_made_meanwhile_lie_above_it(
 }
 
 #[tokio::test]
+async fn a_copy_may_be_far_larger_than_the_decoders_memory() {
+    // The source compresses these within their rows, so it has little to write.
+    let wide = "INSERT INTO orders SELECT g, repeat(md5(g::text), 1000) FROM generate_series(1, 12000) g";
+    let postgres = source_with(&format!("{ORDERS} {wide}")).await;
+    let mut decoder = decoder_at(&postgres.address, &["--memory", "128MB"]);
+    decoder.start();
+    let memory = decoder.wait_until("has copied", |status| status.totals.seeds == 1).await.memory;
+    assert!(memory.peak_bytes <= memory.budget_bytes, "{memory:?}");
+}
+
+#[tokio::test]
 async fn a_new_replica_seeds_from_another_and_only_if_there_is_none_from_the_source() {
     let mut trio = Trio::start_with(&format!("{ORDERS} {}", many_orders(0)), &FORGETFUL).await;
     trio.run("UPDATE orders SET note = md5(note)").await;

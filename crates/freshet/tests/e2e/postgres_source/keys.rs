@@ -36,8 +36,13 @@ async fn a_value_that_cannot_be_filled_in_or_held_stops_the_stream_until_a_perso
 
     trio.run("UPDATE papers SET price = 1e40").await;
     assert_eq!(stop("column price of papers").await, ["320000|2"]);
-    trio.run("UPDATE papers SET price = 3").await;
+    trio.run("UPDATE papers SET price = 3, body = repeat('x', 15000000)").await;
     trio.assert_same("papers").await;
+    trio.run("UPDATE papers SET price = 4").await;
+    trio.assert_same("papers").await;
+
+    trio.run("UPDATE papers SET body = repeat('x', 17000000)").await;
+    assert_eq!(stop("a row of papers takes").await, ["15000000|4"]);
 }
 
 #[tokio::test]

@@ -41,6 +41,14 @@ async fn the_check_lists_all_that_must_change_and_changes_nothing() {
     assert_mentions(&check("--publication inserts"), &["publication inserts leaves changes out"]);
     assert_mentions(&check("--publication typo"), &["CREATE PUBLICATION typo"]);
     assert_eq!(sql(&source, "SELECT pubname FROM pg_publication").await, ["inserts"]);
+
+    // A filter would turn updates into inserts and deletes. Version 14 has none.
+    if sql(&source, "SELECT current_setting('server_version_num')::int >= 150000").await == ["t"] {
+        for part in ["WHERE (n > 0)", "(n)"] {
+            sql(&source, &format!("ALTER PUBLICATION inserts SET TABLE papers {part}")).await;
+            assert_mentions(&check("--publication inserts"), &["filters the rows or columns of table public.papers"]);
+        }
+    }
 }
 
 /// What PostgreSQL lets a published table do depends on its version.
@@ -78,6 +86,7 @@ async fn a_cluster_follows_over_tls_with_a_password_that_it_shows_nobody() {
     for replica in 1..=2 {
         assert_eq!(sql(&connect(&site.url(replica)).await.unwrap(), "SELECT * FROM orders").await, ["1|first"]);
     }
+    assert_eq!(sql(&source, "SELECT count(*) FROM pg_stat_replication").await, ["1"]);
     shown += &output_of(&mut site.freshet("status --json"));
     assert_mentions(&output_of(&mut site.freshet("verify")), &["r1 agrees", "r2 agrees"]);
     shown += &error_of(&mut site.freshet(&format!("source check --source {}&typo=1", url(PASSWORD))));
@@ -120,4 +129,13 @@ async fn an_existing_publication_says_what_to_replicate_and_is_left_as_it_was() 
     trio.wait_on_source("NOT EXISTS (SELECT FROM pg_stat_activity WHERE application_name = 'freshet')").await;
     let removed = output_of(freshet().args(["source", "remove", "--slot", "east", "--source", &trio.postgres.url()]));
     assert_eq!(removed, "Dropped slot east.\n");
+}
+
+#[tokio::test]
+async fn tables_are_chosen_by_name_in_any_schema() {
+    let billing = "CREATE SCHEMA billing; CREATE TABLE billing.orders (id int PRIMARY KEY);";
+    let trio = Trio::start_with(&format!("{ORDERS} {billing}"), &["--tables", "billing.orders"]).await;
+    trio.run("INSERT INTO orders VALUES (1); INSERT INTO billing.orders VALUES (2)").await;
+    trio.assert_same("billing.orders").await;
+    assert!(trio.replica.connect().await.simple_query("SELECT * FROM orders").await.is_err());
 }

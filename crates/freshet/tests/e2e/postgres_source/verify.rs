@@ -3,14 +3,11 @@
 use std::cell::Cell;
 
 use super::{ORDERS, Trio, many_orders};
-use crate::harness::{assert_mentions, freshet, sql};
+use crate::harness::{assert_mentions, sql};
+use crate::verify::verify_nodes;
 
-/// Whether it succeeded, and what it printed.
 async fn verify(trio: &Trio, flags: &[&str]) -> (bool, String) {
-    let mut command = freshet();
-    command.arg("verify").args(flags).args([&trio.decoder.http_address, &trio.replica.http_address]);
-    let output = tokio::task::spawn_blocking(move || command.output().unwrap()).await.unwrap();
-    (output.status.success(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+    verify_nodes([&trio.decoder, &trio.replica], flags).await
 }
 
 #[tokio::test]
