@@ -2,6 +2,10 @@
 //! since a really small file system takes root: `scripts/full-disk.sh` uses those, and the simulator
 //! fills disks at every kind of write.
 
+use std::fs::File;
+
+use freshet_types::status::Role;
+
 use crate::harness::{Budgets, Chain, Node, assert_mentions, sql};
 
 const RESERVE: [&str; 2] = ["--reserve", "1000PB"];
@@ -52,4 +56,13 @@ async fn a_full_follower_waits_and_holds_up_nobody_else() {
     assert!(!chain.replicas[0].status().await.ready);
     restart_with_room(&mut chain.replicas[0]).await;
     assert_eq!(chain.agree_on("SELECT count(*) FROM t").await, ["10000"]);
+}
+
+#[tokio::test]
+async fn a_node_whose_log_cannot_be_written_goes_on() {
+    let mut primary = Node::new(Role::Primary, &["--init"]);
+    primary.start_logging_to(File::options().write(true).open("/dev/full").unwrap());
+    primary.wait_until("is ready", |status| status.ready).await;
+    sql(&primary.connect().await, "CREATE TABLE t (id int)").await;
+    assert!(primary.terminate().await.success());
 }

@@ -77,8 +77,11 @@ impl Node {
 
     /// Starts the process, and waits for nothing.
     pub fn start(&mut self) {
+        self.start_logging_to(File::options().create(true).append(true).open(self.log_path()).unwrap());
+    }
+
+    pub fn start_logging_to(&mut self, log: File) {
         assert!(self.process.is_none(), "the {} is running already", self.role);
-        let log = File::options().create(true).append(true).open(self.log_path()).unwrap();
         self.process = Some(self.command().stderr(log).spawn().unwrap());
     }
 
