@@ -25,8 +25,10 @@ pub fn write<T: Serialize>(env: &Env, path: &Path, value: &T) -> Result<(), Faul
 }
 
 /// `None` if there is no such file. The value is durable, even if its writer died before it returned.
+///
+/// A value that passes its checksum and does not decode is another release's. That is not damage, which a caller
+/// may mend by doing without the file.
 pub fn read<T: DeserializeOwned>(env: &Env, path: &Path) -> Result<Option<T>, Fault> {
-    let damaged = |cause| Fault::damaged(path, 0)(Malformed(cause));
     let file = match env.disk.open(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         opened => opened.map_err(Fault::disk(path))?,
@@ -34,10 +36,20 @@ pub fn read<T: DeserializeOwned>(env: &Env, path: &Path) -> Result<Option<T>, Fa
     env.disk.sync_dir(folder_of(path)).map_err(Fault::disk(path))?;
     let size = file.size().map_err(Fault::disk(path))?;
     if size > (VALUE_BYTES_MAX + ENVELOPE_BYTES) as u64 {
-        return Err(damaged("the file is too long"));
+        return Err(Fault::damaged(path, 0)(Malformed("the file is too long")));
     }
     let mut bytes = vec![0; size as usize];
     file.read_at(0, &mut bytes).map_err(Fault::disk(path))?;
     let body = envelope::unwrap(MAGIC, path, &bytes)?;
-    postcard::from_bytes(body).map(Some).map_err(|_| damaged("the value does not decode"))
+    postcard::from_bytes(body)
+        .map(Some)
+        .map_err(|_| envelope::foreign(path, "is whole, but this program cannot read it"))
+}
+
+/// Durable on return. The file may be missing already.
+pub fn remove(env: &Env, path: &Path) -> Result<(), Fault> {
+    match env.disk.remove(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        removed => removed.and_then(|()| env.disk.sync_dir(folder_of(path))).map_err(Fault::disk(path)),
+    }
 }

@@ -46,12 +46,16 @@ pub(crate) fn unwrap<'a>(magic: &Magic, path: &Path, bytes: &'a [u8]) -> Result<
     }
     match u16::from_le_bytes(*version) {
         DISK_VERSION => Ok(body),
-        other => Err(Fault::Setup(format!(
-            "{} has format version {other}, and this program reads version {DISK_VERSION}; \
-             run the release that wrote it, or give a decoder or replica an empty folder to fill",
-            path.display()
-        ))),
+        other => {
+            Err(foreign(path, &format!("has format version {other}, and this program reads version {DISK_VERSION}")))
+        }
     }
+}
+
+/// For a file that another release wrote.
+pub(crate) fn foreign(path: &Path, problem: &str) -> Fault {
+    let advice = "run the release that wrote it, or give a decoder or replica an empty folder to fill";
+    Fault::Setup(format!("{} {problem}; {advice}", path.display()))
 }
 
 #[cfg(test)]

@@ -37,7 +37,14 @@ pub(crate) fn forget(env: &Env, data: &Path) -> Result<(), Fault> {
 
 fn taken(env: &Env, data: &Path, end: Lsn) -> Result<Vec<Range<Lsn>>, Fault> {
     let remembered: Vec<Range<Lsn>> = match control::read(env, &data.join(FILE)) {
-        Err(Fault::Damaged { .. }) => Vec::new(),
+        // Nobody else knows what it held, and without it acknowledged commits could be overruled.
+        Err(Fault::Damaged { path, .. }) => {
+            return Err(Fault::Setup(format!(
+                "{} is damaged; delete it if no other copy of this folder has run as the primary since this one \
+                 was made, and else empty this folder",
+                path.display()
+            )));
+        }
         saved => saved?.unwrap_or_default(),
     };
     Ok(remembered.into_iter().filter(|jump| jump.end <= end).collect())

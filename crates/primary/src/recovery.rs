@@ -5,7 +5,6 @@
 //! aborts whatever was still open, so that decoders learn of it in the ordinary way.
 
 use std::collections::BTreeMap;
-use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use freshet_log::{Env, Log, Next, control};
@@ -113,12 +112,8 @@ impl Primary {
 
     /// Removes all that makes the folder a primary's, and leaves the store.
     pub fn forget(env: &Env, data: &Path) -> Result<(), Fault> {
-        let removed = match env.disk.remove(&data.join(IDENTITY)) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-            removed => removed.and_then(|()| env.disk.sync_dir(data)),
-        };
-        let remove = |part| env.disk.remove_dir(&data.join(part));
-        removed.and_then(|()| remove(WAL)).and_then(|()| remove(SEEDS)).map_err(Fault::disk(data))
+        control::remove(env, &data.join(IDENTITY))?;
+        [WAL, SEEDS].into_iter().try_for_each(|part| env.disk.remove_dir(&data.join(part))).map_err(Fault::disk(data))
     }
 }
 

@@ -7,7 +7,6 @@
 //! seeds/       checkpoints on their way to other replicas
 //! ```
 
-use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use freshet_log::{Env, control};
@@ -18,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ReplicaOptions;
 
+const COPY: &str = "copy";
 /// Left out of the store's budget for code, stacks, links' buffers and chunks being staged.
 const OVERHEAD_BYTES: u64 = 96 << 20;
 const STORE_BYTES_MIN: u64 = 16 << 20;
@@ -60,7 +60,7 @@ impl Folder {
     }
 
     pub fn copy(&self) -> Result<Option<Copy>, Fault> {
-        control::read(&self.env, &self.data.join("copy"))
+        control::read(&self.env, &self.data.join(COPY))
     }
 
     pub fn open_store(&self, copy: &Copy) -> Result<Store, Fault> {
@@ -90,10 +90,7 @@ impl Folder {
 
     /// From here on the folder counts as empty, though its files stay until a seed needs the room.
     pub fn disown(&self) -> Result<(), Fault> {
-        match self.env.disk.remove(&self.data.join("copy")) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-            removed => removed.and_then(|()| self.env.disk.sync_dir(&self.data)).map_err(Fault::disk(&self.data)),
-        }
+        control::remove(&self.env, &self.data.join(COPY))
     }
 
     /// Makes room for a seed, and names it.
@@ -104,7 +101,7 @@ impl Folder {
     }
 
     pub fn adopt(&self, copy: &Copy) -> Result<(), Fault> {
-        control::write(&self.env, &self.data.join("copy"), copy)
+        control::write(&self.env, &self.data.join(COPY), copy)
     }
 
     fn remove(&self, dir: &Path) -> Result<(), Fault> {

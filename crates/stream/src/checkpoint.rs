@@ -94,9 +94,7 @@ impl Stream {
 
     pub fn destroy(env: &Env, dir: &Path) -> Result<(), Fault> {
         // The checkpoint goes first, so that a folder emptied halfway is never taken for a stream.
-        if env.disk.remove(&dir.join(FILE)).is_ok() {
-            env.disk.sync_dir(dir).map_err(Fault::disk(dir))?;
-        }
+        control::remove(env, &dir.join(FILE))?;
         env.disk.remove_dir(dir).map_err(Fault::disk(dir))
     }
 

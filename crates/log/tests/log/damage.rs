@@ -99,3 +99,13 @@ fn a_flipped_bit_in_any_byte_of_a_control_file_is_reported() {
         }
     });
 }
+
+#[test]
+fn a_whole_control_file_that_does_not_decode_is_not_called_damaged() {
+    World::run(0, async |world| {
+        let (env, path) = (world.machine("a").env(), Path::new("control"));
+        control::write(&env, path, &7u8).unwrap();
+        let read = control::read::<(u8, String)>(&env, path);
+        assert!(matches!(read, Err(Fault::Setup(why)) if why.contains("run the release that wrote it")));
+    });
+}

@@ -196,5 +196,12 @@ fn a_folder_whose_epoch_reached_nobody_does_not_overrule_what_another_sent_out_s
         sleep(Duration::from_secs(10)).await;
         assert_eq!((decoder.status().position, decoder.status().totals.refills), (released, 0));
         assert!(primary.status().cause.is_some_and(|cause| cause.contains("this folder's log left out")));
+
+        // Nor does it once its note of that epoch is damaged.
+        machine.flip_bit(Path::new("/data/jumps"), 12, 0);
+        machine.restart();
+        let _primary = start_member(&world, "primary").await;
+        until("it stops", || machine.halted().is_some_and(|why| why.contains("jumps is damaged"))).await;
+        assert_eq!((decoder.status().position, decoder.status().totals.refills), (released, 0));
     });
 }
