@@ -34,6 +34,10 @@ pub fn claim(data: &Path, role: Role) -> anyhow::Result<()> {
     once_there_is_room(data, || DirBuilder::new().recursive(true).mode(OWNER_ONLY).create(data))
         .with_context(unwritable)?;
 
+    ensure!(
+        !is_someone_elses(data).with_context(unwritable)?,
+        "{folder} holds other folders, and no node has used it; give --data a folder that is new or empty"
+    );
     let lock = once_there_is_room(data, || File::create(data.join(LOCK))).with_context(unwritable)?;
     if !acquire(&lock).with_context(unwritable)? {
         let holder = holder(data).map_or("another process".into(), |pid| format!("process {pid}"));
@@ -61,6 +65,15 @@ pub fn claim(data: &Path, role: Role) -> anyhow::Result<()> {
 pub fn holder(data: &Path) -> Option<Pid> {
     let lock = File::open(data.join(LOCK)).ok()?;
     fcntl_getlk(&lock, &FlockType::WriteLock.into()).ok()??.pid
+}
+
+/// A node empties `store`, `stream` and the like without a look, and closes its folder to other users.
+fn is_someone_elses(data: &Path) -> io::Result<bool> {
+    let is_of_the_file_system = |name: &str| name == "lost+found" || name.starts_with('.');
+    let mut entries = fs::read_dir(data)?.flatten();
+    let has_folders =
+        entries.any(|it| it.path().is_dir() && !it.file_name().to_str().is_some_and(is_of_the_file_system));
+    Ok(has_folders && !data.join(LOCK).exists() && !data.join(ROLE).exists())
 }
 
 fn once_there_is_room<T>(data: &Path, write: impl Fn() -> io::Result<T>) -> io::Result<T> {

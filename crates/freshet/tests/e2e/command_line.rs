@@ -104,6 +104,14 @@ fn an_empty_folder_needs_init() {
     assert_mentions(&error_of(&mut Node::new(Role::Primary, &[]).command()), &["--init"]);
 }
 
+#[test]
+fn a_folder_that_is_in_other_use_is_left_alone() {
+    let replica = Node::new(Role::Replica, &["--upstream", "127.0.0.1:1"]);
+    fs::create_dir_all(replica.data.join("store")).unwrap();
+    assert_mentions(&error_of(&mut replica.command()), &["holds other folders", "new or empty"]);
+    assert_eq!(fs::read_dir(&replica.data).unwrap().count(), 1);
+}
+
 #[tokio::test]
 async fn a_folder_has_one_process_and_one_role() {
     let mut primary = Node::primary(&[]).await;
