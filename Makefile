@@ -1,6 +1,12 @@
 # One profile and one set of features for everything, so that RocksDB and DataFusion are built once.
 CARGO_FLAGS := --release --workspace --locked
 
+# RUSTFLAGS, if it is set, replaces the flag in .cargo/config.toml, which the build needs.
+ifneq ($(origin RUSTFLAGS), undefined)
+override RUSTFLAGS += --cfg tokio_unstable
+export RUSTFLAGS
+endif
+
 .PHONY: build test deny simulate faults fuzz demo
 
 ## Leaves the binary at target/release/freshet.
