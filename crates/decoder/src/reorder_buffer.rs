@@ -15,8 +15,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
+use freshet_types::frame::FRAME_BYTES_MAX;
+use freshet_types::run::RUN_BYTES_MAX;
 use freshet_types::{Located, Lsn, Malformed, Record, Xid};
 use tokio::time::Instant;
+
+/// Whatever the limits, a chunk must fit in a frame, even if its last run is the longest and does not compress.
+const PACKED_BYTES_MAX: u64 = (FRAME_BYTES_MAX - RUN_BYTES_MAX) as u64 / 2;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Limits {
@@ -75,7 +80,9 @@ impl ReorderBuffer {
         buffered.push(located);
         self.memory_bytes += buffered.contents.memory_bytes;
 
-        if cuts_earlier_chunks || buffered.change_bytes >= self.limits.chunk_bytes {
+        let is_large =
+            buffered.change_bytes >= self.limits.chunk_bytes || buffered.contents.memory_bytes >= PACKED_BYTES_MAX;
+        if cuts_earlier_chunks || is_large {
             self.evict(xid);
         }
         if self.memory_bytes > self.limits.budget_bytes {
@@ -237,6 +244,17 @@ mod tests {
         assert_eq!(story.evicted(), []);
         story.write(A, 1);
         assert_eq!(story.evicted(), [(C, vec![1; 4])]);
+    }
+
+    #[test]
+    fn no_limit_lets_a_chunk_outgrow_a_frame() {
+        let mut story = Story::new(u64::MAX, u64::MAX);
+        for bytes in [1 << 20; 40].into_iter().chain([RUN_BYTES_MAX; 2]) {
+            let run = Run { length: bytes as u32, checksum: Checksum::default(), packed: vec![0; bytes].into() };
+            story.log(A, Record::Changes { xid: A, run });
+        }
+        story.now += AGE;
+        assert!(story.buffer.poll_evicted(story.now).iter().all(|chunk| chunk.memory_bytes < FRAME_BYTES_MAX as u64));
     }
 
     #[test]
