@@ -5,7 +5,7 @@
 //! This decides what the decoder reports, and nothing that it does.
 
 use freshet_stream::Stream;
-use freshet_stream::peer::{self, Broken, Message, RETRY_PAUSE, Request, SILENCE_MAX, STALE_AFTER};
+use freshet_stream::peer::{self, Broken, RETRY_PAUSE, Request, SILENCE_MAX, STALE_AFTER};
 use freshet_types::Lsn;
 use parking_lot::Mutex;
 
@@ -46,8 +46,5 @@ impl Admission {
 async fn ask(node: &Node, stream: &Stream) -> Result<Lsn, Broken> {
     let request = Request::Admission(node.gate.incarnation);
     let (mut link, _) = peer::dial(&node.shell.env, &node.source(), Some(stream.database()), request).await?;
-    match link.receiver.receive(SILENCE_MAX).await? {
-        Message::Position(lsn) => Ok(lsn),
-        other => Err(Broken::unexpected(&other)),
-    }
+    link.receiver.position(SILENCE_MAX).await
 }

@@ -45,16 +45,16 @@ async fn busy_story(world: World) -> (Vec<(Duration, u8)>, Option<Vec<u8>>) {
         tasks.push(env.clone().spawn("talk", Priority::Bulk, async move {
             loop {
                 let byte = tokio::select! { () = async {} => client, () = async {} => client + 4 };
-                dialled.write_u8(byte).await.map_err(Fault::Network)?;
+                dialled.write_u8(byte).await.map_err(|error| Fault::Refused(error.to_string()))?;
                 sleep(env.jittered(SECOND / 100)).await;
             }
         }));
         let (world, heard, file) = (world.clone(), heard.clone(), file.clone());
         tasks.push(server.env().spawn("listen", Priority::Normal, async move {
             loop {
-                let byte = accepted.read_u8().await.map_err(Fault::Network)?;
+                let byte = accepted.read_u8().await.map_err(|error| Fault::Refused(error.to_string()))?;
                 heard.lock().push((world.elapsed(), byte));
-                file.write_at(file.size().unwrap(), &[byte]).map_err(Fault::Network)?;
+                file.write_at(file.size().unwrap(), &[byte]).map_err(|error| Fault::Refused(error.to_string()))?;
             }
         }));
     }

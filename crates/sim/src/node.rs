@@ -174,7 +174,7 @@ pub fn files(machine: &Machine, path: &Path) -> Vec<(PathBuf, u64)> {
 
 impl Process {
     async fn start(env: &Env, scene: Arc<Scene>, plan: NodePlan) -> Result<Process, Fault> {
-        let listen = || env.network.listen(&address(&plan.host)).map_err(Fault::Network);
+        let listen = || env.network.listen(&address(&plan.host)).map_err(|error| Fault::Setup(error.to_string()));
         let (data, upstreams) = (PathBuf::from(DATA), plan.upstreams.iter().map(address).collect::<Vec<_>>());
         let (retain_bytes, log) = (scene.plan.retain_bytes(&plan), LogOptions { segment_bytes: plan.segment_bytes });
         let NodePlan { memory_bytes, chunk_bytes, chunk_age, apply, .. } = plan;

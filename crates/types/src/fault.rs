@@ -35,9 +35,6 @@ pub enum Fault {
     #[error("inconsistent data: {0}")]
     Inconsistent(String),
 
-    #[error("connection lost: {0}")]
-    Network(io::Error),
-
     /// A peer will not or cannot serve us, or we it. The message names the next step.
     #[error("{0}")]
     Refused(String),

@@ -45,7 +45,7 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Check(Args { source, postgres }) => {
             let tables = postgres.check(&source).await?;
-            println!("Nothing needs to change. Freshet would replicate {} tables:", tables.len());
+            println!("Nothing needs to change. Tables that Freshet would replicate: {}", tables.len());
             tables.iter().for_each(|table| println!("  {table}"));
         }
         Command::Remove(Args { source, postgres }) => {

@@ -25,10 +25,8 @@ impl Witness {
         let address =
             node.peer_address().with_context(|| node.trouble().unwrap_or("it has no peer port").to_owned())?;
         let (mut link, database) = peer::dial(env, &address, database, Request::Verify).await?;
-        match link.receiver.receive(SILENCE_MAX).await? {
-            Message::Position(earliest) => Ok(Witness { link, database, earliest, tables: Vec::new() }),
-            other => bail!(Broken::unexpected(&other)),
-        }
+        let earliest = link.receiver.position(SILENCE_MAX).await?;
+        Ok(Witness { link, database, earliest, tables: Vec::new() })
     }
 
     pub async fn go_to(&mut self, at: Lsn, wait: Duration) -> anyhow::Result<()> {

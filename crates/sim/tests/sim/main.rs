@@ -1,3 +1,5 @@
+//! The simulator's runs, and stories that no seed is likely to tell.
+
 mod copies;
 mod custody;
 mod damage;

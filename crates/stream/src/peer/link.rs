@@ -13,8 +13,8 @@ use std::time::Duration;
 use bytes::{Buf, BytesMut};
 use freshet_log::checksum;
 use freshet_log::env::Connection;
-use freshet_types::WIRE_VERSION;
 use freshet_types::frame::FRAME_BYTES_MAX;
+use freshet_types::{Lsn, WIRE_VERSION};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -106,6 +106,14 @@ impl Receiver {
         }
     }
 
+    /// The next message, which must be a [`Message::Position`].
+    pub async fn position(&mut self, patience: Duration) -> Result<Lsn, Broken> {
+        match self.receive(patience).await? {
+            Message::Position(lsn) => Ok(lsn),
+            other => Err(Broken::unexpected(&other)),
+        }
+    }
+
     /// The next message, if it has arrived already.
     pub fn buffered(&mut self) -> Result<Option<Message>, Broken> {
         let Some((message, length)) = decode(&self.buffer).map_err(Broken::Peer)? else { return Ok(None) };
@@ -178,8 +186,6 @@ fn decode(bytes: &[u8]) -> Result<Option<(Message, usize)>, String> {
 
 #[cfg(test)]
 mod tests {
-    use freshet_types::Lsn;
-
     use super::*;
 
     fn encoded() -> Vec<u8> {

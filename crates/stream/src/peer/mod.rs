@@ -88,8 +88,5 @@ async fn connect(env: &Env, address: &str) -> Result<Connection, Broken> {
 pub async fn ask_position(env: &Env, address: &str, database: DatabaseId, hops: u8) -> Result<Lsn, Broken> {
     let hops = hops.checked_sub(1).ok_or_else(|| Broken::Peer("the upstreams form a loop with no primary".into()))?;
     let (mut link, _) = dial(env, address, Some(database), Request::Position { hops }).await?;
-    match link.receiver.receive(2 * STALE_AFTER).await? {
-        Message::Position(lsn) => Ok(lsn),
-        other => Err(Broken::unexpected(&other)),
-    }
+    link.receiver.position(2 * STALE_AFTER).await
 }
