@@ -22,6 +22,24 @@ list would multiply by nesting.
 *What remains.* Planning cannot be cancelled, and within the limits it can be slow: an IN list of 3,990 expressions, and a
 natural join of 1,600 columns, each took over 15 s. Values that one expression holds at once are limited each, not together.
 
+## Eight wrong answers
+
+About 230 statements, aimed at places where the code looked doubtful, went to Freshet and to PostgreSQL 15. All that differed in
+silence were rare spellings. [`readings.slt`](../crates/freshet/tests/sql/readings.slt) holds them.
+
+| | We | Now |
+|---|---|---|
+| `ORDER BY (k)`, `ORDER BY (1)`, in a read by key | sorted by the table's column, or not at all | right |
+| `char 'abc'` | cut it to one character | right |
+| A column named `"current_schema"`, in a report | called the function | right |
+| `a ~ b \|\| c` | joined first | `0A000` |
+| `interval '1' week` | read a unit, where PostgreSQL reads an alias | `0A000` |
+| An aggregate whose only column is an outer one, in `FILTER` or `ORDER BY` | aggregated the inner rows | `0A000` |
+| `WITH RECURSIVE` naming a later query | read the table of that name | `0A000` |
+| `(… LIMIT 3) OFFSET 1` | limited first | `0A000` |
+
+So many from so few tries means that there are more.
+
 ## Long turns on every shared thread
 
 [Journal 83](83-checking-every-promise.md) left this: as many long one-row statements as there are warm threads hold up all

@@ -13,7 +13,7 @@ use super::output::Item;
 use super::refuse;
 use super::rows::{BATCH_ROWS_MAX, fields};
 use crate::memory::footprint;
-use crate::scalar::{Binder, Expr, Scope, compare, comparison_type, identifier};
+use crate::scalar::{Binder, Expr, Scope, compare, comparison_type, identifier, unparenthesized};
 
 /// For the rows that SELECT FOR UPDATE sorts before it locks any.
 const SORT_BYTES_MAX: usize = 64 << 20;
@@ -30,7 +30,7 @@ impl SortKey {
         let descending = key.options.sort == Some(OrderBySort::Desc);
         refuse(&[(key.with_fill.is_some() || matches!(key.options.sort, Some(OrderBySort::Using(_))), "this order")])?;
         let named = |name| items.iter().filter(move |item| item.name == identifier(name));
-        let value = match &key.expr {
+        let value = match unparenthesized(&key.expr) {
             ast::Expr::Identifier(name) if named(name).count() > 1 => {
                 return Err(SqlError::unsupported("ORDER BY a name that two columns have"));
             }

@@ -24,7 +24,7 @@ pub use compare::{Comparison, ValueSet, compare};
 pub use expr::{Expr, Scope};
 use freshet_types::{SqlError, SqlResult, SqlState};
 pub use functions::{Function, Volatility};
-pub use names::{identifier, name_in_schema, output_name, truncated};
+pub use names::{identifier, is_current_schema, name_in_schema, output_name, truncated, unparenthesized};
 pub use types::{common_type, type_of, unbounded};
 
 /// No expression builds a text or bytea value longer than this. It is a few times the largest row.

@@ -35,6 +35,11 @@ pub fn name_in_schema<'a>(name: &'a ObjectName, schema: &str) -> Option<Cow<'a, 
     }
 }
 
+/// The parser takes this function, which needs no parentheses, for a column.
+pub fn is_current_schema(ident: &Ident) -> bool {
+    ident.quote_style.is_none() && ident.value.eq_ignore_ascii_case("current_schema")
+}
+
 /// The name of an output column that has no alias.
 pub fn output_name(expr: &ast::Expr) -> String {
     own_name(expr).or_else(|| fallback_name(expr)).unwrap_or(Cow::Borrowed("?column?")).into_owned()
@@ -71,11 +76,15 @@ fn own_name(mut expr: &ast::Expr) -> Option<Cow<'_, str>> {
     }))
 }
 
-fn fallback_name(mut expr: &ast::Expr) -> Option<Cow<'_, str>> {
+pub fn unparenthesized(mut expr: &ast::Expr) -> &ast::Expr {
     while let ast::Expr::Nested(inner) = expr {
         expr = inner;
     }
-    match expr {
+    expr
+}
+
+fn fallback_name(expr: &ast::Expr) -> Option<Cow<'_, str>> {
+    match unparenthesized(expr) {
         ast::Expr::Cast { data_type, .. } | ast::Expr::TypedString(ast::TypedString { data_type, .. }) => {
             type_of(data_type).ok().map(|ty| catalog_name(ty).into()).or_else(|| system_type_name(data_type))
         }

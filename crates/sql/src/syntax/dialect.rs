@@ -52,6 +52,8 @@ pub fn respell(tokens: &mut Vec<TokenWithSpan>) -> SqlResult<()> {
                 }
                 word.keyword
             }
+            // What follows is a name, as after AS.
+            Token::Period => Keyword::AS,
             _ => Keyword::NoKeyword,
         };
         after_string = matches!(token, Token::SingleQuotedString(_) | Token::EscapedStringLiteral(_));

@@ -58,6 +58,15 @@ struct Feed {
     window: Option<Window>,
 }
 
+impl Feed {
+    /// An aggregate that names only an outer query's columns, even in FILTER or ORDER BY, is over that query's rows.
+    fn belongs_to_outer_query(&self, args: &[Typed]) -> bool {
+        let args = args.iter().map(|arg| &arg.expr);
+        let mut exprs = args.chain(&self.filter).chain(self.order.iter().map(|sort| &sort.expr));
+        self.window.is_none() && exprs.clone().any(Expr::contains_outer) && !exprs.any(Expr::any_column_refs)
+    }
+}
+
 impl Binder<'_> {
     /// `None` for a scalar function.
     pub fn call(&mut self, call: &ast::Function) -> SqlResult<Option<Typed>> {
@@ -110,8 +119,7 @@ impl Binder<'_> {
                 }
                 args => positional(args)?.into_iter().map(|arg| binder.expr(arg)).collect::<SqlResult<_>>()?,
             };
-            let is_outer = |arg: &Typed| arg.expr.contains_outer() && !arg.expr.any_column_refs();
-            refuse(feed.window.is_none() && args.iter().any(is_outer), "aggregating an outer query's column")?;
+            refuse(feed.belongs_to_outer_query(&args), "aggregating an outer query's column")?;
             binder.aggregate(&name, &args, feed).map(Some)
         })
     }

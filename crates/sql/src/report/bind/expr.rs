@@ -132,7 +132,7 @@ impl Binder<'_> {
 
     fn resolve(&mut self, expr: &ast::Expr) -> SqlResult<Option<Typed>> {
         match expr {
-            ast::Expr::Identifier(name) if scalar::identifier(name) == "current_schema" => Ok(None),
+            ast::Expr::Identifier(name) if scalar::is_current_schema(name) => Ok(None),
             ast::Expr::Identifier(name) => self.column(std::slice::from_ref(name)).map(Some),
             ast::Expr::CompoundIdentifier(path) => self.column(path).map(Some),
             ast::Expr::Function(call) if !is_array_of_query(expr) => self.call(call),

@@ -1,5 +1,6 @@
 //! A query's outer layer: WITH, the body, and LIMIT.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::{Field, Schema};
@@ -14,6 +15,7 @@ use super::scope::Clause;
 use super::{Binder, identifier, refuse};
 use crate::error::syntax_error;
 use crate::format::type_name;
+use crate::namespace::Reference;
 use crate::report::columns::data_type;
 use crate::report::comparable::sorts_as_stored;
 use crate::report::error::Explained;
@@ -44,6 +46,7 @@ impl Binder<'_> {
             Some(ast::OrderBy { kind: ast::OrderByKind::Expressions(order), interpolate: None }) => order,
             Some(order) => return Err(SqlError::unsupported(order)),
         };
+        refuse(offsets_a_limit(query), "OFFSET after a LIMIT in parentheses")?;
         self.count_relations(1)?;
         let outer_tables = self.common_tables.len();
         if let Some(with) = with {
@@ -76,7 +79,11 @@ impl Binder<'_> {
 
     fn with(&mut self, with: &ast::With) -> SqlResult<()> {
         let first = self.common_tables.len();
-        for cte in &with.cte_tables {
+        for (index, cte) in with.cte_tables.iter().enumerate() {
+            refuse(
+                with.recursive && uses_any(cte, &with.cte_tables[index + 1..]),
+                "a WITH query that uses a later one",
+            )?;
             let name = identifier(&cte.alias.name);
             if self.common_tables[first..].iter().any(|table| table.name == name) {
                 let message = format!("WITH query name \"{name}\" specified more than once");
@@ -205,6 +212,30 @@ impl Binder<'_> {
             _ => Ok(None),
         }
     }
+}
+
+/// Under RECURSIVE a later query's name hides a table's.
+fn uses_any(cte: &ast::Cte, others: &[ast::Cte]) -> bool {
+    let check = |table: &ast::ObjectName| match Reference::of(table) {
+        Ok(Reference { schema: None, table }) if others.iter().any(|other| identifier(&other.alias.name) == table) => {
+            ControlFlow::Break(())
+        }
+        _ => ControlFlow::Continue(()),
+    };
+    ast::visit_relations(&cte.query, check).is_break()
+}
+
+/// PostgreSQL takes `(… LIMIT 3) OFFSET 1` for one query, and skips before it limits.
+fn offsets_a_limit(query: &ast::Query) -> bool {
+    let has_offset = matches!(query.limit_clause, Some(LimitClause::LimitOffset { offset: Some(_), .. }));
+    let mut body = &*query.body;
+    while has_offset && let SetExpr::Query(inner) = body {
+        if inner.limit_clause.is_some() || inner.fetch.is_some() {
+            return true;
+        }
+        body = &inner.body;
+    }
+    false
 }
 
 fn keeps_duplicates(quantifier: SetQuantifier) -> SqlResult<bool> {

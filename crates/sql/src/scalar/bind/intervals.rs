@@ -1,12 +1,12 @@
 //! A time plus or minus an interval, which is a literal or a multiple of one.
 
-use datafusion::sql::sqlparser::ast::{self, BinaryOperator};
+use datafusion::sql::sqlparser::ast::{self, BinaryOperator, DateTimeField};
 use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
 
 use super::operators::no_such_operator;
 use super::{Binder, Typed};
-use crate::scalar::Coercion;
 use crate::scalar::interval::Interval;
+use crate::scalar::{Coercion, unparenthesized};
 
 impl Binder<'_> {
     pub(super) fn shift(&mut self, time: &ast::Expr, term: IntervalTerm<'_>, backwards: bool) -> SqlResult<Typed> {
@@ -37,7 +37,7 @@ pub(super) struct IntervalTerm<'e> {
 }
 
 pub(super) fn interval_term(expr: &ast::Expr) -> Option<IntervalTerm<'_>> {
-    match unnested(expr) {
+    match unparenthesized(expr) {
         ast::Expr::BinaryOp { left, op: BinaryOperator::Multiply, right } => [(left, right), (right, left)]
             .into_iter()
             .find_map(|(literal, factor)| Some(IntervalTerm { text: interval_text(literal)?, factor: Some(factor) })),
@@ -46,8 +46,9 @@ pub(super) fn interval_term(expr: &ast::Expr) -> Option<IntervalTerm<'_>> {
 }
 
 fn interval_text(expr: &ast::Expr) -> Option<String> {
+    use DateTimeField::{Day, Hour, Minute, Month, Second, Year};
     let quoted = |expr: &ast::Expr| if let ast::Expr::Value(value) = expr { value.clone().into_string() } else { None };
-    match unnested(expr) {
+    match unparenthesized(expr) {
         ast::Expr::Interval(ast::Interval {
             value,
             leading_field,
@@ -56,18 +57,15 @@ fn interval_text(expr: &ast::Expr) -> Option<String> {
             fractional_seconds_precision: None,
         }) => match leading_field {
             None => quoted(value),
-            Some(unit) => Some(format!("{} {unit}", quoted(value)?.trim().parse::<i64>().ok()?)),
+            Some(unit @ (Year | Month | Day | Hour | Minute | Second)) => {
+                Some(format!("{} {unit}", quoted(value)?.trim().parse::<i64>().ok()?))
+            }
+            // To PostgreSQL any other word is an alias.
+            Some(_) => None,
         },
         ast::Expr::Cast { expr, data_type: ast::DataType::Interval { fields: None, precision: None }, .. } => {
             quoted(expr)
         }
         _ => None,
     }
-}
-
-fn unnested(mut expr: &ast::Expr) -> &ast::Expr {
-    while let ast::Expr::Nested(inner) = expr {
-        expr = inner;
-    }
-    expr
 }

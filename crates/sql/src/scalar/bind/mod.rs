@@ -21,7 +21,7 @@ pub use predicates::comparison_type;
 pub use sets::{SetSource, Subquery, SubqueryUse};
 
 use super::types::is_string;
-use super::{Coercion, Expr, identifier, name_in_schema, unbounded};
+use super::{Coercion, Expr, identifier, is_current_schema, name_in_schema, unbounded};
 use crate::error::{ambiguous_column, expression_too_deep, no_parameter};
 use crate::format::{parse_text, type_name};
 use crate::namespace::Reference;
@@ -140,7 +140,13 @@ impl<'a> Binder<'a> {
             Value(value) => self.literal(&value.value),
             TypedString(ast::TypedString { data_type, value, uses_odbc_syntax: false }) => {
                 let value = self.literal(&value.value)?;
-                self.explicit_cast(value, data_type)
+                match data_type {
+                    // Only here does no length mean any length, and not one.
+                    ast::DataType::Char(None) | ast::DataType::Character(None) => {
+                        Ok(Typed::new(self.coerce(value, Type::Char(None), Coercion::Explicit)?, Type::Char(None)))
+                    }
+                    _ => self.explicit_cast(value, data_type),
+                }
             }
             Cast { kind: CastKind::Cast | CastKind::DoubleColon, expr, data_type, format: None } => {
                 let value = self.bind(expr)?;
@@ -200,7 +206,7 @@ impl<'a> Binder<'a> {
                 Err(undefined(format!("{}.{name}", qualifier.table)))
             }
             (None, Some(qualifier)) => Err(qualifier.not_in_from()),
-            (None, None) if name == "current_schema" => self.call(&name, Vec::new()),
+            (None, None) if is_current_schema(ident) => self.call(&name, Vec::new()),
             (None, None) if is_relation(&name) => Err(SqlError::unsupported("a whole row as a value")),
             (None, None) => Err(undefined(format!("\"{name}\""))),
         }

@@ -43,6 +43,18 @@ impl Binder<'_> {
         match operator {
             And | Or => return self.connective(left, operator, right),
             StringConcat => return self.concatenation(&chain(left, operator, right)),
+            // The parser reads this as a ~ (b || c), and PostgreSQL as (a ~ b) || c.
+            PGLikeMatch
+            | PGNotLikeMatch
+            | PGILikeMatch
+            | PGNotILikeMatch
+            | PGRegexMatch
+            | PGRegexNotMatch
+            | PGCustomBinaryOperator(_)
+                if matches!(right, ast::Expr::BinaryOp { op: StringConcat, .. }) =>
+            {
+                return Err(SqlError::unsupported(format_args!("a {operator} b || c without parentheses")));
+            }
             PGLikeMatch | PGNotLikeMatch => return self.like("~~", left, right, None, *operator == PGNotLikeMatch),
             PGILikeMatch | PGNotILikeMatch => return self.like("~~*", left, right, None, *operator == PGNotILikeMatch),
             PGRegexMatch | PGRegexNotMatch => return self.matches(left, right, *operator == PGRegexNotMatch),
