@@ -143,6 +143,12 @@ pub trait Transaction: Send {
     /// every commit through `after` and through [`Transaction::rests_on`].
     async fn view(&mut self, after: Lsn) -> SqlResult<Arc<dyn View>>;
 
+    /// The same for a statement that reads only `table`, whose name it has locked. It may be sooner had, by
+    /// leaving out the last commits to other tables.
+    async fn view_of(&mut self, _table: TableId, after: Lsn) -> SqlResult<Arc<dyn View>> {
+        self.view(after).await
+    }
+
     /// Fails with `25006` on a replica.
     fn writer(&mut self) -> SqlResult<&mut dyn Writer>;
 

@@ -12,6 +12,7 @@ use freshet_types::change::{KEY_BYTES_MAX, ROW_BYTES_MAX, positioned};
 use freshet_types::database::Savepoint;
 use freshet_types::{Checksum, Fault, Lsn, Op, SqlError, SqlResult, SqlState, Xid};
 use rustc_hash::FxHashSet;
+use smallvec::SmallVec;
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::stream::Stream;
@@ -192,9 +193,11 @@ impl Changes {
         }
         let changes = Bytes::from(changes);
         let in_order = positioned(Lsn::ZERO, &changes).collect::<Result<Vec<_>, _>>()?;
+        let mut tables: SmallVec<[_; 8]> = in_order.iter().map(|(_, change)| change.table).collect();
+        tables.dedup();
 
         let at = self.locker.commit(|| {
-            let place = node.wal.commit_small(changes.clone())?;
+            let place = node.wal.commit_small(changes.clone(), &tables)?;
             // Backwards, so that a row's last change is the one that finds it still held.
             for (offset, change) in in_order.iter().rev() {
                 node.stamps.note(&RowId::of(change), place.end);

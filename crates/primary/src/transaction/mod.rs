@@ -63,8 +63,12 @@ impl OpenTransaction {
     }
 
     async fn snapshot_after(&self, after: Lsn) -> SqlResult<Snapshot> {
+        self.snapshot_through(self.changes.node.durable.get().max(after)).await
+    }
+
+    async fn snapshot_through(&self, commit: Lsn) -> SqlResult<Snapshot> {
         let node = &self.changes.node;
-        node.applied.reached(node.durable.get().max(after).max(self.rests_on)).await?;
+        node.applied.reached(commit.max(self.rests_on)).await?;
         let snapshot = node.store.snapshot();
         node.check_running()?;
         Ok(snapshot)
@@ -103,6 +107,16 @@ impl Transaction for OpenTransaction {
         self.changes.make_room_for_view().await?;
         let snapshot = self.statement_snapshot(after).await?;
         Ok(self.with_own_writes(snapshot))
+    }
+
+    async fn view_of(&mut self, table: TableId, after: Lsn) -> SqlResult<Arc<dyn View>> {
+        if self.isolation == Isolation::RepeatableRead {
+            return self.view(after).await;
+        }
+        self.changes.make_room_for_view().await?;
+        let node = &self.changes.node;
+        let commit = node.durable.get().max(after).min(node.wal.last_commit_to(table));
+        Ok(self.with_own_writes(self.snapshot_through(commit).await?))
     }
 
     fn writer(&mut self) -> SqlResult<&mut dyn Writer> {

@@ -4,6 +4,7 @@
 //! is the next group. The head also keeps the progress of each large transaction, under the same
 //! lock, so that `Running` and `StreamCommit` records are exact at their positions.
 
+mod last_commits;
 mod recycler;
 mod writer;
 
@@ -13,11 +14,13 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use freshet_types::status::Totals;
-use freshet_types::{Checksum, Fault, Located, Lsn, Progress, Record, Run, Timestamp, Xid};
+use freshet_types::{Checksum, Fault, Located, Lsn, Progress, Record, Run, TableId, Timestamp, Xid};
 use parking_lot::Mutex;
 pub use recycler::recycle;
 use tokio::sync::Notify;
 pub use writer::write_groups;
+
+use self::last_commits::LastCommits;
 
 pub struct Wal {
     head: Mutex<Head>,
@@ -31,6 +34,7 @@ struct Head {
     end: Lsn,
     group: Vec<Located>,
     last_commit: Lsn,
+    last_commits: LastCommits,
     running: BTreeMap<Xid, Progress>,
     /// The starts of the runs that are logged but not yet in the store.
     unstaged: BTreeSet<Lsn>,
@@ -53,13 +57,21 @@ impl Wal {
         self.head.lock().last_commit
     }
 
+    /// No commit after this has written the table.
+    pub fn last_commit_to(&self, table: TableId) -> Lsn {
+        self.head.lock().last_commits.to(table)
+    }
+
     pub fn totals(&self) -> Totals {
         self.head.lock().totals
     }
 
     /// Returns the record's place, whose end is the commit LSN.
-    pub fn commit_small(&self, changes: Bytes) -> Result<Range<Lsn>, Fault> {
-        self.append_commit(&mut self.head.lock(), Record::Commit { changes })
+    pub fn commit_small(&self, changes: Bytes, tables: &[TableId]) -> Result<Range<Lsn>, Fault> {
+        let mut head = self.head.lock();
+        let place = self.append_commit(&mut head, Record::Commit { changes })?;
+        head.last_commits.note_small(tables, place.end);
+        Ok(place)
     }
 
     pub fn begin(&self) -> Result<Xid, Fault> {
@@ -106,7 +118,9 @@ impl Wal {
         let mut head = self.head.lock();
         let last = head.running.remove(&xid).expect("only an open transaction commits");
         assert_eq!(last.checksum, checksum, "the log holds exactly the changes that survive");
-        Ok(self.append_commit(&mut head, Record::StreamCommit { xid, last })?.end)
+        let at = self.append_commit(&mut head, Record::StreamCommit { xid, last })?.end;
+        head.last_commits.note_large(at);
+        Ok(at)
     }
 
     /// Does nothing if the transaction has ended. If the log is closed, recovery does the aborting.

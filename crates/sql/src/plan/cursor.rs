@@ -88,6 +88,7 @@ impl<'a> Cursor<'a> {
         let keys = access.keys(&filter.scope)?;
         let wide_rows = match keys {
             Keys::One(_) if locking => execution.txn.writer()?.wide_rows(),
+            _ if locking => execution.view_of(table.id).await?.wide_rows(),
             _ => execution.view().await?.wide_rows(),
         };
         let row_bytes_max = wide_rows.map_or(0, |rows| match &keys {

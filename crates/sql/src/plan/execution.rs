@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast::Statement;
 use freshet_types::database::{TableLock, Transaction, View};
-use freshet_types::{SqlError, SqlResult, SqlState, Table, Type, Value};
+use freshet_types::{SqlError, SqlResult, SqlState, Table, TableId, Type, Value};
 
 use super::rows::BATCH_BYTES_MAX;
 use crate::memory::{Ballast, Claim};
@@ -60,6 +60,16 @@ impl<'a> Execution<'a> {
             Some(view) => view.clone(),
             None => self.view.insert(self.context.view(self.txn).await?).clone(),
         })
+    }
+
+    /// [`Execution::view`], for a statement that has locked `table` and will read no other from here on. Its
+    /// subqueries have been answered, and if it has any it keeps their view.
+    pub async fn view_of(&mut self, table: TableId) -> SqlResult<Arc<dyn View>> {
+        if self.view.is_none() {
+            self.context.await_fresh().await?;
+            self.view = Some(self.txn.view_of(table, self.context.after).await?);
+        }
+        self.view().await
     }
 
     /// Locks each name that `table` may mean, until one has a table.
