@@ -15,10 +15,12 @@ use freshet_types::wide::ORDINARY_ROW_BYTES_MAX;
 use freshet_types::{Column, KeyRange, SqlResult, Table, TableId};
 
 use super::access::{Access, Keys};
+use super::ahead::Ahead;
 use super::backwards::Backwards;
 use super::execution::{Execution, Portion};
+use super::helpers::WideBatches;
+use super::lookups::Lookups;
 use super::rows::{BATCH_ROWS_MAX, fields};
-use super::team::WideBatches;
 use crate::memory::Claim;
 use crate::scalar::{Expr, Scope};
 use crate::server::stay_home;
@@ -27,8 +29,6 @@ use crate::server::stay_home;
 const EXAMINED_ROWS_MAX: usize = 4096;
 /// Fewer keys than this are got one by one, which is the faster way for rows that are written often.
 const KEYS_TOGETHER_MIN: usize = 16;
-/// Enough to be worth waking a thread for.
-const KEYS_FOR_A_THREAD: usize = 48;
 
 #[derive(Clone, Copy)]
 pub struct Filter<'a> {
@@ -38,7 +38,7 @@ pub struct Filter<'a> {
 }
 
 impl Filter<'_> {
-    fn passes(&self, row: &[u8]) -> SqlResult<bool> {
+    pub fn passes(&self, row: &[u8]) -> SqlResult<bool> {
         let Some(condition) = self.condition else { return Ok(true) };
         condition.holds(&Scope { row: &fields(self.columns, row)?, ..self.scope })
     }
@@ -61,6 +61,7 @@ enum Feed {
     /// Found and locked in one step, with no view.
     LockedKey(TableId, Vec<u8>),
     Keys(Arc<dyn View>, TableId, vec::IntoIter<Vec<u8>>),
+    Lookups(Box<Ahead<Lookups>>),
     Ranges(Arc<dyn View>, TableId, vec::IntoIter<KeyRange>, Option<Box<dyn Scan>>),
     Backwards(Box<Backwards>),
     Series {
@@ -79,7 +80,7 @@ enum Step {
 
 impl<'a> Cursor<'a> {
     pub async fn open(
-        table: &Table,
+        table: &Arc<Table>,
         access: &Access,
         filter: Filter<'a>,
         locking: bool,
@@ -96,21 +97,28 @@ impl<'a> Cursor<'a> {
             Keys::List(keys) => keys.iter().map(|key| rows.at(table.id, key)).max().unwrap_or(0),
             Keys::Ranges(ranges) => rows.within(table.id, ranges),
         });
+        let may_be_long = match &keys {
+            Keys::One(_) => false,
+            Keys::List(keys) => keys.len() > BATCH_ROWS_MAX,
+            Keys::Ranges(_) => locking && !access.descending,
+        };
         let feed = match keys {
             Keys::One(key) if locking => Feed::LockedKey(table.id, key),
             Keys::One(key) => Feed::Keys(execution.view().await?, table.id, vec![key].into_iter()),
-            Keys::List(keys) if access.descending => {
-                Feed::Keys(execution.view().await?, table.id, keys.into_iter().rev().collect::<Vec<_>>().into_iter())
+            Keys::List(mut keys) => {
+                if access.descending {
+                    keys.reverse();
+                }
+                let view = execution.view().await?;
+                match keys.len() >= KEYS_TOGETHER_MIN && row_bytes_max == 0 {
+                    true => Feed::Lookups(Box::new(Ahead::new(Lookups::new(view, table.clone(), keys, filter)))),
+                    false => Feed::Keys(view, table.id, keys.into_iter()),
+                }
             }
             Keys::Ranges(ranges) if access.descending => {
                 Feed::Backwards(Box::new(Backwards::new(execution.view().await?, table.id, ranges)))
             }
-            Keys::List(keys) => Feed::Keys(execution.view().await?, table.id, keys.into_iter()),
             Keys::Ranges(ranges) => Feed::Ranges(execution.view().await?, table.id, ranges.into_iter(), None),
-        };
-        let may_be_long = match &feed {
-            Feed::Keys(.., keys) => keys.len() > BATCH_ROWS_MAX,
-            feed => locking && matches!(feed, Feed::Ranges(..)),
         };
         let wide = may_be_long.then(|| filter.scope.context.helpers.wide_batches()).flatten();
         Ok(Cursor { wide, row_bytes_max, ..Cursor::new(feed, locking.then_some(table.id), filter) })
@@ -149,13 +157,7 @@ impl<'a> Cursor<'a> {
         }
         let rows_max = rows_max.min(self.wide.as_ref().map_or(BATCH_ROWS_MAX, |wide| wide.rows));
         let portion = execution.take_turn(|| feed.rest()).await?;
-        let rows_max = rows_max.min(portion.rows);
-        let (rows, has_more) = match &mut feed {
-            Feed::Keys(view, table, keys) if keys.len().min(rows_max) >= KEYS_TOGETHER_MIN && self.claim.is_none() => {
-                (look_up(&**view, *table, keys, rows_max, filter)?, keys.len() > 0)
-            }
-            feed => feed.steps(Portion { rows: rows_max, ..portion }, filter)?,
-        };
+        let (rows, has_more) = feed.steps(Portion { rows: rows_max.min(portion.rows), ..portion }, filter)?;
         if self.claim.is_some() {
             feed.rest();
             self.claim.take_if(|_| rows.iter().all(|found| found.row.len() <= ORDINARY_ROW_BYTES_MAX));
@@ -171,44 +173,29 @@ impl<'a> Cursor<'a> {
     }
 }
 
-/// Takes keys from the front of the list, and shares them out: a cold key costs far more than a scanned row.
-fn look_up(
-    view: &dyn View,
-    table: TableId,
-    keys: &mut vec::IntoIter<Vec<u8>>,
-    rows_max: usize,
-    filter: &Filter<'_>,
-) -> SqlResult<Vec<KeyedRow>> {
-    let wanted = &keys.as_slice()[..keys.len().min(rows_max)];
-    let bytes = |row: &Option<Vec<u8>>| row.as_ref().map_or(0, Vec::len);
-    let found = filter.scope.context.helpers.team(wanted.len() / KEYS_FOR_A_THREAD).map(wanted, bytes, || {
-        let mut find = view.finder(table);
-        move |key: &Vec<u8>| match find(key)? {
-            Some(row) if filter.passes(&row)? => Ok(Some(row)),
-            _ => Ok(None),
-        }
-    })?;
-    Ok(found.into_iter().zip(keys).filter_map(|(row, key)| Some(KeyedRow { key, row: row? })).collect())
-}
-
 impl Feed {
     fn may_be_many(&self) -> bool {
         match self {
             Feed::LockedKey(..) => false,
             Feed::Keys(.., keys) => keys.len() >= KEYS_TOGETHER_MIN,
             Feed::Listed(rows) => rows.len() >= KEYS_TOGETHER_MIN,
-            Feed::Ranges(..) | Feed::Backwards(_) | Feed::Series { .. } => true,
+            Feed::Lookups(_) | Feed::Ranges(..) | Feed::Backwards(_) | Feed::Series { .. } => true,
         }
     }
 
     fn rest(&mut self) {
-        if let Feed::Ranges(.., Some(scan)) = self {
-            scan.rest();
+        match self {
+            Feed::Lookups(lookups) => lookups.rest(),
+            Feed::Ranges(.., Some(scan)) => scan.rest(),
+            _ => {}
         }
     }
 
     /// The next rows, and whether there may be more.
     fn steps(&mut self, portion: Portion, filter: &Filter<'_>) -> SqlResult<(Vec<KeyedRow>, bool)> {
+        if let Feed::Lookups(lookups) = self {
+            return Ok((lookups.take(portion, portion.rows, &filter.scope.context.helpers)?, lookups.has_more()));
+        }
         let (mut rows, mut bytes) = (Vec::new(), 0);
         for _ in 0..EXAMINED_ROWS_MAX {
             if rows.len() >= portion.rows || bytes >= portion.bytes {
@@ -229,7 +216,7 @@ impl Feed {
     fn step(&mut self, filter: &Filter<'_>) -> SqlResult<Step> {
         let offer = |row: KeyedRow| Ok(if filter.passes(&row.row)? { Step::Found(row) } else { Step::Skipped });
         match self {
-            Feed::LockedKey(..) => Ok(Step::End),
+            Feed::LockedKey(..) | Feed::Lookups(_) => Ok(Step::End),
             Feed::Keys(view, table, keys) => {
                 let Some(key) = keys.next() else { return Ok(Step::End) };
                 view.get(*table, &key)?.map_or(Ok(Step::Skipped), |row| offer(KeyedRow { key, row }))

@@ -15,6 +15,7 @@
 //! Rows move in bounded batches, so memory does not grow with the number that a statement touches.
 
 mod access;
+mod ahead;
 mod assignment;
 mod backwards;
 mod bound;
@@ -22,9 +23,11 @@ mod conflict;
 mod cursor;
 mod ddl;
 mod execution;
+mod helpers;
 mod insert;
 mod inserter;
 mod load;
+mod lookups;
 mod modify;
 mod order;
 mod output;
@@ -35,12 +38,10 @@ mod shared;
 mod source;
 mod subquery;
 mod target;
-mod team;
 
 use std::fmt;
 use std::sync::Arc;
 
-pub use self::team::Helpers;
 use datafusion::sql::sqlparser::ast::Statement;
 use freshet_types::database::Transaction;
 use freshet_types::{SqlError, SqlResult, SqlState, Table, Value};
@@ -49,6 +50,7 @@ use parking_lot::Mutex;
 
 use self::bound::Bound;
 use self::execution::Execution;
+pub use self::helpers::Helpers;
 pub use self::shared::{Plans, Templated};
 use self::target::Subject;
 use crate::error::no_parameter;

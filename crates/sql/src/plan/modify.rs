@@ -7,18 +7,16 @@ use freshet_types::database::KeyedRow;
 use freshet_types::{SqlResult, Table, Type};
 
 use super::access::Access;
+use super::ahead::{Ahead, Outcome, Work};
 use super::assignment::Assignments;
 use super::cursor::{Cursor, Filter};
-use super::execution::Execution;
+use super::execution::{Execution, Portion};
 use super::output::{Output, bind_returning};
-use super::rows::{Batch, RowBuilder, duplicate_key, fields, key_of};
+use super::rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch, RowBuilder, duplicate_key, fields, key_of};
 use super::target::{Named, relation};
 use super::{Tag, refuse};
-use crate::scalar::{Binder, Expr, Scope};
+use crate::scalar::{Binder, Expr, OwnedScope, Scope};
 use crate::statement::{OutputColumn, RowSink};
-
-/// Enough to be worth waking a thread for.
-const ROWS_FOR_A_THREAD: usize = 200;
 
 pub struct Modify {
     table: Arc<Table>,
@@ -87,14 +85,18 @@ impl Modify {
         execution: &mut Execution<'_>,
         sink: &mut dyn RowSink,
     ) -> SqlResult<Tag> {
-        let table = &*self.table;
+        let table = &self.table;
         let mut output = Output::new(&table.columns, self.returning.as_deref().map(|list| (list, sink as _)), scope);
         let filter = Filter { columns: &table.columns, condition: self.filter.as_ref(), scope };
         let mut cursor = Cursor::open(table, &self.access, filter, true, execution).await?;
         let mut updater = Updater::new(table);
+        let mut recipe = None;
         while let Some(rows) = cursor.next(usize::MAX, execution).await? {
-            if let Some(assignments) = self.assignments.as_ref().filter(|set| !set.touches_key && rows.len() > 1) {
-                Box::pin(updater.update_together(rows, &assignments.values, scope, &mut output, execution)).await?;
+            let is_worth_sharing = |set: &&Assignments| !set.touches_key && rows.len() >= NewRows::INPUTS_FOR_A_HELPER;
+            if let Some(Assignments { values, .. }) = self.assignments.as_ref().filter(is_worth_sharing) {
+                let new = || Arc::new(Recipe { table: table.clone(), values: values.clone(), scope: scope.into() });
+                let new_rows = NewRows { old: rows, recipe: recipe.get_or_insert_with(new).clone() };
+                Box::pin(updater.update_together(new_rows, &mut output, execution)).await?;
                 continue;
             }
             for KeyedRow { key, row } in rows {
@@ -110,6 +112,35 @@ impl Modify {
         }
         let command = if self.assignments.is_some() { "UPDATE" } else { "DELETE" };
         Ok(Tag::counted(command, output.flush(execution).await?))
+    }
+}
+
+/// Rows that keep their keys depend on nothing but themselves, so they can be built side by side.
+struct NewRows {
+    old: Vec<KeyedRow>,
+    recipe: Arc<Recipe>,
+}
+
+struct Recipe {
+    table: Arc<Table>,
+    values: Vec<Expr>,
+    scope: OwnedScope,
+}
+
+impl Work for NewRows {
+    const INPUTS_FOR_A_HELPER: usize = 128;
+
+    fn inputs(&self) -> usize {
+        self.old.len()
+    }
+
+    fn worker(&self) -> impl FnMut(usize) -> Outcome {
+        let (Recipe { table, values, scope }, mut builder) = (&*self.recipe, RowBuilder::default());
+        move |input| {
+            let KeyedRow { key, row } = &self.old[input];
+            let row = builder.build(table, values, &Scope { row: &fields(&table.columns, row)?, ..scope.get() })?;
+            Ok(Some(KeyedRow { key: key.clone(), row }))
+        }
     }
 }
 
@@ -154,25 +185,16 @@ impl<'a> Updater<'a> {
         Ok(Some(moved.key))
     }
 
-    /// Rows that keep their keys depend on nothing but themselves, so they can be built side by side.
     async fn update_together(
         &mut self,
-        rows: Vec<KeyedRow>,
-        values: &[Expr],
-        scope: Scope<'_>,
+        rows: NewRows,
         output: &mut Output<'_>,
         execution: &mut Execution<'_>,
     ) -> SqlResult<()> {
-        let (table, mut rows) = (self.table, rows.into_iter());
-        while rows.len() > 0 {
-            let built =
-                scope.context.helpers.team(rows.len() / ROWS_FOR_A_THREAD).map(rows.as_slice(), Vec::len, || {
-                    let mut builder = RowBuilder::default();
-                    move |old: &KeyedRow| {
-                        builder.build(table, values, &Scope { row: &fields(&table.columns, &old.row)?, ..scope })
-                    }
-                })?;
-            built.into_iter().zip(&mut rows).for_each(|(row, old)| self.batch.push(KeyedRow { row, ..old }));
+        let (lead, mut rows) = (rows.inputs(), Ahead::new(rows));
+        while rows.has_more() {
+            let batch = Portion { rows: BATCH_ROWS_MAX, bytes: BATCH_BYTES_MAX };
+            rows.take(batch, lead, &execution.context.helpers)?.into_iter().for_each(|row| self.batch.push(row));
             self.flush(output, execution).await?;
         }
         Ok(())

@@ -1,6 +1,7 @@
 //! The order of values, and sets of them.
 
 use std::cmp::Ordering;
+use std::sync::Arc;
 
 use freshet_types::Value;
 use freshet_types::row::Field;
@@ -57,13 +58,13 @@ impl Comparison {
 }
 
 /// The values of an IN list or a subquery, sorted.
-#[derive(Debug)]
-pub struct ValueSet(Vec<Value>);
+#[derive(Clone, Debug)]
+pub struct ValueSet(Arc<Vec<Value>>);
 
 impl ValueSet {
     pub fn new(mut values: Vec<Value>) -> ValueSet {
         values.sort_unstable_by(|a, b| compare(a.into(), b.into()));
-        ValueSet(values)
+        ValueSet(Arc::new(values))
     }
 
     pub fn values(&self) -> &[Value] {

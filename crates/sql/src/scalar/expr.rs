@@ -79,6 +79,25 @@ pub struct Scope<'a> {
     pub context: &'a Context,
 }
 
+/// A scope that has no row, for a thread that may outlast the statement.
+pub struct OwnedScope {
+    parameters: Vec<Value>,
+    sets: Vec<ValueSet>,
+    context: Context,
+}
+
+impl From<Scope<'_>> for OwnedScope {
+    fn from(scope: Scope<'_>) -> OwnedScope {
+        OwnedScope { parameters: scope.parameters.into(), sets: scope.sets.into(), context: scope.context.clone() }
+    }
+}
+
+impl OwnedScope {
+    pub fn get(&self) -> Scope<'_> {
+        Scope { row: &[], parameters: &self.parameters, sets: &self.sets, context: &self.context }
+    }
+}
+
 impl Expr {
     pub fn value(&self, scope: &Scope<'_>) -> SqlResult<Value> {
         Ok(match self {

@@ -21,7 +21,7 @@ pub use arithmetic::Arithmetic;
 pub use bind::{Binder, Relation, SetSource, Subquery, SubqueryUse, Typed, comparison_type};
 pub use cast::{Coercion, cast};
 pub use compare::{Comparison, ValueSet, compare};
-pub use expr::{Expr, Scope};
+pub use expr::{Expr, OwnedScope, Scope};
 use freshet_types::{SqlError, SqlResult, SqlState};
 pub use functions::{Function, Volatility};
 pub use names::{identifier, is_current_schema, name_in_schema, output_name, truncated, unparenthesized};
