@@ -183,7 +183,7 @@ impl Session {
 
     async fn lock_range(&mut self, target: Target, rows: usize) -> SqlResult<Vec<KeyedRow>> {
         let start = if target.name == HEAP { Vec::new() } else { self.any_key(target.name) };
-        let view = self.transaction.view(Lsn::ZERO).await?;
+        let view = self.transaction.view_of(target.id, Lsn::ZERO).await?;
         let (mut scan, mut seen) = (view.scan(target.id, &KeyRange { start, end: None })?, Vec::new());
         while let Some((key, row)) = scan.next()?.filter(|_| seen.len() < rows) {
             seen.push(KeyedRow { key: key.to_vec(), row: row.to_vec() });

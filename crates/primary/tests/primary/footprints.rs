@@ -55,6 +55,26 @@ fn a_row_that_was_inserted_and_staged_is_still_new_when_it_is_updated() {
     });
 }
 
+#[test]
+fn a_view_of_one_table_waits_for_commits_to_that_table_and_no_other() {
+    for large_bytes in [SMALL, LARGE] {
+        story(large_bytes, async |primary| {
+            create_with(primary, "quiet", &[(1, 10)]).await;
+            let (mut job, mut other) = (Txn::begin(primary), Txn::begin(primary));
+            let (quiet, busy) = (job.table("quiet").await.unwrap(), job.table("t").await.unwrap());
+            assert_eq!(job.rows("quiet").await.unwrap(), [(1, 10)]);
+            other.add("t", 1, 5).await.unwrap();
+            let at = other.inner.commit().await.unwrap();
+
+            // A large transaction counts as having written every table.
+            let early = job.inner.view_of(quiet, at).await.unwrap();
+            assert_eq!(early.lsn() < at, large_bytes == SMALL);
+            let view = job.inner.view_of(busy, at).await.unwrap();
+            assert_eq!(value_of(&view.get(busy, &1u64.to_be_bytes()).unwrap().unwrap()), 15);
+        });
+    }
+}
+
 /// Rolling back waits for every batch that is under way.
 async fn wait_until_staged(txn: &mut Txn) {
     let savepoint = txn.savepoint();

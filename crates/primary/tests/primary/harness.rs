@@ -150,7 +150,8 @@ impl Txn {
 
     /// Scans for values that qualify, and returns the rows that it wrote.
     pub async fn add_where(&mut self, name: &str, wanted: fn(i64) -> bool, amount: i64) -> SqlResult<Vec<(u64, i64)>> {
-        let (table, view) = (self.table(name).await?, self.view().await?);
+        let table = self.table(name).await?;
+        let view = self.inner.view_of(table, Lsn::ZERO).await?;
         let seen = scan(&*view, table)?.into_iter().filter(|&(_, value)| wanted(value));
         let seen = seen.map(|(key, value)| keyed(key, value)).collect();
         let locked = self.writer().lock_rows(table, view.lsn(), seen, &|row| Ok(wanted(value_of(row)))).await?;
