@@ -25,7 +25,7 @@ use crate::litter::Litter;
 use crate::shared::{Shared, Visibility};
 use crate::system::{self, Flushed, Key, Recovered};
 use crate::writer::VersionWriter;
-use crate::{Newest, Snapshot, Vantage, sweeper};
+use crate::{Newest, Snapshot, Vantage};
 
 const ADMISSION_POLL: Duration = Duration::from_millis(2);
 
@@ -36,23 +36,10 @@ pub struct StoreOptions {
     pub engine: EngineKind,
 }
 
-#[derive(Clone, Copy, Debug, Default)]
-pub struct StoreStatus {
-    pub disk_bytes: u64,
-    /// Memtables, the cache and table readers.
-    pub memory_bytes: u64,
-    /// The size at which a memtable is flushed.
-    pub memtable_bytes: u64,
-    /// Bulk writers are waiting for flushes or compactions.
-    pub throttled: bool,
-    /// Entries in the transaction table: open ones, and ended ones that are not yet retired.
-    pub transactions: u64,
-}
-
 /// Dropping the last clone stops the background tasks, and loses what is not flushed, as a crash
 /// would. The folder can be opened again once every [`Snapshot`] and [`Newest`] is gone too.
 #[derive(Clone)]
-pub struct Store(Arc<Inner>);
+pub struct Store(pub(crate) Arc<Inner>);
 
 /// An open store on its way from a primary to a replica in the same folder, or back.
 pub struct Handover {
@@ -62,13 +49,13 @@ pub struct Handover {
     pub store: Store,
 }
 
-struct Inner {
-    env: Env,
-    background: Background,
-    shared: Arc<Shared>,
+pub(crate) struct Inner {
+    pub env: Env,
+    pub background: Background,
+    pub shared: Arc<Shared>,
     applied: watch::Sender<Lsn>,
     /// Held by the first bulk writer in line, so that only one polls the engine.
-    admission: Semaphore,
+    pub admission: Semaphore,
 }
 
 impl Store {
@@ -232,73 +219,6 @@ impl Store {
     /// `None` if the transaction has not begun, or has been retired.
     pub fn staged(&self, xid: Xid) -> Option<Progress> {
         self.0.shared.ledger().staged(xid)
-    }
-
-    /// A crash goes back no further than this. It is at most about ten seconds old.
-    pub fn flushed(&self) -> Flushed {
-        self.0.shared.visibility.flushed()
-    }
-
-    /// Blocks until all that has been written is in files.
-    pub fn flush(&self) -> Result<(), Fault> {
-        self.0.shared.flush()
-    }
-
-    /// Replaces `into` with a flat folder of files, and returns the recovery point of a copy of it.
-    pub fn checkpoint(&self, into: &Path) -> Result<RecoveryPoint, Fault> {
-        // Making the folder makes its parents, which the engine needs; the folder itself it does not.
-        let disk = &self.0.env.disk;
-        disk.create_dir(into).and_then(|()| disk.remove_dir(into)).map_err(Fault::disk(into))?;
-        let copy = Recovered::read(self.0.shared.engine.checkpoint(into, Access::Bulk(&system::span().end))?)?;
-        Ok(system::recovery_point(copy.mark.applied, &copy.fates, &copy.accounts))
-    }
-
-    /// Waits until anyone finds a file damaged: a reader, a compaction or [`Snapshot::scrub`]. The
-    /// owner must then give the store up.
-    pub async fn damaged(&self) -> Fault {
-        let mut damage = self.0.shared.visibility.damage.subscribe();
-        let found = damage.wait_for(Option::is_some).await.ok().and_then(|what| what.clone());
-        found.map_or(Fault::Stopping, Fault::DamagedStore)
-    }
-
-    /// Collects the garbage that is worth it now, as the store does by itself every few seconds.
-    pub async fn sweep(&self) -> Result<(), Fault> {
-        let _turn = self.0.background.sweep_turn.acquire().await;
-        sweeper::sweep(&self.0.background.lease).await
-    }
-
-    /// Rewrites every file, without the garbage that a compaction may drop. Blocks.
-    pub fn compact(&self) -> Result<(), Fault> {
-        self.0.shared.engine.compact(&(system::span().start..layout::versions_span().end))
-    }
-
-    /// How many versions the table has, garbage included. It reads them all.
-    pub fn count_versions(&self, table: TableId) -> Result<u64, Fault> {
-        let span = layout::table_span(table);
-        let (mut cursor, mut count) = (self.0.shared.engine.cursor(Access::Bulk(&span.end)), 0);
-        cursor.seek(&span.start);
-        while cursor.entry()?.is_some() {
-            count += 1;
-            cursor.step();
-        }
-        Ok(count)
-    }
-
-    /// Takes another budget. The cache gives up what is over it as new blocks are read.
-    pub fn resize(&self, memory_bytes: u64) -> Result<(), Fault> {
-        self.0.shared.engine.resize(memory_bytes)
-    }
-
-    pub fn status(&self) -> StoreStatus {
-        let Shared { engine, visibility, .. } = &*self.0.shared;
-        let usage = engine.usage();
-        StoreStatus {
-            disk_bytes: usage.disk_bytes,
-            memory_bytes: usage.memory_bytes,
-            memtable_bytes: usage.memtable_bytes,
-            throttled: self.0.admission.available_permits() == 0,
-            transactions: visibility.fates.load().transactions.len() as u64,
-        }
     }
 
     /// At [`Store::applied`].
