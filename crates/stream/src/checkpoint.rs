@@ -1,47 +1,45 @@
-//! Makes a stream durable, bounds its size, and opens it again after a crash.
+//! Makes a stream durable, and bounds its size.
 //!
 //! A checkpoint is the ledger at one position of the commit log, written once that much of the log
-//! and of every listed spool is synced. Recovery reads it and replays the log's tail. Nothing is
-//! deleted until a checkpoint that does without it is durable.
+//! and of every listed spool is synced. Nothing is deleted until a checkpoint that does without it is durable.
 
 use std::collections::BTreeSet;
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_log::control;
 use freshet_log::env::{Priority, Task};
-use freshet_log::{Env, Log, Next, control};
-use freshet_types::{DatabaseId, Fault, Lsn, Malformed, Progress, RecoveryPoint, Xid};
+use freshet_types::{DatabaseId, Fault, Lsn, Progress, Xid};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio::task::yield_now;
 
-use crate::ledger::{Ledger, Needs};
+use crate::ledger::Needs;
 use crate::spool::{Holes, owner};
-use crate::{Spool, Stream, StreamOptions};
+use crate::{Spool, Stream};
 
 const INTERVAL: Duration = Duration::from_millis(500);
 /// Checkpoints whose garbage may be waiting for deletion, which can take seconds for one huge spool.
 const GARBAGE_QUEUED_MAX: usize = 256;
-const FILE: &str = "checkpoint";
+pub(crate) const FILE: &str = "checkpoint";
 
 #[derive(Serialize, Deserialize)]
-struct Checkpoint {
-    database: DatabaseId,
-    received: Lsn,
-    floor: Lsn,
+pub(crate) struct Checkpoint {
+    pub database: DatabaseId,
+    pub received: Lsn,
+    pub floor: Lsn,
     /// See [`Marks::resume`].
-    resume: Lsn,
+    pub resume: Lsn,
     /// Committed ones first, in commit order.
-    spools: Vec<Listed>,
+    pub spools: Vec<Listed>,
 }
 
 #[derive(Serialize, Deserialize)]
-struct Listed {
-    xid: Xid,
-    origin: Progress,
-    synced: Lsn,
-    committed: Option<Commit>,
+pub(crate) struct Listed {
+    pub xid: Xid,
+    pub origin: Progress,
+    pub synced: Lsn,
+    pub committed: Option<Commit>,
 }
 
 /// Where a transaction committed, and how far its spool goes.
@@ -73,73 +71,6 @@ struct Garbage {
 }
 
 impl Stream {
-    /// Empties the folder, and starts a stream that goes on from `at`.
-    pub fn create(
-        env: &Env,
-        dir: &Path,
-        options: StreamOptions,
-        database: DatabaseId,
-        at: &RecoveryPoint,
-    ) -> Result<Stream, Fault> {
-        Stream::destroy(env, dir)?;
-        let log = Log::create(env, &dir.join("commits"), at.applied, options.log)?;
-        let stream = Stream::assemble(env, dir, options, database, log, Ledger::new(at.applied, at.applied));
-        env.disk.create_dir(&stream.spools_dir()).map_err(Fault::disk(dir))?;
-        for &(xid, origin) in &at.unfinished {
-            stream.ledger().open.insert(xid, Arc::new(stream.new_spool(xid, origin)));
-        }
-        stream.checkpoint(Marks { needed: at.applied, resume: at.applied })?;
-        Ok(stream)
-    }
-
-    pub fn destroy(env: &Env, dir: &Path) -> Result<(), Fault> {
-        // The checkpoint goes first, so that a folder emptied halfway is never taken for a stream.
-        control::remove(env, &dir.join(FILE))?;
-        env.disk.remove_dir(dir).map_err(Fault::disk(dir))
-    }
-
-    /// The stream that an earlier run left, if any, and its last [`Marks::resume`].
-    pub fn open(env: &Env, dir: &Path, options: StreamOptions) -> Result<Option<(Stream, Lsn)>, Fault> {
-        let Some(saved) = control::read::<Checkpoint>(env, &dir.join(FILE))? else { return Ok(None) };
-        if saved.spools.iter().any(|listed| listed.committed.is_some_and(|(at, _)| at <= listed.xid.0)) {
-            return Err(Fault::damaged(&dir.join(FILE), 0)(Malformed("a transaction commits before it begins")));
-        }
-        let log = Log::open(env, &dir.join("commits"), options.log)?;
-        let stream = Stream::assemble(env, dir, options, saved.database, log, Ledger::new(saved.received, saved.floor));
-
-        let names = stream.spool_files()?;
-        let listed: BTreeSet<Xid> = saved.spools.iter().map(|listed| listed.xid).collect();
-        let unlisted = names.iter().map(|&(xid, _)| xid).filter(|xid| !listed.contains(xid));
-        let (newer, stale): (BTreeSet<Xid>, _) = unlisted.partition(|xid| xid.0 >= saved.received);
-        let newer =
-            newer.into_iter().map(|xid| Listed { xid, origin: Progress::none(xid), synced: xid.0, committed: None });
-        for Listed { xid, origin, synced, committed } in saved.spools.into_iter().chain(newer) {
-            let spool = Arc::new(stream.new_spool(xid, origin).recover(synced)?);
-            let mut ledger = stream.ledger();
-            ledger.open.insert(xid, spool);
-            if let Some((at, last)) = committed {
-                ledger.commit(xid, at, last);
-            }
-        }
-        stream.remove_spools(&stale)?;
-        stream.replay(saved.received)?;
-        Ok(Some((stream, saved.resume)))
-    }
-
-    fn replay(&self, from: Lsn) -> Result<(), Fault> {
-        let end = self.0.log.end();
-        if let Some(mut reader) = self.read_commits(from)? {
-            while let Next::Frame(frame) = reader.next(end)? {
-                self.enter(&frame.records()?, frame.end)?;
-            }
-        }
-        self.count(|totals| totals.commits = 0);
-        match self.received() == end {
-            true => Ok(()),
-            false => Err(Fault::Inconsistent(format!("the commit log does not hold its checkpoint at {from}"))),
-        }
-    }
-
     /// Starts the tasks that checkpoint the stream and delete what it no longer needs.
     pub fn maintain(&self, marks: impl Fn() -> Marks + Send + 'static) -> [Task; 2] {
         let (garbage, mut to_delete) = mpsc::channel(GARBAGE_QUEUED_MAX);
@@ -226,7 +157,7 @@ impl Stream {
         self.remove_spools(&garbage.spools.iter().map(|spool| spool.xid()).collect())
     }
 
-    fn remove_spools(&self, xids: &BTreeSet<Xid>) -> Result<(), Fault> {
+    pub(crate) fn remove_spools(&self, xids: &BTreeSet<Xid>) -> Result<(), Fault> {
         if xids.is_empty() {
             return Ok(());
         }
@@ -236,31 +167,9 @@ impl Stream {
         })
     }
 
-    fn spool_files(&self) -> Result<Vec<(Xid, String)>, Fault> {
+    pub(crate) fn spool_files(&self) -> Result<Vec<(Xid, String)>, Fault> {
         let dir = self.spools_dir();
         let names = self.0.env.disk.list(&dir).map_err(Fault::disk(&dir))?;
         Ok(names.into_iter().filter_map(|name| Some((owner(&name)?, name))).collect())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use freshet_log::LogOptions;
-    use freshet_log::sim::World;
-
-    use super::*;
-
-    #[test]
-    fn a_checkpoint_with_an_impossible_commit_is_damaged() {
-        World::run(1, async |world| {
-            let (env, dir, xid) = (world.machine("replica").env(), Path::new("/stream"), Xid(Lsn::FIRST));
-            let options = StreamOptions { retain_bytes: 0, log: LogOptions { segment_bytes: 1024 } };
-            let at = RecoveryPoint { applied: Lsn::FIRST + 1, unfinished: vec![(xid, Progress::none(xid))] };
-            Stream::create(&env, dir, options, DatabaseId(1), &at).unwrap();
-            let mut saved: Checkpoint = control::read(&env, &dir.join(FILE)).unwrap().unwrap();
-            saved.spools[0].committed = Some((Lsn::ZERO, Progress::none(xid)));
-            control::write(&env, &dir.join(FILE), &saved).unwrap();
-            assert!(matches!(Stream::open(&env, dir, options), Err(Fault::Damaged { .. })));
-        });
     }
 }

@@ -4,33 +4,15 @@
 //! Committed transactions go first, in commit order, because the commit lane is waiting for them.
 //! Open ones then take turns, a chunk each, so that a modest one never queues behind a huge one.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
-use freshet_types::{Lsn, RecoveryPoint, Xid};
+use freshet_types::Lsn;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 
 use crate::ledger::Ledger;
 use crate::peer::Broken;
-use crate::{Chunk, Spool, Stream};
-
-/// What a reader has of the spools.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Holdings {
-    /// It needs nothing of the transactions that committed up to here.
-    pub whole: Lsn,
-    /// Of those that began before here, it needs only the ones in `held`.
-    pub known: Lsn,
-    pub held: BTreeMap<Xid, Lsn>,
-}
-
-impl From<&RecoveryPoint> for Holdings {
-    fn from(point: &RecoveryPoint) -> Holdings {
-        let held = point.unfinished.iter().map(|&(xid, progress)| (xid, progress.through)).collect();
-        Holdings { whole: point.applied, known: point.applied, held }
-    }
-}
+use crate::{Chunk, Holdings, Spool, Stream};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Scope {

@@ -15,9 +15,11 @@
 mod checkpoint;
 mod failure;
 mod feed;
+mod holdings;
 pub mod lanes;
 mod ledger;
 pub mod peer;
+mod recovery;
 pub mod seed;
 mod spool;
 mod stream;
@@ -25,7 +27,8 @@ mod trouble;
 pub mod verify;
 
 pub use checkpoint::Marks;
-pub use feed::{Due, Feed, Holdings, Scope};
+pub use feed::{Due, Feed, Scope};
+pub use holdings::Holdings;
 pub use spool::{Chunk, Spool, inspect_spool};
 pub use stream::{Stream, StreamOptions};
 pub use trouble::Trouble;

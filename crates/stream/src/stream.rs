@@ -3,7 +3,6 @@
 //! Invariant: `floor <= released <= received`. Followers and the applier read the commit log up to
 //! `released`; whoever appends decides whether that must first be synced.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
@@ -15,8 +14,8 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
+use crate::Spool;
 use crate::ledger::Ledger;
-use crate::{Holdings, Spool};
 
 #[derive(Clone, Copy)]
 pub struct StreamOptions {
@@ -208,37 +207,6 @@ impl Stream {
         self.0.spools.subscribe()
     }
 
-    /// Where the bulk lane into this node must resume.
-    pub fn holdings(&self) -> Holdings {
-        let ledger = self.ledger();
-        let whole = ledger.whole();
-        let held = ledger.unfinished(whole).map(|spool| (spool.xid(), spool.progress().through)).collect();
-        Holdings { whole, known: ledger.received, held }
-    }
-
-    /// The origins of the spools that do not begin with their transactions.
-    pub fn late_origins(&self) -> BTreeMap<Xid, Lsn> {
-        let ledger = self.ledger();
-        let origins = ledger.unfinished(Lsn::ZERO).map(|spool| (spool.xid(), spool.origin().through));
-        origins.filter(|&(xid, origin)| origin > Progress::none(xid).through).collect()
-    }
-
-    /// Whether a follower that stands there, with no transaction open, can be served.
-    pub fn holds_all_after(&self, position: Lsn) -> bool {
-        let is_whole = self.late_origins().keys().all(|xid| xid.0 < position);
-        is_whole && self.oldest_served() <= position
-    }
-
-    /// A follower that stands before here needs a seed.
-    pub fn oldest_served(&self) -> Lsn {
-        self.0.log.start().max(self.ledger().floor)
-    }
-
-    /// Every commit through here is on this node's disk, whole, as of the last checkpoint.
-    pub fn secured(&self) -> Lsn {
-        *self.0.secured.lock()
-    }
-
     /// The size of what the cap applies to.
     pub fn retained_bytes(&self) -> u64 {
         self.0.log.bytes() + self.ledger().finished_bytes()
@@ -249,30 +217,6 @@ impl Stream {
     pub fn hold_for_followers(&self, commits: Range<Lsn>) -> Arc<impl Send + Sync + use<>> {
         *self.0.held_through.lock() = commits.end;
         self.pin(commits.start)
-    }
-
-    pub fn committed_at(&self, xid: Xid) -> Option<Lsn> {
-        self.ledger().committed_after(xid.0).find(|entry| entry.spool.xid() == xid).map(|entry| entry.at)
-    }
-
-    /// Whether this node's disk holds the transaction through that position, or has no more use for it.
-    pub fn vouches_for(&self, xid: Xid, through: Lsn) -> Result<bool, Fault> {
-        if self.received() <= xid.0 {
-            return Ok(false);
-        }
-        self.spool(xid).map_or(Ok(true), |spool| self.sync_spool(&spool).map(|()| spool.synced() >= through))
-    }
-
-    pub(crate) fn lacks_committed_chunks(&self) -> bool {
-        self.ledger().committed.iter().any(|committed| !committed.is_whole())
-    }
-
-    /// Bytes in whole spools that wait behind the first to commit after `applied`. Zero while that one
-    /// is still arriving, so that holding back the bulk lane on this figure cannot starve it.
-    pub fn spooled_backlog(&self, applied: Lsn) -> u64 {
-        let ledger = self.ledger();
-        let whole = ledger.committed_after(applied).take_while(|committed| committed.is_whole());
-        whole.skip(1).map(|committed| committed.spool.stored_bytes()).sum()
     }
 
     pub(crate) fn ledger(&self) -> MutexGuard<'_, Ledger> {

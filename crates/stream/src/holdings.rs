@@ -1,0 +1,83 @@
+//! What a stream holds and lacks, as its ledger tells: for the lane that fills it, and for whoever must know
+//! whom it can serve, or what it is a copy of.
+
+use std::collections::BTreeMap;
+
+use freshet_types::{Fault, Lsn, Progress, RecoveryPoint, Xid};
+use serde::{Deserialize, Serialize};
+
+use crate::Stream;
+
+/// What a reader has of the spools.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Holdings {
+    /// It needs nothing of the transactions that committed up to here.
+    pub whole: Lsn,
+    /// Of those that began before here, it needs only the ones in `held`.
+    pub known: Lsn,
+    pub held: BTreeMap<Xid, Lsn>,
+}
+
+impl From<&RecoveryPoint> for Holdings {
+    fn from(point: &RecoveryPoint) -> Holdings {
+        let held = point.unfinished.iter().map(|&(xid, progress)| (xid, progress.through)).collect();
+        Holdings { whole: point.applied, known: point.applied, held }
+    }
+}
+
+impl Stream {
+    /// Where the bulk lane into this node must resume.
+    pub fn holdings(&self) -> Holdings {
+        let ledger = self.ledger();
+        let whole = ledger.whole();
+        let held = ledger.unfinished(whole).map(|spool| (spool.xid(), spool.progress().through)).collect();
+        Holdings { whole, known: ledger.received, held }
+    }
+
+    /// The origins of the spools that do not begin with their transactions.
+    pub fn late_origins(&self) -> BTreeMap<Xid, Lsn> {
+        let ledger = self.ledger();
+        let origins = ledger.unfinished(Lsn::ZERO).map(|spool| (spool.xid(), spool.origin().through));
+        origins.filter(|&(xid, origin)| origin > Progress::none(xid).through).collect()
+    }
+
+    /// Whether a follower that stands there, with no transaction open, can be served.
+    pub fn holds_all_after(&self, position: Lsn) -> bool {
+        let is_whole = self.late_origins().keys().all(|xid| xid.0 < position);
+        is_whole && self.oldest_served() <= position
+    }
+
+    /// A follower that stands before here needs a seed.
+    pub fn oldest_served(&self) -> Lsn {
+        self.0.log.start().max(self.ledger().floor)
+    }
+
+    /// Every commit through here is on this node's disk, whole, as of the last checkpoint.
+    pub fn secured(&self) -> Lsn {
+        *self.0.secured.lock()
+    }
+
+    pub fn committed_at(&self, xid: Xid) -> Option<Lsn> {
+        self.ledger().committed_after(xid.0).find(|entry| entry.spool.xid() == xid).map(|entry| entry.at)
+    }
+
+    /// Whether this node's disk holds the transaction through that position, or has no more use for it.
+    pub fn vouches_for(&self, xid: Xid, through: Lsn) -> Result<bool, Fault> {
+        if self.received() <= xid.0 {
+            return Ok(false);
+        }
+        self.spool(xid).map_or(Ok(true), |spool| self.sync_spool(&spool).map(|()| spool.synced() >= through))
+    }
+
+    pub(crate) fn lacks_committed_chunks(&self) -> bool {
+        self.ledger().committed.iter().any(|committed| !committed.is_whole())
+    }
+
+    /// Bytes in whole spools that wait behind the first to commit after `applied`. Zero while that one
+    /// is still arriving, so that holding back the bulk lane on this figure cannot starve it.
+    pub fn spooled_backlog(&self, applied: Lsn) -> u64 {
+        let ledger = self.ledger();
+        let whole = ledger.committed_after(applied).take_while(|committed| committed.is_whole());
+        whole.skip(1).map(|committed| committed.spool.stored_bytes()).sum()
+    }
+}

@@ -1,0 +1,106 @@
+//! Makes a stream, opens it again after any kind of stop, or removes it.
+//!
+//! A folder is a stream exactly while it has a [checkpoint](crate::checkpoint). Recovery reads that, and replays
+//! the commit log's tail.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::sync::Arc;
+
+use freshet_log::{Env, Log, Next, control};
+use freshet_types::{DatabaseId, Fault, Lsn, Malformed, Progress, RecoveryPoint, Xid};
+
+use crate::checkpoint::{Checkpoint, FILE, Listed};
+use crate::ledger::Ledger;
+use crate::{Marks, Stream, StreamOptions};
+
+impl Stream {
+    /// Empties the folder, and starts a stream that goes on from `at`.
+    pub fn create(
+        env: &Env,
+        dir: &Path,
+        options: StreamOptions,
+        database: DatabaseId,
+        at: &RecoveryPoint,
+    ) -> Result<Stream, Fault> {
+        Stream::destroy(env, dir)?;
+        let log = Log::create(env, &dir.join("commits"), at.applied, options.log)?;
+        let stream = Stream::assemble(env, dir, options, database, log, Ledger::new(at.applied, at.applied));
+        env.disk.create_dir(&stream.spools_dir()).map_err(Fault::disk(dir))?;
+        for &(xid, origin) in &at.unfinished {
+            stream.ledger().open.insert(xid, Arc::new(stream.new_spool(xid, origin)));
+        }
+        stream.checkpoint(Marks { needed: at.applied, resume: at.applied })?;
+        Ok(stream)
+    }
+
+    pub fn destroy(env: &Env, dir: &Path) -> Result<(), Fault> {
+        // The checkpoint goes first, so that a folder emptied halfway is never taken for a stream.
+        control::remove(env, &dir.join(FILE))?;
+        env.disk.remove_dir(dir).map_err(Fault::disk(dir))
+    }
+
+    /// The stream that an earlier run left, if any, and its last [`Marks::resume`].
+    pub fn open(env: &Env, dir: &Path, options: StreamOptions) -> Result<Option<(Stream, Lsn)>, Fault> {
+        let Some(saved) = control::read::<Checkpoint>(env, &dir.join(FILE))? else { return Ok(None) };
+        if saved.spools.iter().any(|listed| listed.committed.is_some_and(|(at, _)| at <= listed.xid.0)) {
+            return Err(Fault::damaged(&dir.join(FILE), 0)(Malformed("a transaction commits before it begins")));
+        }
+        let log = Log::open(env, &dir.join("commits"), options.log)?;
+        let stream = Stream::assemble(env, dir, options, saved.database, log, Ledger::new(saved.received, saved.floor));
+
+        let names = stream.spool_files()?;
+        let listed: BTreeSet<Xid> = saved.spools.iter().map(|listed| listed.xid).collect();
+        let unlisted = names.iter().map(|&(xid, _)| xid).filter(|xid| !listed.contains(xid));
+        let (newer, stale): (BTreeSet<Xid>, _) = unlisted.partition(|xid| xid.0 >= saved.received);
+        let newer =
+            newer.into_iter().map(|xid| Listed { xid, origin: Progress::none(xid), synced: xid.0, committed: None });
+        for Listed { xid, origin, synced, committed } in saved.spools.into_iter().chain(newer) {
+            let spool = Arc::new(stream.new_spool(xid, origin).recover(synced)?);
+            let mut ledger = stream.ledger();
+            ledger.open.insert(xid, spool);
+            if let Some((at, last)) = committed {
+                ledger.commit(xid, at, last);
+            }
+        }
+        stream.remove_spools(&stale)?;
+        stream.replay(saved.received)?;
+        Ok(Some((stream, saved.resume)))
+    }
+
+    fn replay(&self, from: Lsn) -> Result<(), Fault> {
+        let end = self.0.log.end();
+        if let Some(mut reader) = self.read_commits(from)? {
+            while let Next::Frame(frame) = reader.next(end)? {
+                self.enter(&frame.records()?, frame.end)?;
+            }
+        }
+        self.count(|totals| totals.commits = 0);
+        match self.received() == end {
+            true => Ok(()),
+            false => Err(Fault::Inconsistent(format!("the commit log does not hold its checkpoint at {from}"))),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_log::LogOptions;
+    use freshet_log::sim::World;
+
+    use super::*;
+
+    #[test]
+    fn a_checkpoint_with_an_impossible_commit_is_damaged() {
+        World::run(1, async |world| {
+            let (env, dir, xid) = (world.machine("replica").env(), Path::new("/stream"), Xid(Lsn::FIRST));
+            let options = StreamOptions { retain_bytes: 0, log: LogOptions { segment_bytes: 1024 } };
+            let at = RecoveryPoint { applied: Lsn::FIRST + 1, unfinished: vec![(xid, Progress::none(xid))] };
+            Stream::create(&env, dir, options, DatabaseId(1), &at).unwrap();
+            let mut saved: Checkpoint = control::read(&env, &dir.join(FILE)).unwrap().unwrap();
+            saved.spools[0].committed = Some((Lsn::ZERO, Progress::none(xid)));
+            control::write(&env, &dir.join(FILE), &saved).unwrap();
+            assert!(matches!(Stream::open(&env, dir, options), Err(Fault::Damaged { .. })));
+        });
+    }
+}
