@@ -57,6 +57,15 @@ session that is not itself in a turn is taken back by its own thread. A timer th
 with the stalled pool, and is late. Sessions beyond the first few hundred have no thread of their own, and can still be held up by
 as many long turns as there are cores.
 
+A primary alone took 5,000 orders a second for 8 s, on a machine at a load of about 200. "After" has other changes too.
+
+| | Before | After |
+|---|---|---|
+| Worst order, beside nine statements of 2 s each | 1.90, 2.06 s | 0.20, 0.37 s |
+| Its processor time without them, seven runs | 6.3 to 7.1 s, mean 6.7 | 6.1 to 8.0 s, mean 7.1 |
+
+The difference in processor time is within that machine's noise, but a few percent cannot be ruled out.
+
 ## A bench that outlived its primary
 
 `freshet bench` once sat for a minute after the primary's machine lost power. It had no TCP probes then, and has since
