@@ -16,8 +16,8 @@ use rustix::net::sockopt;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tokio::task::JoinHandle;
-use tokio_postgres::config::{Host, SslMode};
-use tokio_postgres::{Client, Config, Error, NoTls};
+use tokio_postgres::config::{Host, SslMode, TargetSessionAttrs};
+use tokio_postgres::{Client, Config, Error, NoTls, SimpleQueryMessage};
 use tokio_postgres_rustls::MakeRustlsConnect;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::crypto::aws_lc_rs;
@@ -56,11 +56,37 @@ impl Server {
         Ok((client, tokio::spawn(connection)))
     }
 
-    /// A socket to the first host, which has logged in and is ready for a query.
+    /// A socket that has logged in and is ready for a query, to the first host that suits `target_session_attrs`.
     pub async fn connect_socket(&self) -> Result<Box<dyn Socket>> {
+        let mut outcome = self.log_in().await;
+        for (index, host) in self.config.get_hosts().iter().enumerate().skip(1) {
+            if let (Err(_), Host::Tcp(host)) = (&outcome, host) {
+                let port = self.config.get_ports().get(index).copied().unwrap_or(self.port);
+                outcome = Server { host: host.clone(), port, ..self.clone() }.log_in().await;
+            }
+        }
+        outcome
+    }
+
+    async fn log_in(&self) -> Result<Box<dyn Socket>> {
         let mut socket = self.dial().await?;
-        // A connection that is never polled sends no Terminate, so dropping it leaves the session open.
-        drop(self.config.clone().ssl_mode(SslMode::Disable).connect_raw(&mut socket, NoTls).await?);
+        let (client, mut connection) =
+            self.config.clone().ssl_mode(SslMode::Disable).connect_raw(&mut socket, NoTls).await?;
+        let wanted = self.config.get_target_session_attrs();
+        if wanted != TargetSessionAttrs::Any {
+            let replies = tokio::select! {
+                replies = client.simple_query("SHOW transaction_read_only") => replies?,
+                ended = &mut connection => bail!("{self} closed the connection: {ended:?}"),
+            };
+            let says_on = |reply: &_| matches!(reply, SimpleQueryMessage::Row(row) if row.get(0) == Some("on"));
+            let is_read_only = replies.iter().any(says_on);
+            ensure!(
+                is_read_only == (wanted == TargetSessionAttrs::ReadOnly),
+                "{self} does not suit target_session_attrs"
+            );
+        }
+        // A connection that is polled no more sends no Terminate, so dropping it leaves the session open.
+        drop(connection);
         Ok(socket)
     }
 
@@ -70,7 +96,7 @@ impl Server {
         is_loopback && self.config.get_ssl_mode() == SslMode::Disable
     }
 
-    /// A socket that is ready for a startup packet.
+    /// A socket to the first host, ready for a startup packet.
     pub async fn dial(&self) -> Result<Box<dyn Socket>> {
         self.dial_with_window(None).await
     }

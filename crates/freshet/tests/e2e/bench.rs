@@ -57,3 +57,17 @@ async fn a_primary_that_falls_silent_ends_the_run() {
     let error = run_night(&args(&primary, "--before 600 --catch-up 1"), &silence).await.unwrap_err();
     assert_mentions(&format!("{error:#}"), &["the primary was silent"]);
 }
+
+#[tokio::test]
+async fn every_connection_finds_the_primary_among_several_hosts() {
+    let primary = Node::primary(&[]).await;
+    let decoder = Node::decoder(&primary, &[]).await;
+    let replica = Node::replica(&[&decoder], &[]).await;
+    let hosts = format!("{},{}", replica.sql_address, primary.sql_address);
+    let line = format!(
+        "--primary postgres://freshet@{hosts}/freshet?target_session_attrs=read-write --before 0.2 {SMALL_NIGHT}"
+    );
+    let args = BenchArgs::parse_from(&line.split_whitespace().collect::<Vec<_>>()).unwrap();
+    let report = run_night(&args, &|_| {}).await.unwrap();
+    assert!(report.passed(), "{report}");
+}
