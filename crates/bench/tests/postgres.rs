@@ -1,9 +1,9 @@
 //! Whole nights against a real PostgreSQL and its logical subscriber. An honest subscriber passes; one that a trigger
 //! makes lie is caught.
 
-use std::net::TcpListener;
+use std::net::{TcpListener, TcpStream};
 use std::process::Command;
-use std::sync::atomic::{AtomicBool, AtomicU16, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use freshet_bench::{BenchArgs, Phase, Progress, Report, run_night};
 use tempfile::TempDir;
@@ -18,13 +18,15 @@ const END_SESSIONS: &str = "SELECT pg_terminate_backend(pid) FROM pg_stat_activi
 struct Peer {
     scratch: TempDir,
     port: u16,
+    _claim: TcpListener,
 }
 
 impl Peer {
     async fn start() -> Peer {
         let permissions = std::os::unix::fs::PermissionsExt::from_mode(0o755);
         let scratch = tempfile::Builder::new().permissions(permissions).tempdir().unwrap();
-        let peer = Peer { scratch, port: free_pair_of_ports() };
+        let (port, _claim) = claim_pair_of_ports();
+        let peer = Peer { scratch, port, _claim };
         let frugal = ["shared_buffers=16MB", "wal_buffers=1MB", "max_connections=40", "fsync=off"];
         assert!(peer.script("primary", &[&[peer.port.to_string().as_str()], &frugal[..]].concat()));
         peer.bench("--load-only", &|_| {}).await;
@@ -85,13 +87,16 @@ impl Drop for Peer {
     }
 }
 
-/// Below the ports that the kernel hands out, so that none is taken while a server restarts.
-fn free_pair_of_ports() -> u16 {
-    static TRIED: AtomicU16 = AtomicU16::new(0);
-    let first = 20_000 + (std::process::id() % 500) as u16 * 20;
-    let is_free = |port| TcpListener::bind(("127.0.0.1", port)).is_ok();
-    let mut candidates = std::iter::repeat_with(|| first + TRIED.fetch_add(2, SeqCst));
-    candidates.find(|&port| is_free(port) && is_free(port + 1)).unwrap()
+/// Two ports, and a listener on the one before them, which tells every other test that they are taken. They are below
+/// those that the kernel hands out, and above those of the end-to-end tests.
+fn claim_pair_of_ports() -> (u16, TcpListener) {
+    let try_block = |block: u16| {
+        let claim = TcpListener::bind(("127.0.0.1", block)).ok()?;
+        // A port that was bound to try it could be inherited by a child that another thread is starting.
+        let is_unused = |port| TcpStream::connect(("127.0.0.1", port)).is_err();
+        (is_unused(block + 1) && is_unused(block + 2)).then_some((block + 1, claim))
+    };
+    (32_000..32_760).step_by(3).find_map(try_block).expect("a free pair of ports")
 }
 
 #[track_caller]
