@@ -24,8 +24,10 @@ use witness::Witness;
 use crate::overview::{Overview, Sighting};
 use crate::postgres;
 
-const PIECE_ROWS: u64 = 32 * 32 * 32;
 const PARTS: u64 = 32;
+/// Each piece costs a round trip to the furthest replica, so they grow as a table goes on.
+const PIECE_ROWS_MIN: u64 = PARTS.pow(3);
+const PIECE_ROWS_MAX: u64 = PARTS.pow(4);
 /// For one table on one replica. After this many, a piece that differs is named whole.
 const DIVISIONS_MAX: u32 = 60;
 
@@ -148,10 +150,11 @@ fn reads_postgres(node: &Sighting) -> bool {
 
 async fn compare(primary: &mut Witness, replicas: &mut [Replica], table: &Table) -> anyhow::Result<TableReport> {
     let (mut rest, mut whole) = (Some(Span::default()), Summed::default());
-    let mut next = cut(primary, table, &mut rest, PIECE_ROWS).await?;
+    let mut next = cut(primary, table, &mut rest, PIECE_ROWS_MIN).await?;
     while let Some(piece) = next {
         let checks = join_all(replicas.iter_mut().map(|replica| replica.check(table, &piece)));
-        let (ahead, checked) = tokio::join!(cut(primary, table, &mut rest, PIECE_ROWS), checks);
+        let rows = (whole.rows / 4).clamp(PIECE_ROWS_MIN, PIECE_ROWS_MAX);
+        let (ahead, checked) = tokio::join!(cut(primary, table, &mut rest, rows), checks);
         for (replica, rows) in replicas.iter_mut().zip(checked) {
             if let Some(rows) = rows {
                 replica.narrow(primary, table, &piece, rows).await?;
