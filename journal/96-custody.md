@@ -23,7 +23,7 @@ of the other eleven. Nothing is added to the path of a commit.
 - **A replica that is running is waited for without limit.** If that fills the decoders' disks, commits wait. That costs
   time, and stopping the replica ends it.
 - **When all are gone,** the decoder keeps their log until it takes half of the disk's room. So they cannot stop a commit.
-  Whoever gives `--retain` has asked for a cap, and gets it after ten seconds.
+  Whoever gives `--retain` has asked for a cap, and gets it after ten seconds, unless they add `--keep-for-absent`.
 - A decoder that restarts has heard from nobody, and must not conclude that there are no replicas. One empty file remembers
   that there were.
 

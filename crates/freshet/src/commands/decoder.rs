@@ -29,6 +29,11 @@ pub struct Args {
     #[arg(long, value_name = "SIZE", default_value = "256MB", value_parser = at_least::<64>)]
     memory: ByteSize,
 
+    /// Exceed --retain even while every replica is down, by up to half of the disk's room, so that commits keep their
+    /// second copy. A decoder that is given no --retain does so anyway
+    #[arg(long)]
+    keep_for_absent: bool,
+
     /// Stream an open transaction's changes once this much is buffered
     #[arg(long, value_name = "SIZE", help_heading = "Tuning")]
     chunk_size: Option<ByteSize>,
@@ -53,7 +58,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let options = DecoderOptions {
         memory_bytes: args.memory.as_u64(),
         retain_bytes: args.node.retain_bytes(),
-        is_cap_strict: args.node.retain.is_some(),
+        is_cap_strict: args.node.retain.is_some() && !args.keep_for_absent,
         chunk_bytes: args.chunk_size.map_or(defaults.chunk_bytes, |size| size.as_u64()),
         chunk_age: args.chunk_age.map_or(defaults.chunk_age, Into::into),
         log: args.node.log_options(),
