@@ -13,6 +13,18 @@ const TABLE: Oid = 7;
 const JOB: SourceXid = 100;
 /// Wide enough for a few rows to fill a run.
 const NOTE_BYTES: usize = RUN_BYTES / 3;
+/// Columns as the sender describes them: whether each is in the key, its name, its type and its modifier.
+const ID: &[u8] = b"\x01id\0\0\0\0\x17\xff\xff\xff\xff";
+const NOTE: &[u8] = b"\0note\0\0\0\0\x19\xff\xff\xff\xff";
+
+fn description(columns: &[&[u8]]) -> Vec<u8> {
+    [&b"\0t\0d\0"[..], &[columns.len() as u8], &columns.concat()].concat()
+}
+
+fn new_row(key: u32) -> Vec<u8> {
+    let value = |text: String| [b"t", &(text.len() as u32).to_be_bytes()[..], text.as_bytes()].concat();
+    [b"N\0\x02".to_vec(), value(key.to_string()), value("x".repeat(NOTE_BYTES))].concat()
+}
 
 struct Story {
     parser: Parser,
@@ -58,15 +70,9 @@ impl Story {
     /// One block of the job's stream: a row for each pair of a subtransaction and a key.
     fn stream(&mut self, rows: impl IntoIterator<Item = (SourceXid, u32)>) {
         self.say(b'S', &[JOB], &[0]);
-        self.say(
-            b'R',
-            &[JOB, TABLE],
-            b"\0t\0d\0\x02\x01id\0\0\0\0\x17\xff\xff\xff\xff\0note\0\0\0\0\x19\xff\xff\xff\xff",
-        );
-        let value = |text: String| [b"t", &(text.len() as u32).to_be_bytes()[..], text.as_bytes()].concat();
+        self.say(b'R', &[JOB, TABLE], &description(&[ID, NOTE]));
         for (subxid, key) in rows {
-            let tuple = [b"N\0\x02".to_vec(), value(key.to_string()), value("x".repeat(NOTE_BYTES))].concat();
-            self.say(b'I', &[subxid, TABLE], &tuple);
+            self.say(b'I', &[subxid, TABLE], &new_row(key));
         }
         self.say(b'E', &[], &[]);
     }
@@ -74,6 +80,10 @@ impl Story {
     /// Commits the job, and returns the keys that a replica would show.
     fn commit(&mut self) -> Vec<i64> {
         self.say(b'c', &[JOB], &[1; 25]);
+        self.shown()
+    }
+
+    fn shown(&mut self) -> Vec<i64> {
         let (mut staged, mut shown) = (BTreeMap::<Xid, BTreeMap<Lsn, Vec<u8>>>::new(), Vec::new());
         let sum =
             |changes: &BTreeMap<_, Vec<u8>>| Checksum::of(&changes.values().flatten().copied().collect::<Vec<_>>());
@@ -143,6 +153,24 @@ fn an_unreported_rollback_of_many_savepoints_takes_few_questions() {
     story.stream([(JOB, 500)]);
     assert!(story.questions <= 5, "{} questions", story.questions);
     assert_eq!(story.commit(), [0, 500]);
+}
+
+#[test]
+fn a_description_within_a_stream_holds_for_no_other_transaction() {
+    let mut story = Story::new();
+    story.say(b'B', &[0, 0, 0, 0, 50], &[]);
+    story.say(b'R', &[TABLE], &description(&[ID, NOTE]));
+    story.say(b'C', &[], &[1; 25]);
+
+    story.say(b'S', &[JOB], &[0]);
+    story.say(b'R', &[JOB, TABLE], &description(&[ID]));
+    story.say(b'E', &[], &[]);
+    story.say(b'A', &[JOB, JOB], &[]);
+
+    story.say(b'B', &[0, 0, 0, 0, 51], &[]);
+    story.say(b'I', &[TABLE], &new_row(1));
+    story.say(b'C', &[], &[1; 25]);
+    assert_eq!(story.shown(), [1]);
 }
 
 #[test]

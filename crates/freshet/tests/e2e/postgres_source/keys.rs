@@ -53,6 +53,7 @@ async fn a_truncation_of_several_tables_is_part_of_its_transaction() {
     trio.wait_for_staging().await;
     assert_eq!(trio.read("SELECT count(*), (SELECT count(*) FROM lines) FROM orders").await, ["20000|1"]);
     sql(&job, "COMMIT").await;
+    trio.assert_same("lines").await;
     trio.run("INSERT INTO lines VALUES (2); TRUNCATE lines; INSERT INTO lines VALUES (3)").await;
     trio.assert_same("orders").await;
 
