@@ -69,4 +69,4 @@ had looked sound failed once here, and then in 9 runs of 200. After the fix it p
 
 **One more failure, behind PostgreSQL.** A separate run of the outside checker, just before the second check, saw small commits
 wait 4.9 s beside a large one, against a limit of 2 s. No row was wrong. The machine's load was about 180, and the decoder
-logged that it waited for a core 94% of the time. It was not run again, and the cause is not proven.
+logged that it waited for a core 94% of the time. It was not run again, and the cause was not proven then. [Journal 90](90-two-delays-explained.md) explains both.

@@ -90,6 +90,8 @@ and some are unused. Start with 01, 03 and 07.
 - [79](79-a-source-that-was-put-back.md) A source that was restored from a backup
 - [80](80-a-sentry-for-the-catalog.md) A sentry for the catalog
 - [35](35-the-senders-limit.md) Where PostgreSQL's sender becomes the limit
+- [89](89-a-cheaper-sender.md) A cheaper sender
+- [90](90-two-delays-explained.md) Two delays explained; NaN, verifying, and planted bugs
 
 ## Security
 

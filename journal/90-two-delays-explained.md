@@ -1,0 +1,55 @@
+# Two delays explained, and three gaps closed
+
+## The delays
+
+[The outside check](83-checking-every-promise.md) twice saw a small commit wait over 2 s, on a machine at a load near 200.
+Starvation was only a guess. Both came before the run's first fault, so no node was recovering, backing off or seeding.
+
+**2.3 s on our own primary: the checker stood still too.** For 2.01 s of those 2.30, in nine gaps of 0.14 to 0.41 s, none of its
+clients recorded anything on any node. Between two reads it sleeps for about 22 ms, waiting for no node, and that took 0.38, 0.41
+and 0.72 s. Reads on four separate processes ended within a millisecond of each other. So the checker itself was not running,
+and no wait inside a node is needed to explain it. The history cannot say whether it lacked the processor or the disk.
+
+**4.9 s behind PostgreSQL: the decoder had too little of a core.** Nothing stalled. PostgreSQL answered small transactions within
+0.26 s, while all three replicas fell behind in step: in 12.5 s they moved on by 7 s of its history, and never stopped.
+The decoder logged that it waited for a core 94% of the time.
+
+Why was PostgreSQL spared? With `sched_autogroup_enabled`, Linux divides the processor among *sessions*, and each of PostgreSQL's
+processes starts its own. Our nodes shared one with the checker. To test that, the same load ran for 15 s, with no faults, on six cores
+beside 64 busy loops. The rest of the machine was at a load of 180 to 220.
+
+| The decoder's session holds | Worst lag on a first replica | On the one that follows it |
+|---|--:|--:|
+| the other nodes, the checker and the loops | 7.1 s | 7.2 s |
+| the same, with [a cheaper decoder](89-a-cheaper-sender.md) | 7.5 s | 7.6 s |
+| the other nodes and the checker | 2.6 s | 3.3 s |
+| only itself | 0.52 s | 2.2 s |
+ROW
+
+The first row has the failure's marks: PostgreSQL within 0.22 s, and a decoder that waits 95% of the time. The replicas still shared
+the loops' session in the last rows. A node does not leave its session by itself, since Ctrl-C would then not reach it.
+[postgres.md](../docs/postgres.md#lag) now says how to start it.
+
+## NaN stopped every replica
+
+| Option | Why not |
+|---|---|
+| Carry it as NULL | A wrong answer. |
+| Carry the column as text | One row would change the meaning of every query. |
+| A new kind of value | Rows, keys, arrays and each comparison would need a case. |
+
+**Choice.** The infinities are ±10^38, which no numeric reaches, and NaN is one more. That is PostgreSQL's order, so storing, sorting
+and joining are as they were. Arithmetic borrows the rules of floats. A sliding sum counts them apart, since it could not take
+them out again. A number of over 38 digits still stops replication.
+
+## Verifying against PostgreSQL
+
+An ordinary snapshot there is no prefix of the WAL, so no replica ever shows it. That of a new slot is. So the decoder makes a
+temporary slot, and remembers where the source's last 65,536 commits lie in our stream, to find the position that matches. It
+sums tables with the copy's own readers. Rows now leave out NULLs at their end, or a new column would make equal rows differ.
+
+## Can the tests fail?
+
+22 bugs were planted, for the traps that [postgres.md](../docs/postgres.md#the-tests) lists and for verifying. The test meant for
+each caught 19. It missed a TRUNCATE that empties only its first table, and a stream's description that leaks to other transactions;
+both now have one. A copy that ignores its snapshot ends with the right rows, so only the test of verifying notices.
