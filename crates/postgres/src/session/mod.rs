@@ -19,6 +19,7 @@ pub(crate) use outlet::{DELIVERIES_QUEUED_MAX, Delivery};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, watch};
 
+use crate::source::gatherer::Gatherer;
 use crate::source::lease::Lease;
 use crate::source::prober::Probe;
 use crate::source::sentry::Sentry;
@@ -30,8 +31,6 @@ use crate::{Interruption, Result, Source};
 
 /// Nearly a minute's worth.
 const PROBES_QUEUED_MAX: usize = 1024;
-/// One read may hold the largest row twice over, and the socket buffers well enough.
-const READS_QUEUED_MAX: usize = 1;
 
 /// What sessions and the rest of the node tell each other.
 #[derive(Default)]
@@ -115,12 +114,12 @@ impl Session {
         let connection = slot.start(log.bookmark().landmark.start).await?;
         *self.board.phase.lock() = Phase::Streaming;
 
-        let (messages, arrived) = mpsc::channel(READS_QUEUED_MAX);
+        let (gatherer, arrived) = Gatherer::new();
         let mut translator = Translator::new(log);
         translator.resume_at(confirmed);
         let streaming = streaming::run(&self.source, translator, outlet, arrived, probed);
         tokio::select! {
-            ended = walsender::run(&self.env, connection, confirmed, messages, self.durable.clone()) => ended,
+            ended = walsender::run(&self.env, connection, confirmed, gatherer, self.durable.clone()) => ended,
             (guarded, ended) = async { tokio::join!(guarding, streaming) } => guarded.and(ended),
             ended = surveyor.run(probes) => ended,
             () = self.board.copy_wanted.notified() => {

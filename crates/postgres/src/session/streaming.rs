@@ -24,15 +24,15 @@ pub(super) async fn run(
     loop {
         let input = async {
             tokio::select! {
-                Some(read) = arrived.recv() => read,
+                Some(batch) = arrived.recv() => batch,
                 probe = probed.recv(), if awaited.is_none() => {
                     awaited = probe;
                     Vec::new()
                 }
             }
         };
-        let read = outlet.meanwhile(&mut translator.log, input).await?;
-        let messages = read.iter().map(|bytes| Ok(parser.parse(bytes)?)).collect::<Result<Vec<_>>>()?;
+        let batch = outlet.meanwhile(&mut translator.log, input).await?;
+        let messages = batch.iter().map(|bytes| Ok(parser.parse(bytes)?)).collect::<Result<Vec<_>>>()?;
         translate(source, &mut translator, &mut outlet, &messages).await?;
 
         while let Some(probe) = awaited.take_if(|probe| probe.lsn <= translator.log.bookmark().passed) {

@@ -3,6 +3,7 @@
 
 pub(crate) mod copy;
 pub(crate) mod fates;
+pub(crate) mod gatherer;
 pub(crate) mod lease;
 mod login;
 mod pace;

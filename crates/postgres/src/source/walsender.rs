@@ -3,19 +3,20 @@
 
 use std::convert::Infallible;
 
-use bytes::{BufMut, Bytes};
+use bytes::BufMut;
 use freshet_log::Env;
 use freshet_types::{Bookmark, Lsn, Timestamp};
 use postgres_protocol::message::frontend::CopyData;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
 use super::Connection;
+use super::gatherer::Gatherer;
 use super::prober::PERIOD;
 use super::wire::SILENCE_MAX;
 use crate::{Interruption, Result};
 
-/// Passes on the sender's messages, as many at a time as have arrived, and confirms what is `durable`.
+/// Passes on the sender's messages, and confirms what is `durable`.
 ///
 /// Until that moves, the slot stays at `start`. What an earlier session left may be of another history than this
 /// source's, and a slot that is confirmed can no longer be asked.
@@ -23,7 +24,7 @@ pub(crate) async fn run(
     env: &Env,
     mut connection: Connection,
     start: Lsn,
-    messages: mpsc::Sender<Vec<Bytes>>,
+    mut gatherer: Gatherer,
     durable: watch::Receiver<Bookmark>,
 ) -> Result<Infallible> {
     let (mut report_due, mut heard) = (Instant::now(), Instant::now());
@@ -35,35 +36,18 @@ pub(crate) async fn run(
                 let confirmed = Some(durable.borrow().passed).filter(|&it| it != inherited).unwrap_or(start);
                 report(&mut connection, confirmed, env.clock.now()).await?;
                 report_due = Instant::now() + PERIOD;
-                if messages.capacity() == 0 {
+                if gatherer.is_full() {
                     heard = Instant::now();
                 } else if heard.elapsed() > 2 * SILENCE_MAX {
                     return Err(Interruption::Reconnect("its sender has gone silent".into()));
                 }
             }
-            passed_on = pass_on(&mut connection, &messages) => {
-                passed_on?;
+            stepped = gatherer.step(&mut connection) => {
+                stepped?;
                 heard = Instant::now();
             }
         }
     }
-}
-
-/// Loses nothing if it is cancelled.
-async fn pass_on(connection: &mut Connection, messages: &mpsc::Sender<Vec<Bytes>>) -> Result<()> {
-    // Whoever took the messages has stopped, and it is their reason that must end the session.
-    let Ok(room) = messages.reserve().await else { return std::future::pending().await };
-    let (mut next, mut arrived) = (Some(connection.receive().await?), Vec::new());
-    while let Some((tag, body)) = next {
-        match tag {
-            b'd' => arrived.push(body),
-            b'c' | b'C' => return Err(Interruption::Reconnect("it is shutting down".into())),
-            _ => {}
-        }
-        next = connection.buffered()?;
-    }
-    room.send(arrived);
-    Ok(())
 }
 
 /// It asks for a keepalive in return, which says how far the sender has read when it has nothing to send.

@@ -46,9 +46,13 @@ impl Connection {
     async fn open(server: &Server, replication: &str, pace: Option<Pace>) -> Result<Connection> {
         let dialed = server.dial_with_window(pace.is_some().then_some(WINDOW_BYTES)).await;
         let socket = dialed.map_err(|why| Interruption::Reconnect(format!("cannot connect: {why:#}")))?;
-        let mut connection = Connection { socket, input: BytesMut::new(), pace, paused_until: None };
+        let mut connection = Connection::over(socket, pace);
         login::log_in(&mut connection, server, replication).await?;
         Ok(connection)
+    }
+
+    pub(super) fn over(socket: Box<dyn Socket>, pace: Option<Pace>) -> Connection {
+        Connection { socket, input: BytesMut::new(), pace, paused_until: None }
     }
 
     /// The one value that the query returns, which is JSON.

@@ -1,0 +1,91 @@
+//! Goes on reading the sender's messages while the translator is busy, and hands them over together.
+//!
+//! The translator asks the source one question about all the savepoints in a batch. If a batch were one read, a job
+//! could pass only a read's worth of rows in each round trip. So batches grow as the answers get slower.
+
+use std::mem::take;
+
+use bytes::Bytes;
+use tokio::sync::mpsc;
+
+use super::Connection;
+use crate::{Interruption, Result};
+
+/// Of the messages that the translator has not taken. One read more may hold the largest row twice over.
+const WAITING_BYTES_MAX: usize = 4 << 20;
+
+pub(crate) struct Gatherer {
+    batches: mpsc::Sender<Vec<Bytes>>,
+    /// Of the batch that may still be in the channel.
+    queued_bytes: usize,
+    gathered: Vec<Bytes>,
+    gathered_bytes: usize,
+}
+
+impl Gatherer {
+    pub fn new() -> (Gatherer, mpsc::Receiver<Vec<Bytes>>) {
+        let (batches, arrived) = mpsc::channel(1);
+        (Gatherer { batches, queued_bytes: 0, gathered: Vec::new(), gathered_bytes: 0 }, arrived)
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.queued_bytes + self.gathered_bytes >= WAITING_BYTES_MAX
+    }
+
+    /// Reads once, or hands over a batch. Loses nothing if it is cancelled.
+    pub(super) async fn step(&mut self, connection: &mut Connection) -> Result<()> {
+        let mut next = tokio::select! {
+            biased;
+            room = self.batches.reserve(), if self.queued_bytes + self.gathered_bytes > 0 => {
+                // Whoever took the messages has stopped, and it is their reason that must end the session.
+                let Ok(room) = room else { return std::future::pending().await };
+                self.queued_bytes = take(&mut self.gathered_bytes);
+                if !self.gathered.is_empty() {
+                    room.send(take(&mut self.gathered));
+                }
+                return Ok(());
+            }
+            message = connection.receive(), if !self.is_full() => Some(message?),
+        };
+        while let Some((tag, body)) = next {
+            match tag {
+                b'd' => {
+                    self.gathered_bytes += size_of::<Bytes>() + body.len();
+                    self.gathered.push(body);
+                }
+                b'c' | b'C' => return Err(Interruption::Reconnect("it is shutting down".into())),
+                _ => {}
+            }
+            next = connection.buffered()?;
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncWriteExt, duplex};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn what_arrives_while_the_translator_is_busy_comes_in_one_batch_of_bounded_size() {
+        const BODY_BYTES: usize = 1 << 16;
+        let message = [&b"d"[..], &(BODY_BYTES as u32 + 4).to_be_bytes(), &[0; BODY_BYTES]].concat();
+        let ((ours, mut theirs), (mut gatherer, mut arrived)) = (duplex(message.len()), Gatherer::new());
+        let mut connection = Connection::over(Box::new(ours), None);
+        let sent = WAITING_BYTES_MAX / BODY_BYTES;
+        for _ in 0..sent {
+            assert!(!gatherer.is_full());
+            theirs.write_all(&message).await.unwrap();
+            gatherer.step(&mut connection).await.unwrap();
+            if arrived.is_empty() {
+                gatherer.step(&mut connection).await.unwrap();
+            }
+        }
+        assert!(gatherer.is_full());
+        assert_eq!(arrived.try_recv().unwrap().len(), 1);
+        gatherer.step(&mut connection).await.unwrap();
+        assert_eq!(arrived.try_recv().unwrap().len(), sent - 1);
+    }
+}
