@@ -9,7 +9,7 @@ have sent later rows to the wrong table. Cuts in the middle would have changed s
 
 **Choice.** Ask earlier. Whenever the subtransaction changes from one row to the next, ask about the last one before going on.
 A rollback is complete on the source before the next row is written, so the answer is never too early, and what is void is
-always a suffix. One query serves all the messages of one read. An abort message is just another reason to ask. The question at
+always a suffix. One query serves [all that has arrived](90-two-delays-explained.md). An abort message is just another reason to ask. The question at
 the commit stays, as a check, once the commit shows on the source; a mismatch there would mean a fresh copy.
 
 **Evidence.** Ten rows, a savepoint of a million, a reconnect, one more row, the rollback and the commit, on PostgreSQL 19:

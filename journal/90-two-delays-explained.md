@@ -10,25 +10,30 @@ clients recorded anything on any node. Between two reads it sleeps for about 22 
 and 0.72 s. Reads on four separate processes ended within a millisecond of each other. So the checker itself was not running,
 and no wait inside a node is needed to explain it. The history cannot say whether it lacked the processor or the disk.
 
-**4.9 s behind PostgreSQL: the decoder had too little of a core.** Nothing stalled. PostgreSQL answered small transactions within
-0.26 s, while all three replicas fell behind in step: in 12.5 s they moved on by 7 s of its history, and never stopped.
-The decoder logged that it waited for a core 94% of the time.
+**4.9 s behind PostgreSQL: a weakness of ours, which starvation brought out.** Nothing stalled. PostgreSQL answered small
+transactions within 0.26 s, while all three replicas fell behind in step: in 12.5 s they moved on by 7 s of its history. The decoder
+logged that it waited for a core 94% of the time.
 
-Why was PostgreSQL spared? With `sched_autogroup_enabled`, Linux divides the processor among *sessions*, and each of PostgreSQL's
-processes starts its own. Our nodes shared one with the checker. To test that, the same load ran for 15 s, with no faults, on six cores
-beside 64 busy loops. The rest of the machine was at a load of 180 to 220.
+The first explanation was only half of it. With `sched_autogroup_enabled`, Linux divides the processor among *sessions*. Each of
+PostgreSQL's processes starts its own, and our nodes shared one. So the same load ran for 15 s, with no faults, on six cores beside
+64 busy loops, while the whole machine's load was 180 to 270. Each figure is one run.
 
-| The decoder's session holds | Worst lag on a first replica | On the one that follows it |
-|---|--:|--:|
-| the other nodes, the checker and the loops | 7.1 s | 7.2 s |
-| the same, with [a cheaper decoder](89-a-cheaper-sender.md) | 7.5 s | 7.6 s |
-| the other nodes and the checker | 2.6 s | 3.3 s |
-| only itself | 0.52 s | 2.2 s |
-ROW
+| The decoder's session also holds | Worst lag on a first replica |
+|---|--:|
+| the other nodes, the checker and the loops | 7.1 s |
+| the other nodes and the checker | 2.6 s |
+| nothing | 0.49 s, but 2.2 s on the replica that follows it |
+| all of them, with [a cheaper decoder](89-a-cheaper-sender.md) | 7.5 s |
+| nothing, with the cheaper decoder | 2.4 s |
+| all of them, with the fix below | **1.05 s** |
 
-The first row has the failure's marks: PostgreSQL within 0.22 s, and a decoder that waits 95% of the time. The replicas still shared
-the loops' session in the last rows. A node does not leave its session by itself, since Ctrl-C would then not reach it.
-[postgres.md](../docs/postgres.md#lag) now says how to start it.
+A decoder that needed 40% less of a core was no better, and failed a full run on a new seed, with 4.0 s. So it was waiting for
+something. It [asks the source](31-lost-rollbacks.md) about the savepoints in each read, a read was at most 256 kB, and it read no more
+until it had the answer. **A job could pass only one read in each round trip**, and on a starved machine a round trip is long.
+
+**Fix.** Reading goes on while a question is out, up to 4 MB, and one question serves all that has gathered. Through a proxy that
+adds 20 ms to the round trip, a backlog of 600,000 rows in 1,000 savepoints took 35.5 and 37.5 s before, and 13.4 and 13.5 s after. Both
+seeds that had failed then passed, once each, with all their faults and at a load of over 200. Their worst lags were 0.86 and 0.59 s.
 
 ## NaN stopped every replica
 
