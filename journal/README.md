@@ -122,3 +122,4 @@ and some are unused. Start with 01, 03 and 07.
 - [88](88-reading-the-core.md) Reading the core, and following the README as a stranger
 - [08](08-what-separate-machines-found.md) What separate machines found
 - [61](61-fuzzing.md) Fuzzing without a second build
+- [86](86-tests-that-failed-by-chance.md) Tests that failed by chance
