@@ -104,6 +104,10 @@ impl<'a> Ledger<'a> {
     }
 
     pub fn commit(&mut self, xid: Xid, at: Lsn) -> Result<(), Fault> {
+        let stamper = self.visibility.zones.stamper(at);
+        for (&table, litter) in self.books.accounts.get(&xid).into_iter().flat_map(|account| &account.litter) {
+            stamper.stamp_range(table, &litter.range(), at);
+        }
         match self.fates.get(xid).map(|transaction| (transaction.fate, transaction.writes_catalog)) {
             Some((Fate::Open, writes_catalog)) => {
                 if writes_catalog {

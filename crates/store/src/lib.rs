@@ -40,6 +40,7 @@ mod upkeep;
 mod vantage;
 mod waterline;
 mod writer;
+mod zones;
 
 pub use engine::EngineKind;
 pub use newest::{Head, Newest, Version};

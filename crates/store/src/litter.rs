@@ -1,4 +1,5 @@
 //! Where garbage probably lies in one table, and about how much. It tells the sweeper where to look.
+//! A large transaction's reaches every key that it has staged, so it also tells which zones its commit changes.
 
 use freshet_types::{Change, KeyRange, Lsn, Op, key};
 use serde::{Deserialize, Serialize};

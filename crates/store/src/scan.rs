@@ -125,6 +125,10 @@ impl Scan for RowScan {
         Ok(wants_more)
     }
 
+    fn in_bulk(&mut self) {
+        self.page_bytes = PAGE_BYTES_MAX;
+    }
+
     fn rest(&mut self) {
         if self.page.capacity() <= 2 * PAGE_BYTES_MIN {
             self.page_bytes = PAGE_BYTES_MIN;

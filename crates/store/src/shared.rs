@@ -15,6 +15,7 @@ use crate::ledger::{Books, Ledger};
 use crate::readers::{Bounds, Pin, Readers};
 use crate::system::{self, Flushed, Key};
 use crate::waterline::Waterline;
+use crate::zones::Zones;
 
 pub struct Shared {
     pub engine: Box<dyn Engine>,
@@ -31,6 +32,7 @@ pub struct Visibility {
     pub fates: Latest<Fates>,
     pub readers: Readers,
     pub waterline: Arc<Waterline>,
+    pub zones: Zones,
     /// Knows of a wide row before it is written. Until there is one, readers share no lock here.
     wide_rows: OnceLock<Latest<WideRows>>,
     /// The first damage that the engine has found.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use freshet_types::database::{Finder, Scan, View};
+use freshet_types::database::{Finder, Scan, View, Zone};
 use freshet_types::{Fault, KeyRange, Lsn, Op, SqlResult, Table, TableId, WideRows, Xid};
 
 use crate::engine::Access;
@@ -81,7 +81,7 @@ impl Snapshot {
     }
 
     /// Asked of a row's versions in turn, until one passes. One that does not may lower the row's ceiling.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn shows(&self, judge: &mut Judge, version: &Stored, ceiling: &mut Lsn) -> Result<bool, Fault> {
         let standing = judge.standing(version);
         if is_visible(version, standing, self.pin.lsn, self.own.as_deref()) {
@@ -180,11 +180,16 @@ impl View for Snapshot {
     fn split(&self, table: TableId, range: &KeyRange, parts: usize) -> Vec<KeyRange> {
         let is_wide = self.wide_rows().is_some_and(|rows| rows.within(table, std::slice::from_ref(range)) > 0);
         let _alone = is_wide.then(|| self.shared.splitting.lock());
-        // If the engine cannot be read, the scan of the one part will say so.
-        let borders = split::borders(&*self.shared.engine, &layout::span(table, range), parts).unwrap_or_default();
-        let keys = || borders.iter().map(|prefix| prefix[TABLE_BYTES..].to_vec());
-        let starts = [range.start.clone()].into_iter().chain(keys());
-        starts.zip(keys().map(Some).chain([range.end.clone()])).map(|(start, end)| KeyRange { start, end }).collect()
+        split::ranges(&*self.shared.engine, table, range, parts)
+    }
+
+    fn zones(&self, table: TableId, range: &KeyRange) -> Vec<Zone> {
+        // Cutting a table reads rows from all over it.
+        let is_wide = self.wide_rows().is_some_and(|rows| rows.within(table, &[KeyRange::default()]) > 0);
+        if is_wide || self.own.is_some() {
+            return Vec::new();
+        }
+        self.shared.visibility.zones.cover(&*self.shared.engine, table, range, self.pin.lsn).unwrap_or_default()
     }
 
     fn tail(&self, table: TableId, range: &KeyRange, rows: usize) -> SqlResult<KeyRange> {

@@ -1,10 +1,10 @@
 //! Cuts a span into parts of about equal size, by bisecting its keys against the engine's estimates.
 //! That works alike for many files, one file or a memtable.
 
-use freshet_types::Fault;
+use freshet_types::{Fault, KeyRange, TableId};
 
 use crate::engine::{Access, Cursor, Engine};
-use crate::layout::{self, Span};
+use crate::layout::{self, Span, TABLE_BYTES};
 
 /// Estimates are no finer than a few blocks.
 const PART_BYTES_MIN: u64 = 32 << 10;
@@ -43,6 +43,14 @@ pub fn borders(engine: &dyn Engine, span: &Span, parts: usize) -> Result<Vec<Vec
         borders.extend(row_at(&*cursor)?.filter(|row| row > borders.last().unwrap_or(&first)));
     }
     Ok(borders)
+}
+
+/// At most `parts` consecutive ranges. If the engine cannot be read, the scan of the one part will say so.
+pub fn ranges(engine: &dyn Engine, table: TableId, range: &KeyRange, parts: usize) -> Vec<KeyRange> {
+    let borders = borders(engine, &layout::span(table, range), parts).unwrap_or_default();
+    let keys = || borders.iter().map(|prefix| prefix[TABLE_BYTES..].to_vec());
+    let starts = [range.start.clone()].into_iter().chain(keys());
+    starts.zip(keys().map(Some).chain([range.end.clone()])).map(|(start, end)| KeyRange { start, end }).collect()
 }
 
 /// The span in consecutive pieces of about `bytes` each.

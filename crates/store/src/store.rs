@@ -109,8 +109,10 @@ impl Store {
         let pin = shared.visibility.readers.pin();
         let mut writer = VersionWriter::new(shared, commits.iter().map(|(_, changes)| changes.len()).sum());
         let mut markers = BTreeMap::new();
-        for (start, changes) in commits {
-            let at = *start + changes.len() as u64 + 1;
+        let end = |(start, changes): &(Lsn, Bytes)| *start + changes.len() as u64 + 1;
+        let stamper = shared.visibility.zones.stamper(commits.iter().map(end).max().unwrap_or_default());
+        for commit @ (start, changes) in commits {
+            let at = end(commit);
             if at <= pin.lsn {
                 continue;
             }
@@ -122,6 +124,7 @@ impl Store {
                 if change.op == Op::Delete {
                     note_litter(&mut markers, &change, at);
                 }
+                stamper.stamp_key(change.table, change.key, at);
                 writer.put(position, Origin::Committed(at), &change)?;
             }
         }

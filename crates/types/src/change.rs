@@ -30,6 +30,7 @@ pub enum Op {
 impl TryFrom<u8> for Op {
     type Error = Malformed;
 
+    #[inline]
     fn try_from(byte: u8) -> Result<Op, Malformed> {
         match byte {
             1 => Ok(Op::Insert),

@@ -71,6 +71,12 @@ pub trait View: Send + Sync {
     /// Splits `range` into at most `parts` ranges of about equal size, in key order.
     fn split(&self, table: TableId, range: &KeyRange, parts: usize) -> Vec<KeyRange>;
 
+    /// `range` in consecutive zones, or none if this view cannot tell what it shares with others. Asking makes
+    /// each later write to the table cost a little more, so it is for large scans.
+    fn zones(&self, _table: TableId, _range: &KeyRange) -> Vec<Zone> {
+        Vec::new()
+    }
+
     /// The end of `range`, which holds at most about `rows` rows and a megabyte. It is never empty unless
     /// `range` is, so a reader can go backwards by taking one tail after another.
     fn tail(&self, table: TableId, range: &KeyRange, rows: usize) -> SqlResult<KeyRange>;
@@ -80,6 +86,26 @@ pub trait View: Send + Sync {
 
     /// `None` if no row has ever been wide.
     fn wide_rows(&self) -> Option<Arc<WideRows>>;
+}
+
+/// A part of a table, as one view shows it.
+#[derive(Clone, Debug)]
+pub struct Zone {
+    pub range: KeyRange,
+    pub edition: Option<Edition>,
+}
+
+impl From<KeyRange> for Zone {
+    fn from(range: KeyRange) -> Zone {
+        Zone { range, edition: None }
+    }
+}
+
+/// Within a process, zones of the same edition have the same rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Edition {
+    pub zone: u64,
+    pub since: Lsn,
 }
 
 pub type Finder<'a> = Box<dyn FnMut(&[u8]) -> SqlResult<Option<Vec<u8>>> + 'a>;
@@ -102,6 +128,9 @@ pub trait Scan: Send {
         }
         Ok(true)
     }
+
+    /// Says that this is part of a large scan, which should not push what others read out of any cache.
+    fn in_bulk(&mut self) {}
 
     /// Lets go of the rows that it has read ahead, since it may have long to wait.
     fn rest(&mut self) {}

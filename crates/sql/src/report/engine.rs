@@ -112,8 +112,9 @@ impl Engine {
         let cannot_start = |cause: &dyn std::error::Error| Fault::Setup(format!("cannot start reports: {cause}"));
         // The rest of the budget is for what the pool does not see.
         let pool_bytes = (memory_bytes / 4 * 3) as usize;
+        let pool = Arc::new(Pool::new(pool_bytes));
         let shared = RuntimeEnvBuilder::new()
-            .with_memory_pool(Arc::new(Pool::new(pool_bytes)))
+            .with_memory_pool(pool.clone())
             .with_temp_file_path(spill_dir)
             .build_arc()
             .map_err(|cause| cannot_start(&cause))?;
@@ -128,7 +129,7 @@ impl Engine {
             .map_err(|cause| cannot_start(&cause))?;
         let width_max = threads.min((memory_bytes / PARTITION_MEMORY_BYTES) as usize).max(1);
         let starts = Starts::new(memory_bytes as usize);
-        let planners = Arc::new(Planners { template: template(shared, pool_bytes), width_max, starts });
+        let planners = Arc::new(Planners { template: template(shared, pool, pool_bytes), width_max, starts });
         Ok(Engine { runtime: runtime.into(), planners })
     }
 
@@ -208,8 +209,9 @@ impl Planners {
     }
 }
 
-fn template(shared: Arc<RuntimeEnv>, pool_bytes: usize) -> SessionState {
+fn template(shared: Arc<RuntimeEnv>, pool: Arc<Pool>, pool_bytes: usize) -> SessionState {
     let mut config = SessionConfig::new()
+        .with_extension(pool)
         .with_create_default_catalog_and_schema(false)
         .with_sort_spill_reservation_bytes(pool_bytes / 256)
         .with_round_robin_repartition(false);

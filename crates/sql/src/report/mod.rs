@@ -6,12 +6,13 @@
 //!
 //! ```text
 //! statement ─bind→ logical plan ─engine→ Arrow batches ─Rows→ values
-//!                   ↑ leaves: table, scan, ranges
+//!                   ↑ leaves: table, scan, ranges, cache
 //!                   ↑ expressions: lower, operation, comparable, same, only
 //!                   ↑ aggregates: exact, refold
 //! ```
 
 mod bind;
+mod cache;
 mod columns;
 mod comparable;
 mod engine;

@@ -1,27 +1,47 @@
 //! The memory that all queries share. Operators that can spill get equal shares of what the others
 //! leave. A hash join cannot spill, and would leave them nothing: it is refused early instead, and its
-//! query starts again with joins that sort.
+//! query starts again with joins that sort. The [`Cache`] has what nobody else wants.
 
 use std::fmt;
+use std::sync::Arc;
 
 use datafusion::common::{Result, resources_err};
 use datafusion::execution::memory_pool::{FairSpillPool, MemoryConsumer, MemoryLimit, MemoryPool, MemoryReservation};
 
-#[derive(Debug)]
+use super::cache::Cache;
+
+const PASSAGE: &str = "Passage";
+
 pub struct Pool {
     fair: FairSpillPool,
     bytes: usize,
+    pub cache: Cache,
 }
 
 impl Pool {
     pub fn new(bytes: usize) -> Pool {
-        Pool { fair: FairSpillPool::new(bytes), bytes }
+        Pool { fair: FairSpillPool::new(bytes), bytes, cache: Cache::default() }
+    }
+
+    /// For a zone on its way into or out of the cache. It grows only while the pool is nearly idle.
+    pub fn passage(self: &Arc<Self>) -> MemoryReservation {
+        MemoryConsumer::new(PASSAGE).register(&(self.clone() as _))
+    }
+
+    pub fn room_for_cache(&self) -> usize {
+        self.bytes.saturating_sub(self.reserved()).min(self.bytes / 3 * 2)
+    }
+}
+
+impl fmt::Debug for Pool {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Debug::fmt(&self.fair, f)
     }
 }
 
 impl fmt::Display for Pool {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.fair.fmt(f)
+        fmt::Display::fmt(&self.fair, f)
     }
 }
 
@@ -40,6 +60,7 @@ impl MemoryPool for Pool {
 
     fn grow(&self, reservation: &MemoryReservation, bytes: usize) {
         self.fair.grow(reservation, bytes);
+        self.cache.shrink_to(self.room_for_cache());
     }
 
     fn shrink(&self, reservation: &MemoryReservation, bytes: usize) {
@@ -47,10 +68,16 @@ impl MemoryPool for Pool {
     }
 
     fn try_grow(&self, reservation: &MemoryReservation, bytes: usize) -> Result<()> {
-        if reservation.consumer().name().starts_with("HashJoin") && self.reserved() + bytes > self.bytes / 3 * 2 {
+        let name = reservation.consumer().name();
+        if name.starts_with("HashJoin") && self.reserved() + bytes > self.bytes / 3 * 2 {
             return resources_err!("there is no room for a hash join");
         }
-        self.fair.try_grow(reservation, bytes)
+        if name == PASSAGE && self.reserved() + bytes > self.bytes / 6 {
+            return resources_err!("there is no room for a zone");
+        }
+        self.fair.try_grow(reservation, bytes)?;
+        self.cache.shrink_to(self.room_for_cache());
+        Ok(())
     }
 
     fn reserved(&self) -> usize {

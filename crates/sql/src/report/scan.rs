@@ -4,27 +4,32 @@
 //! A scan yields its thread after every batch, which is where queries take turns and where a
 //! cancelled one stops. Batches start small and double, so that a LIMIT reads little more than it needs.
 //!
+//! A zone that an earlier report has read, and no commit has written since, comes out of the cache instead.
+//!
 //! A partition that may hold a wide row reads each batch under its statement's [`Ballast`].
 
+use std::iter::Peekable;
 use std::sync::Arc;
 use std::vec;
 
-use datafusion::arrow::array::{Array, RecordBatch, RecordBatchOptions};
+use datafusion::arrow::array::{Array, ArrayRef, RecordBatch, RecordBatchOptions};
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::execution::SendableRecordBatchStream;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::prelude::SessionConfig;
-use freshet_types::database::Scan;
+use freshet_types::SqlResult;
+use freshet_types::database::{Scan, Zone};
 use freshet_types::row::Field;
 use freshet_types::wide::ORDINARY_ROW_BYTES_MAX;
 use freshet_types::wire::Cursor;
-use freshet_types::{KeyRange, SqlResult};
 use futures::stream;
 use parking_lot::Mutex;
 
+use super::cache::Passage;
 use super::columns::Builder;
 use super::error::{Explained, external, out_of_memory};
+use super::pool::Pool;
 use super::table::{StoredTable, TableScan};
 use crate::memory::{Ballast, Claim};
 
@@ -90,16 +95,19 @@ impl Scales {
 
 pub fn batches(plan: &TableScan, partition: usize, config: &SessionConfig) -> SendableRecordBatchStream {
     let decoded = plan.projection.iter().max().map_or(0, |last| last + 1);
-    let ranges = &plan.partitions[partition];
-    let row_bytes_max = plan.source.row_bytes_max(ranges);
+    let zones = plan.partitions[partition].clone();
+    let row_bytes_max = plan.source.row_bytes_max(&zones.iter().map(|zone| zone.range.clone()).collect::<Vec<_>>());
     let ballast = config.get_extension::<Ballast>().filter(|_| row_bytes_max > 0);
     let reader = Reader {
         source: plan.source.clone(),
         schema: plan.schema(),
         projection: plan.projection.clone(),
         outputs: (0..decoded).map(|index| plan.projection.iter().position(|&read| read == index)).collect(),
-        ranges: ranges.clone().into_iter(),
+        zones: zones.into_iter().peekable(),
+        is_zoned: plan.is_zoned,
         scan: None,
+        passage: None,
+        pool: config.get_extension().filter(|_| config.batch_size() == BATCH_ROWS_MAX),
         scales: Scales {
             sizing: config.get_extension().unwrap_or_default(),
             batch_rows: config.batch_size(),
@@ -118,14 +126,25 @@ pub fn batches(plan: &TableScan, partition: usize, config: &SessionConfig) -> Se
     Box::pin(RecordBatchStreamAdapter::new(plan.schema(), batches))
 }
 
+/// The makings of a batch.
+pub struct Decoded {
+    pub rows: usize,
+    pub bytes: usize,
+    pub arrays: Vec<ArrayRef>,
+}
+
 struct Reader {
     source: StoredTable,
     schema: SchemaRef,
     projection: Vec<usize>,
     /// For each of the table's leading columns, its place in the batch.
     outputs: Vec<Option<usize>>,
-    ranges: vec::IntoIter<KeyRange>,
+    zones: Peekable<vec::IntoIter<Zone>>,
+    is_zoned: bool,
     scan: Option<Box<dyn Scan>>,
+    passage: Option<Passage>,
+    /// Unless the query wants smaller batches than the cache has.
+    pool: Option<Arc<Pool>>,
     scales: Scales,
     batch_rows: usize,
     rows_left: usize,
@@ -154,7 +173,42 @@ impl Reader {
     }
 
     fn read_batch(&mut self) -> SqlResult<Option<RecordBatch>> {
-        let StoredTable { view, table } = &self.source;
+        let Some(Decoded { rows, bytes, arrays }) = self.next_rows()? else { return Ok(None) };
+        self.rows_left -= rows;
+        self.batch_rows = self.batch_rows.max(2 * rows);
+        self.scales.add(rows, bytes)?;
+        let options = RecordBatchOptions::new().with_row_count(Some(rows));
+        let batch = RecordBatch::try_new_with_options(self.schema.clone(), arrays, &options);
+        batch.map(Some).map_err(Into::into).explained()
+    }
+
+    fn next_rows(&mut self) -> SqlResult<Option<Decoded>> {
+        while self.rows_left > 0 {
+            let batch = match &mut self.passage {
+                Some(Passage::Recalling(recall)) => recall.next(),
+                _ => self.decode()?,
+            };
+            if let Some(batch) = batch {
+                self.passage.take_if(|passage| !passage.note(&batch));
+                return Ok(Some(batch));
+            }
+            if let Some(Passage::Recording(recording)) = self.passage.take() {
+                recording.finish();
+            }
+            let Some(Zone { range, edition }) = self.zones.next() else { break };
+            let cached = self.pool.as_ref().zip(edition);
+            self.passage = cached.and_then(|(pool, edition)| Passage::begin(pool, edition, &self.projection));
+            if !matches!(self.passage, Some(Passage::Recalling(_))) {
+                self.scan = Some(self.source.view.scan(self.source.table.id, &range)?);
+                self.scan.iter_mut().filter(|_| self.is_zoned).for_each(|scan| scan.in_bulk());
+            }
+        }
+        Ok(None)
+    }
+
+    /// The scan's next rows. A batch may gather many ranges, but ends with a zone, which is kept by itself.
+    fn decode(&mut self) -> SqlResult<Option<Decoded>> {
+        let (StoredTable { view, table }, Some(_)) = (&self.source, &self.scan) else { return Ok(None) };
         let wanted = self.batch_rows.min(self.scales.batch_rows).min(self.rows_left);
         let mut builders: Vec<_> =
             self.projection.iter().map(|&index| Builder::new(table.columns[index].ty, wanted)).collect();
@@ -170,23 +224,15 @@ impl Reader {
             rows += 1;
             Ok(rows < wanted && bytes < BATCH_BYTES_MAX)
         };
-        while wanted > 0 && self.scan.as_mut().map_or(Ok(true), |scan| scan.feed(&mut take))? {
-            self.scan = self.ranges.next().map(|range| view.scan(table.id, &range)).transpose()?;
-            if self.scan.is_none() {
-                break;
-            }
+        while let Some(scan) = &mut self.scan
+            && scan.feed(&mut take)?
+        {
+            let next = self.zones.next_if(|_| !self.is_zoned);
+            self.scan = next.map(|zone| view.scan(table.id, &zone.range)).transpose()?;
         }
-        if rows == 0 {
-            return Ok(None);
-        }
-        self.rows_left -= rows;
-        self.batch_rows = 2 * rows;
-        self.scales.add(rows, bytes)?;
         let mut arrays: Vec<_> = builders.into_iter().map(Builder::finish).collect();
         // Operators that keep a batch are charged for its capacity.
         arrays.iter_mut().for_each(Array::shrink_to_fit);
-        let options = RecordBatchOptions::new().with_row_count(Some(rows));
-        let batch = RecordBatch::try_new_with_options(self.schema.clone(), arrays, &options);
-        batch.map(Some).map_err(Into::into).explained()
+        Ok((rows > 0).then_some(Decoded { rows, bytes, arrays }))
     }
 }

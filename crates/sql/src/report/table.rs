@@ -18,10 +18,11 @@ use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr, PhysicalSor
 use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType, SchedulingType};
 use datafusion::physical_plan::statistics::StatisticsArgs;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties};
-use freshet_types::database::View;
+use freshet_types::database::{View, Zone};
 use freshet_types::{KeyRange, Table};
 
 use super::comparable::sorts_as_stored;
+use super::pool::Pool;
 use super::{columns, ranges, scan};
 
 /// Less than this is not worth another thread.
@@ -52,14 +53,21 @@ impl StoredTable {
         self.view.wide_rows().map_or(0, |rows| rows.within(self.table.id, ranges))
     }
 
-    fn partition(&self, ranges: Vec<KeyRange>, parts: usize) -> Vec<Vec<KeyRange>> {
+    fn partition(&self, ranges: Vec<KeyRange>, parts: usize) -> Vec<Vec<Zone>> {
+        let zones = |ranges: &[KeyRange]| ranges.iter().cloned().map(Zone::from).collect();
         match &ranges[..] {
-            [range] if parts > 1 => {
-                self.view.split(self.table.id, range, parts).into_iter().map(|part| vec![part]).collect()
-            }
-            [_, _, ..] => ranges.chunks(ranges.len().div_ceil(parts)).map(<[_]>::to_vec).collect(),
-            _ => vec![ranges],
+            [range] if parts > 1 => self.view.split(self.table.id, range, parts).chunks(1).map(zones).collect(),
+            [_, _, ..] => ranges.chunks(ranges.len().div_ceil(parts)).map(zones).collect(),
+            _ => vec![zones(&ranges)],
         }
+    }
+
+    /// Zones are dealt out in turn, since those that have changed, and so cost most, tend to lie together.
+    fn deal_zones(&self, ranges: &[KeyRange], parts: usize) -> Option<Vec<Vec<Zone>>> {
+        let [range] = ranges else { return None };
+        let zones = self.view.zones(self.table.id, range);
+        let hand = |first| zones.iter().skip(first).step_by(parts).cloned().collect();
+        (zones.len() >= parts).then(|| (0..parts).map(hand).collect())
     }
 
     /// The leading key columns that are read, and that Arrow sorts as the store does.
@@ -102,7 +110,11 @@ impl TableProvider for StoredTable {
         let ranges = ranges::key_ranges(&self.table, filters);
         let bytes = self.estimate_bytes(&ranges);
         let parts_max = if limit.is_some() { 1 } else { session.config().target_partitions() };
-        let partitions = self.partition(ranges, ((bytes / PARTITION_BYTES_MIN) as usize).clamp(1, parts_max));
+        let parts = ((bytes / PARTITION_BYTES_MIN) as usize).clamp(1, parts_max);
+        let keys = if ranges == [KeyRange::default()] { "all".to_owned() } else { format!("{} ranges", ranges.len()) };
+        let pool = session.config().get_extension::<Pool>().filter(|_| limit.is_none() && bytes >= PARTITION_BYTES_MIN);
+        let dealt = pool.inspect(|pool| pool.cache.count_scan()).and_then(|_| self.deal_zones(&ranges, parts));
+        let (is_zoned, partitions) = (dealt.is_some(), dealt.unwrap_or_else(|| self.partition(ranges, parts)));
         let properties = PlanProperties::new(
             EquivalenceProperties::new_with_orderings(schema, [self.key_order(&projection)]),
             Partitioning::UnknownPartitioning(partitions.len()),
@@ -113,7 +125,9 @@ impl TableProvider for StoredTable {
             source: self.clone(),
             projection,
             partitions,
+            is_zoned,
             limit,
+            keys,
             rows: (1 + bytes / (COLUMN_BYTES_GUESS * self.table.columns.len().max(1) as u64)) as usize,
             properties: Arc::new(properties.with_scheduling_type(SchedulingType::Cooperative)),
         }))
@@ -124,8 +138,12 @@ impl TableProvider for StoredTable {
 pub struct TableScan {
     pub source: StoredTable,
     pub projection: Vec<usize>,
-    pub partitions: Vec<Vec<KeyRange>>,
+    pub partitions: Vec<Vec<Zone>>,
+    /// Its zones are the table's own, and not mere ranges.
+    pub is_zoned: bool,
     pub limit: Option<usize>,
+    /// For EXPLAIN.
+    keys: String,
     rows: usize,
     properties: Arc<PlanProperties>,
 }
@@ -134,12 +152,7 @@ impl DisplayAs for TableScan {
     fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let table = &self.source.table;
         let names: Vec<_> = self.projection.iter().map(|&index| table.columns[index].name.as_str()).collect();
-        let ranges = self.partitions.concat();
-        let whole = ranges.first().is_some_and(|first| first.start.is_empty())
-            && ranges.last().is_some_and(|last| last.end.is_none())
-            && ranges.windows(2).all(|pair| pair[0].end.as_ref() == Some(&pair[1].start));
-        let keys = if whole { "all".to_owned() } else { format!("{} ranges", ranges.len()) };
-        let partitions = self.partitions.len();
+        let (keys, partitions) = (&self.keys, self.partitions.len());
         write!(f, "TableScan: {}, columns=[{}], keys={keys}, partitions={partitions}", table.name, names.join(", "))
     }
 }

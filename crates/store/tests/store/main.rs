@@ -7,3 +7,4 @@ mod races;
 mod reading;
 mod recovery;
 mod rig;
+mod zones;

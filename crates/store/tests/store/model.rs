@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use freshet_store::{Snapshot, Store, Version};
-use freshet_types::database::View;
+use freshet_types::database::{Edition, View};
 use freshet_types::{Change, Checksum, KeyRange, Lsn, Op, Progress, TableId, Xid};
 use rand::prelude::*;
 
@@ -20,6 +20,7 @@ const KEYS: u64 = 12;
 
 type Place = (TableId, Vec<u8>);
 type Rows = BTreeMap<Place, Vec<u8>>;
+type Scanned = Vec<(Vec<u8>, Vec<u8>)>;
 type Write = (Place, Version);
 
 enum Event {
@@ -146,6 +147,7 @@ struct Follower<'a> {
     /// Nothing later than `written` is in the store, so lockers must see exactly that state.
     is_exact_from: usize,
     readers: Vec<(Snapshot, Rows)>,
+    editions: Vec<(Edition, Scanned)>,
 }
 
 impl Follower<'_> {
@@ -244,6 +246,14 @@ impl Follower<'_> {
                     let expected: Vec<_> = within.map(|((_, key), row)| (key.clone(), row.clone())).collect();
                     assert_eq!(rig::scan(snapshot, table, &range), expected, "at {}", snapshot.lsn());
                 }
+                for zone in snapshot.zones(table, &KeyRange::default()) {
+                    let Some(edition) = zone.edition else { continue };
+                    let found = rig::scan(snapshot, table, &zone.range);
+                    match self.editions.iter().find(|(known, _)| *known == edition) {
+                        Some((_, before)) => assert_eq!(*before, found, "{edition:?} at {}", snapshot.lsn()),
+                        None => self.editions.push((edition, found)),
+                    }
+                }
                 for key in (0..KEYS).map(key) {
                     assert_eq!(snapshot.get(table, &key).unwrap().as_ref(), rows.get(&(table, key)));
                 }
@@ -306,8 +316,15 @@ async fn follow(rig: &Rig, seed: u64) {
     println!("seed {seed}");
     let mut random = StdRng::seed_from_u64(seed);
     let log = draw_log(&mut random, 300);
-    let mut follower =
-        Follower { log: &log, random, store: rig.create(), written: 0, is_exact_from: 0, readers: vec![] };
+    let mut follower = Follower {
+        log: &log,
+        random,
+        store: rig.create(),
+        written: 0,
+        is_exact_from: 0,
+        readers: vec![],
+        editions: vec![],
+    };
     while follower.written < log.len() {
         follower.act(rig).await;
         if follower.random.random_ratio(1, 100) {

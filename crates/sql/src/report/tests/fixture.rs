@@ -9,7 +9,7 @@ use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use freshet_log::env::Env;
 use freshet_store::{EngineKind, Snapshot, Store, StoreOptions};
-use freshet_types::database::{Database, Isolation, Scan, Transaction, View};
+use freshet_types::database::{Database, Isolation, Scan, Transaction, View, Zone};
 use freshet_types::{
     Change, Column, KeyRange, Lsn, Op, SqlError, SqlResult, Table, TableId, Timestamp, Type, Value, WideRows, row,
 };
@@ -27,6 +27,8 @@ pub struct Fixture {
     pub context: Context,
     /// Rows that queries have read from the store.
     pub read: Arc<AtomicUsize>,
+    /// Without them nothing is cached, so every query reads the store.
+    pub has_zones: bool,
     pub folder: TempDir,
 }
 
@@ -56,7 +58,7 @@ impl Fixture {
             search_path: Arc::default(),
             catalog: None,
         };
-        Fixture { store, context, read: Arc::default(), folder }
+        Fixture { store, context, read: Arc::default(), has_zones: false, folder }
     }
 
     /// Defines a table whose first `key_columns` are its primary key.
@@ -102,7 +104,7 @@ impl Fixture {
     }
 
     pub fn view(&self) -> Arc<dyn View> {
-        Arc::new(Watched { view: self.store.snapshot(), read: self.read.clone() })
+        Arc::new(Watched { view: self.store.snapshot(), read: self.read.clone(), has_zones: self.has_zones })
     }
 
     pub async fn start(&self, sql: &str, parameters: &[(Type, Value)]) -> SqlResult<Rows> {
@@ -153,6 +155,7 @@ fn text(value: &Value, ty: Type) -> String {
 struct Watched<T> {
     view: T,
     read: Arc<AtomicUsize>,
+    has_zones: bool,
 }
 
 pub const POISON: &str = "poison";
@@ -175,11 +178,15 @@ impl View for Watched<Snapshot> {
     }
 
     fn scan(&self, table: TableId, range: &KeyRange) -> SqlResult<Box<dyn Scan>> {
-        Ok(Box::new(Watched { view: self.view.scan(table, range)?, read: self.read.clone() }))
+        Ok(Box::new(Watched { view: self.view.scan(table, range)?, read: self.read.clone(), has_zones: false }))
     }
 
     fn split(&self, table: TableId, range: &KeyRange, parts: usize) -> Vec<KeyRange> {
         self.view.split(table, range, parts)
+    }
+
+    fn zones(&self, table: TableId, range: &KeyRange) -> Vec<Zone> {
+        if self.has_zones { self.view.zones(table, range) } else { Vec::new() }
     }
 
     fn tail(&self, table: TableId, range: &KeyRange, rows: usize) -> SqlResult<KeyRange> {
