@@ -63,11 +63,12 @@ impl StoredTable {
     }
 
     /// Zones are dealt out in turn, since those that have changed, and so cost most, tend to lie together.
+    /// Too few would not share the work evenly.
     fn deal_zones(&self, ranges: &[KeyRange], parts: usize) -> Option<Vec<Vec<Zone>>> {
         let [range] = ranges else { return None };
         let zones = self.view.zones(self.table.id, range);
         let hand = |first| zones.iter().skip(first).step_by(parts).cloned().collect();
-        (zones.len() >= parts).then(|| (0..parts).map(hand).collect())
+        (zones.len() > parts * 3 / 2).then(|| (0..parts).map(hand).collect())
     }
 
     /// The leading key columns that are read, and that Arrow sorts as the store does.
