@@ -23,7 +23,7 @@ the wide table cost twice the narrow one. Most of the rest is RocksDB's iterator
 **What was changed.** The scan asked the cursor for each entry several times, and copied every row to a page. It now asks once, and
 a report decodes rows where they lie. That saved about an eighth on a settled table, and nothing certain on a rewritten one.
 
-**What would avoid the rest,** and was not built:
+**What would avoid the rest,** and was not built then ([entry 94](94-zones.md) builds the first):
 
 - *A cache of decoded columns,* good until the table's next commit. It would win this comparison. But one integer column of the real
   table is 480 MB, twice the reports' whole budget, and the tables that fit are the ones written all the time.

@@ -47,6 +47,7 @@ and some are unused. Start with 01, 03 and 07.
 - [73](73-cold-cores.md) A small transaction is slow because its core is cold
 - [81](81-the-commits-round-trip.md) A commit's round trip, and warm threads
 - [75](75-sharing-a-backlog.md) Sharing a replica's backlog among threads
+- [95](95-what-following-costs.md) What following costs, thread by thread
 
 ## SQL
 
@@ -55,6 +56,7 @@ and some are unused. Start with 01, 03 and 07.
 - [25](25-reports-as-postgresql.md) Making DataFusion answer as PostgreSQL does
 - [47](47-schemas-and-system-tables.md) Schemas, and tables for psql
 - [76](76-full-scans.md) Full scans, beside PostgreSQL
+- [94](94-zones.md) Not reading a row twice: zones, and a cache of their columns
 
 ## Memory
 
