@@ -196,7 +196,9 @@ impl Cluster {
     /// Records the process's peak memory. Only a process that is still running has one.
     pub fn weigh(&self, number: usize, recorder: &Recorder) {
         let Member { node, memory_bytes, .. } = &self.members[number];
-        let status = fs::read_to_string(format!("/proc/{}/status", node.pid().as_raw_nonzero())).unwrap();
+        // For a moment after its start, a child still has our name and our memory. It loses the name last.
+        let read = || fs::read_to_string(format!("/proc/{}/status", node.pid().as_raw_nonzero())).unwrap();
+        let status = std::iter::repeat_with(read).find(|status| status.starts_with("Name:\tfreshet\n")).unwrap();
         let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
         let kibibytes: u64 =
             peak.unwrap_or_else(|| panic!("node {number} has ended by itself")).trim().parse().unwrap();
