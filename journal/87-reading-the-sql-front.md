@@ -40,6 +40,29 @@ silence were rare spellings. [`readings.slt`](../crates/freshet/tests/sql/readin
 
 So many from so few tries means that there are more.
 
+## And more
+
+There were. A throwaway generator sent about 14,000 statements to a replica or a primary and to PostgreSQL 19: typed expressions,
+key ranges, joins, subqueries, groups, windows and writes. About 470 more were written by hand. Values, types, names and SQLSTATEs
+were compared. [`report_corners.slt`](../crates/freshet/tests/sql/report_corners.slt) holds what differed in silence.
+
+| | We | Now |
+|---|---|---|
+| A `WITH` query used twice, or the rows around a correlated subquery, that has a `LIMIT`, ties or a float sum | computed different rows each time | one thread |
+| A correlated subquery, for an outer `-0` | gave NULL | right |
+| `min` and `max` of floats, with a computed NaN | took it for the least | right |
+| `min(CASE … END)` of a `char` | lost the padding | right |
+| `IN` with columns of several types; `real = ANY (ARRAY[…])` | compared all in one type | right |
+| The same in `CASE x WHEN` | the same | `0A000` |
+| `ROLLUP (k, 0)`; `ROLLUP (k, k::bigint)` | made NULL of the `0` in our formula for variance; took two keys for one | `0A000` |
+| `0b11` | read `0 AS b11` | `0A000` |
+
+The first is the worst, and the generator could not find it: its tables were too small to be read in parallel. At 60,000 rows
+written queries passed too. At 700,000, a `LIMIT 300` joined to itself gave 70 rows, and a correlated `count(*)` over a `LIMIT 50`
+was NULL in all 50. Refusing would have cost common reports, so such a report now runs in one partition, where each copy reads in the same order.
+That is not enough: beside eight other clients, a `DISTINCT ON` with ties, joined to itself, once gave 1 row of 97, probably because the
+copies spilled differently. Alone it gave 97. The cure is to compute shared rows once and keep them, and is still to do.
+
 ## Long turns on every shared thread
 
 [Journal 83](83-checking-every-promise.md) left this: as many long one-row statements as there are warm threads hold up all

@@ -69,6 +69,12 @@ pub fn value_of(literal: &ScalarValue, ty: Type) -> Option<Value> {
     }
 }
 
+/// Leaves one zero and one NaN. An array of anything but floats is left as it is.
+pub fn canonical_floats(values: ArrayRef) -> ArrayRef {
+    let Some(floats) = values.as_primitive_opt::<Float64Type>() else { return values };
+    Arc::<Float64Array>::new(floats.unary(|value| if value.is_nan() { f64::NAN.abs() } else { value + 0.0 }))
+}
+
 /// The number in units of 10^-38.
 pub fn widen(number: Numeric) -> i256 {
     i256::from_i128(number.digits) * unit(number.scale)
@@ -98,10 +104,7 @@ impl ScalarUDFImpl for Comparable {
         check_typed(&call)?;
         let values = call.args[0].to_array(call.number_rows)?;
         let keys: ArrayRef = match values.data_type() {
-            DataType::Float64 => {
-                let canonical = |value: f64| if value.is_nan() { f64::NAN.abs() } else { value + 0.0 };
-                Arc::<Float64Array>::new(values.as_primitive::<Float64Type>().unary(canonical))
-            }
+            DataType::Float64 => canonical_floats(values),
             DataType::Utf8 => {
                 let trimmed = values.as_string::<i32>().iter().map(|text| Some(text?.trim_end_matches(' ')));
                 Arc::new(trimmed.collect::<StringArray>())

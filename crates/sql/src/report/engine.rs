@@ -62,6 +62,7 @@ struct Planners {
 
 struct Query {
     plan: LogicalPlan,
+    is_serial: bool,
     stop: Stop,
     ballast: Arc<Ballast>,
 }
@@ -137,10 +138,10 @@ impl Engine {
         MemoryConsumer::new(name).register(&self.planners.template.runtime_env().memory_pool)
     }
 
-    pub fn start(&self, plan: LogicalPlan, ballast: Arc<Ballast>) -> Batches {
+    pub fn start(&self, plan: LogicalPlan, is_serial: bool, ballast: Arc<Ballast>) -> Batches {
         let (sender, batches) = mpsc::channel(BATCHES_AHEAD_MAX);
         let (planners, stop) = (self.planners.clone(), Stop::default());
-        let query = Query { plan, stop: stop.clone(), ballast };
+        let query = Query { plan, is_serial, stop: stop.clone(), ballast };
         let task = self.runtime.spawn(async move {
             let outcome = AssertUnwindSafe(planners.run(&query, &sender)).catch_unwind().await;
             // The query has given up its snapshot by the time that its client hears of the end.
@@ -155,7 +156,8 @@ impl Planners {
     async fn run(self: &Arc<Self>, query: &Query, out: &mpsc::Sender<SqlResult<Option<Output>>>) -> SqlResult<()> {
         let plan = self.template.optimize(&query.plan).and_then(|plan| query.stop.watch_joins(plan)).explained()?;
         let reading = Reading::of(&plan)?;
-        let mut tuning = Tuning { width: self.width(reading), batch_rows: BATCH_ROWS_MAX, hash_joins: true };
+        let width = if query.is_serial { 1 } else { self.width(reading) };
+        let mut tuning = Tuning { width, batch_rows: BATCH_ROWS_MAX, hash_joins: true };
         let (mut batch, mut stream) = loop {
             let _place = match tuning.hash_joins {
                 true => self.starts.first(reading, query.ballast.in_transaction).await,
@@ -166,7 +168,9 @@ impl Planners {
             match (started, sizing.settle()) {
                 // One partition may have given a batch while another was failing with its request.
                 (_, Some(batch_rows)) => tuning.batch_rows = batch_rows,
-                (Err(error), None) if error.state == SqlState::OUT_OF_MEMORY && tuning.hash_joins => {
+                (Err(error), None)
+                    if error.state == SqlState::OUT_OF_MEMORY && tuning.hash_joins && !query.is_serial =>
+                {
                     // In one partition DataFusion plans only hash joins.
                     tuning =
                         Tuning { width: 2, batch_rows: tuning.batch_rows.min(BATCH_ROWS_FRUGAL), hash_joins: false };

@@ -86,7 +86,7 @@ impl Reports {
         ballast: Arc<Ballast>,
     ) -> SqlResult<Rows> {
         let report = bind::bind(statement, parameters, view, context)?;
-        let batches = Some(self.engine.start(report.plan, ballast));
+        let batches = Some(self.engine.start(report.plan, report.is_serial, ballast));
         Ok(Rows { columns: report.columns, explains: report.explains, batches, unread: None })
     }
 }

@@ -12,6 +12,7 @@ use datafusion::logical_expr::{
     ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility, lit,
 };
 
+use super::comparable::canonical_floats;
 use super::operation::check_typed;
 
 /// The two lists must have the same types.
@@ -38,7 +39,8 @@ impl ScalarUDFImpl for Encode {
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
         check_typed(&call)?;
-        let columns = call.args.iter().map(|column| column.to_array(call.number_rows)).collect::<Result<Vec<_>>>()?;
+        let columns = call.args.iter().map(|column| column.to_array(call.number_rows).map(canonical_floats));
+        let columns = columns.collect::<Result<Vec<_>>>()?;
         let fields = columns.iter().map(|column| SortField::new(column.data_type().clone())).collect();
         Ok(ColumnarValue::Array(Arc::new(RowConverter::new(fields)?.convert_columns(&columns)?.try_into_binary()?)))
     }

@@ -38,6 +38,7 @@ const OTHER_OBJECTS: [&str; 24] = [
 /// - `FROM ONLY t` becomes `FROM t`, since no table inherits.
 /// - `x ISNULL` becomes `x IS NULL`.
 pub fn respell(tokens: &mut Vec<TokenWithSpan>) -> SqlResult<()> {
+    refuse_other_bases(tokens)?;
     let (mut last_keyword, mut after_string, mut null_tests) = (Keyword::NoKeyword, false, Vec::new());
     for (index, TokenWithSpan { token, .. }) in tokens.iter_mut().enumerate() {
         let keyword = match token {
@@ -69,6 +70,19 @@ pub fn respell(tokens: &mut Vec<TokenWithSpan>) -> SqlResult<()> {
         *tokens = spell_out_null_tests(std::mem::take(tokens), &null_tests);
     }
     Ok(())
+}
+
+/// The parser would read `0b11` as `0 AS b11`.
+fn refuse_other_bases(tokens: &[TokenWithSpan]) -> SqlResult<()> {
+    let is_other_base = |pair: &[TokenWithSpan]| {
+        matches!((&pair[0].token, &pair[1].token), (Token::Number(zero, _), Token::Word(digits))
+            if zero == "0" && digits.value.starts_with(['b', 'B', 'o', 'O', 'X']))
+    };
+    if tokens.windows(2).any(is_other_base) {
+        Err(SqlError::unsupported("a number that is not decimal"))
+    } else {
+        Ok(())
+    }
 }
 
 fn spell_out_null_tests(tokens: Vec<TokenWithSpan>, indexes: &[usize]) -> Vec<TokenWithSpan> {

@@ -154,7 +154,12 @@ impl Binder<'_> {
             ("max", Numeric(_), []) => native(Fold::Max.function(), ty),
             ("min" | "max", Text | Varchar(_), []) => native(extreme(), Text),
             ("min" | "max", Int2 | Int4 | Int8 | Date | Timestamp | TimestampTz | Bytea, []) => native(extreme(), ty),
-            ("min" | "max", Float4 | Float8, []) => native(extreme(), ty),
+            ("min" | "max", Float4 | Float8, []) => Ok(self.fold(extreme(), vec![comparable(expr, ty)], ty, &feed)),
+            ("min" | "max", Char(_), []) if value.ty == Char(None) => {
+                let both = self.trimmed_and_padded(value.clone())?;
+                let both = self.fold(extreme(), vec![both], Text, &feed);
+                self.padded(both)
+            }
             ("min" | "max", Char(_), []) => {
                 let trimmed = self.fold(extreme(), vec![comparable(expr, ty)], Text, &feed);
                 Ok(Typed { expr: self.cast(trimmed, value.ty)?, ty })

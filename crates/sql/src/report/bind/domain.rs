@@ -7,7 +7,7 @@
 //! are computed twice.
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{Column, JoinType};
+use datafusion::common::{Column, ExprSchema, JoinType};
 use datafusion::logical_expr::{Aggregate, Expr, FetchType, Join, Limit, LogicalPlan, SkipType, lit, when};
 use freshet_types::{SqlError, SqlResult, Type};
 
@@ -15,6 +15,7 @@ use super::query::is_volatile;
 use super::relation::build;
 use super::window::row_number;
 use super::{Binder, refuse};
+use crate::report::comparable::comparable;
 use crate::report::error::Explained;
 use crate::report::same::same;
 
@@ -52,7 +53,8 @@ impl Binder<'_> {
             return Ok((inner, vec![lit(true)]));
         }
         refuse(is_volatile(outer)? || is_volatile(&inner)?, "random() together with a correlated subquery")?;
-        let values = build(outer.clone(), |plan| plan.aggregate(exprs(&ids), Vec::<Expr>::new()))?;
+        let values = ids.iter().map(|id| canonical(id, outer));
+        let values = build(outer.clone(), |plan| plan.project(values)?.aggregate(exprs(&ids), Vec::<Expr>::new()))?;
         let domain = Domain { ids, values };
         let Keyed { plan, keys } = self.push(&domain, &inner)?;
         Ok((plan, same_values(&domain.ids, &keys)))
@@ -182,6 +184,15 @@ impl Binder<'_> {
 fn project(domain: &Domain, Keyed { plan, keys }: Keyed, values: &[Expr]) -> SqlResult<Keyed> {
     let columns = [domain.localize_all(values, &keys)?, exprs(&keys)].concat();
     Ok(Keyed { plan: build(plan, |plan| plan.project(columns))?, keys })
+}
+
+/// Floats that [`same`] takes for one must be one value of the domain.
+fn canonical(id: &Column, plan: &LogicalPlan) -> Expr {
+    let column = Expr::Column(id.clone());
+    match plan.schema().field_from_column(id) {
+        Ok(field) if field.data_type().is_floating() => comparable(column, Type::Float8).alias(&id.name),
+        _ => column,
+    }
 }
 
 fn outer_columns(plan: &LogicalPlan) -> impl Iterator<Item = Column> {

@@ -67,6 +67,24 @@ impl Binder<'_> {
         })
     }
 
+    /// A char of no fixed length, as a text that sorts as it does and still holds its padding.
+    pub fn trimmed_and_padded(&mut self, value: Typed) -> SqlResult<Expr> {
+        let ty = value.ty;
+        let both = self.lowered(vec![value], |binder| {
+            let trimmed = binder.coerce(operand(0, ty), Type::Text, Coercion::Implicit)?;
+            let padded = scalar::Expr::Output(Box::new(scalar::Expr::Column(0)), ty);
+            Ok((scalar::Expr::Concat(vec![trimmed, separator(), padded]), Type::Text))
+        });
+        Ok(both?.expr)
+    }
+
+    /// Undoes [`Self::trimmed_and_padded`].
+    pub fn padded(&mut self, both: Typed) -> SqlResult<Typed> {
+        let split = scalar::Function::resolve("split_part", &[Type::Text, Type::Text, Type::Int4].map(Some))?;
+        let arguments = vec![scalar::Expr::Column(0), separator(), scalar::Expr::Constant(Value::Int(2))];
+        self.lowered(vec![both], |_| Ok((scalar::Expr::Call(split, arguments), Type::Char(None))))
+    }
+
     /// Two values in the form in which they are compared.
     pub fn comparables(&mut self, left: Typed, right: Typed) -> SqlResult<(Expr, Expr)> {
         let (first, second) = (operand(0, left.ty), operand(1, right.ty));
@@ -156,4 +174,9 @@ impl Binder<'_> {
 
 fn operand(index: usize, ty: Type) -> scalar::Typed {
     scalar::Typed::new(scalar::Expr::Column(index), ty)
+}
+
+/// No text holds this, and it sorts before all that one can hold.
+fn separator() -> scalar::Expr {
+    scalar::Expr::Constant(Value::Text("\0".to_owned()))
 }

@@ -41,6 +41,10 @@ impl Binder<'_> {
         let position = |id: &Column| keys.iter().position(|(_, key)| key.id == *id);
         let in_every_set =
             |id: &Column| position(id).is_some_and(|index| by.sets.iter().all(|set| set.contains(&index)));
+        // An equal constant anywhere in the select list, even in a formula of ours, would become NULL with it.
+        let is_lapsing_constant =
+            |(expr, key): &(Expr, Attribute)| expr.as_literal().is_some() && !in_every_set(&key.id);
+        refuse(keys.iter().any(is_lapsing_constant), "a constant in only some grouping sets")?;
         let mut others = self.scope().attributes.clone();
         others.retain(|column| position(&column.id).is_none());
         let is_determined = |column: &&Attribute| column.key.as_ref().is_some_and(|key| key.iter().all(&in_every_set));

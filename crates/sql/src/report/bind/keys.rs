@@ -7,7 +7,7 @@ use freshet_types::{SqlError, SqlResult, Type};
 use super::limits::{GROUPING_SETS_MAX, at_most};
 use super::relation::{Attribute, Typed};
 use super::scope::Clause;
-use super::{Binder, aggregate, identifier, window};
+use super::{Binder, aggregate, identifier, refuse, window};
 use crate::error::syntax_error;
 use crate::statement::check_width;
 
@@ -19,15 +19,18 @@ pub struct GroupKeys {
     pub values: Vec<Typed>,
     /// Indexes into `values`.
     pub sets: Vec<Vec<usize>>,
+    /// Whether two keys became one, since they differ only by a cast that changes nothing.
+    has_twins: bool,
 }
 
 impl GroupKeys {
     /// All rows are one group.
     pub fn none() -> GroupKeys {
-        GroupKeys { values: Vec::new(), sets: vec![Vec::new()] }
+        GroupKeys { values: Vec::new(), sets: vec![Vec::new()], has_twins: false }
     }
 
     fn index_of(&mut self, value: Typed) -> SqlResult<usize> {
+        self.has_twins |= self.values.iter().any(|known| known.expr == value.expr && known.ty != value.ty);
         let index = self.values.iter().position(|known| known.expr == value.expr).unwrap_or_else(|| {
             self.values.push(value);
             self.values.len() - 1
@@ -65,6 +68,7 @@ impl Binder<'_> {
             };
             keys.sets = product(&keys.sets, &choices)?;
         }
+        refuse(keys.has_twins && keys.sets.len() > 1, "one value in two types under several grouping sets")?;
         Ok((!items.is_empty()).then_some(keys))
     }
 

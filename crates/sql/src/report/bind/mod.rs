@@ -44,6 +44,8 @@ pub struct Report {
     pub plan: LogicalPlan,
     pub columns: Vec<OutputColumn>,
     pub explains: bool,
+    /// It must run in one partition, or rows that it computes twice could differ.
+    pub is_serial: bool,
 }
 
 struct Binder<'a> {
@@ -60,6 +62,7 @@ struct Binder<'a> {
     /// Tables, subqueries and windows in the plan, counting each use of a WITH query.
     relations: usize,
     conditions: Conditions,
+    is_serial: bool,
 }
 
 /// A parameter that nothing gives a type is text. The caller may know of others, so none is an error.
@@ -97,8 +100,19 @@ impl<'a> Binder<'a> {
         parameters: &'a [(Type, Value)],
         parameter_types: Vec<Option<Type>>,
     ) -> Binder<'a> {
-        let (scopes, common_tables, ids, relations, conditions) = Default::default();
-        Binder { view, context, parameters, parameter_types, scopes, common_tables, ids, relations, conditions }
+        let (scopes, common_tables, ids, relations, conditions, is_serial) = Default::default();
+        Binder {
+            view,
+            context,
+            parameters,
+            parameter_types,
+            scopes,
+            common_tables,
+            ids,
+            relations,
+            conditions,
+            is_serial,
+        }
     }
 
     fn statement(&mut self, statement: &ast::Statement) -> SqlResult<Report> {
@@ -106,7 +120,8 @@ impl<'a> Binder<'a> {
             ast::Statement::Query(query) => {
                 let relation = self.query(query)?;
                 let columns = relation.attributes.into_iter().map(|it| OutputColumn { name: it.name, ty: it.ty });
-                Ok(Report { plan: self.finish(relation.plan)?, columns: columns.collect(), explains: false })
+                let plan = self.finish(relation.plan)?;
+                Ok(Report { plan, columns: columns.collect(), explains: false, is_serial: self.is_serial })
             }
             ast::Statement::Explain { analyze, statement, format: None, options, .. } => {
                 let ast::Statement::Query(query) = &**statement else {
@@ -116,7 +131,7 @@ impl<'a> Binder<'a> {
                 let plan = self.query(query)?.plan;
                 let plan = build(self.finish(plan)?, |plan| plan.explain(false, analyze))?;
                 let columns = vec![OutputColumn { name: "QUERY PLAN".to_owned(), ty: Type::Text }];
-                Ok(Report { plan, columns, explains: true })
+                Ok(Report { plan, columns, explains: true, is_serial: self.is_serial })
             }
             _ => Err(SqlError::unsupported("this statement")),
         }

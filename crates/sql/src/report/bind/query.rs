@@ -148,7 +148,7 @@ impl Binder<'_> {
         table.uses += 1;
         let relation = table.relation.clone();
         refuse(table.uses > 1 && is_volatile(&relation.plan)?, "using a WITH query that calls random() twice")?;
-        self.count_copy(&relation.plan)?;
+        if table.uses > 1 { self.count_copy(&relation.plan) } else { self.count_use(&relation.plan) }?;
         self.renumber(relation).map(Some)
     }
 

@@ -7,8 +7,8 @@ use datafusion::logical_expr::{Expr, Operator, Subquery, exists, scalar_subquery
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator};
 use freshet_types::{SqlError, SqlResult, Type};
 
-use super::Binder;
 use super::relation::{Attribute, Relation, Typed, build};
+use super::{Binder, refuse};
 use crate::error::syntax_error;
 
 impl Binder<'_> {
@@ -36,6 +36,7 @@ impl Binder<'_> {
     }
 
     fn any(&mut self, value: &ast::Expr, operator: Operator, query: &ast::Query) -> SqlResult<Expr> {
+        refuse(matches!(value, ast::Expr::Tuple(_)), "comparing a row with a subquery")?;
         let rows = self.query(query)?;
         let member = only_column(&rows)?.typed();
         let value = self.expr_or(value, member.ty)?;

@@ -9,7 +9,7 @@ use super::comparison_type;
 use super::{Binder, Typed, unsupported};
 use crate::format::type_name;
 use crate::scalar::names::trim_function;
-use crate::scalar::types::common_type;
+use crate::scalar::types::{common_type, is_integer};
 use crate::scalar::{Coercion, Comparison, Expr, Function, name_in_schema, unbounded};
 use crate::system::PG_CATALOG;
 
@@ -143,7 +143,7 @@ impl Binder<'_> {
                 let subject = Typed::new(subject.0, subject.1);
                 let labels =
                     branches.iter().map(|branch| self.bind(&branch.condition)).collect::<SqlResult<Vec<_>>>()?;
-                let ty = comparison_type([&subject].into_iter().chain(&labels))?;
+                let ty = label_type(&subject, &labels)?;
                 let labels =
                     labels.into_iter().map(|label| self.comparable(label, ty)).collect::<SqlResult<Vec<_>>>()?;
                 (Some(Box::new(self.comparable(subject, ty)?)), labels)
@@ -178,4 +178,16 @@ impl Binder<'_> {
         let exprs = values.into_iter().map(|value| self.coerce(value, ty, Coercion::Implicit));
         Ok((exprs.collect::<SqlResult<_>>()?, ty))
     }
+}
+
+/// PostgreSQL compares each label in a type of its own. One type for all will do if it changes no comparison.
+fn label_type(subject: &Typed, labels: &[Typed]) -> SqlResult<Type> {
+    let is_exact = |ty| is_integer(ty) || matches!(ty, Type::Numeric(_));
+    let ty = comparison_type([subject].into_iter().chain(labels))?;
+    for label in labels.iter().filter(|label| !matches!(label.expr, Expr::Constant(Value::Null))) {
+        if comparison_type([subject, label])? != ty && !is_exact(ty) {
+            return Err(SqlError::unsupported("a CASE whose labels are of different types").with_hint("Cast them."));
+        }
+    }
+    Ok(ty)
 }

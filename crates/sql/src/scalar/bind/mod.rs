@@ -159,7 +159,7 @@ impl<'a> Binder<'a> {
                 if let Array(ast::Array { elem: list, named: true }) = &**right
                     && !list.is_empty() =>
             {
-                Ok(condition(self.in_list(left, list)?, false))
+                Ok(condition(self.in_array(left, list)?, false))
             }
             AnyOp { left, compare_op: ast::BinaryOperator::Eq, right, .. }
                 if matches!(**right, Identifier(_) | CompoundIdentifier(_)) =>

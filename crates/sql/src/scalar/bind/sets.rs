@@ -37,28 +37,45 @@ pub enum SubqueryUse {
 impl Binder<'_> {
     pub(super) fn in_list(&mut self, value: &ast::Expr, list: &[ast::Expr]) -> SqlResult<Expr> {
         let (before, value) = (self.nodes, self.bind(value)?);
-        let value_nodes = self.nodes - before;
+        self.among(value, self.nodes - before, list)
+    }
+
+    /// The value has no say in an array's type, so a real meets its members as a float8.
+    pub(super) fn in_array(&mut self, value: &ast::Expr, list: &[ast::Expr]) -> SqlResult<Expr> {
+        let (before, mut value) = (self.nodes, self.bind(value)?);
+        if value.ty == Some(Type::Float4) {
+            value = Typed::new(self.coerce(value, Type::Float8, Coercion::Implicit)?, Type::Float8);
+        }
+        self.among(value, self.nodes - before, list)
+    }
+
+    /// As in PostgreSQL, several constants take the type that they and the value have in common. Any other
+    /// member is compared in a type of its own.
+    fn among(&mut self, value: Typed, value_nodes: usize, list: &[ast::Expr]) -> SqlResult<Expr> {
         let mut members = list.iter().map(|member| self.bind(member)).collect::<SqlResult<Vec<_>>>()?;
-        // PostgreSQL makes an array of several constants, in the type that they and the value have in common.
+        let mut tests = Vec::new();
+        if members.iter().filter(|member| member.expr.is_fixed()).count() > 1 {
+            let constants = members.extract_if(.., |member| member.expr.is_fixed()).collect();
+            tests.push(self.among_constants(value.clone(), constants)?);
+        }
+        self.allow_copies(value_nodes, (tests.len() + members.len()).saturating_sub(1))?;
+        for member in members {
+            let operands = self.comparable_pair(value.clone(), member)?;
+            tests.push(Expr::Compare { comparison: Comparison::Equal, operands });
+        }
+        Ok(if tests.len() == 1 { tests.remove(0) } else { Expr::Or(tests) })
+    }
+
+    fn among_constants(&mut self, value: Typed, mut members: Vec<Typed>) -> SqlResult<Expr> {
         let mut known = std::iter::once(&value).chain(&members).filter_map(|member| member.ty);
-        if let Some(ty) = known.next().and_then(|first| known.try_fold(first, common)).map(unbounded)
-            && members.len() > 1
-            && members.iter().all(|member| member.expr.is_fixed())
-        {
+        if let Some(ty) = known.next().and_then(|first| known.try_fold(first, common)).map(unbounded) {
             let converted = members.into_iter().map(|member| self.coerce(member, ty, Coercion::Implicit));
             members = converted.map(|member| Ok(Typed::new(member?, ty))).collect::<SqlResult<_>>()?;
         }
         let ty = comparison_type([&value].into_iter().chain(&members))?;
-        let value = self.comparable(value, ty)?;
-        let members = members.into_iter().map(|member| self.comparable(member, ty)).collect::<SqlResult<Vec<_>>>()?;
-        if members.len() > 1 && members.iter().all(Expr::is_fixed) {
-            return Ok(Expr::In { value: Box::new(value), set: self.add_set(SetSource::List(members)) });
-        }
-        self.allow_copies(value_nodes, members.len().saturating_sub(1))?;
-        let equals =
-            |member| Expr::Compare { comparison: Comparison::Equal, operands: Box::new([value.clone(), member]) };
-        let mut tests: Vec<_> = members.into_iter().map(equals).collect();
-        Ok(if tests.len() == 1 { tests.remove(0) } else { Expr::Or(tests) })
+        let value = Box::new(self.comparable(value, ty)?);
+        let members = members.into_iter().map(|member| self.comparable(member, ty)).collect::<SqlResult<_>>()?;
+        Ok(Expr::In { value, set: self.add_set(SetSource::List(members)) })
     }
 
     pub(super) fn in_subquery(&mut self, value: &ast::Expr, query: &ast::Query) -> SqlResult<Expr> {
