@@ -5,7 +5,7 @@ is closed as soon as a spare is ready. No commit was missing: by hand we got 9 c
 row after a restart. We did not know how many more such tests there were.
 
 We read every test that starts a process, and ran the built suite over and over: on a disk and in memory, on 2 cores and on 32,
-beside builds that kept the load average between 60 and 230. Of the first 13 runs, 7 failed.
+beside builds that kept the load average between 60 and 230. Of the first 13 runs, 7 failed, and of the next 32, one.
 
 | What failed | Why | At fault |
 |---|---|---|
@@ -14,6 +14,7 @@ beside builds that kept the load average between 60 and 230. Of the first 13 run
 | A paused decoder passed a commit on | `kill` returns before SIGSTOP is taken, and until one thread has taken it the others run. A pause now waits for the stop. | The harness |
 | A follower that never reads was not cut off | A TLS handshake of over 20 ms looks like a long link, so the lane was striped, and eight sockets held all that was sent. | The test |
 | A replica never staged as much as the primary had logged | A rollback overtook the last runs of its savepoint, and what is cut is never fetched. | The test |
+| A replica of 288 MB took 982 MB | It was weighed just after its start, when a child may still show its parent's memory: 3 of 3,000 did in a separate trial. | The test |
 
 Reading found three more races, none of which we saw happen: two clusters that chose the same free ports, a listener that
 lived on in another thread's child, and a count taken after the work that should raise it had begun.
