@@ -2,7 +2,9 @@
 # usage: thin-link.sh MBIT [flags of freshet bench]
 #
 # A night with the link into the replica capped at MBIT megabits a second, in one queue that both lanes share. While
-# the job is open, a transaction of 5 MB commits every few seconds. Needs root, iproute2, psql, curl and jq.
+# the job is open, a transaction of 5 MB commits every few seconds.
+#
+# MODEST  how many of those (5)    Needs root, iproute2, psql, curl and jq.
 set -euo pipefail
 if [[ -z ${INSIDE:-} ]]; then INSIDE=1 exec unshare --net "$0" "$@"; fi
 source "$(dirname "$0")/scratch-cluster.sh"
@@ -27,7 +29,7 @@ tc filter add dev lo parent 1: protocol ip u32 match ip sport "${peer##*:}" 0xff
 meter=$!
 is_open() { [[ $(status primary '.open_transactions | length') -gt 0 ]]; }
 until is_open; do sleep 0.1; done
-for ((round = 0; round < 5; round++)); do
+for ((round = 0; round < ${MODEST:-5}; round++)); do
     sleep 2
     is_open || break
     last=$((round * 16000 + 16000))

@@ -19,20 +19,29 @@ const QUEUE_TARGET: Duration = Duration::from_millis(4);
 /// Receipts that are late for less than this are a hiccup, and not a queue.
 const STANDING_AFTER: Duration = Duration::from_millis(10);
 /// A delay that outlasts this with the least window is not of our making: the link has grown longer.
-const NOT_OURS_AFTER: Duration = Duration::from_millis(500);
+const NOT_OURS_AFTER: Duration = Duration::from_secs(1);
 
 pub(super) struct Window {
     size: u64,
-    in_flight: VecDeque<(u64, Instant)>,
+    in_flight: VecDeque<Piece>,
     in_flight_bytes: u64,
     round_trip_min: Option<Duration>,
     late_since: Option<Instant>,
+    /// When the window was last more than the least, or a receipt prompt.
+    open_at: Option<Instant>,
+}
+
+struct Piece {
+    bytes: u64,
+    sent: Instant,
+    /// In flight once it was sent.
+    among_bytes: u64,
 }
 
 impl Window {
     pub fn new() -> Window {
-        let in_flight = VecDeque::new();
-        Window { size: BYTES_MIN, in_flight, in_flight_bytes: 0, round_trip_min: None, late_since: None }
+        let (in_flight, round_trip_min, late_since, open_at) = Default::default();
+        Window { size: BYTES_MIN, in_flight, in_flight_bytes: 0, round_trip_min, late_since, open_at }
     }
 
     pub fn has_room(&self) -> bool {
@@ -44,30 +53,46 @@ impl Window {
     }
 
     pub fn on_sent(&mut self, bytes: u64, now: Instant) {
-        self.in_flight.push_back((bytes, now));
         self.in_flight_bytes += bytes;
+        self.in_flight.push_back(Piece { bytes, sent: now, among_bytes: self.in_flight_bytes });
     }
 
     pub fn on_receipt(&mut self, now: Instant) {
-        let was_used = 2 * self.in_flight_bytes >= self.size;
-        let Some((bytes, sent)) = self.in_flight.pop_front() else { return };
+        let used = self.in_flight_bytes;
+        let Some(Piece { bytes, sent, among_bytes }) = self.in_flight.pop_front() else { return };
         self.in_flight_bytes -= bytes;
         let round_trip = now - sent;
         let least = *self.round_trip_min.insert(self.round_trip_min.map_or(round_trip, |least| least.min(round_trip)));
-        if round_trip <= least + least / 8 + QUEUE_TARGET {
-            self.late_since = None;
-            if was_used {
+        if round_trip <= prompt(least) {
+            (self.late_since, self.open_at) = (None, Some(now));
+            if 2 * used >= self.size {
                 self.size = (self.size + bytes / 4).min(BYTES_MAX);
             }
             return;
         }
-        let late_for = now - *self.late_since.get_or_insert(now);
-        if late_for > NOT_OURS_AFTER && self.size == BYTES_MIN {
+
+        let late_since = *self.late_since.get_or_insert(now);
+        if self.size > BYTES_MIN {
+            self.open_at = Some(now);
+        } else if self.open_at.is_some_and(|at| sent > at + NOT_OURS_AFTER) {
             self.round_trip_min = Some(round_trip);
-        } else if late_for > STANDING_AFTER {
-            self.size = self.size.saturating_sub(bytes / 4).max(BYTES_MIN);
         }
+        if now - late_since <= STANDING_AFTER {
+            return;
+        }
+        // A long queue calls for more, and for giving up whatever of the window is unused. But what was sent before the
+        // first late receipt may only have met a stall.
+        let size = match sent >= late_since && round_trip > 2 * prompt(least) {
+            true => self.size.min(used.max(among_bytes)).saturating_sub(bytes / 4 * 3),
+            false => self.size.saturating_sub(bytes / 4),
+        };
+        self.size = size.max(BYTES_MIN);
     }
+}
+
+/// The longest round trip that shows no queue worth avoiding.
+fn prompt(least: Duration) -> Duration {
+    least + least / 8 + QUEUE_TARGET
 }
 
 #[cfg(test)]
@@ -78,43 +103,66 @@ mod tests {
         Duration::from_millis(milliseconds)
     }
 
-    /// Keeps a link busy for a minute, in which its round trip changes once, early on. Returns the
-    /// share of the link used, and the worst queue, in the second half.
-    fn saturate(bytes_per_second: f64, round_trips: [Duration; 2]) -> (f64, Duration) {
-        let (start, half) = (Instant::now(), Duration::from_secs(30));
-        let (mut window, mut receipts) = (Window::new(), VecDeque::new());
-        let (mut now, mut link_free, mut sent, mut queue) = (start, start, 0, Duration::ZERO);
-        while now < start + 2 * half {
+    /// Bytes a second, and the round trip.
+    type Path = (f64, Duration);
+
+    /// Keeps a link busy for a minute, as `path` has it at each moment. A round trip that the window has seen already is
+    /// a queue. Returns the share of the link used, and the worst queue, from `settled` on.
+    fn saturate(mut window: Window, path: impl Fn(Duration) -> Path, settled: Duration) -> (f64, Duration) {
+        let (start, length) = (Instant::now(), Duration::from_secs(60));
+        let mut receipts = VecDeque::new();
+        let mut link_free = start + window.round_trip_min.unwrap_or_default();
+        let (mut now, mut busy, mut queue) = (start, Duration::ZERO, Duration::ZERO);
+        while now < start + length {
+            let (bytes_per_second, round_trip) = path(now - start);
             while window.has_room() {
                 let bytes = window.piece_bytes().min(300_000) as u64;
-                link_free = link_free.max(now) + Duration::from_secs_f64(bytes as f64 / bytes_per_second);
-                if now > start + half {
-                    (sent, queue) = (sent + bytes, queue.max(link_free - now));
+                let sending = Duration::from_secs_f64(bytes as f64 / bytes_per_second);
+                link_free = link_free.max(now) + sending;
+                if now > start + settled {
+                    (busy, queue) = (busy + sending, queue.max(link_free - now));
                 }
-                receipts.push_back(link_free + round_trips[usize::from(now > start + half / 10)]);
+                receipts.push_back(link_free + round_trip);
                 window.on_sent(bytes, now);
             }
-            now = receipts.pop_front().unwrap();
+            now = now.max(receipts.pop_front().unwrap());
             window.on_receipt(now);
         }
-        (sent as f64 / bytes_per_second / half.as_secs_f64(), queue)
+        (busy.div_duration_f64(length - settled), queue)
+    }
+
+    fn changing(before: Path, after: Path) -> impl Fn(Duration) -> Path {
+        move |at| if at < ms(3000) { before } else { after }
     }
 
     #[test]
     fn a_long_fat_link_is_filled_with_little_queue() {
-        let (used, queue) = saturate(125e6, [ms(140); 2]);
+        let (used, queue) = saturate(Window::new(), |_| (125e6, ms(140)), ms(30_000));
         assert!(used > 0.9 && queue < ms(70), "{used} {queue:?}");
     }
 
     #[test]
     fn a_thin_link_is_filled_with_a_few_milliseconds_of_queue() {
-        let (used, queue) = saturate(5e6, [ms(1); 2]);
+        let (used, queue) = saturate(Window::new(), |_| (5e6, ms(1)), ms(30_000));
         assert!(used > 0.95 && queue < ms(15), "{used} {queue:?}");
     }
 
     #[test]
     fn a_link_that_grows_longer_is_filled_again() {
-        let (used, _) = saturate(125e6, [ms(3), ms(80)]);
+        let (used, _) = saturate(Window::new(), changing((125e6, ms(3)), (125e6, ms(80))), ms(30_000));
         assert!(used > 0.9, "{used}");
+    }
+
+    #[test]
+    fn a_link_that_grows_thinner_is_not_taken_for_longer() {
+        let (used, queue) = saturate(Window::new(), changing((500e6, ms(1)), (5e6, ms(1))), ms(4500));
+        assert!(used > 0.95 && queue < ms(20), "{used} {queue:?}");
+    }
+
+    #[test]
+    fn a_queue_that_was_once_taken_for_the_link_is_not_kept() {
+        let misled = Window { size: 1_600_000, round_trip_min: Some(ms(300)), ..Window::new() };
+        let (used, queue) = saturate(misled, |_| (5e6, ms(1)), ms(20_000));
+        assert!(used > 0.95 && queue < ms(30), "{used} {queue:?}");
     }
 }
