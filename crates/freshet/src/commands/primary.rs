@@ -2,6 +2,7 @@
 
 use anyhow::ensure;
 use bytesize::ByteSize;
+use sysinfo::System;
 
 use crate::node::{LimitArgs, NodeArgs, at_least, member, peer_address};
 
@@ -16,7 +17,7 @@ Examples:
   freshet primary --init --data p --listen 127.0.0.1:7400 --peer-listen 127.0.0.1:7500 --http 127.0.0.1:7600
   freshet primary --init --data p --decoders 127.0.0.1:7511,127.0.0.1:7512 \\
       --listen 127.0.0.1:7400 --peer-listen 127.0.0.1:7500 --http 127.0.0.1:7600
-  freshet primary --config primary.toml --memory 4GB";
+  freshet primary --config primary.toml --memory 16GB";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -32,9 +33,9 @@ pub struct Args {
     #[arg(long)]
     init: bool,
 
-    /// The most that the whole process keeps resident. A quarter of it is for reports and connections
-    #[arg(long, value_name = "SIZE", default_value = "1GB", value_parser = at_least::<256>)]
-    memory: ByteSize,
+    /// The most that the whole process keeps resident. A quarter of it is for reports and connections [default: a quarter of the machine's, between 1GB and 4GB]
+    #[arg(long, value_name = "SIZE", value_parser = at_least::<256>)]
+    memory: Option<ByteSize>,
 
     /// The --peer-listen addresses of the decoders, any one of which holds the second copy of a commit
     #[arg(long, value_name = "ADDR,ADDR", value_delimiter = ',', value_parser = peer_address)]
@@ -61,8 +62,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         args.commit_copies != Some(2) || !args.decoders.is_empty(),
         "the second copy of a commit is a decoder's; name them with --decoders, or pass --commit-copies 1"
     );
-    let report_memory = ByteSize(args.memory.as_u64() / REPORT_MEMORY_DIVISOR);
-    let mut options = member::options(&args.node, args.memory - report_memory);
+    let memory = args.memory.unwrap_or_else(default_memory);
+    let report_memory = ByteSize(memory.as_u64() / REPORT_MEMORY_DIVISOR);
+    let mut options = member::options(&args.node, memory - report_memory);
     options.is_founder = true;
     options.decoders = member::remaining_decoders(args.decoders, &args.lost)?;
     options.primary.init = args.init;
@@ -71,4 +73,13 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         options.primary.large_bytes = size.as_u64();
     }
     member::run(&args.node, &args.listen, &args.limits, report_memory, options).await
+}
+
+/// Unlike a follower, a primary reads a row before it writes it, so its speed on a large store depends on its cache.
+fn default_memory() -> ByteSize {
+    let machine_bytes = System::new().map_or(0, |mut system| {
+        system.refresh_memory();
+        system.cgroup_limits().map_or(system.total_memory(), |limits| limits.total_memory)
+    });
+    ByteSize(machine_bytes / 4).clamp(ByteSize::gb(1), ByteSize::gb(4))
 }
