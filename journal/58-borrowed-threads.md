@@ -33,4 +33,4 @@ A long list of numbers now goes around the parser, which tried to read each as a
   Most of that memory is not batches, though: 300 lists of 2,000 keys peaked at 933 MB before any of this work.
   Statements' tokens and trees are in no budget.
 
-Lookups do not yet overlap with the locking and writing of the batch before. That is the next gain.
+Lookups do not yet overlap with the locking and writing of the batch before. That came with [91](91-working-ahead.md).

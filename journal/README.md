@@ -30,6 +30,7 @@ and some are unused. Start with 01, 03 and 07.
 - [59](59-scattered-reads-and-writes.md) The store under a job in random order
 - [68](68-files-against-the-memtable.md) Ingesting sorted files, tried against the memtable
 - [69](69-what-a-job-writes.md) What a job writes, and what that does to commits
+- [92](92-what-commits-wait-for.md) What small transactions wait for during a job
 
 ## The primary
 
@@ -39,6 +40,7 @@ and some are unused. Start with 01, 03 and 07.
 - [21](21-holding-replies.md) Holding replies until their commits are durable
 - [57](57-locking-without-a-second-read.md) Locking without a second read
 - [58](58-borrowed-threads.md) One statement on several cores
+- [91](91-working-ahead.md) Helpers that nobody waits for, and a view of one table
 
 ## Small transactions' speed
 
