@@ -61,7 +61,7 @@ The first is the worst, and the generator could not find it: its tables were too
 written queries passed too. At 700,000, a `LIMIT 300` joined to itself gave 70 rows, and a correlated `count(*)` over a `LIMIT 50`
 was NULL in all 50. Refusing would have cost common reports, so such a report now runs in one partition, where each copy reads in the same order.
 That is not enough: beside eight other clients, a `DISTINCT ON` with ties, joined to itself, once gave 1 row of 97, probably because the
-copies spilled differently. Alone it gave 97. The cure is to compute shared rows once and keep them, and is still to do.
+copies spilled differently. Alone it gave 97. The cure is to compute shared rows once and keep them: see [journal 98](98-computing-shared-rows-once.md).
 
 ## Long turns on every shared thread
 

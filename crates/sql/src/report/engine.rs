@@ -28,6 +28,7 @@ use super::pool::Pool;
 use super::reading::Reading;
 use super::retained::charge_windows;
 use super::scan::{BATCH_ROWS_MAX, BatchSizing};
+use super::sequence::sequence_subqueries;
 use super::starts::Starts;
 use super::stop::{Stop, yield_after_joins};
 use super::table::PARTITION_BYTES_MIN;
@@ -62,7 +63,6 @@ struct Planners {
 
 struct Query {
     plan: LogicalPlan,
-    is_serial: bool,
     stop: Stop,
     ballast: Arc<Ballast>,
 }
@@ -138,10 +138,10 @@ impl Engine {
         MemoryConsumer::new(name).register(&self.planners.template.runtime_env().memory_pool)
     }
 
-    pub fn start(&self, plan: LogicalPlan, is_serial: bool, ballast: Arc<Ballast>) -> Batches {
+    pub fn start(&self, plan: LogicalPlan, ballast: Arc<Ballast>) -> Batches {
         let (sender, batches) = mpsc::channel(BATCHES_AHEAD_MAX);
         let (planners, stop) = (self.planners.clone(), Stop::default());
-        let query = Query { plan, is_serial, stop: stop.clone(), ballast };
+        let query = Query { plan, stop: stop.clone(), ballast };
         let task = self.runtime.spawn(async move {
             let outcome = AssertUnwindSafe(planners.run(&query, &sender)).catch_unwind().await;
             // The query has given up its snapshot by the time that its client hears of the end.
@@ -156,8 +156,7 @@ impl Planners {
     async fn run(self: &Arc<Self>, query: &Query, out: &mpsc::Sender<SqlResult<Option<Output>>>) -> SqlResult<()> {
         let plan = self.template.optimize(&query.plan).and_then(|plan| query.stop.watch_joins(plan)).explained()?;
         let reading = Reading::of(&plan)?;
-        let width = if query.is_serial { 1 } else { self.width(reading) };
-        let mut tuning = Tuning { width, batch_rows: BATCH_ROWS_MAX, hash_joins: true };
+        let mut tuning = Tuning { width: self.width(reading), batch_rows: BATCH_ROWS_MAX, hash_joins: true };
         let (mut batch, mut stream) = loop {
             let _place = match tuning.hash_joins {
                 true => self.starts.first(reading, query.ballast.in_transaction).await,
@@ -168,9 +167,7 @@ impl Planners {
             match (started, sizing.settle()) {
                 // One partition may have given a batch while another was failing with its request.
                 (_, Some(batch_rows)) => tuning.batch_rows = batch_rows,
-                (Err(error), None)
-                    if error.state == SqlState::OUT_OF_MEMORY && tuning.hash_joins && !query.is_serial =>
-                {
+                (Err(error), None) if error.state == SqlState::OUT_OF_MEMORY && tuning.hash_joins => {
                     // In one partition DataFusion plans only hash joins.
                     tuning =
                         Tuning { width: 2, batch_rows: tuning.batch_rows.min(BATCH_ROWS_FRUGAL), hash_joins: false };
@@ -207,7 +204,8 @@ impl Planners {
         config.set_extension(query.ballast.clone());
         config.options_mut().optimizer.prefer_hash_join = tuning.hash_joins;
         let physical = planner.query_planner().create_physical_plan(plan, &planner).await;
-        let physical = physical.and_then(charge_windows).and_then(yield_after_joins).explained()?;
+        let physical =
+            physical.and_then(sequence_subqueries).and_then(charge_windows).and_then(yield_after_joins).explained()?;
         let mut stream = execute_stream(physical, planner.task_ctx()).explained()?;
         Ok((stream.try_next().await.explained()?, stream))
     }

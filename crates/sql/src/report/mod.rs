@@ -7,7 +7,7 @@
 //! ```text
 //! statement ─bind→ logical plan ─engine→ Arrow batches ─Rows→ values
 //!                   ↑ leaves: table, scan, ranges, cache
-//!                   ↑ expressions: lower, operation, comparable, same, only
+//!                   ↑ expressions: lower, operation, comparable, ordinal, same, only
 //!                   ↑ aggregates: exact, refold
 //! ```
 
@@ -21,6 +21,7 @@ mod exact;
 mod lower;
 mod only;
 mod operation;
+mod ordinal;
 mod pool;
 mod ranges;
 mod reading;
@@ -28,6 +29,7 @@ mod refold;
 mod retained;
 mod same;
 mod scan;
+mod sequence;
 mod starts;
 mod stop;
 mod table;
@@ -86,7 +88,7 @@ impl Reports {
         ballast: Arc<Ballast>,
     ) -> SqlResult<Rows> {
         let report = bind::bind(statement, parameters, view, context)?;
-        let batches = Some(self.engine.start(report.plan, report.is_serial, ballast));
+        let batches = Some(self.engine.start(report.plan, ballast));
         Ok(Rows { columns: report.columns, explains: report.explains, batches, unread: None })
     }
 }

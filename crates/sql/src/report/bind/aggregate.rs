@@ -22,6 +22,7 @@ use crate::report::columns::data_type;
 use crate::report::comparable::{comparable, sort_key};
 use crate::report::error::Explained;
 use crate::report::exact::Fold;
+use crate::report::ordinal::{from_ordinal, to_ordinal};
 use crate::report::refold::refold;
 use crate::scalar::{self, Arithmetic, unbounded};
 use crate::system::PG_CATALOG;
@@ -154,7 +155,10 @@ impl Binder<'_> {
             ("max", Numeric(_), []) => native(Fold::Max.function(), ty),
             ("min" | "max", Text | Varchar(_), []) => native(extreme(), Text),
             ("min" | "max", Int2 | Int4 | Int8 | Date | Timestamp | TimestampTz | Bytea, []) => native(extreme(), ty),
-            ("min" | "max", Float4 | Float8, []) => Ok(self.fold(extreme(), vec![comparable(expr, ty)], ty, &feed)),
+            ("min" | "max", Float4 | Float8, []) => {
+                let ordinal = self.fold(extreme(), vec![to_ordinal(expr)], Int8, &feed);
+                Ok(Typed { expr: from_ordinal(ordinal.expr), ty })
+            }
             ("min" | "max", Char(_), []) if value.ty == Char(None) => {
                 let both = self.trimmed_and_padded(value.clone())?;
                 let both = self.fold(extreme(), vec![both], Text, &feed);

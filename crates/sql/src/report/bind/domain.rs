@@ -4,31 +4,50 @@
 //! The *domain* is the distinct values of the outer columns that the subquery uses. It is joined in
 //! where those are first needed, and every operator above keeps its values apart: an aggregate groups
 //! by them, a window partitions by them, a limit counts within them. The price is that the outer rows
-//! are computed twice.
+//! are used twice, so the caller must have [shared](super::shared) them.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, ExprSchema, JoinType};
-use datafusion::logical_expr::{Aggregate, Expr, FetchType, Join, Limit, LogicalPlan, SkipType, lit, when};
+use datafusion::logical_expr::{
+    Aggregate, Expr, FetchType, Join, Limit, LogicalPlan, MaterializedCte, MaterializedCteId, SkipType, lit, when,
+};
 use freshet_types::{SqlError, SqlResult, Type};
 
 use super::query::is_volatile;
 use super::relation::build;
+use super::shared::{as_mark, mark};
 use super::window::row_number;
 use super::{Binder, refuse};
-use crate::report::comparable::comparable;
 use crate::report::error::Explained;
+use crate::report::ordinal::{from_ordinal, to_ordinal};
 use crate::report::same::same;
 
 struct Domain {
     /// The outer columns.
     ids: Vec<Column>,
+    /// Those that are floats. The domain holds their ordinals, since a subquery can tell `-0` from `0`.
+    floats: Vec<Column>,
     values: LogicalPlan,
+    /// What each marked plan has become, so that its copies remain copies.
+    marks: RefCell<BTreeMap<MaterializedCteId, Keyed>>,
 }
 
 /// A plan whose rows each belong to one value of the domain, which `keys` hold.
+#[derive(Clone)]
 struct Keyed {
     plan: LogicalPlan,
     keys: Vec<Column>,
+}
+
+impl Keyed {
+    /// The columns of `original`, and then the keys under the given ids.
+    fn with_keys_last(self, original: &LogicalPlan, keys: Vec<Column>) -> SqlResult<Keyed> {
+        let columns = exprs(&original.schema().columns()).into_iter().chain(renamed(&self.keys, &keys));
+        Ok(Keyed { plan: build(self.plan, |plan| plan.project(columns))?, keys })
+    }
 }
 
 impl Domain {
@@ -37,7 +56,10 @@ impl Domain {
     }
 
     fn localize(&self, expr: &Expr, keys: &[Column]) -> SqlResult<Expr> {
-        localize(expr.clone(), |id| Some(keys[self.ids.iter().position(|own| own == id)?].clone()))
+        localize(expr.clone(), |id| {
+            let key = Expr::Column(keys[self.ids.iter().position(|own| own == id)?].clone());
+            Some(if self.floats.contains(id) { from_ordinal(key) } else { key })
+        })
     }
 
     fn localize_all(&self, exprs: &[Expr], keys: &[Column]) -> SqlResult<Vec<Expr>> {
@@ -52,17 +74,24 @@ impl Binder<'_> {
         if ids.is_empty() {
             return Ok((inner, vec![lit(true)]));
         }
-        refuse(is_volatile(outer)? || is_volatile(&inner)?, "random() together with a correlated subquery")?;
-        let values = ids.iter().map(|id| canonical(id, outer));
+        refuse(is_volatile(&inner), "random() in a correlated subquery")?;
+        let is_float = |id: &&Column| outer.schema().field_from_column(id).is_ok_and(|it| it.data_type().is_floating());
+        let floats: Vec<_> = ids.iter().filter(is_float).cloned().collect();
+        let held = |id: &Column| if floats.contains(id) { to_ordinal(id.clone().into()) } else { id.clone().into() };
+        let held: Vec<_> = ids.iter().map(held).collect();
+        let values = held.iter().zip(&ids).map(|(value, id)| value.clone().alias(&id.name));
         let values = build(outer.clone(), |plan| plan.project(values)?.aggregate(exprs(&ids), Vec::<Expr>::new()))?;
-        let domain = Domain { ids, values };
-        let Keyed { plan, keys } = self.push(&domain, &inner)?;
-        Ok((plan, same_values(&domain.ids, &keys)))
+        let Keyed { plan, keys } = self.push(&Domain { ids, floats, values, marks: RefCell::default() }, &inner)?;
+        Ok((plan, vec![same(held, exprs(&keys))]))
+    }
+
+    fn new_keys(&mut self, domain: &Domain) -> Vec<Column> {
+        domain.ids.iter().map(|_| self.attribute("outer", Type::Bool).id).collect()
     }
 
     fn copy(&mut self, domain: &Domain) -> SqlResult<Keyed> {
         self.count_copy(&domain.values)?;
-        let keys: Vec<_> = domain.ids.iter().map(|_| self.attribute("outer", Type::Bool).id).collect();
+        let keys = self.new_keys(domain);
         Ok(Keyed { plan: build(domain.values.clone(), |plan| plan.project(renamed(&domain.ids, &keys)))?, keys })
     }
 
@@ -72,6 +101,7 @@ impl Binder<'_> {
             return Ok(Keyed { plan: build(values, |values| values.cross_join(plan.clone()))?, keys });
         }
         match plan {
+            _ if let Some(mark) = as_mark(plan) => self.push_mark(domain, mark),
             LogicalPlan::Sort(sort) => self.push(domain, &sort.input),
             LogicalPlan::Limit(limit) => self.push_limit(domain, limit, &limit.input),
             LogicalPlan::Aggregate(aggregate) => self.push_aggregate(domain, aggregate),
@@ -115,8 +145,17 @@ impl Binder<'_> {
     fn push_last(&mut self, domain: &Domain, plan: &LogicalPlan, ids: Option<&[Column]>) -> SqlResult<Keyed> {
         let pushed = self.push(domain, plan)?;
         let keys = ids.unwrap_or(&pushed.keys).to_vec();
-        let columns = exprs(&plan.schema().columns()).into_iter().chain(renamed(&pushed.keys, &keys));
-        Ok(Keyed { plan: build(pushed.plan, |plan| plan.project(columns))?, keys })
+        pushed.with_keys_last(plan, keys)
+    }
+
+    fn push_mark(&mut self, domain: &Domain, marked: &MaterializedCte) -> SqlResult<Keyed> {
+        if !domain.marks.borrow().contains_key(&marked.id) {
+            let Keyed { plan, keys } = self.push_last(domain, &marked.cte, None)?;
+            domain.marks.borrow_mut().insert(marked.id, Keyed { plan: mark(plan), keys });
+        }
+        let (pushed, keys) = (domain.marks.borrow()[&marked.id].clone(), self.new_keys(domain));
+        self.count_copy(&pushed.plan)?;
+        pushed.with_keys_last(&marked.cte, keys)
     }
 
     fn push_limit(&mut self, domain: &Domain, limit: &Limit, input: &LogicalPlan) -> SqlResult<Keyed> {
@@ -186,15 +225,6 @@ fn project(domain: &Domain, Keyed { plan, keys }: Keyed, values: &[Expr]) -> Sql
     Ok(Keyed { plan: build(plan, |plan| plan.project(columns))?, keys })
 }
 
-/// Floats that [`same`] takes for one must be one value of the domain.
-fn canonical(id: &Column, plan: &LogicalPlan) -> Expr {
-    let column = Expr::Column(id.clone());
-    match plan.schema().field_from_column(id) {
-        Ok(field) if field.data_type().is_floating() => comparable(column, Type::Float8).alias(&id.name),
-        _ => column,
-    }
-}
-
 fn outer_columns(plan: &LogicalPlan) -> impl Iterator<Item = Column> {
     plan.all_out_ref_exprs().into_iter().filter_map(|expr| match expr {
         Expr::OuterReferenceColumn(_, id) => Some(id),
@@ -206,10 +236,10 @@ pub fn is_correlated(plan: &LogicalPlan) -> bool {
     outer_columns(plan).next().is_some()
 }
 
-/// Replaces the outer columns for which `local` has a column of the same query.
-pub fn localize(expr: Expr, local: impl Fn(&Column) -> Option<Column>) -> SqlResult<Expr> {
+/// Replaces the outer columns for which `local` has a value in the same query.
+pub fn localize(expr: Expr, local: impl Fn(&Column) -> Option<Expr>) -> SqlResult<Expr> {
     let localized = expr.transform_up(|expr| match &expr {
-        Expr::OuterReferenceColumn(_, id) if let Some(id) = local(id) => Ok(Transformed::yes(Expr::Column(id))),
+        Expr::OuterReferenceColumn(_, id) if let Some(value) = local(id) => Ok(Transformed::yes(value)),
         _ => Ok(Transformed::no(expr)),
     });
     Ok(localized.explained()?.data)

@@ -9,8 +9,8 @@ use datafusion::logical_expr::{Expr, LogicalPlan, lit};
 use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
 
 use super::keys::GroupKeys;
-use super::query::is_volatile;
 use super::relation::{Attribute, Relation, build, extend};
+use super::shared::{share, varies_anywhere};
 use super::window::row_number;
 use super::{Binder, refuse};
 use crate::report::columns;
@@ -35,8 +35,12 @@ impl Binder<'_> {
             }
             keys.push((value.expr, column));
         }
-        let plan = extend(plan, computed)?;
-        refuse(by.sets.len() > 1 && is_volatile(&plan)?, "random() under several grouping sets")?;
+        let mut plan = extend(plan, computed)?;
+        if by.sets.len() > 1 {
+            let varies = self.scope().aggregates.iter().any(|(_, call)| has_varying_argument(call));
+            refuse(varies, "aggregating random(), or a subquery whose rows can vary, under several grouping sets")?;
+            plan = share(self.unnest(plan)?)?;
+        }
 
         let position = |id: &Column| keys.iter().position(|(_, key)| key.id == *id);
         let in_every_set =
@@ -51,6 +55,14 @@ impl Binder<'_> {
         let (mut carried, ungrouped): (Vec<_>, Vec<_>) = others.iter().partition(is_determined);
         carried.sort_by_key(|column| &column.id);
         carried.dedup_by_key(|column| &column.id);
+        // `a IS NOT NULL` is bound as `NOT (a IS NULL)`, and would become NULL with that key although `a` remains.
+        let is_grouped =
+            |part: &Expr| keys.iter().any(|key| key.0 == *part) || carried.iter().any(|it| it.expr() == *part);
+        let is_lapsing_test = |(expr, key): &(Expr, Attribute)| {
+            let tests_a_key = || matches!(expr.exists(|part| Ok(part != expr && is_grouped(part))), Ok(true));
+            key.ty == Type::Bool && !in_every_set(&key.id) && tests_a_key()
+        };
+        refuse(keys.iter().any(is_lapsing_test), "a condition on another key in only some grouping sets")?;
 
         let mut all = self.group_once(plan.clone(), &keys, &by.sets[0], &carried)?;
         for set in &by.sets[1..] {
@@ -139,6 +151,19 @@ impl Binder<'_> {
         }
         Ok((extend(plan, computed)?, group_by, aggregates))
     }
+}
+
+/// Each grouping set computes the arguments anew.
+fn has_varying_argument(call: &Expr) -> bool {
+    let varies = |expr: &Expr| {
+        Ok(match expr {
+            Expr::ScalarSubquery(subquery) => varies_anywhere(&subquery.subquery),
+            Expr::Exists(test) => varies_anywhere(&test.subquery.subquery),
+            Expr::SetComparison(test) => varies_anywhere(&test.subquery.subquery),
+            _ => expr.is_volatile_node(),
+        })
+    };
+    matches!(call.exists(varies), Ok(true))
 }
 
 fn any_value(column: &Attribute) -> Expr {

@@ -7,6 +7,7 @@ use freshet_types::{SqlError, SqlResult, SqlState};
 
 use super::relation::{Attribute, Relation, build, extend};
 use super::scope::{Clause, visible};
+use super::shared::share;
 use super::{Binder, refuse};
 use crate::error::{ambiguous_column, syntax_error};
 use crate::report::error::Explained;
@@ -51,14 +52,15 @@ impl Binder<'_> {
         refuse(!matches!(kind, JoinType::Inner | JoinType::Left), "LATERAL in a RIGHT or FULL JOIN")?;
         let right = self.in_scope(left.attributes.clone(), Clause::Rows("FROM"), |binder| binder.factor(right))?;
         let inner = self.unnest(right.plan)?;
-        let (inner, mut conditions) = self.for_each_row(&left.plan, inner)?;
+        let outer = share(self.unnest(left.plan)?)?;
+        let (inner, mut conditions) = self.for_each_row(&outer, inner)?;
         let attributes = both(&left.attributes, &right.attributes)?;
         match constraint {
             None => {}
             Some(JoinConstraint::On(on)) => conditions.push(self.on(on, &attributes)?),
             Some(_) => return Err(SqlError::unsupported("a LATERAL join without ON")),
         }
-        Ok(Relation { plan: build(left.plan, |plan| plan.join_on(inner, kind, conditions))?, attributes })
+        Ok(Relation { plan: build(outer, |plan| plan.join_on(inner, kind, conditions))?, attributes })
     }
 
     fn on(&mut self, condition: &ast::Expr, attributes: &[Attribute]) -> SqlResult<Expr> {

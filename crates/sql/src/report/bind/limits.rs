@@ -3,12 +3,11 @@
 
 use std::cell::Cell;
 
-use datafusion::common::tree_node::TreeNodeRecursion;
-use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::logical_expr::LogicalPlan;
 use freshet_types::{SqlError, SqlResult, SqlState};
 
 use super::Binder;
-use crate::report::error::Explained;
+use super::shared::count_nodes;
 
 /// Tables, subqueries and windows. WITH queries that use each other twice double a plan at each step.
 const RELATIONS_MAX: usize = 500;
@@ -18,43 +17,16 @@ const CONDITIONS_MAX: usize = 4000;
 pub const GROUPING_SETS_MAX: usize = 64;
 
 impl Binder<'_> {
-    /// Accounts for a plan that the query computes once more, and that must give the same rows each time.
+    /// Accounts for one more use of a plan that is already in the query.
     pub fn count_copy(&mut self, plan: &LogicalPlan) -> SqlResult<()> {
-        let visit = |node: &LogicalPlan| {
-            Ok(if depends_on_order(node) { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
-        };
-        self.is_serial |= plan.apply_with_subqueries(visit).explained()? == TreeNodeRecursion::Stop;
-        self.count_use(plan)
-    }
-
-    pub fn count_use(&mut self, plan: &LogicalPlan) -> SqlResult<()> {
-        let mut leaves = 0;
-        let counted = plan.apply_with_subqueries(|node| {
-            leaves += usize::from(node.inputs().is_empty());
-            Ok(TreeNodeRecursion::Continue)
-        });
-        counted.explained().and_then(|_| self.count_relations(leaves))
+        let is_relation =
+            |node: &LogicalPlan| node.inputs().is_empty() && !matches!(node, LogicalPlan::MaterializedCte(_));
+        self.count_relations(count_nodes(plan, is_relation))
     }
 
     pub fn count_relations(&mut self, more: usize) -> SqlResult<()> {
         self.relations += more;
         at_most(self.relations, RELATIONS_MAX, "tables, subqueries and windows")
-    }
-}
-
-/// Whether its rows can differ with the order in which its input comes, as ties and sums of floats do.
-fn depends_on_order(node: &LogicalPlan) -> bool {
-    let picks_by_order = |call: &Expr| {
-        matches!(call.clone().unalias(), Expr::AggregateFunction(call)
-            if matches!(call.func.name(), "first_value" | "string_agg"))
-    };
-    match node {
-        LogicalPlan::Limit(_) | LogicalPlan::Window(_) => true,
-        LogicalPlan::Aggregate(aggregate) => {
-            let mut results = aggregate.schema.fields().iter().skip(aggregate.group_expr.len());
-            results.any(|result| result.data_type().is_floating()) || aggregate.aggr_expr.iter().any(picks_by_order)
-        }
-        _ => false,
     }
 }
 

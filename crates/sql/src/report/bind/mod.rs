@@ -16,6 +16,7 @@ mod relation;
 mod scope;
 mod select;
 mod set;
+mod shared;
 mod subquery;
 mod system;
 mod unnest;
@@ -44,8 +45,6 @@ pub struct Report {
     pub plan: LogicalPlan,
     pub columns: Vec<OutputColumn>,
     pub explains: bool,
-    /// It must run in one partition, or rows that it computes twice could differ.
-    pub is_serial: bool,
 }
 
 struct Binder<'a> {
@@ -62,7 +61,6 @@ struct Binder<'a> {
     /// Tables, subqueries and windows in the plan, counting each use of a WITH query.
     relations: usize,
     conditions: Conditions,
-    is_serial: bool,
 }
 
 /// A parameter that nothing gives a type is text. The caller may know of others, so none is an error.
@@ -100,19 +98,8 @@ impl<'a> Binder<'a> {
         parameters: &'a [(Type, Value)],
         parameter_types: Vec<Option<Type>>,
     ) -> Binder<'a> {
-        let (scopes, common_tables, ids, relations, conditions, is_serial) = Default::default();
-        Binder {
-            view,
-            context,
-            parameters,
-            parameter_types,
-            scopes,
-            common_tables,
-            ids,
-            relations,
-            conditions,
-            is_serial,
-        }
+        let (scopes, common_tables, ids, relations, conditions) = Default::default();
+        Binder { view, context, parameters, parameter_types, scopes, common_tables, ids, relations, conditions }
     }
 
     fn statement(&mut self, statement: &ast::Statement) -> SqlResult<Report> {
@@ -120,8 +107,7 @@ impl<'a> Binder<'a> {
             ast::Statement::Query(query) => {
                 let relation = self.query(query)?;
                 let columns = relation.attributes.into_iter().map(|it| OutputColumn { name: it.name, ty: it.ty });
-                let plan = self.finish(relation.plan)?;
-                Ok(Report { plan, columns: columns.collect(), explains: false, is_serial: self.is_serial })
+                Ok(Report { plan: self.finish(relation.plan)?, columns: columns.collect(), explains: false })
             }
             ast::Statement::Explain { analyze, statement, format: None, options, .. } => {
                 let ast::Statement::Query(query) = &**statement else {
@@ -131,7 +117,7 @@ impl<'a> Binder<'a> {
                 let plan = self.query(query)?.plan;
                 let plan = build(self.finish(plan)?, |plan| plan.explain(false, analyze))?;
                 let columns = vec![OutputColumn { name: "QUERY PLAN".to_owned(), ty: Type::Text }];
-                Ok(Report { plan, columns, explains: true, is_serial: self.is_serial })
+                Ok(Report { plan, columns, explains: true })
             }
             _ => Err(SqlError::unsupported("this statement")),
         }
@@ -140,7 +126,8 @@ impl<'a> Binder<'a> {
     /// DataFusion moves a filter that uses no column below an aggregate, even one that then makes a
     /// row out of nothing. It moves none past a limit.
     fn finish(&mut self, plan: LogicalPlan) -> SqlResult<LogicalPlan> {
-        let fenced = self.unnest(plan)?.transform_up_with_subqueries(|node| match &node {
+        let plan = shared::compute_once(self.unnest(plan)?).explained()?;
+        let fenced = plan.transform_up_with_subqueries(|node| match &node {
             LogicalPlan::Aggregate(aggregate) if aggregate.group_expr.is_empty() => {
                 LogicalPlanBuilder::from(node).limit(0, Some(1))?.build().map(Transformed::yes)
             }

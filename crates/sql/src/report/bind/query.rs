@@ -5,25 +5,24 @@ use std::sync::Arc;
 
 use datafusion::arrow::datatypes::{Field, Schema};
 use datafusion::catalog::cte_worktable::CteWorkTable;
-use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::sql::sqlparser::ast::{self, LimitClause, SetExpr, SetOperator, SetQuantifier};
 use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
 
 use super::relation::{Attribute, Relation, Typed, build};
 use super::scope::Clause;
+use super::shared::{count_nodes, share};
 use super::{Binder, identifier, refuse};
 use crate::error::syntax_error;
 use crate::format::type_name;
 use crate::namespace::Reference;
 use crate::report::columns::data_type;
 use crate::report::comparable::sorts_as_stored;
-use crate::report::error::Explained;
 
 /// As good as no limit, with room left for adding an offset.
 pub const ROWS_MAX: usize = 1 << 48;
 
-/// A WITH query. Each use runs it again.
+/// A WITH query. Each use has a copy of its plan.
 pub struct CommonTable {
     name: String,
     relation: Relation,
@@ -91,6 +90,7 @@ impl Binder<'_> {
             }
             let recursive = if with.recursive { self.recursive(cte)? } else { None };
             let relation = recursive.map_or_else(|| self.query(&cte.query), Ok)?.aliased(Some(&cte.alias))?;
+            let relation = Relation { plan: share(self.unnest(relation.plan)?)?, ..relation };
             self.common_tables.push(CommonTable { name, relation, uses: 0 });
         }
         Ok(())
@@ -147,8 +147,7 @@ impl Binder<'_> {
         let Some(table) = self.common_tables.iter_mut().rfind(|table| table.name == name) else { return Ok(None) };
         table.uses += 1;
         let relation = table.relation.clone();
-        refuse(table.uses > 1 && is_volatile(&relation.plan)?, "using a WITH query that calls random() twice")?;
-        if table.uses > 1 { self.count_copy(&relation.plan) } else { self.count_use(&relation.plan) }?;
+        self.count_copy(&relation.plan)?;
         self.renumber(relation).map(Some)
     }
 
@@ -246,8 +245,6 @@ fn keeps_duplicates(quantifier: SetQuantifier) -> SqlResult<bool> {
     }
 }
 
-pub fn is_volatile(plan: &LogicalPlan) -> SqlResult<bool> {
-    let visit =
-        |expr: &Expr| Ok(if expr.is_volatile() { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue });
-    Ok(plan.apply_with_subqueries(|node| node.apply_expressions(visit)).explained()? == TreeNodeRecursion::Stop)
+pub fn is_volatile(plan: &LogicalPlan) -> bool {
+    count_nodes(plan, |node| node.expressions().iter().any(Expr::is_volatile)) > 0
 }

@@ -212,7 +212,7 @@ pub fn sort(value: Typed, item: &ast::OrderByExpr) -> SqlResult<SortExpr> {
 
 /// DataFusion drops a subquery's ORDER BY unless it has a limit. SQL allows that, but PostgreSQL's
 /// manual offers a sorted subquery as a way to order an aggregate's input.
-fn keep_order(plan: LogicalPlan) -> SqlResult<LogicalPlan> {
+pub fn keep_order(plan: LogicalPlan) -> SqlResult<LogicalPlan> {
     match &plan {
         LogicalPlan::Sort(_) => build(plan, |plan| plan.limit(0, Some(ROWS_MAX))),
         LogicalPlan::Projection(_) | LogicalPlan::Filter(_) => {

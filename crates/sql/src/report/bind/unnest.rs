@@ -12,6 +12,7 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, JoinType};
 use datafusion::functions_aggregate::count::count;
 use datafusion::functions_aggregate::first_last::first_value;
+use datafusion::functions_aggregate::min_max::max;
 use datafusion::logical_expr::expr::SetComparison;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{
@@ -22,6 +23,7 @@ use freshet_types::{SqlError, SqlResult, Type};
 use super::domain::{is_correlated, localize};
 use super::query::is_volatile;
 use super::relation::{build, extend};
+use super::shared::{share, varies_anywhere};
 use super::{Binder, refuse};
 use crate::report::error::{Explained, external};
 use crate::report::only::only;
@@ -32,6 +34,23 @@ struct Outer {
     rows: LogicalPlan,
     /// With a column for each subquery that has been joined so far.
     joined: LogicalPlan,
+}
+
+impl Outer {
+    fn new(rows: LogicalPlan) -> SqlResult<Outer> {
+        let rows = share(rows)?;
+        Ok(Outer { joined: rows.clone(), rows })
+    }
+}
+
+/// A comparison with ANY, in simpler terms.
+enum Spelling {
+    /// The members that it is true of, and whether it is unknown of any.
+    Parts {
+        matches: LogicalPlan,
+        unknown: Expr,
+    },
+    Value(Expr),
 }
 
 impl Binder<'_> {
@@ -50,7 +69,7 @@ impl Binder<'_> {
                 self.filter(product, conjunction(exprs).unwrap_or(lit(true)))
             }
             (_, [rows]) => {
-                let mut outer = Outer { rows: (*rows).clone(), joined: (*rows).clone() };
+                let mut outer = Outer::new((*rows).clone())?;
                 let exprs =
                     exprs.into_iter().map(|expr| self.replace(expr, Some(&mut outer))).collect::<SqlResult<_>>()?;
                 node.with_new_exprs(exprs, vec![outer.joined]).explained()
@@ -65,8 +84,7 @@ impl Binder<'_> {
     fn filter(&mut self, rows: LogicalPlan, predicate: Expr) -> SqlResult<LogicalPlan> {
         let columns = rows.schema().columns().into_iter().map(Expr::Column);
         let (nested, plain): (Vec<_>, _) = split_conjunction_owned(predicate).into_iter().partition(has_subquery);
-        let rows = filtered(rows, plain)?;
-        let (mut outer, mut rest) = (Outer { joined: rows.clone(), rows }, Vec::new());
+        let (mut outer, mut rest) = (Outer::new(filtered(rows, plain)?)?, Vec::new());
         for condition in nested {
             let (test, wanted) = match &condition {
                 Expr::Not(test) => (&**test, false),
@@ -74,13 +92,18 @@ impl Binder<'_> {
             };
             let matches = match test {
                 Expr::Exists(test) => (*test.subquery.subquery).clone(),
-                Expr::SetComparison(any) => {
-                    let (matches, unknown) = self.spell_out(any, &mut outer)?;
-                    if !wanted {
-                        rest.push(!self.replace(unknown, Some(&mut outer))?);
+                Expr::SetComparison(any) => match self.spell_out(any, &mut outer)? {
+                    Spelling::Parts { matches, unknown } => {
+                        if !wanted {
+                            rest.push(!self.replace(unknown, Some(&mut outer))?);
+                        }
+                        matches
                     }
-                    matches
-                }
+                    Spelling::Value(holds) => {
+                        rest.push(if wanted { holds } else { !holds });
+                        continue;
+                    }
+                },
                 _ => {
                     rest.push(self.replace(condition, Some(&mut outer))?);
                     continue;
@@ -99,7 +122,7 @@ impl Binder<'_> {
         }
         let (inner, on) = match core {
             LogicalPlan::Filter(filter) if !is_correlated(&filter.input) => {
-                let own = |id: &Column| outer.joined.schema().has_column(id).then(|| id.clone());
+                let own = |id: &Column| outer.joined.schema().has_column(id).then(|| id.clone().into());
                 ((*filter.input).clone(), vec![localize(filter.predicate.clone(), own)?])
             }
             _ => self.for_each_row(&outer.rows, inner)?,
@@ -125,7 +148,7 @@ impl Binder<'_> {
     fn value_of(&mut self, inner: LogicalPlan, outer: Option<&mut Outer>) -> SqlResult<Expr> {
         let inner = self.unnest(inner)?;
         if !is_correlated(&inner) {
-            return Ok(scalar_subquery(Arc::new(inner)));
+            return Ok(scalar_subquery(Arc::new(share(inner)?)));
         }
         let value = only_column(&inner);
         let (first, rows) = (self.attribute("value", Type::Bool), self.attribute("rows", Type::Int8));
@@ -150,16 +173,18 @@ impl Binder<'_> {
 
     fn any_holds(&mut self, any: &SetComparison, outer: Option<&mut Outer>) -> SqlResult<Expr> {
         let outer = outer.ok_or_else(misplaced)?;
-        let (matches, unknown) = self.spell_out(any, outer)?;
+        let (matches, unknown) = match self.spell_out(any, outer)? {
+            Spelling::Parts { matches, unknown } => (matches, unknown),
+            Spelling::Value(holds) => return Ok(holds),
+        };
         let (matches, unknown) = (self.has_rows(matches, Some(outer))?, self.replace(unknown, Some(outer))?);
         when(matches, lit(true)).when(!unknown, lit(false)).end().explained()
     }
 
-    /// The members that the comparison is true of, and whether it is unknown of any.
-    fn spell_out(&mut self, any: &SetComparison, outer: &mut Outer) -> SqlResult<(LogicalPlan, Expr)> {
-        let members = (*any.subquery.subquery).clone();
+    fn spell_out(&mut self, any: &SetComparison, outer: &mut Outer) -> SqlResult<Spelling> {
+        let members = self.unnest((*any.subquery.subquery).clone())?;
         refuse(
-            is_volatile(&members)? || any.expr.is_volatile(),
+            is_volatile(&members) || any.expr.is_volatile(),
             "random() together with IN, ANY or ALL and a subquery",
         )?;
         let value = self.replace((*any.expr).clone(), Some(outer))?;
@@ -169,15 +194,29 @@ impl Binder<'_> {
         outer.rows = if value.column_refs().iter().all(|id| outer.rows.schema().has_column(id)) {
             extend(outer.rows.clone(), vec![probe.defined_as(value)])?
         } else {
+            outer.joined = share(outer.joined.clone())?;
             outer.joined.clone()
         };
-        self.count_copy(&members)?;
-        self.count_copy(&members)?;
         let member = only_column(&members);
         let holds = binary_expr(out_ref_col(data_type, probe.id.clone()), any.op, member.clone());
+        if is_correlated(&members) && varies_anywhere(&members) {
+            return self.in_one_pass(members, holds, outer).map(Spelling::Value);
+        }
+        let members = share(members)?;
+        self.count_copy(&members)?;
+        self.count_copy(&members)?;
         let has_null = exists(Arc::new(filtered(members.clone(), vec![member.is_null()])?));
         let unknown = has_null.or(probe.expr().is_null().and(exists(Arc::new(members.clone()))));
-        Ok((filtered(members, vec![holds])?, unknown))
+        Ok(Spelling::Parts { matches: filtered(members, vec![holds])?, unknown })
+    }
+
+    /// Whether `holds` is true of any member. The parts would each be run for the outer rows apart, and could not share.
+    fn in_one_pass(&mut self, members: LogicalPlan, holds: Expr, outer: &mut Outer) -> SqlResult<Expr> {
+        let (unknown, certain) = (lit(1_i64), lit(2_i64));
+        let rank = when(holds.clone(), certain.clone()).when(holds.is_null(), unknown).end().explained()?;
+        let best = self.attribute("best", Type::Int8).defined_as(max(rank));
+        let best = self.value_of(build(members, |plan| plan.aggregate(Vec::<Expr>::new(), [best]))?, Some(outer))?;
+        when(best.clone().is_null(), lit(false)).when(best.eq(certain), lit(true)).end().explained()
     }
 
     fn left_join(&mut self, outer: Option<&mut Outer>, inner: LogicalPlan) -> SqlResult<()> {

@@ -14,6 +14,7 @@ use super::aggregate::no_such_function;
 use super::relation::Typed;
 use super::{Binder, identifier, refuse};
 use crate::report::comparable::sort_key;
+use crate::report::error::Explained;
 use crate::scalar::unbounded;
 
 pub const FUNCTIONS: [&str; 11] = [
@@ -29,6 +30,9 @@ pub const FUNCTIONS: [&str; 11] = [
     "last_value",
     "nth_value",
 ];
+
+/// No bigint and offset overflow this. DataFusion would take such a bound for none, and let in the NULLs.
+const RANGE_TYPE: DataType = DataType::Decimal128(38, 0);
 
 pub struct Window {
     partition_by: Vec<Expr>,
@@ -84,6 +88,9 @@ impl Binder<'_> {
         let start = ast::WindowFrameBound::Preceding(None);
         let default = ast::WindowFrame { units: ast::WindowFrameUnits::Range, start_bound: start, end_bound: None };
         let frame = self.frame(spec.window_frame.as_ref().unwrap_or(&default), &order_types)?;
+        if frame.units == WindowFrameUnits::Range {
+            order_by.iter_mut().for_each(|sort| sort.expr = cast(sort.expr.clone(), RANGE_TYPE));
+        }
         Ok(Window { partition_by, order_by, frame })
     }
 
@@ -126,7 +133,7 @@ impl Binder<'_> {
             }
             let unsigned = offset.map(i64::unsigned_abs);
             Ok(if units == WindowFrameUnits::Range {
-                ScalarValue::Int64(offset)
+                ScalarValue::Int64(offset).cast_to(&RANGE_TYPE).explained()?
             } else {
                 ScalarValue::UInt64(unsigned)
             })

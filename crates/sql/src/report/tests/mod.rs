@@ -3,6 +3,7 @@
 
 mod cache;
 mod fixture;
+mod shared;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -253,7 +254,7 @@ async fn nothing_reaches_a_file_or_is_silently_ignored() {
         "WITH gone AS (DELETE FROM events RETURNING id) SELECT * FROM gone",
         "SELECT * FROM events TABLESAMPLE SYSTEM (1)",
         "SELECT id FROM events ORDER BY kind FETCH FIRST 1 ROW WITH TIES",
-        "WITH r AS (SELECT random() AS x) SELECT a.x = b.x FROM r a, r b",
+        "SELECT (SELECT id + random()) FROM events",
     ] {
         assert_eq!(fixture.error(sql).await.state, SqlState::FEATURE_NOT_SUPPORTED, "{sql}");
     }
