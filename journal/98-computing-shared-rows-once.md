@@ -41,6 +41,10 @@ Nine clients sent a mix of reports for 15 s to a primary with 256 MB and 250,000
 So many reports at once still often run out of memory. And shared rows are computed to the end, with all their columns, even if
 every reader wants only the first.
 
+The generator of journal 87 then sent about 15,700 statements to a primary and to PostgreSQL 19. About 5,400 drew their tables from
+`WITH` queries, 1,850 of those through parallel scans, and 10,700 had bound parameters. Four answers differed, each a `UNION`
+of `char` that showed the other of two equal values, `'a'` and `'a '`.
+
 ## Three smaller differences
 
 | | Now |
