@@ -50,7 +50,7 @@ pub struct LargeTransactions {
 
 impl LargeTransactions {
     pub fn insert(&self, xid: Xid, locker: Arc<Locker>) -> Arc<Large> {
-        let status = Mutex::new(TransactionStatus { xid, received_bytes: 0, staged_bytes: 0, cut_bytes: 0 });
+        let status = Mutex::new(TransactionStatus::begun(xid));
         let (freed, freeing) = (Watermark::new(Lsn::ZERO), Mutex::new(Lsn::ZERO));
         let large = Arc::new(Large { xid, locker, freed, freeing, extents: Mutex::default(), status });
         self.open.write().insert(xid, large.clone());

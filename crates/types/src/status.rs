@@ -205,9 +205,16 @@ pub struct TransactionStatus {
     pub staged_bytes: u64,
     /// Of those, how many a ROLLBACK TO has voided.
     pub cut_bytes: u64,
+    /// The node joined after the transaction began, and does not count the changes before that.
+    #[serde(default)]
+    pub is_partial: bool,
 }
 
 impl TransactionStatus {
+    pub fn begun(xid: Xid) -> TransactionStatus {
+        TransactionStatus { xid, received_bytes: 0, staged_bytes: 0, cut_bytes: 0, is_partial: false }
+    }
+
     pub fn unstaged_bytes(&self) -> u64 {
         self.received_bytes.saturating_sub(self.staged_bytes)
     }

@@ -123,7 +123,14 @@ impl Spool {
         let totals = |chunk: Option<Chunk>| chunk.map(|chunk| chunk.totals).unwrap_or_default();
         let (all, staged) = (totals(state.index.last()), totals(state.index.before(staged)));
         let cut_bytes = all.received.saturating_sub(all.surviving);
-        TransactionStatus { xid: self.xid, received_bytes: all.received, staged_bytes: staged.received, cut_bytes }
+        let is_partial = state.index.origin().through > Progress::none(self.xid).through;
+        TransactionStatus {
+            xid: self.xid,
+            received_bytes: all.received,
+            staged_bytes: staged.received,
+            cut_bytes,
+            is_partial,
+        }
     }
 
     /// The next chunk for a reader that holds everything through `held`, skipping those that are cut.

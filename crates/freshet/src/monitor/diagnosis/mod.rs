@@ -38,7 +38,7 @@ pub fn explain(status: &mut NodeStatus, upstream: Option<&Bulletin>) {
 /// The upstream's bulletin is the older of the two, so this errs on the quiet side.
 fn undelivered(status: &NodeStatus, upstream: &Bulletin) -> Option<Holdup> {
     let is_far_ahead = |theirs: &&TransactionStatus| {
-        let ours = status.open_transactions.iter().find(|ours| ours.xid == theirs.xid);
+        let ours = status.open_transactions.iter().find(|ours| ours.xid == theirs.xid && !ours.is_partial);
         ours.is_some_and(|ours| theirs.received_bytes > ours.received_bytes + theirs.cut_bytes + NOTABLE_BACKLOG_BYTES)
     };
     upstream.status.open_transactions.iter().find(is_far_ahead).map(|open| Holdup::OpenDelivery(open.xid))

@@ -96,10 +96,15 @@ fn late_commits_are_the_links_fault_only_if_the_upstream_has_them() {
 #[test]
 fn a_thin_link_is_named_before_the_job_commits() {
     let holding = |received_bytes| {
-        let open_transactions = vec![TransactionStatus { xid: JOB, received_bytes, staged_bytes: 0, cut_bytes: 0 }];
+        let open_transactions = vec![TransactionStatus { received_bytes, ..TransactionStatus::begun(JOB) }];
         NodeStatus { open_transactions, ..well() }
     };
     assert_blames(holding(1 << 20), holding(1 << 30), Limit::Link, &["faster than it arrives"]);
+
+    let mut seeded_since = holding(1 << 20);
+    seeded_since.open_transactions[0].is_partial = true;
+    explain(&mut seeded_since, Some(&Bulletin { status: holding(1 << 30), ..Bulletin::default() }));
+    assert_eq!(seeded_since.cause, None);
 }
 
 #[test]
