@@ -74,6 +74,7 @@ and some are unused. Start with 01, 03 and 07.
 - [38](38-staleness.md) A bound on staleness that no clock can break
 - [39](39-filling-a-long-link.md) Filling a long link
 - [40](40-what-three-regions-taught.md) What three regions on separate machines taught
+- [84](84-the-whole-night.md) The whole night
 
 ## Losing the primary
 
