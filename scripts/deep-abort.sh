@@ -5,7 +5,7 @@
 # small transactions and reports. `commit` then rolls back to a quarter of the way in, rolls back a tiny savepoint,
 # writes more and commits. `abort` rolls back everything.
 #
-# RATE  small transactions a second (40000)    REPLICAS  (3)    Needs psql, curl and jq.
+# RATE  small transactions a second (40000)    CONNECTIONS  that send them (200)    REPLICAS  (3)    Needs psql, curl and jq.
 set -euo pipefail
 source "$(dirname "$0")/scratch-cluster.sh"
 rows=$((${1:?how many gigabytes} * 250000))
@@ -53,7 +53,7 @@ mapfile -t statuses < <(for name in $(followers); do echo "http://$(node "$name"
 # The bench's own job waits for a row that `gate` has locked, so its night lasts just as long as ours.
 seed=$RANDOM
 bench=("$freshet" bench --primary "$(url 0)" --replica "$(replica_urls)" --rate "${RATE:-40000}" --seed "$seed"
-    --connections 200 --job-rows 100000 --savepoints 1 --rollback-share 0)
+    --connections "${CONNECTIONS:-200}" --job-rows 100000 --savepoints 1 --rollback-share 0)
 "${bench[@]}" --load-only >/dev/null 2>&1
 open_session gate
 run gate 'BEGIN; UPDATE tidewater_invoices SET amount = amount WHERE id = 1'
