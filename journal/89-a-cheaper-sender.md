@@ -38,3 +38,13 @@ PostgreSQL's default of a minute, so this helps only where it had been turned of
 
 **Limits.** Only over loopback: on a real link so small a window would be the limit. And only without TLS, whose reads do not
 tell how full the socket was. Neither case was measured. Binary values were left, since unknown types could then not be carried.
+
+## The small window was taken out again
+
+Three nights with it had a worst lag of 113 to 130 ms. Then [the last check](97-the-last-check.md) saw all replicas stand still for ten
+seconds and more, with no fault, in two runs of three. The sender had 3.8 MB to send, and our window was 30,888 bytes, just under one
+loopback segment. Linux then waits for a timer of 200 ms before it sends a short one, and each of our reports, every 50 ms, set that timer
+again. Nothing moved until we gave the sender up as silent, after a minute.
+
+A larger buffer might have hidden that, but the whole gain rested on how one kernel treats a window that is nearly shut, and it helped only
+a decoder on the source's own machine. So it is gone, and the timeout stays. Every test had passed with it.

@@ -4,17 +4,16 @@
 //! named by `sslrootcert=` or `PGSSLROOTCERT` turns TLS on, and the server's certificate and name are then
 //! always checked: there is no TLS that trusts anyone.
 
-use std::net::IpAddr;
 use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
-use std::{env, fmt, io};
+use std::{env, fmt};
 
 use anyhow::{Context, Result, bail, ensure};
 use percent_encoding::percent_decode_str;
 use rustix::net::sockopt;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::{TcpSocket, TcpStream, lookup_host};
+use tokio::net::TcpStream;
 use tokio::task::JoinHandle;
 use tokio_postgres::config::{Host, SslMode, TargetSessionAttrs};
 use tokio_postgres::{Client, Config, Error, NoTls, SimpleQueryMessage};
@@ -90,20 +89,9 @@ impl Server {
         Ok(socket)
     }
 
-    /// Whether it is reached over loopback, and without TLS.
-    pub fn is_plainly_local(&self) -> bool {
-        let is_loopback = self.host == "localhost" || self.host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
-        is_loopback && self.config.get_ssl_mode() == SslMode::Disable
-    }
-
     /// A socket to the first host, ready for a startup packet.
     pub async fn dial(&self) -> Result<Box<dyn Socket>> {
-        self.dial_with_window(None).await
-    }
-
-    /// The same, with a receive buffer of this size in place of one that the kernel grows.
-    pub async fn dial_with_window(&self, window_bytes: Option<u32>) -> Result<Box<dyn Socket>> {
-        let mut socket = self.reach(window_bytes).await?;
+        let mut socket = TcpStream::connect((self.host.as_str(), self.port)).await?;
         socket.set_nodelay(true)?;
         sockopt::set_socket_keepalive(&socket, true)?;
         sockopt::set_tcp_keepidle(&socket, PROBE_EVERY)?;
@@ -117,19 +105,6 @@ impl Server {
         Ok(Box::new(
             TlsConnector::from(self.tls.clone()).connect(ServerName::try_from(self.host.clone())?, socket).await?,
         ))
-    }
-
-    async fn reach(&self, window_bytes: Option<u32>) -> io::Result<TcpStream> {
-        let mut reached = Err(io::ErrorKind::AddrNotAvailable.into());
-        for address in lookup_host((self.host.as_str(), self.port)).await? {
-            let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-            window_bytes.map(|bytes| socket.set_recv_buffer_size(bytes)).transpose()?;
-            reached = socket.connect(address).await;
-            if reached.is_ok() {
-                break;
-            }
-        }
-        reached
     }
 }
 

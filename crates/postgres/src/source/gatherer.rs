@@ -73,7 +73,7 @@ mod tests {
         const BODY_BYTES: usize = 1 << 16;
         let message = [&b"d"[..], &(BODY_BYTES as u32 + 4).to_be_bytes(), &[0; BODY_BYTES]].concat();
         let ((ours, mut theirs), (mut gatherer, mut arrived)) = (duplex(message.len()), Gatherer::new());
-        let mut connection = Connection::over(Box::new(ours), None);
+        let mut connection = Connection::over(Box::new(ours));
         let sent = WAITING_BYTES_MAX / BODY_BYTES;
         for _ in 0..sent {
             assert!(!gatherer.is_full());

@@ -6,7 +6,6 @@ pub(crate) mod fates;
 pub(crate) mod gatherer;
 pub(crate) mod lease;
 mod login;
-mod pace;
 pub(crate) mod preflight;
 pub(crate) mod prober;
 pub(crate) mod sentry;

@@ -11,10 +11,8 @@ use freshet_types::change::ROW_BYTES_MAX;
 use postgres_protocol::message::frontend;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::time::{Instant, sleep_until};
 
 use super::login;
-use super::pace::{Pace, WINDOW_BYTES};
 use crate::translate::pgoutput::{Datum, data_row};
 use crate::{Interruption, Result};
 
@@ -28,31 +26,27 @@ const HEADER_BYTES: usize = 5;
 pub(crate) struct Connection {
     socket: Box<dyn Socket>,
     input: BytesMut,
-    pace: Option<Pace>,
-    paused_until: Option<Instant>,
 }
 
 impl Connection {
     pub async fn for_sql(server: &Server) -> Result<Connection> {
-        in_time(Connection::open(server, "false", None)).await
+        in_time(Connection::open(server, "false")).await
     }
 
     /// It takes SQL too.
     pub async fn for_replication(server: &Server) -> Result<Connection> {
-        let pace = server.is_plainly_local().then(|| Pace::new(Instant::now()));
-        in_time(Connection::open(server, "database", pace)).await
+        in_time(Connection::open(server, "database")).await
     }
 
-    async fn open(server: &Server, replication: &str, pace: Option<Pace>) -> Result<Connection> {
-        let dialed = server.dial_with_window(pace.is_some().then_some(WINDOW_BYTES)).await;
-        let socket = dialed.map_err(|why| Interruption::Reconnect(format!("cannot connect: {why:#}")))?;
-        let mut connection = Connection::over(socket, pace);
+    async fn open(server: &Server, replication: &str) -> Result<Connection> {
+        let socket = server.dial().await.map_err(|why| Interruption::Reconnect(format!("cannot connect: {why:#}")))?;
+        let mut connection = Connection::over(socket);
         login::log_in(&mut connection, server, replication).await?;
         Ok(connection)
     }
 
-    pub(super) fn over(socket: Box<dyn Socket>, pace: Option<Pace>) -> Connection {
-        Connection { socket, input: BytesMut::new(), pace, paused_until: None }
+    pub(super) fn over(socket: Box<dyn Socket>) -> Connection {
+        Connection { socket, input: BytesMut::new() }
     }
 
     /// The one value that the query returns, which is JSON.
@@ -109,12 +103,8 @@ impl Connection {
             if self.input.capacity() - self.input.len() < READ_BYTES / 4 {
                 self.input.reserve(READ_BYTES);
             }
-            if let Some(until) = self.paused_until {
-                sleep_until(until).await;
-            }
-            match self.socket.read_buf(&mut self.input).await? {
-                0 => return Err(Interruption::Reconnect("it has closed the connection".into())),
-                bytes => self.paused_until = self.pace.as_mut().and_then(|pace| pace.after_read(bytes, Instant::now())),
+            if self.socket.read_buf(&mut self.input).await? == 0 {
+                return Err(Interruption::Reconnect("it has closed the connection".into()));
             }
         }
     }
