@@ -14,7 +14,7 @@ ordinary row, and 110 in a spool. So 60M rows, twice in the store and once in a 
 | Repetitive rows throughout | Fits, but the links carry a few MB/s, and the store nearly fits under a cap of 4 GB. |
 | Load repetitive rows, and write ordinary ones | **Chosen.** All that is streamed, staged and compacted is ordinary. Only the job's reads are cheaper. |
 
-We reckoned on 22.5 GB. Replicas that kept up took up to 21.2, and two that fell behind up to 23.8.
+We reckoned on 22.5 GB. Replicas that kept up took up to 21.6, and those that fell behind up to 25.1.
 
 ## The primary's memory was the bottleneck
 
@@ -41,7 +41,7 @@ lag was under half a second, and their status had been saying that the job arriv
 the newer first. They took 1.68 cores with the older and 1.70 with the newer, two fifths of it for compaction. The machines vary instead:
 with the newer build, the same primary wrote about 130,000 rows a second ten minutes after it had written 260,000.
 
-So give replicas cores for the fastest that a job can go, or pace the job.
+A later run, on other machines, left two replicas behind in the same way at 196,000 rows a second. So give replicas cores for the fastest that a job can go, or pace the job.
 
 ## Where the spikes came from
 
