@@ -123,6 +123,7 @@ and some are unused. Start with 01, 03 and 07.
 - [53](53-postgres-as-oracle.md) PostgreSQL as the oracle for concurrent sessions
 - [60](60-judging-from-outside.md) Judging real processes from outside
 - [83](83-checking-every-promise.md) Checking every promise from outside
+- [97](97-the-last-check.md) The last check
 - [85](85-the-last-check-apart.md) The last check, on separate machines
 - [87](87-reading-the-sql-front.md) Reading the SQL front with fresh eyes
 - [98](98-computing-shared-rows-once.md) Computing shared rows once
