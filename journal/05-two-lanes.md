@@ -36,3 +36,21 @@ transactions: commits behind one must wait while it crosses the link, and they m
 row is the link's limit and no design can remove it: the job's own commit waits for its backlog, and so does all after it.
 
 Where one TCP connection cannot fill a long link, a lane [uses several](39-filling-a-long-link.md).
+
+## Later: the window took its own queue for the link
+
+At 40,000 a second, on a link of 15 MB/s that had been fast while the tables were loaded, the p99 was 268 to 425 ms, and in one run
+the *median* was 1.5 s. **Wrong guess:** the 5 MB transactions again. Runs without them were no better.
+
+The window had grown large on the fast link, and shrank by only a quarter in each round trip, which its own queue had made long. And the
+rule for a link that has grown longer fired as soon as the window reached its least, on receipts for pieces that were sent when it was large.
+So that queue became the link's length, and was kept.
+
+| Option | In a model of one queue | |
+|---|---|---|
+| Begin again from the least window after a pause | Not tried: each job on a link of 140 ms would take 28 round trips to reach its speed | |
+| Halve the window every 5 s, to see if the link is shorter | A long link was 90% used, against 97%; 95% if it gave up a quarter | Not kept. The window's own swings already find the true length: a queue of 300 ms was down to 24 within 20 s without this, and 14 with it |
+| Count only pieces sent a second after the window reached its least; and give up more for a queue that is long and is no stall | 1.5 s after a link grew a hundred times thinner, the queue was 15 ms, against 235. A long link is used as before | **Chosen** |
+
+[The runs](../docs/benchmarks.md#a-thin-link) then had a p99 of 92 to 175 ms. The median is still 6 ms above its usual: that is the queue by which the window knows that
+the link is full.

@@ -41,7 +41,14 @@ lag was under half a second, and their status had been saying that the job arriv
 the newer first. They took 1.68 cores with the older and 1.70 with the newer, two fifths of it for compaction. The machines vary instead:
 with the newer build, the same primary wrote about 130,000 rows a second ten minutes after it had written 260,000.
 
-A later run, on other machines, left two replicas behind in the same way at 196,000 rows a second. So give replicas cores for the fastest that a job can go, or pace the job.
+A later run, on other machines, left two replicas behind in the same way at 196,000 rows a second. Only the newer builds have shown
+it, and they were compared only with cores to spare, so a cost that appears on a full machine is not ruled out.
+
+Reports and stagers are equally niced, so we tried reports at 16 in place of 10. Two replicas, one of each, followed one stream on two cores
+each, and then on one. The worst lag was 114 ms against 42, and 144 against 108, and the slowest report took 16 s against 9. Neither replica fell behind the
+job, so the trial missed the case that it was meant for, and showed only the price. It was not kept.
+
+So give replicas cores for the fastest that a job can go, or pace the job.
 
 ## Where the spikes came from
 
