@@ -47,4 +47,5 @@ loopback segment. Linux then waits for a timer of 200 ms before it sends a short
 again. Nothing moved until we gave the sender up as silent, after a minute.
 
 A larger buffer might have hidden that, but the whole gain rested on how one kernel treats a window that is nearly shut, and it helped only
-a decoder on the source's own machine. So it is gone, and the timeout stays. Every test had passed with it.
+a decoder on the source's own machine. So it is gone, and the timeout stays. Every test had passed with it. Without it, three nights had
+a worst lag of 7.0, 8.7 and 7.2 s, so a safe form of it is worth looking for.

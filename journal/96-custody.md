@@ -32,7 +32,7 @@ once: the link was so full that the decoder's welcome never arrived in time, so 
 keeping for, looked dead. Its calls travel the other way, and now count too.
 
 **Result.** The simulator now loses primaries under tight retention in its ordinary plans. 8,000 seeds passed, with 5,218
-promotions.
+promotions. Of 10,000 more, [two failed](97-the-last-check.md), and are not yet mended.
 
 **What remains.** If every replica is gone for longer than the decoders keep their log, commits have one copy until one
 is started; losing the primary's disk then is the loss of two machines or more. And a decoder that replicas no longer name,
