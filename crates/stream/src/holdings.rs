@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use freshet_types::{Fault, Lsn, Progress, RecoveryPoint, Xid};
+use freshet_types::{Fault, Lsn, RecoveryPoint, Xid};
 use serde::{Deserialize, Serialize};
 
 use crate::Stream;
@@ -36,9 +36,7 @@ impl Stream {
 
     /// The origins of the spools that do not begin with their transactions.
     pub fn late_origins(&self) -> BTreeMap<Xid, Lsn> {
-        let ledger = self.ledger();
-        let origins = ledger.unfinished(Lsn::ZERO).map(|spool| (spool.xid(), spool.origin().through));
-        origins.filter(|&(xid, origin)| origin > Progress::none(xid).through).collect()
+        self.ledger().unfinished(Lsn::ZERO).filter_map(|spool| Some((spool.xid(), spool.late_origin()?))).collect()
     }
 
     /// Whether a follower that stands there, with no transaction open, can be served.

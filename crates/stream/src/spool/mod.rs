@@ -106,6 +106,11 @@ impl Spool {
         self.state.lock().index.origin()
     }
 
+    /// Where it begins, if that is not with its transaction.
+    pub(crate) fn late_origin(&self) -> Option<Lsn> {
+        Some(self.origin().through).filter(|&origin| origin > Progress::none(self.xid).through)
+    }
+
     pub fn progress(&self) -> Progress {
         self.state.lock().index.progress()
     }
@@ -119,11 +124,11 @@ impl Spool {
     }
 
     pub fn status(&self, staged: Lsn) -> TransactionStatus {
+        let is_partial = self.late_origin().is_some();
         let state = self.state.lock();
         let totals = |chunk: Option<Chunk>| chunk.map(|chunk| chunk.totals).unwrap_or_default();
         let (all, staged) = (totals(state.index.last()), totals(state.index.before(staged)));
         let cut_bytes = all.received.saturating_sub(all.surviving);
-        let is_partial = state.index.origin().through > Progress::none(self.xid).through;
         TransactionStatus {
             xid: self.xid,
             received_bytes: all.received,
