@@ -6,7 +6,8 @@
 //! | calls, however slow it is | always, even if the disk fills and commits must wait |
 //! | is gone, like all the others | until the stream takes half of the disk's room; if the cap is strict, for seconds |
 //!
-//! So losing the primary's disk loses commits only if every replica had been gone for a long time.
+//! It knows only of replicas that call on this decoder. With none, or once all are given up, what is trimmed may have no
+//! copy but the primary's.
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
