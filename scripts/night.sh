@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# One Tidewater night on one system, from an empty folder to a summary line, so that systems can be compared
+# One Tidewater night on one system, from an empty directory to a summary line, so that systems can be compared
 # on the same machine with the same flags.
 set -euo pipefail
 

@@ -2,7 +2,7 @@
 # PostgreSQL as the system to compare with: a primary and its replicas on this machine, tuned as an
 # administrator would tune them for the Tidewater night, with durable commits.
 #
-# Every replica starts as a copy of the stopped primary's folder. That needs neither pg_basebackup nor pg_dump,
+# Every replica starts as a copy of the stopped primary's directory. That needs neither pg_basebackup nor pg_dump,
 # and it gives a logical subscriber its tables and rows at once. So: start the primary, load it, add the replicas.
 set -euo pipefail
 
@@ -13,7 +13,7 @@ usage: postgres-peer.sh primary DIR PORT [NAME=VALUE ...]   start a primary; the
        postgres-peer.sh destroy DIR                         stop every node and delete DIR
 
 `on` and `parallel` are logical subscribers with that kind of streaming. The user and database are `postgres`.
-PG_BIN names the folder of initdb, pg_ctl and postgres (default: the newest in /usr/lib/postgresql); psql must be
+PG_BIN names the directory of initdb, pg_ctl and postgres (default: the newest in /usr/lib/postgresql); psql must be
 on PATH. For root, the servers run as the user `postgres`, who must be able to reach DIR.
 
 example: postgres-peer.sh primary /tmp/peer 5500 logical_decoding_work_mem=4MB

@@ -1,4 +1,4 @@
-# Sourced by the scenario scripts: a cluster in a scratch folder that goes when the script ends.
+# Sourced by the scenario scripts: a cluster in a scratch directory that goes when the script ends.
 #
 # FRESHET  the binary (target/release/freshet)    PORT  the primary's (7400)    TMPDIR  where the data lives
 # shellcheck shell=bash

@@ -29,7 +29,7 @@ settle() {
     done
 }
 
-# row LABEL REPORT_MS: each node's store, everything else in its folder, and its resident memory, in MiB.
+# row LABEL REPORT_MS: each node's store, everything else in its directory, and its resident memory, in MiB.
 row() {
     printf '%-8s' "$1"
     jq -r '.nodes[] | "\(.name) \(.data)"' "$dir/cluster.json" | while read -r name data; do

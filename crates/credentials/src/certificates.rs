@@ -38,7 +38,7 @@ fn authority(dir: &Path) -> Result<Issuer<'static, KeyPair>> {
 
     if dir.join(AUTHORITY_CERTIFICATE).exists() {
         let pem = files::read_private(&dir.join(AUTHORITY_KEY))
-            .with_context(|| format!("certifying again needs the cluster's {AUTHORITY_KEY} in its folder"))?;
+            .with_context(|| format!("certifying again needs the cluster's {AUTHORITY_KEY} in its directory"))?;
         let key = KeyPair::from_pem(&pem).ok().with_context(|| format!("{AUTHORITY_KEY} holds no key; restore it"))?;
         return Ok(Issuer::new(authority, key));
     }

@@ -1,4 +1,4 @@
-//! The folder's files are replaced whole, and its secrets are their owner's alone.
+//! The directory's files are replaced whole, and its secrets are their owner's alone.
 
 use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{self, Write};

@@ -1,4 +1,4 @@
-//! What a secured cluster's nodes share: one folder, of which each has a copy.
+//! What a secured cluster's nodes share: one directory, of which each has a copy.
 //!
 //! ```text
 //! ca.crt       the cluster's own authority; SQL clients need it too
@@ -89,7 +89,7 @@ impl Credentials {
     }
 
     fn mismatch(&self) -> String {
-        format!("the files in {} do not belong together; copy the whole folder again", self.dir.display())
+        format!("the files in {} do not belong together; copy the whole directory again", self.dir.display())
     }
 }
 

@@ -120,7 +120,7 @@ impl Intake for Node {
             Broken::Local(Fault::Refused(why)) => {
                 self.shell
                     .trouble
-                    .alarm(format!("{why}; restore the primary's folder, or empty this one to follow it"));
+                    .alarm(format!("{why}; restore the primary's directory, or empty this one to follow it"));
                 Setback::Wait
             }
             Broken::Local(fault) => fault.into(),

@@ -7,7 +7,7 @@ use freshet_log::Env;
 
 #[derive(clap::Args)]
 pub struct CredentialArgs {
-    /// The cluster's folder from `freshet certify`. With it, nodes and SQL clients must prove who they are, over TLS
+    /// The cluster's directory from `freshet certify`. With it, nodes and SQL clients must prove who they are, over TLS
     #[arg(long = "credentials", id = "credentials", value_name = "DIR")]
     pub dir: Option<PathBuf>,
 }

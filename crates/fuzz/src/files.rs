@@ -21,28 +21,31 @@ const BETWEEN_FILES: &[u8] = b"<next file>";
 /// The WAL and the commit log have one format.
 pub const SEGMENT: Target = Target {
     name: "segment",
-    samples: || Folder::of(COMMITS).samples(),
-    start: || Folder::of(COMMITS).parser(open_log),
+    samples: || Directory::of(COMMITS).samples(),
+    start: || Directory::of(COMMITS).parser(open_log),
 };
 
 pub const SPOOL: Target = Target {
     name: "spool",
-    samples: || Folder::of(SPOOLS).samples(),
-    start: || Folder::of(SPOOLS).parser(open_stream),
+    samples: || Directory::of(SPOOLS).samples(),
+    start: || Directory::of(SPOOLS).parser(open_stream),
 };
 
 /// All control files have one reader. A stream's checkpoint has the most in it.
-pub const CONTROL: Target =
-    Target { name: "control", samples: || Folder::of(DIR).samples(), start: || Folder::of(DIR).parser(open_stream) };
+pub const CONTROL: Target = Target {
+    name: "control",
+    samples: || Directory::of(DIR).samples(),
+    start: || Directory::of(DIR).parser(open_stream),
+};
 
-/// The files of one folder, and the disk that they are on.
-struct Folder {
+/// The files of one directory, and the disk that they are on.
+struct Directory {
     disk: DiskImage,
     files: Vec<(PathBuf, Vec<u8>)>,
 }
 
-impl Folder {
-    fn of(dir: &str) -> Folder {
+impl Directory {
+    fn of(dir: &str) -> Directory {
         World::run(0, async |world| {
             let (machine, (commits, chunks)) = (world.machine("node"), story());
             let (env, (early, late)) = (machine.env(), commits.split_at(commits.len() - 1));
@@ -63,7 +66,7 @@ impl Folder {
                 file.read_at(0, &mut bytes).unwrap();
                 Some((path, bytes))
             };
-            Folder { files: paths(&env, dir).filter_map(contents).collect(), disk: machine.save_disk() }
+            Directory { files: paths(&env, dir).filter_map(contents).collect(), disk: machine.save_disk() }
         })
     }
 

@@ -1,7 +1,7 @@
 //! Times `append` + `sync` in segments that grow, are zero-filled, or are recycled, on a quiet file
 //! system and beside a writer that behaves like a compaction. Then times `open` and readers.
 //!
-//! `cargo run --release -p freshet-log --example sync_latency -- SCRATCH_FOLDER`
+//! `cargo run --release -p freshet-log --example sync_latency -- SCRATCH_DIRECTORY`
 
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -22,7 +22,7 @@ enum Segments {
 }
 
 fn main() -> Result<(), Fault> {
-    let scratch = PathBuf::from(std::env::args().nth(1).expect("name a scratch folder")).join("sync-latency");
+    let scratch = PathBuf::from(std::env::args().nth(1).expect("name a scratch directory")).join("sync-latency");
     let env = Env::system();
     for compacting in [false, true] {
         for segments in [Segments::Growing, Segments::ZeroFilled, Segments::Recycled] {

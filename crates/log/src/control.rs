@@ -8,7 +8,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::Env;
-use crate::env::folder_of;
+use crate::env::directory_of;
 use crate::envelope::{self, ENVELOPE_BYTES, Magic};
 
 const MAGIC: &Magic = b"FRESHCTL";
@@ -21,7 +21,7 @@ pub fn write<T: Serialize>(env: &Env, path: &Path, value: &T) -> Result<(), Faul
     let draft = path.with_added_extension("draft");
     let file = env.disk.create(&draft).map_err(Fault::disk(&draft))?;
     file.write_at(0, &envelope::wrap(MAGIC, &body)).and_then(|()| file.sync()).map_err(Fault::disk(&draft))?;
-    env.disk.rename(&draft, path).and_then(|()| env.disk.sync_dir(folder_of(path))).map_err(Fault::disk(path))
+    env.disk.rename(&draft, path).and_then(|()| env.disk.sync_dir(directory_of(path))).map_err(Fault::disk(path))
 }
 
 /// `None` if there is no such file. The value is durable, even if its writer died before it returned.
@@ -33,7 +33,7 @@ pub fn read<T: DeserializeOwned>(env: &Env, path: &Path) -> Result<Option<T>, Fa
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         opened => opened.map_err(Fault::disk(path))?,
     };
-    env.disk.sync_dir(folder_of(path)).map_err(Fault::disk(path))?;
+    env.disk.sync_dir(directory_of(path)).map_err(Fault::disk(path))?;
     let size = file.size().map_err(Fault::disk(path))?;
     if size > (VALUE_BYTES_MAX + ENVELOPE_BYTES) as u64 {
         return Err(Fault::damaged(path, 0)(Malformed("the file is too long")));
@@ -50,6 +50,6 @@ pub fn read<T: DeserializeOwned>(env: &Env, path: &Path) -> Result<Option<T>, Fa
 pub fn remove(env: &Env, path: &Path) -> Result<(), Fault> {
     match env.disk.remove(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-        removed => removed.and_then(|()| env.disk.sync_dir(folder_of(path))).map_err(Fault::disk(path)),
+        removed => removed.and_then(|()| env.disk.sync_dir(directory_of(path))).map_err(Fault::disk(path)),
     }
 }

@@ -54,7 +54,7 @@ pub(crate) fn unwrap<'a>(magic: &Magic, path: &Path, bytes: &'a [u8]) -> Result<
 
 /// For a file that another release wrote.
 pub(crate) fn foreign(path: &Path, problem: &str) -> Fault {
-    let advice = "run the release that wrote it, or give a decoder or replica an empty folder to fill";
+    let advice = "run the release that wrote it, or give a decoder or replica an empty directory to fill";
     Fault::Setup(format!("{} {problem}; {advice}", path.display()))
 }
 

@@ -54,7 +54,7 @@ fn readers_that_race_with_recycling_get_the_right_frame_or_are_told_that_it_is_g
 }
 
 #[test]
-fn files_and_folders_are_private() {
+fn files_and_directories_are_private() {
     let (env, dir) = (Env::system(), tempfile::tempdir().unwrap());
     env.disk.create_dir(&dir.path().join("a/b")).unwrap();
     control::write(&env, &dir.path().join("a/b/c"), &7).unwrap();

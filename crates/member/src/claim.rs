@@ -1,4 +1,4 @@
-//! What a folder remembers of its part in the cluster, whichever command starts it.
+//! What a directory remembers of its part in the cluster, whichever command starts it.
 //!
 //! A claim is only a reason to ask the decoders. So one that is lost, or out of date, is never unsafe.
 
@@ -19,7 +19,7 @@ pub(crate) struct Claim {
 }
 
 impl Claim {
-    /// The folder's claim, with the decoders that the options name.
+    /// The directory's claim, with the decoders that the options name.
     pub fn read(env: &Env, options: &MemberOptions) -> Result<Claim, Fault> {
         let data = &options.primary.data;
         let saved = match control::read(env, &path(data)) {
@@ -33,14 +33,14 @@ impl Claim {
         }
         if claim.owner.is_none() && claim.decoders.is_empty() && options.replica.upstreams.is_empty() {
             return Err(Fault::Setup(format!(
-                "{} belongs to a replica; start `freshet replica` on it, or give --data another folder",
+                "{} belongs to a replica; start `freshet replica` on it, or give --data another directory",
                 data.display()
             )));
         }
         Ok(claim)
     }
 
-    /// Writes nothing if the folder says so already, so that a replica can start on a full disk.
+    /// Writes nothing if the directory says so already, so that a replica can start on a full disk.
     pub fn write(&self, env: &Env, data: &Path) -> Result<(), Fault> {
         match control::read::<Claim>(env, &path(data)) {
             Ok(Some(saved)) if saved == *self => return Ok(()),

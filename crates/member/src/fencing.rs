@@ -144,7 +144,7 @@ impl Fencing {
         match standings.iter().flat_map(|it| &it.witness).find(|witness| witness.received > known) {
             Some(Witness { address, received }) => Err(Setback::Unanswered(format!(
                 "the replica at {address} is at {received}, past this node and every decoder; start the primary that \
-                 it followed, or promote it, or else empty its folder to give up those commits"
+                 it followed, or promote it, or else empty its directory to give up those commits"
             ))),
             None if standings.is_empty() || standings.iter().any(|it| it.age >= hearing) => Ok(()),
             None => Err(Setback::Unanswered("the decoders have only just started".into())),

@@ -1,8 +1,8 @@
-//! The stretches of positions that this folder's log has jumped over, to begin its latest epochs.
+//! The stretches of positions that this directory's log has jumped over, to begin its latest epochs.
 //!
 //! Of two logs the one that goes further is the newer, but it need not hold all of the other. If an
-//! epoch never reached a decoder, another folder of the same primary may since have sent out more of the
-//! log before it. A decoder then stands inside a jump, and this folder must not go on as the primary.
+//! epoch never reached a decoder, another directory of the same primary may since have sent out more of the
+//! log before it. A decoder then stands inside a jump, and this directory must not go on as the primary.
 
 use std::ops::Range;
 use std::path::Path;
@@ -27,7 +27,7 @@ pub(crate) fn leave_out(env: &Env, data: &Path, end: Lsn, position: Lsn) -> Resu
     Ok(taken(env, data, end)?.iter().any(|jump| jump.start < position && position < jump.end))
 }
 
-/// For a folder that turns out to be behind, and will take the log from others.
+/// For a directory that turns out to be behind, and will take the log from others.
 pub(crate) fn forget(env: &Env, data: &Path) -> Result<(), Fault> {
     if taken(env, data, Lsn::MAX)?.is_empty() {
         return Ok(());
@@ -40,8 +40,8 @@ fn taken(env: &Env, data: &Path, end: Lsn) -> Result<Vec<Range<Lsn>>, Fault> {
         // Nobody else knows what it held, and without it acknowledged commits could be overruled.
         Err(Fault::Damaged { path, .. }) => {
             return Err(Fault::Setup(format!(
-                "{} is damaged; delete it if no other copy of this folder has run as the primary since this one \
-                 was made, and else empty this folder",
+                "{} is damaged; delete it if no other copy of this directory has run as the primary since this one \
+                 was made, and else empty this directory",
                 path.display()
             )));
         }

@@ -39,9 +39,9 @@ use crate::succession::Succession;
 
 #[derive(Clone)]
 pub struct MemberOptions {
-    /// Whether a new folder is that of the database's first primary. A used one remembers what it is.
+    /// Whether a new directory is that of the database's first primary. A used one remembers what it is.
     pub is_founder: bool,
-    /// Those that a primary must fence. If there are none, a promoted folder remembers its own.
+    /// Those that a primary must fence. If there are none, a promoted directory remembers its own.
     pub decoders: Vec<String>,
     /// Its `two_copies` counts only if there are decoders.
     pub primary: PrimaryOptions,
@@ -58,7 +58,7 @@ pub struct Member {
 }
 
 impl Member {
-    /// Returns once the folder is recovered, which is before the member has taken up a role.
+    /// Returns once the directory is recovered, which is before the member has taken up a role.
     pub async fn start(env: &Env, mut options: MemberOptions, peers: Box<dyn Listener>) -> Result<Member, Fault> {
         options.replica.address = peers.address();
         let (claim, recovered) = (Claim::read(env, &options)?, Recovered::open(env, &options.primary).await?);

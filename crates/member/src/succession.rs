@@ -1,7 +1,7 @@
 //! The one task that starts and stops a member's roles. It goes in steps, each from the claim and the
 //! decoders' latest answers. Only the waiting within a step can be cancelled, never a change of role.
 //!
-//! The store stays open and passes from role to role. On disk, the folder is a primary's exactly while
+//! The store stays open and passes from role to role. On disk, the directory is a primary's exactly while
 //! it has a primary's identity: that is written after all else that a primary needs, and removed
 //! after all that a replica needs. So a crash leaves one or the other.
 
@@ -29,7 +29,7 @@ pub(crate) struct Succession {
     claim: Option<Claim>,
     /// For as long as that claim names an owner.
     fencing: Option<Fencing>,
-    /// A primary's folder that has not begun its epoch.
+    /// A primary's directory that has not begun its epoch.
     recovered: Option<Recovered>,
     /// Whether the replica that is running is there to get a claimant level.
     is_levelling: bool,
@@ -59,7 +59,7 @@ impl Succession {
         }
     }
 
-    /// A change of role that finds the disk full is taken up from the folder, as after a crash.
+    /// A change of role that finds the disk full is taken up from the directory, as after a crash.
     async fn begin_again(&mut self, fault: Fault) -> Result<(), Fault> {
         self.node.trouble.report_full_disk(&fault);
         self.pause(FULL_DISK_PAUSE).await?;
@@ -132,7 +132,7 @@ impl Succession {
         let own = self.recovered.as_ref().map_or_else(|| replica_reach(&node), Recovered::position);
         if jumps::leave_out(env, data, own, target)? {
             node.trouble.alarm(format!(
-                "a decoder has commits through {target} that this folder's log left out; if this folder has served \
+                "a decoder has commits through {target} that this directory's log left out; if this directory has served \
                  clients since, empty that decoder's, and else empty this one"
             ));
             return Ok(());

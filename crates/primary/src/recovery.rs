@@ -21,16 +21,16 @@ const IDENTITY: &str = "database";
 const WAL: &str = "wal";
 const STORE: &str = "store";
 
-/// Written before the database is made and again after, so that a folder that was left half made
+/// Written before the database is made and again after, so that a directory that was left half made
 /// can be told from one that has lost a part.
 #[derive(Serialize, Deserialize)]
 enum Identity {
     Making,
-    /// With the store's place in the folder, which a replica may have chosen.
+    /// With the store's place in the directory, which a replica may have chosen.
     Made(DatabaseId, PathBuf),
 }
 
-/// A primary's folder, whose log is synced to its end and whose store has applied all of it. Whether
+/// A primary's directory, whose log is synced to its end and whose store has applied all of it. Whether
 /// it may go on as the primary is not for it to say.
 pub struct Recovered {
     env: Env,
@@ -39,7 +39,7 @@ pub struct Recovered {
 }
 
 impl Recovered {
-    /// `None` if the folder is not a primary's. A recovery that finds the disk full is begun again, as
+    /// `None` if the directory is not a primary's. A recovery that finds the disk full is begun again, as
     /// it would be after a crash.
     pub async fn open(env: &Env, options: &PrimaryOptions) -> Result<Option<Recovered>, Fault> {
         loop {
@@ -50,7 +50,7 @@ impl Recovered {
         }
     }
 
-    /// A new database, if the options allow one and the folder holds no part of another.
+    /// A new database, if the options allow one and the directory holds no part of another.
     pub fn create(env: &Env, options: &PrimaryOptions) -> Result<Recovered, Fault> {
         let (data, identity) = (&options.data, options.data.join(IDENTITY));
         env.disk.create_dir(data).map_err(Fault::disk(data))?;
@@ -98,7 +98,7 @@ impl Recovered {
 }
 
 impl Primary {
-    /// Makes a replica's folder a primary's, with a log that starts where its store stands.
+    /// Makes a replica's directory a primary's, with a log that starts where its store stands.
     pub fn take_over(env: &Env, options: PrimaryOptions, handover: Handover, epoch: Epoch) -> Result<Primary, Fault> {
         handover.store.resize(budget::store_bytes(&options))?;
         let applied = handover.store.applied();
@@ -110,7 +110,7 @@ impl Primary {
         Recovered { env: env.clone(), log, handover }.run(options, epoch, &opening)
     }
 
-    /// Removes all that makes the folder a primary's, and leaves the store.
+    /// Removes all that makes the directory a primary's, and leaves the store.
     pub fn forget(env: &Env, data: &Path) -> Result<(), Fault> {
         control::remove(env, &data.join(IDENTITY))?;
         [WAL, SEEDS].into_iter().try_for_each(|part| env.disk.remove_dir(&data.join(part))).map_err(Fault::disk(data))
@@ -153,7 +153,7 @@ async fn replay(data: &Path, log: &Log, store: &Store) -> Result<(), Fault> {
     let stored = point.reach();
     let gap = || {
         Fault::Setup(format!(
-            "the WAL in {} holds {} to {}, but the store needs {from} to {stored}; restore the folder from another copy",
+            "the WAL in {} holds {} to {}, but the store needs {from} to {stored}; restore the directory from another copy",
             data.join(WAL).display(),
             wal.start(),
             wal.end(),
@@ -227,5 +227,5 @@ impl Replay<'_> {
 }
 
 fn missing(data: &Path, part: &str) -> Fault {
-    Fault::Setup(format!("{} is missing; restore the folder from another copy", data.join(part).display()))
+    Fault::Setup(format!("{} is missing; restore the directory from another copy", data.join(part).display()))
 }

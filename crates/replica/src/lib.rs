@@ -13,7 +13,7 @@
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod applier;
-mod folder;
+mod directory;
 mod life;
 mod node;
 mod peers;
@@ -38,7 +38,7 @@ use freshet_types::database::Database;
 use freshet_types::status::NodeStatus;
 use freshet_types::{Fault, RecoveryPoint};
 
-use crate::folder::{Copy, Folder};
+use crate::directory::{Copy, DataDirectory};
 use crate::node::Node;
 use crate::reads::Reads;
 
@@ -111,7 +111,7 @@ pub struct Replica {
 }
 
 impl Replica {
-    /// `open` is the folder's store, if that is open already.
+    /// `open` is the directory's store, if that is open already.
     pub fn start(env: &Env, options: ReplicaOptions, open: Option<Store>) -> Result<Replica, Fault> {
         if options.upstreams.is_empty() {
             return Err(Fault::Setup("a replica needs a decoder or another replica to follow; pass --upstream".into()));
@@ -122,18 +122,18 @@ impl Replica {
         Ok(Replica { runner, node })
     }
 
-    /// Makes the folder that of a replica, whose stream will go on from this store.
+    /// Makes the directory that of a replica, whose stream will go on from this store.
     pub fn inherit(env: &Env, options: &ReplicaOptions, handover: &Handover) -> Result<(), Fault> {
         Replica::forget(env, options)?;
         handover.store.flush()?;
-        Folder::new(env, options).adopt(&Copy { database: handover.database, store: handover.dir.clone() })
+        DataDirectory::new(env, options).adopt(&Copy { database: handover.database, store: handover.dir.clone() })
     }
 
-    /// Removes all that makes the folder a replica's, and leaves the store.
+    /// Removes all that makes the directory a replica's, and leaves the store.
     pub fn forget(env: &Env, options: &ReplicaOptions) -> Result<(), Fault> {
-        let folder = Folder::new(env, options);
-        folder.disown()?;
-        Stream::destroy(env, &folder.stream())
+        let directory = DataDirectory::new(env, options);
+        directory.disown()?;
+        Stream::destroy(env, &directory.stream())
     }
 
     pub fn service(&self) -> Arc<dyn Service> {
@@ -158,7 +158,7 @@ impl Replica {
         self.node.stopping.cancel();
         self.runner.join().await;
         let store = self.node.parts.write().store.take()?;
-        let Copy { database, store: dir } = self.node.folder.copy().ok()??;
+        let Copy { database, store: dir } = self.node.directory.copy().ok()??;
         Some(Handover { database, dir, store })
     }
 }

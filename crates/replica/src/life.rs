@@ -1,4 +1,4 @@
-//! A replica's life is a series of attempts. Each opens the folder, or fills it from a seed, and runs
+//! A replica's life is a series of attempts. Each opens the directory, or fills it from a seed, and runs
 //! until something in it can no longer be trusted or continued. Then the least is thrown away that
 //! will let the next attempt succeed:
 //!
@@ -42,7 +42,7 @@ pub(crate) async fn run(node: Arc<Node>) -> Result<(), Fault> {
             continue;
         }
         let store = match &ended {
-            Broken::Local(Fault::Damaged { path, .. }) if path.starts_with(node.folder.stream()) => {
+            Broken::Local(Fault::Damaged { path, .. }) if path.starts_with(node.directory.stream()) => {
                 node.parts.read().store.clone()
             }
             _ => std::mem::take(&mut *node.parts.write()).store,
@@ -54,13 +54,13 @@ pub(crate) async fn run(node: Arc<Node>) -> Result<(), Fault> {
             Broken::TooOld(why) | Broken::Local(Fault::Refused(why)) => {
                 (Start::Seed, format!("taking a new seed, because {why}"))
             }
-            Broken::Local(Fault::Damaged { path, offset, cause }) if path.starts_with(node.folder.stream()) => {
-                Stream::destroy(&node.env, &node.folder.stream())?;
+            Broken::Local(Fault::Damaged { path, offset, cause }) if path.starts_with(node.directory.stream()) => {
+                Stream::destroy(&node.env, &node.directory.stream())?;
                 let damage = format!("{} is damaged at offset {offset}: {cause}", path.display());
                 (store.map_or(Start::Open, Start::Keep), format!("fetching the stream again, because {damage}"))
             }
             Broken::Local(fault @ (Fault::Damaged { .. } | Fault::DamagedStore(_) | Fault::Inconsistent(_))) => {
-                node.folder.disown()?;
+                node.directory.disown()?;
                 (Start::Seed, format!("taking a new seed after this error: {fault}"))
             }
             Broken::Local(Fault::Stopping) => {
@@ -76,7 +76,7 @@ pub(crate) async fn run(node: Arc<Node>) -> Result<(), Fault> {
 }
 
 enum Start {
-    /// From the folder, or from a seed if that is empty.
+    /// From the directory, or from a seed if that is empty.
     Open,
     /// From a store that is open already.
     Keep(Store),
@@ -114,14 +114,14 @@ impl Attempt {
     }
 
     async fn open(&mut self, start: Start) -> Result<(Stream, Store), Broken> {
-        let folder = &self.node.folder;
-        let (copy, store) = match (folder.copy()?, start) {
+        let directory = &self.node.directory;
+        let (copy, store) = match (directory.copy()?, start) {
             (Some(copy), Start::Keep(store)) => (copy, store),
-            (Some(copy), Start::Open) => (copy.clone(), folder.open_store(&copy)?),
+            (Some(copy), Start::Open) => (copy.clone(), directory.open_store(&copy)?),
             _ => return self.seed().await,
         };
         *self.node.database.lock() = Some(copy.database);
-        let stream = folder.open_stream(&copy, &store)?;
+        let stream = directory.open_stream(&copy, &store)?;
         self.follow(&stream, store.flushed().applied, None);
         Ok((stream, store))
     }
@@ -136,7 +136,7 @@ impl Attempt {
         *node.database.lock() = Some(database);
         node.activity.lock().seed = Some(SeedStatus { copied_bytes: 0, total_bytes });
 
-        let copy = node.folder.clear(database)?;
+        let copy = node.directory.clear(database)?;
         if let Err(full) = node.env.room.check_fits(total_bytes) {
             // Each request costs the donor a flush, so the next is made only when it can succeed.
             drop(incoming);
@@ -145,19 +145,22 @@ impl Attempt {
             node.env.room.insist(|| node.env.room.check_fits(total_bytes)).await?;
             return Err(full.into());
         }
-        let stream = node.folder.create_stream(database, &point)?;
+        let stream = node.directory.create_stream(database, &point)?;
         self.follow(&stream, point.applied, Some(seeder));
-        let into = node.folder.store(&copy);
+        let into = node.directory.store(&copy);
         let count = |bytes| node.activity.lock().seed.iter_mut().for_each(|seed| seed.copied_bytes += bytes);
         tokio::select! {
             biased;
             () = stream.failed() => return Err(Fault::Stopping.into()),
             copied = incoming.copy(&node.env, &into, count) => copied?,
         }
-        let store =
-            if is_empty { node.folder.create_store(&copy, point.applied) } else { node.folder.open_store(&copy) }?;
+        let store = if is_empty {
+            node.directory.create_store(&copy, point.applied)
+        } else {
+            node.directory.open_store(&copy)
+        }?;
         store.snapshot().scrub()?;
-        node.folder.adopt(&copy)?;
+        node.directory.adopt(&copy)?;
         let mut activity = node.activity.lock();
         (activity.seed, activity.seeds) = (None, activity.seeds + 1);
         Ok((stream, store))

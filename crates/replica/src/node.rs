@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::ReplicaOptions;
-use crate::folder::Folder;
+use crate::directory::DataDirectory;
 use crate::staleness::Staleness;
 
 /// However small `--retain` is, this much may wait to be applied, unless the whole node is smaller still.
@@ -23,7 +23,7 @@ const BACKLOG_BYTES_MIN: u64 = 64 << 20;
 pub(crate) struct Node {
     pub env: Env,
     pub options: ReplicaOptions,
-    pub folder: Folder,
+    pub directory: DataDirectory,
     pub mark: Mark,
     /// The replicas through which it gets the stream, itself first.
     pub route: Mutex<Vec<Mark>>,
@@ -69,7 +69,7 @@ impl Node {
         let mark = Mark(env.random.next_u64());
         Node {
             env: env.clone(),
-            folder: Folder::new(env, &options),
+            directory: DataDirectory::new(env, &options),
             mark,
             route: Mutex::new(vec![mark]),
             has_upstream: watch::Sender::new(false),

@@ -30,13 +30,13 @@ impl Service for Node {
             Request::Seed => {
                 self.await_own_seed(link).await?;
                 let store = self.current_store().ok_or_else(|| Broken::Peer("it is not up to date itself".into()))?;
-                seed::send(&self.env, &self.folder.seeds(), link, move |into| store.checkpoint(into)).await?;
+                seed::send(&self.env, &self.directory.seeds(), link, move |into| store.checkpoint(into)).await?;
                 // The receiver will refuse a damaged seed and ask again, so we had better know too.
                 Ok(self.current_store().map(|store| store.snapshot()).map_or(Ok(()), |snapshot| snapshot.scrub())?)
             }
             Request::Salvage => {
                 let store = self.parts.read().store.clone().ok_or_else(empty)?;
-                seed::send(&self.env, &self.folder.seeds(), link, move |into| store.checkpoint(into)).await
+                seed::send(&self.env, &self.directory.seeds(), link, move |into| store.checkpoint(into)).await
             }
             Request::Position { hops } => {
                 let position = upstreams::ask_position(self, stream.database(), hops).await?;

@@ -18,7 +18,7 @@ const FLUSH_POLL: Duration = Duration::from_millis(100);
 const FLUSH_AGE_MAX: Duration = Duration::from_secs(8);
 
 /// A task's access to the store, one bounded step at a time. Once revoked, no task holds the engine,
-/// so the folder can be opened again at once.
+/// so the directory can be opened again at once.
 #[derive(Clone)]
 pub struct Lease(Arc<RwLock<Option<Arc<Shared>>>>);
 

@@ -37,14 +37,14 @@ pub struct StoreOptions {
 }
 
 /// Dropping the last clone stops the background tasks, and loses what is not flushed, as a crash
-/// would. The folder can be opened again once every [`Snapshot`] and [`Newest`] is gone too.
+/// would. The directory can be opened again once every [`Snapshot`] and [`Newest`] is gone too.
 #[derive(Clone)]
 pub struct Store(pub(crate) Arc<Inner>);
 
-/// An open store on its way from a primary to a replica in the same folder, or back.
+/// An open store on its way from a primary to a replica in the same directory, or back.
 pub struct Handover {
     pub database: DatabaseId,
-    /// Within that folder.
+    /// Within that directory.
     pub dir: PathBuf,
     pub store: Store,
 }
@@ -70,7 +70,7 @@ impl Store {
         Store::recover(env, engine, visibility)
     }
 
-    /// Opens a store's folder, or a copy of a checkpoint.
+    /// Opens a store's directory, or a copy of a checkpoint.
     pub fn open(env: &Env, dir: &Path, options: StoreOptions) -> Result<Store, Fault> {
         let (engine, visibility) = open_engine(env, dir, options, false)?;
         Store::recover(env, engine, visibility)

@@ -142,7 +142,7 @@ impl Recovered {
             Some(Ok(DISK_VERSION)) => {}
             _ => {
                 let problem = format!("the store is half made, or not of format {DISK_VERSION}");
-                return Err(Fault::Setup(format!("{problem}; restore the folder from another copy")));
+                return Err(Fault::Setup(format!("{problem}; restore the directory from another copy")));
             }
         }
         while let Some((key, bytes)) = cursor.entry()? {

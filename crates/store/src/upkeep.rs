@@ -34,9 +34,9 @@ impl Store {
         self.0.shared.flush()
     }
 
-    /// Replaces `into` with a flat folder of files, and returns the recovery point of a copy of it.
+    /// Replaces `into` with a flat directory of files, and returns the recovery point of a copy of it.
     pub fn checkpoint(&self, into: &Path) -> Result<RecoveryPoint, Fault> {
-        // Making the folder makes its parents, which the engine needs; the folder itself it does not.
+        // Making the directory makes its parents, which the engine needs; the directory itself it does not.
         let disk = &self.0.env.disk;
         disk.create_dir(into).and_then(|()| disk.remove_dir(into)).map_err(Fault::disk(into))?;
         let copy = Recovered::read(self.0.shared.engine.checkpoint(into, Access::Bulk(&system::span().end))?)?;

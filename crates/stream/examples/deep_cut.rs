@@ -1,6 +1,6 @@
 //! Measures a deep rollback in one spool that is really on disk.
 //!
-//! `cargo run --release --example deep_cut -- FOLDER GIGABYTES` fills the spool with changes that do not
+//! `cargo run --release --example deep_cut -- DIRECTORY GIGABYTES` fills the spool with changes that do not
 //! compress, rolls back to a quarter of the way in, rolls back one change, and then aborts.
 
 use std::os::unix::fs::MetadataExt;
@@ -21,7 +21,7 @@ const RUNS_IN_A_CHUNK: usize = 4;
 fn main() -> Outcome {
     let mut arguments = std::env::args().skip(1);
     let (Some(dir), Some(gigabytes)) = (arguments.next(), arguments.next()) else {
-        return Err("usage: deep_cut FOLDER GIGABYTES".into());
+        return Err("usage: deep_cut DIRECTORY GIGABYTES".into());
     };
     let (env, dir) = (Env::system(), PathBuf::from(dir).join("stream"));
     let options = StreamOptions { retain_bytes: 0, log: LogOptions::default() };

@@ -29,7 +29,7 @@ impl Stream {
         let _ = self.0.failed.subscribe().wait_for(|&failed| failed).await;
     }
 
-    /// Ends all writing and serving, so that the folder can be used again. Call it once the tasks
+    /// Ends all writing and serving, so that the directory can be used again. Call it once the tasks
     /// under [`Stream::supervise`] have stopped; it returns the first fault, if there was one.
     pub fn close(&self) -> Option<Fault> {
         self.0.failed.send_replace(true);

@@ -1,6 +1,6 @@
 //! Makes a stream, opens it again after any kind of stop, or removes it.
 //!
-//! A folder is a stream exactly while it has a [checkpoint](crate::checkpoint). Recovery reads that, and replays
+//! A directory is a stream exactly while it has a [checkpoint](crate::checkpoint). Recovery reads that, and replays
 //! the commit log's tail.
 
 use std::collections::BTreeSet;
@@ -15,7 +15,7 @@ use crate::ledger::Ledger;
 use crate::{Marks, Stream, StreamOptions};
 
 impl Stream {
-    /// Empties the folder, and starts a stream that goes on from `at`.
+    /// Empties the directory, and starts a stream that goes on from `at`.
     pub fn create(
         env: &Env,
         dir: &Path,
@@ -35,7 +35,7 @@ impl Stream {
     }
 
     pub fn destroy(env: &Env, dir: &Path) -> Result<(), Fault> {
-        // The checkpoint goes first, so that a folder emptied halfway is never taken for a stream.
+        // The checkpoint goes first, so that a directory emptied halfway is never taken for a stream.
         control::remove(env, &dir.join(FILE))?;
         env.disk.remove_dir(dir).map_err(Fault::disk(dir))
     }

@@ -34,7 +34,7 @@ impl Manifest {
     }
 }
 
-/// A checkpoint's folder, which goes when the sending ends, however it ends.
+/// A checkpoint's directory, which goes when the sending ends, however it ends.
 struct Scratch(Env, PathBuf);
 
 impl Drop for Scratch {
@@ -43,7 +43,7 @@ impl Drop for Scratch {
     }
 }
 
-/// Has `checkpoint` make a new folder under `seeds`, and sends it.
+/// Has `checkpoint` make a new directory under `seeds`, and sends it.
 pub async fn send(
     env: &Env,
     seeds: &Path,
@@ -136,7 +136,7 @@ impl Incoming {
         }
     }
 
-    /// Writes the files into a new folder, durably. `copied` is told each piece's size.
+    /// Writes the files into a new directory, durably. `copied` is told each piece's size.
     pub async fn copy(mut self, env: &Env, into: &Path, copied: impl Fn(u64)) -> Result<(), Broken> {
         env.disk.create_dir(into).map_err(Fault::disk(into))?;
         for (name, size) in &self.manifest.files {

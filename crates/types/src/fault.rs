@@ -21,7 +21,7 @@ pub enum Fault {
     )]
     DiskFull { path: PathBuf, needed_bytes: u64 },
 
-    #[error("{} is damaged at offset {offset}: {cause}; restore the folder from another copy", path.display())]
+    #[error("{} is damaged at offset {offset}: {cause}; restore the directory from another copy", path.display())]
     Damaged { path: PathBuf, offset: u64, cause: Malformed },
 
     #[error("the store failed: {0}; check the disk and its free space, then start the node again")]

@@ -36,7 +36,7 @@ pub use sql_error::{SqlError, SqlResult, SqlState};
 pub use value::{Numeric, Value};
 pub use wide::WideRows;
 
-/// The version of every file in a data folder. CONTRIBUTING.md says when and how to raise it.
+/// The version of every file in a data directory. CONTRIBUTING.md says when and how to raise it.
 pub const DISK_VERSION: u16 = 3;
 /// The version of all that nodes say to each other. A seed carries files, so it rises with the other.
 pub const WIRE_VERSION: u16 = 3;

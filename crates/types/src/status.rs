@@ -182,7 +182,7 @@ pub struct MemoryStatus {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct DiskStatus {
-    /// On the file system that holds the node's folder.
+    /// On the file system that holds the node's directory.
     pub free_bytes: u64,
     /// Less than `--reserve` is free.
     pub is_full: bool,

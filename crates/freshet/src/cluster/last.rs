@@ -3,10 +3,10 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-/// Notes the folder for [`last_started`]. That is only a convenience, so it may fail.
+/// Notes the directory for [`last_started`]. That is only a convenience, so it may fail.
 pub fn remember(dir: &Path) {
     let (Some(note), Ok(dir)) = (last_started_note(), dir.canonicalize()) else { return };
-    let _ = fs::create_dir_all(note.parent().expect("the note is in a folder"));
+    let _ = fs::create_dir_all(note.parent().expect("the note is in a directory"));
     let _ = fs::write(note, dir.as_os_str().as_encoded_bytes());
 }
 

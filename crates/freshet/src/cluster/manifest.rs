@@ -15,7 +15,7 @@ const FILE: &str = "cluster.json";
 pub struct Manifest {
     /// The primary, unless that is PostgreSQL, then the decoders, then the replicas.
     pub nodes: Vec<Member>,
-    /// The folder that every node has as its `--credentials`.
+    /// The directory that every node has as its `--credentials`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub credentials: Option<PathBuf>,
 }
@@ -45,7 +45,8 @@ impl Member {
 impl Manifest {
     pub fn read(dir: &Path) -> anyhow::Result<Manifest> {
         let path = dir.join(FILE);
-        let advice = || format!("cannot read {}; give --dir the folder that `freshet cluster up` had", path.display());
+        let advice =
+            || format!("cannot read {}; give --dir the directory that `freshet cluster up` had", path.display());
         serde_json::from_slice(&fs::read(&path).with_context(advice)?).with_context(advice)
     }
 

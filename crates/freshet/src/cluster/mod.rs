@@ -1,6 +1,6 @@
 //! A whole cluster on one machine, each node a process of its own.
 //!
-//! A node is running if its folder is locked, and the process to signal is the one that holds the
+//! A node is running if its directory is locked, and the process to signal is the one that holds the
 //! lock. So a node that someone restarted by hand is still found, and a recycled id never is.
 
 mod last;
@@ -24,7 +24,7 @@ pub use manifest::{Manifest, Member};
 pub use passed_on::PassedOn;
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::node::folder;
+use crate::node::directory;
 use crate::overview::Sighting;
 use crate::settings::VARIABLE_PREFIX;
 
@@ -44,19 +44,20 @@ pub struct Cluster {
 impl Cluster {
     /// Starts the nodes that are not running already.
     pub fn start(dir: &Path, layout: &Layout) -> anyhow::Result<Cluster> {
-        let dir = fs::create_dir_all(dir)
-            .and_then(|()| dir.canonicalize())
-            .with_context(|| format!("cannot make {}; give --dir a folder that this user may write", dir.display()))?;
+        let dir = fs::create_dir_all(dir).and_then(|()| dir.canonicalize()).with_context(|| {
+            format!("cannot make {}; give --dir a directory that this user may write", dir.display())
+        })?;
         let mut cluster = Cluster { manifest: layout.plan(&dir)?, children: Vec::new() };
 
         for old in Manifest::read(&dir).map_or(Vec::new(), |manifest| manifest.nodes) {
-            if folder::holder(&old.data).is_some() && !cluster.manifest.nodes.iter().any(|new| new.argv == old.argv) {
+            if directory::holder(&old.data).is_some() && !cluster.manifest.nodes.iter().any(|new| new.argv == old.argv)
+            {
                 let (name, dir) = (old.name, dir.display());
                 bail!("{name} is running with other settings; run `freshet cluster down --dir {dir}` first");
             }
         }
         for (index, node) in cluster.manifest.nodes.iter_mut().enumerate() {
-            if let Some(pid) = folder::holder(&node.data) {
+            if let Some(pid) = directory::holder(&node.data) {
                 node.pid = pid.as_raw_pid() as u32;
             } else {
                 let child = spawn(node).with_context(|| format!("cannot start {}", node.name))?;
@@ -76,7 +77,7 @@ impl Cluster {
         while let Some(node) = self.manifest.nodes.get(answered) {
             // Without its lock, the answer could be from another cluster on the same ports.
             let sighting = Sighting::fetch(&node.name, &node.http);
-            if sighting.is_ready() && folder::holder(&node.data).is_some() {
+            if sighting.is_ready() && directory::holder(&node.data).is_some() {
                 answered += 1;
                 continue;
             }
@@ -116,7 +117,7 @@ impl Cluster {
 
     /// Reports each node that ends, and returns when none is left.
     pub async fn watch(&mut self) {
-        while self.manifest.nodes.iter().any(|node| folder::holder(&node.data).is_some()) {
+        while self.manifest.nodes.iter().any(|node| directory::holder(&node.data).is_some()) {
             if let Err(ended) = self.check() {
                 eprintln!("{ended}");
             }
@@ -159,19 +160,19 @@ pub fn keep_source(dir: &Path, settings: &str) -> anyhow::Result<()> {
     if fs::read_to_string(&path).is_ok_and(|kept| kept == settings) {
         return Ok(());
     }
-    if Manifest::read(dir).is_ok_and(|old| old.nodes.iter().any(|node| folder::holder(&node.data).is_some())) {
+    if Manifest::read(dir).is_ok_and(|old| old.nodes.iter().any(|node| directory::holder(&node.data).is_some())) {
         bail!("the cluster is running with another source; run `freshet cluster down --dir {}` first", dir.display());
     }
     fs::create_dir_all(dir)
         .and_then(|()| File::options().write(true).create(true).truncate(true).mode(OWNER_ONLY).open(&path))
         .and_then(|mut file| file.write_all(settings.as_bytes()))
-        .with_context(|| format!("cannot write {}; give --dir a folder that this user may write", path.display()))
+        .with_context(|| format!("cannot write {}; give --dir a directory that this user may write", path.display()))
 }
 
 /// Stops those of the nodes that are running, and returns how many those were.
 pub fn stop<'a>(nodes: impl IntoIterator<Item = &'a Member>) -> usize {
     let mut running: Vec<(&Member, Pid)> =
-        nodes.into_iter().filter_map(|node| Some((node, folder::holder(&node.data)?))).collect();
+        nodes.into_iter().filter_map(|node| Some((node, directory::holder(&node.data)?))).collect();
     let count = running.len();
     for signals in [&[Signal::TERM, Signal::CONT][..], &[Signal::KILL]] {
         for (node, pid) in &running {
@@ -182,7 +183,7 @@ pub fn stop<'a>(nodes: impl IntoIterator<Item = &'a Member>) -> usize {
         let deadline = Instant::now() + STOP_GRACE;
         while !running.is_empty() && Instant::now() < deadline {
             std::thread::sleep(POLL);
-            running.retain(|(node, pid)| folder::holder(&node.data) == Some(*pid));
+            running.retain(|(node, pid)| directory::holder(&node.data) == Some(*pid));
         }
         running.iter().for_each(|(node, _)| eprintln!("{} has not stopped in {STOP_GRACE:?}.", node.name));
     }

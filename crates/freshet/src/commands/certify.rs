@@ -3,10 +3,10 @@
 use std::path::PathBuf;
 
 const EXAMPLES: &str = "\
-Add a user with `freshet user set`, copy the folder to every node, and start each with --credentials. Leave out
+Add a user with `freshet user set`, copy the directory to every node, and start each with --credentials. Leave out
 ca.key, which only this command needs. SQL clients need ca.crt alone.
 
-On a folder that has been used, it keeps the authority and the users, and makes a new certificate for the nodes.
+On a directory that has been used, it keeps the authority and the users, and makes a new certificate for the nodes.
 They can then be restarted with it one at a time.
 
 Examples:
@@ -16,7 +16,7 @@ Examples:
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
-    /// The folder to write, which is made if it is missing
+    /// The directory to write, which is made if it is missing
     #[arg(long, value_name = "DIR")]
     credentials: PathBuf,
 

@@ -14,7 +14,7 @@ Examples:
 
 const UP_EXAMPLES: &str = "\
 Each node keeps its data in DIR/NAME and its log in DIR/NAME.log. DIR/cluster.json lists the nodes, with the
-command that starts each. On a folder that has been used, `up` keeps the data and starts what is not running.
+command that starts each. On a directory that has been used, `up` keeps the data and starts what is not running.
 
 Examples:
   freshet cluster up --dir /tmp/freshet
@@ -34,7 +34,7 @@ pub enum Command {
     /// Stops them, and keeps their data
     #[command(after_help = DOWN_EXAMPLES)]
     Down {
-        /// The folder that was given to `cluster up`
+        /// The directory that was given to `cluster up`
         #[arg(long, value_name = "DIR")]
         dir: PathBuf,
     },
@@ -42,7 +42,7 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct UpArgs {
-    /// The folder for every node's data and log
+    /// The directory for every node's data and log
     #[arg(long, value_name = "DIR")]
     dir: PathBuf,
 

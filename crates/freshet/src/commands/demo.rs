@@ -23,7 +23,7 @@ const RETAIN: ByteSize = ByteSize::mb(256);
 const LINE_EVERY: Duration = Duration::from_secs(2);
 
 const EXAMPLES: &str = "\
-The cluster lives in a temporary folder (set TMPDIR to choose where), and is stopped and removed at the end.
+The cluster lives in a temporary directory (set TMPDIR to choose where), and is stopped and removed at the end.
 
 Examples:
   freshet demo
@@ -62,7 +62,7 @@ impl Night {
         let share = (rows_that_fit as f64 / (rate * seconds + job_rows) as f64).min(1.0);
         ensure!(
             share > 0.1,
-            "only {} of disk is free; make room, or set TMPDIR to a folder with more",
+            "only {} of disk is free; make room, or set TMPDIR to a directory with more",
             size(free_bytes)
         );
         let [rate, job_rows] = [rate, job_rows].map(|wanted| (wanted as f64 * share) as u64);
@@ -86,8 +86,8 @@ impl Night {
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let mut signals = StopSignals::catch()?.and_hangup()?;
-    let folder = TempDir::with_prefix("freshet-demo-").context("cannot make a temporary folder; set TMPDIR")?;
-    let disk = rustix::fs::statvfs(folder.path())?;
+    let directory = TempDir::with_prefix("freshet-demo-").context("cannot make a temporary directory; set TMPDIR")?;
+    let disk = rustix::fs::statvfs(directory.path())?;
     let night =
         Night::sized(args.seconds, std::thread::available_parallelism()?.get() as u64, disk.f_bavail * disk.f_frsize)?;
 
@@ -96,11 +96,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         "A night at Tidewater Freight: {rate} small transactions a second, while a billing job rewrites\n\
          {job_rows} invoices in one transaction and rolls some of its savepoints back. {replicas} replicas answer reports\n\
          throughout, and every answer is checked. To look around: freshet status --dir {}\n",
-        folder.path().display()
+        directory.path().display()
     );
     let passed_on = PassedOn { apply: args.apply, retain: Some(RETAIN), ..PassedOn::default() };
     let layout = Layout { replicas, regions: 1, decoders: Some(decoders), source: None, port: 0, passed_on };
-    let mut cluster = Cluster::start(folder.path(), &layout)?;
+    let mut cluster = Cluster::start(directory.path(), &layout)?;
 
     let report = tokio::select! {
         report = run_night(&mut cluster, &night) => report?,

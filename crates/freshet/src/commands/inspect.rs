@@ -24,7 +24,7 @@ Examples:
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
-    /// A segment of a WAL or commit log (.log), a spool's index (.index), or a folder to search for them
+    /// A segment of a WAL or commit log (.log), a spool's index (.index), or a directory to search for them
     path: PathBuf,
 
     /// Print each changed row too
@@ -39,7 +39,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     find(&args.path, &mut files).with_context(|| format!("cannot read {}; check the path", args.path.display()))?;
     ensure!(
         !files.is_empty(),
-        "{} holds no log or spool; give a .log or .index file, or a node's folder",
+        "{} holds no log or spool; give a .log or .index file, or a node's data directory",
         args.path.display()
     );
 

@@ -10,7 +10,7 @@ use crate::node::{LimitArgs, NodeArgs, at_least, member, peer_address};
 const REPORT_MEMORY_DIVISOR: u64 = 4;
 
 const EXAMPLES: &str = "\
-With --decoders, a primary answers only once every one of them has. If one holds more than this folder does, it
+With --decoders, a primary answers only once every one of them has. If one holds more than this directory does, it
 first catches up as a replica. If another node has been promoted, it stays a replica.
 
 Examples:
@@ -29,7 +29,7 @@ pub struct Args {
     #[arg(long, value_name = "ADDR")]
     listen: String,
 
-    /// Make a new database if the folder and every decoder are empty
+    /// Make a new database if the directory and every decoder are empty
     #[arg(long)]
     init: bool,
 

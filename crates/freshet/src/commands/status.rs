@@ -43,7 +43,7 @@ pub struct Nodes {
     #[arg(value_name = "ADDR", value_delimiter = ',')]
     addresses: Vec<String>,
 
-    /// Ask the nodes of the cluster in this folder
+    /// Ask the nodes of the cluster in this directory
     #[arg(long, value_name = "DIR")]
     dir: Option<PathBuf>,
 }

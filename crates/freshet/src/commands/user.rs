@@ -11,7 +11,7 @@ use crate::text::table;
 const PASSWORD_LENGTH: usize = 24;
 
 const EXAMPLES: &str = "\
-These change users.toml in the folder. Copy that file to every node: it counts from the next login, with no restart.
+These change users.toml in the directory. Copy that file to every node: it counts from the next login, with no restart.
 
 Examples:
   freshet user set billing --credentials secrets
@@ -29,7 +29,7 @@ pub enum Command {
         name: String,
 
         #[command(flatten)]
-        folder: Folder,
+        directory: Directory,
 
         /// The user cannot write or lock, even on the primary
         #[arg(long)]
@@ -46,38 +46,38 @@ pub enum Command {
         name: String,
 
         #[command(flatten)]
-        folder: Folder,
+        directory: Directory,
     },
     /// Lists the users, and whether each may write
     #[command(after_help = EXAMPLES)]
-    List(Folder),
+    List(Directory),
 }
 
 #[derive(clap::Args)]
-pub struct Folder {
-    /// The cluster's folder from `freshet certify`
+pub struct Directory {
+    /// The cluster's directory from `freshet certify`
     #[arg(long, value_name = "DIR")]
     credentials: PathBuf,
 }
 
 pub fn run(command: Command) -> anyhow::Result<()> {
     match command {
-        Command::Set { name, folder, read_only, password_stdin } => {
-            let mut users = Users::read_or_begin(&folder.credentials)?;
+        Command::Set { name, directory, read_only, password_stdin } => {
+            let mut users = Users::read_or_begin(&directory.credentials)?;
             let password = if password_stdin { given_password()? } else { new_password() };
             users.set(&name, if read_only { Access::ReadOnly } else { Access::ReadWrite }, &password);
-            users.write(&folder.credentials)?;
+            users.write(&directory.credentials)?;
             if !password_stdin {
                 println!("{password}");
             }
         }
-        Command::Remove { name, folder } => {
-            let mut users = Users::read(&folder.credentials)?;
+        Command::Remove { name, directory } => {
+            let mut users = Users::read(&directory.credentials)?;
             ensure!(users.remove(&name), "there is no user {name}; see `freshet user list`");
-            users.write(&folder.credentials)?;
+            users.write(&directory.credentials)?;
         }
-        Command::List(folder) => {
-            let users = Users::read(&folder.credentials)?;
+        Command::List(directory) => {
+            let users = Users::read(&directory.credentials)?;
             let rows = users.list().map(|(name, access)| vec![name.to_owned(), access.to_string()]);
             print!("{}", table(&["USER", "ACCESS"], rows));
         }

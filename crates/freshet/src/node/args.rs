@@ -9,7 +9,7 @@ use crate::credentials::CredentialArgs;
 
 #[derive(clap::Args)]
 pub struct NodeArgs {
-    /// The node's folder, which is made if it is missing
+    /// The node's data directory, which is made if it is missing
     #[arg(long, value_name = "DIR")]
     pub data: PathBuf,
 

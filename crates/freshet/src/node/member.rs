@@ -1,5 +1,5 @@
 //! The process of `freshet primary` and of `freshet replica`. The two differ in their flags and in what
-//! they make of a new folder; after that, either may come to play the other's part.
+//! they make of a new directory; after that, either may come to play the other's part.
 
 use anyhow::{bail, ensure};
 use bytesize::ByteSize;

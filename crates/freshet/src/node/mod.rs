@@ -1,11 +1,11 @@
-//! What every role's process has around it: a locked folder, its ports, HTTP, and a clean stop.
+//! What every role's process has around it: a locked directory, its ports, HTTP, and a clean stop.
 //!
 //! The order matters. Whatever can be refused is refused before a role touches its data, and HTTP is
 //! up before recovery starts, so that a slow start can be watched.
 
 mod args;
 mod dashboard;
-pub mod folder;
+pub mod directory;
 mod http;
 mod http_port;
 mod limits;
@@ -59,7 +59,7 @@ impl<R: Send + Sync + 'static> Node<R> {
         let (running, (ask_to_stop, asked_to_stop)) = (Arc::new(RwLock::new(None)), oneshot::channel());
         tokio::spawn(obey(StopSignals::catch()?, running.clone(), ask_to_stop));
         let credentials = args.credentials.dir.as_deref().map(Credentials::read).transpose()?;
-        folder::claim(&args.data, role)?;
+        directory::claim(&args.data, role)?;
         let env = Env::system().with_reserve(&args.data, args.reserve.map(|size| size.as_u64()))?;
         let (plain, loopback_only) = (env.network.clone(), credentials.is_none() && !args.insecure);
         let env = credentials.iter().try_fold(env, |env, credentials| credentials.secure(env))?;

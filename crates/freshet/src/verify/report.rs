@@ -109,7 +109,7 @@ impl Display for Report {
             match error {
                 Some(error) => writeln!(f, "{name} could not be compared: {error}")?,
                 None if differences.is_empty() => writeln!(f, "{name} agrees")?,
-                None => writeln!(f, "{name} differs; stop it, empty its folder and start it again")?,
+                None => writeln!(f, "{name} differs; stop it, empty its directory and start it again")?,
             }
             differences.iter().try_for_each(|difference| writeln!(f, "  {difference}"))?;
         }

@@ -11,20 +11,23 @@ use tempfile::TempDir;
 
 use crate::harness::{Node, Ports, assert_mentions, connect, error_of, freshet, output_of, sql, wait_for};
 
-/// A folder and ports for `freshet cluster`. Whatever runs there is stopped when this is dropped.
+/// A directory and ports for `freshet cluster`. Whatever runs there is stopped when this is dropped.
 pub struct Site {
-    folder: TempDir,
+    directory: TempDir,
     ports: Ports,
 }
 
 impl Site {
     pub fn new() -> Site {
-        Site { folder: TempDir::with_prefix("freshet-cluster-").unwrap(), ports: Ports::claim() }
+        Site { directory: TempDir::with_prefix("freshet-cluster-").unwrap(), ports: Ports::claim() }
     }
 
     pub fn freshet(&self, words: &str) -> Command {
         let mut command = freshet();
-        command.args(words.split_whitespace()).current_dir(&self.folder).env("XDG_STATE_HOME", self.folder.path());
+        command
+            .args(words.split_whitespace())
+            .current_dir(&self.directory)
+            .env("XDG_STATE_HOME", self.directory.path());
         command
     }
 
@@ -41,7 +44,7 @@ impl Site {
     }
 
     pub fn manifest_path(&self) -> std::path::PathBuf {
-        self.folder.path().join("c/cluster.json")
+        self.directory.path().join("c/cluster.json")
     }
 
     pub fn nodes(&self) -> Vec<Value> {
@@ -61,7 +64,7 @@ impl Drop for Site {
     fn drop(&mut self) {
         let _ = self.freshet("cluster down --dir c").output();
         if std::thread::panicking() {
-            for entry in fs::read_dir(self.folder.path().join("c")).into_iter().flatten().flatten() {
+            for entry in fs::read_dir(self.directory.path().join("c")).into_iter().flatten().flatten() {
                 eprintln!(
                     "---- {} ----\n{}",
                     entry.path().display(),
@@ -124,7 +127,7 @@ async fn up_replicates_and_down_keeps_the_data() {
 }
 
 #[tokio::test]
-async fn down_signals_only_what_holds_a_folder() {
+async fn down_signals_only_what_holds_a_directory() {
     let site = Site::new();
     output_of(&mut site.up("--detach --replicas 0 --decoders 1"));
     let decoder = &site.nodes()[1];

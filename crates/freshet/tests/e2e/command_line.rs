@@ -25,15 +25,15 @@ fn every_help_ends_with_examples() {
 
 #[tokio::test]
 async fn a_flag_overrides_a_variable_which_overrides_the_file() {
-    let folder = TempDir::new().unwrap();
-    let config = folder.path().join("primary.toml");
+    let directory = TempDir::new().unwrap();
+    let config = directory.path().join("primary.toml");
     fs::write(&config, "init = true\nmemory = \"600MB\"\nretain = \"70MB\"\n").unwrap();
     let mut primary = Node::new(Role::Primary, &["--config", config.to_str().unwrap(), "--retain", "80MB"]);
     primary.restart().await;
     let status = primary.status().await;
     assert_eq!((status.memory.budget_bytes, status.disk.retain_bytes), (600_000_000, 80_000_000));
 
-    // `status` says which folder it was given when that holds no cluster.
+    // `status` says which directory it was given when that holds no cluster.
     fs::write(&config, "dir = \"/from-file\"\n").unwrap();
     let mut status = freshet();
     assert_mentions(&error_of(status.arg("status").env("FRESHET_CONFIG", &config)), &["/from-file/"]);
@@ -43,8 +43,8 @@ async fn a_flag_overrides_a_variable_which_overrides_the_file() {
 
 #[test]
 fn an_unknown_setting_is_refused() {
-    let folder = TempDir::new().unwrap();
-    let config = folder.path().join("primary.toml");
+    let directory = TempDir::new().unwrap();
+    let config = directory.path().join("primary.toml");
     fs::write(&config, "memmory = \"2GB\"\n").unwrap();
     let error = error_of(freshet().arg("primary").arg("--config").arg(&config));
     assert_mentions(&error, &["primary.toml", "`memmory`", "freshet primary --help"]);
@@ -68,14 +68,14 @@ fn what_is_not_supported_yet_is_refused_before_anything_is_written() {
         assert!(!node.data.exists());
     }
 
-    let folder = TempDir::new().unwrap();
+    let directory = TempDir::new().unwrap();
     for flags in [["--commit-copies", "3"], ["--regions", "0"], ["--source", "postgres://localhost/orders?typo=1"]] {
         assert_mentions(
-            &error_of(freshet().args(["cluster", "up", "--dir"]).arg(folder.path()).args(flags)),
+            &error_of(freshet().args(["cluster", "up", "--dir"]).arg(directory.path()).args(flags)),
             &flags[..1],
         );
     }
-    assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 0);
+    assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
 }
 
 #[tokio::test]
@@ -100,20 +100,20 @@ fn a_port_in_use_is_named() {
 }
 
 #[test]
-fn an_empty_folder_needs_init() {
+fn an_empty_directory_needs_init() {
     assert_mentions(&error_of(&mut Node::new(Role::Primary, &[]).command()), &["--init"]);
 }
 
 #[test]
-fn a_folder_that_is_in_other_use_is_left_alone() {
+fn a_directory_that_is_in_other_use_is_left_alone() {
     let replica = Node::new(Role::Replica, &["--upstream", "127.0.0.1:1"]);
     fs::create_dir_all(replica.data.join("store")).unwrap();
-    assert_mentions(&error_of(&mut replica.command()), &["holds other folders", "new or empty"]);
+    assert_mentions(&error_of(&mut replica.command()), &["holds other directories", "new or empty"]);
     assert_eq!(fs::read_dir(&replica.data).unwrap().count(), 1);
 }
 
 #[tokio::test]
-async fn a_folder_has_one_process_and_one_role() {
+async fn a_directory_has_one_process_and_one_role() {
     let mut primary = Node::primary(&[]).await;
     let mut intruder = Node::new(Role::Decoder, &["--source", &primary.peer_address]);
     intruder.data = primary.data.clone();

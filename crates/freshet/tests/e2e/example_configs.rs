@@ -49,7 +49,7 @@ fn they_list_every_flag() {
     }
 }
 
-/// Only the folders and the addresses are overridden.
+/// Only the directories and the addresses are overridden.
 #[tokio::test]
 async fn they_make_a_cluster() {
     let [mut primary, mut decoder, mut replica] = ROLES.map(|role| Node::new(role, &["--config", &path(role)]));

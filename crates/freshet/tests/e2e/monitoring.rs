@@ -98,8 +98,8 @@ async fn a_browser_draws_the_cluster_and_takes_no_name_for_markup() {
 
 #[tokio::test]
 async fn every_role_has_sound_metrics_and_logs() {
-    let (tree, folder) = (Tree::start("right").await, TempDir::with_prefix("freshet-metrics-").unwrap());
-    let (file, mut pages) = (folder.path().join("metrics"), String::new());
+    let (tree, directory) = (Tree::start("right").await, TempDir::with_prefix("freshet-metrics-").unwrap());
+    let (file, mut pages) = (directory.path().join("metrics"), String::new());
     for node in [&tree.primary, &tree.decoder, &tree.left] {
         assert_eq!(node.get("/health").await.unwrap().1, "ready\n");
         let page = node.get("/metrics").await.unwrap().1;

@@ -84,7 +84,7 @@ async fn followers_killed_again_and_again_as_rows_flow_lose_and_double_nothing()
     assert!(chain.agree_on(TOTALS).await[0].starts_with("800000|"));
 }
 
-/// Stops the node, and copies its folder aside.
+/// Stops the node, and copies its directory aside.
 fn back_up(node: &mut Node) -> PathBuf {
     node.kill();
     let backup = node.data.with_extension("backup");
@@ -211,8 +211,8 @@ async fn a_replica_that_cannot_hear_from_the_primary_does_not_answer_from_its_ol
 async fn a_peer_of_another_database_or_role_is_refused_in_plain_words() {
     let (mut ours, theirs) = (Chain::start(Budgets::default()).await, Chain::start(Budgets::default()).await);
     let misled = [
-        (&mut ours.decoder, &theirs.primary, "empty this node's folder"),
-        (&mut ours.replicas[0], &theirs.decoder, "empty this node's folder"),
+        (&mut ours.decoder, &theirs.primary, "empty this node's directory"),
+        (&mut ours.replicas[0], &theirs.decoder, "empty this node's directory"),
         (&mut Node::new(Role::Decoder, &["--source", ""]), &theirs.decoder, "--source must name the primary"),
         (&mut Node::new(Role::Replica, &["--upstream", ""]), &theirs.primary, "--upstream must name a decoder"),
     ];

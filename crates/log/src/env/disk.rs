@@ -1,5 +1,5 @@
 //! The disk seam. Calls block, and promise only what POSIX does: a power cut may keep any part of
-//! what was not synced, and a file's name is durable only once its folder is synced.
+//! what was not synced, and a file's name is durable only once its directory is synced.
 
 use std::io;
 use std::path::Path;
@@ -17,13 +17,13 @@ pub trait Disk: Send + Sync {
     /// Handles that are open keep working.
     fn remove(&self, path: &Path) -> io::Result<()>;
 
-    /// Creates the folder and its parents, durably. It may exist already.
+    /// Creates the directory and its parents, durably. It may exist already.
     fn create_dir(&self, path: &Path) -> io::Result<()>;
 
-    /// Removes the folder and all within it. It may be missing already.
+    /// Removes the directory and all within it. It may be missing already.
     fn remove_dir(&self, path: &Path) -> io::Result<()>;
 
-    /// The names in a folder, sorted.
+    /// The names in a directory, sorted.
     fn list(&self, path: &Path) -> io::Result<Vec<String>>;
 
     fn sync_dir(&self, path: &Path) -> io::Result<()>;
@@ -56,7 +56,7 @@ pub trait File: Send + Sync {
     fn punch_hole(&self, offset: u64, length: u64) -> io::Result<()>;
 }
 
-/// The folder that holds the name `path`.
-pub(crate) fn folder_of(path: &Path) -> &Path {
+/// The directory that holds the name `path`.
+pub(crate) fn directory_of(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }

@@ -11,7 +11,7 @@ mod tasks;
 
 use std::sync::Arc;
 
-pub(crate) use disk::folder_of;
+pub(crate) use disk::directory_of;
 pub use disk::{Disk, File, Space};
 use freshet_types::Timestamp;
 pub use guests::{Guests, Lobby};

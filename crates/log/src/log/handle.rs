@@ -46,7 +46,7 @@ pub(super) struct State {
     pub synced: Lsn,
     pub end: Lsn,
     /// The last segment, after any that were closed since the last sync. If there are such, the
-    /// folder needs a sync too.
+    /// directory needs a sync too.
     pub unsynced: Vec<Arc<SegmentFile>>,
     pub spares: Vec<SegmentFile>,
 }

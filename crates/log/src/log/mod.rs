@@ -1,4 +1,4 @@
-//! A log is a folder of segments that hold contiguous frames. The WAL and the commit log are logs.
+//! A log is a directory of segments that hold contiguous frames. The WAL and the commit log are logs.
 //!
 //! ```text
 //! start                      synced          end

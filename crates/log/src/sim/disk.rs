@@ -8,7 +8,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 
 use super::dice::Dice;
-use super::files::{Contents, Folder, Node};
+use super::files::{Contents, Directory, Node};
 use super::machine::Life;
 use crate::env::{Disk, File, Space};
 
@@ -23,7 +23,7 @@ pub struct Drive {
 
 impl Drive {
     pub fn new() -> Drive {
-        Drive { root: Node::empty_folder(), capacity_bytes: None, fail_next_sync: false }
+        Drive { root: Node::empty_directory(), capacity_bytes: None, fail_next_sync: false }
     }
 
     pub fn lose_power(&mut self, dice: &Dice) {
@@ -33,38 +33,38 @@ impl Drive {
     pub fn file(&self, path: &Path) -> io::Result<Arc<Mutex<Contents>>> {
         match self.find(path)? {
             Node::File(contents) => Ok(contents),
-            Node::Folder(_) => Err(ErrorKind::IsADirectory.into()),
+            Node::Directory(_) => Err(ErrorKind::IsADirectory.into()),
         }
     }
 
-    fn folder(&self, path: &Path) -> io::Result<Arc<Mutex<Folder>>> {
-        as_folder(self.find(path)?)
+    fn directory(&self, path: &Path) -> io::Result<Arc<Mutex<Directory>>> {
+        as_directory(self.find(path)?)
     }
 
     fn find(&self, path: &Path) -> io::Result<Node> {
         names(path).try_fold(self.root.clone(), |node, name| {
-            as_folder(node)?.lock().cached.get(&name).cloned().ok_or(ErrorKind::NotFound.into())
+            as_directory(node)?.lock().cached.get(&name).cloned().ok_or(ErrorKind::NotFound.into())
         })
     }
 
-    /// The folder that holds the path's last name, and that name.
-    fn entry(&self, path: &Path) -> io::Result<(Arc<Mutex<Folder>>, String)> {
-        let (folder, name) = path.parent().zip(names(path).last()).ok_or(ErrorKind::InvalidInput)?;
-        Ok((self.folder(folder)?, name))
+    /// The directory that holds the path's last name, and that name.
+    fn entry(&self, path: &Path) -> io::Result<(Arc<Mutex<Directory>>, String)> {
+        let (directory, name) = path.parent().zip(names(path).last()).ok_or(ErrorKind::InvalidInput)?;
+        Ok((self.directory(directory)?, name))
     }
 
     fn set(&self, path: &Path, node: Option<Node>, dice: &Dice) -> io::Result<()> {
-        let (folder, name) = self.entry(path)?;
-        folder.lock().change(vec![(name, node)], dice.any());
+        let (directory, name) = self.entry(path)?;
+        directory.lock().change(vec![(name, node)], dice.any());
         Ok(())
     }
 
     fn rename(&self, from: &Path, to: &Path, dice: &Dice) -> io::Result<()> {
         let (node, (source, old), (target, new)) = (self.find(from)?, self.entry(from)?, self.entry(to)?);
         match (&node, self.find(to)) {
-            (Node::File(_), Ok(Node::Folder(_))) => return Err(ErrorKind::IsADirectory.into()),
-            (Node::Folder(_), Ok(Node::File(_))) => return Err(ErrorKind::NotADirectory.into()),
-            (_, Ok(Node::Folder(folder))) if !folder.lock().cached.is_empty() => {
+            (Node::File(_), Ok(Node::Directory(_))) => return Err(ErrorKind::IsADirectory.into()),
+            (Node::Directory(_), Ok(Node::File(_))) => return Err(ErrorKind::NotADirectory.into()),
+            (_, Ok(Node::Directory(directory))) if !directory.lock().cached.is_empty() => {
                 return Err(ErrorKind::DirectoryNotEmpty.into());
             }
             _ => {}
@@ -86,10 +86,10 @@ impl Drive {
         }
         match self.find(path) {
             Ok(Node::File(_)) => return Err(ErrorKind::AlreadyExists.into()),
-            Ok(Node::Folder(_)) => {}
-            Err(_) => self.set(path, Some(Node::empty_folder()), dice)?,
+            Ok(Node::Directory(_)) => {}
+            Err(_) => self.set(path, Some(Node::empty_directory()), dice)?,
         }
-        self.folder(parent).map(|parent| parent.lock().sync())
+        self.directory(parent).map(|parent| parent.lock().sync())
     }
 
     /// Name by name, so that a power cut can leave a part.
@@ -101,7 +101,7 @@ impl Drive {
     }
 
     fn list(&self, path: &Path) -> io::Result<Vec<String>> {
-        Ok(self.folder(path)?.lock().cached.keys().cloned().collect())
+        Ok(self.directory(path)?.lock().cached.keys().cloned().collect())
     }
 
     /// How far the file may grow before the disk is full.
@@ -121,9 +121,9 @@ fn names(path: &Path) -> impl Iterator<Item = String> {
     named.map(|name| name.as_os_str().to_string_lossy().into_owned())
 }
 
-fn as_folder(node: Node) -> io::Result<Arc<Mutex<Folder>>> {
+fn as_directory(node: Node) -> io::Result<Arc<Mutex<Directory>>> {
     match node {
-        Node::Folder(folder) => Ok(folder),
+        Node::Directory(directory) => Ok(directory),
         Node::File(_) => Err(ErrorKind::NotADirectory.into()),
     }
 }
@@ -135,7 +135,7 @@ impl Disk for Life {
 
     fn create(&self, path: &Path) -> io::Result<Arc<dyn File>> {
         let contents = Arc::<Mutex<Contents>>::default();
-        self.write_to_disk(|drive| match drive.folder(path) {
+        self.write_to_disk(|drive| match drive.directory(path) {
             Ok(_) => Err(ErrorKind::IsADirectory.into()),
             Err(_) => drive.set(path, Some(Node::File(contents.clone())), self.dice()),
         })?;
@@ -155,7 +155,7 @@ impl Disk for Life {
     }
 
     fn remove_dir(&self, path: &Path) -> io::Result<()> {
-        self.write_to_disk(|drive| match drive.folder(path) {
+        self.write_to_disk(|drive| match drive.directory(path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
             found => found.and_then(|_| drive.remove_tree(path, self.dice())),
         })
@@ -166,7 +166,7 @@ impl Disk for Life {
     }
 
     fn sync_dir(&self, path: &Path) -> io::Result<()> {
-        self.write_to_disk(|drive| drive.folder(path).map(|folder| folder.lock().sync()))
+        self.write_to_disk(|drive| drive.directory(path).map(|directory| directory.lock().sync()))
     }
 
     fn space(&self, _: &Path) -> io::Result<Space> {

@@ -1,4 +1,4 @@
-//! What a simulated disk holds. Each file and folder has a cached state, which reads see, a durable
+//! What a simulated disk holds. Each file and directory has a cached state, which reads see, a durable
 //! one, and the changes between the two. A sync applies those changes; a power cut applies some.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,7 +16,7 @@ const SECTOR_BYTES: usize = 512;
 #[derive(Clone)]
 pub enum Node {
     File(Arc<Mutex<Contents>>),
-    Folder(Arc<Mutex<Folder>>),
+    Directory(Arc<Mutex<Directory>>),
 }
 
 /// All that a disk showed at one moment.
@@ -24,8 +24,8 @@ pub enum Node {
 pub struct DiskImage(pub(super) Node);
 
 impl Node {
-    pub fn empty_folder() -> Node {
-        Node::Folder(Arc::default())
+    pub fn empty_directory() -> Node {
+        Node::Directory(Arc::default())
     }
 
     /// A separate copy of what reads see, in which all is durable.
@@ -36,10 +36,14 @@ impl Node {
                 let (cached, durable, holes) = (cached.clone(), cached.clone(), holes.clone());
                 Node::File(Arc::new(Mutex::new(Contents { cached, durable, holes, unsynced: Vec::new() })))
             }
-            Node::Folder(folder) => {
+            Node::Directory(directory) => {
                 let copy = |(name, node): (&String, &Node)| (name.clone(), node.durable_copy());
-                let cached: BTreeMap<_, _> = folder.lock().cached.iter().map(copy).collect();
-                Node::Folder(Arc::new(Mutex::new(Folder { durable: cached.clone(), cached, unsynced: Vec::new() })))
+                let cached: BTreeMap<_, _> = directory.lock().cached.iter().map(copy).collect();
+                Node::Directory(Arc::new(Mutex::new(Directory {
+                    durable: cached.clone(),
+                    cached,
+                    unsynced: Vec::new(),
+                })))
             }
         }
     }
@@ -47,7 +51,7 @@ impl Node {
     pub fn used_bytes(&self) -> u64 {
         match self {
             Node::File(contents) => contents.lock().used_bytes(),
-            Node::Folder(folder) => folder.lock().cached.values().map(Node::used_bytes).sum(),
+            Node::Directory(directory) => directory.lock().cached.values().map(Node::used_bytes).sum(),
         }
     }
 
@@ -55,10 +59,10 @@ impl Node {
     pub fn lose_power(&self, dice: &Dice, names_kept: u64) {
         match self {
             Node::File(contents) => contents.lock().lose_power(dice),
-            Node::Folder(folder) => {
-                let mut folder = folder.lock();
-                folder.lose_power(names_kept);
-                folder.cached.values().for_each(|node| node.lose_power(dice, names_kept));
+            Node::Directory(directory) => {
+                let mut directory = directory.lock();
+                directory.lose_power(names_kept);
+                directory.cached.values().for_each(|node| node.lose_power(dice, names_kept));
             }
         }
     }
@@ -165,7 +169,7 @@ fn overwrite(file: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
 }
 
 #[derive(Default)]
-pub struct Folder {
+pub struct Directory {
     pub cached: BTreeMap<String, Node>,
     durable: BTreeMap<String, Node>,
     unsynced: Vec<Naming>,
@@ -174,11 +178,11 @@ pub struct Folder {
 /// Names that change together or not at all.
 struct Naming {
     names: Vec<(String, Option<Node>)>,
-    /// Drawn beforehand, so that both halves of a move between folders can share one fate.
+    /// Drawn beforehand, so that both halves of a move between directories can share one fate.
     luck: u64,
 }
 
-impl Folder {
+impl Directory {
     /// Points each name at a node, or removes it.
     pub fn change(&mut self, names: Vec<(String, Option<Node>)>, luck: u64) {
         rename(&mut self.cached, names.clone());

@@ -151,7 +151,7 @@ impl Machine {
 
     /// Kills the process, and leaves an empty disk.
     pub fn wipe(&self) {
-        self.restore_disk(&DiskImage(Node::empty_folder()));
+        self.restore_disk(&DiskImage(Node::empty_directory()));
     }
 
     pub fn save_disk(&self) -> DiskImage {

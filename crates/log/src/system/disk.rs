@@ -6,7 +6,7 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::Arc;
 
-use crate::env::{Disk, File, Space, folder_of};
+use crate::env::{Disk, File, Space, directory_of};
 
 pub struct FileSystem;
 
@@ -30,7 +30,7 @@ impl Disk for FileSystem {
     }
 
     fn create_dir(&self, path: &Path) -> io::Result<()> {
-        let parent = folder_of(path);
+        let parent = directory_of(path);
         if path.is_dir() {
             // A process may have died between making it and syncing it. If the parent is closed to
             // us, that process was not ours.

@@ -31,7 +31,9 @@ impl Catalogs {
         let Some(versions) = control::read::<Vec<(Lsn, Catalog)>>(env, &dir.join(FILE))? else {
             return match last_frame(stream)? {
                 None => Catalogs::create(env, dir),
-                Some(_) => Err(Fault::Setup("this folder has followed a Freshet primary; give --data another".into())),
+                Some(_) => {
+                    Err(Fault::Setup("this directory has followed a Freshet primary; give --data another".into()))
+                }
             };
         };
         let current = versions.into_iter().rfind(|&(from, _)| from <= stream.received());

@@ -84,7 +84,7 @@ impl Session {
         if slot.database != self.database {
             return Err(Interruption::Setup(
                 "it is not the database, or not the slot, that this decoder has followed; \
-                 correct the settings, or empty the folders of the decoder and every replica"
+                 correct the settings, or empty the directories of the decoder and every replica"
                     .into(),
             ));
         }

@@ -37,7 +37,8 @@ impl Lease {
         while position >= self.limit {
             if (position - self.limit) / SCALE > SHORTFALL_BYTES_MAX {
                 return Err(Interruption::Setup(
-                    "it has gone back in time; to follow it, empty the folders of the decoder and every replica".into(),
+                    "it has gone back in time; to follow it, empty the directories of the decoder and every replica"
+                        .into(),
                 ));
             }
             push_wal(sql, PUSH_BYTES).await?;

@@ -76,8 +76,8 @@ async fn teller(primary: &Primary, books: &Books, seed: u64, in_order: bool) {
 
 /// Returns how many deadlocks there were.
 fn a_day_at_the_bank(in_order: bool) -> u64 {
-    let (folder, env, books) = (tempfile::tempdir().unwrap(), Env::system(), Books::default());
-    let options = PrimaryOptions { init: true, large_bytes: 100, ..PrimaryOptions::new(folder.path()) };
+    let (directory, env, books) = (tempfile::tempdir().unwrap(), Env::system(), Books::default());
+    let options = PrimaryOptions { init: true, large_bytes: 100, ..PrimaryOptions::new(directory.path()) };
     let primary = block_on(Primary::start(&env, options)).unwrap();
     block_on(create_with(&primary, "accounts", &Vec::from_iter((0..ACCOUNTS).map(|key| (key, 0)))));
     std::thread::scope(|scope| {
@@ -105,8 +105,8 @@ fn transfers_in_any_order_add_up_despite_deadlocks() {
 
 #[test]
 fn of_all_who_race_to_insert_a_key_exactly_one_does() {
-    let (folder, env) = (tempfile::tempdir().unwrap(), Env::system());
-    let options = PrimaryOptions { init: true, large_bytes: 100, ..PrimaryOptions::new(folder.path()) };
+    let (directory, env) = (tempfile::tempdir().unwrap(), Env::system());
+    let options = PrimaryOptions { init: true, large_bytes: 100, ..PrimaryOptions::new(directory.path()) };
     let primary = block_on(Primary::start(&env, options)).unwrap();
     block_on(create_with(&primary, "t", &[]));
     // Some racers take few keys at a time and stay small; others take many and grow large.

@@ -1,4 +1,4 @@
-//! Power cuts, failing disks, and folders that are not what they should be.
+//! Power cuts, failing disks, and directories that are not what they should be.
 
 use std::path::{Path, PathBuf};
 use std::pin::pin;
@@ -242,7 +242,7 @@ fn a_wal_that_is_behind_the_store_or_missing_stops_the_node_even_with_init() {
 }
 
 #[test]
-fn an_empty_folder_needs_init() {
+fn an_empty_directory_needs_init() {
     World::run(1, async |world| {
         let fault = refusal(&world.machine("primary"), PrimaryOptions { init: false, ..options(SMALL) }).await;
         assert!(matches!(&fault, Fault::Setup(message) if message.contains("--init")), "{fault}");

@@ -165,7 +165,7 @@ fn a_decoder_that_lacks_the_start_of_a_job_confirms_it_only_once_a_replica_has_t
 }
 
 #[test]
-fn a_folder_whose_epoch_reached_nobody_does_not_overrule_what_another_sent_out_since() {
+fn a_directory_whose_epoch_reached_nobody_does_not_overrule_what_another_sent_out_since() {
     World::run(1, async |world| {
         let (machine, decoder) = (world.machine("primary"), start_decoder(&world));
         let primary = start_primary(&world).await;
@@ -195,7 +195,7 @@ fn a_folder_whose_epoch_reached_nobody_does_not_overrule_what_another_sent_out_s
         let (primary, released) = (start_member(&world, "primary").await, decoder.status().position);
         sleep(Duration::from_secs(10)).await;
         assert_eq!((decoder.status().position, decoder.status().totals.refills), (released, 0));
-        assert!(primary.status().cause.is_some_and(|cause| cause.contains("this folder's log left out")));
+        assert!(primary.status().cause.is_some_and(|cause| cause.contains("this directory's log left out")));
 
         // Nor does it once its note of that epoch is damaged.
         machine.flip_bit(Path::new("/data/jumps"), 12, 0);

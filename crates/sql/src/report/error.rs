@@ -36,7 +36,7 @@ fn explain(error: &DataFusionError) -> SqlError {
             let full = cause.kind() == std::io::ErrorKind::StorageFull;
             let state = if full { SqlState::DISK_FULL } else { SqlState::IO_ERROR };
             SqlError::new(state, format!("could not spill the query to disk: {cause}"))
-                .with_hint("Check the data folder's disk and its free space, or raise --query-memory.")
+                .with_hint("Check the data directory's disk and its free space, or raise --query-memory.")
         }
         DataFusionError::NotImplemented(_) | DataFusionError::Plan(_) | DataFusionError::SchemaError(..) => {
             SqlError::unsupported("a query of this shape").with_detail(error.message())

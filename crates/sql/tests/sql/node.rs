@@ -1,4 +1,4 @@
-//! A primary with a SQL front, in a temporary folder.
+//! A primary with a SQL front, in a temporary directory.
 
 use std::sync::{Arc, mpsc};
 
@@ -21,7 +21,7 @@ pub struct Node {
     pub primary: Primary,
     env: Env,
     _tasks: AllEnded,
-    folder: TempDir,
+    directory: TempDir,
 }
 
 pub struct Front {
@@ -32,10 +32,11 @@ pub struct Front {
 impl Node {
     /// With the table `t (k int PRIMARY KEY, v text)`, which holds the keys 1 to 3.
     pub async fn start() -> Node {
-        let ((env, _tasks), folder) = (watched_env(), TempDir::new().unwrap());
-        let options = PrimaryOptions { init: true, ..PrimaryOptions::new(folder.path().join("data")) };
+        let ((env, _tasks), directory) = (watched_env(), TempDir::new().unwrap());
+        let options = PrimaryOptions { init: true, ..PrimaryOptions::new(directory.path().join("data")) };
         let primary = Primary::start(&env, options).await.unwrap();
-        let node = Node { front: Front::start(&env, &folder, Arc::new(primary.clone())), primary, env, _tasks, folder };
+        let node =
+            Node { front: Front::start(&env, &directory, Arc::new(primary.clone())), primary, env, _tasks, directory };
         let setup = "CREATE TABLE t (k int PRIMARY KEY, v text); INSERT INTO t VALUES (1, 'a'), (2, 'b'), (3, 'c')";
         node.wire().await.says(setup, "CREATE TABLE; INSERT 0 3; idle").await;
         node
@@ -43,7 +44,7 @@ impl Node {
 
     /// One more front, on something that stands before the primary.
     pub fn front_for(&self, database: Arc<dyn Database>) -> Front {
-        Front::start(&self.env, &self.folder, database)
+        Front::start(&self.env, &self.directory, database)
     }
 
     pub async fn wire(&self) -> Wire {
@@ -59,10 +60,10 @@ impl Node {
 }
 
 impl Front {
-    fn start(env: &Env, folder: &TempDir, database: Arc<dyn Database>) -> Front {
+    fn start(env: &Env, directory: &TempDir, database: Arc<dyn Database>) -> Front {
         let listener = env.network.listen("127.0.0.1:0").unwrap();
         let address = listener.address();
-        let spill_dir = folder.path().join(address.replace(':', "-"));
+        let spill_dir = directory.path().join(address.replace(':', "-"));
         let limits = Limits { connections_max: CONNECTIONS_MAX, ..Limits::default() };
         let options = SqlOptions {
             query_memory_bytes: QUERY_MEMORY_BYTES as u64,

@@ -96,7 +96,7 @@ pub trait Engine: Send + Sync {
     /// Reads every file, to check its checksums.
     fn scrub(&self) -> Result<(), Fault>;
 
-    /// Flushes, makes a flat folder that can be opened, and returns a cursor over that copy.
+    /// Flushes, makes a flat directory that can be opened, and returns a cursor over that copy.
     fn checkpoint(&self, into: &Path, access: Access) -> Result<Box<dyn Cursor>, Fault>;
 
     /// Roughly, as stored, memtables included.

@@ -135,7 +135,7 @@ fn a_crash_keeps_whole_batches_in_order_and_exactly_those_reported_flushed() {
 }
 
 #[test]
-fn a_checkpoint_is_a_flat_folder_that_later_writes_leave_alone() {
+fn a_checkpoint_is_a_flat_directory_that_later_writes_leave_alone() {
     on_both_engines(|rig| {
         let (engine, copy) = (rig.open("tree", true), rig.root.join("copy"));
         put(&*engine, &[(1, 1, "a"), (2, 1, "garbage")]);

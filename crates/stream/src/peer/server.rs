@@ -85,7 +85,7 @@ async fn converse(service: &dyn Service, hello: Message, link: &mut Link, from: 
     if let Some((ours, theirs)) = ours.zip(theirs).filter(|(ours, theirs)| ours != theirs) {
         return Err(Broken::Peer(format!(
             "it belongs to database {ours}, and this node to database {theirs}; \
-             correct the address, or empty this node's folder to join that database"
+             correct the address, or empty this node's directory to join that database"
         )));
     }
     if let Request::Commits { follower, .. } | Request::Watch { follower, .. } = &mut request {

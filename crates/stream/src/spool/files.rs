@@ -21,7 +21,7 @@ pub(super) struct Files {
     xid: Xid,
 }
 
-/// The transaction that a file in the folder of spools belongs to.
+/// The transaction that a file in the directory of spools belongs to.
 pub(crate) fn owner(name: &str) -> Option<Xid> {
     name.split_once('.')?.0.parse().ok().map(|lsn| Xid(Lsn(lsn)))
 }

@@ -23,10 +23,10 @@ fn psql(node: &Node, commands: &[&str]) -> Command {
 
 #[tokio::test]
 async fn psql_copies_a_file_in_and_out() {
-    let (primary, folder) = (Node::primary(&[]).await, TempDir::new().unwrap());
+    let (primary, directory) = (Node::primary(&[]).await, TempDir::new().unwrap());
     let awkward = "0,\"a, \"\"b\"\"\nc\\d\tü\"\n1,\n2,\"\"\n".to_owned();
     let rows = (3..20_000).fold(awkward, |rows, id| rows + &format!("{id},plain\n"));
-    fs::write(folder.path().join("in.csv"), &rows).unwrap();
+    fs::write(directory.path().join("in.csv"), &rows).unwrap();
     let commands = [
         "CREATE TABLE notes (id int PRIMARY KEY, note text); CREATE TABLE copies (id int PRIMARY KEY, note text)",
         "\\copy notes from in.csv csv",
@@ -34,9 +34,9 @@ async fn psql_copies_a_file_in_and_out() {
         "\\copy copies from between.txt",
         "\\copy (SELECT * FROM copies ORDER BY id) to out.csv with (format csv)",
     ];
-    let said = output_of(psql(&primary, &commands).current_dir(&folder));
+    let said = output_of(psql(&primary, &commands).current_dir(&directory));
     assert_eq!(said.matches("COPY 20000").count(), 4, "{said}");
-    assert!(fs::read_to_string(folder.path().join("out.csv")).unwrap() == rows, "the file has changed on its way");
+    assert!(fs::read_to_string(directory.path().join("out.csv")).unwrap() == rows, "the file has changed on its way");
 }
 
 #[tokio::test]

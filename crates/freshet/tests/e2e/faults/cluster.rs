@@ -30,7 +30,7 @@ pub enum Fault {
     Terminate,
     Pause,
     Wipe,
-    /// Puts back the folder as it was at the node's last restore, or before the first fault.
+    /// Puts back the directory as it was at the node's last restore, or before the first fault.
     Restore,
     /// The link to the node's preferred upstream.
     FirstLink(State),
@@ -98,7 +98,7 @@ impl Cluster {
         PRIMARY.chain(REPLICAS).map(|number| url(&self.members[number].node)).collect()
     }
 
-    /// Gives each node an old copy of its folder to come back with.
+    /// Gives each node an old copy of its directory to come back with.
     pub async fn back_up(&mut self) {
         for Member { node, .. } in &mut self.members {
             node.kill();

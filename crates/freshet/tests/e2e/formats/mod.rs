@@ -1,7 +1,7 @@
-//! What earlier builds wrote, this one must read. The samples are in `tests/samples`, in a folder for each
+//! What earlier builds wrote, this one must read. The samples are in `tests/samples`, in a directory for each
 //! version. `RECORD=1` writes the present versions' anew; CONTRIBUTING.md says when that is right.
 
-mod folders;
+mod directories;
 mod messages;
 mod recording;
 mod records;
@@ -11,7 +11,7 @@ use std::path::PathBuf;
 
 use freshet_types::{DISK_VERSION, WIRE_VERSION};
 
-/// To raise the start of either is to break with every node and folder of that version.
+/// To raise the start of either is to break with every node and directory of that version.
 const DISK_VERSIONS_READ: RangeInclusive<u16> = 3..=DISK_VERSION;
 const WIRE_VERSIONS_READ: RangeInclusive<u16> = 3..=WIRE_VERSION;
 

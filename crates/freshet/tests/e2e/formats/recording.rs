@@ -1,4 +1,4 @@
-//! How the sample folders come about, and what they then hold.
+//! How the sample directories come about, and what they then hold.
 //!
 //! ```text
 //! first job    BEGIN  write  cut  write  |  cut  write  COMMIT
@@ -104,7 +104,7 @@ async fn record_cluster(into: &Path) {
     primary.kill();
 
     for node in [primary, decoder, replica] {
-        copy_folder(&node.data, &into.join(node.role.to_string()));
+        copy_directory(&node.data, &into.join(node.role.to_string()));
     }
 }
 
@@ -136,13 +136,13 @@ async fn record_postgres_decoder(into: &Path) {
     Node::replica(&[&decoder], &[]).await;
     decoder.synced().await;
     assert!(decoder.terminate().await.success());
-    copy_folder(&decoder.data, &into.join("postgres-decoder"));
+    copy_directory(&decoder.data, &into.join("postgres-decoder"));
 }
 
-/// All that a node reads at its next start, relative to `folder`. RocksDB's `LOG` and `OPTIONS` are for people.
-pub fn files(folder: &Path) -> Vec<PathBuf> {
+/// All that a node reads at its next start, relative to `directory`. RocksDB's `LOG` and `OPTIONS` are for people.
+pub fn files(directory: &Path) -> Vec<PathBuf> {
     let mut found = Vec::new();
-    for entry in fs::read_dir(folder).unwrap().map(Result::unwrap) {
+    for entry in fs::read_dir(directory).unwrap().map(Result::unwrap) {
         let name = entry.file_name().into_string().unwrap();
         if entry.path().is_dir() {
             found.extend(files(&entry.path()).iter().map(|file| Path::new(&name).join(file)));
@@ -153,7 +153,7 @@ pub fn files(folder: &Path) -> Vec<PathBuf> {
     found
 }
 
-pub fn copy_folder(from: &Path, to: &Path) {
+pub fn copy_directory(from: &Path, to: &Path) {
     for file in files(from) {
         fs::create_dir_all(to.join(&file).parent().unwrap()).unwrap();
         fs::copy(from.join(&file), to.join(&file)).unwrap();

@@ -1,6 +1,6 @@
 //! Starts nodes, breaks them, and waits for what should follow.
 //!
-//! Each [`Node`] has its own folder and ports, so any number of tests can run at once, even from
+//! Each [`Node`] has its own directory and ports, so any number of tests can run at once, even from
 //! several checkouts. It is killed when dropped, and shows its log if the test is failing.
 
 mod chain;

@@ -15,14 +15,14 @@ const LOG_LINES_SHOWN: usize = 60;
 
 pub struct Node {
     pub role: Role,
-    /// All flags but the folder and the node's own addresses. A change takes effect at the next start.
+    /// All flags but the directory and the node's own addresses. A change takes effect at the next start.
     pub flags: Vec<String>,
     pub data: PathBuf,
     pub sql_address: String,
     pub peer_address: String,
     pub http_address: String,
     process: Option<Child>,
-    folder: TempDir,
+    directory: TempDir,
     _ports: Ports,
 }
 
@@ -43,18 +43,18 @@ impl Node {
         Node::new(Role::Replica, &[&["--upstream", &upstreams.join(",")], flags].concat()).started().await
     }
 
-    /// A node that has its folder and addresses, and has not been started.
+    /// A node that has its directory and addresses, and has not been started.
     pub fn new(role: Role, flags: &[&str]) -> Node {
-        let (folder, ports) = (TempDir::with_prefix(format!("freshet-{role}-")).unwrap(), Ports::claim());
+        let (directory, ports) = (TempDir::with_prefix(format!("freshet-{role}-")).unwrap(), Ports::claim());
         Node {
             role,
             flags: flags.iter().map(|flag| flag.to_string()).collect(),
-            data: folder.path().join("data"),
+            data: directory.path().join("data"),
             sql_address: ports.address(0),
             peer_address: ports.address(1),
             http_address: ports.address(2),
             process: None,
-            folder,
+            directory,
             _ports: ports,
         }
     }
@@ -187,7 +187,7 @@ impl Node {
     }
 
     fn log_path(&self) -> PathBuf {
-        self.folder.path().join("stderr")
+        self.directory.path().join("stderr")
     }
 }
 

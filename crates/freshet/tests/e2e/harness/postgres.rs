@@ -28,7 +28,7 @@ pub struct Postgres {
     pub data: PathBuf,
     settings: Vec<String>,
     process: Option<Child>,
-    folder: TempDir,
+    directory: TempDir,
     ports: Ports,
 }
 
@@ -39,14 +39,14 @@ impl Postgres {
 
     /// Each setting is `name=value`.
     pub async fn start_with(settings: &[&str]) -> Postgres {
-        let (folder, ports) = (TempDir::with_prefix("freshet-postgres-").unwrap(), Ports::claim());
-        let data = folder.path().join("data");
+        let (directory, ports) = (TempDir::with_prefix("freshet-postgres-").unwrap(), Ports::claim());
+        let data = directory.path().join("data");
         let locale = ["--locale=C", "--encoding=UTF8"];
         let access = ["--username=freshet", "--auth=trust"];
-        output_of(program("initdb", folder.path()).arg(&data).args(locale).args(access).arg("--no-sync"));
+        output_of(program("initdb", directory.path()).arg(&data).args(locale).args(access).arg("--no-sync"));
 
         let settings = SETTINGS.iter().chain(settings).map(|setting| setting.to_string()).collect();
-        let mut postgres = Postgres { address: ports.address(0), data, settings, process: None, folder, ports };
+        let mut postgres = Postgres { address: ports.address(0), data, settings, process: None, directory, ports };
         postgres.restart().await;
         postgres
     }
@@ -54,8 +54,8 @@ impl Postgres {
     /// Crashes the server if it is running, starts it, and waits until it answers.
     pub async fn restart(&mut self) {
         self.crash();
-        let log = self.folder.path().join("stderr");
-        let mut server = program("postgres", self.folder.path());
+        let log = self.directory.path().join("stderr");
+        let mut server = program("postgres", self.directory.path());
         server.arg("-D").arg(&self.data).args(["-p", &self.ports.port(0).to_string()]);
         server.args(self.settings.iter().flat_map(|setting| ["-c", setting])).stderr(File::create(&log).unwrap());
         let (url, process) = (self.url(), self.process.insert(server.spawn().unwrap()));
@@ -74,7 +74,7 @@ impl Postgres {
         }
     }
 
-    /// Puts a file in the server's folder, as its own.
+    /// Puts a file in the server's directory, as its own.
     pub fn install(&self, name: &str, contents: &[u8]) {
         let (path, owner) = (self.data.join(name), fs::metadata(&self.data).unwrap());
         fs::write(&path, contents).unwrap();
@@ -101,14 +101,14 @@ impl Drop for Postgres {
     }
 }
 
-/// PostgreSQL will not run as root, so root hands `folder` and the program to the user `postgres`.
-fn program(name: &str, folder: &Path) -> Command {
+/// PostgreSQL will not run as root, so root hands `directory` and the program to the user `postgres`.
+fn program(name: &str, directory: &Path) -> Command {
     let mut command = Command::new(programs().join(name));
-    command.current_dir(folder);
+    command.current_dir(directory);
     if geteuid().is_root() {
         let id = |flag| output_of(Command::new("id").args([flag, "postgres"])).trim().parse().unwrap();
         let (user, group) = (id("-u"), id("-g"));
-        std::os::unix::fs::chown(folder, Some(user), Some(group)).unwrap();
+        std::os::unix::fs::chown(directory, Some(user), Some(group)).unwrap();
         command.uid(user).gid(group);
     }
     command
@@ -124,6 +124,6 @@ fn programs() -> PathBuf {
     }
     places.into_iter().find(|place| place.join("initdb").exists()).expect(
         "this test needs the PostgreSQL server: install it (apt-get install postgresql), \
-         or set PG_BIN to the folder that holds initdb",
+         or set PG_BIN to the directory that holds initdb",
     )
 }

@@ -18,13 +18,13 @@ async fn primaries() -> [(&'static str, Node); 2] {
     [("Freshet", small), ("Freshet with large transactions", large)]
 }
 
-/// The files of a folder under `tests`. `ONLY=word` keeps those with the word in their name.
-fn files_in(folder: &str) -> Vec<PathBuf> {
+/// The files of a directory under `tests`. `ONLY=word` keeps those with the word in their name.
+fn files_in(directory: &str) -> Vec<PathBuf> {
     let only = std::env::var("ONLY").unwrap_or_default();
-    let entries = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests").join(folder).read_dir().unwrap().flatten();
+    let entries = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests").join(directory).read_dir().unwrap().flatten();
     let chosen = entries.filter(|entry| entry.file_name().to_string_lossy().contains(&only));
     let mut files: Vec<PathBuf> = chosen.map(|entry| entry.path()).collect();
-    assert!(!files.is_empty(), "nothing in tests/{folder} has {only:?} in its name");
+    assert!(!files.is_empty(), "nothing in tests/{directory} has {only:?} in its name");
     files.sort();
     files
 }

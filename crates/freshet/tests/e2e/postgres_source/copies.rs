@@ -96,7 +96,7 @@ async fn a_decoder_with_an_old_or_empty_disk_never_gives_out_a_position_twice() 
 }
 
 #[tokio::test]
-async fn a_damaged_folder_is_replaced_but_one_of_another_primary_is_left_alone() {
+async fn a_damaged_directory_is_replaced_but_one_of_another_primary_is_left_alone() {
     let mut trio = Trio::start(&format!("{ORDERS} INSERT INTO orders VALUES (1)")).await;
     trio.decoder.kill();
     std::fs::write(trio.decoder.data.join("stream/catalog"), "damage").unwrap();
@@ -104,7 +104,7 @@ async fn a_damaged_folder_is_replaced_but_one_of_another_primary_is_left_alone()
     trio.decoder.restart().await;
     trio.assert_same("orders").await;
 
-    // Such a folder may hold the only second copy of a commit.
+    // Such a directory may hold the only second copy of a commit.
     let primary = Node::primary(&[]).await;
     let mut decoder = Node::decoder(&primary, &[]).await;
     sql(&primary.connect().await, ORDERS).await;

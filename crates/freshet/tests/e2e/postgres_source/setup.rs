@@ -70,9 +70,9 @@ async fn a_cluster_follows_over_tls_with_a_password_that_it_shows_nobody() {
     let mut postgres = source_with(&format!("{user} {ORDERS} ALTER TABLE orders OWNER TO ann")).await;
     let site = Site::new();
     output_of(&mut site.freshet("certify --credentials secrets"));
-    let folder = site.manifest_path().parent().unwrap().to_owned();
+    let directory = site.manifest_path().parent().unwrap().to_owned();
     for (ours, theirs) in [("node.crt", "server.crt"), ("node.key", "server.key")] {
-        postgres.install(theirs, &fs::read(folder.with_file_name("secrets").join(ours)).unwrap());
+        postgres.install(theirs, &fs::read(directory.with_file_name("secrets").join(ours)).unwrap());
     }
     postgres.install("pg_hba.conf", b"hostssl all ann all scram-sha-256\nhost all freshet all trust\n");
     sql(&postgres.connect().await, "ALTER SYSTEM SET ssl = on").await;
@@ -90,10 +90,10 @@ async fn a_cluster_follows_over_tls_with_a_password_that_it_shows_nobody() {
     shown += &output_of(&mut site.freshet("status --json"));
     assert_mentions(&output_of(&mut site.freshet("verify")), &["r1 agrees", "r2 agrees"]);
     shown += &error_of(&mut site.freshet(&format!("source check --source {}&typo=1", url(PASSWORD))));
-    shown.extend(["cluster.json", "d1.log", "r1.log"].map(|name| fs::read_to_string(folder.join(name)).unwrap()));
+    shown.extend(["cluster.json", "d1.log", "r1.log"].map(|name| fs::read_to_string(directory.join(name)).unwrap()));
     shown.extend(site.nodes().iter().map(|node| fs::read_to_string(format!("/proc/{}/cmdline", node["pid"])).unwrap()));
     assert!(!shown.contains(PASSWORD), "{shown}");
-    assert_eq!(fs::metadata(folder.join("source.toml")).unwrap().permissions().mode() & 0o077, 0);
+    assert_eq!(fs::metadata(directory.join("source.toml")).unwrap().permissions().mode() & 0o077, 0);
 
     let remove = || site.freshet(&format!("source remove --source {}", url(PASSWORD)));
     assert_mentions(&error_of(&mut remove()), &["a decoder is using the slot"]);

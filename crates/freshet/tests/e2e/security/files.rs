@@ -36,8 +36,8 @@ async fn data_and_keys_are_private() {
 
 #[tokio::test]
 async fn sql_neither_reads_nor_writes_the_machines_files() {
-    let (primary, folder) = (Node::primary(&[]).await, TempDir::new().unwrap());
-    fs::write(folder.path().join("secret.csv"), "password\nswordfish\n").unwrap();
+    let (primary, directory) = (Node::primary(&[]).await, TempDir::new().unwrap());
+    fs::write(directory.path().join("secret.csv"), "password\nswordfish\n").unwrap();
     let client = primary.connect().await;
     sql(&client, "CREATE TABLE t (word text); INSERT INTO t VALUES ('mine')").await;
 
@@ -87,7 +87,7 @@ async fn sql_neither_reads_nor_writes_the_machines_files() {
     ];
     for route in routes {
         for prefix in ["", "EXPLAIN ", "EXPLAIN ANALYZE ", "PREPARE p AS "] {
-            let statement = format!("{prefix}{}", route.replace('@', folder.path().to_str().unwrap()));
+            let statement = format!("{prefix}{}", route.replace('@', directory.path().to_str().unwrap()));
             for outcome in [client.batch_execute(&statement).await, client.execute(&statement, &[]).await.map(drop)] {
                 assert!(outcome.is_err(), "{statement} has run");
                 let said = refusal(outcome);
@@ -98,6 +98,6 @@ async fn sql_neither_reads_nor_writes_the_machines_files() {
             }
         }
     }
-    assert_eq!(fs::read_dir(&folder).unwrap().count(), 1);
+    assert_eq!(fs::read_dir(&directory).unwrap().count(), 1);
     assert_eq!(sql(&client, "SELECT * FROM t").await, ["mine"]);
 }

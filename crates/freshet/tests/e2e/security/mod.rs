@@ -15,17 +15,17 @@ use tokio_postgres::Client;
 
 use crate::harness::{Node, freshet, output_of, sql};
 
-/// A cluster's folder of credentials, with the users `freshet`, and `analyst` who may only read.
+/// A cluster's directory of credentials, with the users `freshet`, and `analyst` who may only read.
 pub struct Secrets {
-    folder: TempDir,
+    directory: TempDir,
     password: String,
     analyst_password: String,
 }
 
 impl Secrets {
     pub fn new() -> Secrets {
-        let folder = TempDir::with_prefix("freshet-secrets-").unwrap();
-        let mut secrets = Secrets { folder, password: String::new(), analyst_password: String::new() };
+        let directory = TempDir::with_prefix("freshet-secrets-").unwrap();
+        let mut secrets = Secrets { directory, password: String::new(), analyst_password: String::new() };
         secrets.run("certify");
         secrets.password = secrets.run("user set freshet");
         secrets.analyst_password = secrets.run("user set analyst --read-only");
@@ -33,11 +33,11 @@ impl Secrets {
     }
 
     pub fn dir(&self) -> &str {
-        self.folder.path().to_str().unwrap()
+        self.directory.path().to_str().unwrap()
     }
 
     fn file(&self, name: &str) -> PathBuf {
-        self.folder.path().join(name)
+        self.directory.path().join(name)
     }
 
     fn command(&self, words: &str) -> Command {

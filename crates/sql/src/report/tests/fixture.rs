@@ -29,15 +29,15 @@ pub struct Fixture {
     pub read: Arc<AtomicUsize>,
     /// Without them nothing is cached, so every query reads the store.
     pub has_zones: bool,
-    pub folder: TempDir,
+    pub directory: TempDir,
 }
 
 impl Fixture {
     pub fn new(query_memory_bytes: u64) -> Fixture {
-        let (env, folder) = (Env::system(), TempDir::new().unwrap());
+        let (env, directory) = (Env::system(), TempDir::new().unwrap());
         let options = StoreOptions { memory_bytes: 256 << 20, engine: EngineKind::Rocks };
-        let store = Store::create(&env, &folder.path().join("store"), Lsn::FIRST, options).unwrap();
-        let reports = Arc::new(Reports::new(query_memory_bytes, 4, &folder.path().join("spill")).unwrap());
+        let store = Store::create(&env, &directory.path().join("store"), Lsn::FIRST, options).unwrap();
+        let reports = Arc::new(Reports::new(query_memory_bytes, 4, &directory.path().join("spill")).unwrap());
         let context = Context {
             cluster: Arc::new(Vec::new),
             transaction_time: Timestamp(1_700_000_000_000_000),
@@ -58,7 +58,7 @@ impl Fixture {
             search_path: Arc::default(),
             catalog: None,
         };
-        Fixture { store, context, read: Arc::default(), has_zones: false, folder }
+        Fixture { store, context, read: Arc::default(), has_zones: false, directory }
     }
 
     /// Defines a table whose first `key_columns` are its primary key.

@@ -242,7 +242,7 @@ async fn a_report_knows_its_transaction_and_its_node() {
 #[tokio::test]
 async fn nothing_reaches_a_file_or_is_silently_ignored() {
     let fixture = events(64 * MB, 1);
-    let file = fixture.folder.path().join("out.csv");
+    let file = fixture.directory.path().join("out.csv");
     for sql in [
         &format!("COPY events TO '{}'", file.display()),
         "SELECT * FROM read_csv('/etc/passwd')",

@@ -1,4 +1,4 @@
-//! A replica's folder:
+//! A replica's data directory:
 //!
 //! ```text
 //! copy         names the database and the store; written last, so half a seed counts as none
@@ -25,21 +25,21 @@ const STORE_BYTES_MIN: u64 = 16 << 20;
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Copy {
     pub database: DatabaseId,
-    /// Within the folder.
+    /// Within the directory.
     pub store: PathBuf,
 }
 
-pub(crate) struct Folder {
+pub(crate) struct DataDirectory {
     env: Env,
     data: PathBuf,
     store: StoreOptions,
     stream: StreamOptions,
 }
 
-impl Folder {
-    pub fn new(env: &Env, options: &ReplicaOptions) -> Folder {
+impl DataDirectory {
+    pub fn new(env: &Env, options: &ReplicaOptions) -> DataDirectory {
         let memory_bytes = options.memory_bytes.saturating_sub(OVERHEAD_BYTES).max(STORE_BYTES_MIN);
-        Folder {
+        DataDirectory {
             env: env.clone(),
             data: options.data.clone(),
             store: StoreOptions { memory_bytes, engine: options.engine },
@@ -88,7 +88,7 @@ impl Folder {
         Stream::create(&self.env, &self.stream(), self.stream, database, at)
     }
 
-    /// From here on the folder counts as empty, though its files stay until a seed needs the room.
+    /// From here on the directory counts as empty, though its files stay until a seed needs the room.
     pub fn disown(&self) -> Result<(), Fault> {
         control::remove(&self.env, &self.data.join(COPY))
     }

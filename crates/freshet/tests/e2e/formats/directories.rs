@@ -1,4 +1,4 @@
-//! Real nodes start on copies of the sample folders. They must go on from what is there: one that
+//! Real nodes start on copies of the sample directories. They must go on from what is there: one that
 //! took it for damage would fill itself again, and still answer rightly.
 
 use std::collections::BTreeSet;
@@ -13,7 +13,7 @@ use freshet_types::DISK_VERSION;
 use freshet_types::status::Role;
 use tempfile::TempDir;
 
-use super::recording::{ANSWERS, PASSWORD, SMALL_FILES, copy_folder, files, pair, record};
+use super::recording::{ANSWERS, PASSWORD, SMALL_FILES, copy_directory, files, pair, record};
 use super::{DISK_VERSIONS_READ, is_recording, samples};
 use crate::harness::{DEADLINE, Node, assert_mentions, error_of, freshet, output_of, sql};
 
@@ -23,7 +23,7 @@ async fn every_kind_of_file_has_a_sample_that_nodes_go_on_from() {
     record(fresh.path()).await;
     if is_recording() {
         let _ = fs::remove_dir_all(&present);
-        copy_folder(fresh.path(), &present);
+        copy_directory(fresh.path(), &present);
     }
     let unsampled = &kinds_of_file(fresh.path()) - &kinds_of_file(&present);
     assert!(unsampled.is_empty(), "{unsampled:?} are new; CONTRIBUTING.md says how to add a sample");
@@ -34,17 +34,17 @@ async fn every_kind_of_file_has_a_sample_that_nodes_go_on_from() {
 }
 
 /// Paths, without the numbers in them.
-fn kinds_of_file(folder: &Path) -> BTreeSet<String> {
+fn kinds_of_file(directory: &Path) -> BTreeSet<String> {
     let is_a_word = |part: &&str| !part.chars().all(|it| it.is_ascii_hexdigit());
     let kind = |path: &str| path.split(['/', '.', '-']).filter(is_a_word).collect::<Vec<_>>().join(" ");
-    files(folder).iter().map(|path| kind(path.to_str().unwrap())).collect()
+    files(directory).iter().map(|path| kind(path.to_str().unwrap())).collect()
 }
 
 async fn cluster_goes_on(sample: &Path) {
     let (mut primary, mut decoder) = pair();
     let mut replica = Node::new(Role::Replica, &["--upstream", &decoder.peer_address]);
     for node in [&primary, &decoder, &replica] {
-        copy_folder(&sample.join(node.role.to_string()), &node.data);
+        copy_directory(&sample.join(node.role.to_string()), &node.data);
     }
 
     decoder.start();
@@ -71,7 +71,7 @@ async fn cluster_goes_on(sample: &Path) {
 /// and checks the copy against its checksum.
 async fn postgres_decoder_feeds_a_replica(sample: &Path) {
     let mut decoder = Node::new(Role::Decoder, &["--source", "postgres://freshet@127.0.0.1:1/postgres"]);
-    copy_folder(&sample.join("postgres-decoder"), &decoder.data);
+    copy_directory(&sample.join("postgres-decoder"), &decoder.data);
     decoder.start();
     let end = decoder.wait_until("has opened its stream", |status| status.received.is_some()).await.position;
 
@@ -86,7 +86,7 @@ async fn users_can_log_in(sample: &Path) {
     let secrets = TempDir::new().unwrap();
     let dir = secrets.path().to_str().unwrap();
     output_of(freshet().args(["certify", "--credentials", dir]));
-    copy_folder(&sample.join("credentials"), secrets.path());
+    copy_directory(&sample.join("credentials"), secrets.path());
     fs::set_permissions(secrets.path().join("users.toml"), Permissions::from_mode(0o600)).unwrap();
 
     let primary = Node::primary(&["--credentials", dir]).await;
@@ -98,7 +98,7 @@ async fn users_can_log_in(sample: &Path) {
 }
 
 #[tokio::test]
-async fn a_folder_of_another_version_is_refused_and_left_as_it_is() {
+async fn a_directory_of_another_version_is_refused_and_left_as_it_is() {
     let nowhere = "127.0.0.1:1";
     for (role, flags) in [
         (Role::Primary, &["--init"][..]),
@@ -106,7 +106,7 @@ async fn a_folder_of_another_version_is_refused_and_left_as_it_is() {
         (Role::Replica, &["--upstream", nowhere]),
     ] {
         let (node, sample) = (Node::new(role, flags), samples("disk", 1).join(role.to_string()));
-        copy_folder(&sample, &node.data);
+        copy_directory(&sample, &node.data);
         assert_mentions(&error_of(&mut node.command()), &["has format version 1", "run the release that wrote it"]);
         for file in files(&sample) {
             assert_eq!(fs::read(node.data.join(&file)).unwrap(), fs::read(sample.join(&file)).unwrap());

@@ -1,4 +1,4 @@
-//! A data folder belongs to one process at a time, and is for good either a decoder's or not.
+//! A data directory belongs to one process at a time, and is for good either a decoder's or not.
 //! It is closed to other users, and so is all that the process makes in it.
 //!
 //! The lock is the kernel's, so it goes with its process however that ends, and the kernel can say
@@ -26,22 +26,22 @@ const OWNER_ONLY: u32 = 0o700;
 const LOCK_WAIT: Duration = Duration::from_secs(2);
 const LOCK_POLL: Duration = Duration::from_millis(20);
 
-/// Makes the folder this process's until it exits.
+/// Makes the directory this process's until it exits.
 pub fn claim(data: &Path, role: Role) -> anyhow::Result<()> {
-    let folder = data.display();
-    let unwritable = || format!("cannot write in {folder}; give --data a folder that this user may write");
+    let directory = data.display();
+    let unwritable = || format!("cannot write in {directory}; give --data a directory that this user may write");
     umask(Mode::RWXG | Mode::RWXO);
     once_there_is_room(data, || DirBuilder::new().recursive(true).mode(OWNER_ONLY).create(data))
         .with_context(unwritable)?;
 
     ensure!(
         !is_someone_elses(data).with_context(unwritable)?,
-        "{folder} holds other folders, and no node has used it; give --data a folder that is new or empty"
+        "{directory} holds other directories, and no node has used it; give --data a directory that is new or empty"
     );
     let lock = once_there_is_room(data, || File::create(data.join(LOCK))).with_context(unwritable)?;
     if !acquire(&lock).with_context(unwritable)? {
         let holder = holder(data).map_or("another process".into(), |pid| format!("process {pid}"));
-        bail!("{folder} is in use by {holder}; stop that node, or give --data another folder");
+        bail!("{directory} is in use by {holder}; stop that node, or give --data another directory");
     }
     std::mem::forget(lock);
 
@@ -50,30 +50,30 @@ pub fn claim(data: &Path, role: Role) -> anyhow::Result<()> {
         "" => once_there_is_room(data, || record(data, role)).with_context(unwritable)?,
         other => ensure!(
             (other == Role::Decoder.to_string()) == (role == Role::Decoder),
-            "{folder} belongs to a {other}; start `freshet {other}` on it, or give --data another folder"
+            "{directory} belongs to a {other}; start `freshet {other}` on it, or give --data another directory"
         ),
     }
     if fs::metadata(data)?.permissions().mode() & 0o777 != OWNER_ONLY {
-        let advice = || format!("cannot close {folder} to other users; give --data a folder that this user owns");
+        let advice = || format!("cannot close {directory} to other users; give --data a directory that this user owns");
         fs::set_permissions(data, Permissions::from_mode(OWNER_ONLY)).with_context(advice)?;
     }
     Ok(())
 }
 
-/// The process that is using the folder. Never ask about this process's own: closing any handle on
+/// The process that is using the directory. Never ask about this process's own: closing any handle on
 /// the lock file would release its lock.
 pub fn holder(data: &Path) -> Option<Pid> {
     let lock = File::open(data.join(LOCK)).ok()?;
     fcntl_getlk(&lock, &FlockType::WriteLock.into()).ok()??.pid
 }
 
-/// A node empties `store`, `stream` and the like without a look, and closes its folder to other users.
+/// A node empties `store`, `stream` and the like without a look, and closes its directory to other users.
 fn is_someone_elses(data: &Path) -> io::Result<bool> {
     let is_of_the_file_system = |name: &str| name == "lost+found" || name.starts_with('.');
     let mut entries = fs::read_dir(data)?.flatten();
-    let has_folders =
+    let has_directories =
         entries.any(|it| it.path().is_dir() && !it.file_name().to_str().is_some_and(is_of_the_file_system));
-    Ok(has_folders && !data.join(LOCK).exists() && !data.join(ROLE).exists())
+    Ok(has_directories && !data.join(LOCK).exists() && !data.join(ROLE).exists())
 }
 
 fn once_there_is_room<T>(data: &Path, write: impl Fn() -> io::Result<T>) -> io::Result<T> {
@@ -101,11 +101,14 @@ fn acquire(lock: &File) -> io::Result<bool> {
     }
 }
 
-/// The folder may be new, so its own name is made durable too.
+/// The directory may be new, so its own name is made durable too.
 fn record(data: &Path, role: Role) -> io::Result<()> {
     let mut file = File::create(data.join(ROLE))?;
     file.write_all(format!("{role}\n").as_bytes())?;
     file.sync_all()?;
     let data = data.canonicalize()?;
-    data.ancestors().filter_map(|folder| File::open(folder).ok()).take(2).try_for_each(|folder| folder.sync_all())
+    data.ancestors()
+        .filter_map(|directory| File::open(directory).ok())
+        .take(2)
+        .try_for_each(|directory| directory.sync_all())
 }
