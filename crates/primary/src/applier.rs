@@ -34,7 +34,7 @@ pub async fn apply_groups(node: Running, mut synced: mpsc::Receiver<Vec<Located>
 }
 
 async fn apply_shared(store: &Store, records: &[Located], crew: &Crew) -> Result<(), Fault> {
-    let mut shares = crew::shares(apply_fates(store, records)?, COMMITS_SHARED_MIN);
+    let mut shares = crew::shares(apply_large(store, records)?, COMMITS_SHARED_MIN);
     let (own, mut outcomes) = (shares.pop(), Vec::new());
     for share in shares {
         let store = store.clone();
@@ -62,11 +62,11 @@ fn free_applied(node: &Node, records: &[Located]) {
 /// Does what each record asks, except `Changes`. Every run before a transaction's `Cut` or
 /// `StreamCommit` must be staged already.
 pub fn apply_to_store(store: &Store, records: &[Located]) -> Result<(), Fault> {
-    store.apply(&apply_fates(store, records)?)
+    store.apply(&apply_large(store, records)?)
 }
 
 /// Applies the records of large transactions, and returns the small commits, which need no order.
-fn apply_fates(store: &Store, records: &[Located]) -> Result<Vec<(Lsn, Bytes)>, Fault> {
+fn apply_large(store: &Store, records: &[Located]) -> Result<Vec<(Lsn, Bytes)>, Fault> {
     let mut commits = Vec::with_capacity(records.len());
     for located in records {
         match located.record {

@@ -5,7 +5,7 @@
 //! | 1/2   | the store                                                                |
 //! | 1/8   | open transactions' batches and locks; beyond it, they grow large sooner  |
 //! | 1/12  | recent commits, kept in the overlay for the next locker                  |
-//! | 1/16  | the statements whose [turn](crate::turns) it is                          |
+//! | 1/16  | the statements that hold a [permit](crate::permits)                      |
 //! | 1/64  | batches on their way to the store, and a few times that for their copies |
 //! | 1/64  | commits that are not yet applied, and a few times that for the overlay   |
 //!
@@ -17,7 +17,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::PrimaryOptions;
-use crate::turns::Turns;
+use crate::permits::BatchPermits;
 
 /// No batch grows further than one change past this, so each fits in a run.
 pub const BATCH_BYTES_MAX: usize = 2 << 20;
@@ -38,7 +38,7 @@ pub struct Budget {
     pub large_bytes: usize,
     /// How far the end of the WAL may be ahead of the applier before commits wait.
     pub backlog_bytes: u64,
-    pub turns: Turns,
+    pub permits: BatchPermits,
     open_bytes: Arc<AtomicUsize>,
     open_bytes_max: usize,
     in_flight: Arc<Semaphore>,
@@ -62,7 +62,7 @@ impl Budget {
         Budget {
             large_bytes: (options.large_bytes as usize).clamp(1, BATCH_BYTES_MAX),
             backlog_bytes: (options.memory_bytes / 64).clamp(2 << 20, 16 << 20),
-            turns: Turns::new(options.memory_bytes as usize / 16),
+            permits: BatchPermits::new(options.memory_bytes as usize / 16),
             open_bytes: Arc::default(),
             open_bytes_max: options.memory_bytes as usize / 8,
             in_flight: Arc::new(Semaphore::new(in_flight_bytes_max)),

@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use freshet_types::{Change, Lsn, Op, TableId};
 use rustc_hash::FxBuildHasher;
 
-use crate::locks::RowId;
+use crate::row_id::RowId;
 
 const STAMPS: usize = 1 << 18;
 /// Each table keeps to one stretch, so that a busy one seldom covers the rows of a quiet one.

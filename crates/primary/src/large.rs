@@ -16,7 +16,7 @@ use crate::watermark::Watermark;
 pub struct Large {
     pub xid: Xid,
     pub locker: Arc<Locker>,
-    /// The end of its last cut that the store has applied. Closed once the store has its fate.
+    /// The end of its last cut that the store has applied. Closed once the store knows how it ended.
     pub freed: Watermark,
     /// Where `freed` is bound to get without its session's doing any more.
     freeing: Mutex<Lsn>,
@@ -25,7 +25,7 @@ pub struct Large {
 }
 
 impl Large {
-    /// Its session has logged a cut that ends `at`, or (with `Lsn::MAX`) the transaction's fate.
+    /// Its session has logged a cut that ends `at`, or (with `Lsn::MAX`) the transaction's end.
     pub fn let_go(&self, at: Lsn) {
         *self.freeing.lock() = at;
     }

@@ -16,14 +16,14 @@ use crate::budget::{self, Budget};
 use crate::catalog::Catalog;
 use crate::copies::Copies;
 use crate::footprints::Stamps;
+use crate::key_changes::KeyChanges;
 use crate::large::LargeTransactions;
-use crate::locks::deadlock::WaitsFor;
+use crate::locks::deadlock::{DeadlockDetector, WaitsFor};
 use crate::locks::rows::Overlay;
 use crate::locks::tables::TableLocks;
 use crate::locks::{Locker, LockerId};
 use crate::pace::Pace;
-use crate::stager::Job;
-use crate::transaction::Moves;
+use crate::staging_job::StagingJob;
 use crate::wal::Wal;
 use crate::watermark::Watermark;
 
@@ -49,12 +49,12 @@ pub struct Node {
     pub stamps: Stamps,
     pub table_locks: TableLocks,
     pub waits_for: WaitsFor,
-    pub moves: Moves,
+    pub key_changes: KeyChanges,
     pub catalog: Catalog,
 
     pub large: LargeTransactions,
     /// Bounded by [`Budget::admit`].
-    pub to_stage: mpsc::UnboundedSender<Job>,
+    pub to_stage: mpsc::UnboundedSender<StagingJob>,
     pub budget: Budget,
     pub pace: Pace,
 
@@ -73,7 +73,7 @@ impl Node {
         epoch: Epoch,
         log: LogHandle,
         Handover { database, dir: store_dir, store }: Handover,
-        to_stage: mpsc::UnboundedSender<Job>,
+        to_stage: mpsc::UnboundedSender<StagingJob>,
     ) -> Result<Node, Fault> {
         let end = log.end();
         Ok(Node {
@@ -91,7 +91,7 @@ impl Node {
             stamps: Stamps::default(),
             table_locks: TableLocks::new(),
             waits_for: WaitsFor::default(),
-            moves: Moves::default(),
+            key_changes: KeyChanges::default(),
             catalog: Catalog::load(&store.snapshot())?,
             store,
             large: LargeTransactions::default(),
@@ -114,6 +114,15 @@ impl Node {
     /// For whoever reads the store. Once the tasks have ended, it may have passed to a replica.
     pub fn check_running(&self) -> Result<(), Fault> {
         if self.applied.is_closed() { Err(Fault::Stopping) } else { Ok(()) }
+    }
+
+    pub fn deadlock_detector(&self) -> DeadlockDetector<'_> {
+        DeadlockDetector {
+            graph: &self.waits_for,
+            rows: &self.overlay,
+            tables: &self.table_locks,
+            halted: &self.halted,
+        }
     }
 
     pub fn new_locker(&self) -> Arc<Locker> {

@@ -2,7 +2,7 @@
 //!
 //! A batch is packed into a run, logged, and staged once it is durable; then its versions are its
 //! locks, and its overlay entries go. Several batches of one transaction are under way at once. Two
-//! steps must happen in order, logging and finishing, and for those each batch waits its [`Turn`].
+//! steps must happen in order, logging and finishing, and for those each batch waits for the one before.
 //!
 //! Packing and staging go to a crew that yields the processor to small commits. The rest stays here,
 //! since it takes locks that small commits need, and must not lose the processor while it holds one.
@@ -10,61 +10,21 @@
 //! Every throttle comes before a batch is handed over, none after. So COMMIT and ROLLBACK TO, which
 //! wait for the batches under way, never wait for compaction or for a decoder.
 
-use std::sync::Arc;
-
 use freshet_log::env::Priority;
 use freshet_types::{Fault, Lsn, Progress, Run};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::sync::{Semaphore, mpsc};
 
 use crate::crew::Crew;
 use crate::large::Large;
 use crate::node::{Node, Running};
-use crate::transaction::SharedBatch;
+use crate::staging_job::{OrderedStep, StagingJob};
 
 /// Large transactions' share of the WAL that is not yet durable, and so of any one group.
 const UNSYNCED_PACKED_BYTES_MAX: usize = 1 << 20;
 
-/// Fails if the batch that was to give it was abandoned.
-pub type Signal = oneshot::Receiver<()>;
-
-pub struct Turn {
-    after: Option<Signal>,
-    taken: oneshot::Sender<()>,
-}
-
-impl Turn {
-    /// The turn that follows `last`, which it replaces.
-    pub fn after(last: &mut Option<Signal>) -> Turn {
-        let (taken, signal) = oneshot::channel();
-        Turn { after: last.replace(signal), taken }
-    }
-
-    /// Returns false if the batch before was abandoned.
-    async fn comes(&mut self) -> bool {
-        match &mut self.after {
-            Some(signal) => signal.await.is_ok(),
-            None => true,
-        }
-    }
-
-    fn pass(self) {
-        let _ = self.taken.send(());
-    }
-}
-
-pub struct Job {
-    pub large: Arc<Large>,
-    pub batch: SharedBatch,
-    pub to_log: Turn,
-    pub to_finish: Turn,
-    /// Told the run's start once the batch is finished.
-    pub finished: oneshot::Sender<Lsn>,
-    pub room: Option<OwnedSemaphorePermit>,
-}
-
-pub async fn stage_batches(node: Running, mut jobs: mpsc::UnboundedReceiver<Job>) -> Result<(), Fault> {
+pub async fn stage_batches(node: Running, mut jobs: mpsc::UnboundedReceiver<StagingJob>) -> Result<(), Fault> {
     let crew = Crew::start(&node.env, "stager-crew", Priority::Bulk);
     let stager = Stager { node: &node, crew, unsynced: Semaphore::new(UNSYNCED_PACKED_BYTES_MAX) };
     let mut under_way = FuturesUnordered::new();
@@ -88,8 +48,8 @@ struct Stager<'a> {
 }
 
 impl Stager<'_> {
-    async fn carry(&self, job: Job) -> Result<(), Fault> {
-        let (node, Job { large, batch, to_log, mut to_finish, finished, room: _room }) = (self.node, job);
+    async fn carry(&self, job: StagingJob) -> Result<(), Fault> {
+        let (node, StagingJob { large, batch, to_log, mut to_finish, finished, room: _room }) = (self.node, job);
         let to_pack = batch.clone();
         let run = self.crew.run(move || Ok(Run::pack(to_pack.read().bytes())?)).await?;
         let Some((start, progress)) = self.log(&large, run, to_log).await? else { return Ok(()) };
@@ -104,26 +64,26 @@ impl Stager<'_> {
         }
         node.overlay.hand_to_store(batch.read().changes(), large.locker.id);
 
-        if to_finish.comes().await {
+        if to_finish.may_begin().await {
             node.store.mark_staged(large.xid, progress)?;
             node.wal.staged(start);
             large.locker.writes.lock().retire_oldest(progress.through);
             large.status.lock().staged_bytes += progress.through - start;
-            to_finish.pass();
+            to_finish.complete();
             let _ = finished.send(start);
         }
         Ok(())
     }
 
     /// Returns once the run is durable, or with `None` if its transaction has been aborted.
-    async fn log(&self, large: &Large, run: Run, mut turn: Turn) -> Result<Option<(Lsn, Progress)>, Fault> {
-        if !turn.comes().await {
+    async fn log(&self, large: &Large, run: Run, mut step: OrderedStep) -> Result<Option<(Lsn, Progress)>, Fault> {
+        if !step.may_begin().await {
             return Ok(None);
         }
         let share = run.packed.len().min(UNSYNCED_PACKED_BYTES_MAX) as u32;
         let _share = self.unsynced.acquire_many(share).await.expect("the semaphore is never closed");
         let Some((start, progress)) = self.node.wal.append_run(large.xid, run)? else { return Ok(None) };
-        turn.pass();
+        step.complete();
         large.status.lock().received_bytes += progress.through - start;
         self.node.durable.reached(progress.through).await?;
         Ok(Some((start, progress)))

@@ -2,7 +2,7 @@
 
 use freshet_types::status::{DiskStatus, Holdup, MemoryStatus, NodeStatus, Role};
 
-use crate::{Primary, copies, locks};
+use crate::{Primary, copies};
 
 impl Primary {
     pub fn status(&self) -> NodeStatus {
@@ -36,7 +36,7 @@ impl Primary {
                 store_bytes: store.disk_bytes,
                 ..Default::default()
             },
-            lock_waits: locks::deadlock::count_blocked(node),
+            lock_waits: node.deadlock_detector().count_blocked(),
             open_transactions: node.large.status(),
             totals: node.wal.totals(),
             ..Default::default()

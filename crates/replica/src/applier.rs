@@ -67,6 +67,7 @@ impl Applier {
                 _ if end <= self.end => continue,
                 Record::Running { .. } | Record::Epoch { .. } => self.abort_ruled_out(&located).await?,
                 Record::Commit { changes } => {
+                    assert!(self.batch.last().is_none_or(|(last, _)| *last < start), "commits come in log order");
                     self.bytes += changes.len();
                     self.batch.push((start, changes));
                 }
@@ -116,8 +117,11 @@ impl Applier {
     }
 
     async fn publish(&mut self) -> Result<(), Fault> {
+        assert!(self.end >= self.store.applied(), "only the applier moves the snapshot");
+        assert!(self.batch.last().is_none_or(|(start, _)| *start < self.end), "the snapshot ends after whole commits");
         if self.end > self.store.applied() {
             self.writers.write(&mut self.batch, take(&mut self.bytes)).await?;
+            assert!(self.batch.is_empty(), "every commit is in the store before the snapshot passes it");
             self.store.publish(self.end, self.end)?;
             *self.node.moved_at.lock() = Instant::now();
         }

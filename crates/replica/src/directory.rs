@@ -23,7 +23,7 @@ const OVERHEAD_BYTES: u64 = 96 << 20;
 const STORE_BYTES_MIN: u64 = 16 << 20;
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Copy {
+pub(crate) struct CurrentStore {
     pub database: DatabaseId,
     /// Within the directory.
     pub store: PathBuf,
@@ -55,31 +55,31 @@ impl DataDirectory {
         self.data.join("stream")
     }
 
-    pub fn store(&self, copy: &Copy) -> PathBuf {
-        self.data.join(&copy.store)
+    pub fn store(&self, current: &CurrentStore) -> PathBuf {
+        self.data.join(&current.store)
     }
 
-    pub fn copy(&self) -> Result<Option<Copy>, Fault> {
+    pub fn current_store(&self) -> Result<Option<CurrentStore>, Fault> {
         control::read(&self.env, &self.data.join(COPY))
     }
 
-    pub fn open_store(&self, copy: &Copy) -> Result<Store, Fault> {
+    pub fn open_store(&self, current: &CurrentStore) -> Result<Store, Fault> {
         self.remove(&self.seeds())?;
-        Store::open(&self.env, &self.store(copy), self.store)
+        Store::open(&self.env, &self.store(current), self.store)
     }
 
-    pub fn create_store(&self, copy: &Copy, at: Lsn) -> Result<Store, Fault> {
-        Store::create(&self.env, &self.store(copy), at, self.store)
+    pub fn create_store(&self, current: &CurrentStore, at: Lsn) -> Result<Store, Fault> {
+        Store::create(&self.env, &self.store(current), at, self.store)
     }
 
     /// The stream that is there, or else a new one that goes on from the store.
-    pub fn open_stream(&self, copy: &Copy, store: &Store) -> Result<Stream, Fault> {
+    pub fn open_stream(&self, current: &CurrentStore, store: &Store) -> Result<Stream, Fault> {
         match Stream::open(&self.env, &self.stream(), self.stream)? {
-            Some((stream, _)) if stream.database() == copy.database => Ok(stream),
+            Some((stream, _)) if stream.database() == current.database => Ok(stream),
             _ => {
                 // The store must never recover to a point before the stream's start.
                 store.flush()?;
-                self.create_stream(copy.database, &store.recovery_point())
+                self.create_stream(current.database, &store.recovery_point())
             }
         }
     }
@@ -94,14 +94,14 @@ impl DataDirectory {
     }
 
     /// Makes room for a seed, and names it.
-    pub fn clear(&self, database: DatabaseId) -> Result<Copy, Fault> {
+    pub fn clear(&self, database: DatabaseId) -> Result<CurrentStore, Fault> {
         self.disown()?;
         self.remove(&self.data.join("store"))?;
-        Ok(Copy { database, store: format!("store/{:016x}", self.env.random.next_u64()).into() })
+        Ok(CurrentStore { database, store: format!("store/{:016x}", self.env.random.next_u64()).into() })
     }
 
-    pub fn adopt(&self, copy: &Copy) -> Result<(), Fault> {
-        control::write(&self.env, &self.data.join(COPY), copy)
+    pub fn adopt(&self, current: &CurrentStore) -> Result<(), Fault> {
+        control::write(&self.env, &self.data.join(COPY), current)
     }
 
     fn remove(&self, dir: &Path) -> Result<(), Fault> {

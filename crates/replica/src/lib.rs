@@ -14,13 +14,13 @@
 
 mod applier;
 mod directory;
-mod life;
 mod node;
 mod peers;
 mod reads;
 mod staging;
 mod staleness;
 mod status;
+mod supervisor;
 mod upstreams;
 mod writers;
 
@@ -38,7 +38,7 @@ use freshet_types::database::Database;
 use freshet_types::status::NodeStatus;
 use freshet_types::{Fault, RecoveryPoint};
 
-use crate::directory::{Copy, DataDirectory};
+use crate::directory::{CurrentStore, DataDirectory};
 use crate::node::Node;
 use crate::reads::Reads;
 
@@ -118,7 +118,7 @@ impl Replica {
         }
         let node = Arc::new(Node::new(env, options));
         node.parts.write().store = open;
-        let runner = env.spawn("replica", Priority::Normal, life::run(node.clone()));
+        let runner = env.spawn("replica", Priority::Normal, supervisor::run(node.clone()));
         Ok(Replica { runner, node })
     }
 
@@ -126,7 +126,8 @@ impl Replica {
     pub fn inherit(env: &Env, options: &ReplicaOptions, handover: &Handover) -> Result<(), Fault> {
         Replica::forget(env, options)?;
         handover.store.flush()?;
-        DataDirectory::new(env, options).adopt(&Copy { database: handover.database, store: handover.dir.clone() })
+        DataDirectory::new(env, options)
+            .adopt(&CurrentStore { database: handover.database, store: handover.dir.clone() })
     }
 
     /// Removes all that makes the directory a replica's, and leaves the store.
@@ -158,7 +159,7 @@ impl Replica {
         self.node.stopping.cancel();
         self.runner.join().await;
         let store = self.node.parts.write().store.take()?;
-        let Copy { database, store: dir } = self.node.directory.copy().ok()??;
+        let CurrentStore { database, store: dir } = self.node.directory.current_store().ok()??;
         Some(Handover { database, dir, store })
     }
 }

@@ -28,7 +28,7 @@ const SLACK_AT_COMMIT: u64 = 3;
 pub(crate) struct Staging {
     store: Store,
     feed: Mutex<Feed>,
-    marks: Mutex<Marks>,
+    chunks: Mutex<ClaimedChunks>,
     /// Changes whenever a mark has moved.
     moved: watch::Sender<()>,
 }
@@ -41,7 +41,7 @@ impl Staging {
         };
         let feed = Mutex::new(Feed::new(stream, Holdings::from(&store.recovery_point()), scope));
         let staging =
-            Arc::new(Staging { store: store.clone(), feed, marks: Mutex::default(), moved: Default::default() });
+            Arc::new(Staging { store: store.clone(), feed, chunks: Mutex::default(), moved: Default::default() });
         let stager = |_| {
             let work = staging.clone().stage_all(stream.watch_spools(), node.clone());
             node.env.spawn("stager", Priority::Bulk, stream.clone().supervise(work))
@@ -69,7 +69,7 @@ impl Staging {
             tokio::task::yield_now().await;
             self.stage(&due)?;
             let xid = due.spool.xid();
-            let mark = self.marks.lock().finish(xid, due.chunk.progress.through);
+            let mark = self.chunks.lock().finish(xid, due.chunk.progress.through);
             if let Some(progress) = mark {
                 self.store.mark_staged(xid, progress)?;
                 self.moved.send_replace(());
@@ -81,7 +81,7 @@ impl Staging {
         let mut feed = self.feed.lock();
         let due =
             feed.next_chunk().map_err(|why| Fault::Inconsistent(format!("the spools cannot fill the store: {why}")))?;
-        due.iter().for_each(|due| self.marks.lock().begin(due.spool.xid(), due.chunk.progress));
+        due.iter().for_each(|due| self.chunks.lock().begin(due.spool.xid(), due.chunk.progress));
         Ok(due)
     }
 
@@ -102,11 +102,13 @@ impl Staging {
 
 /// For each transaction, the chunks that were claimed but are not yet behind its mark.
 #[derive(Default)]
-struct Marks(BTreeMap<Xid, VecDeque<(Progress, bool)>>);
+struct ClaimedChunks(BTreeMap<Xid, VecDeque<(Progress, bool)>>);
 
-impl Marks {
+impl ClaimedChunks {
     fn begin(&mut self, xid: Xid, chunk: Progress) {
-        self.0.entry(xid).or_default().push_back((chunk, false));
+        let claimed = self.0.entry(xid).or_default();
+        assert!(claimed.back().is_none_or(|(last, _)| last.through < chunk.through), "chunks are claimed in order");
+        claimed.push_back((chunk, false));
     }
 
     /// Returns the transaction's new mark, if it has moved.
@@ -127,12 +129,12 @@ mod tests {
 
     #[test]
     fn the_mark_waits_for_the_slowest_chunk() {
-        let (xid, mut marks) = (Xid(Lsn(1)), Marks::default());
+        let (xid, mut chunks) = (Xid(Lsn(1)), ClaimedChunks::default());
         let chunk = |through| Progress { through: Lsn(through), ..Progress::none(xid) };
-        [10, 20, 30].into_iter().for_each(|through| marks.begin(xid, chunk(through)));
-        assert_eq!(marks.finish(xid, Lsn(20)), None);
-        assert_eq!(marks.finish(xid, Lsn(10)), Some(chunk(20)));
-        assert_eq!(marks.finish(xid, Lsn(30)), Some(chunk(30)));
-        assert!(marks.0.is_empty());
+        [10, 20, 30].into_iter().for_each(|through| chunks.begin(xid, chunk(through)));
+        assert_eq!(chunks.finish(xid, Lsn(20)), None);
+        assert_eq!(chunks.finish(xid, Lsn(10)), Some(chunk(20)));
+        assert_eq!(chunks.finish(xid, Lsn(30)), Some(chunk(30)));
+        assert!(chunks.0.is_empty());
     }
 }

@@ -252,15 +252,15 @@ pub trait Writer: Send {
     fn wide_rows(&self) -> Option<Arc<WideRows>>;
 
     /// Only a few statements work on full batches of rows at once, which bounds their memory. One asks
-    /// for its turn before each batch. It loses the turn by waiting for a lock, or by rolling back.
-    fn try_turn(&mut self) -> bool;
+    /// for a permit before each batch. It loses the permit by waiting for a lock, or by rolling back.
+    fn try_permit(&mut self) -> bool;
 
     /// Returns false at once in a small transaction, which never waits behind large ones: it may go on
     /// a few rows at a time.
-    async fn await_turn(&mut self) -> bool;
+    async fn await_permit(&mut self) -> bool;
 
     /// Must come before the statement ends, or waits for its client.
-    fn end_turn(&mut self);
+    fn return_permit(&mut self);
 
     /// Finds the row at `key`, and locks and returns it if it qualifies. Needs no view.
     async fn lock_key(&mut self, table: TableId, key: &[u8], qualifies: Qualifies<'_>) -> SqlResult<Option<KeyedRow>>;

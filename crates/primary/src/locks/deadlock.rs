@@ -16,11 +16,13 @@ use freshet_types::database::TableLock;
 use freshet_types::{Fault, Lsn, SqlError, SqlResult, SqlState};
 use parking_lot::Mutex;
 use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 
-use super::tables::{Behind, Request};
-use super::{LockerId, RowId};
+use super::LockerId;
+use super::rows::Overlay;
+use super::tables::{Behind, Request, TableLocks};
 use crate::large::Large;
-use crate::node::Node;
+use crate::row_id::RowId;
 
 const UNNOTED_WAIT: Duration = Duration::from_millis(10);
 /// How often a sharer that gives way to waiting DDL checks that the DDL is not waiting for it.
@@ -37,40 +39,73 @@ pub enum Wanted {
 #[derive(Default)]
 pub struct WaitsFor(Mutex<BTreeMap<LockerId, Wanted>>);
 
-/// Waits until `granted`, unless that would be for ever.
-pub async fn wait(node: &Node, waiter: LockerId, wanted: Wanted, granted: impl Future) -> SqlResult<()> {
-    let mut granted = pin!(node.halted.run_until_cancelled(granted));
-    let mut outcome = timeout(UNNOTED_WAIT, &mut granted).await.ok();
-    if outcome.is_none() {
-        let _noted = Noted::new(node, waiter, wanted.clone())?;
-        while outcome.is_none() {
-            outcome = match &wanted {
-                Wanted::Table(request) if request.lock == TableLock::Shared => {
-                    if jump_queue(node, request) {
-                        return Ok(());
+pub struct DeadlockDetector<'a> {
+    pub graph: &'a WaitsFor,
+    pub rows: &'a Overlay,
+    pub tables: &'a TableLocks,
+    /// Ends every wait.
+    pub halted: &'a CancellationToken,
+}
+
+impl DeadlockDetector<'_> {
+    /// Waits until `granted`, unless that would be for ever.
+    pub async fn wait(&self, waiter: LockerId, wanted: Wanted, granted: impl Future) -> SqlResult<()> {
+        let mut granted = pin!(self.halted.run_until_cancelled(granted));
+        let mut outcome = timeout(UNNOTED_WAIT, &mut granted).await.ok();
+        if outcome.is_none() {
+            let _noted = Noted::new(self, waiter, wanted.clone())?;
+            while outcome.is_none() {
+                outcome = match &wanted {
+                    Wanted::Table(request) if request.lock == TableLock::Shared => {
+                        if self.jump_queue(request) {
+                            return Ok(());
+                        }
+                        timeout(QUEUE_CHECK_PERIOD, &mut granted).await.ok()
                     }
-                    timeout(QUEUE_CHECK_PERIOD, &mut granted).await.ok()
-                }
-                _ => Some((&mut granted).await),
-            };
+                    _ => Some((&mut granted).await),
+                };
+            }
+        }
+        outcome.flatten().map(drop).ok_or_else(|| Fault::Stopping.into())
+    }
+
+    /// How many transactions in the graph cannot go on until another does something. One that has only
+    /// to be woken does not count.
+    pub fn count_blocked(&self) -> u64 {
+        let graph = self.graph.0.lock();
+        let blocked =
+            graph.iter().filter(|&(&id, wanted)| !self.blockers(id, wanted, Behind::HoldersAndQueue).is_empty());
+        blocked.count() as u64
+    }
+
+    /// A cycle that runs through a queue needs no victim: the sharer goes first after all.
+    fn jump_queue(&self, request: &Request) -> bool {
+        let graph = self.graph.0.lock();
+        self.is_in_cycle(&graph, request.locker, Behind::HoldersAndQueue)
+            && self.tables.try_lock(request, Behind::Holders)
+    }
+
+    fn is_in_cycle(&self, graph: &BTreeMap<LockerId, Wanted>, start: LockerId, behind: Behind) -> bool {
+        let (mut unvisited, mut reached) = (vec![start], BTreeSet::new());
+        while let Some(waiter) = unvisited.pop() {
+            let Some(wanted) = graph.get(&waiter) else { continue };
+            let blockers = self.blockers(waiter, wanted, behind);
+            if blockers.contains(&start) {
+                return true;
+            }
+            unvisited.extend(blockers.into_iter().filter(|&blocker| reached.insert(blocker)));
+        }
+        false
+    }
+
+    fn blockers(&self, waiter: LockerId, wanted: &Wanted, behind: Behind) -> Vec<LockerId> {
+        match wanted {
+            Wanted::Entry(row) => Vec::from_iter(self.rows.holder(row).filter(|&holder| holder != waiter)),
+            Wanted::Version(large, applied) if large.has_let_go_since(*applied) => Vec::new(),
+            Wanted::Version(large, _) => vec![large.locker.id],
+            Wanted::Table(request) => self.tables.blockers(request, behind),
         }
     }
-    outcome.flatten().map(drop).ok_or_else(|| Fault::Stopping.into())
-}
-
-/// How many transactions in the graph cannot go on until another does something. One that has only
-/// to be woken does not count.
-pub fn count_blocked(node: &Node) -> u64 {
-    let graph = node.waits_for.0.lock();
-    let blocked = graph.iter().filter(|&(&id, wanted)| !blockers(node, id, wanted, Behind::HoldersAndQueue).is_empty());
-    blocked.count() as u64
-}
-
-/// A cycle that runs through a queue needs no victim: the sharer goes first after all.
-fn jump_queue(node: &Node, request: &Request) -> bool {
-    let graph = node.waits_for.0.lock();
-    is_in_cycle(node, &graph, request.locker, Behind::HoldersAndQueue)
-        && node.table_locks.try_lock(request, Behind::Holders)
 }
 
 struct Noted<'a> {
@@ -78,43 +113,21 @@ struct Noted<'a> {
     waiter: LockerId,
 }
 
-impl Noted<'_> {
-    fn new(node: &Node, waiter: LockerId, wanted: Wanted) -> SqlResult<Noted<'_>> {
-        let mut graph = node.waits_for.0.lock();
+impl<'a> Noted<'a> {
+    fn new(detector: &DeadlockDetector<'a>, waiter: LockerId, wanted: Wanted) -> SqlResult<Noted<'a>> {
+        let mut graph = detector.graph.0.lock();
         graph.insert(waiter, wanted);
-        if is_in_cycle(node, &graph, waiter, Behind::Holders) {
+        if detector.is_in_cycle(&graph, waiter, Behind::Holders) {
             graph.remove(&waiter);
             return Err(SqlError::new(SqlState::DEADLOCK_DETECTED, "deadlock detected")
                 .with_hint("Run the transaction again. Transactions that lock in the same order never deadlock."));
         }
-        Ok(Noted { graph: &node.waits_for, waiter })
+        Ok(Noted { graph: detector.graph, waiter })
     }
 }
 
 impl Drop for Noted<'_> {
     fn drop(&mut self) {
         self.graph.0.lock().remove(&self.waiter);
-    }
-}
-
-fn is_in_cycle(node: &Node, graph: &BTreeMap<LockerId, Wanted>, start: LockerId, behind: Behind) -> bool {
-    let (mut unvisited, mut reached) = (vec![start], BTreeSet::new());
-    while let Some(waiter) = unvisited.pop() {
-        let Some(wanted) = graph.get(&waiter) else { continue };
-        let blockers = blockers(node, waiter, wanted, behind);
-        if blockers.contains(&start) {
-            return true;
-        }
-        unvisited.extend(blockers.into_iter().filter(|&blocker| reached.insert(blocker)));
-    }
-    false
-}
-
-fn blockers(node: &Node, waiter: LockerId, wanted: &Wanted, behind: Behind) -> Vec<LockerId> {
-    match wanted {
-        Wanted::Entry(row) => Vec::from_iter(node.overlay.holder(row).filter(|&holder| holder != waiter)),
-        Wanted::Version(large, applied) if large.has_let_go_since(*applied) => Vec::new(),
-        Wanted::Version(large, _) => vec![large.locker.id],
-        Wanted::Table(request) => node.table_locks.blockers(request, behind),
     }
 }

@@ -10,15 +10,11 @@ mod recent;
 pub mod rows;
 pub mod tables;
 
-use std::hash::{BuildHasher, Hash, Hasher};
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use freshet_types::{Change, TableId};
 use parking_lot::Mutex;
-use rustc_hash::FxBuildHasher;
-use smallvec::SmallVec;
 
-use crate::transaction::WriteSet;
+use crate::write_set::WriteSet;
 
 /// Never used twice while the node runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -52,29 +48,5 @@ impl Locker {
 
     pub fn is_committing(&self) -> bool {
         self.committing.load(Ordering::SeqCst)
-    }
-}
-
-/// A table and a key, hashed once for all the maps that they are looked up in.
-#[derive(Clone, PartialEq, Eq)]
-pub struct RowId {
-    pub hash: u64,
-    pub table: TableId,
-    pub key: SmallVec<[u8; 16]>,
-}
-
-impl RowId {
-    pub fn new(table: TableId, key: &[u8]) -> RowId {
-        RowId { hash: FxBuildHasher.hash_one((table, key)), table, key: SmallVec::from_slice(key) }
-    }
-
-    pub fn of(change: &Change) -> RowId {
-        RowId::new(change.table, change.key)
-    }
-}
-
-impl Hash for RowId {
-    fn hash<H: Hasher>(&self, state: &mut H) {
-        state.write_u64(self.hash);
     }
 }

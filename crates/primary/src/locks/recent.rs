@@ -10,7 +10,7 @@ use bytes::Bytes;
 use freshet_types::{Change, Lsn, Op};
 use rustc_hash::FxHashMap;
 
-use super::RowId;
+use crate::row_id::RowId;
 
 /// An entry of the index, which is between half and seven eighths full.
 const SLOT_BYTES: usize = 2 * size_of::<(RowId, Slot)>();

@@ -20,7 +20,8 @@ use tokio::sync::oneshot;
 use super::frontier::Frontiers;
 pub use super::recent::Committed;
 use super::recent::Recent;
-use super::{Locker, LockerId, RowId};
+use super::{Locker, LockerId};
+use crate::row_id::RowId;
 
 const SHARDS: usize = 512;
 

@@ -19,7 +19,7 @@ const STRIPES: usize = 64;
 pub struct TableLocks {
     stripes: Box<[Stripe]>,
     /// Locked before any stripe.
-    claims: Mutex<BTreeMap<Arc<str>, Claim>>,
+    claims: Mutex<BTreeMap<Arc<str>, Exclusive>>,
     any_claims: AtomicBool,
     released: Notify,
 }
@@ -30,7 +30,7 @@ struct Stripe(Mutex<Vec<(LockerId, Arc<str>)>>);
 
 /// Those who hold or want one name exclusively.
 #[derive(Default)]
-struct Claim {
+struct Exclusive {
     holder: Option<LockerId>,
     waiting: Vec<LockerId>,
 }
@@ -125,7 +125,7 @@ impl TableLocks {
         self.blockers_under(self.claims.lock().get(&request.name), request, behind)
     }
 
-    fn blockers_under(&self, claim: Option<&Claim>, request: &Request, behind: Behind) -> Vec<LockerId> {
+    fn blockers_under(&self, claim: Option<&Exclusive>, request: &Request, behind: Behind) -> Vec<LockerId> {
         let mut blockers: Vec<_> = claim.and_then(|claim| claim.holder).into_iter().collect();
         if request.lock == TableLock::Exclusive {
             for stripe in &self.stripes {

@@ -15,11 +15,12 @@ use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 use tokio::sync::OwnedSemaphorePermit;
 
-use super::stream::Stream;
+use super::sent::SentBatches;
 use crate::budget::{BATCH_BYTES_MAX, ROW_OVERHEAD_BYTES};
+use crate::locks::Locker;
 use crate::locks::rows::Ticket;
-use crate::locks::{Locker, RowId};
 use crate::node::Node;
+use crate::row_id::RowId;
 
 const BATCHES_IN_FLIGHT_MAX: usize = 8;
 const BARE_LOCKS_KEPT: usize = 16;
@@ -31,7 +32,7 @@ pub struct Changes {
     pub locker: Arc<Locker>,
     bare_locks: FxHashSet<RowId>,
     /// Once the transaction is large.
-    stream: Option<Stream>,
+    stream: Option<SentBatches>,
     /// Of all the changes that survive.
     checksum: Checksum,
     open_bytes: usize,
@@ -245,7 +246,7 @@ impl Changes {
         }
         let stream = match &mut self.stream {
             Some(stream) => stream,
-            small => small.insert(Stream::begin(&self.node, &self.locker)?),
+            small => small.insert(SentBatches::begin(&self.node, &self.locker)?),
         };
         let batch = self.locker.writes.lock().seal(&self.node.budget);
         stream.send(&self.node, batch, room);

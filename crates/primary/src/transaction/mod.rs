@@ -8,13 +8,12 @@
 //! what it holds, and `drop` never waits.
 
 mod changes;
+mod lookup;
 mod moves;
 mod rows;
-mod stream;
-mod survey;
+mod sent;
 mod tables;
 mod view;
-mod write_set;
 
 use std::sync::Arc;
 
@@ -22,16 +21,14 @@ use async_trait::async_trait;
 use freshet_store::Snapshot;
 use freshet_types::database::{Isolation, KeyedRow, Qualifies, Savepoint, TableLock, Transaction, View, Writer};
 use freshet_types::{Lsn, Op, SqlError, SqlResult, SqlState, Table, TableId, WideRows};
-pub use moves::Moves;
-pub use write_set::{SharedBatch, WriteSet};
 
 use self::changes::{Changes, check_size};
 use self::moves::Mover;
-use self::rows::{Candidate, Seen};
+use self::rows::{Seen, Target};
 use self::tables::TableSteps;
-use crate::locks::RowId;
 use crate::node::Node;
-use crate::turns::Turn;
+use crate::permits::BatchPermit;
+use crate::row_id::RowId;
 
 pub struct OpenTransaction {
     isolation: Isolation,
@@ -40,14 +37,14 @@ pub struct OpenTransaction {
     rests_on: Lsn,
     changes: Changes,
     tables: TableSteps,
-    turn: Option<Turn>,
+    permit: Option<BatchPermit>,
     mover: Option<Mover>,
 }
 
 impl OpenTransaction {
     pub fn new(node: Arc<Node>, isolation: Isolation) -> OpenTransaction {
         let (changes, tables) = (Changes::new(node), TableSteps::default());
-        OpenTransaction { isolation, turn: None, snapshot: None, rests_on: Lsn::ZERO, changes, tables, mover: None }
+        OpenTransaction { isolation, permit: None, snapshot: None, rests_on: Lsn::ZERO, changes, tables, mover: None }
     }
 
     async fn statement_snapshot(&mut self, after: Lsn) -> SqlResult<Snapshot> {
@@ -129,7 +126,7 @@ impl Transaction for OpenTransaction {
     }
 
     async fn rollback_to(&mut self, savepoint: Savepoint) -> SqlResult<()> {
-        self.end_turn();
+        self.return_permit();
         self.changes.rollback_to(savepoint).await?;
         self.tables.truncate(&self.changes.node, savepoint.table_steps);
         Ok(())
@@ -197,33 +194,33 @@ impl Writer for OpenTransaction {
         self.changes.node.store.wide_rows()
     }
 
-    fn try_turn(&mut self) -> bool {
-        self.turn = self.changes.node.budget.turns.renew(self.turn.take());
-        self.turn.is_some()
+    fn try_permit(&mut self) -> bool {
+        self.permit = self.changes.node.budget.permits.renew(self.permit.take());
+        self.permit.is_some()
     }
 
-    async fn await_turn(&mut self) -> bool {
-        if self.turn.is_none() && self.changes.xid().is_some() {
-            self.turn = Some(self.changes.node.budget.turns.next().await);
+    async fn await_permit(&mut self) -> bool {
+        if self.permit.is_none() && self.changes.xid().is_some() {
+            self.permit = Some(self.changes.node.budget.permits.acquire().await);
         }
-        self.turn.is_some()
+        self.permit.is_some()
     }
 
-    fn end_turn(&mut self) {
-        self.turn = None;
+    fn return_permit(&mut self) {
+        self.permit = None;
     }
 
     async fn lock_key(&mut self, table: TableId, key: &[u8], qualifies: Qualifies<'_>) -> SqlResult<Option<KeyedRow>> {
         self.fix_snapshot().await?;
-        let mut candidate = Candidate { key: key.to_vec(), seen: Seen::Nothing, row: None };
+        let mut target = Target { key: key.to_vec(), seen: Seen::Nothing, row: None };
         if let Some(snapshot) = self.snapshot.clone() {
             let view = self.with_own_writes(snapshot);
             match view.get(table, key)? {
-                Some(row) if qualifies(&row)? => (candidate.seen, candidate.row) = (Seen::AsOf(view.lsn()), Some(row)),
+                Some(row) if qualifies(&row)? => (target.seen, target.row) = (Seen::AsOf(view.lsn()), Some(row)),
                 _ => return Ok(None),
             }
         }
-        Ok(self.lock_candidates(table, [candidate].into(), qualifies).await?.pop().filter(|found| found.key == key))
+        Ok(self.lock_candidates(table, [target].into(), qualifies).await?.pop().filter(|found| found.key == key))
     }
 
     async fn lock_rows(
@@ -233,8 +230,8 @@ impl Writer for OpenTransaction {
         rows: Vec<KeyedRow>,
         qualifies: Qualifies<'_>,
     ) -> SqlResult<Vec<KeyedRow>> {
-        let candidate = |KeyedRow { key, row }| Candidate { key, seen: Seen::AsOf(seen), row: Some(row) };
-        self.lock_candidates(table, rows.into_iter().map(candidate).collect(), qualifies).await
+        let target = |KeyedRow { key, row }| Target { key, seen: Seen::AsOf(seen), row: Some(row) };
+        self.lock_candidates(table, rows.into_iter().map(target).collect(), qualifies).await
     }
 
     async fn insert(&mut self, table: TableId, rows: &[KeyedRow]) -> SqlResult<Vec<usize>> {

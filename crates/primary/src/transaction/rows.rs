@@ -7,7 +7,7 @@
 //!   REPEATABLE READ fails instead.
 //! - An insert waits for another's write of its key, but not for a mere lock.
 //!
-//! Rows are surveyed a window at a time. A wait ends the window, and the next starts small again.
+//! Rows are looked up a window at a time. A wait ends the window, and the next starts small again.
 
 use std::collections::VecDeque;
 
@@ -16,13 +16,13 @@ use freshet_types::{Lsn, Op, SqlError, SqlResult, SqlState, TableId};
 
 use super::OpenTransaction;
 use super::changes::check_size;
-use super::survey::{Hold, Sight, Surveyor};
-use crate::locks::RowId;
+use super::lookup::{Hold, RowLookup, RowState};
+use crate::row_id::RowId;
 
 const WINDOW_ROWS_MAX: usize = 512;
 
 /// A row that a statement wants to lock.
-pub struct Candidate {
+pub struct Target {
     pub key: Vec<u8>,
     pub seen: Seen,
     /// The row as it then was, if it qualified at this key.
@@ -51,7 +51,7 @@ impl Seen {
     }
 }
 
-enum Verdict {
+enum Action {
     Lock(Vec<u8>),
     /// As in PostgreSQL, a row that has ceased to qualify stays locked.
     LockAndSkip,
@@ -65,154 +65,150 @@ impl OpenTransaction {
     pub(super) async fn lock_candidates(
         &mut self,
         table: TableId,
-        mut candidates: VecDeque<Candidate>,
+        mut targets: VecDeque<Target>,
         qualifies: Qualifies<'_>,
     ) -> SqlResult<Vec<KeyedRow>> {
         self.changes.make_room_for_locks().await?;
         let node = self.changes.node.clone();
-        let surveyor = Surveyor { node: &node, locker: self.changes.locker.clone(), table };
-        let (mut locked, mut window, mut granted) = (Vec::with_capacity(candidates.len()), WINDOW_ROWS_MAX, None);
-        while !candidates.is_empty() {
-            let keys = candidates.iter().take(window).map(|candidate| &candidate.key[..]);
-            // Only the first candidate can have been followed beyond the view.
-            let seen = match candidates[0] {
-                Candidate { seen: Seen::AsOf(seen), row: Some(_), .. } => Some(seen),
+        let lookup = RowLookup { node: &node, locker: self.changes.locker.clone(), table };
+        let (mut locked, mut window, mut granted) = (Vec::with_capacity(targets.len()), WINDOW_ROWS_MAX, None);
+        while !targets.is_empty() {
+            let keys = targets.iter().take(window).map(|target| &target.key[..]);
+            // Only the first target can have been followed beyond the view.
+            let seen = match targets[0] {
+                Target { seen: Seen::AsOf(seen), row: Some(_), .. } => Some(seen),
                 _ => None,
             };
             let (mut obstacle, mut astray) = (None, None);
-            for mut sight in surveyor.survey(self.changes.xid(), keys, seen, granted.take())? {
-                let verdict = self.judge(&mut candidates[0], &mut sight, qualifies)?;
-                match (&verdict, sight.hold) {
-                    (Verdict::Lock(_) | Verdict::LockAndSkip, Hold::Taken(ticket)) => self.changes.keep(ticket),
-                    (Verdict::Wait, Hold::Blocked(blocker)) => obstacle = Some((blocker, sight.id)),
-                    (Verdict::Trace(newest), _) => astray = Some(*newest),
+            for mut state in lookup.rows(self.changes.xid(), keys, seen, granted.take())? {
+                let action = self.decide(&mut targets[0], &mut state, qualifies)?;
+                match (&action, state.hold) {
+                    (Action::Lock(_) | Action::LockAndSkip, Hold::Taken(ticket)) => self.changes.keep(ticket),
+                    (Action::Wait, Hold::Blocked(blocker)) => obstacle = Some((blocker, state.id)),
+                    (Action::Trace(newest), _) => astray = Some(*newest),
                     _ => {}
                 }
-                if matches!(verdict, Verdict::Wait | Verdict::Trace(_)) {
+                if matches!(action, Action::Wait | Action::Trace(_)) {
                     window = 0;
                     break;
                 }
-                let key = candidates.pop_front().expect("each sight has its candidate").key;
-                if let Verdict::Lock(row) = verdict {
+                let key = targets.pop_front().expect("each state has its target").key;
+                if let Action::Lock(row) = action {
                     locked.push(KeyedRow { key, row });
                 }
             }
             if let Some((blocker, row)) = obstacle {
-                self.turn = None;
-                granted = blocker.wait(&node, &surveyor.locker, row).await?;
+                self.permit = None;
+                granted = blocker.wait(&node, &lookup.locker, row).await?;
             }
             if let Some(newest) = astray
-                && !self.trace(table, &mut candidates[0], newest).await?
+                && !self.trace(table, &mut targets[0], newest).await?
             {
-                candidates.pop_front();
+                targets.pop_front();
             }
             window = (window * 2).clamp(1, WINDOW_ROWS_MAX);
         }
         Ok(locked)
     }
 
-    fn judge(&mut self, candidate: &mut Candidate, sight: &mut Sight, qualifies: Qualifies) -> SqlResult<Verdict> {
-        if let Some(row) = candidate.row.take_if(|_| sight.is_as_seen) {
-            return Ok(Verdict::Lock(row));
+    fn decide(&mut self, target: &mut Target, state: &mut RowState, qualifies: Qualifies) -> SqlResult<Action> {
+        if let Some(row) = target.row.take_if(|_| state.is_as_seen) {
+            return Ok(Action::Lock(row));
         }
-        if let Some((op, row)) = sight.own.take() {
+        if let Some((op, row)) = state.own.take() {
             // A write that the statement has not seen is the statement's own, and once is enough.
             let wanted = op != Op::Delete
-                && if candidate.seen == Seen::Nothing {
-                    qualifies(&row)?
-                } else {
-                    candidate.row.as_ref() == Some(&row)
-                };
+                && if target.seen == Seen::Nothing { qualifies(&row)? } else { target.row.as_ref() == Some(&row) };
             return Ok(match wanted {
-                true => Verdict::Lock(row),
-                false if candidate.seen != Seen::Nothing && self.may_have_moved(candidate) => Verdict::Trace(None),
-                false => Verdict::Skip,
+                true => Action::Lock(row),
+                false if target.seen != Seen::Nothing && self.may_have_moved(target) => Action::Trace(None),
+                false => Action::Skip,
             });
         }
-        let blocked = match &sight.hold {
-            Hold::Blocked(blocker) if blocker.is_committing() => return Ok(Verdict::Wait),
+        let blocked = match &state.hold {
+            Hold::Blocked(blocker) if blocker.is_committing() => return Ok(Action::Wait),
             hold => matches!(hold, Hold::Blocked(_)),
         };
-        let Some(newest) = &sight.committed else { return Ok(Verdict::Skip) };
+        let Some(newest) = &state.committed else { return Ok(Action::Skip) };
         self.rests_on = self.rests_on.max(newest.at);
 
-        let changed = match candidate.seen {
-            Seen::Nothing if newest.op == Op::Delete || !qualifies(&newest.row)? => return Ok(Verdict::Skip),
+        let changed = match target.seen {
+            Seen::Nothing if newest.op == Op::Delete || !qualifies(&newest.row)? => return Ok(Action::Skip),
             Seen::Nothing => {
-                (candidate.seen, candidate.row) = (Seen::Version(newest.position), Some(newest.row.to_vec()));
+                (target.seen, target.row) = (Seen::Version(newest.position), Some(newest.row.to_vec()));
                 false
             }
-            Seen::Arrival(_) => return Ok(Verdict::Trace(Some(newest.op))),
+            Seen::Arrival(_) => return Ok(Action::Trace(Some(newest.op))),
             seen => seen.is_before(newest.at, newest.position),
         };
         if changed && self.snapshot.is_some() {
             return Err(concurrent_update());
         }
         // A statement on one key may as well have come later, so a hot row need never wait for a trace.
-        let is_hot = |op| op == Op::Update && matches!(candidate.seen, Seen::Version(_));
+        let is_hot = |op| op == Op::Update && matches!(target.seen, Seen::Version(_));
         Ok(match newest.op {
-            op if changed && !is_hot(op) && self.may_have_moved(candidate) => Verdict::Trace(Some(op)),
-            Op::Delete => Verdict::Skip,
-            Op::Insert if changed => Verdict::Skip,
-            _ if blocked => Verdict::Wait,
-            _ => match candidate.row.take() {
-                Some(row) if !changed => Verdict::Lock(row),
-                _ if qualifies(&newest.row)? => Verdict::Lock(newest.row.to_vec()),
-                _ => Verdict::LockAndSkip,
+            op if changed && !is_hot(op) && self.may_have_moved(target) => Action::Trace(Some(op)),
+            Op::Delete => Action::Skip,
+            Op::Insert if changed => Action::Skip,
+            _ if blocked => Action::Wait,
+            _ => match target.row.take() {
+                Some(row) if !changed => Action::Lock(row),
+                _ if qualifies(&newest.row)? => Action::Lock(newest.row.to_vec()),
+                _ => Action::LockAndSkip,
             },
         })
     }
 
-    fn may_have_moved(&self, candidate: &Candidate) -> bool {
-        self.changes.node.moves.since(candidate.seen)
+    fn may_have_moved(&self, target: &Target) -> bool {
+        self.changes.node.key_changes.any_after(|end| target.seen.is_before(end, end))
     }
 
     /// Fails if a row that is in the way was committed after `seen`.
     pub(super) async fn insert_rows(&mut self, table: TableId, rows: &[KeyedRow], seen: Lsn) -> SqlResult<Vec<usize>> {
         rows.iter().try_for_each(|row| check_size(&row.key, &row.row))?;
         let node = self.changes.node.clone();
-        let surveyor = Surveyor { node: &node, locker: self.changes.locker.clone(), table };
+        let lookup = RowLookup { node: &node, locker: self.changes.locker.clone(), table };
         let (mut duplicates, mut next, mut window, mut granted) = (Vec::new(), 0, WINDOW_ROWS_MAX, None);
         while next < rows.len() {
             let keys = self.window(&rows[next..], window).iter().map(|row| &row.key[..]);
             let mut obstacle = None;
-            for sight in surveyor.survey(self.changes.xid(), keys, None, granted.take())? {
-                let own = self.own_op(&sight);
-                let exists = own.or_else(|| self.committed_op(&sight)).is_some_and(|op| op != Op::Delete);
-                match sight.hold {
+            for state in lookup.rows(self.changes.xid(), keys, None, granted.take())? {
+                let own = self.own_op(&state);
+                let exists = own.or_else(|| self.committed_op(&state)).is_some_and(|op| op != Op::Delete);
+                match state.hold {
                     Hold::Blocked(holder)
-                        if !exists || holder.is_committing() || holder.has_written(&node, &sight.id)? =>
+                        if !exists || holder.is_committing() || holder.has_written(&node, &state.id)? =>
                     {
-                        (obstacle, window) = (Some((holder, sight.id)), 0);
+                        (obstacle, window) = (Some((holder, state.id)), 0);
                         break;
                     }
-                    _ if exists && own.is_none() && sight.committed.is_some_and(|newest| newest.at > seen) => {
+                    _ if exists && own.is_none() && state.committed.is_some_and(|newest| newest.at > seen) => {
                         return Err(concurrent_update());
                     }
                     _ if exists => duplicates.push(next),
                     Hold::Taken(ticket) => self.changes.push(&ticket.keep(), Op::Insert, &rows[next].row),
-                    _ => self.changes.push(&sight.id, Op::Insert, &rows[next].row),
+                    _ => self.changes.push(&state.id, Op::Insert, &rows[next].row),
                 }
                 next += 1;
             }
             self.changes.make_room().await?;
             if let Some((blocker, row)) = obstacle {
-                self.turn = None;
-                granted = blocker.wait(&node, &surveyor.locker, row).await?;
+                self.permit = None;
+                granted = blocker.wait(&node, &lookup.locker, row).await?;
             }
             window = (window * 2).clamp(1, WINDOW_ROWS_MAX);
         }
         Ok(duplicates)
     }
 
-    fn own_op(&self, sight: &Sight) -> Option<Op> {
+    fn own_op(&self, state: &RowState) -> Option<Op> {
         // An earlier row of the same window may have had this key.
-        let own = matches!(sight.hold, Hold::Mine).then(|| self.changes.locker.writes.lock().last_op(&sight.id));
-        own.flatten().filter(|&op| op != Op::Lock).or(sight.own.as_ref().map(|(op, _)| *op))
+        let own = matches!(state.hold, Hold::Mine).then(|| self.changes.locker.writes.lock().last_op(&state.id));
+        own.flatten().filter(|&op| op != Op::Lock).or(state.own.as_ref().map(|(op, _)| *op))
     }
 
-    fn committed_op(&mut self, sight: &Sight) -> Option<Op> {
-        let newest = sight.committed.as_ref()?;
+    fn committed_op(&mut self, state: &RowState) -> Option<Op> {
+        let newest = state.committed.as_ref()?;
         self.rests_on = self.rests_on.max(newest.at);
         Some(newest.op)
     }
@@ -243,12 +239,12 @@ impl OpenTransaction {
     /// To others, a row that was inserted and then updated is still a new row.
     fn update_again(&mut self, table: TableId, rows: &[&KeyedRow]) -> SqlResult<()> {
         let node = self.changes.node.clone();
-        let surveyor = Surveyor { node: &node, locker: self.changes.locker.clone(), table };
-        let sights = surveyor.survey(self.changes.xid(), rows.iter().map(|row| &row.key[..]), None, None)?;
-        for (sight, row) in sights.iter().zip(rows) {
-            assert!(matches!(sight.hold, Hold::Mine), "a row is locked before it is updated");
-            let op = if matches!(sight.own, Some((Op::Insert, _))) { Op::Insert } else { Op::Update };
-            self.changes.push(&sight.id, op, &row.row);
+        let lookup = RowLookup { node: &node, locker: self.changes.locker.clone(), table };
+        let states = lookup.rows(self.changes.xid(), rows.iter().map(|row| &row.key[..]), None, None)?;
+        for (state, row) in states.iter().zip(rows) {
+            assert!(matches!(state.hold, Hold::Mine), "a row is locked before it is updated");
+            let op = if matches!(state.own, Some((Op::Insert, _))) { Op::Insert } else { Op::Update };
+            self.changes.push(&state.id, op, &row.row);
         }
         Ok(())
     }

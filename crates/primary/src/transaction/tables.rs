@@ -7,7 +7,7 @@ use freshet_types::database::TableLock;
 use freshet_types::{Lsn, SqlResult, Table};
 
 use crate::locks::LockerId;
-use crate::locks::deadlock::{self, Wanted};
+use crate::locks::deadlock::Wanted;
 use crate::locks::tables::{Behind, Request};
 use crate::node::Node;
 
@@ -36,7 +36,7 @@ impl TableSteps {
         if node.table_locks.try_lock(&request, Behind::HoldersAndQueue) {
             return Ok(());
         }
-        deadlock::wait(node, locker, Wanted::Table(request.clone()), node.table_locks.lock(&request)).await
+        node.deadlock_detector().wait(locker, Wanted::Table(request.clone()), node.table_locks.lock(&request)).await
     }
 
     pub fn define(&mut self, name: &str, table: Option<Arc<Table>>) {

@@ -8,9 +8,9 @@ use freshet_store::Snapshot;
 use freshet_types::database::{Finder, Scan, View};
 use freshet_types::{Change, KeyRange, Lsn, Op, SqlResult, Table, TableId, WideRows, Xid};
 
-use super::SharedBatch;
-use super::write_set::WriteSet;
-use crate::locks::RowId;
+use crate::row_id::RowId;
+use crate::write_set::SharedBatch;
+use crate::write_set::WriteSet;
 
 /// A row as the transaction left it; `None` if it deleted it.
 type Written = Option<Vec<u8>>;

@@ -42,7 +42,7 @@ fn transactions_grow_large_sooner_when_together_they_fill_their_share_of_memory(
 }
 
 #[test]
-fn large_transactions_take_turns_and_one_that_waits_for_a_lock_gives_its_turn_up() {
+fn large_transactions_share_permits_and_one_that_waits_for_a_lock_returns_its_own() {
     World::run(1, async |world| {
         let options = PrimaryOptions { memory_bytes: 16 << 20, ..options(1 << 10) };
         let primary = Primary::start(&world.machine("primary").env(), options).await.unwrap();
@@ -52,16 +52,16 @@ fn large_transactions_take_turns_and_one_that_waits_for_a_lock_gives_its_turn_up
         third.writer().insert(table, &padded(1..10, 1000)).await.unwrap();
         third.lock("t", 0).await.unwrap();
 
-        assert!(first.writer().try_turn() && second.writer().try_turn());
-        assert!(!small.writer().await_turn().await, "a small transaction does not wait");
-        let mut turn = third.writer().await_turn();
-        assert_waits(&mut turn).await;
+        assert!(first.writer().try_permit() && second.writer().try_permit());
+        assert!(!small.writer().await_permit().await, "a small transaction does not wait");
+        let mut permit = third.writer().await_permit();
+        assert_waits(&mut permit).await;
         assert_waits(&mut std::pin::pin!(first.add("t", 0, 1))).await;
-        assert!(turn.await);
+        assert!(permit.await);
 
-        assert!((0..100).all(|_| second.writer().try_turn()), "with nobody waiting, a turn is renewed");
-        third.writer().end_turn();
-        assert!(first.writer().try_turn());
+        assert!((0..100).all(|_| second.writer().try_permit()), "with nobody waiting, a permit is renewed");
+        third.writer().return_permit();
+        assert!(first.writer().try_permit());
     });
 }
 

@@ -212,7 +212,7 @@ fn a_commit_frees_its_rows_before_it_is_durable_and_whoever_sees_it_rests_on_it(
 }
 
 #[test]
-fn the_rows_of_a_large_commit_are_found_before_the_store_knows_its_fate() {
+fn the_rows_of_a_large_commit_are_found_before_the_store_knows_that_it_committed() {
     story(LARGE, async |primary| {
         let (mut a, mut b) = (Txn::begin(primary), Txn::begin(primary));
         a.create("new").await.unwrap();

@@ -12,7 +12,7 @@ use freshet_stream::peer::RETRY_PAUSE;
 use freshet_types::Lsn;
 
 use super::HOPS_MAX;
-use super::candidate::{Candidate, Grade, Own};
+use super::upstream::{Grade, Own, Upstream};
 
 pub(super) const TICK: Duration = Duration::from_millis(50);
 /// A longer gap between ticks means that we were not running ourselves, which is no upstream's fault.
@@ -35,7 +35,7 @@ const IDLE_PATIENCE: Duration = Duration::from_secs(10);
 
 pub(super) struct Choice {
     /// In order of preference.
-    candidates: Vec<Candidate>,
+    upstreams: Vec<Upstream>,
     own: Own,
     /// Whose lanes are open, and since when.
     current: Option<(usize, Duration)>,
@@ -47,7 +47,7 @@ pub(super) struct Choice {
 
 /// An order to open lanes to another upstream.
 #[derive(Debug, PartialEq, Eq)]
-pub(super) struct Turn {
+pub(super) struct Switch {
     pub to: usize,
     pub why: &'static str,
 }
@@ -56,7 +56,7 @@ impl Choice {
     pub fn new(mark: Mark, upstreams: usize, seeder: Option<usize>) -> Choice {
         let now = Duration::ZERO;
         Choice {
-            candidates: (0..upstreams).map(|_| Candidate::new()).collect(),
+            upstreams: (0..upstreams).map(|_| Upstream::new()).collect(),
             own: Own { mark, now, commits: Lsn::ZERO, spools: Lsn::ZERO, fed_at: now },
             current: None,
             patient_until: PATIENCE,
@@ -65,28 +65,28 @@ impl Choice {
     }
 
     pub fn on_pulse(&mut self, index: usize, pulse: Pulse) {
-        self.candidates[index].pulse = pulse;
-        self.candidates[index].hear(self.own.now);
+        self.upstreams[index].pulse = pulse;
+        self.upstreams[index].hear(self.own.now);
     }
 
     pub fn on_watch_broken(&mut self, index: usize) {
-        self.candidates[index].lose();
+        self.upstreams[index].lose();
     }
 
     /// Returns whether only a new seed can help.
     pub fn on_lanes_broken(&mut self, is_refusal: bool) -> bool {
-        let (index, _) = self.current.take().expect("lanes are opened only on a turn");
-        let (now, candidate) = (self.own.now, &mut self.candidates[index]);
-        (candidate.failures, candidate.failed_at, candidate.faltered_at) = (candidate.failures + 1, now, now);
-        candidate.refusals = if is_refusal { candidate.refusals + 1 } else { 0 };
+        let (index, _) = self.current.take().expect("lanes are opened only on a switch");
+        let (now, upstream) = (self.own.now, &mut self.upstreams[index]);
+        (upstream.failures, upstream.failed_at, upstream.faltered_at) = (upstream.failures + 1, now, now);
+        upstream.refusals = if is_refusal { upstream.refusals + 1 } else { 0 };
 
-        let refuses = |candidate: &Candidate| candidate.refusals >= REFUSALS_BEFORE_SEED;
-        refuses(&self.candidates[index])
-            && (self.candidates.iter().all(refuses) || self.seeder == Some(index) || now > self.patient_until)
+        let refuses = |upstream: &Upstream| upstream.refusals >= REFUSALS_BEFORE_SEED;
+        refuses(&self.upstreams[index])
+            && (self.upstreams.iter().all(refuses) || self.seeder == Some(index) || now > self.patient_until)
     }
 
     /// `ours` says how far our own stream is.
-    pub fn tick(&mut self, elapsed: Duration, ours: &Pulse) -> Option<Turn> {
+    pub fn tick(&mut self, elapsed: Duration, ours: &Pulse) -> Option<Switch> {
         self.measure(elapsed, ours);
         self.note_service();
         let to = match self.current {
@@ -94,12 +94,12 @@ impl Choice {
             Some((current, since)) => self.better_than(current, since).or_else(|| self.return_from(current))?,
         };
         let left = self.current.replace((to, self.own.now));
-        Some(Turn { to, why: left.map_or("", |(left, _)| self.candidates[left].grade(&self.own).reason_to_leave()) })
+        Some(Switch { to, why: left.map_or("", |(left, _)| self.upstreams[left].grade(&self.own).reason_to_leave()) })
     }
 
     /// The replicas through which we get the stream, ourselves first.
     pub fn route(&self) -> Vec<Mark> {
-        let beyond = self.current.iter().flat_map(|&(index, _)| &self.candidates[index].pulse.route);
+        let beyond = self.current.iter().flat_map(|&(index, _)| &self.upstreams[index].pulse.route);
         let beyond = beyond.copied().take_while(|&mark| mark != self.own.mark);
         [self.own.mark].into_iter().chain(beyond).take(HOPS_MAX.into()).collect()
     }
@@ -110,15 +110,15 @@ impl Choice {
         if ours.commits > own.commits {
             own.fed_at = own.now;
             // Commits say as much as a pulse, which one lost packet can hold up.
-            if let Some(candidate) = self.current.map(|(index, _)| &mut self.candidates[index]) {
-                candidate.pulse.commits = candidate.pulse.commits.max(ours.commits);
-                candidate.hear(own.now);
+            if let Some(upstream) = self.current.map(|(index, _)| &mut self.upstreams[index]) {
+                upstream.pulse.commits = upstream.pulse.commits.max(ours.commits);
+                upstream.hear(own.now);
             }
         }
         (own.commits, own.spools) = (ours.commits, ours.spools);
-        let audible = self.candidates.iter().filter(|candidate| candidate.is_audible(own.now));
-        let newest = audible.map(|candidate| candidate.pulse.commits).fold(own.commits, Lsn::max);
-        self.candidates.iter_mut().for_each(|candidate| candidate.measure(own, newest));
+        let audible = self.upstreams.iter().filter(|upstream| upstream.is_audible(own.now));
+        let newest = audible.map(|upstream| upstream.pulse.commits).fold(own.commits, Lsn::max);
+        self.upstreams.iter_mut().for_each(|upstream| upstream.measure(own, newest));
     }
 
     fn note_service(&mut self) {
@@ -126,44 +126,44 @@ impl Choice {
         if self.own.now > since + SERVED_AFTER && self.grade(index) <= Grade::Slow {
             let until = (self.own.fed_at + PATIENCE).max(self.own.now + IDLE_PATIENCE);
             (self.patient_until, self.seeder) = (until, None);
-            self.candidates.iter_mut().for_each(|candidate| candidate.refusals = 0);
+            self.upstreams.iter_mut().for_each(|upstream| upstream.refusals = 0);
         }
         if self.own.now > since + RETURN_HAS_LASTED {
-            self.candidates[index].returns = 0;
+            self.upstreams[index].returns = 0;
         }
     }
 
     fn grade(&self, index: usize) -> Grade {
-        let (candidate, is_current) = (&self.candidates[index], self.current.is_some_and(|(it, _)| it == index));
-        let grade = candidate.grade(&self.own);
-        if candidate.failures > 0 && !is_current { grade.max(Grade::Failed) } else { grade }
+        let (upstream, is_current) = (&self.upstreams[index], self.current.is_some_and(|(it, _)| it == index));
+        let grade = upstream.grade(&self.own);
+        if upstream.failures > 0 && !is_current { grade.max(Grade::Failed) } else { grade }
     }
 
     /// Of equals the one that has failed least, so that all get their turn.
     fn best(&self) -> Option<usize> {
-        let rank = |&index: &usize| (self.grade(index), self.candidates[index].failures, self.seeder != Some(index));
-        (0..self.candidates.len()).min_by_key(rank)
+        let rank = |&index: &usize| (self.grade(index), self.upstreams[index].failures, self.seeder != Some(index));
+        (0..self.upstreams.len()).min_by_key(rank)
     }
 
     fn has_rested(&self, index: usize) -> bool {
-        let candidate = &self.candidates[index];
-        candidate.failures == 0 || self.own.now >= candidate.failed_at + RETRY_PAUSE
+        let upstream = &self.upstreams[index];
+        upstream.failures == 0 || self.own.now >= upstream.failed_at + RETRY_PAUSE
     }
 
     fn better_than(&self, current: usize, since: Duration) -> Option<usize> {
         let best = self.best().filter(|&best| self.grade(best) < self.grade(current))?;
-        (self.candidates[best].failures == 0 || self.own.now >= since + TRIAL).then_some(best)
+        (self.upstreams[best].failures == 0 || self.own.now >= since + TRIAL).then_some(best)
     }
 
     fn return_from(&mut self, current: usize) -> Option<usize> {
         // Two replicas that prefer each other must not both return at once.
         let stagger = Duration::from_millis(self.own.mark.0 % 1000);
-        let is_due = |candidate: &Candidate| {
-            let hold = RETURN_AFTER * (1 << candidate.returns.min(RETURN_DOUBLINGS_MAX)) + stagger;
-            self.own.now >= candidate.faltered_at + hold
+        let is_due = |upstream: &Upstream| {
+            let hold = RETURN_AFTER * (1 << upstream.returns.min(RETURN_DOUBLINGS_MAX)) + stagger;
+            self.own.now >= upstream.faltered_at + hold
         };
-        let preferred = self.candidates[..current].iter().position(is_due)?;
-        self.candidates[preferred].returns += 1;
+        let preferred = self.upstreams[..current].iter().position(is_due)?;
+        self.upstreams[preferred].returns += 1;
         Some(preferred)
     }
 }

@@ -3,10 +3,10 @@
 //! The stream resumes by position, so a change of upstream fetches nothing again. New connections take a
 //! few round trips to open and more to reach their speed, so the old commit lane runs on meanwhile.
 
-mod candidate;
 mod choice;
 #[cfg(test)]
 mod tests;
+mod upstream;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -64,11 +64,11 @@ async fn steer(node: &Node, stream: &Stream, follower: &Arc<Follower>, choice: &
     let mut left: Option<(Lane, Instant)> = None;
     loop {
         let elapsed = std::mem::replace(&mut ticked, Instant::now()).elapsed();
-        let turn = choice.lock().tick(elapsed, &stream.pulse());
-        if let Some(turn) = turn {
-            let address = &node.options.upstreams[turn.to];
+        let switch = choice.lock().tick(elapsed, &stream.pulse());
+        if let Some(switch) = switch {
+            let address = &node.options.upstreams[switch.to];
             if let Some(Lanes { commits, spools, address: from }) = lanes.take() {
-                info!("leaving {from} for {address}, because {}", turn.why);
+                info!("leaving {from} for {address}, because {}", switch.why);
                 spools.task.stop().await;
                 left = Some((commits, ticked));
             }

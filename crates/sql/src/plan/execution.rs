@@ -114,16 +114,16 @@ impl<'a> Execution<'a> {
 
     /// Returns how much the next batch may have. `rest` is called if that is little, or long in coming.
     pub async fn take_turn(&mut self, rest: impl FnOnce()) -> SqlResult<Portion> {
-        if !self.writes_rows || self.txn.writer()?.try_turn() {
+        if !self.writes_rows || self.txn.writer()?.try_permit() {
             return Ok(IN_TURN);
         }
         rest();
-        Ok(if self.txn.writer()?.await_turn().await { IN_TURN } else { OUT_OF_TURN })
+        Ok(if self.txn.writer()?.await_permit().await { IN_TURN } else { OUT_OF_TURN })
     }
 
-    pub fn end_turn(&mut self) -> SqlResult<()> {
+    pub fn return_permit(&mut self) -> SqlResult<()> {
         if self.writes_rows {
-            self.txn.writer()?.end_turn();
+            self.txn.writer()?.return_permit();
         }
         Ok(())
     }
@@ -137,7 +137,7 @@ impl<'a> Execution<'a> {
 
     /// Waits until there is memory to read a row of `row_bytes`.
     pub async fn room_for_row(&mut self, row_bytes: usize) -> SqlResult<Arc<Claim>> {
-        self.end_turn()?;
+        self.return_permit()?;
         Ok(Box::pin(self.ballast().room_for(row_bytes)).await?.0)
     }
 

@@ -108,7 +108,7 @@ impl<'a> Output<'a> {
 
     /// Returns how many rows there have been. Every statement that has a cursor ends with this.
     pub async fn flush(&mut self, execution: &mut Execution<'_>) -> SqlResult<u64> {
-        execution.end_turn()?;
+        execution.return_permit()?;
         if let Some((_, sink)) = self.client.as_mut().filter(|_| !self.rows.is_empty()) {
             sink.rows(&self.rows, execution.txn.rests_on()).await?;
             self.rows.clear();

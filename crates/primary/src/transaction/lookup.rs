@@ -1,7 +1,7 @@
 //! Finding out who holds some rows and what state they are in, and taking those that are free.
 //!
 //! A write moves from the write set to the store, a lock from the overlay to the store, and a commit
-//! from the overlay to the store; each is in its new place before it leaves the old. So a survey reads
+//! from the overlay to the store; each is in its new place before it leaves the old. So a lookup reads
 //! the write set, then the overlay, and only then opens its one cursor on the store. It spares
 //! itself that last step for rows that the statement has read already, and that lie in no
 //! [footprint](crate::footprints).
@@ -12,15 +12,16 @@ use freshet_store::{Head, Version};
 use freshet_types::{Fault, Lsn, Op, SqlResult, TableId, Xid};
 
 use crate::large::Large;
-use crate::locks::deadlock::{self, Wanted};
+use crate::locks::Locker;
+use crate::locks::deadlock::Wanted;
 use crate::locks::rows::{Attempt, Committed, Ticket};
-use crate::locks::{Locker, RowId};
 use crate::node::Node;
+use crate::row_id::RowId;
 
-pub struct Sight<'a> {
+pub struct RowState<'a> {
     pub id: RowId,
     pub hold: Hold<'a>,
-    /// The surveyor's own last write. If there is one, `committed` is not looked for.
+    /// The locker's own last write. If there is one, `committed` is not looked for.
     pub own: Option<(Op, Vec<u8>)>,
     pub committed: Option<Committed>,
     /// The row was free, and is as the statement's view showed it. If so, nothing more is looked for.
@@ -28,7 +29,7 @@ pub struct Sight<'a> {
 }
 
 pub enum Hold<'a> {
-    /// The row was free, and is the surveyor's if it keeps the ticket.
+    /// The row was free, and is the locker's if it keeps the ticket.
     Taken(Ticket<'a>),
     Mine,
     Blocked(Blocker),
@@ -53,7 +54,7 @@ impl Blocker {
     }
 
     /// Whether the holder has changed the row, rather than only locked it. A write may have left the
-    /// holder's write set since the survey, so the store is read again after that.
+    /// holder's write set since the lookup, so the store is read again after that.
     pub fn has_written(&self, node: &Node, row: &RowId) -> Result<bool, Fault> {
         let unstaged = self.locker().and_then(|locker| locker.writes.lock().last_op(row));
         let op = match (unstaged.filter(|&op| op != Op::Lock), self) {
@@ -64,17 +65,17 @@ impl Blocker {
         Ok(op.is_some_and(|op| op != Op::Lock))
     }
 
-    /// Waits until the row is worth another survey, which must be given the ticket at once.
+    /// Waits until the row is worth another lookup, which must be given the ticket at once.
     pub async fn wait<'a>(self, node: &'a Node, waiter: &Arc<Locker>, row: RowId) -> SqlResult<Option<Ticket<'a>>> {
         match self {
             Blocker::Entry(_) => {
                 let (ticket, granted) = node.overlay.enqueue(&row, waiter);
-                deadlock::wait(node, waiter.id, Wanted::Entry(row), granted).await?;
+                node.deadlock_detector().wait(waiter.id, Wanted::Entry(row), granted).await?;
                 return Ok(Some(ticket));
             }
             Blocker::Version { holder, applied, .. } => {
                 let wanted = Wanted::Version(holder.clone(), applied);
-                deadlock::wait(node, waiter.id, wanted, holder.frees_after(applied)).await?;
+                node.deadlock_detector().wait(waiter.id, wanted, holder.frees_after(applied)).await?;
             }
             Blocker::Ended => {}
         }
@@ -90,69 +91,69 @@ impl Blocker {
     }
 }
 
-pub struct Surveyor<'a> {
+pub struct RowLookup<'a> {
     pub node: &'a Node,
     pub locker: Arc<Locker>,
     pub table: TableId,
 }
 
-impl<'a> Surveyor<'a> {
-    /// One sight for each key. `seen` is the view that showed them all, if one did, and `granted` is for
+impl<'a> RowLookup<'a> {
+    /// One state for each key. `seen` is the view that showed them all, if one did, and `granted` is for
     /// the first key. The caller must drop or keep every ticket before it waits for anything: until then
     /// it may be in the way of the row's true holder.
-    pub fn survey<'k>(
+    pub fn rows<'k>(
         &self,
         xid: Option<Xid>,
         keys: impl Iterator<Item = &'k [u8]>,
         seen: Option<Lsn>,
         mut granted: Option<Ticket<'a>>,
-    ) -> Result<Vec<Sight<'a>>, Fault> {
+    ) -> Result<Vec<RowState<'a>>, Fault> {
         self.node.check_running()?;
-        let sight = |id| Sight { id, hold: Hold::Mine, own: None, committed: None, is_as_seen: false };
-        let mut sights: Vec<_> = keys.map(|key| sight(RowId::new(self.table, key))).collect();
-        self.read_write_set(&mut sights);
+        let state = |id| RowState { id, hold: Hold::Mine, own: None, committed: None, is_as_seen: false };
+        let mut states: Vec<_> = keys.map(|key| state(RowId::new(self.table, key))).collect();
+        self.read_write_set(&mut states);
 
-        for sight in &mut sights {
+        for state in &mut states {
             let granted = granted.take();
-            match sight.own {
-                Some((Op::Lock, _)) => (sight.own, sight.committed) = (None, self.node.overlay.committed(&sight.id)),
+            match state.own {
+                Some((Op::Lock, _)) => (state.own, state.committed) = (None, self.node.overlay.committed(&state.id)),
                 Some(_) => {}
-                None => self.read_overlay(sight, granted),
+                None => self.read_overlay(state, granted),
             }
         }
 
         if let Some(seen) = seen {
-            self.read_footprints(&mut sights, seen, xid);
+            self.read_footprints(&mut states, seen, xid);
         }
 
         // The overlay's word is final, and so is its silence about a key beyond the frontier.
-        let is_unknown = |sight: &Sight| sight.own.is_none() && sight.committed.is_none() && !sight.is_as_seen;
-        if !sights.iter().any(is_unknown) {
-            return Ok(sights);
+        let is_unknown = |state: &RowState| state.own.is_none() && state.committed.is_none() && !state.is_as_seen;
+        if !states.iter().any(is_unknown) {
+            return Ok(states);
         }
         let applied = self.node.applied.get();
         let (mut cursor, frontier) = (None, self.node.overlay.frontiers.get(self.table, &self.node.store)?);
-        for sight in sights.iter_mut().filter(|sight| is_unknown(sight) && sight.id.key[..] <= frontier[..]) {
-            let head = cursor.get_or_insert_with(|| self.node.store.newest(self.table)).find(&sight.id.key)?;
-            self.read_head(sight, head, xid, applied);
+        for state in states.iter_mut().filter(|state| is_unknown(state) && state.id.key[..] <= frontier[..]) {
+            let head = cursor.get_or_insert_with(|| self.node.store.newest(self.table)).find(&state.id.key)?;
+            self.read_head(state, head, xid, applied);
         }
-        Ok(sights)
+        Ok(states)
     }
 
-    fn read_write_set(&self, sights: &mut [Sight]) {
+    fn read_write_set(&self, states: &mut [RowState]) {
         for batch in self.locker.writes.lock().batches().rev() {
             let batch = batch.read();
-            for sight in sights.iter_mut().filter(|sight| sight.own.is_none()) {
-                sight.own = batch.find(&sight.id, usize::MAX).map(|change| (change.op, change.row.to_vec()));
+            for state in states.iter_mut().filter(|state| state.own.is_none()) {
+                state.own = batch.find(&state.id, usize::MAX).map(|change| (change.op, change.row.to_vec()));
             }
         }
     }
 
-    fn read_overlay(&self, sight: &mut Sight<'a>, granted: Option<Ticket<'a>>) {
+    fn read_overlay(&self, state: &mut RowState<'a>, granted: Option<Ticket<'a>>) {
         let mut published = None;
         let attempt = loop {
-            let (attempt, committed) = self.node.overlay.try_take(&sight.id, &self.locker);
-            sight.committed = committed;
+            let (attempt, committed) = self.node.overlay.try_take(&state.id, &self.locker);
+            state.committed = committed;
             match attempt {
                 Attempt::Held(holder) if holder.is_committing() && published != Some(holder.id) => {
                     holder.await_published();
@@ -161,36 +162,36 @@ impl<'a> Surveyor<'a> {
                 attempt => break attempt,
             }
         };
-        sight.hold = match attempt {
+        state.hold = match attempt {
             Attempt::Taken(ticket) => Hold::Taken(ticket),
             Attempt::Held(holder) if holder.id == self.locker.id => granted.map_or(Hold::Mine, Hold::Taken),
             Attempt::Held(holder) => Hold::Blocked(Blocker::Entry(holder)),
         };
     }
 
-    fn read_footprints(&self, sights: &mut [Sight], seen: Lsn, xid: Option<Xid>) {
-        let keys = || sights.iter().map(|sight| &sight.id.key[..]);
+    fn read_footprints(&self, states: &mut [RowState], seen: Lsn, xid: Option<Xid>) {
+        let keys = || states.iter().map(|state| &state.id.key[..]);
         let (Some(first), Some(last)) = (keys().min(), keys().max()) else { return };
         if self.node.large.may_have_touched(self.table, [first, last], seen, xid) {
             return;
         }
-        for sight in sights {
-            sight.is_as_seen = matches!(sight.hold, Hold::Taken(_)) && !self.node.stamps.may_be_after(&sight.id, seen);
+        for state in states {
+            state.is_as_seen = matches!(state.hold, Hold::Taken(_)) && !self.node.stamps.may_be_after(&state.id, seen);
         }
     }
 
-    /// A version in the store overrules the overlay, whose entry was then only another surveyor's.
-    fn read_head(&self, sight: &mut Sight, head: Head, xid: Option<Xid>, applied: Lsn) {
-        sight.committed =
+    /// A version in the store overrules the overlay, whose entry was then only another locker's.
+    fn read_head(&self, state: &mut RowState, head: Head, xid: Option<Xid>, applied: Lsn) {
+        state.committed =
             head.committed.map(|(at, Version { op, position, row })| Committed { at, position, op, row: row.into() });
         let Some((holder, version)) = head.open else { return };
         if Some(holder) == xid {
-            sight.hold = Hold::Mine;
-            sight.own = (version.op != Op::Lock).then_some((version.op, version.row));
-        } else if !matches!(sight.hold, Hold::Mine) {
+            state.hold = Hold::Mine;
+            state.own = (version.op != Op::Lock).then_some((version.op, version.row));
+        } else if !matches!(state.hold, Hold::Mine) {
             let blocker =
                 self.node.large.get(holder).map(|holder| Blocker::Version { holder, op: version.op, applied });
-            sight.hold = Hold::Blocked(blocker.unwrap_or(Blocker::Ended));
+            state.hold = Hold::Blocked(blocker.unwrap_or(Blocker::Ended));
         }
     }
 }

@@ -60,7 +60,7 @@ pub(super) struct Own {
     pub fed_at: Duration,
 }
 
-pub(super) struct Candidate {
+pub(super) struct Upstream {
     /// The latest.
     pub pulse: Pulse,
     /// `None` once its connection has broken.
@@ -81,9 +81,9 @@ pub(super) struct Candidate {
     pub returns: u32,
 }
 
-impl Candidate {
-    pub fn new() -> Candidate {
-        Candidate {
+impl Upstream {
+    pub fn new() -> Upstream {
+        Upstream {
             pulse: Pulse::default(),
             heard_at: Some(DIALLING),
             to_newest: Chase::default(),

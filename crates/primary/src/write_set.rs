@@ -13,7 +13,7 @@ use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 
 use crate::budget::{Budget, Counted};
-use crate::locks::RowId;
+use crate::row_id::RowId;
 
 /// Room for a small transaction, so that its batch need not grow again and again.
 const FIRST_BYTES: usize = 512;

@@ -1,4 +1,4 @@
-//! A replica's life is a series of attempts. Each opens the directory, or fills it from a seed, and runs
+//! A replica runs as a series of attempts. Each opens the directory, or fills it from a seed, and runs
 //! until something in it can no longer be trusted or continued. Then the least is thrown away that
 //! will let the next attempt succeed:
 //!
@@ -19,13 +19,13 @@ use freshet_store::Store;
 use freshet_stream::peer::{Broken, FULL_DISK_PAUSE, RETRY_PAUSE};
 use freshet_stream::{Marks, Stream};
 use freshet_types::status::SeedStatus;
-use freshet_types::{Fault, Lsn};
+use freshet_types::{DatabaseId, Fault, Lsn};
 use tracing::info;
 
 use crate::node::{Node, Parts};
 use crate::staging::Staging;
 use crate::writers::Writers;
-use crate::{applier, staleness, upstreams};
+use crate::{applier, upstreams};
 
 pub(crate) async fn run(node: Arc<Node>) -> Result<(), Fault> {
     let mut start = node.parts.read().store.clone().map_or(Start::Open, Start::Keep);
@@ -104,7 +104,7 @@ impl Attempt {
             &stream,
             applier::apply(self.node.clone(), stream.clone(), store.clone(), staging, writers),
         );
-        self.spawn("staleness", &stream, staleness::sound(self.node.clone(), stream.database(), store.clone()));
+        self.spawn("staleness", &stream, sample_positions(self.node.clone(), stream.database(), store.clone()));
         self.spawn("readiness", &stream, become_ready(self.node.clone(), stream.clone(), store.clone()));
         tokio::select! {
             biased;
@@ -115,13 +115,13 @@ impl Attempt {
 
     async fn open(&mut self, start: Start) -> Result<(Stream, Store), Broken> {
         let directory = &self.node.directory;
-        let (copy, store) = match (directory.copy()?, start) {
-            (Some(copy), Start::Keep(store)) => (copy, store),
-            (Some(copy), Start::Open) => (copy.clone(), directory.open_store(&copy)?),
+        let (current, store) = match (directory.current_store()?, start) {
+            (Some(current), Start::Keep(store)) => (current, store),
+            (Some(current), Start::Open) => (current.clone(), directory.open_store(&current)?),
             _ => return self.seed().await,
         };
-        *self.node.database.lock() = Some(copy.database);
-        let stream = directory.open_stream(&copy, &store)?;
+        *self.node.database.lock() = Some(current.database);
+        let stream = directory.open_stream(&current, &store)?;
         self.follow(&stream, store.flushed().applied, None);
         Ok((stream, store))
     }
@@ -136,7 +136,7 @@ impl Attempt {
         *node.database.lock() = Some(database);
         node.activity.lock().seed = Some(SeedStatus { copied_bytes: 0, total_bytes });
 
-        let copy = node.directory.clear(database)?;
+        let current = node.directory.clear(database)?;
         if let Err(full) = node.env.room.check_fits(total_bytes) {
             // Each request costs the donor a flush, so the next is made only when it can succeed.
             drop(incoming);
@@ -147,7 +147,7 @@ impl Attempt {
         }
         let stream = node.directory.create_stream(database, &point)?;
         self.follow(&stream, point.applied, Some(seeder));
-        let into = node.directory.store(&copy);
+        let into = node.directory.store(&current);
         let count = |bytes| node.activity.lock().seed.iter_mut().for_each(|seed| seed.copied_bytes += bytes);
         tokio::select! {
             biased;
@@ -155,12 +155,12 @@ impl Attempt {
             copied = incoming.copy(&node.env, &into, count) => copied?,
         }
         let store = if is_empty {
-            node.directory.create_store(&copy, point.applied)
+            node.directory.create_store(&current, point.applied)
         } else {
-            node.directory.open_store(&copy)
+            node.directory.open_store(&current)
         }?;
         store.snapshot().scrub()?;
-        node.directory.adopt(&copy)?;
+        node.directory.adopt(&current)?;
         let mut activity = node.activity.lock();
         (activity.seed, activity.seeds) = (None, activity.seeds + 1);
         Ok((stream, store))
@@ -191,6 +191,10 @@ impl Attempt {
         self.node.activity.lock().seed = None;
         stream.and_then(|stream| stream.close()).map_or(ended, Broken::from)
     }
+}
+
+async fn sample_positions(node: Arc<Node>, database: DatabaseId, store: Store) -> Result<(), Fault> {
+    node.staleness.sample(&store, || upstreams::ask_position(&node, database, upstreams::HOPS_MAX)).await
 }
 
 async fn become_ready(node: Arc<Node>, stream: Stream, store: Store) -> Result<(), Fault> {

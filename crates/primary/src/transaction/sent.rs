@@ -1,7 +1,7 @@
 //! A large transaction's side of the log: the batches that it has sent on their way, and where its
 //! surviving changes landed.
 //!
-//! A savepoint counts bytes of changes, since it is taken before those have positions. Turning it
+//! A savepoint counts bytes of changes, since it is taken before those have positions. OrderedSteping it
 //! into a position takes 16 bytes for each run, and nothing for each savepoint.
 
 use std::collections::VecDeque;
@@ -11,13 +11,13 @@ use freshet_types::database::Savepoint;
 use freshet_types::{Fault, Lsn};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
-use super::SharedBatch;
 use crate::large::Large;
 use crate::locks::Locker;
 use crate::node::Node;
-use crate::stager::{Job, Signal, Turn};
+use crate::staging_job::{OrderedStep, Signal, StagingJob};
+use crate::write_set::SharedBatch;
 
-pub struct Stream {
+pub struct SentBatches {
     pub large: Arc<Large>,
     /// How many bytes of surviving changes have been sent.
     pub sent_bytes: u64,
@@ -31,9 +31,9 @@ pub struct Stream {
     pub last_cut: Lsn,
 }
 
-impl Stream {
-    pub fn begin(node: &Node, locker: &Arc<Locker>) -> Result<Stream, Fault> {
-        Ok(Stream {
+impl SentBatches {
+    pub fn begin(node: &Node, locker: &Arc<Locker>) -> Result<SentBatches, Fault> {
+        Ok(SentBatches {
             large: node.large.insert(node.wal.begin()?, locker.clone()),
             sent_bytes: 0,
             runs: Vec::new(),
@@ -48,9 +48,10 @@ impl Stream {
         let (finished, start) = oneshot::channel();
         self.in_flight.push_back((self.sent_bytes, start));
         self.sent_bytes += batch.read().bytes().len() as u64;
-        let (to_log, to_finish) = (Turn::after(&mut self.last_logged), Turn::after(&mut self.last_finished));
+        let (to_log, to_finish) =
+            (OrderedStep::after(&mut self.last_logged), OrderedStep::after(&mut self.last_finished));
         // If the node has halted, the job is dropped, and that is what the session hears.
-        let _ = node.to_stage.send(Job { large: self.large.clone(), batch, to_log, to_finish, finished, room });
+        let _ = node.to_stage.send(StagingJob { large: self.large.clone(), batch, to_log, to_finish, finished, room });
     }
 
     /// Waits until at most `left` batches are under way.
