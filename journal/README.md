@@ -4,6 +4,15 @@ One entry for each design decision: the problem, the options with their measurem
 how things stood when it was written; [the tour](../docs/architecture.md) tells how they stand now. Numbers are only names,
 and some are unused. Start with 01, 03 and 07.
 
+## Old words
+
+Entries up to 98 keep the words of their time. The code and the documents now use these:
+
+| Then | Now |
+|---|---|
+| the crates `connect` and `credentials`; `stream::peer` | `net` |
+| `log::env`, `log::sim` | `env` |
+
 ## The job, and the idea
 
 - [01](01-the-job.md) The load, the number that counts, and the arithmetic

@@ -4,8 +4,9 @@
 //!
 //! This decides what the decoder reports, and nothing that it does.
 
+use freshet_net::peer;
+use freshet_net::peer::{Broken, RETRY_PAUSE, Request, SILENCE_MAX, STALE_AFTER};
 use freshet_stream::Stream;
-use freshet_stream::peer::{self, Broken, RETRY_PAUSE, Request, SILENCE_MAX, STALE_AFTER};
 use freshet_types::Lsn;
 use parking_lot::Mutex;
 

@@ -12,9 +12,10 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use freshet_log::{Env, control};
+use freshet_env::Env;
+use freshet_log::control;
+use freshet_net::peer::Request;
 use freshet_stream::Stream;
-use freshet_stream::peer::Request;
 use freshet_types::Lsn;
 use parking_lot::Mutex;
 use tokio::time::Instant;

@@ -7,9 +7,9 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use freshet_log::Env;
+use freshet_env::Env;
+use freshet_net::peer::{Broken, Fence, Link, Message, PING_INTERVAL, Request, STALE_AFTER, WalReader, dial};
 use freshet_stream::lanes::receive_frames;
-use freshet_stream::peer::{Broken, Fence, Link, Message, PING_INTERVAL, Request, STALE_AFTER, WalReader, dial};
 use freshet_stream::{Stream, Trouble};
 use freshet_types::{DatabaseId, Fault, Record, RecoveryPoint};
 use tokio::time::Instant;

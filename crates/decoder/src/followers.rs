@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use freshet_stream::peer::Witness;
+use freshet_net::peer::Witness;
 use freshet_types::Lsn;
 use parking_lot::Mutex;
 use tokio::time::Instant;

@@ -6,8 +6,9 @@
 
 use std::path::{Path, PathBuf};
 
-use freshet_log::{Env, control};
-use freshet_stream::peer::{Broken, Fence, Incarnation};
+use freshet_env::Env;
+use freshet_log::control;
+use freshet_net::peer::{Broken, Fence, Incarnation};
 use freshet_types::{Fault, Lsn};
 use parking_lot::Mutex;
 use tracing::info;

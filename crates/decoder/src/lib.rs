@@ -29,11 +29,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use freshet_log::env::Listener;
-use freshet_log::{Env, LogOptions};
-use freshet_stream::peer::{self, Broken, Fence, Link, Message, RETRY_PAUSE, Request, Service, Standing};
+use freshet_env::{Env, Listener};
+use freshet_log::LogOptions;
+use freshet_net::peer;
+use freshet_net::peer::{Broken, Fence, Link, Message, RETRY_PAUSE, Request, Service, Standing};
+use freshet_net::status::NodeStatus;
 use freshet_stream::{Stream, lanes, seed};
-use freshet_types::status::NodeStatus;
 use freshet_types::{DatabaseId, Fault, Lsn};
 use parking_lot::Mutex;
 use tokio::time::Instant;

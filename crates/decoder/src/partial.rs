@@ -6,9 +6,10 @@
 
 use std::collections::BTreeMap;
 
-use freshet_log::Env;
+use freshet_env::Env;
+use freshet_net::peer;
+use freshet_net::peer::{Broken, Message, RETRY_PAUSE, Request, SILENCE_MAX};
 use freshet_stream::Stream;
-use freshet_stream::peer::{self, Broken, Message, RETRY_PAUSE, Request, SILENCE_MAX};
 use freshet_types::{Lsn, Xid};
 use parking_lot::Mutex;
 

@@ -7,8 +7,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use freshet_log::Env;
-use freshet_log::env::{Priority, Task};
+use freshet_env::{Env, Priority, Task};
 use freshet_stream::{Spool, Stream};
 use freshet_types::{Fault, FrameBuilder, Located, Lsn, Progress, Xid};
 use parking_lot::Mutex;

@@ -9,11 +9,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use async_trait::async_trait;
-use freshet_log::Env;
-use freshet_log::env::{Listener, Priority, Task};
-use freshet_stream::peer::{self, Broken, FULL_DISK_PAUSE, RETRY_PAUSE, Request, Service};
+use freshet_env::{Env, Listener, Priority, Task};
+use freshet_net::peer;
+use freshet_net::peer::{Broken, FULL_DISK_PAUSE, RETRY_PAUSE, Request, Service};
+use freshet_net::status::{Holdup, NOTABLE_LAG_SECONDS, NodeStatus, Role};
 use freshet_stream::{Stream, StreamOptions, Trouble};
-use freshet_types::status::{Holdup, NOTABLE_LAG_SECONDS, NodeStatus, Role};
 use freshet_types::{Fault, Lsn};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;

@@ -7,8 +7,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
-use freshet_log::Env;
-use freshet_log::env::Task;
+use freshet_env::{Env, Task};
 use freshet_stream::{Marks, Stream};
 use freshet_types::{Fault, Frame, FrameBuilder, Lsn, Record};
 use parking_lot::Mutex;

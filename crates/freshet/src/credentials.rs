@@ -2,8 +2,8 @@
 
 use std::path::{Path, PathBuf};
 
-use freshet_credentials::Credentials;
-use freshet_log::Env;
+use freshet_env::Env;
+use freshet_net::credentials::Credentials;
 
 #[derive(clap::Args)]
 pub struct CredentialArgs {

@@ -5,13 +5,10 @@ mod cluster;
 mod commands;
 mod credentials;
 mod logging;
-mod monitor;
 mod node;
-mod overview;
 mod postgres;
 mod settings;
 mod signals;
-mod text;
 mod verify;
 
 use std::io;

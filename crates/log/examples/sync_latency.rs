@@ -8,7 +8,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use freshet_log::{Env, Log, LogHandle, LogOptions, Next};
+use freshet_env::Env;
+use freshet_log::{Log, LogHandle, LogOptions, Next};
 use freshet_types::{Fault, Frame, Lsn};
 
 const GROUP_BYTES: usize = 8 << 10;

@@ -3,12 +3,11 @@
 use std::io::ErrorKind;
 use std::path::Path;
 
+use freshet_env::{Env, directory_of};
 use freshet_types::{Fault, Malformed};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::Env;
-use crate::env::directory_of;
 use crate::envelope::{self, ENVELOPE_BYTES, Magic};
 
 const MAGIC: &Magic = b"FRESHCTL";

@@ -8,30 +8,15 @@
 
 use std::path::Path;
 
-use crc_fast::{CrcAlgorithm, Digest};
-use freshet_types::{DISK_VERSION, Fault, Malformed};
+use freshet_types::{DISK_VERSION, Fault, Malformed, crc32c};
 
 pub(crate) type Magic = [u8; 8];
 
 pub(crate) const ENVELOPE_BYTES: usize = 8 + 2 + 4;
 
-/// The CRC-32C of the parts, as if they were one.
-pub fn checksum(parts: &[&[u8]]) -> u32 {
-    if cfg!(fuzzing) {
-        // A fuzzer could not otherwise get changed bytes to the code that parses them.
-        return 0;
-    }
-    if let [whole] = parts {
-        return crc_fast::crc32_iscsi(whole);
-    }
-    let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
-    parts.iter().for_each(|part| digest.update(part));
-    digest.finalize() as u32
-}
-
 pub(crate) fn wrap(magic: &Magic, body: &[u8]) -> Vec<u8> {
     let mut bytes = [magic, &DISK_VERSION.to_le_bytes()[..], body].concat();
-    bytes.extend(checksum(&[&bytes]).to_le_bytes());
+    bytes.extend(crc32c(&[&bytes]).to_le_bytes());
     bytes
 }
 
@@ -41,7 +26,7 @@ pub(crate) fn unwrap<'a>(magic: &Magic, path: &Path, bytes: &'a [u8]) -> Result<
     let (covered, sum) = bytes.split_last_chunk().ok_or_else(|| damaged("the file is too short"))?;
     let (version, body) = (covered.strip_prefix(magic).and_then(<[u8]>::split_first_chunk))
         .ok_or_else(|| damaged("the file does not start as one of its kind does"))?;
-    if checksum(&[covered]) != u32::from_le_bytes(*sum) {
+    if crc32c(&[covered]) != u32::from_le_bytes(*sum) {
         return Err(damaged("the checksum does not match"));
     }
     match u16::from_le_bytes(*version) {
@@ -64,14 +49,14 @@ mod tests {
 
     #[test]
     fn the_checksum_is_crc32c_however_the_bytes_are_split() {
-        assert_eq!(checksum(&[b"123456789"]), 0xe306_9283);
-        assert_eq!(checksum(&[b"1234", b"", b"56789"]), 0xe306_9283);
+        assert_eq!(crc32c(&[b"123456789"]), 0xe306_9283);
+        assert_eq!(crc32c(&[b"1234", b"", b"56789"]), 0xe306_9283);
     }
 
     #[test]
     fn another_version_is_refused_and_not_called_damage() {
         let mut bytes = [b"anything", &(DISK_VERSION + 1).to_le_bytes()[..]].concat();
-        bytes.extend(checksum(&[&bytes]).to_le_bytes());
+        bytes.extend(crc32c(&[&bytes]).to_le_bytes());
         assert!(matches!(unwrap(b"anything", Path::new("file"), &bytes), Err(Fault::Setup(_))));
     }
 }

@@ -4,8 +4,9 @@
 
 use std::path::{Path, PathBuf};
 
-use freshet_log::{Env, control};
-use freshet_stream::peer::Owner;
+use freshet_env::Env;
+use freshet_log::control;
+use freshet_net::peer::Owner;
 use freshet_types::Fault;
 use serde::{Deserialize, Serialize};
 

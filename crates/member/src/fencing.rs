@@ -13,8 +13,9 @@
 
 use std::time::Duration;
 
-use freshet_log::Env;
-use freshet_stream::peer::{self, Broken, Fence, Incarnation, Link, Message, Owner, Request, Standing, Witness};
+use freshet_env::Env;
+use freshet_net::peer;
+use freshet_net::peer::{Broken, Fence, Incarnation, Link, Message, Owner, Request, Standing, Witness};
 use freshet_types::{DatabaseId, Epoch, Lsn};
 use futures::future::join_all;
 

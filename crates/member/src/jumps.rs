@@ -7,7 +7,8 @@
 use std::ops::Range;
 use std::path::Path;
 
-use freshet_log::{Env, control};
+use freshet_env::Env;
+use freshet_log::control;
 use freshet_types::{Epoch, Fault, Lsn};
 
 const FILE: &str = "jumps";

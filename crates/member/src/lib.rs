@@ -23,14 +23,13 @@ mod succession;
 
 use std::sync::Arc;
 
-use freshet_log::Env;
-use freshet_log::env::{Listener, Priority, Task};
+use freshet_env::{Env, Listener, Priority, Task};
+use freshet_net::peer;
+use freshet_net::status::NodeStatus;
 use freshet_primary::{PrimaryOptions, Recovered};
 use freshet_replica::ReplicaOptions;
-use freshet_stream::peer;
 use freshet_types::Fault;
 use freshet_types::database::Database;
-use freshet_types::status::NodeStatus;
 pub use promotion::promote;
 
 use crate::claim::Claim;

@@ -6,13 +6,14 @@ use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use freshet_log::Env;
+use freshet_env::Env;
+use freshet_net::peer;
+use freshet_net::peer::{Broken, Link, Owner, RETRY_PAUSE, Request, Service};
+use freshet_net::status::{NodeStatus, Role};
 use freshet_primary::Primary;
 use freshet_replica::Replica;
 use freshet_stream::Trouble;
-use freshet_stream::peer::{self, Broken, Link, Owner, RETRY_PAUSE, Request, Service};
 use freshet_types::database::{Database, Isolation, Transaction};
-use freshet_types::status::{NodeStatus, Role};
 use freshet_types::{DatabaseId, Fault, Lsn, SqlError, SqlResult, SqlState};
 use parking_lot::{Mutex, RwLock};
 use tokio_util::sync::CancellationToken;

@@ -4,8 +4,9 @@
 
 use std::time::Duration;
 
-use freshet_log::Env;
-use freshet_stream::peer::{self, Broken, Link, Message, Owner, Request, SILENCE_MAX, Service};
+use freshet_env::Env;
+use freshet_net::peer;
+use freshet_net::peer::{Broken, Link, Message, Owner, Request, SILENCE_MAX, Service};
 use freshet_types::database::Database;
 use freshet_types::{Epoch, Lsn};
 

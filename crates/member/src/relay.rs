@@ -3,8 +3,9 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use freshet_stream::lanes::{self, Pulse};
-use freshet_stream::peer::{self, Broken, Link, Message, Receiver, Request, SILENCE_MAX, Sender, Service};
+use freshet_net::peer;
+use freshet_net::peer::{Broken, Link, Message, Pulse, Receiver, Request, SILENCE_MAX, Sender, Service};
+use freshet_stream::lanes;
 use freshet_types::database::Database;
 
 use crate::node::Node;

@@ -8,10 +8,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_net::peer::{FULL_DISK_PAUSE, Owner, Service};
 use freshet_primary::{Primary, PrimaryOptions, Recovered};
 use freshet_replica::{Replica, ReplicaOptions};
 use freshet_store::Handover;
-use freshet_stream::peer::{FULL_DISK_PAUSE, Owner, Service};
 use freshet_types::{Epoch, Fault, Lsn};
 use tracing::{info, warn};
 

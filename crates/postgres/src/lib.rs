@@ -19,7 +19,7 @@ mod session;
 mod source;
 pub mod translate;
 
-use freshet_connect::Server;
+use freshet_net::sql_client::Server;
 use freshet_types::Malformed;
 pub use node::start_decoder;
 pub use source::{check, remove};

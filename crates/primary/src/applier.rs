@@ -3,7 +3,7 @@
 //! commit never waits for them here.
 
 use bytes::Bytes;
-use freshet_log::env::Priority;
+use freshet_env::Priority;
 use freshet_store::Store;
 use freshet_types::{Fault, Located, Lsn, Progress, Record, Xid};
 use tokio::sync::mpsc;

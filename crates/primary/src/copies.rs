@@ -10,7 +10,7 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use freshet_stream::peer::Incarnation;
+use freshet_net::peer::Incarnation;
 use freshet_types::Lsn;
 use parking_lot::Mutex;
 use tokio::sync::watch;

@@ -2,8 +2,7 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use freshet_log::Env;
-use freshet_log::env::{Priority, Task};
+use freshet_env::{Env, Priority, Task};
 use freshet_types::Fault;
 use tokio::sync::{mpsc, oneshot};
 

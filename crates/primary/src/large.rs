@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use freshet_types::status::TransactionStatus;
+use freshet_net::status::TransactionStatus;
 use freshet_types::{Lsn, TableId, Xid};
 use parking_lot::{Mutex, RwLock};
 

@@ -41,10 +41,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use freshet_log::env::{Priority, Task};
-use freshet_log::{Env, Log, LogHandle, LogOptions};
+use freshet_env::{Env, Priority, Task};
+use freshet_log::{Log, LogHandle, LogOptions};
+use freshet_net::peer::Incarnation;
 use freshet_store::{EngineKind, Handover, Store};
-use freshet_stream::peer::Incarnation;
 use freshet_types::database::{Database, Isolation, Transaction};
 use freshet_types::{DatabaseId, Epoch, Fault, Lsn, SqlError, SqlResult, SqlState};
 pub use pace::DecoderLink;

@@ -5,7 +5,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use freshet_log::{Env, LogHandle};
+use freshet_env::Env;
+use freshet_log::LogHandle;
 use freshet_store::{Handover, Store};
 use freshet_types::{DatabaseId, Epoch, Fault, Lsn};
 use tokio::sync::{mpsc, watch};

@@ -2,9 +2,9 @@
 //! them, so one that is slow or dead costs it nothing, so long as some decoder confirms its commits.
 
 use async_trait::async_trait;
+use freshet_env::Priority;
 use freshet_log::Next;
-use freshet_log::env::Priority;
-use freshet_stream::peer::{Broken, Incarnation, Link, Message, Request, SILENCE_MAX, STALE_AFTER, Service, WalReader};
+use freshet_net::peer::{Broken, Incarnation, Link, Message, Request, SILENCE_MAX, STALE_AFTER, Service, WalReader};
 use freshet_stream::{lanes, seed, verify};
 use freshet_types::{DatabaseId, Fault, Frame, FrameBuilder, Located, Lsn, Record};
 use tokio::sync::watch;

@@ -7,9 +7,10 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
-use freshet_log::{Env, Log, Next, control};
+use freshet_env::Env;
+use freshet_log::{Log, Next, control};
+use freshet_net::peer::FULL_DISK_PAUSE;
 use freshet_store::{Handover, Store, StoreOptions};
-use freshet_stream::peer::FULL_DISK_PAUSE;
 use freshet_types::{DatabaseId, Epoch, Fault, FrameBuilder, Located, Lsn, Progress, Record, Xid};
 use serde::{Deserialize, Serialize};
 

@@ -10,7 +10,7 @@
 //! Every throttle comes before a batch is handed over, none after. So COMMIT and ROLLBACK TO, which
 //! wait for the batches under way, never wait for compaction or for a decoder.
 
-use freshet_log::env::Priority;
+use freshet_env::Priority;
 use freshet_types::{Fault, Lsn, Progress, Run};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;

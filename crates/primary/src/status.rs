@@ -1,6 +1,6 @@
 //! How a primary looks to people: what stops it, or else what slows its large transactions.
 
-use freshet_types::status::{DiskStatus, Holdup, MemoryStatus, NodeStatus, Role};
+use freshet_net::status::{DiskStatus, Holdup, MemoryStatus, NodeStatus, Role};
 
 use crate::{Primary, copies};
 

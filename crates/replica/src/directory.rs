@@ -9,7 +9,8 @@
 
 use std::path::{Path, PathBuf};
 
-use freshet_log::{Env, control};
+use freshet_env::Env;
+use freshet_log::control;
 use freshet_store::{Store, StoreOptions};
 use freshet_stream::{Stream, StreamOptions};
 use freshet_types::{DatabaseId, Fault, Lsn, RecoveryPoint};

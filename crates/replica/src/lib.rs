@@ -29,13 +29,13 @@ use std::path::PathBuf;
 use std::str::FromStr;
 use std::sync::Arc;
 
-use freshet_log::env::{Priority, Task};
-use freshet_log::{Env, LogOptions};
+use freshet_env::{Env, Priority, Task};
+use freshet_log::LogOptions;
+use freshet_net::peer::Service;
+use freshet_net::status::NodeStatus;
 use freshet_store::{EngineKind, Handover, Store};
 use freshet_stream::Stream;
-use freshet_stream::peer::Service;
 use freshet_types::database::Database;
-use freshet_types::status::NodeStatus;
 use freshet_types::{Fault, RecoveryPoint};
 
 use crate::directory::{CurrentStore, DataDirectory};

@@ -2,11 +2,12 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use freshet_log::Env;
+use freshet_env::Env;
+use freshet_net::peer::Mark;
+use freshet_net::status::SeedStatus;
 use freshet_store::Store;
-use freshet_stream::lanes::{Intake, Mark};
+use freshet_stream::lanes::Intake;
 use freshet_stream::{Stream, Trouble};
-use freshet_types::status::SeedStatus;
 use freshet_types::{DatabaseId, Lsn, Timestamp, Xid};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use async_trait::async_trait;
+use freshet_net::peer::{Broken, Link, Message, PING_INTERVAL, Pulse, Request, STALE_AFTER, Service};
 use freshet_store::Store;
-use freshet_stream::lanes::{Intake, Pulse};
-use freshet_stream::peer::{Broken, Link, Message, PING_INTERVAL, Request, STALE_AFTER, Service};
+use freshet_stream::lanes::Intake;
 use freshet_stream::{Stream, lanes, seed, verify};
 use freshet_types::{DatabaseId, Lsn};
 use tokio::time::Instant;

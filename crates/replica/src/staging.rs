@@ -8,9 +8,10 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use freshet_log::env::{Priority, Task};
+use freshet_env::{Priority, Task};
+use freshet_net::peer::Holdings;
 use freshet_store::Store;
-use freshet_stream::{Due, Feed, Holdings, Scope, Stream};
+use freshet_stream::{Due, Feed, Scope, Stream};
 use freshet_types::{Fault, Lsn, Progress, Record, Xid};
 use parking_lot::Mutex;
 use tokio::sync::watch;

@@ -7,8 +7,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use freshet_net::peer::Broken;
 use freshet_store::Store;
-use freshet_stream::peer::Broken;
 use freshet_types::{Fault, Lsn};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -143,7 +143,7 @@ impl Samples {
 
 #[cfg(test)]
 mod tests {
-    use freshet_log::sim::World;
+    use freshet_env::sim::World;
 
     use super::*;
 

@@ -14,11 +14,11 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use freshet_log::env::{Priority, Task};
+use freshet_env::{Priority, Task};
+use freshet_net::peer::{Broken, FULL_DISK_PAUSE, RETRY_PAUSE};
+use freshet_net::status::SeedStatus;
 use freshet_store::Store;
-use freshet_stream::peer::{Broken, FULL_DISK_PAUSE, RETRY_PAUSE};
 use freshet_stream::{Marks, Stream};
-use freshet_types::status::SeedStatus;
 use freshet_types::{DatabaseId, Fault, Lsn};
 use tracing::info;
 

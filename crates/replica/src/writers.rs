@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use freshet_log::env::{Priority, Task};
+use freshet_env::{Priority, Task};
 use freshet_store::Store;
 use freshet_types::{Fault, Lsn};
 use tokio::sync::{mpsc, oneshot};

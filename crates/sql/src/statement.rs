@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use freshet_credentials::Logins;
-use freshet_log::env::Random;
+use freshet_env::Random;
+use freshet_net::credentials::Logins;
 use freshet_types::database::{Database, Transaction, View};
 use freshet_types::{Lsn, SqlError, SqlResult, SqlState, Timestamp, Type, Value};
 

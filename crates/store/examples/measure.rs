@@ -12,7 +12,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use freshet_log::Env;
+use freshet_env::Env;
 use freshet_store::{EngineKind, Store, StoreOptions};
 use freshet_types::database::View;
 use freshet_types::{Change, KeyRange, Lsn, Op, TableId, Xid};

@@ -3,8 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_log::Env;
-use freshet_log::env::{Priority, Task};
+use freshet_env::{Env, Priority, Task};
 use freshet_types::Fault;
 use parking_lot::RwLock;
 use tokio::time::{Instant, sleep};

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshet_log::Env;
+use freshet_env::Env;
 use freshet_types::change::positioned;
 use freshet_types::{
     Change, DISK_VERSION, DatabaseId, Fault, Lsn, Op, Progress, RecoveryPoint, TableId, WideRows, Xid,

@@ -7,7 +7,8 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use freshet_log::{Env, LogOptions};
+use freshet_env::Env;
+use freshet_log::LogOptions;
 use freshet_stream::{Marks, Stream, StreamOptions};
 use freshet_types::{
     Change, Checksum, DatabaseId, FrameBuilder, Located, Lsn, Op, Record, RecoveryPoint, Run, TableId, Xid,

@@ -7,8 +7,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_env::{Priority, Task};
 use freshet_log::control;
-use freshet_log::env::{Priority, Task};
 use freshet_types::{DatabaseId, Fault, Lsn, Progress, Xid};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;

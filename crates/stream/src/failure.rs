@@ -48,8 +48,8 @@ impl Stream {
 mod tests {
     use std::path::Path;
 
+    use freshet_env::sim::World;
     use freshet_log::LogOptions;
-    use freshet_log::sim::World;
     use freshet_types::{DatabaseId, RecoveryPoint};
 
     use super::*;

@@ -7,12 +7,12 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use freshet_net::peer::{Broken, Holdings};
 use freshet_types::Lsn;
 use parking_lot::Mutex;
 
 use crate::ledger::Ledger;
-use crate::peer::Broken;
-use crate::{Chunk, Holdings, Spool, Stream};
+use crate::{Chunk, Spool, Stream};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Scope {

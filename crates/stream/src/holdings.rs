@@ -3,27 +3,10 @@
 
 use std::collections::BTreeMap;
 
-use freshet_types::{Fault, Lsn, RecoveryPoint, Xid};
-use serde::{Deserialize, Serialize};
+use freshet_net::peer::Holdings;
+use freshet_types::{Fault, Lsn, Xid};
 
 use crate::Stream;
-
-/// What a reader has of the spools.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Holdings {
-    /// It needs nothing of the transactions that committed up to here.
-    pub whole: Lsn,
-    /// Of those that began before here, it needs only the ones in `held`.
-    pub known: Lsn,
-    pub held: BTreeMap<Xid, Lsn>,
-}
-
-impl From<&RecoveryPoint> for Holdings {
-    fn from(point: &RecoveryPoint) -> Holdings {
-        let held = point.unfinished.iter().map(|&(xid, progress)| (xid, progress.through)).collect();
-        Holdings { whole: point.applied, known: point.applied, held }
-    }
-}
 
 impl Stream {
     /// Where the bulk lane into this node must resume.

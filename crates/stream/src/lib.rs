@@ -18,7 +18,6 @@ mod feed;
 mod holdings;
 pub mod lanes;
 mod ledger;
-pub mod peer;
 mod recovery;
 pub mod seed;
 mod spool;
@@ -28,7 +27,6 @@ pub mod verify;
 
 pub use checkpoint::Marks;
 pub use feed::{Due, Feed, Scope};
-pub use holdings::Holdings;
 pub use spool::{Chunk, Spool, inspect_spool};
 pub use stream::{Stream, StreamOptions};
 pub use trouble::Trouble;

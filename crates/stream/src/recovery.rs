@@ -7,7 +7,8 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 
-use freshet_log::{Env, Log, Next, control};
+use freshet_env::Env;
+use freshet_log::{Log, Next, control};
 use freshet_types::{DatabaseId, Fault, Lsn, Malformed, Progress, RecoveryPoint, Xid};
 
 use crate::checkpoint::{Checkpoint, FILE, Listed};
@@ -85,8 +86,8 @@ impl Stream {
 
 #[cfg(test)]
 mod tests {
+    use freshet_env::sim::World;
     use freshet_log::LogOptions;
-    use freshet_log::sim::World;
 
     use super::*;
 

@@ -4,35 +4,14 @@
 
 use std::path::{Path, PathBuf};
 
-use freshet_log::Env;
-use freshet_log::env::Priority;
+use freshet_env::{Env, Priority};
+use freshet_net::peer::{Broken, Link, Manifest, Message, PING_INTERVAL, Request, STALE_AFTER, dial};
 use freshet_types::{DatabaseId, Fault, Lsn, RecoveryPoint};
-use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
-
-use crate::peer::{Broken, Link, Message, PING_INTERVAL, Request, STALE_AFTER, dial};
 
 const PIECE_BYTES: u64 = 1 << 20;
 /// Syncing as we go keeps a copy of many gigabytes from flooding the page cache.
 const SYNC_BYTES: u64 = 32 << 20;
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Manifest {
-    pub point: RecoveryPoint,
-    /// Names and sizes.
-    files: Vec<(String, u64)>,
-}
-
-impl Manifest {
-    /// The receiver makes an empty store of its own.
-    pub fn is_empty(&self) -> bool {
-        self.files.is_empty()
-    }
-
-    pub fn total_bytes(&self) -> u64 {
-        self.files.iter().fold(0, |total, (_, size)| total.saturating_add(*size))
-    }
-}
 
 /// A checkpoint's directory, which goes when the sending ends, however it ends.
 struct Scratch(Env, PathBuf);

@@ -7,8 +7,9 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
-use freshet_log::{Env, Log, LogHandle, LogOptions, LogReader};
-use freshet_types::status::{NodeStatus, Totals};
+use freshet_env::Env;
+use freshet_log::{Log, LogHandle, LogOptions, LogReader};
+use freshet_net::status::{NodeStatus, Totals};
 use freshet_types::{Bookmark, DatabaseId, Fault, Frame, Located, Lsn, Progress, Record, Timestamp, Xid};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, watch};

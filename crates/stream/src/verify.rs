@@ -11,41 +11,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_log::Env;
-use freshet_log::env::Priority;
+use freshet_env::{Env, Priority};
+use freshet_net::peer::{Border, Broken, Link, Message, Sum, Summed};
 use freshet_types::database::View;
-use freshet_types::{Change, Checksum, Fault, KeyRange, Lsn, Op, SqlResult, Table, Value};
-use serde::{Deserialize, Serialize};
+use freshet_types::{Change, Checksum, Fault, KeyRange, Lsn, Op, SqlResult, Table};
 use tokio::sync::oneshot;
-
-use crate::peer::{Broken, Link, Message};
 
 /// The asker may be waiting for a slower node, and a node may be stepping over a mass of dead rows.
 pub const PATIENCE: Duration = Duration::from_secs(600);
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Sum {
-    /// Its place among the [`Message::Tables`].
-    pub table: usize,
-    pub start: Vec<u8>,
-    pub end: Option<Vec<u8>>,
-    pub rows_max: u64,
-}
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Summed {
-    pub rows: u64,
-    pub checksum: Checksum,
-    /// The first row that `rows_max` left out.
-    pub next: Option<Border>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Border {
-    pub key: Vec<u8>,
-    /// Of the primary key's columns, since a key cannot be decoded.
-    pub values: Vec<Value>,
-}
 
 /// `view_at` must work for any commit from `earliest` on.
 pub async fn answer<V: View + 'static, F: Future<Output = Result<V, Fault>>>(

@@ -4,8 +4,8 @@
 //! on the wire alike, so changing one means raising both [`DISK_VERSION`] and [`WIRE_VERSION`].
 
 pub mod bookmark;
-pub mod bulletin;
 pub mod change;
+mod crc;
 pub mod database;
 pub mod fault;
 pub mod frame;
@@ -17,13 +17,13 @@ pub mod row;
 pub mod run;
 pub mod schema;
 pub mod sql_error;
-pub mod status;
 pub mod value;
 pub mod wide;
 pub mod wire;
 
 pub use bookmark::{Bookmark, Landmark};
 pub use change::{Change, Checksum, Op};
+pub use crc::crc32c;
 pub use fault::{Fault, Malformed};
 pub use frame::{Frame, FrameBuilder};
 pub use key::KeyRange;

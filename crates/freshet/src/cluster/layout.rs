@@ -7,8 +7,8 @@ use std::net::TcpListener;
 use std::path::{self, Path};
 
 use anyhow::{Context, ensure};
-use freshet_credentials::AUTHORITY_CERTIFICATE;
-use freshet_types::status::Role;
+use freshet_net::credentials::AUTHORITY_CERTIFICATE;
+use freshet_net::status::Role;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 
 use super::PassedOn;

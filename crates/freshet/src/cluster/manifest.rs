@@ -4,10 +4,9 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use freshet_types::status::Role;
+use freshet_monitor::overview::Overview;
+use freshet_net::status::Role;
 use serde::{Deserialize, Serialize};
-
-use crate::overview::Overview;
 
 const FILE: &str = "cluster.json";
 

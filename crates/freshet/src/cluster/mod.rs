@@ -18,6 +18,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
+use freshet_monitor::overview::Sighting;
 pub use last::{last_started, remember};
 pub use layout::Layout;
 pub use manifest::{Manifest, Member};
@@ -25,7 +26,6 @@ pub use passed_on::PassedOn;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::node::directory;
-use crate::overview::Sighting;
 use crate::settings::VARIABLE_PREFIX;
 
 const POLL: Duration = Duration::from_millis(50);

@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 
 use bytesize::ByteSize;
+use freshet_net::status::Role;
 use freshet_replica::Apply;
-use freshet_types::status::Role;
 
 #[derive(clap::Args, Default)]
 #[command(next_help_heading = "Passed on to the nodes")]

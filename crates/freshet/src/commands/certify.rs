@@ -26,7 +26,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    freshet_credentials::certify(&args.credentials, &args.hosts)?;
+    freshet_net::credentials::certify(&args.credentials, &args.hosts)?;
     println!("The certificates in {} are good for ten years.", args.credentials.display());
     Ok(())
 }

@@ -2,10 +2,11 @@
 
 use std::path::PathBuf;
 
+use freshet_monitor::text::table;
+
 use crate::cluster::{self, Cluster, Layout, Manifest};
 use crate::postgres::PostgresArgs;
 use crate::signals::StopSignals;
-use crate::text::table;
 
 const EXAMPLES: &str = "\
 Examples:

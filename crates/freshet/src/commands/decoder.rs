@@ -2,7 +2,7 @@
 
 use bytesize::ByteSize;
 use freshet_decoder::{Decoder, DecoderOptions};
-use freshet_types::status::Role;
+use freshet_net::status::Role;
 
 use crate::node::{Node, NodeArgs, at_least, peer_address};
 use crate::postgres::{self, PostgresArgs};

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 use freshet_bench::{BenchArgs, Phase, Progress, Report};
+use freshet_monitor::text::size;
 use freshet_replica::Apply;
 use indicatif::{ProgressBar, ProgressStyle};
 use parking_lot::Mutex;
@@ -12,7 +13,6 @@ use tempfile::TempDir;
 
 use crate::cluster::{Cluster, Layout, Manifest, PassedOn};
 use crate::signals::StopSignals;
-use crate::text::size;
 
 /// What one node may need on disk: this much, and this much more for each row written. A row is in
 /// the store twice, and in the log or a spool.

@@ -7,10 +7,9 @@ use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use freshet_log::Env;
+use freshet_env::Env;
+use freshet_monitor::text::size;
 use freshet_types::{Bookmark, Change, Fault, Frame, Located, Lsn, Op, Record, Table, TableId, Value, change, row};
-
-use crate::text::size;
 
 /// Of one text, key or byte string.
 const CHARACTERS_SHOWN_MAX: usize = 60;

@@ -5,10 +5,10 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use freshet_types::status::Role;
+use freshet_monitor::overview::Overview;
+use freshet_net::status::Role;
 
 use crate::cluster::{self, Manifest};
-use crate::overview::Overview;
 
 const EXAMPLES: &str = "\
 With neither --dir nor addresses, it shows the cluster that `freshet cluster up` started last.

@@ -3,10 +3,9 @@
 use std::path::PathBuf;
 
 use anyhow::ensure;
-use freshet_credentials::{Access, Users};
+use freshet_monitor::text::table;
+use freshet_net::credentials::{Access, Users};
 use rand::distr::{Alphanumeric, SampleString};
-
-use crate::text::table;
 
 const PASSWORD_LENGTH: usize = 24;
 

@@ -11,9 +11,9 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
+use freshet_net::peer::FULL_DISK_PAUSE;
+use freshet_net::status::Role;
 use freshet_stream::Trouble;
-use freshet_stream::peer::FULL_DISK_PAUSE;
-use freshet_types::status::Role;
 use rustix::fs::{FlockOperation, Mode, fcntl_lock};
 use rustix::io::Errno;
 use rustix::process::{FlockType, Pid, fcntl_getlk, umask};

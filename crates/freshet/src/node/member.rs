@@ -3,12 +3,12 @@
 
 use anyhow::{bail, ensure};
 use bytesize::ByteSize;
-use freshet_credentials::Credentials;
 use freshet_member::{Member, MemberOptions};
+use freshet_net::credentials::Credentials;
+use freshet_net::status::Role;
 use freshet_primary::PrimaryOptions;
 use freshet_replica::ReplicaOptions;
 use freshet_sql::SqlOptions;
-use freshet_types::status::Role;
 
 use super::{LimitArgs, Node, NodeArgs};
 

@@ -4,13 +4,9 @@
 //! up before recovery starts, so that a slow start can be watched.
 
 mod args;
-mod dashboard;
 pub mod directory;
-mod http;
-mod http_port;
 mod limits;
 pub mod member;
-mod metrics;
 pub mod process;
 
 use std::io;
@@ -20,16 +16,15 @@ use std::sync::Arc;
 use anyhow::{Context, anyhow, ensure};
 pub use args::{NodeArgs, at_least, peer_address};
 use bytesize::ByteSize;
-use freshet_credentials::Credentials;
-use freshet_log::Env;
-use freshet_log::env::{Listener, Network, Task};
-use freshet_types::status::{NodeStatus, Role};
+use freshet_env::{Env, Listener, Network, Task};
+use freshet_monitor::{Identity, Monitor, http};
+use freshet_net::credentials::Credentials;
+use freshet_net::status::{NodeStatus, Role};
 pub use limits::LimitArgs;
 use parking_lot::RwLock;
 use tokio::sync::oneshot;
 use tracing::info;
 
-use crate::monitor::Monitor;
 use crate::signals::StopSignals;
 
 /// The process around a role, whose handle is an `R`.
@@ -63,7 +58,14 @@ impl<R: Send + Sync + 'static> Node<R> {
         let env = Env::system().with_reserve(&args.data, args.reserve.map(|size| size.as_u64()))?;
         let (plain, loopback_only) = (env.network.clone(), credentials.is_none() && !args.insecure);
         let env = credentials.iter().try_fold(env, |env, credentials| credentials.secure(env))?;
-        let monitor = Monitor::new(&env, args, budget, {
+        let identity = Identity {
+            name: args.name.clone(),
+            region: args.region.clone(),
+            peer_listen: args.peer_listen.clone(),
+            http: args.http.clone(),
+            data: args.data.clone(),
+        };
+        let monitor = Monitor::new(&env, identity, budget, {
             let (running, room) = (running.clone(), env.room.clone());
             let cause = move || room.check().map_or_else(|full| full.to_string(), |()| "starting or stopping".into());
             let idle = move || NodeStatus { role, cause: Some(cause()), ..NodeStatus::default() };

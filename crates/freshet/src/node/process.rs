@@ -1,8 +1,6 @@
-//! How a node's process ends, and what it weighs.
+//! How a node's process ends.
 
-use std::{fs, panic, process, thread};
-
-use freshet_types::status::MemoryStatus;
+use std::{panic, process, thread};
 
 /// A panic on one of these costs a client its connection or its query, and nothing more.
 const EXPENDABLE_THREADS: [&str; 2] = ["session", "report"];
@@ -23,15 +21,4 @@ pub fn abort_on_panic() {
 /// Ends the process without running exit handlers, which would tear RocksDB down under its threads.
 pub fn exit(status: i32) -> ! {
     signal_hook::low_level::exit(status)
-}
-
-/// Resident memory, now and at its peak, as the kernel counts it.
-pub fn memory() -> MemoryStatus {
-    let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
-    let bytes = |field: &str| {
-        let kibibytes =
-            status.lines().find_map(|line| line.strip_prefix(field)?.strip_suffix("kB")?.trim().parse().ok());
-        kibibytes.unwrap_or(0u64) * 1024
-    };
-    MemoryStatus { resident_bytes: bytes("VmRSS:"), peak_bytes: bytes("VmHWM:"), ..MemoryStatus::default() }
 }

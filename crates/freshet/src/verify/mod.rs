@@ -12,16 +12,16 @@ mod witness;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use freshet_log::Env;
-use freshet_stream::verify::{Border, Summed};
+use freshet_env::Env;
+use freshet_monitor::overview::{Overview, Sighting};
+use freshet_net::peer::{Border, Summed};
+use freshet_net::status::Role;
 use freshet_types::Table;
-use freshet_types::status::Role;
 use futures::future::join_all;
 pub use report::Report;
 use report::{Difference, ReplicaReport, TableReport};
 use witness::Witness;
 
-use crate::overview::{Overview, Sighting};
 use crate::postgres;
 
 const PARTS: u64 = 32;

@@ -3,13 +3,13 @@
 use std::collections::BTreeSet;
 use std::fmt::{self, Display};
 
+use freshet_monitor::text::table;
+use freshet_net::peer::Border;
 use freshet_sql::{quote_name, quote_table, quote_value};
-use freshet_stream::verify::Border;
 use freshet_types::Table;
 use serde::Serialize;
 
 use super::{Span, Witness};
-use crate::text::table;
 
 #[derive(Serialize)]
 pub struct Report {

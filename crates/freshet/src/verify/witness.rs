@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
-use freshet_log::Env;
-use freshet_stream::peer::{self, Broken, Link, Message, Request, SILENCE_MAX};
-use freshet_stream::verify::{PATIENCE, Sum, Summed};
+use freshet_env::Env;
+use freshet_monitor::overview::Sighting;
+use freshet_net::peer;
+use freshet_net::peer::{Broken, Link, Message, Request, SILENCE_MAX, Sum, Summed};
+use freshet_stream::verify::PATIENCE;
 use freshet_types::{DatabaseId, Lsn, Table};
 
 use super::Span;
-use crate::overview::Sighting;
 
 pub struct Witness {
     link: Link,

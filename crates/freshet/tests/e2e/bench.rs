@@ -3,7 +3,7 @@
 use std::sync::Mutex;
 
 use freshet_bench::{BenchArgs, Phase, Progress, run_night};
-use freshet_types::status::Role;
+use freshet_net::status::Role;
 
 use crate::harness::{Node, assert_mentions};
 

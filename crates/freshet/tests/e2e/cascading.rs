@@ -1,6 +1,6 @@
 //! Replicas that feed replicas, and what their followers do when they fail.
 
-use freshet_types::status::{NodeStatus, TransactionStatus};
+use freshet_net::status::{NodeStatus, TransactionStatus};
 
 use crate::harness::{Budgets, Node, sql, wait_for};
 

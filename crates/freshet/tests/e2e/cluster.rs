@@ -177,9 +177,8 @@ async fn status_and_inspect_show_an_open_transaction() {
     sql(&billing, "CREATE TABLE invoices (id bigint PRIMARY KEY, note text); INSERT INTO invoices VALUES (0, 'small')")
         .await;
     sql(&billing, "BEGIN; INSERT INTO invoices SELECT g, 'streamed' FROM generate_series(1, 50000) g").await;
-    let has_changes = |status: &freshet_types::status::NodeStatus| {
-        status.open_transactions.iter().any(|open| open.received_bytes > 0)
-    };
+    let has_changes =
+        |status: &freshet_net::status::NodeStatus| status.open_transactions.iter().any(|open| open.received_bytes > 0);
     let xid = replica.wait_until("has the transaction's changes", has_changes).await.open_transactions[0].xid;
 
     let status = output_of(freshet().args(["status", &primary.http_address, &replica.http_address]));

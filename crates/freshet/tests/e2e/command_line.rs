@@ -3,7 +3,7 @@
 use std::fs;
 use std::net::TcpListener;
 
-use freshet_types::status::Role;
+use freshet_net::status::Role;
 use tempfile::TempDir;
 
 use crate::harness::{Node, assert_mentions, error_of, freshet, output_of, sql};

@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use freshet_types::status::Role;
+use freshet_net::status::Role;
 
 use crate::harness::{Budgets, Chain, Node, assert_mentions, connect, sql, wait_for};
 

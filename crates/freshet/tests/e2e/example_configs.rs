@@ -3,7 +3,7 @@
 
 use std::fs;
 
-use freshet_types::status::Role;
+use freshet_net::status::Role;
 
 use crate::harness::{Node, freshet, output_of, sql};
 

@@ -1,6 +1,6 @@
 //! Reading one's own writes on a replica, and refusing to read from a stale one.
 
-use freshet_types::status::Role;
+use freshet_net::status::Role;
 use tokio_postgres::{Client, NoTls};
 
 use crate::harness::{Node, sql, wait_for};

@@ -4,7 +4,7 @@
 
 use std::fs::File;
 
-use freshet_types::status::Role;
+use freshet_net::status::Role;
 
 use crate::harness::{Budgets, Chain, Node, assert_mentions, sql};
 

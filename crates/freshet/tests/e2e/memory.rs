@@ -1,6 +1,6 @@
 //! `--memory` bounds the whole process, however many clients come at once, and waiting for it deadlocks nobody.
 
-use freshet_types::status::Role;
+use freshet_net::status::Role;
 use futures::future::join_all;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio_postgres::Client;

@@ -3,7 +3,7 @@
 
 use std::os::unix::fs::MetadataExt;
 
-use freshet_types::status::{NodeStatus, Role};
+use freshet_net::status::{NodeStatus, Role};
 use futures::future::join_all;
 use tokio_postgres::Client;
 

@@ -6,7 +6,8 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
-use freshet_log::{Env, inspect_segment};
+use freshet_env::Env;
+use freshet_log::inspect_segment;
 use freshet_types::{Frame, Record};
 use tokio::task::JoinSet;
 use tokio_postgres::Client;

@@ -4,7 +4,7 @@
 use std::path::PathBuf;
 use std::process::Command;
 
-use freshet_types::status::Role;
+use freshet_net::status::Role;
 use tokio_postgres::Client;
 
 use crate::harness::{Budgets, Chain, Node, assert_mentions, connect, output_of, sql, wait_for};

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 
-use freshet_types::status::Role;
+use freshet_net::status::Role;
 
 use crate::harness::{Budgets, Node, assert_mentions, sql, wait_for};
 

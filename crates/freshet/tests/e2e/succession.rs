@@ -3,7 +3,7 @@
 use std::process::Command;
 use std::time::Duration;
 
-use freshet_types::status::{NodeStatus, Role};
+use freshet_net::status::{NodeStatus, Role};
 use tokio::task::JoinHandle;
 use tokio_postgres::error::SqlState;
 

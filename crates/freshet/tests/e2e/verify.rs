@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::fs;
 
-use freshet_log::Env;
+use freshet_env::Env;
 use freshet_store::{EngineKind, Store, StoreOptions};
 use freshet_types::database::View;
 use freshet_types::{Change, KeyRange, Op, Table, TableId, Value, row};

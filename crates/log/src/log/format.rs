@@ -16,9 +16,8 @@ use std::path::{Path, PathBuf};
 
 use freshet_types::frame::FRAME_BYTES_MAX;
 use freshet_types::wire::Cursor;
-use freshet_types::{Fault, Frame, Lsn, Malformed};
+use freshet_types::{Fault, Frame, Lsn, Malformed, crc32c};
 
-use crate::checksum;
 use crate::envelope::{self, ENVELOPE_BYTES, Magic};
 
 const MAGIC: &Magic = b"FRESHLOG";
@@ -88,7 +87,7 @@ impl SegmentId {
         out.extend(self.salt);
         out.extend((frame.payload.len() as u32).to_le_bytes());
         out.extend([frame.start, frame.end, synced].iter().flat_map(|lsn| lsn.0.to_le_bytes()));
-        out.extend(checksum(&[&frame.payload]).to_le_bytes());
+        out.extend(crc32c(&[&frame.payload]).to_le_bytes());
         out.extend(self.header_checksum(offset, &out[first..]));
         out.extend_from_slice(&frame.payload);
     }
@@ -110,7 +109,7 @@ impl SegmentId {
     }
 
     fn header_checksum(&self, offset: u64, fields: &[u8]) -> [u8; 4] {
-        checksum(&[&self.start.0.to_le_bytes(), &offset.to_le_bytes(), fields]).to_le_bytes()
+        crc32c(&[&self.start.0.to_le_bytes(), &offset.to_le_bytes(), fields]).to_le_bytes()
     }
 }
 

@@ -5,6 +5,7 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use freshet_env::Env;
 use freshet_types::{Fault, Lsn};
 use parking_lot::Mutex;
 
@@ -14,7 +15,6 @@ use super::reader::LogReader;
 use super::recovery::Recovered;
 use super::scanner::SegmentFile;
 use super::spares::{self, SPARES_MAX};
-use crate::Env;
 
 #[derive(Clone, Copy)]
 pub struct Segment {

@@ -3,11 +3,10 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use freshet_types::{Fault, Frame, Lsn, Malformed};
+use freshet_env::{Env, File};
+use freshet_types::{Fault, Frame, Lsn, Malformed, crc32c};
 
 use super::format::{FRAME_HEADER_BYTES, FrameHeader, SEGMENT_HEADER_BYTES, SegmentHeader, SegmentId};
-use crate::env::File;
-use crate::{Env, checksum};
 
 /// How far a scanner reads ahead, and so the memory that it keeps.
 const BLOCK_BYTES: usize = 128 << 10;
@@ -113,7 +112,7 @@ impl Scanner {
             self.segment.read_at(offset, &mut payload)?;
             payload
         };
-        if checksum(&[&payload]) != header.payload_checksum {
+        if crc32c(&[&payload]) != header.payload_checksum {
             return Err(self.damaged("a frame does not match its checksum"));
         }
         self.skip(header);

@@ -7,10 +7,10 @@
 
 use std::path::{Path, PathBuf};
 
+use freshet_env::Env;
 use freshet_types::Fault;
 
 use super::scanner::SegmentFile;
-use crate::Env;
 
 pub const SPARES_MAX: usize = 2;
 

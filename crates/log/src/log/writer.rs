@@ -4,6 +4,7 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
+use freshet_env::Env;
 use freshet_types::{Fault, Frame, Lsn};
 
 use super::format::{FRAME_HEADER_BYTES, SegmentHeader, SegmentId, segment_path};
@@ -11,7 +12,6 @@ use super::handle::{Segment, Shared};
 use super::recovery::{Recovered, recover};
 use super::scanner::SegmentFile;
 use super::{LogHandle, LogOptions, spares};
-use crate::Env;
 
 /// With this many segments waiting for a sync, the writer does it. That bounds the open files, and
 /// what recovery has to read.

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use freshet_log::sim::{Machine, World};
+use freshet_env::sim::{Machine, World};
 use freshet_log::{Log, control};
 use freshet_types::{Fault, Frame, Lsn};
 

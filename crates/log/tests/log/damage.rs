@@ -2,8 +2,9 @@
 
 use std::path::{Path, PathBuf};
 
-use freshet_log::sim::World;
-use freshet_log::{Env, Log, control, inspect_segment};
+use freshet_env::Env;
+use freshet_env::sim::World;
+use freshet_log::{Log, control, inspect_segment};
 use freshet_types::Fault;
 
 use crate::{OPTIONS, dir, frame, log_of, lsn, read_all, segments};

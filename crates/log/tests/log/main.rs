@@ -6,7 +6,8 @@ mod reading;
 
 use std::path::{Path, PathBuf};
 
-use freshet_log::{Env, Log, LogHandle, LogOptions, Next};
+use freshet_env::Env;
+use freshet_log::{Log, LogHandle, LogOptions, Next};
 use freshet_types::{Fault, Frame, Lsn};
 
 const OPTIONS: LogOptions = LogOptions { segment_bytes: 2048 };

@@ -1,6 +1,6 @@
 //! Readers, trimming and spares, when nothing goes wrong.
 
-use freshet_log::sim::World;
+use freshet_env::sim::World;
 use freshet_log::{Log, LogOptions, Next};
 use freshet_types::{Frame, Lsn};
 

@@ -6,7 +6,8 @@
 
 use std::path::{Path, PathBuf};
 
-use freshet_log::{Env, Next, control};
+use freshet_env::Env;
+use freshet_log::{Next, control};
 use freshet_stream::Stream;
 use freshet_types::{Bookmark, Fault, Frame, Lsn, Record};
 

@@ -8,7 +8,8 @@
 use std::time::Duration;
 
 use async_trait::async_trait;
-use freshet_stream::peer::{self, Broken, Link, Message, Request, SILENCE_MAX, STALE_AFTER, Service};
+use freshet_net::peer;
+use freshet_net::peer::{Broken, Link, Message, Request, SILENCE_MAX, STALE_AFTER, Service};
 use freshet_stream::{Stream, lanes, seed};
 use freshet_types::DatabaseId;
 use tokio::time::{Instant, timeout};

@@ -6,8 +6,8 @@
 //!
 //! And it sums each table whole, since the source does not sort keys as we do.
 
-use freshet_stream::peer::{Broken, Link, Message};
-use freshet_stream::verify::{PATIENCE, Summed};
+use freshet_net::peer::{Broken, Link, Message, Summed};
+use freshet_stream::verify::PATIENCE;
 use freshet_types::Lsn;
 use freshet_types::change::positioned;
 

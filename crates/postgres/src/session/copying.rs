@@ -2,7 +2,7 @@
 //! replicas stage it as it comes, those that had tables go on answering from them until its commit, an
 //! interrupted copy is simply aborted, and its rows lie below every change that follows.
 
-use freshet_types::status::SeedStatus;
+use freshet_net::status::SeedStatus;
 use freshet_types::{Lsn, Run};
 use tracing::info;
 

@@ -11,8 +11,8 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
-use freshet_log::Env;
-use freshet_types::status::SeedStatus;
+use freshet_env::Env;
+use freshet_net::status::SeedStatus;
 use freshet_types::{Bookmark, DatabaseId, Lsn};
 use outlet::Outlet;
 pub(crate) use outlet::{DELIVERIES_QUEUED_MAX, Delivery};

@@ -5,8 +5,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use freshet_log::Env;
-use freshet_log::env::{Priority, Task};
+use freshet_env::{Env, Priority, Task};
 use freshet_types::{Run, TableId};
 use parking_lot::Mutex;
 use postgres_protocol::escape::{escape_identifier, escape_literal};

@@ -1,6 +1,6 @@
 //! Starts a session whose values read the same whatever the server's defaults are.
 
-use freshet_connect::Server;
+use freshet_net::sql_client::Server;
 use freshet_types::Malformed;
 use postgres_protocol::authentication::md5_hash;
 use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, ScramSha256};

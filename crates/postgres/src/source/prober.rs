@@ -6,7 +6,7 @@ use std::convert::Infallible;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use freshet_log::Env;
+use freshet_env::Env;
 use freshet_types::{Lsn, Timestamp};
 use postgres_protocol::escape::escape_literal;
 use tokio::sync::mpsc;

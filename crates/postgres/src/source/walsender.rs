@@ -4,7 +4,7 @@
 use std::convert::Infallible;
 
 use bytes::BufMut;
-use freshet_log::Env;
+use freshet_env::Env;
 use freshet_types::{Bookmark, Lsn, Timestamp};
 use postgres_protocol::message::frontend::CopyData;
 use tokio::sync::watch;

@@ -5,7 +5,7 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use freshet_connect::{Server, Socket};
+use freshet_net::sql_client::{Server, Socket};
 use freshet_types::Malformed;
 use freshet_types::change::ROW_BYTES_MAX;
 use postgres_protocol::message::frontend;

@@ -13,7 +13,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-use freshet_types::status::Totals;
+use freshet_net::status::Totals;
 use freshet_types::{Checksum, Fault, Located, Lsn, Progress, Record, Run, TableId, Timestamp, Xid};
 use parking_lot::Mutex;
 pub use recycler::recycle;

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use freshet_env::Priority;
 use freshet_log::Log;
-use freshet_log::env::Priority;
 use freshet_types::{Fault, Frame, FrameBuilder, Located};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 
-use freshet_log::Env;
+use freshet_env::Env;
 use freshet_primary::{Primary, PrimaryOptions};
 use freshet_types::database::Isolation;
 use freshet_types::{SqlResult, SqlState};

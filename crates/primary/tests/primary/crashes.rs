@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::time::Duration;
 
-use freshet_log::sim::{Machine, World};
+use freshet_env::sim::{Machine, World};
 use freshet_primary::{Primary, PrimaryOptions};
 use freshet_types::database::{Database, Isolation};
 use freshet_types::{Fault, SqlResult};

@@ -4,7 +4,7 @@ use std::future::Future;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_log::sim::{Machine, World};
+use freshet_env::sim::{Machine, World};
 use freshet_log::{LogOptions, Next};
 use freshet_primary::{Primary, PrimaryOptions};
 use freshet_store::EngineKind;
@@ -43,7 +43,7 @@ pub fn small_and_large(told: impl AsyncFn(&Primary)) {
 pub async fn create_with(primary: &Primary, name: &str, rows: &[(u64, i64)]) {
     let mut txn = Txn::begin(primary);
     txn.create(name).await.unwrap();
-    assert_eq!(txn.insert(name, rows).await.unwrap(), []);
+    assert_eq!(txn.insert(name, rows).await.unwrap(), [0usize; 0]);
     txn.commit().await.unwrap();
 }
 
@@ -167,7 +167,7 @@ impl Txn {
         let new_key = moved_to.map(u64::to_be_bytes);
         self.writer().delete(table, &key.to_be_bytes(), new_key.as_ref().map(|key| &key[..])).await?;
         if let Some(key) = moved_to {
-            assert_eq!(self.insert(name, &[(key, value)]).await?, []);
+            assert_eq!(self.insert(name, &[(key, value)]).await?, [0usize; 0]);
         }
         Ok(true)
     }

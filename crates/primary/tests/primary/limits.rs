@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use freshet_log::sim::World;
+use freshet_env::sim::World;
 use freshet_primary::{Primary, PrimaryOptions};
 use freshet_types::Lsn;
 use freshet_types::database::{Database, KeyedRow};

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::pin::pin;
 
-use freshet_log::sim::World;
+use freshet_env::sim::World;
 use freshet_types::Record;
 use freshet_types::change::ROW_BYTES_MAX;
 

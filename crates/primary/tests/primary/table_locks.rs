@@ -21,7 +21,7 @@ fn ddl_waits_for_writers_and_later_writers_wait_for_it() {
         assert_waits(&mut insert).await;
         assert_eq!(committed(primary, "t").await, [(1, 11), (2, 21), (3, 30)]);
         ddl.commit().await.unwrap();
-        assert_eq!(insert.await.unwrap(), []);
+        assert_eq!(insert.await.unwrap(), [0usize; 0]);
         late.commit().await.unwrap();
         assert_eq!(committed(primary, "t").await, [(1, 5)]);
     });

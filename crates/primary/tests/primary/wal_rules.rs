@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use freshet_log::sim::World;
+use freshet_env::sim::World;
 use freshet_types::change::positioned;
 use freshet_types::database::Database;
 use freshet_types::{Checksum, Located, Lsn, Op, Progress, Record, Xid};

@@ -7,8 +7,7 @@
 
 use std::time::Duration;
 
-use freshet_stream::lanes::{Mark, Pulse};
-use freshet_stream::peer::RETRY_PAUSE;
+use freshet_net::peer::{Mark, Pulse, RETRY_PAUSE};
 use freshet_types::Lsn;
 
 use super::HOPS_MAX;

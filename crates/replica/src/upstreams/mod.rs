@@ -12,10 +12,11 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_log::env::{Priority, Task};
+use freshet_env::{Priority, Task};
+use freshet_net::peer;
+use freshet_net::peer::{Broken, RETRY_PAUSE, Request};
 use freshet_stream::Stream;
 use freshet_stream::lanes::Follower;
-use freshet_stream::peer::{self, Broken, RETRY_PAUSE, Request};
 use freshet_stream::seed::Incoming;
 use freshet_types::{DatabaseId, Fault, Lsn};
 use futures::future::join_all;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use freshet_stream::lanes::{Mark, Pulse};
+use freshet_net::peer::{Mark, Pulse};
 use freshet_types::Lsn;
 
 use super::choice::{Choice, TICK};
@@ -99,7 +99,7 @@ fn a_silent_upstream_is_left_within_half_a_second_and_returned_to_once_it_has_ke
     let mut story = Story::settled(&[decoder(), decoder()]);
     story.upstreams[0].is_silent = true;
     assert_eq!((story.turns_in(350), story.turns_in(150)), (vec![], vec![1]));
-    assert_eq!(story.turns_in(60_000), []);
+    assert_eq!(story.turns_in(60_000), [0usize; 0]);
     story.upstreams[0] = Upstream { is_silent: false, speed: 200, ..story.upstreams[0].clone() };
     assert_eq!((story.turns_in(63_000), story.turns_in(5000)), (vec![], vec![0]));
 }
@@ -108,18 +108,18 @@ fn a_silent_upstream_is_left_within_half_a_second_and_returned_to_once_it_has_ke
 fn nobody_moves_while_the_primary_is_away_nor_when_it_returns() {
     let mut story = Story::settled(&[replica(), replica(), decoder()]);
     story.is_primary_up = false;
-    assert_eq!(story.turns_in(300_000), []);
+    assert_eq!(story.turns_in(300_000), [0usize; 0]);
     (story.is_primary_up, story.upstreams[0].speed, story.upstreams[1].speed) = (true, STILL, STILL);
-    assert_eq!(story.turns_in(4000), [], "the lead is still reconnecting");
+    assert_eq!(story.turns_in(4000), [0usize; 0], "the lead is still reconnecting");
     story.upstreams[0].speed = 110;
-    assert_eq!(story.turns_in(60_000), [], "the lead is catching up, and we could do no better");
+    assert_eq!(story.turns_in(60_000), [0usize; 0], "the lead is catching up, and we could do no better");
     assert!(!story.needs_seed);
 }
 
 #[test]
 fn a_distant_upstream_is_as_good_as_a_near_one() {
     let mut story = Story::settled(&[Upstream { distance: 300, ..decoder() }, decoder()]);
-    assert_eq!(story.turns_in(60_000), []);
+    assert_eq!(story.turns_in(60_000), [0usize; 0]);
 }
 
 #[test]
@@ -135,7 +135,7 @@ fn when_the_lead_is_lost_we_wait_for_its_deputy_to_reach_a_decoder() {
     (story.upstreams[0].is_silent, story.upstreams[1].speed) = (true, STILL);
     assert_eq!(story.turns_in(1300), [1]);
     story.upstreams[1].speed = 200;
-    assert_eq!(story.turns_in(60_000), []);
+    assert_eq!(story.turns_in(60_000), [0usize; 0]);
 }
 
 #[test]

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use freshet_stream::lanes::{Mark, Pulse};
+use freshet_net::peer::{Mark, Pulse};
 use freshet_types::Lsn;
 
 /// Four pulses, and eight of the primary's heartbeats.

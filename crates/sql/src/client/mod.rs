@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use bind::Bind;
-use freshet_log::env::Connection;
+use freshet_env::Connection;
 use freshet_types::database::Database;
 use freshet_types::{SqlError, SqlResult, SqlState};
 use futures::FutureExt;

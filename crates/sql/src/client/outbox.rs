@@ -11,7 +11,7 @@ use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Wake, Waker, ready};
 use std::time::Duration;
 
-use freshet_log::env::Connection;
+use freshet_env::Connection;
 use freshet_types::database::Database;
 use freshet_types::{Lsn, SqlResult};
 use futures::FutureExt;

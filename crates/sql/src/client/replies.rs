@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::BytesMut;
-use freshet_log::env::Connection;
+use freshet_env::Connection;
 use freshet_types::database::Database;
 use freshet_types::{Lsn, SqlError, SqlResult};
 use parking_lot::Mutex;

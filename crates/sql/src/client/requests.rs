@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use bytes::{Buf, BytesMut};
-use freshet_log::env::Connection;
+use freshet_env::Connection;
 use freshet_types::change::ROW_BYTES_MAX;
 use freshet_types::{SqlError, SqlResult, SqlState};
 use pgwire::messages::startup::PasswordMessageFamily;

@@ -2,8 +2,8 @@
 
 use std::io;
 
-use freshet_credentials::{Access, Logins, Users};
-use freshet_log::env::Connection;
+use freshet_env::Connection;
+use freshet_net::credentials::{Access, Logins, Users};
 use freshet_types::{SqlError, SqlResult, SqlState};
 use pgwire::error::PgWireError;
 use pgwire::messages::startup::{Authentication, PasswordMessageFamily};

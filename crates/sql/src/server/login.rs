@@ -1,7 +1,7 @@
 //! The start of a connection. A node with credentials asks for [proof](super::authentication) of who the client is.
 //! One without declines encryption, and lets any user in to the one database.
 
-use freshet_credentials::Access;
+use freshet_net::credentials::Access;
 use freshet_types::database::Isolation;
 use freshet_types::{SqlError, SqlResult, SqlState};
 use pgwire::messages::startup::{Authentication, BackendKeyData, NegotiateProtocolVersion, SecretKey, Startup};

@@ -20,8 +20,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub(crate) use authentication::read_users;
-use freshet_credentials::Logins;
-use freshet_log::env::{Connection, Env, Guests, Listener, Lobby, Priority, Task};
+use freshet_env::{Connection, Env, Guests, Listener, Lobby, Priority, Task};
+use freshet_net::credentials::Logins;
 use freshet_types::database::Database;
 use freshet_types::{Fault, Lsn, SqlResult, SqlState, Timestamp};
 use futures::FutureExt;

@@ -2,7 +2,7 @@
 
 use std::collections::hash_map::Entry;
 
-use freshet_log::env::Random;
+use freshet_env::Random;
 use freshet_types::{SqlError, SqlResult, SqlState};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -71,7 +71,7 @@ impl Drop for Slot<'_> {
 
 #[cfg(test)]
 mod tests {
-    use freshet_log::Env;
+    use freshet_env::Env;
 
     use super::*;
 

@@ -7,7 +7,7 @@
 
 use std::sync::Arc;
 
-use freshet_log::env::{Env, Priority, Tasks};
+use freshet_env::{Env, Priority, Tasks};
 use freshet_types::Fault;
 use futures::future::BoxFuture;
 use tokio::sync::Semaphore;

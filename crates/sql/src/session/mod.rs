@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use extended::Prepared;
-use freshet_log::env::Clock;
+use freshet_env::Clock;
 use freshet_types::{SqlError, SqlResult, SqlState};
 use name::Name;
 use pgwire::messages::PgWireFrontendMessage as Frontend;

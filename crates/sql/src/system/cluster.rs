@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
+use freshet_net::bulletin::Heard;
+use freshet_net::status::TransactionStatus;
 use freshet_types::SqlResult;
-use freshet_types::bulletin::Heard;
-use freshet_types::status::TransactionStatus;
 
 use super::SystemTable;
 use crate::statement::Context;

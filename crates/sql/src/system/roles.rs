@@ -1,6 +1,6 @@
 //! Who may log in, as psql's `\du` reads it. A user who may write is a superuser.
 
-use freshet_credentials::Access;
+use freshet_net::credentials::Access;
 use freshet_types::SqlResult;
 use freshet_types::Value::Null;
 

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, mpsc};
 
-use freshet_log::env::{Env, Priority, Task, Tasks};
+use freshet_env::{Env, Priority, Task, Tasks};
 use freshet_primary::{Primary, PrimaryOptions};
 use freshet_sql::{Limits, SqlOptions, serve};
 use freshet_types::Fault;

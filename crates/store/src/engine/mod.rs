@@ -20,7 +20,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use batch::Batch;
-use freshet_log::Env;
+use freshet_env::Env;
 use freshet_types::Fault;
 use tokio::sync::watch;
 

@@ -12,7 +12,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshet_log::{Env, control};
+use freshet_env::Env;
+use freshet_log::control;
 use freshet_types::Fault;
 use imbl::OrdMap;
 use parking_lot::Mutex;

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use freshet_log::sim::World;
+use freshet_env::sim::World;
 use freshet_types::{Lsn, TableId};
 
 use super::*;

@@ -2,8 +2,8 @@
 
 use std::path::{Path, PathBuf};
 
-use freshet_log::Env;
-use freshet_log::sim::{Machine, World};
+use freshet_env::Env;
+use freshet_env::sim::{Machine, World};
 use freshet_store::{EngineKind, Snapshot, Store, StoreOptions};
 use freshet_types::database::View;
 use freshet_types::{KeyRange, Lsn, TableId};

@@ -4,14 +4,14 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
+use freshet_net::peer::{Broken, Link, Message, PING_INTERVAL, Pulse, Receiver, Request, STALE_AFTER, dial};
 use freshet_types::frame::FRAME_BYTES_MAX;
 use freshet_types::{Frame, Lsn};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::{Pulse, repeat};
+use super::repeat;
 use crate::Stream;
-use crate::peer::{Broken, Link, Message, PING_INTERVAL, Receiver, Request, STALE_AFTER, dial};
 
 /// The follower's say in how fast the lanes run.
 pub trait Intake: Send + Sync + 'static {

@@ -11,10 +11,10 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 pub use follow::{Follower, Intake, continuing, receive_frames};
-pub use pulse::{Mark, Pulse, send_pulses};
+pub use pulse::send_pulses;
 pub use send::{send_commits, send_log, send_spools};
 
-use crate::peer::{Broken, Message, Receiver, SILENCE_MAX, Sender};
+use freshet_net::peer::{Broken, Message, Receiver, SILENCE_MAX, Sender};
 
 /// How often a follower with nothing to say shows that it is still listening.
 const LISTENING_INTERVAL: Duration = Duration::from_secs(1);

@@ -3,32 +3,14 @@
 
 use std::time::Duration;
 
+use freshet_net::peer::{Broken, Link, Message, Pulse};
 use freshet_types::Lsn;
-use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use super::listen;
 use crate::Stream;
-use crate::peer::{Broken, Link, Message};
 
 const PULSE_INTERVAL: Duration = Duration::from_millis(100);
-
-/// By which a replica knows itself in a route. It is drawn at each start.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Mark(pub u64);
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Pulse {
-    /// How far it can send the commit log.
-    pub commits: Lsn,
-    /// Its spools hold all that was logged before here.
-    pub spools: Lsn,
-    /// The replicas through which it gets the stream, itself first.
-    pub route: Vec<Mark>,
-    /// It takes in all that it is sent, and would turn to another upstream if that were better. So if
-    /// it is behind, its followers could do no better. Never true of a decoder.
-    pub is_relaying: bool,
-}
 
 impl Stream {
     /// As a decoder gives it.

@@ -2,14 +2,14 @@
 //! queue, so a slow or dead follower costs a thread and nothing else.
 
 use freshet_log::{LogReader, Next};
+use freshet_net::peer::{Broken, Holdings, Link, Message, PING_INTERVAL, SILENCE_MAX, Sender};
 use freshet_types::{Fault, Frame, Lsn, Xid};
 use tokio::sync::watch;
 use tokio::time::{Instant, MissedTickBehavior, sleep_until};
 
 use super::listen;
 use super::window::Window;
-use crate::peer::{Broken, Link, Message, PING_INTERVAL, SILENCE_MAX, Sender};
-use crate::{Due, Feed, Holdings, Scope, Stream};
+use crate::{Due, Feed, Scope, Stream};
 
 /// Frames are gathered up to about this for one write.
 const WRITE_BYTES: usize = 256 << 10;

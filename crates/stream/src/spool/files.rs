@@ -8,10 +8,10 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use freshet_log::{Env, checksum};
+use freshet_env::Env;
 use freshet_types::frame::FRAME_BYTES_MAX;
 use freshet_types::wire::Cursor;
-use freshet_types::{Fault, Frame, Lsn, Malformed, Xid};
+use freshet_types::{Fault, Frame, Lsn, Malformed, Xid, crc32c};
 
 use super::index::{Chunk, Hole, Place};
 
@@ -43,7 +43,7 @@ impl Files {
         let path = self.segment_path(segment);
         let file = if offset == 0 { self.env.disk.create(&path) } else { self.env.disk.open(&path) };
         file.and_then(|file| file.write_at(offset, payload)).map_err(Fault::disk(&path))?;
-        Ok(Place { segment, offset, length: payload.len() as u32, checksum: checksum(&[payload]) })
+        Ok(Place { segment, offset, length: payload.len() as u32, checksum: crc32c(&[payload]) })
     }
 
     pub fn read(&self, chunk: &Chunk) -> Result<Frame, Fault> {
@@ -53,7 +53,7 @@ impl Files {
             Err(error) if !matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) => {
                 Err(Fault::disk(&path)(error))
             }
-            Ok(()) if checksum(&[&payload]) == place.checksum => {
+            Ok(()) if crc32c(&[&payload]) == place.checksum => {
                 Ok(Frame { start: chunk.start, end: chunk.progress.through, payload: Bytes::from(payload) })
             }
             _ => Err(Fault::damaged(&path, place.offset)(Malformed("a chunk is missing or fails its checksum"))),

@@ -10,9 +10,8 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use freshet_log::checksum;
 use freshet_types::wire::{Cursor, put_counted};
-use freshet_types::{Checksum, DISK_VERSION, Lsn, Malformed, Progress};
+use freshet_types::{Checksum, DISK_VERSION, Lsn, Malformed, Progress, crc32c};
 use serde::{Deserialize, Serialize};
 
 /// One entry of the index.
@@ -58,12 +57,12 @@ impl Chunk {
     pub(super) fn encode(&self, out: &mut Vec<u8>) {
         let body = postcard::to_stdvec(&(DISK_VERSION, self)).expect("an entry is plain data");
         put_counted(out, &body);
-        out.extend(checksum(&[&body]).to_le_bytes());
+        out.extend(crc32c(&[&body]).to_le_bytes());
     }
 
     pub(super) fn decode(cursor: &mut Cursor) -> Result<Chunk, Malformed> {
         let body = cursor.counted()?;
-        let intact = cursor.array()? == checksum(&[body]).to_le_bytes();
+        let intact = cursor.array()? == crc32c(&[body]).to_le_bytes();
         match postcard::from_bytes::<(u16, Chunk)>(body) {
             Ok((DISK_VERSION, chunk)) if intact && chunk.is_possible() => Ok(chunk),
             _ => Err(Malformed("an entry of a spool's index fails its checksum")),

@@ -18,8 +18,8 @@ use std::path::Path;
 
 use files::Files;
 pub(crate) use files::owner;
-use freshet_log::Env;
-use freshet_types::status::TransactionStatus;
+use freshet_env::Env;
+use freshet_net::status::TransactionStatus;
 use freshet_types::{Checksum, Fault, Frame, Located, Lsn, Malformed, Progress, Record, Xid};
 pub use index::Chunk;
 use index::{Hole, Index, Totals};

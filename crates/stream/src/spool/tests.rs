@@ -1,7 +1,7 @@
 use std::time::Duration;
 
+use freshet_env::sim::{Machine, World};
 use freshet_log::LogOptions;
-use freshet_log::sim::{Machine, World};
 use freshet_types::{Change, DatabaseId, FrameBuilder, Op, RecoveryPoint, Run, TableId};
 
 use super::*;

@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::process::{Command, Stdio};
 
 use freshet_audit::{Event, Recorder};
-use freshet_types::status::Role;
+use freshet_net::status::Role;
 
 use super::link::{Link, State};
 use crate::harness::{Budgets, Node, freshet, output_of, wait_for};

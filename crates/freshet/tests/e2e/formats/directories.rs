@@ -6,11 +6,12 @@ use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
-use freshet_connect::Server;
-use freshet_log::Env;
-use freshet_stream::peer::{self, Message, Request};
+use freshet_env::Env;
+use freshet_net::peer;
+use freshet_net::peer::{Message, Request};
+use freshet_net::sql_client::Server;
+use freshet_net::status::Role;
 use freshet_types::DISK_VERSION;
-use freshet_types::status::Role;
 use tempfile::TempDir;
 
 use super::recording::{ANSWERS, PASSWORD, SMALL_FILES, copy_directory, files, pair, record};

@@ -3,8 +3,8 @@
 use std::fmt::Write;
 use std::fs;
 
-use freshet_stream::peer::{Link, Message, Owner, Refusal, Request};
-use freshet_types::status::Role;
+use freshet_net::peer::{Link, Message, Owner, Refusal, Request};
+use freshet_net::status::Role;
 use freshet_types::{Type, Value, WIRE_VERSION};
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex};

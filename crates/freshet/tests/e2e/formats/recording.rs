@@ -9,8 +9,8 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use freshet_credentials::{Access, Users};
-use freshet_types::status::{Role, TransactionStatus};
+use freshet_net::credentials::{Access, Users};
+use freshet_net::status::{Role, TransactionStatus};
 use tokio_postgres::Client;
 
 use crate::harness::{Node, Postgres, sql};

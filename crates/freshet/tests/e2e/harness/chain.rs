@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::PathBuf;
 
-use freshet_types::status::NodeStatus;
+use freshet_net::status::NodeStatus;
 
 use super::{Node, sql, wait_for};
 

@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use freshet_types::status::Role;
+use freshet_net::status::Role;
 use tokio_postgres::error::SqlState;
 
 use super::{ORDERS, Trio, decoder_at, many_orders, source_with};

@@ -10,8 +10,8 @@ mod setup;
 mod slot;
 mod verify;
 
+use freshet_net::status::Role;
 use freshet_types::Lsn;
-use freshet_types::status::Role;
 use tokio_postgres::Client;
 
 use crate::harness::{Node, Postgres, connect, sql, wait_for};

@@ -1,6 +1,6 @@
 //! What the decoder tells the slot, and what it does when the slot has been tampered with.
 
-use freshet_types::status::NodeStatus;
+use freshet_net::status::NodeStatus;
 
 use super::{ORDERS, Trio, decoder_at, many_orders};
 use crate::harness::{Node, assert_mentions, sql, wait_for};

@@ -4,7 +4,7 @@ use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
-use freshet_types::status::Role;
+use freshet_net::status::Role;
 use tempfile::TempDir;
 
 use super::{Secrets, refusal};

@@ -4,9 +4,10 @@
 use std::path::Path;
 
 use bytes::BytesMut;
-use freshet_credentials::Credentials;
-use freshet_log::Env;
-use freshet_stream::peer::{self, Link, Message, PING_INTERVAL, Request};
+use freshet_env::Env;
+use freshet_net::credentials::Credentials;
+use freshet_net::peer;
+use freshet_net::peer::{Link, Message, PING_INTERVAL, Request};
 use futures::future::join_all;
 use postgres_protocol::message::frontend;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};

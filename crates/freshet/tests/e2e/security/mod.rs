@@ -8,8 +8,8 @@ mod nodes;
 use std::path::PathBuf;
 use std::process::Command;
 
-use freshet_connect::Server;
-use freshet_types::status::Role;
+use freshet_net::sql_client::Server;
+use freshet_net::status::Role;
 use tempfile::TempDir;
 use tokio_postgres::Client;
 

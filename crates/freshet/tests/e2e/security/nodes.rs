@@ -4,7 +4,7 @@ use std::fs;
 use std::process::Command;
 
 use freshet_audit::{Options, Recorder, check};
-use freshet_types::status::Role;
+use freshet_net::status::Role;
 use serde_json::Value;
 
 use super::{Secrets, Secured};
@@ -92,7 +92,8 @@ async fn every_command_works_on_a_secured_cluster_and_no_secret_shows() {
         field("d1", "peer"),
         field("d2", "peer")
     ));
-    let connect = async |url: &str| Some(url.parse::<freshet_connect::Server>().unwrap().connect().await.ok()?.0);
+    let connect =
+        async |url: &str| Some(url.parse::<freshet_net::sql_client::Server>().unwrap().connect().await.ok()?.0);
     sql(&connect(&urls[1]).await.unwrap(), "CREATE TABLE later (id int)").await;
     wait_for("the new primary's table", async || {
         connect(&urls[2]).await?.simple_query("SELECT * FROM later").await.ok()

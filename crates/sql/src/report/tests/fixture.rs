@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use datafusion::sql::sqlparser::ast::Statement;
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
-use freshet_log::env::Env;
+use freshet_env::Env;
 use freshet_store::{EngineKind, Snapshot, Store, StoreOptions};
 use freshet_types::database::{Database, Isolation, Scan, Transaction, View, Zone};
 use freshet_types::{

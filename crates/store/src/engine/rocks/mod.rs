@@ -10,8 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
-use freshet_log::Env;
-use freshet_log::env::Disk;
+use freshet_env::{Disk, Env};
 use freshet_types::Fault;
 use rust_rocksdb::checkpoint::Checkpoint;
 use rust_rocksdb::{

@@ -1,0 +1,45 @@
+//! Everything that a node touches outside its own memory. Logic reaches files, sockets, threads, the
+//! wall clock and randomness only through an [`Env`], so that a simulator can stand in for them all.
+//!
+//! [`Env::system`] is the real thing, and [`sim`] a world of machines that fail on demand.
+//!
+//! Timers and `Instant` are Tokio's: the simulator runs on a paused Tokio clock.
+
+#![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
+
+mod disk;
+mod guests;
+mod network;
+mod room;
+pub mod sim;
+#[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "this is what the seams stand for")]
+mod system;
+mod tasks;
+
+use std::sync::Arc;
+
+pub use disk::{Disk, File, Space, directory_of};
+use freshet_types::Timestamp;
+pub use guests::{Guests, Lobby};
+pub use network::{Connection, Listener, Network, Socket};
+pub use room::Room;
+pub use tasks::{Priority, Task, Tasks};
+
+#[derive(Clone)]
+pub struct Env {
+    pub disk: Arc<dyn Disk>,
+    pub network: Arc<dyn Network>,
+    pub tasks: Arc<dyn Tasks>,
+    pub clock: Arc<dyn Clock>,
+    pub random: Arc<dyn Random>,
+    pub room: Room,
+}
+
+pub trait Clock: Send + Sync {
+    /// May jump, in either direction.
+    fn now(&self) -> Timestamp;
+}
+
+pub trait Random: Send + Sync {
+    fn next_u64(&self) -> u64;
+}

@@ -1,0 +1,52 @@
+//! The real machine behind the seams.
+
+mod disk;
+mod network;
+mod threads;
+
+use std::sync::Arc;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use freshet_types::Timestamp;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use crate::{Clock, Env, Random, Room};
+
+impl Env {
+    /// Call this from a thread of normal priority: tasks start at its priority.
+    pub fn system() -> Env {
+        allow_many_files();
+        Env {
+            disk: Arc::new(disk::FileSystem),
+            network: Arc::new(network::Tcp),
+            tasks: Arc::new(threads::Threads::new()),
+            clock: Arc::new(WallClock),
+            random: Arc::new(Entropy),
+            room: Room::default(),
+        }
+    }
+}
+
+/// A task's runtime takes four descriptors, so the usual soft limit would allow only 200 clients.
+fn allow_many_files() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::debug!(%error, "the limit on open files stays as it was");
+    }
+}
+
+struct WallClock;
+
+impl Clock for WallClock {
+    fn now(&self) -> Timestamp {
+        Timestamp(SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as u64)
+    }
+}
+
+struct Entropy;
+
+impl Random for Entropy {
+    fn next_u64(&self) -> u64 {
+        rand::random()
+    }
+}

@@ -1,0 +1,48 @@
+//! The HTTP port: what the [`Monitor`] knows, for people and for programs. It changes nothing and shows no row data.
+
+use std::io;
+use std::net::TcpListener;
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
+use axum::routing::get;
+use freshet_net::status::NodeStatus;
+
+use super::{dashboard, metrics};
+use crate::Monitor;
+use crate::overview::Census;
+
+/// Serves in the background for the rest of the process's life.
+pub fn serve(listener: TcpListener, monitor: Arc<Monitor>) -> io::Result<()> {
+    let routes = dashboard::routes()
+        .route("/health", get(health))
+        .route("/status", get(json))
+        .route("/cluster", get(cluster))
+        .route("/metrics", get(prometheus))
+        .with_state(monitor);
+    listener.set_nonblocking(true)?;
+    tokio::spawn(super::http_port::serve(tokio::net::TcpListener::from_std(listener)?, routes));
+    Ok(())
+}
+
+async fn health(State(monitor): State<Arc<Monitor>>) -> impl IntoResponse {
+    match monitor.status() {
+        NodeStatus { ready: true, .. } => (StatusCode::OK, "ready\n".to_owned()),
+        NodeStatus { cause, .. } => (StatusCode::SERVICE_UNAVAILABLE, cause.unwrap_or("not ready".into()) + "\n"),
+    }
+}
+
+async fn json(State(monitor): State<Arc<Monitor>>) -> impl IntoResponse {
+    Json(monitor.status())
+}
+
+async fn cluster(State(monitor): State<Arc<Monitor>>) -> impl IntoResponse {
+    Json(Census { nodes: monitor.cluster().await })
+}
+
+async fn prometheus(State(monitor): State<Arc<Monitor>>) -> impl IntoResponse {
+    ([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], metrics::encode(&monitor))
+}

@@ -1,0 +1,167 @@
+//! What a node's process knows of its own health and of the cluster's.
+//!
+//! ```text
+//!   the role's status ─┬─→ diagnosis ─→ its own bulletin ──→ roster ←─ gossip ─→ other nodes
+//!   /proc ─→ pressure ─┘       ↑                                │
+//!                              └──── the upstream's bulletin ───┘
+//! ```
+//!
+//! All of it runs on two threads of its own, and decides nothing: replication never reads it.
+
+mod complaint;
+mod dashboard;
+mod diagnosis;
+mod gossip;
+mod history;
+pub mod http;
+mod http_port;
+mod memory;
+mod metrics;
+pub mod overview;
+mod pressure;
+mod roster;
+pub mod text;
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytesize::ByteSize;
+use freshet_env::{Env, Priority, Task};
+use freshet_net::bulletin::Bulletin;
+use freshet_net::status::{MemoryStatus, NodeStatus, Pressure};
+use freshet_types::Fault;
+use parking_lot::Mutex;
+
+use self::complaint::Complaint;
+use self::history::{LagHistory, Rate};
+use self::pressure::Gauge;
+use self::roster::Roster;
+
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
+/// A bulletin names the oldest open transactions, and counts the rest.
+const TRANSACTIONS_LISTED_MAX: usize = 8;
+
+/// Which node a monitor speaks for, as its flags say.
+pub struct Identity {
+    pub name: Option<String>,
+    pub region: Option<String>,
+    pub peer_listen: String,
+    pub http: String,
+    pub data: PathBuf,
+}
+
+pub struct Monitor {
+    env: Env,
+    name: String,
+    peer: String,
+    region: Option<String>,
+    http: String,
+    data: PathBuf,
+    budget: ByteSize,
+    role_status: Box<dyn Fn() -> NodeStatus + Send + Sync>,
+    pressure: Mutex<Pressure>,
+    history: Mutex<LagHistory>,
+    commit_rate: Mutex<Rate>,
+    roster: Mutex<Roster>,
+    /// When the upstream last told us of the whole cluster. Locked while we ask.
+    surveyed: tokio::sync::Mutex<Option<Instant>>,
+}
+
+impl Monitor {
+    /// `budget` is what the whole process may keep resident.
+    pub fn new(
+        env: &Env,
+        node: Identity,
+        budget: ByteSize,
+        role_status: impl Fn() -> NodeStatus + Send + Sync + 'static,
+    ) -> Arc<Monitor> {
+        let name = node.name.unwrap_or_else(|| public(&node.peer_listen));
+        Arc::new(Monitor {
+            env: env.clone(),
+            roster: Mutex::new(Roster::new(&name)),
+            name,
+            peer: node.peer_listen,
+            region: node.region,
+            http: public(&node.http),
+            data: node.data,
+            budget,
+            role_status: Box::new(role_status),
+            pressure: Mutex::default(),
+            history: Mutex::default(),
+            commit_rate: Mutex::default(),
+            surveyed: Default::default(),
+        })
+    }
+
+    pub fn start(self: &Arc<Monitor>) -> [Task; 2] {
+        [
+            self.env.spawn("monitor", Priority::Normal, self.clone().keep_sampling()),
+            self.env.spawn("gossip", Priority::Normal, self.clone().keep_telling()),
+        ]
+    }
+
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    /// In the last minute.
+    pub fn worst_lag_seconds(&self) -> Option<f64> {
+        self.history.lock().worst_seconds_within(Duration::from_secs(60))
+    }
+
+    pub fn status(&self) -> NodeStatus {
+        self.complete((self.role_status)())
+    }
+
+    fn complete(&self, mut status: NodeStatus) -> NodeStatus {
+        let MemoryStatus { resident_bytes, peak_bytes, .. } = memory::resident();
+        status.memory =
+            MemoryStatus { budget_bytes: self.budget.as_u64(), resident_bytes, peak_bytes, ..status.memory };
+        status.disk.free_bytes = self.env.disk.space(&self.data).map_or(0, |space| space.free_bytes);
+        status.disk.is_full = self.env.room.check().is_err();
+        (status.peer, status.region) = (Some(self.peer.clone()), self.region.clone());
+        status.pressure = *self.pressure.lock();
+        diagnosis::explain(&mut status, self.roster.lock().upstream(Instant::now()));
+        status
+    }
+
+    fn bulletin(&self) -> Bulletin {
+        let mut status = self.status();
+        let open_count = status.open_transactions.len();
+        status.open_transactions.sort_by_key(|open| open.xid);
+        status.open_transactions.truncate(TRANSACTIONS_LISTED_MAX);
+        let follows = status.upstream.as_ref().and_then(|_| self.roster.lock().follows());
+        let commits_per_second = self.commit_rate.lock().per_second();
+        let lag_ms = self.history.lock().worst_ms();
+        let (name, http, made) = (self.name.clone(), self.http.clone(), self.env.clock.now());
+        Bulletin { name, http, follows, made, open_count, commits_per_second, lag_ms, status }
+    }
+
+    async fn keep_sampling(self: Arc<Self>) -> Result<(), Fault> {
+        let (mut gauge, mut complaint) = (Gauge::default(), Complaint::default());
+        loop {
+            tokio::time::sleep(SAMPLE_INTERVAL).await;
+            let (status, now) = ((self.role_status)(), Instant::now());
+            self.history.lock().note(now, status.lag_seconds);
+            self.commit_rate.lock().note(now, status.totals.commits);
+            // An idle node's threads have nothing to tell, and a primary may have thousands.
+            let is_at_work = status.holdup.is_some() || !status.open_transactions.is_empty();
+            let threads = if is_at_work && status.upstream.is_some() { pressure::read_threads() } else { Vec::new() };
+            *self.pressure.lock() = gauge.note(now, threads, status.pressure.stalled);
+            complaint.log(now, &self.complete(status));
+        }
+    }
+}
+
+/// An address that means "every one of this machine's" tells other people nothing, so its name takes that place.
+fn public(address: &str) -> String {
+    match address.parse::<SocketAddr>() {
+        Ok(any) if any.ip().is_unspecified() => {
+            let host = std::fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default();
+            format!("{}:{}", host.trim(), any.port())
+        }
+        _ => address.to_owned(),
+    }
+}

@@ -1,0 +1,89 @@
+//! A node's status as Prometheus metrics. Nothing is counted here: each scrape reads one status.
+
+use freshet_net::status::{Limit, NodeStatus, TransactionStatus};
+use prometheus_client::encoding::prometheus_text;
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::registry::Registry;
+
+use crate::Monitor;
+
+pub const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
+
+type Labelled = Family<Vec<(&'static str, String)>, Gauge>;
+
+pub fn encode(monitor: &Monitor) -> String {
+    let status = monitor.status();
+    let role = ("role".into(), status.role.to_string().into());
+    let mut registry = Registry::with_prefix_and_labels("freshet", [role].into_iter());
+
+    let (info, limited) = (Labelled::default(), Labelled::default());
+    let (name, region) = (monitor.name().to_owned(), status.region.clone().unwrap_or_default());
+    let labels = vec![("name", name), ("region", region), ("version", env!("CARGO_PKG_VERSION").to_owned())];
+    info.get_or_create(&labels).set(1);
+    registry.register("node_info", "Always 1; its labels describe the node", info);
+    for limit in Limit::ALL {
+        limited.get_or_create(&vec![("limit", limit.to_string())]).set((status.limit == Some(limit)).into());
+    }
+    registry.register("limited", "1 for what is holding the node back, if anything is", limited);
+
+    let retained_bytes = status.disk.source_retained_bytes.map(|bytes| bytes as f64);
+    let optional = [
+        ("lag_seconds", "The age of the newest heartbeat passed", status.lag_seconds),
+        ("lag_worst_seconds", "The most that this has been in the last minute", monitor.worst_lag_seconds()),
+        ("source_retained_bytes", "The WAL that a PostgreSQL source keeps for this decoder", retained_bytes),
+    ];
+    for (name, help, value) in optional {
+        value.into_iter().for_each(|value| registry.register(name, help, ConstGauge::new(value)));
+    }
+    gauges(&status).for_each(|(name, help, value)| registry.register(name, help, ConstGauge::new(value)));
+    counters(&status).for_each(|(name, help, value)| registry.register(name, help, ConstCounter::new(value)));
+
+    let mut page = String::new();
+    prometheus_text::encode(&mut page, &registry).expect("writing to a string");
+    page
+}
+
+type Figure = (&'static str, &'static str, u64);
+
+fn gauges(status: &NodeStatus) -> impl Iterator<Item = Figure> {
+    let NodeStatus { memory, disk, .. } = *status;
+    let open = |bytes: fn(&TransactionStatus) -> u64| status.open_transactions.iter().map(bytes).sum();
+    [
+        ("ready", "1 while the node answers", status.ready.into()),
+        ("position", "The LSN that is durable, forwarded or visible here", status.position.0),
+        ("followers", "Nodes that follow this one", status.followers),
+        ("memory_budget_bytes", "What the process may keep resident", memory.budget_bytes),
+        ("memory_resident_bytes", "What it keeps resident", memory.resident_bytes),
+        ("memory_peak_bytes", "The most that it has kept resident", memory.peak_bytes),
+        ("retain_bytes", "The cap on the log and on finished spools", disk.retain_bytes),
+        ("log_bytes", "The size of the WAL or the commit log", disk.log_bytes),
+        ("spool_bytes", "The size of all spools", disk.spool_bytes),
+        ("store_bytes", "The size of the store", disk.store_bytes),
+        ("disk_free_bytes", "What is free on the disk that holds them", disk.free_bytes),
+        ("lock_waits", "Transactions that are waiting for another's lock", status.lock_waits),
+        ("open_transactions", "Large transactions that are open", status.open_transactions.len() as u64),
+        ("open_received_bytes", "Their changes that have arrived", open(|transaction| transaction.received_bytes)),
+        ("open_staged_bytes", "Their changes that are in the store", open(|transaction| transaction.staged_bytes)),
+        ("open_cut_bytes", "Their changes that were rolled back", open(|transaction| transaction.cut_bytes)),
+    ]
+    .into_iter()
+}
+
+fn counters(status: &NodeStatus) -> impl Iterator<Item = Figure> {
+    let totals = status.totals;
+    [
+        ("commits", "Commits logged or received", totals.commits),
+        ("log_syncs", "Syncs of the WAL or the commit log", totals.log_syncs),
+        ("chunks", "Chunks added to spools", totals.chunks),
+        ("chunk_change_bytes", "Changes in those chunks, before compression", totals.chunk_change_bytes),
+        ("spool_written_bytes", "Writes to spools", totals.spool_written_bytes),
+        ("cuts", "Rollbacks to a savepoint in large transactions", totals.cuts),
+        ("received_bytes", "Bytes from the upstream", totals.received_bytes),
+        ("sent_bytes", "Bytes to followers", totals.sent_bytes),
+        ("seeds", "Times that the node has filled itself from a checkpoint", totals.seeds),
+        ("refills", "Times that the node has thrown its stream away, to fetch it again", totals.refills),
+    ]
+    .into_iter()
+}

@@ -1,0 +1,39 @@
+//! What nodes tell each other of themselves, so that any one of them can show the whole cluster.
+
+use freshet_types::Timestamp;
+use serde::{Deserialize, Serialize};
+
+use crate::status::NodeStatus;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Bulletin {
+    pub name: String,
+    pub http: String,
+    /// The name of its upstream.
+    pub follows: Option<String>,
+    /// By its own clock.
+    pub made: Timestamp,
+    /// Open transactions, of which `status` lists only the first few.
+    pub open_count: usize,
+    pub commits_per_second: u64,
+    /// The worst lag in each two seconds, oldest first.
+    pub lag_ms: Vec<Option<u32>>,
+    #[serde(flatten)]
+    pub status: NodeStatus,
+}
+
+/// A bulletin as another node holds it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Heard {
+    pub age_ms: u32,
+    pub is_silent: bool,
+    #[serde(flatten)]
+    pub bulletin: Bulletin,
+}
+
+impl From<Bulletin> for Heard {
+    fn from(bulletin: Bulletin) -> Heard {
+        Heard { age_ms: 0, is_silent: false, bulletin }
+    }
+}

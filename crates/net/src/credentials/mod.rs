@@ -1,0 +1,112 @@
+//! What a secured cluster's nodes share: one directory, of which each has a copy.
+//!
+//! ```text
+//! ca.crt       the cluster's own authority; SQL clients need it too
+//! ca.key       needed only to certify again, so it may be kept off the nodes
+//! node.crt     names the nodes' hosts, for SQL clients
+//! node.key     whoever holds it is a node, and can read all the data and promote a replica
+//! users.toml   who may log in to SQL
+//! ```
+
+mod certificates;
+mod files;
+mod network;
+mod stream;
+mod users;
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow};
+pub use certificates::certify;
+use freshet_env::Env;
+use pgwire::api::auth::sasl::scram::ScramServerAuth;
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::crypto::{CryptoProvider, aws_lc_rs};
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio_rustls::rustls::server::NoServerSessionStorage;
+use tokio_rustls::rustls::{RootCertStore, ServerConfig};
+pub use users::{Access, Users};
+
+pub const AUTHORITY_CERTIFICATE: &str = "ca.crt";
+const AUTHORITY_KEY: &str = "ca.key";
+const NODE_CERTIFICATE: &str = "node.crt";
+const NODE_KEY: &str = "node.key";
+
+/// Every node's certificate bears this name. Nodes check it instead of each other's addresses, which
+/// may be a proxy's, or change.
+const NODE_NAME: &str = "node.freshet.invalid";
+
+pub struct Credentials {
+    dir: PathBuf,
+    authority: Arc<RootCertStore>,
+    chain: Vec<CertificateDer<'static>>,
+    key: PrivateKeyDer<'static>,
+}
+
+/// What the SQL port needs to know who its clients are.
+#[derive(Clone)]
+pub struct Logins {
+    pub tls: TlsAcceptor,
+    /// Bound to the node's certificate, for clients that ask.
+    pub scram: ScramServerAuth,
+    dir: PathBuf,
+}
+
+impl Credentials {
+    pub fn read(dir: &Path) -> Result<Credentials> {
+        let read = || {
+            let mut authority = RootCertStore::empty();
+            let roots = files::certificates(&dir.join(AUTHORITY_CERTIFICATE))?;
+            roots.into_iter().try_for_each(|root| authority.add(root))?;
+            let chain = files::certificates(&dir.join(NODE_CERTIFICATE))?;
+            let key = PrivateKeyDer::from_pem_slice(files::read_private(&dir.join(NODE_KEY))?.as_bytes());
+            // The parser's own error may quote the key.
+            let key = key.map_err(|_| anyhow!("{NODE_KEY} holds no key"))?;
+            anyhow::Ok(Credentials { dir: dir.to_owned(), authority: Arc::new(authority), chain, key })
+        };
+        read().with_context(|| format!("cannot use {}, which should come from `freshet certify`", dir.display()))
+    }
+
+    /// The same world, in which every connection is to or from a node of this cluster, and encrypted.
+    pub fn secure(&self, env: Env) -> Result<Env> {
+        let network = network::MutualTls::new(env.network.clone(), self).with_context(|| self.mismatch())?;
+        Ok(Env { network: Arc::new(network), ..env })
+    }
+
+    pub fn logins(&self) -> Result<Logins> {
+        Users::read(&self.dir)?;
+        let config = ServerConfig::builder_with_provider(provider())
+            .with_safe_default_protocol_versions()?
+            .with_no_client_auth();
+        let config = config.with_single_cert(self.chain.clone(), self.key.clone_key());
+        let mut config = without_resumption(config.with_context(|| self.mismatch())?);
+        config.alpn_protocols = vec![b"postgresql".to_vec()];
+        let mut scram = ScramServerAuth::new();
+        scram.configure_certificate(files::read(&self.dir.join(NODE_CERTIFICATE))?.as_bytes())?;
+        Ok(Logins { tls: Arc::new(config).into(), scram, dir: self.dir.clone() })
+    }
+
+    fn mismatch(&self) -> String {
+        format!("the files in {} do not belong together; copy the whole directory again", self.dir.display())
+    }
+}
+
+impl Logins {
+    /// As the file has them now, so that a change needs no restart.
+    pub fn users(&self) -> Result<Users> {
+        Users::read(&self.dir)
+    }
+}
+
+fn provider() -> Arc<CryptoProvider> {
+    Arc::new(aws_lc_rs::default_provider())
+}
+
+/// In TLS 1.3, resuming a session would save no round trip.
+fn without_resumption(mut config: ServerConfig) -> ServerConfig {
+    config.session_storage = Arc::new(NoServerSessionStorage {});
+    config.send_tls13_tickets = 0;
+    config
+}

@@ -1,0 +1,93 @@
+//! How nodes talk to each other. A connection carries one [`Request`] and its answer, except
+//! that one for a fence may be followed by another.
+
+mod fence;
+mod link;
+mod message;
+mod payload;
+mod server;
+mod stripes;
+
+use std::time::Duration;
+
+pub use fence::{Fence, Incarnation, Owner, Standing, Witness};
+use freshet_env::{Connection, Env};
+use freshet_types::{DatabaseId, Fault, Lsn};
+pub use link::{Link, Receiver, Sender};
+pub use message::{Message, Refusal, Request, WalReader};
+pub use payload::{Border, Holdings, Manifest, Mark, Pulse, Sum, Summed};
+pub use server::{Service, refer, serve};
+
+/// How often a side with nothing to say shows that it is there.
+pub const PING_INTERVAL: Duration = Duration::from_millis(250);
+/// How long a peer may be silent before it counts as gone.
+pub const SILENCE_MAX: Duration = Duration::from_secs(10);
+/// How long a peer that owes an answer, heartbeats or pings may be silent before we hang up.
+pub const STALE_AFTER: Duration = Duration::from_millis(1500);
+/// The pause between attempts to reach a peer.
+pub const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// The pause before a follower that found its disk full opens its stream again.
+pub const FULL_DISK_PAUSE: Duration = Duration::from_secs(1);
+
+/// Why an exchange with a peer ended.
+#[derive(Debug, thiserror::Error)]
+pub enum Broken {
+    /// The link or the peer failed. Another attempt, or another peer, may do.
+    #[error("{0}")]
+    Peer(String),
+    /// The peer no longer holds, or never held, what was asked for.
+    #[error("{0}")]
+    TooOld(String),
+    /// Our own files failed.
+    #[error(transparent)]
+    Local(#[from] Fault),
+}
+
+impl Broken {
+    pub fn unexpected(message: &Message) -> Broken {
+        Broken::Peer(format!(
+            "the peer sent {} out of turn; check that both nodes run the same version",
+            message.name()
+        ))
+    }
+}
+
+/// Connects and asks. `database` is ours, unless we have none yet; the peer's is returned.
+pub async fn dial(
+    env: &Env,
+    address: &str,
+    database: Option<DatabaseId>,
+    request: Request,
+) -> Result<(Link, DatabaseId), Broken> {
+    let mut link = call(env, address, database, request).await?;
+    match link.receiver.receive(STALE_AFTER).await? {
+        Message::Welcome { database } => Ok((link, database)),
+        other => Err(Broken::unexpected(&other)),
+    }
+}
+
+/// Connects and asks, without waiting for a welcome.
+pub async fn call(env: &Env, address: &str, database: Option<DatabaseId>, request: Request) -> Result<Link, Broken> {
+    let connection = match request.is_striped() {
+        true => stripes::connect_bundle(env, address).await?,
+        false => connect(env, address).await?,
+    };
+    let mut link = Link::new(connection);
+    link.sender.send(&Message::Hello { database, request }).await?;
+    Ok(link)
+}
+
+async fn connect(env: &Env, address: &str) -> Result<Connection, Broken> {
+    match tokio::time::timeout(STALE_AFTER, env.network.connect(address)).await {
+        Ok(connection) => connection.map_err(|error| Broken::Peer(format!("cannot connect: {error}"))),
+        Err(_) => Err(Broken::Peer("cannot connect: no answer".into())),
+    }
+}
+
+/// The primary's durable position, at some moment after this call began. Any node passes the
+/// question on towards the primary, at most `hops` times.
+pub async fn ask_position(env: &Env, address: &str, database: DatabaseId, hops: u8) -> Result<Lsn, Broken> {
+    let hops = hops.checked_sub(1).ok_or_else(|| Broken::Peer("the upstreams form a loop with no primary".into()))?;
+    let (mut link, _) = dial(env, address, Some(database), Request::Position { hops }).await?;
+    link.receiver.position(2 * STALE_AFTER).await
+}

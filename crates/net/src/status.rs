@@ -1,0 +1,240 @@
+//! What a node says about itself, as `/status` serves it and `freshet status` prints it. It holds
+//! no row data.
+
+use std::fmt;
+
+use freshet_types::{Lsn, Xid};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    #[default]
+    Primary,
+    Decoder,
+    Replica,
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Role::Primary => "primary",
+            Role::Decoder => "decoder",
+            Role::Replica => "replica",
+        })
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct NodeStatus {
+    pub role: Role,
+    pub database: Option<String>,
+    /// Its `--peer-listen`.
+    pub peer: Option<String>,
+    /// Its `--region`.
+    pub region: Option<String>,
+    pub ready: bool,
+    /// In plain words, why the node is not ready or is behind.
+    pub cause: Option<String>,
+    /// What a person can do about it, unless `cause` says so.
+    pub advice: Option<String>,
+    /// `cause` says only that a primary is slowing its large transactions, which is part of its work.
+    pub is_pacing: bool,
+    pub holdup: Option<Holdup>,
+    pub limit: Option<Limit>,
+    pub pressure: Pressure,
+    /// Durable on a primary, forwarded on a decoder, visible on a replica.
+    pub position: Lsn,
+    /// The end of the commit log, which on a replica may be ahead of `position`.
+    pub received: Option<Lsn>,
+    /// The age of the newest heartbeat that has been passed, by this machine's clock.
+    pub lag_seconds: Option<f64>,
+    pub upstream: Option<String>,
+    /// Whether it leaves a large transaction's rows unstaged until the commit.
+    pub applies_at_commit: bool,
+    pub followers: u64,
+    pub seed: Option<SeedStatus>,
+    pub memory: MemoryStatus,
+    pub disk: DiskStatus,
+    /// Transactions on a primary that another's lock has held up for more than a moment.
+    pub lock_waits: u64,
+    pub open_transactions: Vec<TransactionStatus>,
+    pub totals: Totals,
+}
+
+/// Beyond this, a node counts as behind.
+pub const NOTABLE_LAG_SECONDS: f64 = 0.5;
+/// So does one that has this much of an open transaction still to receive or to stage.
+pub const NOTABLE_BACKLOG_BYTES: u64 = 100_000_000;
+
+/// Where in a node's pipeline the work is piling up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Holdup {
+    /// Before the commit lane.
+    Arrival,
+    /// Before the bulk lane, with the commit lane waiting.
+    Delivery(Xid),
+    /// Before the bulk lane. Nothing waits yet, since the transaction is open.
+    OpenDelivery(Xid),
+    /// Before the stagers, with the applier waiting.
+    Staging(Xid),
+    OpenStaging(Xid),
+    /// Before the applier.
+    Backlog,
+    /// On a primary, between a commit's sync and its reply.
+    Copy,
+}
+
+impl Holdup {
+    /// What the node lacks has not reached it yet, so it cannot pass that on either.
+    pub fn is_inbound(self) -> bool {
+        matches!(self, Holdup::Arrival | Holdup::Delivery(_) | Holdup::OpenDelivery(_))
+    }
+}
+
+impl fmt::Display for Holdup {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Holdup::Arrival => write!(f, "commits arrive late"),
+            Holdup::Delivery(xid) => {
+                write!(f, "transaction {xid} has committed, but the link is still delivering its rows")
+            }
+            Holdup::OpenDelivery(xid) => write!(f, "open transaction {xid} is written faster than it arrives"),
+            Holdup::Staging(xid) => write!(f, "transaction {xid} has committed, and its rows are still being applied"),
+            Holdup::OpenStaging(xid) => write!(f, "open transaction {xid} arrives faster than it is staged"),
+            Holdup::Backlog => write!(f, "commits arrive faster than they are applied"),
+            Holdup::Copy => write!(f, "commits are waiting for a decoder's copy; see the decoders' status"),
+        }
+    }
+}
+
+/// What is to blame for a [`Holdup`], or keeps a node from running at all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Limit {
+    FullDisk,
+    Seed,
+    Upstream,
+    Link,
+    Processor,
+    Disk,
+    Memory,
+    /// The replica stages nothing before a commit.
+    ApplyMode,
+    /// Nothing is short, but there is a lot to do.
+    Volume,
+}
+
+impl Limit {
+    pub const ALL: [Limit; 9] = {
+        use Limit::*;
+        [FullDisk, Seed, Upstream, Link, Processor, Disk, Memory, ApplyMode, Volume]
+    };
+}
+
+impl fmt::Display for Limit {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(f)
+    }
+}
+
+/// How the last few seconds were spent.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Pressure {
+    /// By the threads that take the stream off the network.
+    pub receiving: ThreadTime,
+    /// By those that write it to the store, flush and compact.
+    pub storing: ThreadTime,
+    /// The share in which bulk writers had to wait for flushes or compactions.
+    pub stalled: f64,
+}
+
+/// How many threads, on average, were in each state.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ThreadTime {
+    pub running: f64,
+    /// Runnable, but given no core.
+    pub queued: f64,
+    pub in_io: f64,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct SeedStatus {
+    pub copied_bytes: u64,
+    pub total_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct MemoryStatus {
+    pub budget_bytes: u64,
+    pub resident_bytes: u64,
+    pub peak_bytes: u64,
+    /// Open transactions' changes in a decoder's reorder buffer.
+    pub buffered_bytes: u64,
+    /// How much the budget lets a store gather for one flush.
+    pub memtable_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct DiskStatus {
+    /// On the file system that holds the node's directory.
+    pub free_bytes: u64,
+    /// Less than `--reserve` is free.
+    pub is_full: bool,
+    pub retain_bytes: u64,
+    /// The WAL or the commit log.
+    pub log_bytes: u64,
+    pub spool_bytes: u64,
+    pub store_bytes: u64,
+    /// The WAL that a decoder's slot holds on a PostgreSQL source.
+    pub source_retained_bytes: Option<u64>,
+}
+
+/// One large transaction. Sizes are before compression.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct TransactionStatus {
+    pub xid: Xid,
+    /// Changes logged or received, including those cut since.
+    pub received_bytes: u64,
+    /// Of those, how many are in the store.
+    pub staged_bytes: u64,
+    /// Of those, how many a ROLLBACK TO has voided.
+    pub cut_bytes: u64,
+    /// The node joined after the transaction began, and does not count the changes before that.
+    #[serde(default)]
+    pub is_partial: bool,
+}
+
+impl TransactionStatus {
+    pub fn begun(xid: Xid) -> TransactionStatus {
+        TransactionStatus { xid, received_bytes: 0, staged_bytes: 0, cut_bytes: 0, is_partial: false }
+    }
+
+    pub fn unstaged_bytes(&self) -> u64 {
+        self.received_bytes.saturating_sub(self.staged_bytes)
+    }
+}
+
+/// Counts since the process started.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Totals {
+    pub commits: u64,
+    pub log_syncs: u64,
+    pub chunks: u64,
+    /// Changes in those chunks, before compression.
+    pub chunk_change_bytes: u64,
+    /// Everything written to spools, indexes included.
+    pub spool_written_bytes: u64,
+    pub cuts: u64,
+    pub cut_seconds_max: f64,
+    pub received_bytes: u64,
+    pub sent_bytes: u64,
+    pub seeds: u64,
+    /// Times that the stream was thrown away, to be fetched again.
+    pub refills: u64,
+}

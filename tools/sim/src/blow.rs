@@ -1,0 +1,93 @@
+//! The kinds of fault. The [nemesis](crate::nemesis) deals them.
+
+use std::time::Duration;
+
+use freshet_env::sim::Machine;
+
+use crate::scene::Scene;
+
+/// A doomed process dies within this many writes to its disk.
+pub const DOOM_WRITES_MAX: u64 = 40;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Blow {
+    Stop,
+    Kill,
+    KillAtWrite,
+    PowerCut,
+    PowerCutAtWrite,
+    /// Of every machine at once.
+    Blackout,
+    Pause,
+    /// Of single tasks, while the others run on.
+    Stall,
+    ClockJump,
+    FailedSync,
+    FullDisk,
+    EmptyDisk,
+    OldDisk,
+    FlippedBit,
+    Cut,
+    OneWayCut,
+    Reset,
+    SlowLink,
+    ThinLink,
+    /// Its disk is emptied or swapped, or another node is promoted, whether or not it is still running.
+    LostPrimary,
+}
+
+impl Blow {
+    /// Those that any plan may have.
+    pub const ALL: [Blow; 19] = {
+        use Blow::*;
+        [
+            Stop,
+            Kill,
+            KillAtWrite,
+            PowerCut,
+            PowerCutAtWrite,
+            Blackout,
+            Pause,
+            Stall,
+            ClockJump,
+            FailedSync,
+            FullDisk,
+            EmptyDisk,
+            OldDisk,
+            FlippedBit,
+            Cut,
+            OneWayCut,
+            Reset,
+            SlowLink,
+            ThinLink,
+        ]
+    };
+
+    /// Recovery takes no simulated time, so a crash within it has to be arranged beforehand.
+    pub(crate) fn strike_recovery(scene: &Scene, machine: &Machine) {
+        let strikes = |blow| scene.plan.blows.contains(&blow) && scene.chance(0.15);
+        if strikes(Blow::PowerCutAtWrite) {
+            machine.power_cut_after(1 + scene.world.random(DOOM_WRITES_MAX));
+        } else if strikes(Blow::KillAtWrite) {
+            machine.kill_after(1 + scene.world.random(DOOM_WRITES_MAX));
+        }
+    }
+
+    /// The [operator](crate::operator) limits these.
+    pub(crate) fn loses_data(self) -> bool {
+        matches!(self, Blow::EmptyDisk | Blow::OldDisk | Blow::FlippedBit)
+    }
+
+    pub(crate) fn strikes_a_link(self) -> bool {
+        matches!(self, Blow::Cut | Blow::OneWayCut | Blow::Reset | Blow::SlowLink | Blow::ThinLink)
+    }
+}
+
+/// A blow in a script. One that is for a link strikes between the host and one of its upstreams.
+#[derive(Clone, Copy, Debug)]
+pub struct Cue {
+    pub at: Duration,
+    pub blow: Blow,
+    pub host: &'static str,
+    pub lasts: Duration,
+}

@@ -1,0 +1,196 @@
+//! A client of the primary. It runs on the primary's machine, as its session would, and ends with it.
+//!
+//! Most transactions are a statement or two. The rest are jobs: many statements under nested
+//! savepoints, some left open for seconds. A statement that waits long for a lock is cancelled.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_env::{Env, Priority, Task};
+use freshet_types::database::{Database, Isolation, Savepoint};
+use freshet_types::{Epoch, SqlError, SqlResult, SqlState};
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+use tracing::debug;
+
+use crate::Event;
+use crate::checks::{Verdict, delivery, halts, prefix};
+use crate::history::{Commit, epoch_of};
+use crate::reader::Reader;
+use crate::scene::Scene;
+use crate::state::Write;
+use crate::statements::Session;
+
+const STATEMENT_PATIENCE: Duration = Duration::from_millis(400);
+const ARRIVAL_PAUSE: Duration = Duration::from_millis(30);
+/// What a statement may fail with, in a transaction that can go on from a savepoint.
+const CONFLICTS: [SqlState; 3] =
+    [SqlState::DEADLOCK_DETECTED, SqlState::SERIALIZATION_FAILURE, SqlState::UNIQUE_VIOLATION];
+
+/// Gives a node clients for each epoch in which it is the primary.
+pub async fn attract(env: Env, reader: Reader, clients: Arc<Mutex<Vec<Task>>>) -> Verdict {
+    let (Reader { scene, host, database }, mut served) = (&reader, None);
+    loop {
+        // The read settles what was in doubt, before any client can add to it.
+        if !database.is_replica()
+            && epoch_of(database.position()) > served
+            && let Some(view) = reader.read().await?
+        {
+            served = epoch_of(view.lsn());
+            let client = |number| Client {
+                scene: scene.clone(),
+                host: host.clone(),
+                primary: database.clone(),
+                epoch: served,
+                number,
+            };
+            if scene.history.lock().commits().is_empty() {
+                client(0).create_tables().await.or_else(|error| client(0).excuse(&error))?;
+            }
+            clients.lock().extend((0..scene.plan.clients).map(|number| client(number).start(&env)));
+        }
+        sleep(ARRIVAL_PAUSE).await;
+    }
+}
+
+struct Client {
+    scene: Arc<Scene>,
+    host: String,
+    primary: Arc<dyn Database>,
+    /// It leaves when this is over.
+    epoch: Option<Epoch>,
+    number: u8,
+}
+
+impl Client {
+    fn start(self, env: &Env) -> Task {
+        env.spawn("client", Priority::Normal, async move {
+            while self.scene.closing.get().is_none() && self.is_on_primary() {
+                match self.transaction().await {
+                    Ok(()) => sleep(self.scene.up_to(self.scene.plan.think)).await,
+                    Err(error) if error.state == SqlState::ADMIN_SHUTDOWN => break,
+                    Err(error) if self.is_for_want_of_room(&error) => sleep(STATEMENT_PATIENCE).await,
+                    Err(error) => self.scene.report(halts::refused(&self.host, &error)),
+                }
+            }
+            Ok(())
+        })
+    }
+
+    fn is_on_primary(&self) -> bool {
+        !self.primary.is_replica() && epoch_of(self.primary.position()) == self.epoch
+    }
+
+    fn excuse(&self, error: &SqlError) -> Verdict {
+        if error.state == SqlState::ADMIN_SHUTDOWN { Ok(()) } else { halts::refused(&self.host, error) }
+    }
+
+    async fn create_tables(&self) -> SqlResult<()> {
+        let create = async || {
+            let mut session = self.begin(Isolation::ReadCommitted)?;
+            session.create_tables().await?;
+            self.commit(session).await
+        };
+        while self.is_on_primary() {
+            match create().await {
+                Err(error) if self.is_for_want_of_room(&error) => sleep(STATEMENT_PATIENCE).await,
+                outcome => return outcome,
+            }
+        }
+        Ok(())
+    }
+
+    fn is_for_want_of_room(&self, error: &SqlError) -> bool {
+        error.state == SqlState::DISK_FULL && self.scene.world.machine(&self.host).is_disk_limited()
+    }
+
+    fn begin(&self, isolation: Isolation) -> SqlResult<Session> {
+        Ok(Session::new(self.scene.clone(), self.number, self.primary.begin(isolation)?))
+    }
+
+    async fn transaction(&self) -> SqlResult<()> {
+        let scene = &self.scene;
+        let isolation = if scene.chance(0.1) { Isolation::RepeatableRead } else { Isolation::ReadCommitted };
+        let mut session = self.begin(isolation)?;
+        if scene.chance(0.3) {
+            session.leave_receipt().await?;
+        }
+        let is_job = scene.chance(scene.plan.share_of_jobs);
+        let steps = if is_job { 4 + scene.below(28) } else { 1 + scene.below(2) };
+        let pause = Duration::from_millis(if is_job { scene.pick(&[0, 20, 100, 400]) } else { 0 });
+
+        // Each with the number of writes before it.
+        let mut savepoints: Vec<(Savepoint, usize)> = Vec::new();
+        for _ in 0..steps {
+            if is_job && scene.chance(0.4) {
+                savepoints.push((session.transaction.savepoint(), session.writes.len()));
+            }
+            let worked = self.statement(&mut session, is_job).await?;
+            if !pause.is_zero() {
+                sleep(scene.up_to(pause)).await;
+            }
+            if !worked && savepoints.is_empty() {
+                return Ok(());
+            }
+            if !worked || !savepoints.is_empty() && scene.chance(0.2) {
+                let depth = if scene.chance(0.6) { savepoints.len() } else { 1 + scene.below(savepoints.len()) };
+                let (savepoint, writes) = savepoints[depth - 1];
+                session.transaction.rollback_to(savepoint).await?;
+                debug!(transaction = session.number, writes, "rolled back to a savepoint");
+                session.writes.truncate(writes);
+                savepoints.truncate(depth);
+                scene.count(Event::RollbackToSavepoint);
+            }
+        }
+        if scene.chance(if is_job { 0.2 } else { 0.05 }) {
+            debug!(transaction = session.number, "aborted");
+            scene.count(Event::Abort);
+            return Ok(());
+        }
+        self.commit(session).await
+    }
+
+    /// Returns false if the statement failed, and the transaction must roll back.
+    async fn statement(&self, session: &mut Session, is_job: bool) -> SqlResult<bool> {
+        let failure = match timeout(STATEMENT_PATIENCE, session.any_statement(is_job)).await {
+            Ok(Ok(())) => return Ok(true),
+            Ok(Err(error)) if CONFLICTS.contains(&error.state) => Event::Conflict,
+            Ok(Err(error)) if self.is_for_want_of_room(&error) => Event::WriteOnFullDisk,
+            Ok(Err(error)) => return Err(error),
+            Err(_) => Event::CancelledStatement,
+        };
+        self.scene.count(failure);
+        Ok(false)
+    }
+
+    async fn commit(&self, mut session: Session) -> SqlResult<()> {
+        if session.writes.is_empty() {
+            self.scene.history.lock().hollow.insert(session.number);
+            return session.transaction.commit().await.map(drop);
+        }
+        session.leave_receipt().await?;
+        let (scene, Session { transaction, number, writes, .. }) = (&self.scene, session);
+        let at = transaction.commit().await?;
+        debug!(transaction = number, %at, writes = writes.len(), "committing");
+        if epoch_of(at) < scene.history.lock().epoch {
+            scene.count(Event::CommitOnDeposedPrimary);
+            self.primary.durable(at).await?;
+            scene.report(delivery::acknowledge(scene, number, at));
+            return Ok(());
+        }
+        let next = prefix::next_state(&scene.history.lock(), at, &writes);
+        let Ok(state) = next else {
+            scene.report(next.map(drop));
+            return Ok(());
+        };
+        scene.history.lock().push(Commit { transaction: number, client: self.number, at, state, acknowledged: None });
+        self.primary.durable(at).await?;
+        scene.report(delivery::acknowledge(scene, number, at));
+        scene.note((number, at));
+        scene.count(Event::Commit);
+        if writes.iter().any(|write| matches!(write, Write::Define { .. })) {
+            scene.count(Event::CommitWithDdl);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,120 @@
+//! Damage that must land on one very byte or write, and so cannot be left to a seed.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_decoder::{Decoder, DecoderOptions};
+use freshet_env::Task;
+use freshet_env::sim::{Machine, World};
+use freshet_log::LogOptions;
+use freshet_primary::{Primary, PrimaryOptions};
+use freshet_replica::{Replica, ReplicaOptions};
+use freshet_store::EngineKind;
+use freshet_types::TableId;
+use freshet_types::database::{Database, Isolation, KeyedRow, Transaction};
+use tokio::time::sleep;
+
+const LOG: LogOptions = LogOptions { segment_bytes: 4096 };
+
+const SPOOLS: &str = "/data/stream/spools";
+
+fn primary_options() -> PrimaryOptions {
+    let engine = EngineKind::Simulated;
+    PrimaryOptions { init: true, large_bytes: 1, log: LOG, engine, ..PrimaryOptions::new("/data") }
+}
+
+async fn start_primary(world: &World) -> (Primary, Task) {
+    let env = world.machine("primary").env();
+    let primary = Primary::start(&env, primary_options()).await.unwrap();
+    let peers = freshet_net::peer::serve(&env, env.network.listen("primary:1").unwrap(), Arc::new(primary.clone()));
+    (primary, peers)
+}
+
+fn start_decoder(machine: &Machine) -> Decoder {
+    let (env, options) = (machine.env(), DecoderOptions::new("/data".into(), "primary:1".into()));
+    Decoder::start(&env, DecoderOptions { log: LOG, ..options }, env.network.listen("decoder:1").unwrap()).unwrap()
+}
+
+fn start_replica(machine: &Machine) -> Replica {
+    let (env, defaults) = (machine.env(), ReplicaOptions::new("/data".into(), vec!["decoder:1".into()]));
+    let options = ReplicaOptions { log: LOG, engine: EngineKind::Simulated, ..defaults };
+    Replica::start(&env, options, None).unwrap()
+}
+
+async fn insert(transaction: &mut dyn Transaction) {
+    let row = KeyedRow { key: vec![1], row: vec![2; 100] };
+    transaction.writer().unwrap().insert(TableId(2), &[row]).await.unwrap();
+}
+
+fn flip_bit_in_spool(machine: &Machine, extension: &str) {
+    let names = machine.env().disk.list(Path::new(SPOOLS)).unwrap();
+    let name = names.iter().find(|name| name.ends_with(extension)).unwrap();
+    machine.flip_bit(&Path::new(SPOOLS).join(name), 5, 0);
+}
+
+async fn until(condition: impl Fn() -> bool) {
+    while !condition() {
+        sleep(Duration::from_millis(1)).await;
+    }
+}
+
+#[test]
+fn a_decoder_mends_a_committed_spool_whose_damage_looks_like_a_torn_tail() {
+    World::run(1, async |world| {
+        let ((primary, _peers), machine) = (start_primary(&world).await, world.machine("decoder"));
+        let decoder = start_decoder(&machine);
+        let mut transaction = primary.begin(Isolation::ReadCommitted).unwrap();
+        insert(&mut *transaction).await;
+        let at = transaction.commit().await.unwrap();
+        until(|| decoder.status().position >= at).await;
+
+        // No checkpoint vouches for the spool yet.
+        let spooled = decoder.status().disk.spool_bytes;
+        flip_bit_in_spool(&machine, ".index");
+        machine.restart();
+        let decoder = start_decoder(&machine);
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!((decoder.status().disk.spool_bytes, decoder.status().totals.refills), (spooled, 0));
+    });
+}
+
+#[test]
+fn a_replica_goes_on_answering_while_it_fetches_a_damaged_stream_again() {
+    World::run(1, async |world| {
+        let ((primary, _peers), machine) = (start_primary(&world).await, world.machine("replica"));
+        let (_decoder, replica) = (start_decoder(&world.machine("decoder")), start_replica(&machine));
+        until(|| replica.status().ready).await;
+        let mut transaction = primary.begin(Isolation::ReadCommitted).unwrap();
+        let savepoint = transaction.savepoint();
+        insert(&mut *transaction).await;
+        until(|| replica.status().disk.spool_bytes > 0).await;
+
+        // A cut reads the chunk that it divides.
+        flip_bit_in_spool(&machine, ".0");
+        transaction.rollback_to(savepoint).await.unwrap();
+        let at = transaction.commit().await.unwrap();
+        until(|| {
+            assert!(replica.status().ready);
+            replica.status().position >= at
+        })
+        .await;
+        assert_eq!((replica.status().totals.refills, replica.status().totals.seeds), (1, 1));
+    });
+}
+
+#[test]
+fn a_database_that_has_served_is_never_made_again_wherever_its_making_was_killed() {
+    for seed in 0..1000 {
+        World::run(seed, async |world| {
+            let machine = world.machine("primary");
+            machine.kill_after(1 + seed % 50);
+            let _killed = Primary::start(&machine.env(), primary_options()).await;
+            machine.restart();
+            let (served, _peers) = start_primary(&world).await;
+            machine.power_cut();
+            machine.restart();
+            assert_eq!(start_primary(&world).await.0.database(), served.database());
+        });
+    }
+}
