@@ -12,6 +12,9 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 |---|---|
 | the crates `connect` and `credentials`; `stream::peer` | `net` |
 | `log::env`, `log::sim` | `env` |
+| in the store: fate, fates; standing, judge | transaction status, transaction table; version status, status lookup |
+| litter; debt; sweep, sweeper; ripe | garbage estimate; vacuum work; vacuum; settled |
+| the store's ledger, books, account; vantage; waterline | metadata writer, metadata, write summary; horizon pin; flush boundary |
 
 ## The job, and the idea
 

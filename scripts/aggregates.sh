@@ -9,7 +9,7 @@ usage: aggregates.sh freshet|postgres [ROWS [CORES]]
 Loads ROWS (3000000) invoices of 330 bytes and as many narrow rows, and times each query on the replica: its first run,
 and then the median of three more. It does so once the replica has settled; with one row in 10,000 changed before every
 run, which leaves Freshet nothing to reuse; and just after one transaction has rewritten every row, before any vacuum or
-sweep. CORES is a list for taskset (0-3). PostgreSQL gets a process for each core.
+vacuum. CORES is a list for taskset (0-3). PostgreSQL gets a process for each core.
 
 FRESHET, PORT and TMPDIR are as in scratch-cluster.sh, and PG_BIN as in postgres-peer.sh.
 USAGE
@@ -39,7 +39,7 @@ await_replica() { sql 1 "WAIT FOR LSN '$(sql 0 'SELECT pg_current_wal_lsn()')'" 
 # Of the replica, with the processes that it has had.
 processor_ms() { awk -v ticks="$(getconf CLK_TCK)" '{ print int(($14 + $15 + $16 + $17) * 1000 / ticks) }' "/proc/$pid/stat"; }
 
-# Flushes and sweeps come every ten seconds.
+# Flushes and vacuums come every ten seconds.
 await_rest() {
     local before=-1000
     while (($(processor_ms) - before > 500)); do before=$(processor_ms) && sleep 11; done

@@ -20,7 +20,7 @@ megabytes() { { du -sm "$@" 2>/dev/null || true; } | awk '{ sum += $1 } END { pr
 
 stores() { megabytes "$dir"/*/store; }
 
-# The sweeper looks for garbage every ten seconds, and a store is larger while it is being rewritten.
+# The vacuum looks for garbage every ten seconds, and a store is larger while it is being rewritten.
 settle() {
     local before=
     while [[ $before != "$(stores)" ]]; do

@@ -149,8 +149,8 @@ impl Service for Primary {
                 Ok(self.node.store.snapshot().scrub()?)
             }
             Request::Verify => {
-                let vantage = self.node.store.vantage();
-                verify::answer(&self.node.env, link, vantage.earliest(), |at| vantage.snapshot_at(at)).await
+                let horizon_pin = self.node.store.horizon_pin();
+                verify::answer(&self.node.env, link, horizon_pin.earliest(), |at| horizon_pin.snapshot_at(at)).await
             }
             Request::Fence(_) | Request::Promote { .. } | Request::Bulletins | Request::Salvage | Request::Vouch(_) => {
                 Err(Broken::Peer("it is the primary".into()))

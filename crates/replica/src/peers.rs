@@ -53,8 +53,8 @@ impl Service for Node {
                 link.sender.send(&Message::Ping).await
             }
             Request::Verify => {
-                let vantage = self.parts.read().store.as_ref().map(Store::vantage).ok_or_else(empty)?;
-                verify::answer(&self.env, link, vantage.earliest(), |at| vantage.snapshot_at(at)).await
+                let horizon_pin = self.parts.read().store.as_ref().map(Store::horizon_pin).ok_or_else(empty)?;
+                verify::answer(&self.env, link, horizon_pin.earliest(), |at| horizon_pin.snapshot_at(at)).await
             }
             Request::Wal(_) | Request::Admission(_) => {
                 Err(Broken::Peer("it is a replica; --source must name the primary".into()))

@@ -132,10 +132,10 @@ impl Workload {
         let started = Instant::now();
         self.store.flush().unwrap();
         let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
-        runtime.block_on(self.store.sweep()).unwrap();
+        runtime.block_on(self.store.vacuum()).unwrap();
         let process = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
         let peak = process.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap_or("unknown").trim();
-        println!("  swept in {:.1?}; peak memory {peak}; {:?}", started.elapsed(), self.store.status());
+        println!("  vacuumed in {:.1?}; peak memory {peak}; {:?}", started.elapsed(), self.store.status());
     }
 }
 
@@ -214,7 +214,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         println!("  committed; {:?}", load.store.status());
         load.scan("  first scan", ORDERS);
         load.settle();
-        load.scan("  scan after the sweep", ORDERS);
+        load.scan("  scan after the vacuum", ORDERS);
     }
     Ok(())
 }

@@ -5,50 +5,40 @@ use std::time::Duration;
 
 use freshet_env::{Env, Priority, Task};
 use freshet_types::Fault;
-use parking_lot::RwLock;
 use tokio::time::{Instant, sleep};
 
-use crate::shared::Shared;
-use crate::sweeper;
+use crate::shared::{Shared, TaskAccess};
+use crate::vacuum;
 
 /// How often the flusher looks at what the engine has flushed by itself.
 const FLUSH_POLL: Duration = Duration::from_millis(100);
 /// A write waits about this long at most for a flush to begin, which bounds a restart's replay.
 const FLUSH_AGE_MAX: Duration = Duration::from_secs(8);
 
-/// A task's access to the store, one bounded step at a time. Once revoked, no task holds the engine,
-/// so the directory can be opened again at once.
-#[derive(Clone)]
-pub struct Lease(Arc<RwLock<Option<Arc<Shared>>>>);
-
-impl Lease {
-    pub fn with<T>(&self, step: impl FnOnce(&Shared) -> Result<T, Fault>) -> Result<T, Fault> {
-        step(self.0.read().as_deref().ok_or(Fault::Stopping)?)
-    }
-}
-
 pub struct Background {
-    pub lease: Lease,
-    /// One sweep at a time.
-    pub sweep_turn: Arc<tokio::sync::Semaphore>,
+    pub access: TaskAccess,
+    /// One vacuum at a time.
+    pub vacuum_permit: Arc<tokio::sync::Semaphore>,
     _tasks: [Task; 2],
 }
 
 impl Background {
     pub fn start(env: &Env, shared: Arc<Shared>) -> Background {
-        let lease = Lease(Arc::new(RwLock::new(Some(shared))));
-        let sweep_turn = Arc::new(tokio::sync::Semaphore::new(1));
-        let flusher = env.spawn("store-flush", Priority::Normal, until_damage(keep_flushing(lease.clone())));
-        let sweeper =
-            env.spawn("store-sweep", Priority::Bulk, until_damage(keep_sweeping(lease.clone(), sweep_turn.clone())));
-        Background { lease, sweep_turn, _tasks: [flusher, sweeper] }
+        let access = TaskAccess::new(shared);
+        let vacuum_permit = Arc::new(tokio::sync::Semaphore::new(1));
+        let flusher = env.spawn("store-flush", Priority::Normal, until_damage(keep_flushing(access.clone())));
+        let vacuum = env.spawn(
+            "store-vacuum",
+            Priority::Bulk,
+            until_damage(keep_vacuuming(access.clone(), vacuum_permit.clone())),
+        );
+        Background { access, vacuum_permit, _tasks: [flusher, vacuum] }
     }
 }
 
 impl Drop for Background {
     fn drop(&mut self) {
-        self.lease.0.read().iter().for_each(|shared| shared.engine.stop());
-        self.lease.0.write().take();
+        self.access.revoke();
     }
 }
 
@@ -57,11 +47,11 @@ async fn until_damage(work: impl Future<Output = Result<(), Fault>>) -> Result<(
     work.await.or_else(|fault| if matches!(fault, Fault::DamagedStore(_)) { Ok(()) } else { Err(fault) })
 }
 
-async fn keep_flushing(lease: Lease) -> Result<(), Fault> {
-    let mut last = (lease.with(|shared| Ok(shared.visibility.flushed()))?, Instant::now());
+async fn keep_flushing(access: TaskAccess) -> Result<(), Fault> {
+    let mut last = (access.with(|shared| Ok(shared.visibility.flushed()))?, Instant::now());
     loop {
         sleep(FLUSH_POLL).await;
-        lease.with(|shared| {
+        access.with(|shared| {
             let (now, is_due) = (Instant::now(), last.1.elapsed() >= FLUSH_AGE_MAX);
             if is_due && shared.engine.usage().has_unflushed {
                 shared.engine.flush().or_else(Fault::unless_full_disk)?;
@@ -76,10 +66,10 @@ async fn keep_flushing(lease: Lease) -> Result<(), Fault> {
     }
 }
 
-async fn keep_sweeping(lease: Lease, turn: Arc<tokio::sync::Semaphore>) -> Result<(), Fault> {
+async fn keep_vacuuming(access: TaskAccess, permit: Arc<tokio::sync::Semaphore>) -> Result<(), Fault> {
     loop {
-        sleep(lease.with(|shared| Ok(shared.engine.sweep_pause()))?).await;
-        let _turn = turn.acquire().await;
-        sweeper::sweep(&lease).await?;
+        sleep(access.with(|shared| Ok(shared.engine.vacuum_pause()))?).await;
+        let _permit = permit.acquire().await;
+        vacuum::vacuum(&access).await?;
     }
 }

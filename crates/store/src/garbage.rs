@@ -1,4 +1,4 @@
-//! Which versions nobody can need. Compactions and the sweeper ask the same [`Collector`].
+//! Which versions nobody can need. Compactions and the vacuum ask the same [`Collector`].
 //!
 //! A committed version is seen from its commit up to that of the next one above it. It is garbage if
 //! no reader is in between, so an hour-old reader pins one version of each row, and not an hour's.
@@ -8,22 +8,22 @@
 use freshet_types::{Lsn, Op, Xid};
 
 use crate::engine::Filter;
-use crate::fates::{Judge, Standing};
 use crate::layout::{self, Origin, SYSTEM, Stored};
 use crate::readers::Bounds;
+use crate::transactions::{StatusLookup, VersionStatus};
 
 /// What a collector is shown of each row.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Sight {
+pub enum VersionsSeen {
     /// Through a cursor: exactly the versions that exist.
-    Whole,
+    All,
     /// In a compaction: some of them, and maybe some that have been deleted since. One with a retired
     /// id may be such a ghost of an aborted write, so it shadows nothing.
-    Partial,
+    Subset,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Verdict {
+pub enum Disposition {
     Keep,
     /// Garbage, but for a hold on its transaction.
     Held(Xid),
@@ -37,52 +37,56 @@ pub enum Verdict {
 }
 
 pub struct Collector {
-    judge: Judge,
+    statuses: StatusLookup,
     bounds: Bounds,
-    sight: Sight,
+    seen: VersionsSeen,
     prefix: Vec<u8>,
     /// The earliest commit among this row's versions so far.
     above: Option<Lsn>,
+    /// The position of the last of them.
+    position: Lsn,
 }
 
 impl Collector {
-    pub fn new(judge: Judge, bounds: Bounds, sight: Sight) -> Collector {
-        Collector { judge, bounds, sight, prefix: Vec::new(), above: None }
+    pub fn new(statuses: StatusLookup, bounds: Bounds, seen: VersionsSeen) -> Collector {
+        Collector { statuses, bounds, seen, prefix: Vec::new(), above: None, position: Lsn::MAX }
     }
 
     /// Versions must come in the engine's order.
-    pub fn verdict(&mut self, version: &Stored) -> Verdict {
+    pub fn disposition(&mut self, version: &Stored) -> Disposition {
         if version.prefix != self.prefix {
             version.prefix.clone_into(&mut self.prefix);
-            self.above = None;
+            (self.above, self.position) = (None, Lsn::MAX);
         }
-        let verdict = match self.judge.standing(version) {
-            Standing::Open(_) | Standing::Later(_) => Verdict::Keep,
-            Standing::Void => Verdict::Void,
-            Standing::Committed(at) => self.committed(version, at, true),
-            Standing::Retired(by) => self.committed(version, by, self.sight == Sight::Whole),
+        assert!(version.position <= self.position, "a row's versions come newest first");
+        self.position = version.position;
+        let disposition = match self.statuses.of(version) {
+            VersionStatus::Open(_) | VersionStatus::Later(_) => Disposition::Keep,
+            VersionStatus::Void => Disposition::Void,
+            VersionStatus::Committed(at) => self.committed(version, at, true),
+            VersionStatus::Retired(by) => self.committed(version, by, self.seen == VersionsSeen::All),
         };
-        match (verdict, version.origin) {
-            (Verdict::Keep | Verdict::Marker(_), _) => verdict,
-            (_, Origin::Staged(xid)) if self.judge.is_held(xid) => Verdict::Held(xid),
-            _ => verdict,
+        match (disposition, version.origin) {
+            (Disposition::Keep | Disposition::Marker(_), _) => disposition,
+            (_, Origin::Staged(xid)) if self.statuses.is_held(xid) => Disposition::Held(xid),
+            _ => disposition,
         }
     }
 
-    fn committed(&mut self, &Stored { op, row, .. }: &Stored, at: Lsn, shadows: bool) -> Verdict {
+    fn committed(&mut self, &Stored { op, row, .. }: &Stored, at: Lsn, shadows: bool) -> Disposition {
         if op == Op::Lock {
-            return if at <= self.bounds.horizon { Verdict::Void } else { Verdict::Keep };
+            return if at <= self.bounds.horizon { Disposition::Void } else { Disposition::Keep };
         }
         let is_shadowed = self.above.is_some_and(|above| !self.bounds.may_read_in(at..above));
         if shadows {
             self.above = Some(self.above.map_or(at, |above| above.min(at)));
         }
         match op {
-            Op::Delete if !row.is_empty() && at > self.bounds.oldest() => Verdict::Marker(at),
-            _ if is_shadowed => Verdict::Shadowed,
-            Op::Delete if at <= self.bounds.oldest() => Verdict::SpentMarker,
-            Op::Delete => Verdict::Marker(at),
-            _ => Verdict::Keep,
+            Op::Delete if !row.is_empty() && at > self.bounds.oldest() => Disposition::Marker(at),
+            _ if is_shadowed => Disposition::Shadowed,
+            Op::Delete if at <= self.bounds.oldest() => Disposition::SpentMarker,
+            Op::Delete => Disposition::Marker(at),
+            _ => Disposition::Keep,
         }
     }
 
@@ -91,7 +95,7 @@ impl Collector {
     pub fn into_filter(mut self) -> Filter {
         Box::new(move |key, value| match Stored::decode((key, value)) {
             Ok(version) if layout::table_of(key) != Some(SYSTEM) => {
-                !matches!(self.verdict(&version), Verdict::Void | Verdict::Shadowed)
+                !matches!(self.disposition(&version), Disposition::Void | Disposition::Shadowed)
             }
             _ => true,
         })
@@ -102,9 +106,9 @@ impl Collector {
 mod tests {
     use std::sync::Arc;
 
-    use super::Verdict::{Held, Keep, Marker, Shadowed, SpentMarker, Void};
+    use super::Disposition::{Held, Keep, Marker, Shadowed, SpentMarker, Void};
     use super::*;
-    use crate::fates::{Fate, Fates};
+    use crate::transactions::{TransactionStatus, TransactionTable};
 
     const JOB: Xid = Xid(Lsn(15));
 
@@ -116,61 +120,72 @@ mod tests {
         (op, Origin::Staged(JOB), position)
     }
 
-    fn job(fate: Fate) -> Fates {
-        let mut fates = Fates::default();
-        fates.entry(JOB).fate = fate;
-        fates
+    fn job(status: TransactionStatus) -> TransactionTable {
+        let mut transactions = TransactionTable::default();
+        transactions.entry(JOB).status = status;
+        transactions
     }
 
     /// On one row's versions, newest first, with the horizon at 100.
-    fn verdicts(fates: &Fates, readers: &[u64], sight: Sight, versions: &[(Op, Origin, u64)]) -> Vec<Verdict> {
+    fn dispositions(
+        transactions: &TransactionTable,
+        readers: &[u64],
+        seen: VersionsSeen,
+        versions: &[(Op, Origin, u64)],
+    ) -> Vec<Disposition> {
         let bounds = Bounds { horizon: Lsn(100), readers: readers.iter().copied().map(Lsn).collect() };
-        let mut collector = Collector::new(Judge::new(Arc::new(fates.clone())), bounds, sight);
+        let mut collector = Collector::new(StatusLookup::new(Arc::new(transactions.clone())), bounds, seen);
         let stored = |&(op, origin, position)| Stored { prefix: b"row", position: Lsn(position), origin, op, row: &[] };
-        versions.iter().map(|version| collector.verdict(&stored(version))).collect()
+        versions.iter().map(|version| collector.disposition(&stored(version))).collect()
     }
 
     #[test]
     fn each_reader_keeps_one_version_and_the_horizon_keeps_all_above_it() {
         let versions = [120, 110, 90, 70, 50, 30, 10].map(|at| small(Op::Update, at));
-        let found = verdicts(&Fates::default(), &[30, 69], Sight::Partial, &versions);
+        let found = dispositions(&TransactionTable::default(), &[30, 69], VersionsSeen::Subset, &versions);
         assert_eq!(found, [Keep, Keep, Keep, Shadowed, Keep, Keep, Shadowed]);
     }
 
     #[test]
     fn a_staged_version_shadows_from_its_commit_and_not_from_its_position() {
         let versions = [staged(Op::Update, 20), small(Op::Insert, 10)];
-        let judged = |fate, readers| verdicts(&job(fate), readers, Sight::Partial, &versions);
-        assert_eq!(judged(Fate::Open, &[]), [Keep, Keep]);
-        assert_eq!(judged(Fate::Committed(Lsn(101)), &[]), [Keep, Keep]);
-        assert_eq!(judged(Fate::Committed(Lsn(80)), &[79]), [Keep, Keep]);
-        assert_eq!(judged(Fate::Committed(Lsn(80)), &[80]), [Keep, Shadowed]);
-        assert_eq!(judged(Fate::Aborted(Lsn(80)), &[]), [Void, Keep]);
+        let decided = |status, readers| dispositions(&job(status), readers, VersionsSeen::Subset, &versions);
+        assert_eq!(decided(TransactionStatus::Open, &[]), [Keep, Keep]);
+        assert_eq!(decided(TransactionStatus::Committed(Lsn(101)), &[]), [Keep, Keep]);
+        assert_eq!(decided(TransactionStatus::Committed(Lsn(80)), &[79]), [Keep, Keep]);
+        assert_eq!(decided(TransactionStatus::Committed(Lsn(80)), &[80]), [Keep, Shadowed]);
+        assert_eq!(decided(TransactionStatus::Aborted(Lsn(80)), &[]), [Void, Keep]);
     }
 
     #[test]
     fn locks_and_cut_versions_shadow_nothing_and_a_hold_keeps_them() {
-        let mut fates = job(Fate::Committed(Lsn(80)));
-        fates.entry(JOB).cuts.insert(Lsn(20)..Lsn(21));
+        let mut transactions = job(TransactionStatus::Committed(Lsn(80)));
+        transactions.entry(JOB).cuts.insert(Lsn(20)..Lsn(21));
         let versions = [staged(Op::Lock, 21), staged(Op::Delete, 20), small(Op::Insert, 10)];
-        assert_eq!(verdicts(&fates, &[], Sight::Whole, &versions), [Void, Void, Keep]);
-        let _hold = fates.entry(JOB).hold();
-        assert_eq!(verdicts(&fates, &[], Sight::Whole, &versions), [Held(JOB), Held(JOB), Keep]);
+        assert_eq!(dispositions(&transactions, &[], VersionsSeen::All, &versions), [Void, Void, Keep]);
+        let _hold = transactions.entry(JOB).hold();
+        assert_eq!(dispositions(&transactions, &[], VersionsSeen::All, &versions), [Held(JOB), Held(JOB), Keep]);
     }
 
     #[test]
     fn a_marker_is_spent_once_every_reader_is_past_it() {
         let versions = [small(Op::Delete, 50), small(Op::Insert, 10)];
-        assert_eq!(verdicts(&Fates::default(), &[49], Sight::Whole, &versions), [Marker(Lsn(50)), Keep]);
-        assert_eq!(verdicts(&Fates::default(), &[50], Sight::Whole, &versions), [SpentMarker, Shadowed]);
+        assert_eq!(
+            dispositions(&TransactionTable::default(), &[49], VersionsSeen::All, &versions),
+            [Marker(Lsn(50)), Keep]
+        );
+        assert_eq!(
+            dispositions(&TransactionTable::default(), &[50], VersionsSeen::All, &versions),
+            [SpentMarker, Shadowed]
+        );
     }
 
     #[test]
-    fn a_retired_id_shadows_for_the_sweeper_but_may_be_a_ghost_in_a_compaction() {
-        let mut fates = job(Fate::Committed(Lsn(80)));
-        fates.retire(JOB);
+    fn a_retired_id_shadows_for_the_vacuum_but_may_be_a_ghost_in_a_compaction() {
+        let mut transactions = job(TransactionStatus::Committed(Lsn(80)));
+        transactions.retire(JOB);
         let versions = [staged(Op::Update, 20), small(Op::Insert, 10)];
-        assert_eq!(verdicts(&fates, &[], Sight::Whole, &versions), [Keep, Shadowed]);
-        assert_eq!(verdicts(&fates, &[], Sight::Partial, &versions), [Keep, Keep]);
+        assert_eq!(dispositions(&transactions, &[], VersionsSeen::All, &versions), [Keep, Shadowed]);
+        assert_eq!(dispositions(&transactions, &[], VersionsSeen::Subset, &versions), [Keep, Keep]);
     }
 }

@@ -12,8 +12,6 @@ use std::ops::Range;
 use freshet_types::wire::Cursor;
 use freshet_types::{Change, KeyRange, Lsn, Malformed, Op, TableId, Xid};
 
-use crate::engine::Batch;
-
 pub const TABLE_BYTES: usize = 8;
 pub const POSITION_BYTES: usize = 8;
 const STAGED: u8 = 0x80;
@@ -60,18 +58,20 @@ impl<'a> Stored<'a> {
         })
     }
 
+    /// Hands over the parts of the engine key, and those of the value.
+    #[inline]
+    pub fn encode(position: Lsn, origin: Origin, change: &Change, put: impl FnOnce(&[&[u8]], &[&[u8]])) {
+        let (tag, lsn) = match origin {
+            Origin::Committed(at) => (change.op as u8, at),
+            Origin::Staged(xid) => (change.op as u8 | STAGED, xid.0),
+        };
+        let key = [&change.table.0.to_be_bytes(), change.key, &(!position.0).to_be_bytes()];
+        put(&key, &[&[tag], &lsn.0.to_le_bytes(), change.row]);
+    }
+
     pub fn key(&self) -> &'a [u8] {
         &self.prefix[TABLE_BYTES..]
     }
-}
-
-pub fn put_version(batch: &mut Batch, position: Lsn, origin: Origin, change: &Change) {
-    let (tag, lsn) = match origin {
-        Origin::Committed(at) => (change.op as u8, at),
-        Origin::Staged(xid) => (change.op as u8 | STAGED, xid.0),
-    };
-    let key = [&change.table.0.to_be_bytes(), change.key, &(!position.0).to_be_bytes()];
-    batch.put(&key, &[&[tag], &lsn.0.to_le_bytes(), change.row]);
 }
 
 /// The engine key at which a row's versions at or before some position begin.

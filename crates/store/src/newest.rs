@@ -5,9 +5,9 @@ use std::sync::Arc;
 use freshet_types::{Fault, Lsn, Op, TableId, Xid};
 
 use crate::engine::Access;
-use crate::fates::Standing;
 use crate::layout::{self, Stored, Target};
-use crate::shared::{Reading, Shared};
+use crate::shared::{Shared, VersionCursor};
+use crate::transactions::VersionStatus;
 
 /// Keys are looked up one by one at first, which is cheapest for a statement that wants one row.
 const LOOKUPS_AT_FIRST: u32 = 2;
@@ -40,9 +40,9 @@ pub struct Newest {
     shared: Arc<Shared>,
     table: TableId,
     /// Skips the files that lack a row, but must seek for each.
-    lookup: Option<Reading>,
+    lookup: Option<VersionCursor>,
     /// Steps from row to row. With it is the key at or before which it is of no use without a seek.
-    walk: Option<(Reading, Target)>,
+    walk: Option<(VersionCursor, Target)>,
     lookups_left: u32,
     far_moves: u32,
 }
@@ -86,17 +86,17 @@ impl Newest {
         is_news: impl Fn(Lsn, Lsn) -> bool,
     ) -> Result<Option<Version>, Fault> {
         let (target, mut first) = (Target::new(self.table, key, Lsn::MAX), None);
-        let Reading { judge, cursor } = &mut self.shared.read(Access::Row);
+        let VersionCursor { statuses, cursor } = &mut self.shared.read(Access::Row);
         cursor.seek(target.bytes());
         while let Some(entry) = cursor.entry()? {
             let stored = Stored::decode(entry)?;
             if stored.prefix != target.prefix() {
                 break;
             }
-            match judge.standing(&stored) {
-                Standing::Committed(at) if at > through => {}
-                Standing::Committed(at) | Standing::Retired(at) if !is_news(at, stored.position) => break,
-                Standing::Committed(_) | Standing::Retired(_) if stored.op == Op::Delete => {
+            match statuses.of(&stored) {
+                VersionStatus::Committed(at) if at > through => {}
+                VersionStatus::Committed(at) | VersionStatus::Retired(at) if !is_news(at, stored.position) => break,
+                VersionStatus::Committed(_) | VersionStatus::Retired(_) if stored.op == Op::Delete => {
                     first = Some(Version { op: stored.op, position: stored.position, row: stored.row.to_vec() });
                 }
                 _ => {}
@@ -114,7 +114,7 @@ impl Newest {
     }
 }
 
-fn head(shared: &Shared, Reading { judge, cursor }: &mut Reading, prefix: &[u8]) -> Result<Head, Fault> {
+fn head(shared: &Shared, VersionCursor { statuses, cursor }: &mut VersionCursor, prefix: &[u8]) -> Result<Head, Fault> {
     let mut head = Head::default();
     while let Some(entry) = cursor.entry()? {
         let stored = Stored::decode(entry)?;
@@ -122,13 +122,13 @@ fn head(shared: &Shared, Reading { judge, cursor }: &mut Reading, prefix: &[u8])
             break;
         }
         let version = || Version { op: stored.op, position: stored.position, row: stored.row.to_vec() };
-        match judge.standing(&stored) {
-            Standing::Committed(at) | Standing::Retired(at) if stored.op != Op::Lock => {
+        match statuses.of(&stored) {
+            VersionStatus::Committed(at) | VersionStatus::Retired(at) if stored.op != Op::Lock => {
                 head.committed = Some((at, version()));
                 break;
             }
-            standing @ (Standing::Open(xid) | Standing::Later(xid)) => {
-                if standing == Standing::Later(xid) {
+            status @ (VersionStatus::Open(xid) | VersionStatus::Later(xid)) => {
+                if status == VersionStatus::Later(xid) {
                     shared.check_begun(xid)?;
                 }
                 let says_more =

@@ -1,6 +1,6 @@
 //! Who is reading, and at which commits.
 //!
-//! Each published commit has one [`Pin`], which all its snapshots share. A pin is listed before it
+//! Each published commit has one [`SnapshotPin`], which all its snapshots share. A pin is listed before it
 //! can be taken, and only the newest can be taken unless the horizon is being held back, so no
 //! snapshot slips past a collector's [`Bounds`].
 
@@ -15,21 +15,21 @@ use crate::latest::Latest;
 
 /// While it is held, what a snapshot at `lsn` sees is kept.
 #[derive(Default)]
-pub struct Pin {
+pub struct SnapshotPin {
     pub lsn: Lsn,
     pub definitions: Arc<Definitions>,
 }
 
 #[derive(Default)]
 pub struct Readers {
-    newest: Latest<Pin>,
-    pins: Mutex<Vec<Weak<Pin>>>,
+    newest: Latest<SnapshotPin>,
+    pins: Mutex<Vec<Weak<SnapshotPin>>>,
     /// The horizon passes none of these.
     floors: Mutex<Vec<Weak<Lsn>>>,
 }
 
 impl Readers {
-    pub fn pin(&self) -> Arc<Pin> {
+    pub fn pin(&self) -> Arc<SnapshotPin> {
         self.newest.load()
     }
 
@@ -37,8 +37,9 @@ impl Readers {
         self.newest.load().lsn
     }
 
-    pub fn publish(&self, pin: Pin) {
+    pub fn publish(&self, pin: SnapshotPin) {
         let (pin, mut pins) = (Arc::new(pin), self.pins.lock());
+        assert!(pin.lsn >= self.applied(), "the snapshot never moves back");
         if pins.len() == pins.capacity() {
             pins.retain(|pin| pin.strong_count() > 0);
         }
@@ -55,8 +56,8 @@ impl Readers {
         floor
     }
 
-    pub fn pin_past(&self, lsn: Lsn) -> Arc<Pin> {
-        let pin = Arc::new(Pin { lsn, definitions: Arc::default() });
+    pub fn pin_past(&self, lsn: Lsn) -> Arc<SnapshotPin> {
+        let pin = Arc::new(SnapshotPin { lsn, definitions: Arc::default() });
         self.pins.lock().push(Arc::downgrade(&pin));
         pin
     }

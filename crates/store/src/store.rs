@@ -17,15 +17,16 @@ use tokio::sync::{Semaphore, watch};
 
 use crate::background::Background;
 use crate::engine::{self, Access, Engine, EngineKind, Filters, Setup};
-use crate::fates::Fate;
-use crate::garbage::Sight;
+use crate::estimate::GarbageEstimate;
+use crate::garbage::VersionsSeen;
 use crate::layout::{self, Origin, Stored};
-use crate::ledger::Books;
-use crate::litter::Litter;
-use crate::shared::{Shared, Visibility};
+use crate::metadata::Metadata;
+use crate::shared::Shared;
 use crate::system::{self, Flushed, Key, Recovered};
+use crate::transactions::TransactionStatus;
+use crate::visibility::Visibility;
 use crate::writer::VersionWriter;
-use crate::{Newest, Snapshot, Vantage};
+use crate::{HorizonPin, Newest, Snapshot};
 
 const ADMISSION_POLL: Duration = Duration::from_millis(2);
 
@@ -77,21 +78,21 @@ impl Store {
     }
 
     fn recover(env: &Env, engine: Box<dyn Engine>, visibility: Arc<Visibility>) -> Result<Store, Fault> {
-        let Recovered { mark, staged_below, wide_rows, fates, accounts, markers } =
+        let Recovered { mark, staged_below, wide_rows, transactions, summaries, markers } =
             Recovered::read(engine.cursor(Access::Bulk(&system::span().end)))?;
-        for transaction in fates.transactions.values().filter(|transaction| transaction.writes_catalog) {
-            if let Fate::Committed(at) = transaction.fate {
+        for transaction in transactions.entries.values().filter(|transaction| transaction.writes_catalog) {
+            if let TransactionStatus::Committed(at) = transaction.status {
                 visibility.note_catalog_commit(at);
             }
         }
         // The files may hold later small transactions too, but those are written again before they show.
-        visibility.waterline.before_write(staged_below.max(mark.applied));
-        visibility.waterline.before_flush();
+        visibility.flush_boundary.before_write(staged_below.max(mark.applied));
+        visibility.flush_boundary.before_flush();
         wide_rows.into_iter().for_each(|rows| visibility.set_wide_rows(rows));
-        visibility.fates.store(Arc::new(fates));
+        visibility.transactions.store(Arc::new(transactions));
         visibility.publish(mark.applied);
-        let books = Mutex::new(Books { staged_below, accounts, markers, ..Books::default() });
-        let shared = Arc::new(Shared { engine, visibility, books, splitting: Mutex::default() });
+        let metadata = Mutex::new(Metadata { staged_below, summaries, markers, ..Metadata::default() });
+        let shared = Arc::new(Shared { engine, visibility, metadata, splitting: Mutex::default() });
         shared.note_flushes()?;
         Ok(Store(Arc::new(Inner {
             env: env.clone(),
@@ -122,19 +123,19 @@ impl Store {
                     shared.visibility.note_catalog_commit(at);
                 }
                 if change.op == Op::Delete {
-                    note_litter(&mut markers, &change, at);
+                    add_to_estimate(&mut markers, &change, at);
                 }
                 stamper.stamp_key(change.table, change.key, at);
                 writer.put(position, Origin::Committed(at), &change)?;
             }
         }
         writer.finish()?;
-        if markers.is_empty() { Ok(()) } else { shared.ledger().note_markers(markers) }
+        if markers.is_empty() { Ok(()) } else { shared.metadata_writer().note_markers(markers) }
     }
 
     /// Does nothing if `xid` is known, or is before [`Store::applied`] and so has been retired.
     pub fn begin(&self, xid: Xid) -> Result<(), Fault> {
-        self.0.shared.ledger().begin(xid)
+        self.0.shared.metadata_writer().begin(xid)
     }
 
     /// Waits until flushes and compactions have room for more. It comes before each [`Store::stage`].
@@ -157,13 +158,15 @@ impl Store {
     /// unless it is open.
     pub fn stage(&self, xid: Xid, start: Lsn, changes: &[u8]) -> Result<(), Fault> {
         let shared = &self.0.shared;
-        let mut litter = BTreeMap::new();
+        let mut estimates = BTreeMap::new();
         for change in positioned(start, changes) {
-            note_litter(&mut litter, &change?.1, xid.0);
+            add_to_estimate(&mut estimates, &change?.1, xid.0);
         }
         // Should the transaction end meanwhile, these keep collection behind this write.
         let _pin = shared.visibility.readers.pin();
-        let Some(_hold) = shared.ledger().admit(xid, start + changes.len() as u64, litter)? else { return Ok(()) };
+        let Some(_hold) = shared.metadata_writer().admit(xid, start + changes.len() as u64, estimates)? else {
+            return Ok(());
+        };
 
         let mut writer = VersionWriter::new(shared, changes.len());
         for change in positioned(start, changes) {
@@ -175,22 +178,22 @@ impl Store {
 
     /// Voids an open transaction's changes in `range`, staged yet or not. Cuts may come in any order.
     pub fn cut(&self, xid: Xid, range: Range<Lsn>) -> Result<(), Fault> {
-        self.0.shared.ledger().cut(xid, range)
+        self.0.shared.metadata_writer().cut(xid, range)
     }
 
     /// Records that every stage and cut of an open transaction has returned, up to `progress`.
     /// Progress never moves back.
     pub fn mark_staged(&self, xid: Xid, progress: Progress) -> Result<(), Fault> {
-        self.0.shared.ledger().mark_staged(xid, progress)
+        self.0.shared.metadata_writer().mark_staged(xid, progress)
     }
 
     /// Shows the transaction to snapshots at or after `at`. It must be staged whole.
     pub fn commit(&self, xid: Xid, at: Lsn) -> Result<(), Fault> {
-        self.0.shared.ledger().commit(xid, at)
+        self.0.shared.metadata_writer().commit(xid, at)
     }
 
     pub fn abort(&self, xid: Xid, at: Lsn) -> Result<(), Fault> {
-        self.0.shared.ledger().abort(xid, at)
+        self.0.shared.metadata_writer().abort(xid, at)
     }
 
     /// Moves the snapshot: every commit through `applied` is whole in the store. There is one caller,
@@ -216,12 +219,12 @@ impl Store {
 
     /// As of now, flushed or not.
     pub fn recovery_point(&self) -> RecoveryPoint {
-        self.0.shared.ledger().recovery_point()
+        self.0.shared.metadata_writer().recovery_point()
     }
 
     /// `None` if the transaction has not begun, or has been retired.
     pub fn staged(&self, xid: Xid) -> Option<Progress> {
-        self.0.shared.ledger().staged(xid)
+        self.0.shared.metadata_writer().staged(xid)
     }
 
     /// At [`Store::applied`].
@@ -242,8 +245,8 @@ impl Store {
         self.0.shared.visibility.wide_rows()
     }
 
-    pub fn vantage(&self) -> Vantage {
-        Vantage::new(self.0.shared.clone(), self.watch_applied())
+    pub fn horizon_pin(&self) -> HorizonPin {
+        HorizonPin::new(self.0.shared.clone(), self.watch_applied())
     }
 
     pub fn newest(&self, table: TableId) -> Newest {
@@ -260,14 +263,21 @@ fn open_engine(
     let visibility = Arc::new(Visibility::default());
     let filters: Filters = {
         let visibility = visibility.clone();
-        Arc::new(move || visibility.collector(Sight::Partial).into_filter())
+        Arc::new(move || visibility.collector(VersionsSeen::Subset).into_filter())
     };
-    let (waterline, damage) = (visibility.waterline.clone(), visibility.damage.clone());
-    let setup =
-        Setup { kind: options.engine, dir, create, memory_bytes: options.memory_bytes, filters, waterline, damage };
+    let (flush_boundary, damage) = (visibility.flush_boundary.clone(), visibility.damage.clone());
+    let setup = Setup {
+        kind: options.engine,
+        dir,
+        create,
+        memory_bytes: options.memory_bytes,
+        filters,
+        flush_boundary,
+        damage,
+    };
     Ok((engine::open(env, setup)?, visibility))
 }
 
-fn note_litter(litter: &mut BTreeMap<TableId, Litter>, change: &Change, since: Lsn) {
-    litter.entry(change.table).or_insert_with(|| Litter::at(change.key, since)).add(change, since);
+fn add_to_estimate(estimates: &mut BTreeMap<TableId, GarbageEstimate>, change: &Change, since: Lsn) {
+    estimates.entry(change.table).or_insert_with(|| GarbageEstimate::at(change.key, since)).add(change, since);
 }

@@ -1,7 +1,7 @@
 //! The store's own rows. They share the engine with the versions, so a crash cuts both at one instant.
 //!
 //! A row that claims something is *there* (the mark, progress, a commit) is written after it. A row
-//! that *accounts* for versions (an entry, its litter) is written before them, and deleted after.
+//! that *accounts* for versions (an entry, its garbage estimates) is written before them, and deleted after.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -12,9 +12,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::engine::{Batch, Cursor};
-use crate::fates::{Fate, Fates};
+use crate::estimate::GarbageEstimate;
 use crate::layout::{self, SYSTEM, Span};
-use crate::litter::Litter;
+use crate::transactions::{TransactionStatus, TransactionTable};
 
 /// What [`Store::publish`](crate::Store::publish) was last told, as far as the files know.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -30,22 +30,22 @@ pub enum Key {
     Format,
     /// [`Flushed`].
     Mark,
-    /// [`Retired`](crate::fates::Retired).
+    /// [`Retired`](crate::transactions::Retired).
     Retired,
     /// An LSN above every position that has been staged.
     StagedBelow,
     /// [`WideRows`].
     WideRows,
-    /// The [`Litter`] of small transactions' deletes.
+    /// The [`GarbageEstimate`] of small transactions' deletes.
     Markers(TableId),
     /// Nothing.
     Cut(Xid, Range<Lsn>),
-    /// [`Litter`] that spans all of the transaction's versions in the table.
-    Litter(Xid, TableId),
+    /// [`GarbageEstimate`] that spans all of the transaction's versions in the table.
+    Estimate(Xid, TableId),
     /// [`Progress`].
     Progress(Xid),
-    /// [`Fate`]. It sorts last among its transaction's rows, so it is the last to be deleted.
-    Fate(Xid),
+    /// [`TransactionStatus`]. It sorts last among its transaction's rows, so it is the last to be deleted.
+    Status(Xid),
 }
 
 const TRANSACTION: u64 = 4;
@@ -60,9 +60,9 @@ impl Key {
             Key::WideRows => words(&[6]),
             Key::Markers(table) => words(&[3, table.0]),
             Key::Cut(xid, range) => words(&[TRANSACTION, xid.0.0, 0, range.start.0, range.end.0]),
-            Key::Litter(xid, table) => words(&[TRANSACTION, xid.0.0, 1, table.0]),
+            Key::Estimate(xid, table) => words(&[TRANSACTION, xid.0.0, 1, table.0]),
             Key::Progress(xid) => words(&[TRANSACTION, xid.0.0, 2]),
-            Key::Fate(xid) => words(&[TRANSACTION, xid.0.0, 3]),
+            Key::Status(xid) => words(&[TRANSACTION, xid.0.0, 3]),
         }
     }
 
@@ -79,9 +79,9 @@ impl Key {
             [_, 6] => Key::WideRows,
             [_, 3, table] => Key::Markers(TableId(table)),
             [_, TRANSACTION, xid, 0, start, end] => Key::Cut(Xid(Lsn(xid)), Lsn(start)..Lsn(end)),
-            [_, TRANSACTION, xid, 1, table] => Key::Litter(Xid(Lsn(xid)), TableId(table)),
+            [_, TRANSACTION, xid, 1, table] => Key::Estimate(Xid(Lsn(xid)), TableId(table)),
             [_, TRANSACTION, xid, 2] => Key::Progress(Xid(Lsn(xid))),
-            [_, TRANSACTION, xid, 3] => Key::Fate(Xid(Lsn(xid))),
+            [_, TRANSACTION, xid, 3] => Key::Status(Xid(Lsn(xid))),
             _ => return Err(Malformed("the store holds an unknown kind of row")),
         })
     }
@@ -116,10 +116,10 @@ pub fn transaction_span(xid: Xid) -> Span {
 
 /// The part of a transaction's entry that readers have no use for.
 #[derive(Default)]
-pub struct Account {
+pub struct WriteSummary {
     pub progress: Option<Progress>,
-    /// For each table that it wrote, and that has not been swept since it ended.
-    pub litter: BTreeMap<TableId, Litter>,
+    /// For each table that it wrote, and that has not been vacuumed since it ended.
+    pub estimates: BTreeMap<TableId, GarbageEstimate>,
 }
 
 /// All the system rows.
@@ -128,9 +128,9 @@ pub struct Recovered {
     pub mark: Flushed,
     pub staged_below: Lsn,
     pub wide_rows: Option<WideRows>,
-    pub fates: Fates,
-    pub accounts: BTreeMap<Xid, Account>,
-    pub markers: BTreeMap<TableId, Litter>,
+    pub transactions: TransactionTable,
+    pub summaries: BTreeMap<Xid, WriteSummary>,
+    pub markers: BTreeMap<TableId, GarbageEstimate>,
 }
 
 impl Recovered {
@@ -149,31 +149,38 @@ impl Recovered {
             match Key::decode(key)? {
                 Key::Format => {}
                 Key::Mark => all.mark = value(bytes)?,
-                Key::Retired => all.fates.retired = value(bytes)?,
+                Key::Retired => all.transactions.retired = value(bytes)?,
                 Key::StagedBelow => all.staged_below = value(bytes)?,
                 Key::WideRows => all.wide_rows = Some(value(bytes)?),
                 Key::Markers(table) => drop(all.markers.insert(table, value(bytes)?)),
-                Key::Cut(xid, range) => all.fates.entry(xid).cuts.insert(range),
-                Key::Litter(xid, table) => {
-                    all.fates.entry(xid).writes_catalog |= table == TableId::CATALOG;
-                    all.accounts.entry(xid).or_default().litter.insert(table, value(bytes)?);
+                Key::Cut(xid, range) => all.transactions.entry(xid).cuts.insert(range),
+                Key::Estimate(xid, table) => {
+                    all.transactions.entry(xid).writes_catalog |= table == TableId::CATALOG;
+                    all.summaries.entry(xid).or_default().estimates.insert(table, value(bytes)?);
                 }
-                Key::Progress(xid) => all.accounts.entry(xid).or_default().progress = Some(value(bytes)?),
-                Key::Fate(xid) => {
-                    all.fates.entry(xid).fate = value::<Fate>(bytes)?;
-                    all.accounts.entry(xid).or_default();
+                Key::Progress(xid) => all.summaries.entry(xid).or_default().progress = Some(value(bytes)?),
+                Key::Status(xid) => {
+                    all.transactions.entry(xid).status = value::<TransactionStatus>(bytes)?;
+                    all.summaries.entry(xid).or_default();
                 }
             }
             cursor.step();
+        }
+        if !all.transactions.entries.keys().eq(all.summaries.keys()) {
+            return Err(Malformed("the store holds cuts of a transaction that has no status").into());
         }
         Ok(all)
     }
 }
 
-pub fn recovery_point(applied: Lsn, fates: &Fates, accounts: &BTreeMap<Xid, Account>) -> RecoveryPoint {
-    let unfinished = accounts
+pub fn recovery_point(
+    applied: Lsn,
+    transactions: &TransactionTable,
+    summaries: &BTreeMap<Xid, WriteSummary>,
+) -> RecoveryPoint {
+    let unfinished = summaries
         .iter()
-        .filter(|(xid, _)| fates.get(**xid).is_some_and(|transaction| !transaction.fate.has_ended_by(applied)))
-        .map(|(&xid, account)| (xid, account.progress.unwrap_or(Progress::none(xid))));
+        .filter(|(xid, _)| transactions.get(**xid).is_some_and(|transaction| !transaction.status.has_ended_by(applied)))
+        .map(|(&xid, summary)| (xid, summary.progress.unwrap_or(Progress::none(xid))));
     RecoveryPoint { applied, unfinished: unfinished.collect() }
 }

@@ -6,7 +6,7 @@ use freshet_types::wide::ORDINARY_ROW_BYTES_MAX;
 use freshet_types::{Change, Fault, Lsn, Malformed};
 
 use crate::engine::Batch;
-use crate::layout::{self, Origin, SYSTEM};
+use crate::layout::{Origin, SYSTEM, Stored};
 use crate::shared::Shared;
 
 /// A full memtable is switched only between batches, and every writer waits for that.
@@ -28,18 +28,18 @@ impl VersionWriter<'_> {
             return Err(Malformed("a change names a reserved table").into());
         }
         if change.row.len() > ORDINARY_ROW_BYTES_MAX {
-            self.shared.ledger().note_wide(change)?;
+            self.shared.metadata_writer().note_wide(change)?;
         }
         if self.batch.bytes() >= BATCH_BYTES {
             replace(self, VersionWriter::new(self.shared, BATCH_BYTES)).finish()?;
         }
         self.highest = self.highest.max(position);
-        layout::put_version(&mut self.batch, position, origin, change);
+        Stored::encode(position, origin, change, |key, value| self.batch.put(key, value));
         Ok(())
     }
 
     pub fn finish(self) -> Result<(), Fault> {
-        self.shared.visibility.waterline.before_write(self.highest);
+        self.shared.visibility.flush_boundary.before_write(self.highest);
         if self.batch.is_empty() { Ok(()) } else { self.shared.engine.write(self.batch) }
     }
 }

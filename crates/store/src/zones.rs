@@ -104,6 +104,7 @@ impl Zones {
 
         let State { stamper, begun } = &mut *self.0.lock();
         let stamps: Vec<_> = (0..=borders.len()).map(|_| AtomicU64::new(begun.0)).collect();
+        assert!(borders.is_sorted(), "zones follow each other in key order");
         let first_zone = NEXT_ZONE.fetch_add(stamps.len() as u64, SeqCst);
         let zoning = Arc::new(Zoning { first_zone, bytes, borders, stamps });
         let tables = Arc::make_mut(&mut stamper.0);

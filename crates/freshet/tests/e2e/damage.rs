@@ -68,7 +68,7 @@ async fn a_report_that_meets_damage_fails_and_the_replica_seeds_itself() {
     let (replica, expected) = (&chain.replicas[0], sql(&chain.primary.connect().await, TOTALS).await);
     let client = replica.connect().await;
     let file = damage_rows(replica);
-    // A compaction or a sweep may get there first.
+    // A compaction or a vacuum may get there first.
     match client.simple_query(TOTALS).await.map_err(|error| error.as_db_error().cloned().unwrap()) {
         Err(error) if error.code().code() == "XX001" => assert_mentions(error.message(), &[&file]),
         Err(error) => assert_eq!(error.code().code(), "57P03"),

@@ -24,8 +24,8 @@ use freshet_env::Env;
 use freshet_types::Fault;
 use tokio::sync::watch;
 
+use crate::flush_boundary::FlushBoundary;
 use crate::layout::Span;
-use crate::waterline::Waterline;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum EngineKind {
@@ -47,7 +47,7 @@ pub struct Setup<'a> {
     pub memory_bytes: u64,
     pub filters: Filters,
     /// Told of each flush, once its memtables are full and before their file can be seen.
-    pub waterline: Arc<Waterline>,
+    pub flush_boundary: Arc<FlushBoundary>,
     /// Told of the first damage that is found once the engine is open.
     pub damage: watch::Sender<Option<String>>,
 }
@@ -110,8 +110,8 @@ pub trait Engine: Send + Sync {
     /// multiplies the limits on compactions.
     fn is_behind(&self, slack: u64) -> bool;
 
-    /// How long to rest before the next sweep.
-    fn sweep_pause(&self) -> Duration;
+    /// How long to rest before the next vacuum.
+    fn vacuum_pause(&self) -> Duration;
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -3,7 +3,7 @@
 //!
 //! It takes every liberty that the real engine may, and far more often. It flushes or compacts after
 //! any write, merges runs from the middle of the pile, and changes filters in the middle of a row.
-//! It holds bulk writers up for no reason, and is swept often enough for a short run to see it.
+//! It holds bulk writers up for no reason, and is vacuumed often enough for a short run to see it.
 
 use std::collections::BTreeMap;
 use std::ops::{Bound, Range};
@@ -19,14 +19,14 @@ use imbl::OrdMap;
 use parking_lot::Mutex;
 
 use super::{Access, Batch, Cursor, Engine, Entry, Filters, Setup, Usage};
+use crate::flush_boundary::FlushBoundary;
 use crate::layout::{self, Span};
-use crate::waterline::Waterline;
 
 const MANIFEST: &str = "MANIFEST";
 const RUNS_MAX: usize = 4;
 const WRITES_PER_FLUSH: u64 = 200;
 const LOOKS_PER_BACKLOG: u64 = 16;
-const SWEEP_PAUSE_MS_MAX: u64 = 3000;
+const VACUUM_PAUSE_MS_MAX: u64 = 3000;
 const ENTRIES_PER_FILTER: u64 = 16;
 
 /// `None` is a tombstone.
@@ -36,7 +36,7 @@ pub struct Simulated {
     env: Env,
     dir: PathBuf,
     filters: Filters,
-    waterline: Arc<Waterline>,
+    flush_boundary: Arc<FlushBoundary>,
     tree: Mutex<Tree>,
 }
 
@@ -90,7 +90,7 @@ impl Simulated {
             env: env.clone(),
             dir: setup.dir.to_owned(),
             filters: setup.filters,
-            waterline: setup.waterline,
+            flush_boundary: setup.flush_boundary,
             tree: Mutex::new(tree),
         })
     }
@@ -120,7 +120,7 @@ impl Simulated {
         if tree.memtable.is_empty() {
             return Ok(());
         }
-        self.waterline.before_flush();
+        self.flush_boundary.before_flush();
         let top = tree.runs.len();
         self.install(tree, top..top, tree.memtable.clone())?;
         tree.memtable.clear();
@@ -241,8 +241,8 @@ impl Engine for Simulated {
         self.below(LOOKS_PER_BACKLOG) == 0
     }
 
-    fn sweep_pause(&self) -> Duration {
-        Duration::from_millis(self.below(SWEEP_PAUSE_MS_MAX))
+    fn vacuum_pause(&self) -> Duration {
+        Duration::from_millis(self.below(VACUUM_PAUSE_MS_MAX))
     }
 }
 

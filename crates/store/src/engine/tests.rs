@@ -30,7 +30,7 @@ impl Rig {
                 create,
                 memory_bytes: 8 << 20,
                 filters,
-                waterline: Arc::default(),
+                flush_boundary: Arc::default(),
                 damage: Default::default(),
             },
         )

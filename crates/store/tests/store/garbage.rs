@@ -46,11 +46,11 @@ fn a_repeated_write_does_not_bring_back_a_collected_row() {
 }
 
 #[test]
-fn a_vantage_can_show_a_commit_that_has_been_passed_and_then_keeps_only_that() {
+fn a_horizon_pin_can_show_a_commit_that_has_been_passed_and_then_keeps_only_that() {
     on_both_engines(async |rig| {
         let mut history = History::new(rig.create());
         history.small(insert(0..2, "first"));
-        let vantage = history.store.vantage();
+        let horizon_pin = history.store.horizon_pin();
         history.small(update(0..1, "wanted"));
         let job = history.begin();
         history.stage(job, update(1..2, "too late"));
@@ -60,7 +60,7 @@ fn a_vantage_can_show_a_commit_that_has_been_passed_and_then_keeps_only_that() {
         history.small(delete(0..1));
         history.collect().await;
 
-        let snapshot = vantage.snapshot_at(wanted).await.unwrap();
+        let snapshot = horizon_pin.snapshot_at(wanted).await.unwrap();
         history.collect().await;
         assert_eq!((rows(&snapshot), history.versions(ORDERS)), (vec!["wanted".into(), "first".into()], 4));
     });
@@ -122,7 +122,7 @@ fn an_open_transaction_neither_hides_the_committed_row_nor_holds_garbage() {
 }
 
 #[test]
-fn an_aborted_write_that_was_swept_does_not_haunt_later_compactions() {
+fn an_aborted_write_that_was_vacuumed_does_not_haunt_later_compactions() {
     for seed in 0..50 {
         simulated(seed, async |rig| {
             let mut history = History::new(rig.create());
@@ -132,7 +132,7 @@ fn an_aborted_write_that_was_swept_does_not_haunt_later_compactions() {
             history.store.flush().unwrap();
             history.abort(job);
             history.store.flush().unwrap();
-            history.store.sweep().await.unwrap();
+            history.store.vacuum().await.unwrap();
             assert_eq!(history.store.staged(job), None);
             for _ in 0..20 {
                 history.reserve(1);
@@ -163,7 +163,7 @@ fn disk_use_is_flat_night_after_night_whether_the_job_commits_or_not() {
                 history.abort(job)
             }
             history.store.flush().unwrap();
-            history.store.sweep().await.unwrap();
+            history.store.vacuum().await.unwrap();
             let status = history.store.status();
             assert_eq!((history.versions(ORDERS), status.transactions), (10_000, 0));
             assert!(status.disk_bytes < before * 3 / 2, "{} bytes, from {before}", status.disk_bytes);
@@ -213,7 +213,7 @@ fn rows_that_arrive_before_their_tables_definition_are_left_alone() {
 }
 
 #[test]
-fn the_store_flushes_and_sweeps_by_itself_even_for_what_came_before_a_restart() {
+fn the_store_flushes_and_vacuums_by_itself_even_for_what_came_before_a_restart() {
     simulated(1, async |rig| {
         let mut history = History::new(rig.create());
         history.small(insert(0..10, "row"));

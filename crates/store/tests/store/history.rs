@@ -117,6 +117,6 @@ impl History {
     pub async fn collect(&self) {
         self.store.flush().unwrap();
         self.store.compact().unwrap();
-        self.store.sweep().await.unwrap();
+        self.store.vacuum().await.unwrap();
     }
 }

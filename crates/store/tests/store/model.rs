@@ -298,7 +298,7 @@ impl Follower<'_> {
             }
             28..32 => self.store.flush().unwrap(),
             32..34 => self.store.compact().unwrap(),
-            34..39 => self.store.sweep().await.unwrap(),
+            34..39 => self.store.vacuum().await.unwrap(),
             39 => {
                 let point = self.store.checkpoint(&rig.path("copy")).unwrap();
                 let copy = rig.open("copy");
@@ -338,7 +338,7 @@ async fn follow(rig: &Rig, seed: u64) {
     let (store, last) = (follower.store.clone(), log.last().unwrap());
     store.publish(last.span.end, last.span.end).unwrap();
     store.flush().unwrap();
-    store.sweep().await.unwrap();
+    store.vacuum().await.unwrap();
     follower.take_snapshot();
     follower.check_readers();
     assert_eq!(store.status().transactions, 0);

@@ -31,7 +31,7 @@ fn readers_see_whole_commits_while_everything_else_happens() {
             scope.spawn(|| until_done(&|| store.compact().unwrap()));
             scope.spawn(|| {
                 let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
-                until_done(&|| store.flush().and_then(|()| runtime.block_on(store.sweep())).unwrap());
+                until_done(&|| store.flush().and_then(|()| runtime.block_on(store.vacuum())).unwrap());
             });
             for _ in 0..2 {
                 scope.spawn(|| {

@@ -68,7 +68,7 @@ fn a_power_cut_at_any_write_of_a_collection_changes_no_answer() {
 
             let machine = rig.machine.as_ref().unwrap();
             machine.power_cut_after(writes);
-            let _ = history.store.sweep().await.and_then(|()| history.store.compact());
+            let _ = history.store.vacuum().await.and_then(|()| history.store.compact());
             outlasted = machine.is_up();
             let history = History::new(rig.crash(history.store));
             assert_eq!(history.rows(), ["second", "first", "first"]);

@@ -103,7 +103,7 @@ async fn drop_tables(
     Ok(())
 }
 
-/// The table takes a new id, and its old rows are swept later. With no sequences, foreign keys or
+/// The table takes a new id, and its old rows are vacuumed later. With no sequences, foreign keys or
 /// inheritance, the options for those change nothing.
 async fn truncate(truncate: &ast::Truncate, execution: &mut Execution<'_>) -> SqlResult<()> {
     refuse(&[(

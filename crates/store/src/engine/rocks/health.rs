@@ -16,7 +16,7 @@ use rust_rocksdb::event_listener::{DBBackgroundErrorReason, EventListener, Flush
 use rust_rocksdb::{Error, ErrorKind};
 use tokio::sync::watch;
 
-use crate::waterline::Waterline;
+use crate::flush_boundary::FlushBoundary;
 
 pub struct Health {
     pub dir: PathBuf,
@@ -67,12 +67,12 @@ pub fn is_full(error: &Error) -> bool {
 
 pub struct Events {
     pub health: Arc<Health>,
-    pub waterline: Arc<Waterline>,
+    pub flush_boundary: Arc<FlushBoundary>,
 }
 
 impl EventListener for Events {
     fn on_flush_begin(&self, _: &FlushJobInfo) {
-        self.waterline.before_flush();
+        self.flush_boundary.before_flush();
     }
 
     fn on_flush_completed(&self, flush: &FlushJobInfo) {

@@ -26,7 +26,7 @@ use crate::layout::Span;
 
 /// The most that RocksDB adds to each key and value in a batch.
 const WRITE_OVERHEAD_BYTES: usize = 12;
-const SWEEP_PAUSE: Duration = Duration::from_secs(10);
+const VACUUM_PAUSE: Duration = Duration::from_secs(10);
 const FLUSH_POLL: Duration = Duration::from_millis(1);
 /// A write stall with no flush at work for this many polls is not going to end.
 const IDLE_POLLS_MAX: u32 = 10_000;
@@ -53,7 +53,7 @@ impl Rocks {
         let mut options = budget.writing();
         options.create_if_missing(setup.create);
         options.set_compaction_filter_factory(Factory(setup.filters));
-        options.add_event_listener(Events { health: health.clone(), waterline: setup.waterline });
+        options.add_event_listener(Events { health: health.clone(), flush_boundary: setup.flush_boundary });
         let mut unlogged = WriteOptions::default();
         unlogged.disable_wal(true);
         unlogged.set_memtable_insert_hint_per_batch(true);
@@ -231,8 +231,8 @@ impl Engine for Rocks {
         bulk_limits(slack).into_iter().any(|(name, limit)| self.property(name) >= limit)
     }
 
-    fn sweep_pause(&self) -> Duration {
-        SWEEP_PAUSE
+    fn vacuum_pause(&self) -> Duration {
+        VACUUM_PAUSE
     }
 }
 
@@ -253,7 +253,7 @@ mod tests {
             create: true,
             memory_bytes: 1 << 20,
             filters: Arc::new(|| Box::new(|_, _| true)),
-            waterline: Arc::default(),
+            flush_boundary: Arc::default(),
             damage: watch::Sender::new(None),
         };
         let rocks = Rocks::open(&Env::system(), setup).unwrap();

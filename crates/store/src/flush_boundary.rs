@@ -2,19 +2,19 @@
 //!
 //! A hot row has versions in every file, and a seek pays for each. But versions are written in any
 //! order, so one in a memtable is not always the newest. It is if its position is above the
-//! *waterline*: the highest position that had been written when the last flush began.
+//! *flush boundary*: the highest position that had been written when the last flush began.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use freshet_types::Lsn;
 
 #[derive(Default)]
-pub struct Waterline {
+pub struct FlushBoundary {
     written: AtomicU64,
     level: AtomicU64,
 }
 
-impl Waterline {
+impl FlushBoundary {
     pub fn before_write(&self, highest: Lsn) {
         self.written.fetch_max(highest.0, Ordering::SeqCst);
     }

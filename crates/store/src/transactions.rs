@@ -1,6 +1,6 @@
 //! The transaction table as readers see it, and what it makes of a version.
 //!
-//! [`Fates`] is an immutable value, replaced at each change, so readers hold no lock. A reader takes
+//! [`TransactionTable`] is an immutable value, replaced at each change, so readers hold no lock. A reader takes
 //! its copy *before* it opens its cursor. Then an id that the copy lacks is one of two things:
 //!
 //! - retired already, so its void versions were deleted before the cursor opened, and what is left
@@ -20,31 +20,35 @@ use crate::cuts::Cuts;
 use crate::layout::{Origin, Stored};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Fate {
+pub enum TransactionStatus {
     #[default]
     Open,
     Committed(Lsn),
     Aborted(Lsn),
 }
 
-impl Fate {
+impl TransactionStatus {
     pub fn has_ended_by(self, lsn: Lsn) -> bool {
-        matches!(self, Fate::Committed(at) | Fate::Aborted(at) if at <= lsn)
+        matches!(self, TransactionStatus::Committed(at) | TransactionStatus::Aborted(at) if at <= lsn)
     }
 }
 
 #[derive(Clone, Default)]
 pub struct Transaction {
-    pub fate: Fate,
+    pub status: TransactionStatus,
     pub cuts: Cuts,
     pub writes_catalog: bool,
     holds: Arc<AtomicUsize>,
 }
 
 impl Transaction {
-    pub fn hold(&self) -> Hold {
+    pub fn hold(&self) -> TransactionPin {
         self.holds.fetch_add(1, Ordering::SeqCst);
-        Hold(self.holds.clone())
+        TransactionPin(self.holds.clone())
+    }
+
+    pub fn has_voided_changes(&self) -> bool {
+        matches!(self.status, TransactionStatus::Aborted(_)) || !self.cuts.is_empty()
     }
 
     pub fn is_held(&self) -> bool {
@@ -54,9 +58,9 @@ impl Transaction {
 
 /// Keeps a transaction's entry and all its versions, whatever becomes of it. A view of its own writes
 /// has one, and so has a write in flight.
-pub struct Hold(Arc<AtomicUsize>);
+pub struct TransactionPin(Arc<AtomicUsize>);
 
-impl Drop for Hold {
+impl Drop for TransactionPin {
     fn drop(&mut self) {
         self.0.fetch_sub(1, Ordering::SeqCst);
     }
@@ -72,79 +76,79 @@ pub struct Retired {
 }
 
 #[derive(Clone, Default)]
-pub struct Fates {
-    pub transactions: OrdMap<Xid, Arc<Transaction>>,
+pub struct TransactionTable {
+    pub entries: OrdMap<Xid, Arc<Transaction>>,
     pub retired: Retired,
 }
 
-impl Fates {
+impl TransactionTable {
     pub fn get(&self, xid: Xid) -> Option<&Arc<Transaction>> {
-        self.transactions.get(&xid)
+        self.entries.get(&xid)
     }
 
     pub fn open(&self, xid: Xid) -> Option<&Arc<Transaction>> {
-        self.get(xid).filter(|transaction| transaction.fate == Fate::Open)
+        self.get(xid).filter(|transaction| transaction.status == TransactionStatus::Open)
     }
 
     pub fn entry(&mut self, xid: Xid) -> &mut Transaction {
-        Arc::make_mut(self.transactions.entry(xid).or_default())
+        Arc::make_mut(self.entries.entry(xid).or_default())
     }
 
     pub fn retire(&mut self, xid: Xid) {
-        match self.transactions.remove(&xid).map(|transaction| transaction.fate) {
-            Some(Fate::Committed(at)) => {
+        match self.entries.remove(&xid).map(|transaction| transaction.status) {
+            Some(TransactionStatus::Committed(at)) => {
                 self.retired.through = self.retired.through.max(at);
                 self.retired.committed_by = self.retired.committed_by.max(at);
             }
-            Some(Fate::Aborted(at)) => self.retired.through = self.retired.through.max(at),
-            Some(Fate::Open) | None => panic!("only a transaction that has ended is retired"),
+            Some(TransactionStatus::Aborted(at)) => self.retired.through = self.retired.through.max(at),
+            Some(TransactionStatus::Open) | None => panic!("only a transaction that has ended is retired"),
         }
     }
 
-    pub fn accounts_for(&self, xid: Xid) -> bool {
+    pub fn summaries_for(&self, xid: Xid) -> bool {
         xid.0 < self.retired.through || self.get(xid).is_some()
     }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Standing {
+pub enum VersionStatus {
     Committed(Lsn),
     /// Of a retired transaction, which committed at or before this LSN.
     Retired(Lsn),
     Open(Xid),
-    /// Of a transaction that these fates do not know.
+    /// Of a transaction that began after this copy of the table was taken.
     Later(Xid),
     /// Aborted or cut.
     Void,
 }
 
-/// Gives versions their standing. Neighbours tend to share an id, so it remembers the last one.
-pub struct Judge {
-    fates: Arc<Fates>,
+/// Gives versions their status. Neighbours tend to share an id, so it remembers the last one.
+pub struct StatusLookup {
+    transactions: Arc<TransactionTable>,
     last: Option<(Xid, Option<Arc<Transaction>>)>,
 }
 
-impl Judge {
-    pub fn new(fates: Arc<Fates>) -> Judge {
-        Judge { fates, last: None }
+impl StatusLookup {
+    pub fn new(transactions: Arc<TransactionTable>) -> StatusLookup {
+        StatusLookup { transactions, last: None }
     }
 
     #[inline]
-    pub fn standing(&mut self, version: &Stored) -> Standing {
+    pub fn of(&mut self, version: &Stored) -> VersionStatus {
         let xid = match version.origin {
-            Origin::Committed(at) => return Standing::Committed(at),
+            Origin::Committed(at) => return VersionStatus::Committed(at),
             Origin::Staged(xid) => xid,
         };
-        let retired = self.fates.retired;
+        let retired = self.transactions.retired;
         match self.transaction(xid) {
-            Some(transaction) if transaction.cuts.contains(version.position) => Standing::Void,
-            Some(transaction) => match transaction.fate {
-                Fate::Open => Standing::Open(xid),
-                Fate::Committed(at) => Standing::Committed(at),
-                Fate::Aborted(_) => Standing::Void,
+            Some(transaction) if transaction.cuts.contains(version.position) => VersionStatus::Void,
+            Some(transaction) => match transaction.status {
+                TransactionStatus::Open => VersionStatus::Open(xid),
+                TransactionStatus::Committed(at) => VersionStatus::Committed(at),
+                TransactionStatus::Aborted(_) => VersionStatus::Void,
             },
-            None if xid.0 < retired.through => Standing::Retired(retired.committed_by),
-            None => Standing::Later(xid),
+            None if xid.0 < retired.through => VersionStatus::Retired(retired.committed_by),
+            None => VersionStatus::Later(xid),
         }
     }
 
@@ -155,6 +159,6 @@ impl Judge {
     #[inline]
     fn transaction(&mut self, xid: Xid) -> Option<&Transaction> {
         self.last.take_if(|(last, _)| *last != xid);
-        self.last.get_or_insert_with(|| (xid, self.fates.get(xid).cloned())).1.as_deref()
+        self.last.get_or_insert_with(|| (xid, self.transactions.get(xid).cloned())).1.as_deref()
     }
 }

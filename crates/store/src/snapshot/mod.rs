@@ -1,17 +1,19 @@
 //! The store as of one commit, and the rule for which version of a row that shows.
 
+mod scan;
+
 use std::sync::Arc;
 
 use freshet_types::database::{Finder, Scan, View, Zone};
 use freshet_types::{Fault, KeyRange, Lsn, Op, SqlResult, Table, TableId, WideRows, Xid};
 
+use self::scan::RowScan;
 use crate::engine::Access;
-use crate::fates::{Hold, Judge, Standing, Transaction};
 use crate::layout::{self, Origin, Stored, TABLE_BYTES, Target};
-use crate::readers::Pin;
-use crate::scan::RowScan;
-use crate::shared::{Reading, Shared};
+use crate::readers::SnapshotPin;
+use crate::shared::{Shared, VersionCursor};
 use crate::split;
+use crate::transactions::{StatusLookup, Transaction, TransactionPin, VersionStatus};
 
 /// Of many keys, only one in so many leaves its blocks in the cache. Blocks of the index serve thousands of rows
 /// each, and soon get in. Blocks of rows would otherwise push out the index, and what everyone else is reading.
@@ -21,7 +23,7 @@ const KEYS_FOR_ONE_CACHED: usize = 16;
 #[derive(Clone)]
 pub struct Snapshot {
     shared: Arc<Shared>,
-    pin: Arc<Pin>,
+    pin: Arc<SnapshotPin>,
     own: Option<Arc<Own>>,
 }
 
@@ -30,19 +32,19 @@ struct Own {
     xid: Xid,
     before: Lsn,
     transaction: Arc<Transaction>,
-    _hold: Hold,
+    _hold: TransactionPin,
 }
 
 /// The visibility rule. A row shows the first of its versions, newest first, that passes.
 #[inline]
-fn is_visible(version: &Stored, standing: Standing, lsn: Lsn, own: Option<&Own>) -> bool {
-    match (own, standing) {
+fn is_visible(version: &Stored, status: VersionStatus, lsn: Lsn, own: Option<&Own>) -> bool {
+    match (own, status) {
         _ if version.op == Op::Lock => false,
         (Some(own), _) if version.origin == Origin::Staged(own.xid) => {
             version.position < own.before && !own.transaction.cuts.contains(version.position)
         }
-        (_, Standing::Committed(at) | Standing::Retired(at)) => at <= lsn,
-        (_, Standing::Open(_) | Standing::Later(_) | Standing::Void) => false,
+        (_, VersionStatus::Committed(at) | VersionStatus::Retired(at)) => at <= lsn,
+        (_, VersionStatus::Open(_) | VersionStatus::Later(_) | VersionStatus::Void) => false,
     }
 }
 
@@ -51,16 +53,16 @@ impl Snapshot {
         Snapshot { pin: shared.visibility.readers.pin(), shared, own: None }
     }
 
-    pub(crate) fn pinned(shared: Arc<Shared>, pin: Arc<Pin>) -> Snapshot {
+    pub(crate) fn pinned(shared: Arc<Shared>, pin: Arc<SnapshotPin>) -> Snapshot {
         Snapshot { shared, pin, own: None }
     }
 
     /// Also shows the versions that `xid` staged at positions before `before`, and has not cut by now.
     pub fn with_own(&self, xid: Xid, before: Lsn) -> Snapshot {
         // The hold comes first: a collector that knows of a cut which this view does not, sees it.
-        let fates = &self.shared.visibility.fates;
-        let hold = fates.load().get(xid).map(|transaction| transaction.hold());
-        let own = hold.zip(fates.load().get(xid).cloned());
+        let transactions = &self.shared.visibility.transactions;
+        let hold = transactions.load().get(xid).map(|transaction| transaction.hold());
+        let own = hold.zip(transactions.load().get(xid).cloned());
         let own = own.map(|(_hold, transaction)| Arc::new(Own { xid, before, transaction, _hold }));
         Snapshot { shared: self.shared.clone(), pin: self.pin.clone(), own }
     }
@@ -70,25 +72,25 @@ impl Snapshot {
         self.shared.engine.scrub()
     }
 
-    pub(crate) fn read(&self, access: Access) -> Reading {
+    fn read(&self, access: Access) -> VersionCursor {
         self.shared.read(access)
     }
 
     /// No version that this snapshot shows has a later position.
     #[inline]
-    pub(crate) fn ceiling(&self) -> Lsn {
+    fn ceiling(&self) -> Lsn {
         self.own.as_ref().map_or(self.pin.lsn, |own| own.before.max(self.pin.lsn))
     }
 
     /// Asked of a row's versions in turn, until one passes. One that does not may lower the row's ceiling.
     #[inline(always)]
-    pub(crate) fn shows(&self, judge: &mut Judge, version: &Stored, ceiling: &mut Lsn) -> Result<bool, Fault> {
-        let standing = judge.standing(version);
-        if is_visible(version, standing, self.pin.lsn, self.own.as_deref()) {
+    fn shows(&self, statuses: &mut StatusLookup, version: &Stored, ceiling: &mut Lsn) -> Result<bool, Fault> {
+        let status = statuses.of(version);
+        if is_visible(version, status, self.pin.lsn, self.own.as_deref()) {
             return Ok(true);
         }
-        match (standing, version.origin) {
-            (Standing::Later(xid), _) => self.shared.check_begun(xid)?,
+        match (status, version.origin) {
+            (VersionStatus::Later(xid), _) => self.shared.check_begun(xid)?,
             // Our own write would have locked this one out, so none lies beneath it.
             (_, Origin::Committed(_)) => *ceiling = self.pin.lsn,
             _ => {}
@@ -100,7 +102,7 @@ impl Snapshot {
     /// may be a delete marker. The cursor is left within the row, or just after it.
     fn find<T>(
         &self,
-        Reading { judge, cursor }: &mut Reading,
+        VersionCursor { statuses, cursor }: &mut VersionCursor,
         target: &mut Target,
         found: impl FnOnce(&Stored) -> T,
     ) -> Result<Option<T>, Fault> {
@@ -115,7 +117,7 @@ impl Snapshot {
                 cursor.advance(target.bytes())?;
                 continue;
             }
-            if self.shows(judge, &version, &mut ceiling)? {
+            if self.shows(statuses, &version, &mut ceiling)? {
                 return Ok(Some(found(&version)));
             }
             cursor.step();
@@ -125,16 +127,16 @@ impl Snapshot {
 
     fn row(&self, table: TableId, key: &[u8]) -> Result<Option<Vec<u8>>, Fault> {
         let mut target = Target::new(table, key, self.ceiling());
-        let mut look = |mut reading: Reading| {
+        let mut look = |mut reading: VersionCursor| {
             target.move_to_position(self.ceiling());
             reading.cursor.seek(target.bytes());
             self.find(&mut reading, &mut target, |version| {
                 (version.position, (version.op != Op::Delete).then(|| version.row.to_vec()))
             })
         };
-        let (recent, waterline) = self.shared.read_recent();
+        let (recent, flush_boundary) = self.shared.read_recent();
         match look(recent)? {
-            Some((position, row)) if position > waterline => Ok(row),
+            Some((position, row)) if position > flush_boundary => Ok(row),
             _ => Ok(look(self.read(Access::Row))?.and_then(|(_, row)| row)),
         }
     }

@@ -8,7 +8,7 @@ use freshet_types::{Fault, RecoveryPoint, TableId};
 use crate::engine::Access;
 use crate::shared::Shared;
 use crate::system::{self, Flushed, Recovered};
-use crate::{Store, layout, sweeper};
+use crate::{Store, layout, vacuum};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct StoreStatus {
@@ -40,7 +40,7 @@ impl Store {
         let disk = &self.0.env.disk;
         disk.create_dir(into).and_then(|()| disk.remove_dir(into)).map_err(Fault::disk(into))?;
         let copy = Recovered::read(self.0.shared.engine.checkpoint(into, Access::Bulk(&system::span().end))?)?;
-        Ok(system::recovery_point(copy.mark.applied, &copy.fates, &copy.accounts))
+        Ok(system::recovery_point(copy.mark.applied, &copy.transactions, &copy.summaries))
     }
 
     /// Waits until anyone finds a file damaged: a reader, a compaction or [`Snapshot::scrub`]. The
@@ -52,9 +52,9 @@ impl Store {
     }
 
     /// Collects the garbage that is worth it now, as the store does by itself every few seconds.
-    pub async fn sweep(&self) -> Result<(), Fault> {
-        let _turn = self.0.background.sweep_turn.acquire().await;
-        sweeper::sweep(&self.0.background.lease).await
+    pub async fn vacuum(&self) -> Result<(), Fault> {
+        let _permit = self.0.background.vacuum_permit.acquire().await;
+        vacuum::vacuum(&self.0.background.access).await
     }
 
     /// Rewrites every file, without the garbage that a compaction may drop. Blocks.
@@ -87,7 +87,7 @@ impl Store {
             memory_bytes: usage.memory_bytes,
             memtable_bytes: usage.memtable_bytes,
             throttled: self.0.admission.available_permits() == 0,
-            transactions: visibility.fates.load().transactions.len() as u64,
+            transactions: visibility.transactions.load().entries.len() as u64,
         }
     }
 }

@@ -1,6 +1,6 @@
 //! A way to take a snapshot at a commit that is not yet known, and may have been passed by then.
 //!
-//! An ordinary snapshot keeps only the versions that it can see. A vantage holds the horizon back, and
+//! An ordinary snapshot keeps only the versions that it can see. A [`HorizonPin`] holds the horizon back, and
 //! so keeps every version that is written while it lives: it should live only for moments.
 
 use std::sync::Arc;
@@ -11,15 +11,15 @@ use tokio::sync::watch;
 use crate::Snapshot;
 use crate::shared::Shared;
 
-pub struct Vantage {
+pub struct HorizonPin {
     shared: Arc<Shared>,
     floor: Arc<Lsn>,
     applied: watch::Receiver<Lsn>,
 }
 
-impl Vantage {
-    pub(crate) fn new(shared: Arc<Shared>, applied: watch::Receiver<Lsn>) -> Vantage {
-        Vantage { floor: shared.visibility.readers.hold_horizon(), shared, applied }
+impl HorizonPin {
+    pub(crate) fn new(shared: Arc<Shared>, applied: watch::Receiver<Lsn>) -> HorizonPin {
+        HorizonPin { floor: shared.visibility.readers.hold_horizon(), shared, applied }
     }
 
     pub fn earliest(&self) -> Lsn {

@@ -1,4 +1,4 @@
-//! Where garbage probably lies in one table, and about how much. It tells the sweeper where to look.
+//! Where garbage probably lies in one table, and about how much. It tells the vacuum where to look.
 //! A large transaction's reaches every key that it has staged, so it also tells which zones its commit changes.
 
 use freshet_types::{Change, KeyRange, Lsn, Op, key};
@@ -10,7 +10,7 @@ const DELETED_ROW_BYTES: u64 = 256;
 const VERSION_BYTES: u64 = 24;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Litter {
+pub struct GarbageEstimate {
     first: Vec<u8>,
     last: Vec<u8>,
     /// None of it can be collected until every reader is past this.
@@ -21,9 +21,9 @@ pub struct Litter {
     pub replaced_bytes: u64,
 }
 
-impl Litter {
-    pub fn at(key: &[u8], since: Lsn) -> Litter {
-        Litter { first: key.to_vec(), last: key.to_vec(), since, written_bytes: 0, replaced_bytes: 0 }
+impl GarbageEstimate {
+    pub fn at(key: &[u8], since: Lsn) -> GarbageEstimate {
+        GarbageEstimate { first: key.to_vec(), last: key.to_vec(), since, written_bytes: 0, replaced_bytes: 0 }
     }
 
     pub fn add(&mut self, change: &Change, since: Lsn) {
@@ -38,7 +38,7 @@ impl Litter {
         };
     }
 
-    pub fn merge(&mut self, other: &Litter) {
+    pub fn merge(&mut self, other: &GarbageEstimate) {
         self.reach(&other.first);
         self.reach(&other.last);
         self.since = self.since.min(other.since);
@@ -46,10 +46,10 @@ impl Litter {
         self.replaced_bytes += other.replaced_bytes;
     }
 
-    pub fn union<'a>(litters: impl IntoIterator<Item = &'a Litter>) -> Option<Litter> {
-        let mut litters = litters.into_iter();
-        let mut union = litters.next()?.clone();
-        litters.for_each(|litter| union.merge(litter));
+    pub fn union<'a>(estimates: impl IntoIterator<Item = &'a GarbageEstimate>) -> Option<GarbageEstimate> {
+        let mut estimates = estimates.into_iter();
+        let mut union = estimates.next()?.clone();
+        estimates.for_each(|estimate| union.merge(estimate));
         Some(union)
     }
 

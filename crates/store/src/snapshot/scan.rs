@@ -9,10 +9,10 @@ use std::mem::take;
 use freshet_types::database::{Scan, Take};
 use freshet_types::{Fault, Lsn, Malformed, Op, SqlResult, TableId};
 
+use super::Snapshot;
 use crate::engine::{Access, STEPS_BEFORE_SEEK};
 use crate::layout::{Span, Stored, Target};
-use crate::shared::Reading;
-use crate::snapshot::Snapshot;
+use crate::shared::VersionCursor;
 
 const PAGE_BYTES_MIN: usize = 8 << 10;
 const PAGE_BYTES_MAX: usize = 512 << 10;
@@ -67,7 +67,7 @@ impl RowScan {
     fn walk(&mut self, mut show: impl FnMut(&Stored) -> Result<bool, Malformed>) -> Result<bool, Fault> {
         let access = if self.page_bytes < PAGE_BYTES_MAX { Access::Until } else { Access::Bulk };
         self.page_bytes = (4 * self.page_bytes).min(PAGE_BYTES_MAX);
-        let Reading { judge, cursor } = &mut self.snapshot.read(access(&self.rest.end));
+        let VersionCursor { statuses, cursor } = &mut self.snapshot.read(access(&self.rest.end));
         cursor.seek(&self.rest.start);
         let (mut target, mut visited, mut wants_more) = (Target::default(), 0, true);
         // Versions of the row above the ceiling are passed over, and so are all once one has shown.
@@ -89,7 +89,7 @@ impl RowScan {
                     cursor.seek(target.bytes());
                     continue;
                 }
-            } else if self.snapshot.shows(judge, &version, &mut ceiling)? {
+            } else if self.snapshot.shows(statuses, &version, &mut ceiling)? {
                 wants_more = version.op == Op::Delete || show(&version)?;
                 ceiling = Lsn::ZERO;
             }

@@ -1,7 +1,7 @@
 //! Collects what compactions leave: they come late to cold keys, may not drop a delete marker, and
 //! know nothing of dropped tables.
 //!
-//! A table is swept when its garbage is worth the reading. If there is much, each slice is compacted
+//! A table is vacuumed when its garbage is worth the reading. If there is much, each slice is compacted
 //! first. Either way the slice is then *read*, and whatever garbage is left is deleted by name. That
 //! reading is the proof on which a transaction's entry is retired; no compaction is taken on trust.
 
@@ -13,14 +13,14 @@ use freshet_types::{Change, Fault, Lsn, Op, Table, TableId, Xid};
 use tokio::task::yield_now;
 use tokio::time::sleep;
 
-use crate::background::Lease;
 use crate::engine::{Access, Batch};
-use crate::fates::Standing;
-use crate::garbage::{Sight, Verdict};
+use crate::estimate::GarbageEstimate;
+use crate::garbage::{Disposition, VersionsSeen};
 use crate::layout::{self, Origin, Span, Stored};
-use crate::ledger::Debt;
-use crate::litter::Litter;
+use crate::metadata::VacuumWork;
 use crate::shared::Shared;
+use crate::shared::TaskAccess;
+use crate::transactions::VersionStatus;
 use crate::{split, system};
 
 /// The most bytes that are read or rewritten for one byte of garbage.
@@ -40,61 +40,63 @@ const STEP_ENTRIES: usize = 16 << 10;
 const TOMBSTONES_MAX: usize = 16 << 10;
 const BEHIND_PAUSE: Duration = Duration::from_millis(50);
 
-pub async fn sweep(lease: &Lease) -> Result<(), Fault> {
-    let bounds = lease.with(|shared| Ok(shared.visibility.bounds()))?;
-    for table in lease.with(dropped_tables)? {
-        remove_table(lease, table).await?;
+pub async fn vacuum(access: &TaskAccess) -> Result<(), Fault> {
+    let bounds = access.with(|shared| Ok(shared.visibility.bounds()))?;
+    for table in access.with(dropped_tables)? {
+        remove_table(access, table).await?;
     }
-    retire(lease).await?;
-    for (table, debt) in lease.with(|shared| Ok(shared.ledger().debts(&bounds)))? {
-        sweep_table(lease, table, debt).await?;
+    retire(access).await?;
+    for (table, work) in access.with(|shared| Ok(shared.metadata_writer().vacuum_work(&bounds)))? {
+        vacuum_table(access, table, work).await?;
     }
-    retire(lease).await
+    retire(access).await
 }
 
 /// Takes one step, once the engine has room for it.
-async fn step<T>(lease: &Lease, work: impl FnOnce(&Shared) -> Result<T, Fault>) -> Result<T, Fault> {
+async fn step<T>(access: &TaskAccess, work: impl FnOnce(&Shared) -> Result<T, Fault>) -> Result<T, Fault> {
     yield_now().await;
-    while lease.with(|shared| Ok(shared.engine.is_behind(1)))? {
+    while access.with(|shared| Ok(shared.engine.is_behind(1)))? {
         sleep(BEHIND_PAUSE).await;
     }
-    lease.with(work)
+    access.with(work)
 }
 
-async fn sweep_table(lease: &Lease, table: TableId, mut debt: Debt) -> Result<(), Fault> {
-    let span_of = |litter: &[Litter]| layout::span(table, &Litter::union(litter).expect("a debt has litter").range());
-    let span_bytes = lease.with(|shared| Ok(shared.engine.span_bytes(&span_of(&debt.litter))))?;
+async fn vacuum_table(access: &TaskAccess, table: TableId, mut work: VacuumWork) -> Result<(), Fault> {
+    let span_of = |estimates: &[GarbageEstimate]| {
+        layout::span(table, &GarbageEstimate::union(estimates).expect("work has a range").range())
+    };
+    let span_bytes = access.with(|shared| Ok(shared.engine.span_bytes(&span_of(&work.estimates))))?;
     let weight =
-        debt.garbage_bytes + debt.transactions.len() as u64 * ENTRY_WEIGHT_BYTES + debt.cuts * CUT_WEIGHT_BYTES;
+        work.garbage_bytes + work.transactions.len() as u64 * ENTRY_WEIGHT_BYTES + work.cuts * CUT_WEIGHT_BYTES;
     if span_bytes > CHEAP_SPAN_BYTES.max(weight * EFFORT_MAX) {
         return Ok(());
     }
-    let compacts = debt.garbage_bytes >= COMPACTED_BYTES_MIN.max(span_bytes / EFFORT_MAX);
+    let compacts = work.garbage_bytes >= COMPACTED_BYTES_MIN.max(span_bytes / EFFORT_MAX);
 
-    debt.litter.extend(lease.with(|shared| Ok(shared.ledger().start_sweep(table)))?);
+    work.estimates.extend(access.with(|shared| Ok(shared.metadata_writer().start_vacuum(table)))?);
     let mut left = Left::default();
-    for slice in lease.with(|shared| split::slices(&*shared.engine, &span_of(&debt.litter), SLICE_BYTES))? {
+    for slice in access.with(|shared| split::slices(&*shared.engine, &span_of(&work.estimates), SLICE_BYTES))? {
         if compacts {
-            step(lease, |shared| shared.engine.compact(&slice)).await?;
+            step(access, |shared| shared.engine.compact(&slice)).await?;
         }
         let (mut rest, mut tombstones) = (slice.clone(), 0);
         while !rest.is_empty() {
-            tombstones += step(lease, |shared| delete_garbage(shared, table, &mut rest, &mut left)).await?;
+            tombstones += step(access, |shared| delete_garbage(shared, table, &mut rest, &mut left)).await?;
         }
         if tombstones >= TOMBSTONES_MAX {
-            step(lease, |shared| shared.engine.compact(&slice)).await?;
+            step(access, |shared| shared.engine.compact(&slice)).await?;
         }
     }
-    debt.transactions.retain(|xid| !left.held.contains(xid));
-    tracing::debug!(table = table.0, span_bytes, debt.garbage_bytes, compacts, "swept a table");
-    lease.with(|shared| shared.ledger().finish_sweep(table, &debt.transactions, left.markers))
+    work.transactions.retain(|xid| !left.held.contains(xid));
+    tracing::debug!(table = table.0, span_bytes, work.garbage_bytes, compacts, "vacuumed a table");
+    access.with(|shared| shared.metadata_writer().finish_vacuum(table, &work.transactions, left.markers))
 }
 
-/// The garbage that a sweep met too early.
+/// The garbage that a vacuum met too early.
 #[derive(Default)]
 struct Left {
     held: BTreeSet<Xid>,
-    markers: Option<Litter>,
+    markers: Option<GarbageEstimate>,
 }
 
 /// What the versions of one row have shown so far.
@@ -102,13 +104,13 @@ struct Left {
 struct Row {
     prefix: Vec<u8>,
     /// Has a staged version or a marker. Other rows, hot ones among them, are left to compactions.
-    is_littered: bool,
+    needs_vacuum: bool,
     spent_marker: Option<Vec<u8>>,
 }
 
 /// Deletes the garbage of the first rows of `rest`, and moves it on. Returns how many versions went.
 fn delete_garbage(shared: &Shared, table: TableId, rest: &mut Span, left: &mut Left) -> Result<usize, Fault> {
-    let mut collector = shared.visibility.collector(Sight::Whole);
+    let mut collector = shared.visibility.collector(VersionsSeen::All);
     let mut cursor = shared.engine.cursor(Access::Bulk(&rest.end));
     cursor.seek(&rest.start);
     rest.start.clone_from(&rest.end);
@@ -123,21 +125,21 @@ fn delete_garbage(shared: &Shared, table: TableId, rest: &mut Span, left: &mut L
             }
             row.spent_marker.take().inspect(|marker| markers.delete(marker));
             version.prefix.clone_into(&mut row.prefix);
-            row.is_littered = false;
+            row.needs_vacuum = false;
         }
-        row.is_littered |= version.op == Op::Delete || matches!(version.origin, Origin::Staged(_));
-        match collector.verdict(&version) {
-            Verdict::Void | Verdict::Shadowed if row.is_littered => versions.delete(entry.0),
-            Verdict::SpentMarker => row.spent_marker = Some(entry.0.to_vec()),
-            Verdict::Marker(at) => {
+        row.needs_vacuum |= version.op == Op::Delete || matches!(version.origin, Origin::Staged(_));
+        match collector.disposition(&version) {
+            Disposition::Void | Disposition::Shadowed if row.needs_vacuum => versions.delete(entry.0),
+            Disposition::SpentMarker => row.spent_marker = Some(entry.0.to_vec()),
+            Disposition::Marker(at) => {
                 let marker = Change { op: Op::Delete, table, key: version.key(), row: version.row };
-                left.markers.get_or_insert_with(|| Litter::at(marker.key, at)).add(&marker, at);
+                left.markers.get_or_insert_with(|| GarbageEstimate::at(marker.key, at)).add(&marker, at);
             }
-            Verdict::Held(xid) => {
+            Disposition::Held(xid) => {
                 left.held.insert(xid);
                 row.spent_marker = None;
             }
-            Verdict::Keep | Verdict::Void | Verdict::Shadowed => {}
+            Disposition::Keep | Disposition::Void | Disposition::Shadowed => {}
         }
         if versions.len() == STEP_ENTRIES {
             deleted += versions.len();
@@ -155,11 +157,11 @@ fn delete_garbage(shared: &Shared, table: TableId, rest: &mut Span, left: &mut L
     Ok(deleted)
 }
 
-async fn retire(lease: &Lease) -> Result<(), Fault> {
-    for xid in lease.with(|shared| shared.ledger().retire(&shared.visibility.bounds()))? {
+async fn retire(access: &TaskAccess) -> Result<(), Fault> {
+    for xid in access.with(|shared| shared.metadata_writer().retire(&shared.visibility.bounds()))? {
         let mut rest = system::transaction_span(xid);
         while !rest.is_empty() {
-            step(lease, |shared| delete_rows(shared, &mut rest)).await?;
+            step(access, |shared| delete_rows(shared, &mut rest)).await?;
         }
     }
     Ok(())
@@ -185,7 +187,7 @@ fn delete_rows(shared: &Shared, rest: &mut Span) -> Result<(), Fault> {
 fn dropped_tables(shared: &Shared) -> Result<Vec<TableId>, Fault> {
     let bounds = shared.visibility.bounds();
     let mut wanted = named_tables(shared)?;
-    wanted.append(&mut shared.ledger().tables_in_use(&bounds));
+    wanted.append(&mut shared.metadata_writer().tables_in_use(&bounds));
 
     let mut dropped = Vec::new();
     let mut reading = shared.read(Access::Bulk(&layout::versions_span().end));
@@ -196,7 +198,9 @@ fn dropped_tables(shared: &Shared) -> Result<Vec<TableId>, Fault> {
             let Some(entry) = reading.cursor.entry()?.filter(|(key, _)| layout::table_of(key) == Some(table)) else {
                 break;
             };
-            if let Standing::Committed(at) | Standing::Retired(at) = reading.judge.standing(&Stored::decode(entry)?) {
+            if let VersionStatus::Committed(at) | VersionStatus::Retired(at) =
+                reading.statuses.of(&Stored::decode(entry)?)
+            {
                 dropped.extend((at <= bounds.oldest()).then_some(table));
                 break;
             }
@@ -210,12 +214,12 @@ fn dropped_tables(shared: &Shared) -> Result<Vec<TableId>, Fault> {
 /// The tables that some version of the catalog names, other than garbage.
 fn named_tables(shared: &Shared) -> Result<BTreeSet<TableId>, Fault> {
     let (span, mut named) = (layout::table_span(TableId::CATALOG), BTreeSet::new());
-    let mut collector = shared.visibility.collector(Sight::Whole);
+    let mut collector = shared.visibility.collector(VersionsSeen::All);
     let mut cursor = shared.engine.cursor(Access::Until(&span.end));
     cursor.seek(&span.start);
     while let Some(entry) = cursor.entry()? {
         let version = Stored::decode(entry)?;
-        let is_garbage = matches!(collector.verdict(&version), Verdict::Void | Verdict::Shadowed);
+        let is_garbage = matches!(collector.disposition(&version), Disposition::Void | Disposition::Shadowed);
         if !is_garbage && matches!(version.op, Op::Insert | Op::Update) {
             named.insert(Table::from_catalog_row(version.row)?.id);
         }
@@ -224,12 +228,12 @@ fn named_tables(shared: &Shared) -> Result<BTreeSet<TableId>, Fault> {
     Ok(named)
 }
 
-async fn remove_table(lease: &Lease, table: TableId) -> Result<(), Fault> {
+async fn remove_table(access: &TaskAccess, table: TableId) -> Result<(), Fault> {
     let span = layout::table_span(table);
-    let slices = lease.with(|shared| split::slices(&*shared.engine, &span, SLICE_BYTES))?;
-    lease.with(|shared| shared.engine.delete_span(&span))?;
+    let slices = access.with(|shared| split::slices(&*shared.engine, &span, SLICE_BYTES))?;
+    access.with(|shared| shared.engine.delete_span(&span))?;
     for slice in slices {
-        step(lease, |shared| shared.engine.compact(&slice)).await?;
+        step(access, |shared| shared.engine.compact(&slice)).await?;
     }
     tracing::debug!(table = table.0, "removed a dropped table");
     Ok(())

@@ -1,0 +1,296 @@
+//! Every change to the transaction table, and to the records of garbage and of wide rows.
+//!
+//! Changes are made under one lock, first in the engine and then in memory, so that both see them in
+//! one order. Each writes a row or two; versions are never written under the lock.
+//!
+//! Invariant: a transaction has a [`WriteSummary`] exactly while it has an entry, and an entry goes only once none
+//! of its void versions is left. An old id with no entry counts as committed, so a slip would revive aborted rows.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+
+use freshet_types::{Change, Fault, Lsn, Progress, RecoveryPoint, TableId, Xid};
+use parking_lot::MutexGuard;
+
+use crate::engine::{Batch, Engine};
+use crate::estimate::GarbageEstimate;
+use crate::readers::Bounds;
+use crate::system::{self, Key, WriteSummary};
+use crate::transactions::{Transaction, TransactionPin, TransactionStatus, TransactionTable};
+use crate::visibility::Visibility;
+
+#[derive(Default)]
+pub struct Metadata {
+    pub staged_below: Lsn,
+    pub summaries: BTreeMap<Xid, WriteSummary>,
+    /// The delete markers that no large transaction answers for.
+    pub markers: BTreeMap<TableId, GarbageEstimate>,
+    /// Those that the vacuum under way has taken on. They stay on disk until it ends.
+    pub vacuuming: BTreeMap<TableId, GarbageEstimate>,
+}
+
+/// What a vacuum of one table would collect.
+#[derive(Default)]
+pub struct VacuumWork {
+    pub estimates: Vec<GarbageEstimate>,
+    pub garbage_bytes: u64,
+    pub transactions: Vec<Xid>,
+    pub cuts: u64,
+}
+
+pub struct MetadataWriter<'a> {
+    engine: &'a dyn Engine,
+    visibility: &'a Visibility,
+    metadata: MutexGuard<'a, Metadata>,
+    transactions: Arc<TransactionTable>,
+}
+
+impl<'a> MetadataWriter<'a> {
+    pub fn new(
+        engine: &'a dyn Engine,
+        visibility: &'a Visibility,
+        metadata: MutexGuard<'a, Metadata>,
+    ) -> MetadataWriter<'a> {
+        MetadataWriter { engine, visibility, metadata, transactions: visibility.transactions.load() }
+    }
+
+    fn change_transactions(&mut self, change: impl FnOnce(&mut TransactionTable)) {
+        change(Arc::make_mut(&mut self.transactions));
+        self.visibility.transactions.store(self.transactions.clone());
+    }
+
+    fn summary(&mut self, xid: Xid) -> &mut WriteSummary {
+        self.metadata.summaries.entry(xid).or_default()
+    }
+
+    fn set_status(&mut self, xid: Xid, status: TransactionStatus) -> Result<(), Fault> {
+        let is_open = self.transactions.get(xid).is_none_or(|known| known.status == TransactionStatus::Open);
+        assert!(is_open, "transaction {xid} ends only once");
+        self.engine.write(Key::Status(xid).set(&status))?;
+        self.summary(xid);
+        self.change_transactions(|transactions| transactions.entry(xid).status = status);
+        Ok(())
+    }
+
+    pub fn begin(&mut self, xid: Xid) -> Result<(), Fault> {
+        if self.transactions.get(xid).is_some() || xid.0 < self.visibility.readers.applied() {
+            return Ok(());
+        }
+        self.set_status(xid, TransactionStatus::Open)
+    }
+
+    /// Accounts for versions about to be staged, all before `end`. Without a hold they must be discarded.
+    pub fn admit(
+        &mut self,
+        xid: Xid,
+        end: Lsn,
+        estimates: BTreeMap<TableId, GarbageEstimate>,
+    ) -> Result<Option<TransactionPin>, Fault> {
+        let Some(transaction) = self.transactions.open(xid) else { return Ok(None) };
+        let hold = transaction.hold();
+        if !transaction.writes_catalog && estimates.contains_key(&TableId::CATALOG) {
+            self.change_transactions(|transactions| transactions.entry(xid).writes_catalog = true);
+        }
+        self.metadata.staged_below = self.metadata.staged_below.max(end);
+        let mut batch = Key::StagedBelow.set(&self.metadata.staged_below);
+        for (table, estimate) in estimates {
+            Key::Estimate(xid, table).put(&mut batch, merge(&mut self.summary(xid).estimates, table, estimate));
+        }
+        self.engine.write(batch)?;
+        Ok(Some(hold))
+    }
+
+    pub fn cut(&mut self, xid: Xid, range: Range<Lsn>) -> Result<(), Fault> {
+        if self.transactions.open(xid).is_some_and(|transaction| !transaction.cuts.covers(&range)) {
+            self.engine.write(Key::Cut(xid, range.clone()).set(&()))?;
+            self.change_transactions(|transactions| transactions.entry(xid).cuts.insert(range));
+        }
+        Ok(())
+    }
+
+    pub fn mark_staged(&mut self, xid: Xid, progress: Progress) -> Result<(), Fault> {
+        if self.transactions.open(xid).is_some() && self.staged(xid).is_some_and(|old| old.through <= progress.through)
+        {
+            self.engine.write(Key::Progress(xid).set(&progress))?;
+            self.summary(xid).progress = Some(progress);
+        }
+        Ok(())
+    }
+
+    pub fn commit(&mut self, xid: Xid, at: Lsn) -> Result<(), Fault> {
+        let stamper = self.visibility.zones.stamper(at);
+        for (&table, estimate) in self.metadata.summaries.get(&xid).into_iter().flat_map(|summary| &summary.estimates) {
+            stamper.stamp_range(table, &estimate.range(), at);
+        }
+        match self.transactions.get(xid).map(|transaction| (transaction.status, transaction.writes_catalog)) {
+            Some((TransactionStatus::Open, writes_catalog)) => {
+                if writes_catalog {
+                    self.visibility.note_catalog_commit(at);
+                }
+                self.set_status(xid, TransactionStatus::Committed(at))
+            }
+            Some((TransactionStatus::Committed(known), _)) if known == at => Ok(()),
+            None if at <= self.visibility.readers.applied() => Ok(()),
+            Some((status, _)) => {
+                Err(Fault::Inconsistent(format!("transaction {xid} commits at {at} but is {status:?}")))
+            }
+            None => Err(Fault::Inconsistent(format!("transaction {xid} commits at {at} but never began"))),
+        }
+    }
+
+    pub fn abort(&mut self, xid: Xid, at: Lsn) -> Result<(), Fault> {
+        self.begin(xid)?;
+        match self.transactions.get(xid).map(|transaction| transaction.status) {
+            Some(TransactionStatus::Open) => self.set_status(xid, TransactionStatus::Aborted(at)),
+            Some(TransactionStatus::Aborted(_)) | None => Ok(()),
+            Some(status) => Err(Fault::Inconsistent(format!("transaction {xid} aborts at {at} but is {status:?}"))),
+        }
+    }
+
+    pub fn staged(&self, xid: Xid) -> Option<Progress> {
+        self.metadata.summaries.get(&xid).map(|summary| summary.progress.unwrap_or(Progress::none(xid)))
+    }
+
+    pub fn recovery_point(&self) -> RecoveryPoint {
+        system::recovery_point(self.visibility.readers.applied(), &self.transactions, &self.metadata.summaries)
+    }
+
+    /// Comes before the row is written.
+    pub fn note_wide(&mut self, Change { table, key, row, .. }: &Change) -> Result<(), Fault> {
+        let known = self.visibility.wide_rows().unwrap_or_default();
+        if known.at(*table, key) < row.len() {
+            let mut rows = Arc::unwrap_or_clone(known);
+            rows.add(*table, key, row.len());
+            self.engine.write(Key::WideRows.set(&rows))?;
+            self.visibility.set_wide_rows(rows);
+        }
+        Ok(())
+    }
+
+    pub fn note_markers(&mut self, markers: BTreeMap<TableId, GarbageEstimate>) -> Result<(), Fault> {
+        let mut batch = Batch::default();
+        for (table, estimate) in markers {
+            merge(&mut self.metadata.markers, table, estimate);
+            self.put_markers(&mut batch, table);
+        }
+        self.engine.write(batch)
+    }
+
+    fn put_markers(&self, batch: &mut Batch, table: TableId) {
+        match GarbageEstimate::union(
+            self.metadata.markers.get(&table).into_iter().chain(self.metadata.vacuuming.get(&table)),
+        ) {
+            Some(estimate) => Key::Markers(table).put(batch, &estimate),
+            None => batch.delete(&Key::Markers(table).encode()),
+        }
+    }
+
+    /// Each transaction, and whether it is *settled*: over for good, crash or not, with no write in
+    /// flight and no reader that could tell it from any other of the past.
+    fn transactions(&self, bounds: &Bounds) -> impl Iterator<Item = (Xid, &Transaction, &WriteSummary, bool)> {
+        assert_eq!(self.transactions.entries.len(), self.metadata.summaries.len(), "each entry has one summary");
+        self.transactions.entries.iter().map(|(&xid, transaction)| {
+            let summary = self.metadata.summaries.get(&xid).expect("each entry has a summary");
+            let limit = if matches!(transaction.status, TransactionStatus::Aborted(_)) {
+                bounds.horizon
+            } else {
+                bounds.oldest()
+            };
+            (xid, &**transaction, summary, transaction.status.has_ended_by(limit) && !transaction.is_held())
+        })
+    }
+
+    pub fn vacuum_work(&self, bounds: &Bounds) -> BTreeMap<TableId, VacuumWork> {
+        let mut vacuum_work = BTreeMap::<TableId, VacuumWork>::new();
+        let mut add = |table: TableId, estimate: &GarbageEstimate, garbage_bytes: u64, writer: Option<(Xid, usize)>| {
+            let work = vacuum_work.entry(table).or_default();
+            work.estimates.push(estimate.clone());
+            work.garbage_bytes += garbage_bytes;
+            work.transactions.extend(writer.map(|(xid, _)| xid));
+            work.cuts += writer.map_or(0, |(_, cuts)| cuts as u64);
+        };
+        for (&table, estimate) in self.metadata.markers.iter().filter(|(_, estimate)| estimate.since <= bounds.oldest())
+        {
+            add(table, estimate, estimate.replaced_bytes, None);
+        }
+        for (xid, transaction, summary, _) in self.transactions(bounds).filter(|(.., is_settled)| *is_settled) {
+            for (&table, estimate) in &summary.estimates {
+                add(table, estimate, garbage_bytes(transaction, estimate), Some((xid, transaction.cuts.len())));
+            }
+        }
+        vacuum_work
+    }
+
+    pub fn tables_in_use(&self, bounds: &Bounds) -> BTreeSet<TableId> {
+        let unsettled = self.transactions(bounds).filter(|(.., is_settled)| !is_settled);
+        unsettled.flat_map(|(_, _, summary, _)| summary.estimates.keys().copied()).collect()
+    }
+
+    /// Takes on the table's markers as they are now, and returns where they lie.
+    pub fn start_vacuum(&mut self, table: TableId) -> Option<GarbageEstimate> {
+        if let Some(estimate) = self.metadata.markers.remove(&table) {
+            merge(&mut self.metadata.vacuuming, table, estimate);
+        }
+        self.metadata.vacuuming.get(&table).cloned()
+    }
+
+    /// The table holds no void version of `transactions`, and of the markers taken on, only `left`.
+    pub fn finish_vacuum(
+        &mut self,
+        table: TableId,
+        transactions: &[Xid],
+        left: Option<GarbageEstimate>,
+    ) -> Result<(), Fault> {
+        let mut batch = Batch::default();
+        for &xid in transactions {
+            self.summary(xid).estimates.remove(&table);
+            batch.delete(&Key::Estimate(xid, table).encode());
+        }
+        self.metadata.vacuuming.remove(&table);
+        if let Some(left) = left {
+            merge(&mut self.metadata.markers, table, left);
+        }
+        self.put_markers(&mut batch, table);
+        self.engine.write(batch)
+    }
+
+    /// Forgets the settled transactions that have left no garbage. The caller deletes their rows.
+    pub fn retire(&mut self, bounds: &Bounds) -> Result<Vec<Xid>, Fault> {
+        let is_clean = |transaction: &Transaction, summary: &WriteSummary| {
+            summary.estimates.values().all(|estimate| garbage_bytes(transaction, estimate) == 0)
+        };
+        let retiring: Vec<Xid> = self
+            .transactions(bounds)
+            .filter_map(|(xid, transaction, summary, is_settled)| {
+                (is_settled && is_clean(transaction, summary)).then_some(xid)
+            })
+            .collect();
+        if !retiring.is_empty() {
+            for xid in &retiring {
+                let summary = self.metadata.summaries.remove(xid).expect("each entry has a summary");
+                let has_void_versions = self.transactions.entries[xid].has_voided_changes();
+                assert!(!has_void_versions || summary.estimates.is_empty(), "{xid} is retired before its vacuum");
+            }
+            self.change_transactions(|transactions| retiring.iter().for_each(|&xid| transactions.retire(xid)));
+            assert!(
+                self.transactions.retired.committed_by <= self.visibility.readers.applied(),
+                "a retired commit shows"
+            );
+            self.engine.write(Key::Retired.set(&self.transactions.retired))?;
+        }
+        Ok(retiring)
+    }
+}
+
+/// Zero only if there is certainly none. How much was cut is not known, so all of it may have been.
+fn garbage_bytes(transaction: &Transaction, estimate: &GarbageEstimate) -> u64 {
+    match transaction.has_voided_changes() {
+        false => estimate.replaced_bytes,
+        true => estimate.replaced_bytes.max(estimate.written_bytes),
+    }
+}
+
+fn merge(all: &mut BTreeMap<TableId, GarbageEstimate>, table: TableId, estimate: GarbageEstimate) -> &GarbageEstimate {
+    all.entry(table).and_modify(|known| known.merge(&estimate)).or_insert(estimate)
+}

@@ -1,0 +1,70 @@
+//! Everything that decides who sees a version. The engine's filters hold it too. As first made it
+//! condemns nothing, which covers compactions that start before recovery has ended.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+
+use freshet_types::{Lsn, WideRows};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use crate::flush_boundary::FlushBoundary;
+use crate::garbage::{Collector, VersionsSeen};
+use crate::latest::Latest;
+use crate::readers::{Bounds, Readers, SnapshotPin};
+use crate::system::Flushed;
+use crate::transactions::{StatusLookup, TransactionTable};
+use crate::zones::Zones;
+
+#[derive(Default)]
+pub struct Visibility {
+    pub transactions: Latest<TransactionTable>,
+    pub readers: Readers,
+    pub flush_boundary: Arc<FlushBoundary>,
+    pub zones: Zones,
+    /// Knows of a wide row before it is written. Until there is one, readers share no lock here.
+    wide_rows: OnceLock<Latest<WideRows>>,
+    /// The first damage that the engine has found.
+    pub damage: watch::Sender<Option<String>>,
+    flushed: Mutex<Flushed>,
+    /// The last commit known to write the catalog.
+    catalog_commit: AtomicU64,
+}
+
+impl Visibility {
+    pub fn flushed(&self) -> Flushed {
+        *self.flushed.lock()
+    }
+
+    pub fn note_flushed(&self, mark: Flushed) {
+        let mut flushed = self.flushed.lock();
+        *flushed = mark.max(*flushed);
+    }
+
+    pub fn bounds(&self) -> Bounds {
+        self.readers.bounds(self.flushed().applied)
+    }
+
+    pub fn collector(&self, seen: VersionsSeen) -> Collector {
+        Collector::new(StatusLookup::new(self.transactions.load()), self.bounds(), seen)
+    }
+
+    pub fn wide_rows(&self) -> Option<Arc<WideRows>> {
+        self.wide_rows.get().map(Latest::load)
+    }
+
+    pub fn set_wide_rows(&self, rows: WideRows) {
+        self.wide_rows.get_or_init(Latest::default).store(Arc::new(rows));
+    }
+
+    pub fn note_catalog_commit(&self, at: Lsn) {
+        self.catalog_commit.fetch_max(at.0, Ordering::SeqCst);
+    }
+
+    pub fn publish(&self, lsn: Lsn) {
+        let last = self.readers.pin();
+        let is_catalog_unchanged = self.catalog_commit.load(Ordering::SeqCst) <= last.lsn.0;
+        let definitions = if is_catalog_unchanged { last.definitions.clone() } else { Arc::default() };
+        self.readers.publish(SnapshotPin { lsn, definitions });
+    }
+}
