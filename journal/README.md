@@ -12,6 +12,8 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 |---|---|
 | the crates `connect` and `credentials`; `stream::peer` | `net` |
 | `log::env`, `log::sim` | `env` |
+| bookmark; landmark; lease (behind PostgreSQL) | source position; last commit; position limit |
+| shape; surveyor, sentry; deed, stretch; fates (of subtransactions) | table schema; catalog poller, schema check; table event, subtransaction range; statuses |
 | in the store: fate, fates; standing, judge | transaction status, transaction table; version status, status lookup |
 | litter; debt; sweep, sweeper; ripe | garbage estimate; vacuum work; vacuum; settled |
 | the store's ledger, books, account; vantage; waterline | metadata writer, metadata, write summary; horizon pin; flush boundary |

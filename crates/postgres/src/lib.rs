@@ -4,7 +4,7 @@
 //! ```text
 //!               ┌─ copy ───────────────────┐
 //!  PostgreSQL ──┼─ walsender ─→ translator ┼─→ sequencer ─→ the decoder's sorting ─→ stream
-//!               └─ prober, surveyor ───────┘
+//!               └─ prober, catalog poller ───────┘
 //! ```
 //!
 //! | Module | Its job |

@@ -7,7 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use freshet_store::Store;
 use freshet_types::database::{Database, Isolation, ReadOnly, Transaction, View};
-use freshet_types::{Bookmark, Lsn, SqlError, SqlResult, SqlState};
+use freshet_types::{Lsn, SourcePosition, SqlError, SqlResult, SqlState};
 
 use crate::node::Node;
 
@@ -40,9 +40,9 @@ impl Database for Reads {
     /// Behind PostgreSQL this is a place in its WAL, since that is what clients can compare it with.
     fn position(&self) -> Lsn {
         let Some(snapshot) = self.0.parts.read().store.as_ref().map(Store::snapshot) else { return Lsn::ZERO };
-        match snapshot.get(Bookmark::TABLE, Bookmark::KEY) {
+        match snapshot.get(SourcePosition::TABLE, SourcePosition::KEY) {
             Ok(None) => snapshot.lsn(),
-            row => row.ok().flatten().and_then(|row| Bookmark::from_row(&row)).unwrap_or_default().passed,
+            row => row.ok().flatten().and_then(|row| SourcePosition::from_row(&row)).unwrap_or_default().passed,
         }
     }
 

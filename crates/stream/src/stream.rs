@@ -10,7 +10,7 @@ use std::sync::{Arc, Weak};
 use freshet_env::Env;
 use freshet_log::{Log, LogHandle, LogOptions, LogReader};
 use freshet_net::status::{NodeStatus, Totals};
-use freshet_types::{Bookmark, DatabaseId, Fault, Frame, Located, Lsn, Progress, Record, Timestamp, Xid};
+use freshet_types::{DatabaseId, Fault, Frame, Located, Lsn, Progress, Record, SourcePosition, Timestamp, Xid};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
@@ -115,7 +115,7 @@ impl Stream {
         let mut ledger = self.ledger();
         for located in records {
             match located.record {
-                Record::Commit { ref changes } => commits += u64::from(Bookmark::from_changes(changes).is_none()),
+                Record::Commit { ref changes } => commits += u64::from(SourcePosition::from_changes(changes).is_none()),
                 Record::Begin => drop(self.spool_in(&mut ledger, Xid(located.start))),
                 Record::StreamCommit { xid, last } if ledger.commit(xid, located.end(), last) => large_commits += 1,
                 Record::StreamAbort { xid } => ledger.abort(xid),

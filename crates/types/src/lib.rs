@@ -3,7 +3,6 @@
 //! Nothing here does I/O. The encodings in [`row`], [`key`], [`change`] and [`record`] are on disk and
 //! on the wire alike, so changing one means raising both [`DISK_VERSION`] and [`WIRE_VERSION`].
 
-pub mod bookmark;
 pub mod change;
 mod crc;
 pub mod database;
@@ -16,12 +15,12 @@ pub mod record;
 pub mod row;
 pub mod run;
 pub mod schema;
+pub mod source_position;
 pub mod sql_error;
 pub mod value;
 pub mod wide;
 pub mod wire;
 
-pub use bookmark::{Bookmark, Landmark};
 pub use change::{Change, Checksum, Op};
 pub use crc::crc32c;
 pub use fault::{Fault, Malformed};
@@ -32,6 +31,7 @@ pub use position::{DatabaseId, Epoch, Lsn, TableId, Timestamp, Xid};
 pub use record::{Located, Progress, Record, RecoveryPoint};
 pub use run::Run;
 pub use schema::{Column, Table, Type};
+pub use source_position::{CommitRecord, SourcePosition};
 pub use sql_error::{SqlError, SqlResult, SqlState};
 pub use value::{Numeric, Value};
 pub use wide::WideRows;

@@ -2,10 +2,10 @@
 //! be well formed.
 
 use freshet_postgres::translate::pgoutput::{Parser, data_row};
-use freshet_postgres::translate::shape::{Attribute, Shape};
-use freshet_postgres::translate::{Catalog, Fates, Question, Replicated, Sequencer, Translator};
+use freshet_postgres::translate::schema::{Attribute, TableSchema};
+use freshet_postgres::translate::{Catalog, Question, Replicated, Sequencer, Translator, XactStatuses};
 use freshet_types::wire::{Cursor, put_counted};
-use freshet_types::{Bookmark, Lsn, TableId};
+use freshet_types::{Lsn, SourcePosition, TableId};
 
 use crate::Target;
 
@@ -51,21 +51,22 @@ fn samples() -> Vec<Vec<u8>> {
 fn translate(input: &[u8]) {
     let column = |(name, type_oid): (char, u32)| Attribute { name: name.into(), type_oid, type_modifier: -1 };
     let columns = ('a'..).zip(TYPES).map(column).collect();
-    let shapes = [Shape { oid: TABLE, columns, key: vec![0], ..Shape::default() }];
+    let schemas = [TableSchema { oid: TABLE, columns, key: vec![0], ..TableSchema::default() }];
     let mut catalog = Catalog::default();
-    catalog.replace_tables(vec![Replicated::new(TableId(9), shapes[0].clone())], 1);
-    let mut translator = Translator::new(Sequencer::new(Lsn::FIRST, Lsn::FIRST, Bookmark::default(), catalog));
+    catalog.replace_tables(vec![Replicated::new(TableId(9), schemas[0].clone())], 1);
+    let mut translator = Translator::new(Sequencer::new(Lsn::FIRST, Lsn::FIRST, SourcePosition::default(), catalog));
 
     let _ = data_row(input);
     let (mut input, mut parser) = (Cursor(input), Parser::default());
-    let fates = |subxids: Vec<u32>| subxids.into_iter().map(|subxid| (subxid, subxid % 4 == 3)).collect::<Fates>();
+    let statuses =
+        |subxids: Vec<u32>| subxids.into_iter().map(|subxid| (subxid, subxid % 4 == 3)).collect::<XactStatuses>();
     'messages: while let Ok(message) = input.counted().and_then(|bytes| parser.parse(bytes)) {
         loop {
             match translator.take(&message) {
                 Ok(None) => break,
-                Ok(Some(Question::Fates(subxids))) => translator.learn_fates(fates(subxids)),
+                Ok(Some(Question::Statuses(subxids))) => translator.learn_statuses(statuses(subxids)),
                 Ok(Some(Question::Outcome { xid, subxids, tables })) => {
-                    translator.learn_outcome(xid, fates(subxids), &tables, &shapes).unwrap()
+                    translator.learn_outcome(xid, statuses(subxids), &tables, &schemas).unwrap()
                 }
                 Err(_) => break 'messages,
             }

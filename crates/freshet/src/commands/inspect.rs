@@ -9,7 +9,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use freshet_env::Env;
 use freshet_monitor::text::size;
-use freshet_types::{Bookmark, Change, Fault, Frame, Located, Lsn, Op, Record, Table, TableId, Value, change, row};
+use freshet_types::{
+    Change, Fault, Frame, Located, Lsn, Op, Record, SourcePosition, Table, TableId, Value, change, row,
+};
 
 /// Of one text, key or byte string.
 const CHARACTERS_SHOWN_MAX: usize = 60;
@@ -134,9 +136,9 @@ fn describe_record(located: &Located) -> String {
 fn describe_change(Change { op, table, key, row }: Change) -> anyhow::Result<String> {
     let is_catalog = table == TableId::CATALOG;
     Ok(match op {
-        Op::Update if table == Bookmark::TABLE => {
-            let at = Bookmark::from_row(row).context("a bookmark does not decode")?.passed;
-            format!("Bookmark at {at} of the source's WAL")
+        Op::Update if table == SourcePosition::TABLE => {
+            let at = SourcePosition::from_row(row).context("a source position does not decode")?.passed;
+            format!("Source position {at} in the source's WAL")
         }
         Op::Insert | Op::Update if is_catalog => {
             let Table { id, name, columns, .. } = Table::from_catalog_row(row)?;

@@ -1,4 +1,4 @@
-//! What a decoder knows of the source after a restart: the bookmark that ends its commit log, and the
+//! What a decoder knows of the source after a restart: the source position that ends its commit log, and the
 //! catalog that goes with it.
 //!
 //! A catalog is written before the frame that brings it into force, beside the one that it replaces. So
@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use freshet_env::Env;
 use freshet_log::{Next, control};
 use freshet_stream::Stream;
-use freshet_types::{Bookmark, Fault, Frame, Lsn, Record};
+use freshet_types::{Fault, Frame, Lsn, Record, SourcePosition};
 
 use crate::translate::{Batch, Catalog};
 
@@ -61,13 +61,13 @@ impl Catalogs {
 }
 
 /// The default, which no slot reaches, if the log is empty.
-pub(super) fn last_bookmark(stream: &Stream) -> Result<Bookmark, Fault> {
-    let Some(frame) = last_frame(stream)? else { return Ok(Bookmark::default()) };
-    let bookmark = match frame.records()?.pop().map(|located| located.record) {
-        Some(Record::Commit { changes }) => Bookmark::from_changes(&changes),
+pub(super) fn last_source_position(stream: &Stream) -> Result<SourcePosition, Fault> {
+    let Some(frame) = last_frame(stream)? else { return Ok(SourcePosition::default()) };
+    let source_position = match frame.records()?.pop().map(|located| located.record) {
+        Some(Record::Commit { changes }) => SourcePosition::from_changes(&changes),
         _ => None,
     };
-    bookmark.ok_or_else(|| Fault::Inconsistent("the commit log does not end with a bookmark".into()))
+    source_position.ok_or_else(|| Fault::Inconsistent("the commit log does not end with a source position".into()))
 }
 
 fn last_frame(stream: &Stream) -> Result<Option<Frame>, Fault> {

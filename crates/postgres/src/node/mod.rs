@@ -1,6 +1,6 @@
 //! The decoder as a node: its files, its followers, and one session with the source after another.
 //!
-//! Invariant: the slot is confirmed only up to a bookmark that is synced here, with every commit before it.
+//! Invariant: the slot is confirmed only up to a source position that is synced here, with every commit before it.
 //!
 //! The stream is the only copy of the commits that the slot has let go of, but it can be replaced: once the
 //! [`Shell`] has emptied it, the decoder copies the source afresh.
@@ -8,7 +8,7 @@
 mod durable;
 mod released;
 mod serving;
-mod witness;
+mod verify;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -16,19 +16,19 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use durable::{Catalogs, last_bookmark};
+use durable::{Catalogs, last_source_position};
 use freshet_decoder::{Decoder, DecoderOptions, Intake, Setback, Shell, Sorter};
 use freshet_env::{Env, Listener, Priority};
 use freshet_net::peer::RETRY_PAUSE;
 use freshet_net::status::NodeStatus;
 use freshet_stream::Stream;
-use freshet_types::{Bookmark, Fault, Lsn, RecoveryPoint};
+use freshet_types::{Fault, Lsn, RecoveryPoint, SourcePosition};
 use parking_lot::Mutex;
 use released::Released;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep};
 
-use crate::session::{self, Board, DELIVERIES_QUEUED_MAX, Delivery, Phase, Session};
+use crate::session::{self, DELIVERIES_QUEUED_MAX, Delivery, Phase, Session, SessionStatus};
 use crate::source::prober;
 use crate::{Interruption, Source};
 
@@ -42,11 +42,11 @@ const SETUP_PAUSE_MAX: Duration = Duration::from_secs(600);
 struct Node {
     shell: Shell,
     source: Source,
-    board: Arc<Board>,
+    status: Arc<SessionStatus>,
     released: watch::Sender<Released>,
     /// Every commit that the source had made by this moment has been released.
     current_at: watch::Sender<Option<Instant>>,
-    drought: Mutex<Option<serving::Drought>>,
+    unmet: Mutex<Option<serving::UnmetRequests>>,
     copies: AtomicU64,
 }
 
@@ -55,15 +55,15 @@ struct Files {
     stream: Stream,
     sorter: Sorter,
     catalogs: Catalogs,
-    durable: watch::Sender<Bookmark>,
+    durable: watch::Sender<SourcePosition>,
     copy_hold: Option<(Instant, Arc<dyn Send + Sync>)>,
 }
 
 /// `options.source` only names the source to people.
 pub fn start_decoder(env: &Env, options: DecoderOptions, source: Source, peers: Box<dyn Listener>) -> Decoder {
-    let (board, released, current_at, drought, copies) = Default::default();
+    let (status, released, current_at, unmet, copies) = Default::default();
     let shell = Shell::new(env, options);
-    Decoder::start_with(Node { shell, source, board, released, current_at, drought, copies }, peers)
+    Decoder::start_with(Node { shell, source, status, released, current_at, unmet, copies }, peers)
 }
 
 #[async_trait]
@@ -78,12 +78,12 @@ impl Intake for Node {
             Err(fault) => return fault.into(),
         };
         let None = self.shell.while_good(&files.stream.clone(), self.run_sessions(&mut files)).await;
-        *self.board.phase.lock() = Phase::Connecting;
+        *self.status.phase.lock() = Phase::Connecting;
         self.shell.close(files.sorter).await.unwrap_or(Fault::Stopping).into()
     }
 
     fn describe(&self, status: &mut NodeStatus) {
-        let phase = *self.board.phase.lock();
+        let phase = *self.status.phase.lock();
         status.cause = match phase {
             Phase::Connecting => self.shell.trouble.latest().or(Some("connecting to the source".into())),
             Phase::AwaitingSnapshot => Some("a copy must wait for the source's open transactions to end".into()),
@@ -95,7 +95,7 @@ impl Intake for Node {
             Phase::Streaming => None,
         };
         status.upstream = Some(self.shell.options.source.clone());
-        status.disk.source_retained_bytes = Some(self.board.retained_bytes.load(Relaxed));
+        status.disk.source_retained_bytes = Some(self.status.retained_bytes.load(Relaxed));
         status.totals.seeds = self.copies.load(Relaxed);
     }
 }
@@ -120,7 +120,7 @@ impl Node {
         if stream.holdings().whole < stream.received() {
             return Err(Fault::Inconsistent("a committed transaction's spool has lost its end".into()));
         }
-        let durable = watch::Sender::new(last_bookmark(&stream)?);
+        let durable = watch::Sender::new(last_source_position(&stream)?);
         self.released.send_replace(Released::new(
             catalogs.latest().clone(),
             durable.borrow().passed,
@@ -139,7 +139,7 @@ impl Node {
             files.sorter.note_source_away();
             must_copy &= self.copies.load(Relaxed) == copies;
             must_copy |= matches!(interruption, Interruption::Recopy(_));
-            let was_streaming = matches!(std::mem::take(&mut *self.board.phase.lock()), Phase::Streaming);
+            let was_streaming = matches!(std::mem::take(&mut *self.status.phase.lock()), Phase::Streaming);
             self.endure(interruption, if was_streaming { Duration::ZERO } else { began.elapsed() }).await;
         }
     }
@@ -149,7 +149,7 @@ impl Node {
         let measure = async {
             loop {
                 let Err(_) =
-                    prober::run(&self.shell.env, &self.source, mpsc::channel(1).0, &self.board.retained_bytes).await;
+                    prober::run(&self.shell.env, &self.source, mpsc::channel(1).0, &self.status.retained_bytes).await;
                 sleep(SETUP_PAUSE_MIN).await;
             }
         };
@@ -166,7 +166,7 @@ impl Node {
         let session = Session {
             env: self.shell.env.clone(),
             source: self.source.clone(),
-            board: self.board.clone(),
+            status: self.status.clone(),
             database: files.stream.database(),
             received: files.stream.received(),
             catalog: files.catalogs.latest().clone(),
@@ -199,7 +199,7 @@ impl Node {
         files.sorter.sort(&frames).await?;
         files.stream.release();
 
-        files.durable.send_replace(last.bookmark);
+        files.durable.send_replace(last.source_position);
         let current_at = group.iter().filter_map(|delivery| delivery.current_at).next_back();
         self.released.send_modify(|released| group.into_iter().for_each(|delivery| released.extend(delivery.batch)));
         self.copies.fetch_add(new_copy.is_some().into(), Relaxed);

@@ -25,13 +25,13 @@ impl Released {
         Released { catalog, since: passed, passed, commits: VecDeque::new(), end }
     }
 
-    pub fn extend(&mut self, Batch { frame, bookmark, catalog, committed }: Batch) {
+    pub fn extend(&mut self, Batch { frame, source_position, catalog, committed }: Batch) {
         match catalog {
             Some(catalog) if catalog.looks_like(&self.catalog) => self.catalog = catalog,
-            Some(catalog) => return *self = Released::new(catalog, bookmark.passed, frame.end),
+            Some(catalog) => return *self = Released::new(catalog, source_position.passed, frame.end),
             None => {}
         }
-        (self.passed, self.end) = (bookmark.passed, frame.end);
+        (self.passed, self.end) = (source_position.passed, frame.end);
         self.commits.extend(committed);
         let excess = self.commits.len().saturating_sub(COMMITS_KEPT_MAX);
         self.since = self.commits.drain(..excess).next_back().map_or(self.since, |forgotten| forgotten.end);

@@ -21,7 +21,7 @@ const SEED_PATIENCE: Duration = Duration::from_secs(10);
 
 /// A spell of requests for a seed that none could meet.
 #[derive(Clone, Copy)]
-pub(super) struct Drought {
+pub(super) struct UnmetRequests {
     began: Instant,
     last_request: Instant,
 }
@@ -50,7 +50,7 @@ impl Service for Node {
                 link.sender.send(&Message::Position(released)).await
             }
             Request::Watch { .. } => lanes::send_pulses(link, || stream().ok().map(|it| it.pulse()), drop).await,
-            Request::Verify => self.testify(link).await,
+            Request::Verify => self.answer_verify(link).await,
             Request::Bulletins => peer::refer(&self.shell.options.gossip, request, link).await,
             _ => Err(Broken::Peer("it is a decoder, whose primary is a PostgreSQL server".into())),
         }
@@ -62,7 +62,7 @@ impl Node {
         for donor in self.shell.followers.all() {
             link.sender.send(&Message::Ping).await?;
             if seed::relay(&self.shell.env, &donor, stream.database(), Request::Seed, link).await.is_ok() {
-                *self.drought.lock() = None;
+                *self.unmet.lock() = None;
                 return Ok(());
             }
         }
@@ -70,19 +70,19 @@ impl Node {
         if let Some(origin) = origin.filter(|&origin| stream.holds_all_after(origin)) {
             return seed::send_empty(origin, link).await;
         }
-        self.note_drought();
+        self.note_unmet_request();
         Err(Broken::Peer("no replica can give one; if none soon can, the source will be copied afresh".into()))
     }
 
     /// While we are behind the source no replica can become fit to give a seed, so that time does not count.
-    fn note_drought(&self) {
-        let (now, mut drought) = (Instant::now(), self.drought.lock());
+    fn note_unmet_request(&self) {
+        let (now, mut unmet) = (Instant::now(), self.unmet.lock());
         let is_current = self.current_at.borrow().is_some_and(|at| now - at < STALE_AFTER);
-        let lasting = drought.filter(|drought| is_current && now - drought.last_request < SILENCE_MAX);
-        let began = lasting.map_or(now, |drought| drought.began);
-        *drought = (now - began < SEED_PATIENCE).then_some(Drought { began, last_request: now });
-        if drought.is_none() {
-            self.board.copy_wanted.notify_waiters();
+        let lasting = unmet.filter(|unmet| is_current && now - unmet.last_request < SILENCE_MAX);
+        let began = lasting.map_or(now, |unmet| unmet.began);
+        *unmet = (now - began < SEED_PATIENCE).then_some(UnmetRequests { began, last_request: now });
+        if unmet.is_none() {
+            self.status.copy_wanted.notify_waiters();
         }
     }
 }

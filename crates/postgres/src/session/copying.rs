@@ -9,8 +9,8 @@ use tracing::info;
 use super::{Outlet, Phase, Session};
 use crate::source::copy::{Copied, Copier, connect_at};
 use crate::source::slot::Slot;
-use crate::source::{Connection, preflight, survey};
-use crate::translate::shape::Shape;
+use crate::source::{Connection, catalog, preflight};
+use crate::translate::schema::TableSchema;
 use crate::translate::{Replicated, Sequencer};
 use crate::{Interruption, Result};
 
@@ -33,42 +33,43 @@ pub(super) async fn copy(
     if let Err(Interruption::Setup(_)) = copied {
         slot.clear().await?;
     }
-    copied.map(|()| log.bookmark().passed)
+    copied.map(|()| log.source_position().passed)
 }
 
 async fn copy_tables(
-    Session { env, source, board, .. }: &Session,
+    Session { env, source, status, .. }: &Session,
     slot: &mut Slot<'_>,
-    published: &[Shape],
+    published: &[TableSchema],
     log: &mut Sequencer,
     outlet: &mut Outlet,
 ) -> Result<()> {
-    *board.phase.lock() = Phase::AwaitingSnapshot;
+    *status.phase.lock() = Phase::AwaitingSnapshot;
     let (start, snapshot) = outlet.meanwhile(log, slot.create(published)).await??;
     let oids: Vec<_> = published.iter().map(|table| table.oid).collect();
-    let shapes = survey::shapes(&mut connect_at(source, &snapshot).await?, source, &oids).await?;
-    if !shapes.iter().all(Shape::is_keyed) {
+    let schemas = catalog::schemas(&mut connect_at(source, &snapshot).await?, source, &oids).await?;
+    if !schemas.iter().all(TableSchema::is_keyed) {
         return Err(Interruption::Recopy("a table lost its key as the copy began".into()));
     }
-    let tables: Vec<_> = shapes.into_iter().map(|shape| Replicated::new(log.new_table_id(), shape)).collect();
+    let tables: Vec<_> =
+        schemas.into_iter().map(|definition| Replicated::new(log.new_table_id(), definition)).collect();
 
     let mut copy = outlet.meanwhile(log, Copier::start(env, source, &snapshot, &tables)).await??;
     let (xid, mut progress) = (log.begin(), SeedStatus { copied_bytes: 0, total_bytes: copy.total_bytes });
     info!(tables = tables.len(), bytes = copy.total_bytes, at = %start, "copying from the source");
-    *board.phase.lock() = Phase::Copying(progress);
+    *status.phase.lock() = Phase::Copying(progress);
     while let Some(copied) = outlet.meanwhile(log, copy.next()).await?? {
         match copied {
             Copied::Rows(run) => drop(log.add_run(xid, run)),
             Copied::Piece(bytes) => progress.copied_bytes += bytes,
         }
-        *board.phase.lock() = Phase::Copying(progress);
+        *status.phase.lock() = Phase::Copying(progress);
         outlet.send_if_full(log).await?;
     }
 
     // The readers named columns as the snapshot did, and got whatever had those names by then.
-    let now = survey::shapes(&mut outlet.sql, source, &oids).await?;
-    for Replicated { shape, .. } in &tables {
-        shape.check_successor(now.iter().find(|now| now.oid == shape.oid))?;
+    let now = catalog::schemas(&mut outlet.sql, source, &oids).await?;
+    for Replicated { definition, .. } in &tables {
+        definition.check_successor(now.iter().find(|now| now.oid == definition.oid))?;
     }
     let swap = log.catalog_mut().replace_tables(tables, slot.timeline);
     for changes in swap {

@@ -1,7 +1,7 @@
 //! One connection's story. A session takes the slot, copies the tables unless the stream can go on from
 //! where it stands, and then streams until something interrupts it.
 //!
-//! It writes no files. It hands batches to the node, and hears which bookmark has become durable.
+//! It writes no files. It hands batches to the node, and hears which source position has become durable.
 
 mod copying;
 mod outlet;
@@ -13,18 +13,18 @@ use std::sync::atomic::AtomicU64;
 
 use freshet_env::Env;
 use freshet_net::status::SeedStatus;
-use freshet_types::{Bookmark, DatabaseId, Lsn};
+use freshet_types::{DatabaseId, Lsn, SourcePosition};
 use outlet::Outlet;
 pub(crate) use outlet::{DELIVERIES_QUEUED_MAX, Delivery};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, watch};
 
+use crate::source::catalog::CatalogPoller;
 use crate::source::gatherer::Gatherer;
-use crate::source::lease::Lease;
+use crate::source::position_limit::PositionLimit;
 use crate::source::prober::Probe;
-use crate::source::sentry::Sentry;
+use crate::source::schema_check::SchemaCheck;
 use crate::source::slot::Slot;
-use crate::source::survey::Surveyor;
 use crate::source::{Connection, in_time, preflight, prober, walsender};
 use crate::translate::{Catalog, Sequencer, Translator};
 use crate::{Interruption, Result, Source};
@@ -34,7 +34,7 @@ const PROBES_QUEUED_MAX: usize = 1024;
 
 /// What sessions and the rest of the node tell each other.
 #[derive(Default)]
-pub(crate) struct Board {
+pub(crate) struct SessionStatus {
     pub phase: Mutex<Phase>,
     /// Of the source's WAL, by our slot.
     pub retained_bytes: AtomicU64,
@@ -54,33 +54,33 @@ pub(crate) enum Phase {
 pub(crate) struct Session {
     pub env: Env,
     pub source: Source,
-    pub board: Arc<Board>,
+    pub status: Arc<SessionStatus>,
     pub database: DatabaseId,
     /// The end of the commit log, and what is true there.
     pub received: Lsn,
     pub catalog: Catalog,
-    pub durable: watch::Receiver<Bookmark>,
+    pub durable: watch::Receiver<SourcePosition>,
     pub must_copy: bool,
     pub deliveries: mpsc::Sender<Delivery>,
 }
 
 /// Which database the source is, and a position for a new stream of it to start at.
 pub(crate) async fn identify(source: &Source) -> Result<(DatabaseId, Lsn)> {
-    let (_, slot, lease) = connect(source).await?;
-    Ok((slot.database, lease.limit()))
+    let (_, slot, position_limit) = connect(source).await?;
+    Ok((slot.database, position_limit.limit()))
 }
 
-async fn connect(source: &Source) -> Result<(Connection, Slot<'_>, Lease)> {
+async fn connect(source: &Source) -> Result<(Connection, Slot<'_>, PositionLimit)> {
     let mut sql = Connection::for_sql(&source.server).await?;
     preflight::check_server(&mut sql, source).await?;
     let slot = in_time(Slot::claim(source)).await?;
-    let lease = Lease::take(&mut sql).await?;
-    Ok((sql, slot, lease))
+    let position_limit = PositionLimit::take(&mut sql).await?;
+    Ok((sql, slot, position_limit))
 }
 
 impl Session {
     pub async fn run(self) -> Result<Infallible> {
-        let (sql, slot, lease) = connect(&self.source).await?;
+        let (sql, slot, position_limit) = connect(&self.source).await?;
         if slot.database != self.database {
             return Err(Interruption::Setup(
                 "it is not the database, or not the slot, that this decoder has followed; \
@@ -88,12 +88,12 @@ impl Session {
                     .into(),
             ));
         }
-        let first = lease.limit().max(self.received);
+        let first = position_limit.limit().max(self.received);
         let log = Sequencer::new(self.received, first, *self.durable.borrow(), self.catalog.clone());
         let (probes, probed) = mpsc::channel(PROBES_QUEUED_MAX);
         tokio::select! {
-            ended = prober::run(&self.env, &self.source, probes.clone(), &self.board.retained_bytes) => ended,
-            ended = self.follow(slot, log, Outlet::new(sql, lease, self.deliveries.clone()), (probes, probed)) => ended,
+            ended = prober::run(&self.env, &self.source, probes.clone(), &self.status.retained_bytes) => ended,
+            ended = self.follow(slot, log, Outlet::new(sql, position_limit, self.deliveries.clone()), (probes, probed)) => ended,
         }
     }
 
@@ -106,13 +106,13 @@ impl Session {
     ) -> Result<Infallible> {
         let confirmed = match log.catalog().timeline.filter(|_| !self.must_copy) {
             None => copying::copy(self, &mut slot, &mut log, &mut outlet).await?,
-            Some(timeline) if timeline == slot.timeline => slot.check_reaches(log.bookmark().passed).await?,
+            Some(timeline) if timeline == slot.timeline => slot.check_reaches(log.source_position().passed).await?,
             Some(_) => return Err(Interruption::Recopy("the source has failed over, or been restored".into())),
         };
-        let surveyor = Surveyor::start(&self.source, log.catalog()).await?;
-        let guarding = outlet.guard(Sentry::start(&self.source, log.catalog()).await?);
-        let connection = slot.start(log.bookmark().landmark.start).await?;
-        *self.board.phase.lock() = Phase::Streaming;
+        let poller = CatalogPoller::start(&self.source, log.catalog()).await?;
+        let guarding = outlet.guard(SchemaCheck::start(&self.source, log.catalog()).await?);
+        let connection = slot.start(log.source_position().last_commit.start).await?;
+        *self.status.phase.lock() = Phase::Streaming;
 
         let (gatherer, arrived) = Gatherer::new();
         let mut translator = Translator::new(log);
@@ -121,8 +121,8 @@ impl Session {
         tokio::select! {
             ended = walsender::run(&self.env, connection, confirmed, gatherer, self.durable.clone()) => ended,
             (guarded, ended) = async { tokio::join!(guarding, streaming) } => guarded.and(ended),
-            ended = surveyor.run(probes) => ended,
-            () = self.board.copy_wanted.notified() => {
+            ended = poller.run(probes) => ended,
+            () = self.status.copy_wanted.notified() => {
                 Err(Interruption::Recopy("a replica needs a seed, and no other can give one".into()))
             }
         }

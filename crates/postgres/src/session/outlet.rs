@@ -1,5 +1,5 @@
-//! Where frames leave a session. None does before the lease covers it, and none of the stream's before the
-//! sentry has vouched for it.
+//! Where frames leave a session. None does before the position limit covers it, and none of the stream's before the
+//! schema check has vouched for it.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -9,9 +9,9 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::{Instant, timeout_at};
 
 use crate::source::Connection;
-use crate::source::lease::Lease;
+use crate::source::position_limit::PositionLimit;
 use crate::source::prober::PERIOD;
-use crate::source::sentry::Sentry;
+use crate::source::schema_check::SchemaCheck;
 use crate::translate::{Batch, Sequencer};
 use crate::{Interruption, Result};
 
@@ -34,7 +34,7 @@ pub(super) struct Outlet {
     pub sql: Connection,
     /// For the next delivery.
     pub current_at: Option<Instant>,
-    lease: Lease,
+    position_limit: PositionLimit,
     memory: Arc<Semaphore>,
     deliveries: mpsc::Sender<Delivery>,
     sent_at: Instant,
@@ -42,25 +42,25 @@ pub(super) struct Outlet {
 }
 
 impl Outlet {
-    pub fn new(sql: Connection, lease: Lease, deliveries: mpsc::Sender<Delivery>) -> Outlet {
+    pub fn new(sql: Connection, position_limit: PositionLimit, deliveries: mpsc::Sender<Delivery>) -> Outlet {
         let (memory, now) = (Arc::new(Semaphore::new(IN_FLIGHT_BYTES_MAX)), Instant::now());
-        Outlet { sql, current_at: None, lease, memory, deliveries, sent_at: now, listed_at: now }
+        Outlet { sql, current_at: None, position_limit, memory, deliveries, sent_at: now, listed_at: now }
     }
 
-    /// Later frames pass the sentry, in the future that is returned. That ends once the outlet is dropped and
+    /// Later frames pass the schema check, in the future that is returned. That ends once the outlet is dropped and
     /// the last of them has passed.
-    pub fn guard<'a>(&mut self, mut sentry: Sentry<'a>) -> impl Future<Output = Result<()>> + use<'a> {
+    pub fn guard<'a>(&mut self, mut schema_check: SchemaCheck<'a>) -> impl Future<Output = Result<()>> + use<'a> {
         let (entrance, mut waiting) = mpsc::channel(DELIVERIES_QUEUED_MAX);
         let exit = std::mem::replace(&mut self.deliveries, entrance);
         async move {
             let mut group = Vec::new();
             while waiting.recv_many(&mut group, DELIVERIES_QUEUED_MAX).await > 0 {
                 let committed: Vec<_> = group.iter().flat_map(|it| &it.batch.committed).map(|it| it.xid).collect();
-                sentry.vouch_for(&committed).await?;
+                schema_check.check_after(&committed).await?;
                 for delivery in group.drain(..) {
                     exit.send(delivery).await.map_err(|_| stopping())?;
                 }
-                sentry.rest().await;
+                schema_check.rest().await;
             }
             Ok(())
         }
@@ -72,7 +72,7 @@ impl Outlet {
             log.list_running();
         }
         let batch = log.finish_frame();
-        self.lease.cover(&mut self.sql, batch.frame.end).await?;
+        self.position_limit.cover(&mut self.sql, batch.frame.end).await?;
         let bytes = batch.frame.payload.len().min(IN_FLIGHT_BYTES_MAX) as u32;
         let _memory = self.memory.clone().acquire_many_owned(bytes).await.expect("the semaphore is never closed");
         let sent = self.deliveries.send(Delivery { batch, current_at: self.current_at.take(), _memory }).await;

@@ -8,7 +8,7 @@ use tokio::sync::mpsc;
 
 use super::Outlet;
 use crate::source::prober::{Finding, Probe};
-use crate::source::{Connection, fates, survey};
+use crate::source::{Connection, catalog, xact_status};
 use crate::translate::pgoutput::{Message, Parser};
 use crate::translate::{Question, Translator};
 use crate::{Result, Source};
@@ -35,13 +35,13 @@ pub(super) async fn run(
         let messages = batch.iter().map(|bytes| Ok(parser.parse(bytes)?)).collect::<Result<Vec<_>>>()?;
         translate(source, &mut translator, &mut outlet, &messages).await?;
 
-        while let Some(probe) = awaited.take_if(|probe| probe.lsn <= translator.log.bookmark().passed) {
+        while let Some(probe) = awaited.take_if(|probe| probe.lsn <= translator.log.source_position().passed) {
             match probe.finding {
                 Finding::Time(instant, time) => {
                     outlet.current_at = Some(instant);
                     translator.log.heartbeat(time);
                 }
-                Finding::Shape(shape) => translator.catch_up_with(*shape),
+                Finding::TableSchema(definition) => translator.catch_up_with(*definition),
             }
             awaited = probed.try_recv().ok();
         }
@@ -57,7 +57,7 @@ async fn translate(
     outlet: &mut Outlet,
     mut messages: &[Message<'_>],
 ) -> Result<()> {
-    translator.forget_fates();
+    translator.forget_statuses();
     while let [message, rest @ ..] = messages {
         match translator.take(message) {
             Ok(None) => messages = rest,
@@ -78,17 +78,17 @@ async fn answer(
     to_come: &[Message<'_>],
 ) -> Result<()> {
     match question {
-        Question::Fates(mut subxids) => {
+        Question::Statuses(mut subxids) => {
             subxids.extend(
                 to_come.iter().filter_map(|it| if let Message::Change(subxid, _) = it { *subxid } else { None }),
             );
             subxids.dedup();
-            translator.learn_fates(fates::so_far(sql, &subxids).await?);
+            translator.learn_statuses(xact_status::so_far(sql, &subxids).await?);
             Ok(())
         }
         Question::Outcome { xid, subxids, tables } => {
-            let fates = fates::after_commit(sql, xid, &subxids).await?;
-            translator.learn_outcome(xid, fates, &tables, &survey::shapes(sql, source, &tables).await?)
+            let statuses = xact_status::after_commit(sql, xid, &subxids).await?;
+            translator.learn_outcome(xid, statuses, &tables, &catalog::schemas(sql, source, &tables).await?)
         }
     }
 }

@@ -13,7 +13,7 @@ use tokio::sync::mpsc;
 
 use super::{Connection, array};
 use crate::translate::pgoutput::data_row;
-use crate::translate::shape::Heap;
+use crate::translate::schema::Heap;
 use crate::translate::{Codec, RUN_BYTES, Replicated, Scratch};
 use crate::{Interruption, Result, Source};
 
@@ -85,8 +85,9 @@ impl Copier {
 
 /// Small tables go first, since they are the likeliest to be truncated meanwhile.
 async fn plan(sql: &mut Connection, tables: &[Replicated]) -> Result<VecDeque<Piece>> {
-    let codecs = tables.iter().map(|table| (table, Arc::new(Codec::new(&table.shape, &table.shape.columns))));
-    let heaps: Vec<_> = codecs.flat_map(|it| it.0.shape.heaps.iter().map(move |heap| (heap, it.clone()))).collect();
+    let codecs = tables.iter().map(|table| (table, Arc::new(Codec::new(&table.definition, &table.definition.columns))));
+    let heaps: Vec<_> =
+        codecs.flat_map(|it| it.0.definition.heaps.iter().map(move |heap| (heap, it.clone()))).collect();
     let query = format!(
         "SELECT json_build_array(current_setting('block_size')::int,
              ARRAY(SELECT coalesce(pg_relation_size(heap), 0) FROM unnest({}::oid[]) AS heap))",
@@ -98,7 +99,8 @@ async fn plan(sql: &mut Connection, tables: &[Replicated]) -> Result<VecDeque<Pi
 
     let mut pieces = VecDeque::new();
     for (pages, (heap, (table, codec))) in heaps {
-        let columns = table.shape.columns.iter().map(|it| escape_identifier(&it.name)).collect::<Vec<_>>().join(", ");
+        let columns =
+            table.definition.columns.iter().map(|it| escape_identifier(&it.name)).collect::<Vec<_>>().join(", ");
         // A file may shrink after the snapshot, but only by pages that hold nothing for it.
         for first in (0..pages.max(1)).step_by(PIECE_PAGES as usize) {
             let end = first + PIECE_PAGES;

@@ -1,4 +1,4 @@
--- Changes with any catalog row that shapes.sql reads for $TABLES. With it go the transactions that it cannot see.
+-- Changes with any catalog row that schemas.sql reads for $TABLES. With it go the transactions that it cannot see.
 PREPARE fingerprint AS
 SELECT json_build_array(
     concat(count(*), ' ', sum(hashint8(xmin::text::int8))),

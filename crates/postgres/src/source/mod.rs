@@ -1,18 +1,18 @@
 //! Everything that is said to the PostgreSQL server. It needs no extension, and of its own the decoder
 //! leaves there one slot and at most one publication.
 
+pub(crate) mod catalog;
 pub(crate) mod copy;
-pub(crate) mod fates;
 pub(crate) mod gatherer;
-pub(crate) mod lease;
 mod login;
+pub(crate) mod position_limit;
 pub(crate) mod preflight;
 pub(crate) mod prober;
-pub(crate) mod sentry;
+pub(crate) mod schema_check;
 pub(crate) mod slot;
-pub(crate) mod survey;
 pub(crate) mod walsender;
 mod wire;
+pub(crate) mod xact_status;
 
 pub use preflight::check;
 pub use slot::remove;

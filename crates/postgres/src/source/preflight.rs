@@ -6,19 +6,19 @@ use freshet_types::TableName;
 use postgres_protocol::escape::escape_literal;
 use tracing::warn;
 
-use super::{Connection, array, survey};
-use crate::translate::shape::Shape;
+use super::{Connection, array, catalog};
+use crate::translate::schema::TableSchema;
 use crate::{Interruption, Result, Selection, Source};
 
 /// The tables that would be replicated, or an error that lists what to change.
 pub async fn check(source: &Source) -> Result<Vec<String>> {
     let mut sql = Connection::for_sql(&source.server).await?;
     let mut problems = server_problems(&mut sql, source).await?;
-    let tables = survey::chosen(&mut sql, source).await?;
+    let tables = catalog::chosen(&mut sql, source).await?;
     problems.extend(table_problems(&mut sql, source, &tables).await?);
     verdict(problems)?;
     Connection::for_replication(&source.server).await?;
-    Ok(tables.iter().map(Shape::name).collect())
+    Ok(tables.iter().map(TableSchema::name).collect())
 }
 
 pub(crate) async fn check_server(sql: &mut Connection, source: &Source) -> Result<()> {
@@ -27,8 +27,8 @@ pub(crate) async fn check_server(sql: &mut Connection, source: &Source) -> Resul
 
 /// The tables to copy. Once there are replicas, a table without a key is left out unless it was asked for by
 /// name, so that somebody's scratch table does not stop them all.
-pub(crate) async fn check_tables(sql: &mut Connection, source: &Source, is_first: bool) -> Result<Vec<Shape>> {
-    let mut tables = survey::chosen(sql, source).await?;
+pub(crate) async fn check_tables(sql: &mut Connection, source: &Source, is_first: bool) -> Result<Vec<TableSchema>> {
+    let mut tables = catalog::chosen(sql, source).await?;
     if !is_first && !matches!(source.selection, Selection::Tables(_)) {
         for table in tables.extract_if(.., |table| !table.is_keyed()) {
             warn!("replicas do without {}", key_problems(&table).join("; "));
@@ -46,7 +46,7 @@ async fn server_problems(sql: &mut Connection, source: &Source) -> Result<Vec<St
     sql.ask(&query).await
 }
 
-async fn table_problems(sql: &mut Connection, source: &Source, tables: &[Shape]) -> Result<Vec<String>> {
+async fn table_problems(sql: &mut Connection, source: &Source, tables: &[TableSchema]) -> Result<Vec<String>> {
     let mut problems: Vec<String> = tables.iter().flat_map(key_problems).collect();
     if let Selection::Tables(names) = &source.selection {
         let is_found = |name: &TableName| tables.iter().any(|table| table.name() == name.to_string());
@@ -64,7 +64,7 @@ async fn table_problems(sql: &mut Connection, source: &Source, tables: &[Shape])
     Ok(problems)
 }
 
-fn key_problems(table: &Shape) -> Vec<String> {
+fn key_problems(table: &TableSchema) -> Vec<String> {
     let name = table.name();
     if table.key.is_empty() {
         return vec![format!(

@@ -13,8 +13,8 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 use tracing::warn;
 
-use super::{Connection, lease};
-use crate::translate::shape::Shape;
+use super::{Connection, position_limit};
+use crate::translate::schema::TableSchema;
 use crate::{Result, Source};
 
 pub(crate) const PERIOD: Duration = Duration::from_millis(50);
@@ -30,7 +30,7 @@ pub(crate) struct Probe {
 
 pub(crate) enum Finding {
     Time(Instant, Timestamp),
-    Shape(Box<Shape>),
+    TableSchema(Box<TableSchema>),
 }
 
 /// `retained_bytes` is kept up to date with the WAL that our slot holds on the source.
@@ -57,7 +57,7 @@ pub(crate) async fn run(
 
         // The WAL writer stops at the end of a page, within a record that the sender then cannot pass.
         if lsn == std::mem::replace(&mut last, lsn) && lsn.0 % WAL_PAGE_BYTES == 0 {
-            lease::push_wal(&mut sql, 0).await?;
+            position_limit::push_wal(&mut sql, 0).await?;
         }
         retained_bytes.store(retained, Relaxed);
         if alarm.rings_at(retained) {

@@ -5,7 +5,7 @@ use postgres_protocol::escape::{escape_identifier, escape_literal};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Connection;
-use crate::translate::shape::Shape;
+use crate::translate::schema::TableSchema;
 use crate::{Interruption, Result, Selection, Source};
 
 /// Marks a publication as ours to drop.
@@ -83,10 +83,11 @@ impl<'a> Slot<'a> {
 
     /// Waits for every transaction that is open on the source. Returns where the slot starts, and the name of a
     /// snapshot of that moment, which lasts only until the connection is next used.
-    pub async fn create(&mut self, tables: &[Shape]) -> Result<(Lsn, String)> {
+    pub async fn create(&mut self, tables: &[TableSchema]) -> Result<(Lsn, String)> {
         let name = escape_identifier(&self.source.slot);
         if !matches!(self.source.selection, Selection::Publication(_)) {
-            let only = |it: &Shape| format!("ONLY {}.{}", escape_identifier(&it.schema), escape_identifier(&it.table));
+            let only =
+                |it: &TableSchema| format!("ONLY {}.{}", escape_identifier(&it.schema), escape_identifier(&it.table));
             let listed = tables.iter().map(only).collect::<Vec<_>>().join(", ");
             let listed = if tables.is_empty() { listed } else { format!("FOR TABLE {listed}") };
             let publish = format!(
@@ -113,19 +114,19 @@ impl<'a> Slot<'a> {
 }
 
 /// The source as of one place in its WAL, for as long as this is kept.
-pub(crate) struct Glimpse {
+pub(crate) struct SlotSnapshot {
     pub lsn: Lsn,
     pub snapshot: String,
     _connection: Connection,
 }
 
-impl Glimpse {
+impl SlotSnapshot {
     /// Waits for every transaction that is open on the source. The slot that it needs goes with the connection.
-    pub async fn take(source: &Source) -> Result<Glimpse> {
+    pub async fn take(source: &Source) -> Result<SlotSnapshot> {
         let mut connection = Connection::for_replication(&source.server).await?;
         let process: u32 = connection.ask("SELECT to_json(pg_backend_pid())").await?;
         let (lsn, snapshot) = create_slot(&mut connection, &format!("freshet_verify_{process} TEMPORARY")).await?;
-        Ok(Glimpse { lsn, snapshot, _connection: connection })
+        Ok(SlotSnapshot { lsn, snapshot, _connection: connection })
     }
 }
 

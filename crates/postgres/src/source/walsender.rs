@@ -5,7 +5,7 @@ use std::convert::Infallible;
 
 use bytes::BufMut;
 use freshet_env::Env;
-use freshet_types::{Bookmark, Lsn, Timestamp};
+use freshet_types::{Lsn, SourcePosition, Timestamp};
 use postgres_protocol::message::frontend::CopyData;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
@@ -25,7 +25,7 @@ pub(crate) async fn run(
     mut connection: Connection,
     start: Lsn,
     mut gatherer: Gatherer,
-    durable: watch::Receiver<Bookmark>,
+    durable: watch::Receiver<SourcePosition>,
 ) -> Result<Infallible> {
     let (mut report_due, mut heard) = (Instant::now(), Instant::now());
     let inherited = durable.borrow().passed;

@@ -1,4 +1,4 @@
-//! The tables that the replicas hold. With a bookmark, this is all that a decoder must know to go on
+//! The tables that the replicas hold. With a source position, this is all that a decoder must know to go on
 //! after a restart.
 
 use std::collections::BTreeMap;
@@ -7,7 +7,7 @@ use freshet_types::{Change, Column, Lsn, Op, Table, TableId, Value};
 use serde::{Deserialize, Serialize};
 
 use super::pgoutput::Oid;
-use super::shape::Shape;
+use super::schema::TableSchema;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Catalog {
@@ -22,7 +22,7 @@ pub struct Catalog {
 pub struct Replicated {
     pub id: TableId,
     /// From the source's catalog, which may be ahead of the stream.
-    pub shape: Shape,
+    pub definition: TableSchema,
     /// How many of its columns the stream has come to.
     pub width: usize,
 }
@@ -45,26 +45,26 @@ impl Catalog {
     pub fn replace_tables(&mut self, tables: Vec<Replicated>, timeline: u32) -> Vec<Vec<u8>> {
         let changes = self.tables.values().map(Replicated::removal).chain(tables.iter().map(Replicated::definition));
         let changes = changes.collect();
-        self.tables = tables.into_iter().map(|table| (table.shape.oid, table)).collect();
+        self.tables = tables.into_iter().map(|table| (table.definition.oid, table)).collect();
         self.timeline = Some(timeline);
         changes
     }
 }
 
 impl Replicated {
-    pub fn new(id: TableId, shape: Shape) -> Replicated {
-        Replicated { id, width: shape.columns.len(), shape }
+    pub fn new(id: TableId, definition: TableSchema) -> Replicated {
+        Replicated { id, width: definition.columns.len(), definition }
     }
 
     /// As replicas have it.
     pub fn table(&self) -> Table {
-        let Shape { columns, key, .. } = &self.shape;
+        let TableSchema { columns, key, .. } = &self.definition;
         let column = |index: usize| {
             let (name, is_key) = (columns[index].name.clone(), key.contains(&index));
             Column { name, ty: columns[index].ty(is_key), not_null: is_key, default: None, missing: Value::Null }
         };
         let columns = (0..self.width).map(column).collect();
-        Table { id: self.id, name: self.shape.name(), columns, primary_key: key.clone() }
+        Table { id: self.id, name: self.definition.name(), columns, primary_key: key.clone() }
     }
 
     /// The change that gives replicas this definition.
@@ -78,7 +78,8 @@ impl Replicated {
 
     fn catalog_change(&self, op: Op, row: &[u8]) -> Vec<u8> {
         let mut bytes = Vec::new();
-        Change { op, table: TableId::CATALOG, key: &Table::catalog_key(&self.shape.name()), row }.encode(&mut bytes);
+        Change { op, table: TableId::CATALOG, key: &Table::catalog_key(&self.definition.name()), row }
+            .encode(&mut bytes);
         bytes
     }
 }

@@ -6,7 +6,7 @@ use freshet_types::row::Field;
 use freshet_types::{Change, Malformed, Op, TableId, Type, Value, key};
 
 use super::pgoutput::{Datum, Row};
-use super::shape::{Attribute, Shape};
+use super::schema::{Attribute, TableSchema};
 use crate::{Interruption, Result};
 
 /// For the rows of one table, with some number of its columns.
@@ -25,10 +25,15 @@ pub struct Scratch {
 }
 
 impl Codec {
-    /// `columns` must include the shape's key.
-    pub fn new(shape: &Shape, columns: &[Attribute]) -> Codec {
-        let typed = |(index, column): (usize, &Attribute)| (column.name.clone(), column.ty(shape.key.contains(&index)));
-        Codec { table: shape.name(), columns: columns.iter().enumerate().map(typed).collect(), key: shape.key.clone() }
+    /// `columns` must include the schema's key.
+    pub fn new(definition: &TableSchema, columns: &[Attribute]) -> Codec {
+        let typed =
+            |(index, column): (usize, &Attribute)| (column.name.clone(), column.ty(definition.key.contains(&index)));
+        Codec {
+            table: definition.name(),
+            columns: columns.iter().enumerate().map(typed).collect(),
+            key: definition.key.clone(),
+        }
     }
 
     pub fn insert(&self, table: TableId, new: &Row, scratch: &mut Scratch, out: &mut Vec<u8>) -> Result<()> {

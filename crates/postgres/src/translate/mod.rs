@@ -10,8 +10,8 @@ mod catalog;
 mod codec;
 mod overtaking;
 pub mod pgoutput;
+pub mod schema;
 mod sequencer;
-pub mod shape;
 #[cfg(test)]
 mod tests;
 mod transaction;
@@ -22,14 +22,14 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 pub use catalog::{Catalog, Replicated};
 pub(crate) use codec::{Codec, Scratch};
-use freshet_types::{Landmark, Lsn, Malformed};
+use freshet_types::{CommitRecord, Lsn, Malformed};
 use overtaking::Races;
 use pgoutput::{Description, Edit, Message, Oid, SourceXid};
 use rustc_hash::FxHashMap;
+use schema::TableSchema;
 pub use sequencer::{Batch, Committed, Sequencer};
-use shape::Shape;
-pub use transaction::Fates;
-use transaction::{Deed, Transaction};
+pub use transaction::XactStatuses;
+use transaction::{TableEvent, Transaction};
 
 use crate::{Interruption, Result};
 
@@ -45,10 +45,10 @@ const OUT_OF_TURN: Malformed = Malformed("a message comes out of turn");
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Question {
-    /// Which of these subtransactions have aborted? For [`Translator::learn_fates`].
-    Fates(Vec<SourceXid>),
+    /// Which of these subtransactions have aborted? For [`Translator::learn_statuses`].
+    Statuses(Vec<SourceXid>),
     /// Once this transaction's commit shows on the source, have any of these subtransactions aborted, and
-    /// what are the shapes of these tables? For [`Translator::learn_outcome`].
+    /// what are the schemas of these tables? For [`Translator::learn_outcome`].
     Outcome { xid: SourceXid, subxids: Vec<SourceXid>, tables: Vec<Oid> },
 }
 
@@ -68,53 +68,59 @@ pub struct Translator {
     /// The other streamed ones.
     streams: FxHashMap<SourceXid, Transaction>,
     races: Races,
-    fates: Fates,
+    statuses: XactStatuses,
     /// The transaction whose outcome has been learned.
     vetted: Option<SourceXid>,
     /// A commit that we hold, and that must be the first to come, or the source's history is not ours.
-    awaited: Option<Landmark>,
+    awaited: Option<CommitRecord>,
     scratch: Scratch,
 }
 
 impl Translator {
     pub fn new(log: Sequencer) -> Translator {
-        let (relations, streams, races, fates, scratch) = Default::default();
-        Translator { log, relations, current: None, streams, races, fates, vetted: None, awaited: None, scratch }
+        let (relations, streams, races, statuses, scratch) = Default::default();
+        Translator { log, relations, current: None, streams, races, statuses, vetted: None, awaited: None, scratch }
     }
 
-    /// The sender starts at the bookmark's landmark, or at the slot's `confirmed` position if that is later.
+    /// The sender starts at the source position's last commit, or at the slot's `confirmed` position if that is later.
     pub fn resume_at(&mut self, confirmed: Lsn) {
-        self.awaited = Some(self.log.bookmark().landmark).filter(|landmark| confirmed < landmark.end);
+        self.awaited = Some(self.log.source_position().last_commit).filter(|last_commit| confirmed < last_commit.end);
     }
 
     /// Call this whenever more messages have arrived: an answer holds only for those that came before it.
-    pub fn forget_fates(&mut self) {
-        self.fates = Fates::default();
+    pub fn forget_statuses(&mut self) {
+        self.statuses = XactStatuses::default();
     }
 
-    pub fn learn_fates(&mut self, fates: Fates) {
-        self.fates.extend(fates);
+    pub fn learn_statuses(&mut self, statuses: XactStatuses) {
+        self.statuses.extend(statuses);
     }
 
-    pub fn learn_outcome(&mut self, xid: SourceXid, fates: Fates, asked: &[Oid], shapes: &[Shape]) -> Result<()> {
-        self.learn_fates(fates);
+    pub fn learn_outcome(
+        &mut self,
+        xid: SourceXid,
+        statuses: XactStatuses,
+        asked: &[Oid],
+        schemas: &[TableSchema],
+    ) -> Result<()> {
+        self.learn_statuses(statuses);
         for oid in asked {
-            let now = shapes.iter().find(|shape| shape.oid == *oid);
-            let known = &self.log.catalog().tables[oid].shape;
+            let now = schemas.iter().find(|definition| definition.oid == *oid);
+            let known = &self.log.catalog().tables[oid].definition;
             known.check_successor(now)?;
             if let Some(now) = now.filter(|&now| now != known) {
-                self.table_mut(*oid).shape = now.clone();
+                self.table_mut(*oid).definition = now.clone();
             }
         }
         self.vetted = Some(xid);
         Ok(())
     }
 
-    /// The stream has passed the moment at which a table had this shape, which succeeds its earlier ones.
-    pub fn catch_up_with(&mut self, shape: Shape) {
-        let (known, width) = (self.table_mut(shape.oid), shape.columns.len());
-        if width >= known.shape.columns.len() {
-            known.shape = shape;
+    /// The stream has passed the moment at which a table had this schema, which succeeds its earlier ones.
+    pub fn catch_up_with(&mut self, definition: TableSchema) {
+        let (known, width) = (self.table_mut(definition.oid), definition.columns.len());
+        if width >= known.definition.columns.len() {
+            known.definition = definition;
         }
         if width > known.width {
             known.width = width;
@@ -149,9 +155,9 @@ impl Translator {
     fn describe(&mut self, description: &Description) {
         let (transaction, is_streamed) = self.current.as_mut().expect("a description comes within a transaction");
         let Description { oid, columns, identity } = description;
-        let codec = self.log.catalog().tables.get(oid).map(|table| &table.shape).and_then(|shape| {
-            let has_key = shape.key.iter().all(|column| identity.contains(column));
-            has_key.then(|| Codec::new(shape, columns))
+        let codec = self.log.catalog().tables.get(oid).map(|table| &table.definition).and_then(|definition| {
+            let has_key = definition.key.iter().all(|column| identity.contains(column));
+            has_key.then(|| Codec::new(definition, columns))
         });
         // The sender repeats itself after every rollback, and a job may have thousands.
         let relation = transaction.used().rfind(|used| used.description == *description).cloned();
@@ -162,14 +168,14 @@ impl Translator {
     }
 
     fn change(&mut self, subxid: Option<SourceXid>, edit: &Edit) -> Result<Option<Question>> {
-        let Translator { log, fates, races, scratch, .. } = self;
+        let Translator { log, statuses, races, scratch, .. } = self;
         let (transaction, _) = self.current.as_mut().expect("a change comes within a transaction");
         if let Some(subxid) = subxid.filter(|&subxid| subxid != transaction.writer()) {
-            match fates.get(&subxid) {
+            match statuses.get(&subxid) {
                 Some(true) => return Ok(None),
-                None if subxid != transaction.id => return Ok(Some(ask_fates(transaction, fates, Some(subxid)))),
-                _ if transaction.cut_aborted(fates, log, races) => transaction.switch_to(subxid),
-                _ => return Ok(Some(ask_fates(transaction, fates, None))),
+                None if subxid != transaction.id => return Ok(Some(ask_statuses(transaction, statuses, Some(subxid)))),
+                _ if transaction.cut_aborted(statuses, log, races) => transaction.switch_to(subxid),
+                _ => return Ok(Some(ask_statuses(transaction, statuses, None))),
             }
         }
         // Before the new change and not after it: see `overtaking`.
@@ -180,7 +186,7 @@ impl Translator {
         let oid = match edit {
             Edit::Insert(oid, _) | Edit::Update(oid, ..) | Edit::Delete(oid, _) => oid,
             Edit::Truncate(oids) => {
-                oids.iter().for_each(|&oid| transaction.note(Deed::Truncated(oid, log.new_table_id())));
+                oids.iter().for_each(|&oid| transaction.note(TableEvent::Truncated(oid, log.new_table_id())));
                 return Ok(None);
             }
         };
@@ -188,7 +194,7 @@ impl Translator {
         let table = transaction.truncated().rfind(|(truncated, _)| truncated == oid).map_or(known.id, |(_, id)| id);
         let relation = transaction.relations.get(oid).or(self.relations.get(oid)).ok_or(OUT_OF_TURN)?.clone();
         if !relation.is_confirmed.load(Relaxed) && !transaction.used().rev().any(|used| Arc::ptr_eq(used, &relation)) {
-            transaction.note(Deed::Used(relation.clone()));
+            transaction.note(TableEvent::Used(relation.clone()));
         }
         let (Some(codec), out) = (&relation.codec, &mut transaction.pending) else { return Ok(None) };
         match edit {
@@ -209,12 +215,12 @@ impl Translator {
         }
         let transaction = self.streams.get_mut(&xid)?;
         transaction.relations.clear();
-        self.fates.insert(subxid, true);
-        let is_settled = transaction.cut_aborted(&self.fates, &mut self.log, &mut self.races);
-        (!is_settled).then(|| ask_fates(transaction, &self.fates, None))
+        self.statuses.insert(subxid, true);
+        let is_settled = transaction.cut_aborted(&self.statuses, &mut self.log, &mut self.races);
+        (!is_settled).then(|| ask_statuses(transaction, &self.statuses, None))
     }
 
-    fn commit(&mut self, streamed: Option<SourceXid>, record: Landmark) -> Result<Option<Question>> {
+    fn commit(&mut self, streamed: Option<SourceXid>, record: CommitRecord) -> Result<Option<Question>> {
         let current = self.current.as_ref().map(|(transaction, _)| transaction);
         let transaction = streamed.map_or(current, |xid| self.streams.get(&xid)).ok_or(OUT_OF_TURN)?;
         let xid = transaction.id;
@@ -231,8 +237,8 @@ impl Translator {
             }
         }
         let mut transaction = self.end(xid);
-        transaction.cut_aborted(&self.fates, &mut self.log, &mut self.races);
-        if transaction.subtransactions().any(|subxid| self.fates.get(&subxid) != Some(&false)) {
+        transaction.cut_aborted(&self.statuses, &mut self.log, &mut self.races);
+        if transaction.subtransactions().any(|subxid| self.statuses.get(&subxid) != Some(&false)) {
             return Err(Interruption::Recopy(format!("transaction {xid} has rolled back changes that were kept")));
         }
         self.redefine_tables(&mut transaction)?;
@@ -258,9 +264,9 @@ impl Translator {
     /// Adds the changes to the catalog that the transaction's new columns and truncations amount to.
     fn redefine_tables(&mut self, transaction: &mut Transaction) -> Result<()> {
         for Relation { description, codec, .. } in transaction.used().map(Arc::as_ref) {
-            let shape = &self.log.catalog().tables[&description.oid].shape;
-            if codec.is_none() || !shape.columns.starts_with(&description.columns) {
-                let table = shape.name();
+            let definition = &self.log.catalog().tables[&description.oid].definition;
+            if codec.is_none() || !definition.columns.starts_with(&description.columns) {
+                let table = definition.name();
                 return Err(Interruption::Recopy(format!("table {table} has had its columns or its key changed")));
             }
         }
@@ -299,8 +305,8 @@ fn forked() -> Interruption {
 }
 
 /// Each question goes twice as deep as the answers so far, so a deep rollback takes few.
-fn ask_fates(transaction: &Transaction, fates: &Fates, newcomer: Option<SourceXid>) -> Question {
-    let aborted = transaction.subtransactions().take_while(|subxid| fates.get(subxid) == Some(&true)).count();
+fn ask_statuses(transaction: &Transaction, statuses: &XactStatuses, newcomer: Option<SourceXid>) -> Question {
+    let aborted = transaction.subtransactions().take_while(|subxid| statuses.get(subxid) == Some(&true)).count();
     let top = transaction.subtransactions().skip(aborted).take(aborted.max(DEPTH_ASKED_MIN));
-    Question::Fates(top.chain(newcomer).collect())
+    Question::Statuses(top.chain(newcomer).collect())
 }

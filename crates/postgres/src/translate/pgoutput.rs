@@ -8,10 +8,10 @@
 //! Between `StreamStart` and `StreamStop`, a change names the subtransaction that made it.
 
 use freshet_types::wire::Cursor;
-use freshet_types::{Landmark, Lsn, Malformed};
+use freshet_types::{CommitRecord, Lsn, Malformed};
 use smallvec::SmallVec;
 
-use super::shape::Attribute;
+use super::schema::Attribute;
 
 /// A transaction or a subtransaction, as the source numbers them.
 pub type SourceXid = u32;
@@ -22,10 +22,10 @@ pub enum Message<'a> {
     /// Every commit up to here in the source's WAL has been sent.
     Keepalive(Lsn),
     Begin(SourceXid),
-    Commit(Landmark),
+    Commit(CommitRecord),
     StreamStart(SourceXid),
     StreamStop,
-    StreamCommit(SourceXid, Landmark),
+    StreamCommit(SourceXid, CommitRecord),
     /// Of the whole transaction only if the two ids are equal.
     StreamAbort(SourceXid, SourceXid),
     Relation(Description),
@@ -125,9 +125,9 @@ pub fn data_row(bytes: &[u8]) -> Result<Row<'_>, Malformed> {
 struct Reader<'a>(Cursor<'a>);
 
 impl<'a> Reader<'a> {
-    fn commit(&mut self) -> Result<Landmark, Malformed> {
+    fn commit(&mut self) -> Result<CommitRecord, Malformed> {
         let _flags = self.0.byte()?;
-        Ok(Landmark { start: self.lsn()?, end: self.lsn()?, time: self.0.array().map(u64::from_be_bytes)? })
+        Ok(CommitRecord { start: self.lsn()?, end: self.lsn()?, time: self.0.array().map(u64::from_be_bytes)? })
     }
 
     fn description(&mut self) -> Result<Description, Malformed> {

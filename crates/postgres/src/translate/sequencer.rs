@@ -1,9 +1,9 @@
 //! Gives records their positions, and gathers them into frames.
 //!
 //! Positions are our own, since the source's LSNs are too few: one WAL record can stand for many
-//! megabytes of rows, and a copy has no WAL at all. So every frame ends with a [`Bookmark`], which says
+//! megabytes of rows, and a copy has no WAL at all. So every frame ends with a [`SourcePosition`], which says
 //! how far in the source's WAL its commits go. A frame is durable whole or not at all, and so the
-//! bookmark is always exact.
+//! source position is always exact.
 //!
 //! Each session begins an epoch, which aborts the transactions that the last one left open. The source
 //! sends them again from their start, and they get new ids.
@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::mem::{replace, take};
 
 use freshet_types::{
-    Bookmark, Frame, FrameBuilder, Landmark, Located, Lsn, Progress, Record, Run, TableId, Timestamp, Xid,
+    CommitRecord, Frame, FrameBuilder, Located, Lsn, Progress, Record, Run, SourcePosition, TableId, Timestamp, Xid,
 };
 
 use super::Catalog;
@@ -21,7 +21,7 @@ use super::pgoutput::SourceXid;
 /// A frame, and what is true once it is durable.
 pub struct Batch {
     pub frame: Frame,
-    pub bookmark: Bookmark,
+    pub source_position: SourcePosition,
     /// If the frame changes it.
     pub catalog: Option<Catalog>,
     /// The source's transactions whose changes it commits.
@@ -41,7 +41,7 @@ pub struct Sequencer {
     frame: FrameBuilder,
     next: Lsn,
     open: BTreeMap<Xid, Progress>,
-    bookmark: Bookmark,
+    source_position: SourcePosition,
     catalog: Catalog,
     is_catalog_changed: bool,
     committed: Vec<Committed>,
@@ -49,10 +49,10 @@ pub struct Sequencer {
 
 impl Sequencer {
     /// The stream ends at `after`. `first` is beyond every position that any follower may have seen.
-    pub fn new(after: Lsn, first: Lsn, bookmark: Bookmark, catalog: Catalog) -> Sequencer {
+    pub fn new(after: Lsn, first: Lsn, source_position: SourcePosition, catalog: Catalog) -> Sequencer {
         let (frame, open, committed) = (FrameBuilder::new(after), BTreeMap::new(), Vec::new());
         let mut sequencer =
-            Sequencer { frame, next: first, open, bookmark, catalog, is_catalog_changed: false, committed };
+            Sequencer { frame, next: first, open, source_position, catalog, is_catalog_changed: false, committed };
         sequencer.append(Record::Epoch { after });
         sequencer
     }
@@ -61,25 +61,25 @@ impl Sequencer {
         self.next
     }
 
-    pub fn bookmark(&self) -> Bookmark {
-        self.bookmark
+    pub fn source_position(&self) -> SourcePosition {
+        self.source_position
     }
 
     /// Every commit up to this LSN of the source's has been appended.
     pub fn pass(&mut self, source_lsn: Lsn) {
-        self.bookmark.passed = self.bookmark.passed.max(source_lsn);
+        self.source_position.passed = self.source_position.passed.max(source_lsn);
     }
 
     /// A commit that changes rows is about to be appended.
-    pub fn note_commit(&mut self, xid: SourceXid, commit: Landmark) {
-        self.bookmark.landmark = commit;
+    pub fn note_commit(&mut self, xid: SourceXid, commit: CommitRecord) {
+        self.source_position.last_commit = commit;
         self.committed.push(Committed { xid, end: commit.end, before: self.next });
     }
 
     /// A copy as of this LSN has been appended. The source may have been put back, so it need not be later.
     pub fn restart_at(&mut self, source_lsn: Lsn) {
-        let landmark = Landmark { start: source_lsn, end: source_lsn, time: 0 };
-        self.bookmark = Bookmark { passed: source_lsn, landmark };
+        let last_commit = CommitRecord { start: source_lsn, end: source_lsn, time: 0 };
+        self.source_position = SourcePosition { passed: source_lsn, last_commit };
     }
 
     pub fn catalog(&self) -> &Catalog {
@@ -151,10 +151,10 @@ impl Sequencer {
 
     /// Must not come between a commit and the [`Sequencer::pass`] that covers it.
     pub fn finish_frame(&mut self) -> Batch {
-        self.commit_small(self.bookmark.to_changes());
+        self.commit_small(self.source_position.to_changes());
         let frame = replace(&mut self.frame, FrameBuilder::new(self.next)).finish();
         let catalog = take(&mut self.is_catalog_changed).then(|| self.catalog.clone());
-        Batch { frame, bookmark: self.bookmark, catalog, committed: take(&mut self.committed) }
+        Batch { frame, source_position: self.source_position, catalog, committed: take(&mut self.committed) }
     }
 
     fn append(&mut self, record: Record) -> Lsn {

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use freshet_types::change::positioned;
-use freshet_types::{Bookmark, Checksum, Record, TableId, Value, Xid, row};
+use freshet_types::{Checksum, Record, SourcePosition, TableId, Value, Xid, row};
 
 use super::pgoutput::Parser;
-use super::shape::Attribute;
+use super::schema::Attribute;
 use super::*;
 
 const TABLE: Oid = 7;
@@ -29,7 +29,7 @@ fn new_row(key: u32) -> Vec<u8> {
 struct Story {
     parser: Parser,
     translator: Translator,
-    shape: Shape,
+    definition: TableSchema,
     /// What the source would say of its subtransactions.
     aborted: Vec<SourceXid>,
     questions: usize,
@@ -39,24 +39,25 @@ impl Story {
     fn new() -> Story {
         let column = |name: &str, type_oid| Attribute { name: name.into(), type_oid, type_modifier: -1 };
         let columns = vec![column("id", 23), column("note", 25)];
-        let (shape, mut catalog) =
-            (Shape { oid: TABLE, columns, key: vec![0], ..Shape::default() }, Catalog::default());
-        catalog.replace_tables(vec![Replicated::new(TableId(9), shape.clone())], 1);
-        let translator = Translator::new(Sequencer::new(Lsn::FIRST, Lsn::FIRST, Bookmark::default(), catalog));
-        Story { parser: Parser::default(), translator, shape, aborted: Vec::new(), questions: 0 }
+        let (definition, mut catalog) =
+            (TableSchema { oid: TABLE, columns, key: vec![0], ..TableSchema::default() }, Catalog::default());
+        catalog.replace_tables(vec![Replicated::new(TableId(9), definition.clone())], 1);
+        let translator = Translator::new(Sequencer::new(Lsn::FIRST, Lsn::FIRST, SourcePosition::default(), catalog));
+        Story { parser: Parser::default(), translator, definition, aborted: Vec::new(), questions: 0 }
     }
 
     fn hear(&mut self, bytes: &[u8]) {
         let message = self.parser.parse(bytes).unwrap();
-        self.translator.forget_fates();
-        let fates = |subxids: Vec<SourceXid>| subxids.into_iter().map(|it| (it, self.aborted.contains(&it))).collect();
+        self.translator.forget_statuses();
+        let statuses =
+            |subxids: Vec<SourceXid>| subxids.into_iter().map(|it| (it, self.aborted.contains(&it))).collect();
         while let Some(question) = self.translator.take(&message).unwrap() {
             self.questions += 1;
             match question {
-                Question::Fates(subxids) => self.translator.learn_fates(fates(subxids)),
+                Question::Statuses(subxids) => self.translator.learn_statuses(statuses(subxids)),
                 Question::Outcome { xid, subxids, tables } => {
-                    let shapes = std::slice::from_ref(&self.shape);
-                    self.translator.learn_outcome(xid, fates(subxids), &tables, shapes).unwrap()
+                    let schemas = std::slice::from_ref(&self.definition);
+                    self.translator.learn_outcome(xid, statuses(subxids), &tables, schemas).unwrap()
                 }
             }
         }
@@ -102,7 +103,7 @@ impl Story {
                     assert_eq!(sum(&staged[&xid]), Ok(last.checksum));
                     shown.extend(staged[&xid].values().flatten());
                 }
-                Record::Commit { changes } if Bookmark::from_changes(&changes).is_none() => shown.extend(changes),
+                Record::Commit { changes } if SourcePosition::from_changes(&changes).is_none() => shown.extend(changes),
                 _ => {}
             }
         }
@@ -174,14 +175,14 @@ fn a_description_within_a_stream_holds_for_no_other_transaction() {
 }
 
 #[test]
-fn a_keepalive_within_a_transaction_moves_no_bookmark() {
+fn a_keepalive_within_a_transaction_moves_no_source_position() {
     let mut story = Story::new();
     let keepalive = [b"k", &9u64.to_be_bytes()[..], &[0; 9]].concat();
     story.say(b'B', &[0, 0, 0, 0, JOB], &[]);
     story.hear(&keepalive);
-    assert_eq!(story.translator.log.bookmark().passed, Lsn(0));
+    assert_eq!(story.translator.log.source_position().passed, Lsn(0));
     story.say(b'C', &[], &[&[0; 9][..], &5u64.to_be_bytes(), &[0; 8]].concat());
-    assert_eq!(story.translator.log.bookmark().passed, Lsn(5));
+    assert_eq!(story.translator.log.source_position().passed, Lsn(5));
     story.hear(&keepalive);
-    assert_eq!(story.translator.log.bookmark().passed, Lsn(9));
+    assert_eq!(story.translator.log.source_position().passed, Lsn(9));
 }

@@ -2,10 +2,10 @@
 //! stay few they commit as one record; otherwise they leave in runs, and the transaction is large.
 //!
 //! The source never says where a savepoint was. But a rollback voids a suffix of the changes, and each
-//! names its subtransaction. So the changes are kept as a stack of *stretches*, one for each change of
+//! names its subtransaction. So the changes are kept as a stack of *ranges*, one for each change of
 //! subtransaction, and a rollback pops those that have aborted.
 //!
-//! Invariant: nothing that survives lies above a stretch that was rolled back, because the top of the
+//! Invariant: nothing that survives lies above a range that was rolled back, because the top of the
 //! stack is asked about before another goes on it. The source's word that a savepoint was rolled back is
 //! only a reason to ask sooner: PostgreSQL 14 to 19 may never send it.
 
@@ -19,7 +19,7 @@ use super::pgoutput::{Oid, SourceXid};
 use super::{Relation, Sequencer};
 
 /// Whether each subtransaction had aborted, at some moment after the messages in hand were sent.
-pub type Fates = FxHashMap<SourceXid, bool>;
+pub type XactStatuses = FxHashMap<SourceXid, bool>;
 
 pub(super) struct Transaction {
     pub id: SourceXid,
@@ -27,14 +27,14 @@ pub(super) struct Transaction {
     xid: Option<Xid>,
     /// The changes that have no position yet.
     pub pending: Vec<u8>,
-    stretches: Vec<Stretch>,
+    ranges: Vec<SubtransactionRange>,
     /// What it has done to tables, each with the height of the stack at the time.
-    deeds: Vec<(usize, Deed)>,
+    events: Vec<(usize, TableEvent)>,
     /// Described within its stream, and so for nobody else until it commits.
     pub relations: FxHashMap<Oid, Arc<Relation>>,
 }
 
-struct Stretch {
+struct SubtransactionRange {
     subxid: SourceXid,
     start: Start,
 }
@@ -46,7 +46,7 @@ enum Start {
     Placed(Progress),
 }
 
-pub(super) enum Deed {
+pub(super) enum TableEvent {
     /// It has written rows by a description that has not been compared with the source's catalog.
     Used(Arc<Relation>),
     Truncated(Oid, TableId),
@@ -55,38 +55,38 @@ pub(super) enum Deed {
 impl Transaction {
     pub fn new(id: SourceXid) -> Transaction {
         let relations = FxHashMap::default();
-        Transaction { id, xid: None, pending: Vec::new(), stretches: Vec::new(), deeds: Vec::new(), relations }
+        Transaction { id, xid: None, pending: Vec::new(), ranges: Vec::new(), events: Vec::new(), relations }
     }
 
     /// The subtransaction that made the last change that may survive.
     pub fn writer(&self) -> SourceXid {
-        self.stretches.last().map_or(self.id, |stretch| stretch.subxid)
+        self.ranges.last().map_or(self.id, |range| range.subxid)
     }
 
     /// Those with changes that may survive, latest first. Some come more than once.
     pub fn subtransactions(&self) -> impl Iterator<Item = SourceXid> {
-        self.stretches.iter().rev().map(|stretch| stretch.subxid).filter(|&subxid| subxid != self.id)
+        self.ranges.iter().rev().map(|range| range.subxid).filter(|&subxid| subxid != self.id)
     }
 
     /// Call [`Transaction::cut_aborted`] first.
     pub fn switch_to(&mut self, subxid: SourceXid) {
         if subxid != self.writer() {
-            self.stretches.push(Stretch { subxid, start: Start::Pending(self.pending.len()) });
+            self.ranges.push(SubtransactionRange { subxid, start: Start::Pending(self.pending.len()) });
         }
     }
 
-    /// Voids what has been rolled back. Returns false, having done nothing, if `fates` does not tell.
-    pub fn cut_aborted(&mut self, fates: &Fates, log: &mut Sequencer, races: &mut Races) -> bool {
-        let has_aborted = |stretch: &Stretch| match stretch.subxid == self.id {
+    /// Voids what has been rolled back. Returns false, having done nothing, if `statuses` does not tell.
+    pub fn cut_aborted(&mut self, statuses: &XactStatuses, log: &mut Sequencer, races: &mut Races) -> bool {
+        let has_aborted = |range: &SubtransactionRange| match range.subxid == self.id {
             true => Some(false),
-            false => fates.get(&stretch.subxid).copied(),
+            false => statuses.get(&range.subxid).copied(),
         };
-        let kept = self.stretches.iter().rposition(|stretch| has_aborted(stretch) != Some(true));
-        if kept.is_some_and(|top| has_aborted(&self.stretches[top]).is_none()) {
+        let kept = self.ranges.iter().rposition(|range| has_aborted(range) != Some(true));
+        if kept.is_some_and(|top| has_aborted(&self.ranges[top]).is_none()) {
             return false;
         }
         let height = kept.map_or(0, |top| top + 1);
-        match self.stretches.drain(height..).next().map(|first| first.start) {
+        match self.ranges.drain(height..).next().map(|first| first.start) {
             None => return true,
             Some(Start::Pending(offset)) => self.pending.truncate(offset),
             Some(Start::Placed(before)) => {
@@ -94,24 +94,26 @@ impl Transaction {
                 log.cut(self.xid.expect("only a large transaction's changes are placed"), before);
             }
         }
-        self.deeds.retain(|&(at, _)| at <= height);
+        self.events.retain(|&(at, _)| at <= height);
         races.forget_inserts(self.id);
         true
     }
 
-    pub fn note(&mut self, deed: Deed) {
-        self.deeds.push((self.stretches.len(), deed));
+    pub fn note(&mut self, event: TableEvent) {
+        self.events.push((self.ranges.len(), event));
     }
 
     pub fn used(&self) -> impl DoubleEndedIterator<Item = &Arc<Relation>> {
-        self.deeds.iter().filter_map(|(_, deed)| if let Deed::Used(relation) = deed { Some(relation) } else { None })
+        self.events
+            .iter()
+            .filter_map(|(_, event)| if let TableEvent::Used(relation) = event { Some(relation) } else { None })
     }
 
     /// Each with the id that it gave the table, in order.
     pub fn truncated(&self) -> impl DoubleEndedIterator<Item = (Oid, TableId)> {
-        self.deeds
+        self.events
             .iter()
-            .filter_map(|(_, deed)| if let Deed::Truncated(oid, id) = *deed { Some((oid, id)) } else { None })
+            .filter_map(|(_, event)| if let TableEvent::Truncated(oid, id) = *event { Some((oid, id)) } else { None })
     }
 
     /// Gives the pending changes their positions. There must be some.
@@ -121,13 +123,13 @@ impl Transaction {
         races.note_inserts(self.id, &self.pending);
         let mut before = log.add_run(xid, Run::pack(&self.pending).expect("the changes were encoded here"));
 
-        let placed = self.stretches.iter().rposition(|stretch| matches!(stretch.start, Start::Placed(_)));
+        let placed = self.ranges.iter().rposition(|range| matches!(range.start, Start::Placed(_)));
         let mut summed = 0;
-        for stretch in &mut self.stretches[placed.map_or(0, |last| last + 1)..] {
-            let Start::Pending(offset) = stretch.start else { unreachable!("stretches are placed in order") };
+        for range in &mut self.ranges[placed.map_or(0, |last| last + 1)..] {
+            let Start::Pending(offset) = range.start else { unreachable!("ranges are placed in order") };
             before.checksum += Checksum::of(&self.pending[summed..offset]).expect("the changes were encoded here");
             before.through = before.through + (offset - summed) as u64;
-            (stretch.start, summed) = (Start::Placed(before), offset);
+            (range.start, summed) = (Start::Placed(before), offset);
         }
         self.pending = Vec::new();
     }

@@ -12,21 +12,21 @@ use freshet_types::Lsn;
 use freshet_types::change::positioned;
 
 use super::Node;
+use crate::source::catalog;
 use crate::source::copy::{Copied, Copier, connect_at};
-use crate::source::slot::Glimpse;
-use crate::source::survey;
+use crate::source::slot::SlotSnapshot;
 use crate::translate::Replicated;
 use crate::{Interruption, Result};
 
 impl Node {
-    pub(super) async fn testify(&self, link: &mut Link) -> std::result::Result<(), Broken> {
+    pub(super) async fn answer_verify(&self, link: &mut Link) -> std::result::Result<(), Broken> {
         let released = *self.shell.stream()?.watch_released().borrow();
         link.sender.send(&Message::Position(released)).await?;
         match link.receiver.receive(PATIENCE).await? {
             Message::VerifyAt(_) => {}
             other => return Err(Broken::unexpected(&other)),
         }
-        let (glimpse, at, tables) = unless_hung_up(link, self.glimpse()).await?;
+        let (slot_snapshot, at, tables) = unless_hung_up(link, self.slot_snapshot()).await?;
         link.sender.send(&Message::Position(at)).await?;
         link.sender.send(&Message::Tables(tables.iter().map(Replicated::table).collect())).await?;
         loop {
@@ -34,25 +34,25 @@ impl Node {
                 Message::Sum(asked) if asked.table < tables.len() => &tables[asked.table],
                 other => return Err(Broken::unexpected(&other)),
             };
-            let summed = unless_hung_up(link, self.sum(&glimpse, table)).await?;
+            let summed = unless_hung_up(link, self.sum(&slot_snapshot, table)).await?;
             link.sender.send(&Message::Summed(summed)).await?;
         }
     }
 
     /// A snapshot of the source, the position that matches it, and the tables that replicas have there.
-    async fn glimpse(&self) -> Result<(Glimpse, Lsn, Vec<Replicated>)> {
-        let glimpse = Glimpse::take(&self.source).await?;
+    async fn slot_snapshot(&self) -> Result<(SlotSnapshot, Lsn, Vec<Replicated>)> {
+        let slot_snapshot = SlotSnapshot::take(&self.source).await?;
         let mut released = self.released.subscribe();
-        let released = released.wait_for(|it| it.passed >= glimpse.lsn).await.expect("the node holds the sender");
+        let released = released.wait_for(|it| it.passed >= slot_snapshot.lsn).await.expect("the node holds the sender");
         let changing = || Interruption::Reconnect("its tables are changing; try again".into());
-        let at = released.position_of(glimpse.lsn).ok_or_else(changing)?;
-        Ok((glimpse, at, released.catalog.tables.values().cloned().collect()))
+        let at = released.position_of(slot_snapshot.lsn).ok_or_else(changing)?;
+        Ok((slot_snapshot, at, released.catalog.tables.values().cloned().collect()))
     }
 
-    async fn sum(&self, Glimpse { snapshot, .. }: &Glimpse, table: &Replicated) -> Result<Summed> {
+    async fn sum(&self, SlotSnapshot { snapshot, .. }: &SlotSnapshot, table: &Replicated) -> Result<Summed> {
         let mut sql = connect_at(&self.source, snapshot).await?;
-        let shape = survey::shapes(&mut sql, &self.source, &[table.shape.oid]).await?.pop();
-        let tables: Vec<_> = shape.map(|shape| Replicated::new(table.id, shape)).into_iter().collect();
+        let definition = catalog::schemas(&mut sql, &self.source, &[table.definition.oid]).await?.pop();
+        let tables: Vec<_> = definition.map(|definition| Replicated::new(table.id, definition)).into_iter().collect();
         let (mut copy, mut summed) =
             (Copier::start(&self.shell.env, &self.source, snapshot, &tables).await?, Summed::default());
         while let Some(copied) = copy.next().await? {

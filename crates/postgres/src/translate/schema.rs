@@ -11,7 +11,7 @@ use super::pgoutput::Oid;
 use crate::{Interruption, Result};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Shape {
+pub struct TableSchema {
     pub oid: Oid,
     pub schema: String,
     pub table: String,
@@ -58,7 +58,7 @@ pub struct Heap {
     pub logs_key: bool,
 }
 
-impl Shape {
+impl TableSchema {
     /// As replicas spell it.
     pub fn name(&self) -> String {
         TableName::new(&self.schema, &self.table).to_string()
@@ -69,16 +69,16 @@ impl Shape {
         !self.key.is_empty() && self.heaps.iter().all(|heap| heap.logs_key)
     }
 
-    /// Fails unless the rows that were right for this shape are still right for the one that it has `now`.
-    pub fn check_successor(&self, now: Option<&Shape>) -> Result<()> {
+    /// Fails unless the rows that were right for this schema are still right for the one that it has `now`.
+    pub fn check_successor(&self, now: Option<&TableSchema>) -> Result<()> {
         match now.map_or(Some("has been dropped"), |now| self.breach(now)) {
             Some(breach) => Err(Interruption::Recopy(format!("table {} {breach}", self.name()))),
             None => Ok(()),
         }
     }
 
-    fn breach(&self, now: &Shape) -> Option<&'static str> {
-        let files = |shape: &Shape| shape.heaps.iter().map(|heap| heap.file).collect::<Vec<_>>();
+    fn breach(&self, now: &TableSchema) -> Option<&'static str> {
+        let files = |definition: &TableSchema| definition.heaps.iter().map(|heap| heap.file).collect::<Vec<_>>();
         let (is_rewritten, pairs) = (files(self) != files(now), || self.histories.iter().zip(&now.histories));
         let added = now.histories.get(self.histories.len()..).unwrap_or_default();
         Some(if (&self.schema, &self.table) != (&now.schema, &now.table) {

@@ -3,20 +3,20 @@
 use std::time::Duration;
 
 use super::{Connection, array};
-use crate::translate::Fates;
+use crate::translate::XactStatuses;
 use crate::translate::pgoutput::SourceXid;
 use crate::{Interruption, Result};
 
 const ASKED_AT_ONCE_MAX: usize = 50_000;
 const PAUSE: Duration = Duration::from_millis(1);
 
-pub(crate) async fn so_far(sql: &mut Connection, subxids: &[SourceXid]) -> Result<Fates> {
+pub(crate) async fn so_far(sql: &mut Connection, subxids: &[SourceXid]) -> Result<XactStatuses> {
     let statuses = statuses(sql, subxids).await?;
     Ok(subxids.iter().zip(statuses).map(|(&subxid, status)| (subxid, status == b'a')).collect())
 }
 
 /// A commit is in the WAL, and may have been sent, a moment before other sessions can see it.
-pub(crate) async fn after_commit(sql: &mut Connection, xid: SourceXid, subxids: &[SourceXid]) -> Result<Fates> {
+pub(crate) async fn after_commit(sql: &mut Connection, xid: SourceXid, subxids: &[SourceXid]) -> Result<XactStatuses> {
     while statuses(sql, &[xid]).await? == b"i" {
         tokio::time::sleep(PAUSE).await;
     }

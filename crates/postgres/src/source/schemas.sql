@@ -1,4 +1,4 @@
--- The shapes of the tables in $OIDS, as published by $PUBLICATION. It reads only catalogs, and so waits for no lock.
+-- The schemas of the tables in $OIDS, as published by $PUBLICATION. It reads only catalogs, and so waits for no lock.
 WITH RECURSIVE parts (root, oid) AS (
     SELECT oid, oid FROM pg_class WHERE oid = ANY ($OIDS::oid[])
     UNION ALL

@@ -18,17 +18,17 @@ const PUSH_BYTES: u64 = 32 << 10;
 /// A source that is further behind our positions than this much WAL has been put back to an earlier day.
 const SHORTFALL_BYTES_MAX: u64 = 1 << 30;
 
-pub(crate) struct Lease {
+pub(crate) struct PositionLimit {
     limit: Lsn,
 }
 
-impl Lease {
-    pub async fn take(sql: &mut Connection) -> Result<Lease> {
+impl PositionLimit {
+    pub async fn take(sql: &mut Connection) -> Result<PositionLimit> {
         let limit = flushed(sql).await?.0.checked_mul(SCALE).ok_or(Malformed("its WAL is past 4 PB"))?;
-        Ok(Lease { limit: Lsn(limit) })
+        Ok(PositionLimit { limit: Lsn(limit) })
     }
 
-    /// Beyond all that was covered before this lease was taken.
+    /// Beyond all that was covered before this position limit was taken.
     pub fn limit(&self) -> Lsn {
         self.limit
     }
@@ -42,7 +42,7 @@ impl Lease {
                 ));
             }
             push_wal(sql, PUSH_BYTES).await?;
-            *self = Lease::take(sql).await?;
+            *self = PositionLimit::take(sql).await?;
         }
         Ok(())
     }
