@@ -1,36 +1,24 @@
-//! The PostgreSQL wire protocol and SQL statements. One front serves primary and replica alike,
-//! through [`Database`](freshet_types::database::Database).
+//! SQL statements: parsing, binding, writes, reads by key and the system tables. They run against a
+//! [`Database`](freshet_types::database::Database), and hand analytical queries to a [`statement::QueryEngine`].
 //!
 //! ```text
-//! server    accepts, logs in, cancels
-//! client    a socket as messages; holds replies until they are durable
-//! session   the simple and extended protocols, transaction blocks, settings
-//! syntax    text to commands
-//! plan      writes, DDL and reads by key      report   other queries, on DataFusion      copy
-//! namespace which table a name means          system   pg_catalog and other computed tables
-//! scalar    typed expressions                 format   values as text and binary
-//! memory    what sessions may hold            wait     reading one's own writes on a replica
+//! syntax      text to commands                    scalar   typed expressions and functions
+//! namespace   which table a name means            system   pg_catalog and other computed tables
+//! plan        writes, DDL and reads by key        wait     reading one's own writes on a replica
+//! statement   what a running statement is given   memory   what sessions may hold
 //! ```
 
-mod client;
-mod copy;
-mod error;
-pub mod format;
-mod interrupt;
-mod memory;
-mod namespace;
-mod plan;
-mod quote;
-mod report;
-mod scalar;
-mod server;
-mod session;
-mod statement;
-mod syntax;
-mod system;
-mod threads;
-mod wait;
-
-pub use quote::{quote_name, quote_table, quote_value};
-pub use server::{Limits, SqlOptions, serve};
-pub use system::Cluster;
+pub mod error;
+pub mod interrupt;
+pub mod memory;
+pub mod namespace;
+pub mod placement;
+pub mod plan;
+pub mod quote;
+pub mod scalar;
+pub mod setting;
+pub mod statement;
+pub mod syntax;
+pub mod system;
+pub mod threads;
+pub mod wait;

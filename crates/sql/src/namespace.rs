@@ -5,10 +5,10 @@ use std::borrow::Cow;
 use std::fmt;
 use std::sync::Arc;
 
-use datafusion::sql::sqlparser::ast::{Ident, ObjectName};
 use freshet_types::database::View;
 use freshet_types::name::{PUBLIC, split_names};
 use freshet_types::{SqlError, SqlResult, SqlState, Table, TableName};
+use sqlparser::ast::{Ident, ObjectName};
 
 use crate::error::syntax_error;
 use crate::scalar::identifier;

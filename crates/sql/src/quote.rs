@@ -1,9 +1,8 @@
 //! Names and values as they must be written in a statement.
 
-use datafusion::sql::sqlparser::keywords::{RESERVED_FOR_COLUMN_ALIAS, RESERVED_FOR_TABLE_ALIAS};
 use freshet_types::{TableName, Type, Value};
-
-use crate::format::write_text;
+use freshet_value::format::write_text;
+use sqlparser::keywords::{RESERVED_FOR_COLUMN_ALIAS, RESERVED_FOR_TABLE_ALIAS};
 
 pub fn quote_name(name: &str) -> String {
     let mut reserved = RESERVED_FOR_COLUMN_ALIAS.iter().chain(RESERVED_FOR_TABLE_ALIAS);

@@ -8,12 +8,12 @@ use freshet_env::Random;
 use freshet_net::credentials::Logins;
 use freshet_types::database::{Database, Transaction, View};
 use freshet_types::{Lsn, SqlError, SqlResult, SqlState, Timestamp, Type, Value};
+use sqlparser::ast::Statement;
 
 use crate::interrupt::Interrupt;
-use crate::memory::Memory;
+use crate::memory::{Ballast, Memory};
 use crate::namespace::SearchPath;
 use crate::plan::{Helpers, Plans};
-use crate::report::Reports;
 use crate::system::{Catalog, Cluster, LazyCatalog};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -57,7 +57,7 @@ pub struct Context {
     pub logins: Option<Arc<Logins>>,
     pub cluster: Cluster,
     pub interrupt: Interrupt,
-    pub reports: Arc<Reports>,
+    pub query_engine: Arc<dyn QueryEngine>,
     pub helpers: Arc<Helpers>,
     pub plans: Arc<Plans>,
     pub memory: Arc<Memory>,
@@ -105,4 +105,33 @@ pub trait RowSink: Send {
     async fn rows(&mut self, rows: &[Vec<Value>], rests_on: Lsn) -> SqlResult<()>;
 
     fn notice(&mut self, message: String);
+}
+
+/// Runs analytical queries: all those that are more than a read of one table by its key.
+pub trait QueryEngine: Send + Sync {
+    fn describe(
+        &self,
+        statement: &Statement,
+        declared: &[Option<Type>],
+        view: Arc<dyn View>,
+        context: &Context,
+    ) -> SqlResult<Signature>;
+
+    fn run(
+        &self,
+        statement: &Statement,
+        parameters: &[(Type, Value)],
+        view: Arc<dyn View>,
+        context: &Context,
+        ballast: Arc<Ballast>,
+    ) -> SqlResult<Box<dyn QueryRows>>;
+}
+
+/// A running query's answer. Dropping it stops the query.
+#[async_trait]
+pub trait QueryRows: Send {
+    fn columns(&self) -> &[OutputColumn];
+
+    /// The next rows, at least one.
+    async fn next(&mut self) -> SqlResult<Option<Vec<Vec<Value>>>>;
 }

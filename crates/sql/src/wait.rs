@@ -6,7 +6,7 @@ use std::time::Duration;
 use freshet_types::database::{Database, Transaction};
 use freshet_types::{Lsn, SqlError, SqlResult, SqlState, Value};
 
-use crate::session::duration;
+use crate::setting::duration;
 use crate::statement::Context;
 
 const SUCCESS: &str = "success";

@@ -9,7 +9,7 @@ use freshet_env::sim::World;
 use freshet_env::{Connection, Env, Listener, Task};
 use freshet_log::LogOptions;
 use freshet_primary::{Primary, PrimaryOptions};
-use freshet_sql::{Limits, SqlOptions, serve};
+use freshet_server::{Limits, SqlOptions, serve};
 use freshet_store::EngineKind;
 use tempfile::TempDir;
 use tokio::io::{AsyncWriteExt, copy, duplex, sink, split};

@@ -1,6 +1,6 @@
 //! The flags that limit SQL clients, on a primary and a replica alike.
 
-use freshet_sql::Limits;
+use freshet_server::Limits;
 use humantime::Duration;
 use rustix::process::{Resource, getrlimit};
 

@@ -8,7 +8,7 @@ use freshet_net::credentials::Credentials;
 use freshet_net::status::Role;
 use freshet_primary::PrimaryOptions;
 use freshet_replica::ReplicaOptions;
-use freshet_sql::SqlOptions;
+use freshet_server::SqlOptions;
 
 use super::{LimitArgs, Node, NodeArgs};
 
@@ -46,7 +46,7 @@ pub async fn run(
     };
     options.gossip = Some(node.monitor.clone());
     let member = Member::start(&node.env, options, peers).await?;
-    let sessions = freshet_sql::serve(&node.env, clients, member.database(), sql)?;
+    let sessions = freshet_server::serve(&node.env, clients, member.database(), sql)?;
 
     let member = node.run_until_signal(member).await;
     sessions.stop().await;

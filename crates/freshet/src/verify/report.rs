@@ -5,7 +5,7 @@ use std::fmt::{self, Display};
 
 use freshet_monitor::text::table;
 use freshet_net::peer::Border;
-use freshet_sql::{quote_name, quote_table, quote_value};
+use freshet_sql::quote::{quote_name, quote_table, quote_value};
 use freshet_types::Table;
 use serde::Serialize;
 

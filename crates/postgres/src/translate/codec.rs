@@ -1,9 +1,9 @@
 //! From the source's rows, whose values are text, to changes.
 
-use freshet_sql::format::parse_text;
 use freshet_types::change::{KEY_BYTES_MAX, ROW_BYTES_MAX};
 use freshet_types::row::Field;
 use freshet_types::{Change, Malformed, Op, TableId, Type, Value, key};
+use freshet_value::format::parse_text;
 
 use super::pgoutput::{Datum, Row};
 use super::schema::{Attribute, TableSchema};

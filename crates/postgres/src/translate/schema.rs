@@ -3,8 +3,8 @@
 //! `pgoutput` sends no DDL. It describes a table's columns before its rows, but cannot say what the rows
 //! that are already there hold in a new column, or that they were rewritten. The catalog can.
 
-use freshet_sql::format::type_of_oid;
 use freshet_types::{Numeric, TableName, Type};
+use freshet_value::format::type_of_oid;
 use serde::{Deserialize, Serialize};
 
 use super::pgoutput::Oid;

@@ -21,7 +21,6 @@ mod queue;
 use std::sync::Arc;
 use std::time::Duration;
 
-use datafusion::execution::memory_pool::MemoryReservation;
 use freshet_types::{SqlError, SqlResult, SqlState, Value};
 use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
@@ -46,10 +45,17 @@ const MIDDLING_BYTES_MAX: usize = 256 << 10;
 const STALL: Duration = Duration::from_millis(200);
 const STALLS_MAX: u32 = 50;
 
+/// Bytes that are taken out of the query engine's pool, so that queries do without them.
+pub trait Reservation: Send {
+    fn size(&self) -> usize;
+    fn grow(&mut self, bytes: usize);
+    fn shrink(&mut self, bytes: usize);
+}
+
 pub struct Memory {
     budget_bytes: usize,
     /// Of the reports' pool.
-    held: Mutex<MemoryReservation>,
+    held: Mutex<Box<dyn Reservation>>,
     messages: Queue,
     trees: Queue,
     copies: Queue,
@@ -72,7 +78,7 @@ impl Drop for Held {
 }
 
 impl Memory {
-    pub fn new(budget_bytes: usize, held: MemoryReservation) -> Arc<Memory> {
+    pub fn new(budget_bytes: usize, held: Box<dyn Reservation>) -> Arc<Memory> {
         let [messages, trees, copies, rows] = [3, 4, 1, 4].map(|share| Queue::new(budget_bytes / 32 * share));
         Arc::new(Memory { budget_bytes, held: Mutex::new(held), messages, trees, copies, rows })
     }
@@ -133,7 +139,7 @@ impl Memory {
     }
 
     fn hold(self: &Arc<Self>, bytes: usize) -> Option<Claim> {
-        let held = self.held.lock();
+        let mut held = self.held.lock();
         (held.size() + bytes <= self.budget_bytes / 8 * 5).then(|| {
             held.grow(bytes);
             Claim { _held: Some(Held(self.clone(), bytes)), _queued: None }

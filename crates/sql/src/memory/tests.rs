@@ -1,4 +1,3 @@
-use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool, UnboundedMemoryPool};
 use futures::FutureExt;
 use tokio::time::timeout;
 
@@ -7,9 +6,26 @@ use super::*;
 const MB: usize = 1 << 20;
 const AN_HOUR: Duration = Duration::from_secs(3600);
 
-fn memory() -> (Arc<Memory>, Arc<dyn MemoryPool>) {
-    let pool: Arc<dyn MemoryPool> = Arc::new(UnboundedMemoryPool::default());
-    (Memory::new(32 * MB, MemoryConsumer::new("sessions").register(&pool)), pool)
+#[derive(Clone, Default)]
+struct Pool(Arc<Mutex<usize>>);
+
+impl Reservation for Pool {
+    fn size(&self) -> usize {
+        *self.0.lock()
+    }
+
+    fn grow(&mut self, bytes: usize) {
+        *self.0.lock() += bytes;
+    }
+
+    fn shrink(&mut self, bytes: usize) {
+        *self.0.lock() -= bytes;
+    }
+}
+
+fn memory() -> (Arc<Memory>, Pool) {
+    let pool = Pool::default();
+    (Memory::new(32 * MB, Box::new(pool.clone())), pool)
 }
 
 #[test]
@@ -17,14 +33,14 @@ fn connections_take_from_the_reports_and_are_refused_before_they_take_it_all() {
     let (memory, pool) = memory();
     let connections: Vec<_> = std::iter::from_fn(|| memory.for_connection().ok()).collect();
     assert_eq!(connections.len(), 20 * MB / CONNECTION_BYTES);
-    assert_eq!(pool.reserved(), connections.len() * CONNECTION_BYTES);
+    assert_eq!(pool.size(), connections.len() * CONNECTION_BYTES);
     assert_eq!(
         memory.for_prepared(&format!("SELECT 1{}", ", 1".repeat(30)), true).err().unwrap().state,
         SqlState::OUT_OF_MEMORY
     );
     assert!(memory.for_prepared("SELECT 1", false).is_ok() && memory.for_parsing("SELECT 1", true).is_none());
     drop(connections);
-    assert_eq!(pool.reserved(), 0);
+    assert_eq!(pool.size(), 0);
 }
 
 #[tokio::test(start_paused = true)]

@@ -6,8 +6,10 @@
 //! its column's type, or to drop one that is out of range.
 
 use freshet_types::{KeyRange, SqlResult, Table, Type, Value, key};
+use freshet_value::cast::{Coercion, cast};
+use freshet_value::compare::Comparison;
 
-use crate::scalar::{Coercion, Comparison, Expr, Scope, cast};
+use crate::scalar::{Expr, Scope};
 
 /// Lists on several columns multiply. Past this, the later column is left to the filter.
 const COMBINATIONS_MAX: usize = 1 << 16;

@@ -1,9 +1,9 @@
 //! What a write stores: one expression for each column of its table, whether it names that column or not.
 
-use datafusion::sql::sqlparser::ast::{self, AssignmentTarget};
-use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
-use datafusion::sql::sqlparser::parser::Parser;
 use freshet_types::{Column, SqlError, SqlResult, Table, Value};
+use sqlparser::ast::{self, AssignmentTarget};
+use sqlparser::dialect::PostgreSqlDialect;
+use sqlparser::parser::Parser;
 
 use super::target::{column_index, column_name};
 use crate::error::syntax_error;

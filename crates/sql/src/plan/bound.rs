@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use datafusion::sql::sqlparser::ast::Statement;
 use freshet_types::{SqlError, SqlResult, SqlState, Table, Type};
+use sqlparser::ast::Statement;
 
 use super::execution::Execution;
 use super::insert::Insert;
@@ -95,7 +95,7 @@ impl Bound {
     pub async fn describe(&mut self, statement: &Statement, execution: &mut Execution<'_>) -> SqlResult<Signature> {
         if let Action::Report = self.action {
             let (view, context) = (execution.view().await?, execution.context);
-            let signature = context.reports.describe(statement, &self.parameters, view, context).await?;
+            let signature = context.query_engine.describe(statement, &self.parameters, view, context)?;
             self.columns.clone_from(&signature.columns);
             return Ok(signature);
         }

@@ -2,10 +2,10 @@
 
 use std::borrow::Cow;
 
-use datafusion::sql::sqlparser::ast::{self, ConflictTarget, OnConflictAction};
 use freshet_types::database::KeyedRow;
 use freshet_types::{SqlError, SqlResult, SqlState, Table, Type};
 use rustc_hash::FxHashSet;
+use sqlparser::ast::{self, ConflictTarget, OnConflictAction};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::assignment::Assignments;

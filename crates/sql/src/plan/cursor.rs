@@ -22,8 +22,8 @@ use super::helpers::WideBatches;
 use super::lookups::Lookups;
 use super::rows::{BATCH_ROWS_MAX, fields};
 use crate::memory::Claim;
+use crate::placement::stay_home;
 use crate::scalar::{Expr, Scope};
-use crate::server::stay_home;
 
 /// A batch closes after this many rows have been looked at, so that a search can be cancelled.
 const EXAMINED_ROWS_MAX: usize = 4096;

@@ -2,17 +2,17 @@
 
 use std::sync::Arc;
 
-use datafusion::sql::sqlparser::ast::Statement;
 use freshet_types::database::{TableLock, Transaction, View};
 use freshet_types::{SqlError, SqlResult, SqlState, Table, TableId, Type, Value};
+use freshet_value::compare::ValueSet;
+use sqlparser::ast::Statement;
 
 use super::rows::BATCH_BYTES_MAX;
 use crate::memory::{Ballast, Claim};
 use crate::namespace::Reference;
-use crate::report::Rows;
-use crate::scalar::{Scope, ValueSet};
-use crate::server::step_aside;
-use crate::statement::Context;
+use crate::placement::step_aside;
+use crate::scalar::Scope;
+use crate::statement::{Context, QueryRows};
 use crate::system::{self, PG_CATALOG};
 
 /// The most that a batch may hold. Its last row may take it past `bytes`.
@@ -128,11 +128,11 @@ impl<'a> Execution<'a> {
         Ok(())
     }
 
-    pub async fn start_report(&mut self, query: &Statement) -> SqlResult<Rows> {
+    pub async fn start_report(&mut self, query: &Statement) -> SqlResult<Box<dyn QueryRows>> {
         step_aside().await;
         let parameters: Vec<_> = self.parameter_types.iter().copied().zip(self.parameters.iter().cloned()).collect();
         let view = self.view().await?;
-        self.context.reports.run(query, &parameters, view, self.context, self.ballast()).await
+        self.context.query_engine.run(query, &parameters, view, self.context, self.ballast())
     }
 
     /// Waits until there is memory to read a row of `row_bytes`.

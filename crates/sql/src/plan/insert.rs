@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use datafusion::sql::sqlparser::ast;
 use freshet_types::{SqlResult, Table, Value};
+use sqlparser::ast;
 
 use super::conflict::OnConflict;
 use super::execution::Execution;

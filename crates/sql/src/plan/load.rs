@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
-use datafusion::sql::sqlparser::ast::{Ident, ObjectName};
 use freshet_types::database::{TableLock, Transaction};
 use freshet_types::{SqlResult, Table, Value};
+use freshet_value::compare::ValueSet;
+use freshet_value::typing::unbounded;
+use sqlparser::ast::{Ident, ObjectName};
 
 use super::conflict::OnConflict;
 use super::execution::Execution;
@@ -12,7 +14,7 @@ use super::inserter::Inserter;
 use super::target::column_list;
 use super::{assignment, subquery};
 use crate::namespace::Reference;
-use crate::scalar::{Binder, Expr, Typed, ValueSet, unbounded};
+use crate::scalar::{Binder, Expr, Typed};
 use crate::statement::{Context, OutputColumn};
 
 pub struct Loader {

@@ -1,7 +1,7 @@
 //! Statements on data and schema: planned once, and run many times.
 //!
 //! Writes, DDL and reads of one table by its key run here, a row at a time, on the session's thread.
-//! Every other query, and every subquery of a write, goes to [`Reports`](crate::report::Reports).
+//! Every other query, and every subquery of a write, goes to the [`QueryEngine`](crate::statement::QueryEngine).
 //!
 //! ```text
 //! WHERE ─access→ keys or ranges ─cursor→ batches of rows, locked if need be ─→ select, modify
@@ -42,11 +42,11 @@ mod target;
 use std::fmt;
 use std::sync::Arc;
 
-use datafusion::sql::sqlparser::ast::Statement;
 use freshet_types::database::Transaction;
 use freshet_types::{SqlError, SqlResult, SqlState, Table, Value};
 pub use load::Loader;
 use parking_lot::Mutex;
+use sqlparser::ast::Statement;
 
 use self::bound::Bound;
 use self::execution::Execution;

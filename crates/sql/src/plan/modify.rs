@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use datafusion::sql::sqlparser::ast;
 use freshet_types::database::KeyedRow;
 use freshet_types::{SqlResult, Table, Type};
+use sqlparser::ast;
 
 use super::access::Access;
 use super::ahead::{Ahead, Outcome, Work};

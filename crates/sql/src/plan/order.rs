@@ -2,9 +2,10 @@
 
 use std::cmp::Ordering;
 
-use datafusion::sql::sqlparser::ast::{self, OrderBySort};
 use freshet_types::database::KeyedRow;
 use freshet_types::{SqlError, SqlResult, SqlState, Table, Value};
+use freshet_value::compare::compare;
+use sqlparser::ast::{self, OrderBySort};
 
 use super::access::Access;
 use super::cursor::{Cursor, Filter};
@@ -13,7 +14,7 @@ use super::output::Item;
 use super::refuse;
 use super::rows::{BATCH_ROWS_MAX, fields};
 use crate::memory::footprint;
-use crate::scalar::{Binder, Expr, Scope, compare, comparison_type, identifier, unparenthesized};
+use crate::scalar::{Binder, Expr, Scope, comparison_type, identifier, unparenthesized};
 
 /// For the rows that SELECT FOR UPDATE sorts before it locks any.
 const SORT_BYTES_MAX: usize = 64 << 20;

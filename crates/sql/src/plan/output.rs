@@ -1,7 +1,7 @@
 //! The select list and RETURNING: from rows of a table to rows for the client.
 
-use datafusion::sql::sqlparser::ast::{SelectItem, SelectItemQualifiedWildcardKind, WildcardAdditionalOptions};
 use freshet_types::{Column, SqlError, SqlResult, SqlState, Value};
+use sqlparser::ast::{SelectItem, SelectItemQualifiedWildcardKind, WildcardAdditionalOptions};
 
 use super::execution::Execution;
 use super::rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, fields};

@@ -5,8 +5,8 @@ use freshet_types::database::KeyedRow;
 use freshet_types::row::Field;
 use freshet_types::wire::Cursor;
 use freshet_types::{Column, SqlError, SqlResult, SqlState, Table, key};
+use freshet_value::format::write_text;
 
-use crate::format::write_text;
 use crate::scalar::{Expr, Scope};
 
 /// A batch closes at whichever comes first.

@@ -5,10 +5,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use datafusion::sql::sqlparser::ast::{FunctionArg, FunctionArgExpr};
 use freshet_types::Type::{Date, Int2, Int4, Int8, Text, Timestamp, TimestampTz};
 use freshet_types::database::KeyedRow;
 use freshet_types::{Column, SqlError, SqlResult, SqlState, Table, Type, Value};
+use sqlparser::ast::{FunctionArg, FunctionArgExpr};
 
 use super::access::Access;
 use super::cursor::{Cursor, Filter};

@@ -1,7 +1,7 @@
 //! Recognises a query of at most one table, with no grouping and no WITH.
 
-use datafusion::sql::sqlparser::ast::{self, GroupByExpr, LimitClause, LockClause, LockType, OrderByKind, SetExpr};
 use freshet_types::{SqlError, SqlResult};
+use sqlparser::ast::{self, GroupByExpr, LimitClause, LockClause, LockType, OrderByKind, SetExpr};
 
 use super::refuse;
 use super::target::Named;

@@ -8,11 +8,11 @@
 
 use std::sync::Arc;
 
-use datafusion::sql::sqlparser::ast::Statement;
 use freshet_types::database::Transaction;
 use freshet_types::{SqlResult, Table};
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
+use sqlparser::ast::Statement;
 
 use super::bound::Bound;
 use super::execution::Execution;

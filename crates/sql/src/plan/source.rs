@@ -3,16 +3,17 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use datafusion::sql::sqlparser::ast::FunctionArg::Unnamed;
-use datafusion::sql::sqlparser::ast::{self, FunctionArg, FunctionArgExpr, FunctionArguments, ObjectName, SelectItem};
 use freshet_types::{Column, SqlError, SqlResult, Table, Type, Value};
+use freshet_value::cast::Coercion;
+use sqlparser::ast::FunctionArg::Unnamed;
+use sqlparser::ast::{self, FunctionArg, FunctionArgExpr, FunctionArguments, ObjectName, SelectItem};
 
 use super::access::Access;
 use super::order::SortKey;
 use super::output::{Item, bind_items};
 use super::shape::Shape;
 use super::target::Named;
-use crate::scalar::{Binder, Coercion, Expr, Relation, Typed, identifier, name_in_schema};
+use crate::scalar::{Binder, Expr, Relation, Typed, identifier, name_in_schema};
 use crate::system::PG_CATALOG;
 
 const SERIES: &str = "generate_series";

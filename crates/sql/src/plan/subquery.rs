@@ -4,14 +4,15 @@
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use datafusion::sql::sqlparser::ast::{self, Statement, visit_expressions};
 use freshet_types::row::Field;
 use freshet_types::{SqlError, SqlResult, SqlState, Table, Type, Value};
+use freshet_value::compare::ValueSet;
+use sqlparser::ast::{self, Statement, visit_expressions};
 
 use super::execution::Execution;
 use crate::error::too_many_rows;
 use crate::memory::footprint;
-use crate::scalar::{Scope, SetSource, Subquery, SubqueryUse, ValueSet, identifier};
+use crate::scalar::{Scope, SetSource, Subquery, SubqueryUse, identifier};
 
 /// For all the sets of a statement: about two million integers.
 const SETS_BYTES_MAX: usize = 64 << 20;
@@ -30,7 +31,7 @@ pub async fn describe(
     used.iter().for_each(|&index| declared[index] = parameters[index]);
 
     let (view, context) = (execution.view().await?, execution.context);
-    let signature = context.reports.describe(&statement, &declared, view, context).await.map_err(|error| {
+    let signature = context.query_engine.describe(&statement, &declared, view, context).map_err(|error| {
         let unresolved = error.state == SqlState::UNDEFINED_COLUMN || error.message.contains("FROM-clause entry");
         if unresolved && may_be_correlated {
             SqlError::unsupported("a subquery that refers to the row being written").with_detail(error.message)

@@ -3,9 +3,9 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use datafusion::sql::sqlparser::ast::{self, Ident, ObjectName, Statement, TableFactor, TableWithJoins};
 use freshet_types::database::TableLock;
 use freshet_types::{SqlError, SqlResult, SqlState, Table, TableName};
+use sqlparser::ast::{self, Ident, ObjectName, Statement, TableFactor, TableWithJoins};
 
 use super::execution::{Execution, changes_system_table};
 use super::refuse;

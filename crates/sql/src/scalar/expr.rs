@@ -6,11 +6,13 @@
 
 use freshet_types::row::Field;
 use freshet_types::{SqlResult, Type, Value};
+use freshet_value::arithmetic::Arithmetic;
+use freshet_value::cast::{Coercion, cast, output};
+use freshet_value::compare::{Comparison, ValueSet, compare};
+use freshet_value::error::{check_length, mistyped};
+use freshet_value::typing::is_integer;
 
-use super::types::is_integer;
-use super::{
-    Arithmetic, Coercion, Comparison, Function, ValueSet, Volatility, cast, check_length, compare, functions, mistyped,
-};
+use super::{Function, Volatility, functions};
 use crate::statement::Context;
 
 #[derive(Clone, Debug)]
@@ -143,7 +145,7 @@ impl Expr {
             }
             Expr::Output(value, ty) => match value.value(scope)? {
                 Value::Null => Value::Null,
-                value => Value::Text(cast::output(&value, *ty)?),
+                value => Value::Text(output(&value, *ty)?),
             },
             Expr::Call(function, arguments) => {
                 let arguments: Vec<_> = arguments.iter().map(|value| value.value(scope)).collect::<SqlResult<_>>()?;

@@ -2,10 +2,10 @@
 
 use std::borrow::Cow;
 
-use datafusion::sql::sqlparser::ast::{self, Ident, ObjectName, ObjectNamePart, TrimWhereField};
+use freshet_value::format::catalog_name;
+use sqlparser::ast::{self, Ident, ObjectName, ObjectNamePart, TrimWhereField};
 
 use super::type_of;
-use crate::format::catalog_name;
 use crate::system::PG_CATALOG;
 
 const IDENTIFIER_BYTES_MAX: usize = 63;

@@ -1,8 +1,8 @@
 //! The grammar of commands on the session and its transaction.
 
-use datafusion::sql::sqlparser::tokenizer::Token;
 use freshet_types::name::quoted;
 use freshet_types::{SqlError, SqlResult};
+use sqlparser::tokenizer::Token;
 
 use super::Command;
 use super::words::Words;

@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use datafusion::sql::sqlparser::ast;
-use datafusion::sql::sqlparser::tokenizer::Token;
 use freshet_types::{SqlError, SqlResult};
+use sqlparser::ast;
+use sqlparser::tokenizer::Token;
 
 use super::words::Words;
 use super::{Command, CopyFrom, CopyTo};
-use crate::copy::{Argument, Columns, Direction, Options};
+use crate::syntax::copy_options::{Argument, Columns, Direction, Options};
 
 /// Reads what follows the word COPY.
 pub fn parse(words: &mut Words) -> SqlResult<Command> {

@@ -6,10 +6,10 @@
 
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{Expr, Statement, Visit, Visitor};
-use datafusion::sql::sqlparser::keywords::Keyword;
-use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use freshet_types::{SqlError, SqlResult, SqlState};
+use sqlparser::ast::{Expr, Statement, Visit, Visitor};
+use sqlparser::keywords::Keyword;
+use sqlparser::tokenizer::{Token, TokenWithSpan};
 
 /// Parentheses, calls and subqueries inside one another.
 pub const NESTING_MAX: usize = 200;

@@ -1,9 +1,9 @@
 //! Where sqlparser's reading of PostgreSQL is not PostgreSQL's own. Left alone, it would refuse some of
 //! these spellings, and take others for an alias.
 
-use datafusion::sql::sqlparser::keywords::Keyword;
-use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Whitespace};
 use freshet_types::{SqlError, SqlResult};
+use sqlparser::keywords::Keyword;
+use sqlparser::tokenizer::{Token, TokenWithSpan, Whitespace};
 
 /// What PostgreSQL can create, alter and drop, and sqlparser cannot always read.
 const OTHER_OBJECTS: [&str; 24] = [

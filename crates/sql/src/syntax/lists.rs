@@ -5,9 +5,9 @@ use std::convert::Infallible;
 use std::mem::take;
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{Expr, Statement, Value, ValueWithSpan, visit_expressions_mut};
-use datafusion::sql::sqlparser::keywords::Keyword;
-use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Whitespace};
+use sqlparser::ast::{Expr, Statement, Value, ValueWithSpan, visit_expressions_mut};
+use sqlparser::keywords::Keyword;
+use sqlparser::tokenizer::{Token, TokenWithSpan, Whitespace};
 
 const MEMBERS_MIN: usize = 32;
 /// Begins a placeholder that no client can write.

@@ -5,6 +5,7 @@
 
 mod control;
 mod copy;
+pub mod copy_options;
 mod depth;
 mod dialect;
 mod lists;
@@ -16,17 +17,17 @@ mod words;
 use std::sync::Arc;
 
 pub use control::{Control, Modes};
-use datafusion::sql::sqlparser::ast;
-use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
-use datafusion::sql::sqlparser::tokenizer::Tokenizer;
 use freshet_types::{SqlError, SqlResult};
 use lists::NumberLists;
 pub use split::{PARSED_ONCE_BYTES_MAX, statements, tokens_at_once};
+use sqlparser::ast;
+use sqlparser::dialect::PostgreSqlDialect;
+use sqlparser::tokenizer::Tokenizer;
 pub use template::{Template, Wording};
 use words::Words;
 
-use crate::copy::Options;
 use crate::error::syntax_error;
+use crate::syntax::copy_options::Options;
 use crate::wait::Wait;
 
 /// PostgreSQL's other commands, by their first word.
@@ -59,6 +60,12 @@ pub enum Command {
     Wait(Wait),
     /// Upkeep that the store does by itself.
     Maintenance(&'static str),
+}
+
+impl Command {
+    pub fn ends_failure(&self) -> bool {
+        matches!(self, Command::Transaction(Control::Commit { .. } | Control::Rollback { .. } | Control::RollbackTo(_)))
+    }
 }
 
 #[derive(Debug)]

@@ -7,9 +7,9 @@
 use std::fmt::Write;
 
 use freshet_types::{Type, Value};
+use freshet_value::format::parse_text;
 
 use super::split::{Lexeme, lexeme};
-use crate::format::parse_text;
 
 const VERBS: [&str; 4] = ["insert", "update", "delete", "select"];
 /// What may follow a string that is a whole operand.

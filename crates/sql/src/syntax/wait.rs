@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use datafusion::sql::sqlparser::tokenizer::Token;
 use freshet_types::{SqlError, SqlResult, SqlState};
+use sqlparser::tokenizer::Token;
 
 use super::Command;
 use super::words::Words;
 use crate::error::syntax_error;
-use crate::session::{duration, switch};
+use crate::setting::{duration, switch};
 use crate::wait::{Wait, parse_lsn};
 
 pub fn parse(words: &mut Words) -> SqlResult<Command> {

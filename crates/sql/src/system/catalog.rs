@@ -10,12 +10,12 @@ use std::sync::{Arc, OnceLock};
 use freshet_types::database::View;
 use freshet_types::name::PUBLIC;
 use freshet_types::{Column, KeyRange, SqlResult, Table, TableId, TableName, Type, Value};
+use freshet_value::format::type_name;
+use freshet_value::typing::unbounded;
 
 use super::{PG_CATALOG, SystemTable};
-use crate::format::type_name;
 use crate::namespace::{Reference, SearchPath};
-use crate::quote_name;
-use crate::scalar::unbounded;
+use crate::quote::quote_name;
 
 const FIRST_SYSTEM_OID: i64 = 12_000;
 const FIRST_USER_OID: i64 = 16_384;

@@ -1,11 +1,12 @@
 //! The SQL standard's description of a database, which reporting tools read.
 
+use freshet_types::Type;
+use freshet_types::Type::*;
 use freshet_types::Value::Null;
-use freshet_types::{Type, Type::*};
+use freshet_value::format::{catalog_name, type_name};
+use freshet_value::typing::unbounded;
 
 use super::{DATABASE, Kind, OWNER, PG_CATALOG, SystemTable};
-use crate::format::{catalog_name, type_name};
-use crate::scalar::unbounded;
 
 pub static TABLES: &[SystemTable] = &[
     table!(information_schema.schemata, |catalog| for name in catalog.schemas.keys() => {

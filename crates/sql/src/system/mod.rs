@@ -34,6 +34,7 @@ mod vacant;
 pub use catalog::{Catalog, Kind, LazyCatalog, Relation};
 pub use cluster::Cluster;
 use freshet_types::{SqlResult, TableName, Type, Value};
+pub use roles::read_users;
 pub use vacant::is_vacant;
 
 use crate::statement::Context;

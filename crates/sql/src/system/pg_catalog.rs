@@ -1,10 +1,11 @@
 //! PostgreSQL's own description of a database, which psql's `\d` reads.
 
+use freshet_types::Type;
+use freshet_types::Type::*;
 use freshet_types::Value::{self, Null};
-use freshet_types::{Type, Type::*};
+use freshet_value::format::{catalog_name, type_modifier, type_oid, type_size, types};
 
 use super::{DATABASE, Kind, OWNER, Relation, SystemTable};
-use crate::format::{catalog_name, type_modifier, type_oid, type_size, types};
 
 const PG_CATALOG: i64 = 11;
 /// A table's rows are kept in its key's order, and an index is that order.

@@ -3,9 +3,9 @@
 //! A new column whose default is the same for every row costs nothing: old rows read that value from
 //! the definition. A volatile default, or a new key, copies the table under a new id.
 
-use datafusion::sql::sqlparser::ast::{self, AlterTableOperation};
 use freshet_types::database::TableLock;
 use freshet_types::{KeyRange, SqlError, SqlResult, SqlState, Table};
+use sqlparser::ast::{self, AlterTableOperation};
 
 use super::definition::{add_column, add_constraint, duplicate_column};
 use super::skip_if;

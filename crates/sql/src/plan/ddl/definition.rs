@@ -1,7 +1,7 @@
 //! Columns and constraints, from their syntax into a table's definition.
 
-use datafusion::sql::sqlparser::ast::{self, ColumnOption, OrderByOptions, PrimaryKeyConstraint, TableConstraint};
 use freshet_types::{Column, SqlError, SqlResult, SqlState, Table, Type, Value};
+use sqlparser::ast::{self, ColumnOption, OrderByOptions, PrimaryKeyConstraint, TableConstraint};
 
 use crate::error::syntax_error;
 use crate::plan::assignment::parse_default;

@@ -5,10 +5,10 @@ mod alter;
 mod definition;
 mod schema;
 
-use datafusion::sql::sqlparser::ast::helpers::stmt_create_table::CreateTableBuilder;
-use datafusion::sql::sqlparser::ast::{self, CreateTableOptions, ObjectName, ObjectType, SqlOption, Statement};
 use freshet_types::database::TableLock;
 use freshet_types::{SqlError, SqlResult, SqlState, Table};
+use sqlparser::ast::helpers::stmt_create_table::CreateTableBuilder;
+use sqlparser::ast::{self, CreateTableOptions, ObjectName, ObjectType, SqlOption, Statement};
 
 use super::execution::Execution;
 use super::{Tag, refuse};

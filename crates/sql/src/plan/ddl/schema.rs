@@ -3,10 +3,10 @@
 //! A schema's catalog entry is that of a table with an empty name and no columns. Creating a table shares
 //! the lock on that entry, so a schema cannot be dropped from under it.
 
-use datafusion::sql::sqlparser::ast::{ObjectName, SchemaName, Statement};
 use freshet_types::database::TableLock;
 use freshet_types::name::PUBLIC;
 use freshet_types::{SqlError, SqlResult, SqlState, Table, TableName};
+use sqlparser::ast::{ObjectName, SchemaName, Statement};
 
 use super::skip_if;
 use crate::error::syntax_error;

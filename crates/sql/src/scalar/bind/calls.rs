@@ -1,16 +1,15 @@
 //! Function calls, and the conditional forms that look like them.
 
-use datafusion::sql::sqlparser::ast::{
-    self, CeilFloorKind, DateTimeField, FunctionArg, FunctionArgExpr, FunctionArguments,
-};
 use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
+use freshet_value::cast::Coercion;
+use freshet_value::compare::Comparison;
+use freshet_value::format::type_name;
+use freshet_value::typing::{common_type, is_integer, unbounded};
+use sqlparser::ast::{self, CeilFloorKind, DateTimeField, FunctionArg, FunctionArgExpr, FunctionArguments};
 
-use super::comparison_type;
-use super::{Binder, Typed, unsupported};
-use crate::format::type_name;
+use super::{Binder, Typed, comparison_type, unsupported};
 use crate::scalar::names::trim_function;
-use crate::scalar::types::{common_type, is_integer};
-use crate::scalar::{Coercion, Comparison, Expr, Function, name_in_schema, unbounded};
+use crate::scalar::{Expr, Function, name_in_schema};
 use crate::system::PG_CATALOG;
 
 const AGGREGATES: [&str; 5] = ["count", "sum", "min", "max", "avg"];

@@ -1,13 +1,13 @@
 //! Giving a value the type that its place asks for. This is where an open type is settled.
 
-use datafusion::sql::sqlparser::ast;
 use freshet_types::{Column, SqlError, SqlResult, SqlState, Type, Value};
+use freshet_value::cast::{Coercion, can_cast, cannot_cast, cast, changes_nothing};
+use freshet_value::format::{parse_text, type_name};
+use freshet_value::typing::{is_string, unbounded};
+use sqlparser::ast;
 
 use super::{Binder, Typed, positions};
-use crate::format::{parse_text, type_name};
-use crate::scalar::cast::{can_cast, cannot_cast, changes_nothing};
-use crate::scalar::types::is_string;
-use crate::scalar::{Coercion, Expr, cast, type_of, unbounded};
+use crate::scalar::{Expr, type_of};
 
 impl Binder<'_> {
     pub(super) fn explicit_cast(&mut self, value: Typed, data_type: &ast::DataType) -> SqlResult<Typed> {

@@ -1,12 +1,13 @@
 //! A time plus or minus an interval, which is a literal or a multiple of one.
 
-use datafusion::sql::sqlparser::ast::{self, BinaryOperator, DateTimeField};
 use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
+use freshet_value::cast::Coercion;
+use freshet_value::interval::Interval;
+use sqlparser::ast::{self, BinaryOperator, DateTimeField};
 
 use super::operators::no_such_operator;
 use super::{Binder, Typed};
-use crate::scalar::interval::Interval;
-use crate::scalar::{Coercion, unparenthesized};
+use crate::scalar::unparenthesized;
 
 impl Binder<'_> {
     pub(super) fn shift(&mut self, time: &ast::Expr, term: IntervalTerm<'_>, backwards: bool) -> SqlResult<Typed> {

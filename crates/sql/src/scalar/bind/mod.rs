@@ -15,15 +15,16 @@ mod sets;
 
 use std::borrow::Cow;
 
-use datafusion::sql::sqlparser::ast::{self, CastKind, Ident};
 use freshet_types::{Column, SqlError, SqlResult, SqlState, Type, Value};
+use freshet_value::cast::Coercion;
+use freshet_value::format::{parse_text, type_name};
+use freshet_value::typing::{is_string, unbounded};
 pub use predicates::comparison_type;
 pub use sets::{SetSource, Subquery, SubqueryUse};
+use sqlparser::ast::{self, CastKind, Ident};
 
-use super::types::is_string;
-use super::{Coercion, Expr, identifier, is_current_schema, name_in_schema, unbounded};
+use super::{Expr, identifier, is_current_schema, name_in_schema};
 use crate::error::{ambiguous_column, expression_too_deep, no_parameter};
-use crate::format::{parse_text, type_name};
 use crate::namespace::Reference;
 use crate::system::PG_CATALOG;
 

@@ -1,12 +1,13 @@
 //! `regclass` and its kin. There are no such types: a value of one is its oid, a bigint. Where it is
 //! plainly such a value that is selected or made into text, its name is put in its place.
 
-use datafusion::sql::sqlparser::ast::DataType;
 use freshet_types::{SqlResult, Type};
+use freshet_value::cast::Coercion;
+use sqlparser::ast::DataType;
 
 use super::{Binder, Typed};
+use crate::scalar::Expr;
 use crate::scalar::names::system_type_name;
-use crate::scalar::{Coercion, Expr};
 
 const OID_TYPES: [&str; 3] = ["regclass", "regnamespace", "regtype"];
 

@@ -1,13 +1,16 @@
 //! Operators: arithmetic, AND and OR, `||`, and the choice among the others.
 
-use datafusion::sql::sqlparser::ast::{self, BinaryOperator, UnaryOperator};
 use freshet_types::{SqlError, SqlResult, SqlState, Type};
+use freshet_value::arithmetic::Arithmetic;
+use freshet_value::cast::Coercion;
+use freshet_value::compare::Comparison;
+use freshet_value::typing::{Category, category, is_string, operand};
+use sqlparser::ast::{self, BinaryOperator, UnaryOperator};
 
 use super::intervals::interval_term;
 use super::positions::is_position;
 use super::{Binder, Typed, condition, number};
-use crate::scalar::types::{Category, category, is_string, operand};
-use crate::scalar::{Arithmetic, Coercion, Comparison, Expr, Function};
+use crate::scalar::{Expr, Function};
 
 impl Binder<'_> {
     pub(super) fn unary(&mut self, operator: &UnaryOperator, value: &ast::Expr) -> SqlResult<Typed> {

@@ -1,8 +1,8 @@
 //! Positions in the log. There is no `pg_lsn` type: a position is text, which does not sort as its
 //! number does. So where an operand is plainly a position, it is compared or subtracted as a number.
 
-use datafusion::sql::sqlparser::ast::DataType;
 use freshet_types::SqlResult;
+use sqlparser::ast::DataType;
 
 use super::{Binder, Typed};
 use crate::scalar::{Expr, name_in_schema};

@@ -1,13 +1,15 @@
 //! Comparisons, IS, BETWEEN and pattern matches.
 
-use datafusion::sql::sqlparser::ast;
 use freshet_types::{SqlError, SqlResult, Type, Value};
+use freshet_value::cast::Coercion;
+use freshet_value::compare::Comparison;
+use freshet_value::typing::{is_string, operand, unbounded};
+use sqlparser::ast;
 
 use super::operators::{describe, no_such_operator};
 use super::positions::is_position;
 use super::{Binder, Typed, condition, number, unsupported};
-use crate::scalar::types::{is_string, operand};
-use crate::scalar::{Coercion, Comparison, Expr, unbounded};
+use crate::scalar::Expr;
 
 impl Binder<'_> {
     pub(super) fn predicate(&mut self, expr: &ast::Expr) -> SqlResult<Typed> {

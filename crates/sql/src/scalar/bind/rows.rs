@@ -1,11 +1,12 @@
 //! Comparisons of rows, such as `(a, b) > (1, 2)`, spelled out column by column so that a key can serve them.
 
-use datafusion::sql::sqlparser::ast;
 use freshet_types::{SqlError, SqlResult};
+use freshet_value::compare::Comparison;
+use sqlparser::ast;
 
 use super::Binder;
 use crate::error::syntax_error;
-use crate::scalar::{Comparison, Expr};
+use crate::scalar::Expr;
 
 /// Each column nests the next.
 const COLUMNS_MAX: usize = 32;

@@ -3,14 +3,15 @@
 
 use std::sync::Arc;
 
-use datafusion::sql::sqlparser::ast;
 use freshet_types::{SqlError, SqlResult, Type};
+use freshet_value::cast::Coercion;
+use freshet_value::compare::Comparison;
+use freshet_value::typing::{common, unbounded};
+use sqlparser::ast;
 
-use super::comparison_type;
-use super::{Binder, Typed};
+use super::{Binder, Typed, comparison_type};
 use crate::error::syntax_error;
-use crate::scalar::types::common;
-use crate::scalar::{Coercion, Comparison, Expr, unbounded};
+use crate::scalar::Expr;
 use crate::statement::OutputColumn;
 
 /// A query within a statement, which refers to none of that statement's rows.

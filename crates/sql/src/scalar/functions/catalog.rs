@@ -3,12 +3,12 @@
 use freshet_types::Type::{self, Bool, Int4, Int8, Text};
 use freshet_types::name::split_names;
 use freshet_types::{SqlError, SqlResult, SqlState, Value};
+use freshet_value::format::{catalog_name, type_name, type_of_oid, type_oid, types, with_modifier};
+use freshet_value::typing::unbounded;
 
 use super::{Arguments, Body, Function, Volatility, immutable, text};
-use crate::format::{catalog_name, type_name, type_of_oid, type_oid, types, with_modifier};
 use crate::namespace::Reference;
-use crate::quote_name;
-use crate::scalar::unbounded;
+use crate::quote::quote_name;
 use crate::system::{Catalog, Cell, Kind, OWNER, Relation};
 
 const fn of_catalog(name: &'static str, arguments: &'static [Type], returns: Type, body: Body) -> Function {

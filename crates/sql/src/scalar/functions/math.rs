@@ -3,11 +3,11 @@
 
 use freshet_types::Type::{Float4, Float8, Int2, Int4, Int8};
 use freshet_types::{Numeric, SqlError, SqlResult, SqlState, Value};
+use freshet_value::arithmetic::{Arithmetic, check_float, fit_integer};
+use freshet_value::error::mistyped;
+use freshet_value::numeric::{self, Rounding};
 
 use super::{Arguments, Function, NUMERIC, immutable, lacking};
-use crate::scalar::arithmetic::{check_float, fit_integer};
-use crate::scalar::numeric::{self, Rounding};
-use crate::scalar::{Arithmetic, mistyped};
 
 pub(super) static FUNCTIONS: &[Function] = &[
     immutable("-", &[Int2], Int2, negate),

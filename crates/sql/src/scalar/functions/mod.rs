@@ -12,11 +12,12 @@ use std::cmp::Reverse;
 use std::fmt;
 
 use freshet_types::{Numeric, SqlError, SqlResult, SqlState, Type, Value};
+use freshet_value::cast::{Coercion, can_cast};
+use freshet_value::error::mistyped;
+use freshet_value::format::type_name;
+use freshet_value::typing::unbounded;
 pub(super) use text::md5;
 
-use super::cast::can_cast;
-use super::{Coercion, mistyped, unbounded};
-use crate::format::type_name;
 use crate::statement::Context;
 
 const NUMERIC: Type = Type::Numeric(None);

@@ -2,12 +2,12 @@
 
 use freshet_types::Type::{Bool, Bytea, Char, Int4, Int8, Text};
 use freshet_types::{SqlError, SqlResult, SqlState, Value};
+use freshet_value::error::check_length;
 use md5::{Digest, Md5};
 use rustc_hash::FxHashSet;
 
 use super::{Arguments, Function, immutable, lacking, text};
 use crate::interrupt::Interrupt;
-use crate::scalar::check_length;
 
 pub(super) static FUNCTIONS: &[Function] = &[
     immutable("length", &[Text], Int4, |a| count(a.text(0)?.chars().count())),

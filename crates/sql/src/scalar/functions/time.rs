@@ -5,10 +5,10 @@ use std::time::SystemTime;
 use chrono::{DateTime, Datelike, Days, NaiveTime};
 use freshet_types::Type::{Date, Float8, Int4, Int8, Text, Timestamp, TimestampTz};
 use freshet_types::{Numeric, SqlError, SqlResult, SqlState, Value};
+use freshet_value::format::{MICROS_PER_DAY, checked_date, is_infinite_date, is_infinite_timestamp};
+use freshet_value::interval::Interval;
 
 use super::{Arguments, Function, NUMERIC, immutable, lacking, stable, volatile};
-use crate::format::{MICROS_PER_DAY, checked_date, is_infinite_date, is_infinite_timestamp};
-use crate::scalar::interval::Interval;
 
 pub(super) static FUNCTIONS: &[Function] = &[
     stable("now", TimestampTz, transaction_time),

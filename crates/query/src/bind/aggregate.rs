@@ -1,0 +1,282 @@
+//! Aggregate functions, over a group or over a window, with PostgreSQL's result types.
+//!
+//! Most are one DataFusion aggregate. The exact ones that divide are put together from sums and a
+//! count, by the formulas that PostgreSQL uses, and so have its digits.
+
+use std::sync::Arc;
+
+use datafusion::functions_aggregate::{
+    average, bit_and_or_xor, bool_and_or, count, min_max, stddev, string_agg, sum, variance,
+};
+use datafusion::logical_expr::expr::AggregateFunction;
+use datafusion::logical_expr::{AggregateUDF, Expr, SortExpr, cast, lit, when};
+use freshet_sql::scalar;
+use freshet_sql::system::PG_CATALOG;
+use freshet_types::{SqlError, SqlResult, SqlState, Type};
+use freshet_value::arithmetic::Arithmetic;
+use freshet_value::format::type_name;
+use freshet_value::typing::unbounded;
+use sqlparser::ast::{self, DuplicateTreatment, FunctionArg, FunctionArgExpr, FunctionArgumentClause};
+
+use super::relation::{Attribute, Typed};
+use super::scope::Clause;
+use super::window::{self, Window};
+use super::{Binder, refuse};
+use crate::columns::data_type;
+use crate::comparable::{comparable, sort_key};
+use crate::error::Explained;
+use crate::exact::Fold;
+use crate::ordinal::{from_ordinal, to_ordinal};
+use crate::refold::refold;
+
+const NUMERIC: Type = Type::Numeric(None);
+
+const IN_AGGREGATE: &str = "aggregate functions";
+
+const AGGREGATES: [&str; 17] = [
+    "count",
+    "sum",
+    "avg",
+    "min",
+    "max",
+    "bool_and",
+    "bool_or",
+    "every",
+    "bit_and",
+    "bit_or",
+    "string_agg",
+    "variance",
+    "var_samp",
+    "var_pop",
+    "stddev",
+    "stddev_samp",
+    "stddev_pop",
+];
+
+/// The rows that an aggregate is fed.
+struct Feed {
+    distinct: bool,
+    filter: Option<Expr>,
+    order: Vec<SortExpr>,
+    window: Option<Window>,
+}
+
+impl Feed {
+    /// An aggregate that names only an outer query's columns, even in FILTER or ORDER BY, is over that query's rows.
+    fn belongs_to_outer_query(&self, args: &[Typed]) -> bool {
+        let args = args.iter().map(|arg| &arg.expr);
+        let mut exprs = args.chain(&self.filter).chain(self.order.iter().map(|sort| &sort.expr));
+        self.window.is_none() && exprs.clone().any(Expr::contains_outer) && !exprs.any(Expr::any_column_refs)
+    }
+}
+
+impl Binder<'_> {
+    /// `None` for a scalar function.
+    pub fn call(&mut self, call: &ast::Function) -> SqlResult<Option<Typed>> {
+        let Some(name) = scalar::name_in_schema(&call.name, PG_CATALOG) else { return Ok(None) };
+        let is_aggregate = AGGREGATES.contains(&&*name);
+        let ast::FunctionArguments::List(list) = &call.args else { return Ok(None) };
+        if name == "grouping" {
+            return self.grouping(&positional(&list.args)?).map(Some);
+        }
+        if !is_aggregate && !window::FUNCTIONS.contains(&&*name) {
+            return Ok(None);
+        }
+        let plain = call.parameters == ast::FunctionArguments::None && call.null_treatment.is_none();
+        let order = match &list.clauses[..] {
+            [] if plain && call.within_group.is_empty() => &[][..],
+            [FunctionArgumentClause::OrderBy(order)] if plain && is_aggregate && call.over.is_none() => order,
+            _ => return Err(SqlError::unsupported(format_args!("this call of {name}"))),
+        };
+        let distinct = list.duplicate_treatment == Some(DuplicateTreatment::Distinct);
+        refuse(distinct && call.over.is_some(), "DISTINCT in a window function")?;
+        refuse(!is_aggregate && call.filter.is_some(), format_args!("FILTER on {name}"))?;
+
+        let inner = match (self.scope().clause, &call.over) {
+            (Clause::Output, Some(_)) => Clause::WindowArgument,
+            (Clause::Having, Some(_)) => return Err(window::misplaced("HAVING")),
+            (Clause::WindowArgument, Some(_)) => return Err(window::misplaced("window functions")),
+            (Clause::Rows(IN_AGGREGATE), Some(_)) => {
+                let message = "aggregate function calls cannot contain window function calls";
+                return Err(SqlError::new(SqlState::GROUPING_ERROR, message));
+            }
+            (Clause::Rows(clause), Some(_)) => return Err(window::misplaced(clause)),
+            _ if !is_aggregate => {
+                let message = format!("window function {name} requires an OVER clause");
+                return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message));
+            }
+            (Clause::Rows(clause), None) => return Err(misplaced(clause)),
+            (_, None) => Clause::Rows(IN_AGGREGATE),
+        };
+        self.in_clause(inner, |binder| {
+            let window = call.over.as_ref().map(|over| binder.window(over)).transpose()?;
+            if !is_aggregate && let Some(window) = window {
+                return binder.window_function(&name, &positional(&list.args)?, &window).map(Some);
+            }
+            let filter = call.filter.as_ref().map(|filter| binder.condition(filter, "FILTER")).transpose()?;
+            let order = order.iter().map(|item| super::select::sort(binder.expr(&item.expr)?, item));
+            let feed = Feed { distinct, filter, order: order.collect::<SqlResult<_>>()?, window };
+            let args = match &list.args[..] {
+                [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)] if name == "count" && !distinct => {
+                    vec![Typed { expr: lit(1_i64), ty: Type::Int8 }]
+                }
+                args => positional(args)?.into_iter().map(|arg| binder.expr(arg)).collect::<SqlResult<_>>()?,
+            };
+            refuse(feed.belongs_to_outer_query(&args), "aggregating an outer query's column")?;
+            binder.aggregate(&name, &args, feed).map(Some)
+        })
+    }
+
+    fn aggregate(&mut self, name: &str, args: &[Typed], mut feed: Feed) -> SqlResult<Typed> {
+        use Type::*;
+        let [value, rest @ ..] = args else { return Err(no_such_function(name, args)) };
+        let (ty, expr) = (unbounded(value.ty), value.expr.clone());
+        if feed.distinct {
+            let key = sort_key(expr.clone(), value.ty)?;
+            if name == "count" && rest.is_empty() {
+                return Ok(self.fold(count::count_udaf(), vec![key], Int8, &feed));
+            }
+            self.skip_repeats(key, &mut feed)?;
+        }
+        let mut native = |function, ty| Ok(self.fold(function, vec![expr.clone()], ty, &feed));
+        let extreme = || if name == "min" { min_max::min_udaf() } else { min_max::max_udaf() };
+        match (name, ty, rest) {
+            ("count", _, []) => native(count::count_udaf(), Int8),
+            ("sum", Int2 | Int4, []) => native(sum::sum_udaf(), Int8),
+            ("sum", Int8 | Numeric(_), []) => native(Fold::Sum.function(), NUMERIC),
+            ("sum", Float4 | Float8, []) => {
+                let total = native(sum::sum_udaf(), Float8)?;
+                Ok(Typed { expr: self.cast(total, ty)?, ty })
+            }
+            ("avg", Float4 | Float8, []) => native(average::avg_udaf(), Float8),
+            ("avg", Int2 | Int4 | Int8 | Numeric(_), []) => {
+                let (total, count) = (native(Fold::Sum.function(), NUMERIC)?, native(count::count_udaf(), Int8)?);
+                self.arithmetic(total, Arithmetic::Divide, count)
+            }
+            ("min", Numeric(_), []) => native(Fold::Min.function(), ty),
+            ("max", Numeric(_), []) => native(Fold::Max.function(), ty),
+            ("min" | "max", Text | Varchar(_), []) => native(extreme(), Text),
+            ("min" | "max", Int2 | Int4 | Int8 | Date | Timestamp | TimestampTz | Bytea, []) => native(extreme(), ty),
+            ("min" | "max", Float4 | Float8, []) => {
+                let ordinal = self.fold(extreme(), vec![to_ordinal(expr)], Int8, &feed);
+                Ok(Typed { expr: from_ordinal(ordinal.expr), ty })
+            }
+            ("min" | "max", Char(_), []) if value.ty == Char(None) => {
+                let both = self.trimmed_and_padded(value.clone())?;
+                let both = self.fold(extreme(), vec![both], Text, &feed);
+                self.padded(both)
+            }
+            ("min" | "max", Char(_), []) => {
+                let trimmed = self.fold(extreme(), vec![comparable(expr, ty)], Text, &feed);
+                Ok(Typed { expr: self.cast(trimmed, value.ty)?, ty })
+            }
+            ("bool_and" | "every", Bool, []) => native(bool_and_or::bool_and_udaf(), Bool),
+            ("bool_or", Bool, []) => native(bool_and_or::bool_or_udaf(), Bool),
+            ("bit_and", Int2 | Int4 | Int8, []) => native(bit_and_or_xor::bit_and_udaf(), ty),
+            ("bit_or", Int2 | Int4 | Int8, []) => native(bit_and_or_xor::bit_or_udaf(), ty),
+            ("variance" | "var_samp", Float4 | Float8, []) => native(variance::var_samp_udaf(), Float8),
+            ("var_pop", Float4 | Float8, []) => native(variance::var_pop_udaf(), Float8),
+            ("stddev" | "stddev_samp", Float4 | Float8, []) => native(stddev::stddev_udaf(), Float8),
+            ("stddev_pop", Float4 | Float8, []) => native(stddev::stddev_pop_udaf(), Float8),
+            ("variance" | "var_samp" | "var_pop", Int2 | Int4 | Int8 | Numeric(_), []) => {
+                self.exact_variance(value, name == "var_pop", &feed)
+            }
+            ("stddev" | "stddev_samp" | "stddev_pop", Int2 | Int4 | Int8 | Numeric(_), []) => {
+                Err(SqlError::unsupported(format_args!("{name} of {}", type_name(ty))).with_hint("Cast it to float8."))
+            }
+            ("string_agg", Text | Varchar(_) | Char(_), [separator]) if separator.ty == Text => {
+                refuse(separator.expr.as_literal().is_none(), "a separator that varies")?;
+                let args = vec![self.cast(value.clone(), Text)?, separator.expr.clone()];
+                self.scope().follows_input_order |= feed.order.is_empty() && feed.window.is_none();
+                let joined = self.fold(string_agg::string_agg_udaf(), args, Text, &feed).expr;
+                Ok(Typed { expr: cast(joined, data_type(Text)), ty: Text })
+            }
+            _ => Err(no_such_function(name, args)),
+        }
+    }
+
+    /// Turns DISTINCT into a filter that lets through each value's first appearance in its group.
+    fn skip_repeats(&mut self, key: Expr, feed: &mut Feed) -> SqlResult<()> {
+        if feed.order.iter().any(|sort| sort.expr != key) {
+            let message = "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list";
+            return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
+        }
+        self.count_relations(1)?;
+        let repeat = self.attribute("repeat", Type::Int8);
+        let is_first = repeat.expr().eq(lit(1_u64));
+        self.scope().repeats.push((repeat, feed.filter.iter().cloned().chain([key.clone()]).collect()));
+        feed.filter = Some(feed.filter.take().into_iter().fold(is_first, Expr::and));
+        feed.distinct = false;
+        if feed.order.is_empty() {
+            feed.order.push(key.sort(true, false));
+        }
+        Ok(())
+    }
+
+    /// (n Σx² − (Σx)²) / n (n − 1), or over n² for a whole population.
+    fn exact_variance(&mut self, value: &Typed, population: bool, feed: &Feed) -> SqlResult<Typed> {
+        use Arithmetic::{Divide, Multiply, Subtract};
+        let square = self.arithmetic(value.clone(), Multiply, value.clone())?;
+        let n = self.fold(count::count_udaf(), vec![value.expr.clone()], Type::Int8, feed);
+        let total = self.fold(Fold::Sum.function(), vec![value.expr.clone()], NUMERIC, feed);
+        let squares = self.fold(Fold::Sum.function(), vec![square.expr], NUMERIC, feed);
+        let int = |value: i64| Typed { expr: lit(value), ty: Type::Int8 };
+        let lost = int(if population { 0 } else { 1 });
+        let (scaled, squared) =
+            (self.arithmetic(n.clone(), Multiply, squares)?, self.arithmetic(total.clone(), Multiply, total)?);
+        let freedom = self.arithmetic(n.clone(), Subtract, lost.clone())?;
+        let (above, below) =
+            (self.arithmetic(scaled, Subtract, squared)?, self.arithmetic(n.clone(), Multiply, freedom)?);
+        let (spread, none) = self.comparables(above.clone(), int(0))?;
+        let (zero, variance) = (self.cast(int(0), NUMERIC)?, self.arithmetic(above, Divide, below)?.expr);
+        let variance = when(spread.eq(none), zero).otherwise(variance).explained()?;
+        Ok(Typed { expr: when(n.expr.gt(lost.expr), variance).end().explained()?, ty: NUMERIC })
+    }
+
+    fn fold(&mut self, function: Arc<AggregateUDF>, args: Vec<Expr>, ty: Type, feed: &Feed) -> Typed {
+        let filter = feed.filter.clone().map(Box::new);
+        if let Some(window) = &feed.window {
+            let retracts =
+                matches!(function.name(), "count" | "exact_sum" | "min" | "max" | "sum") && ty != Type::Float8;
+            let function = if window.slides() && !retracts { refold(function) } else { function };
+            return self.result_of(window.call(function.into(), args, filter), ty);
+        }
+        let order = if function.name() == "string_agg" { feed.order.clone() } else { Vec::new() };
+        let call = AggregateFunction::new_udf(function, args, feed.distinct, filter, order, None);
+        self.result_of(Expr::AggregateFunction(call), ty)
+    }
+
+    /// The column that will hold the result of an aggregate or a window function. Equal calls share one.
+    pub fn result_of(&mut self, call: Expr, ty: Type) -> Typed {
+        let (name, is_window) = match &call {
+            Expr::AggregateFunction(call) => (call.func.name(), false),
+            _ => ("window", true),
+        };
+        let fresh = self.attribute(name, ty);
+        let scope = self.scope();
+        let calls: &mut Vec<(Attribute, Expr)> = if is_window { &mut scope.windows } else { &mut scope.aggregates };
+        let index = calls.iter().position(|known| known.1 == call && !call.is_volatile()).unwrap_or_else(|| {
+            calls.push((fresh, call));
+            calls.len() - 1
+        });
+        Typed { expr: calls[index].0.expr(), ty }
+    }
+}
+
+pub fn positional(args: &[FunctionArg]) -> SqlResult<Vec<&ast::Expr>> {
+    let exprs = args.iter().map(|arg| match arg {
+        FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Ok(expr),
+        _ => Err(SqlError::unsupported(format_args!("the argument {arg}"))),
+    });
+    exprs.collect()
+}
+
+pub fn no_such_function(name: &str, args: &[Typed]) -> SqlError {
+    let types: Vec<_> = args.iter().map(|arg| type_name(unbounded(arg.ty))).collect();
+    SqlError::new(SqlState::UNDEFINED_FUNCTION, format!("function {name}({}) does not exist", types.join(", ")))
+        .with_hint("Cast the arguments to types that it takes.")
+}
+
+pub fn misplaced(clause: &str) -> SqlError {
+    SqlError::new(SqlState::GROUPING_ERROR, format!("aggregate functions are not allowed in {clause}"))
+}

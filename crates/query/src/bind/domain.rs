@@ -1,0 +1,258 @@
+//! Runs a correlated subquery for all outer rows at once (Neumann and Kemper, "Unnesting Arbitrary
+//! Queries", 2015).
+//!
+//! The *domain* is the distinct values of the outer columns that the subquery uses. It is joined in
+//! where those are first needed, and every operator above keeps its values apart: an aggregate groups
+//! by them, a window partitions by them, a limit counts within them. The price is that the outer rows
+//! are used twice, so the caller must have [shared](super::shared) them.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{Column, ExprSchema, JoinType};
+use datafusion::logical_expr::{
+    Aggregate, Expr, FetchType, Join, Limit, LogicalPlan, MaterializedCte, MaterializedCteId, SkipType, lit, when,
+};
+use freshet_types::{SqlError, SqlResult, Type};
+
+use super::query::is_volatile;
+use super::relation::build;
+use super::shared::{as_mark, mark};
+use super::window::row_number;
+use super::{Binder, refuse};
+use crate::error::Explained;
+use crate::ordinal::{from_ordinal, to_ordinal};
+use crate::same::same;
+
+struct Domain {
+    /// The outer columns.
+    ids: Vec<Column>,
+    /// Those that are floats. The domain holds their ordinals, since a subquery can tell `-0` from `0`.
+    floats: Vec<Column>,
+    values: LogicalPlan,
+    /// What each marked plan has become, so that its copies remain copies.
+    marks: RefCell<BTreeMap<MaterializedCteId, Keyed>>,
+}
+
+/// A plan whose rows each belong to one value of the domain, which `keys` hold.
+#[derive(Clone)]
+struct Keyed {
+    plan: LogicalPlan,
+    keys: Vec<Column>,
+}
+
+impl Keyed {
+    /// The columns of `original`, and then the keys under the given ids.
+    fn with_keys_last(self, original: &LogicalPlan, keys: Vec<Column>) -> SqlResult<Keyed> {
+        let columns = exprs(&original.schema().columns()).into_iter().chain(renamed(&self.keys, &keys));
+        Ok(Keyed { plan: build(self.plan, |plan| plan.project(columns))?, keys })
+    }
+}
+
+impl Domain {
+    fn is_used_by(&self, plan: &LogicalPlan) -> bool {
+        outer_columns(plan).any(|id| self.ids.contains(&id))
+    }
+
+    fn localize(&self, expr: &Expr, keys: &[Column]) -> SqlResult<Expr> {
+        localize(expr.clone(), |id| {
+            let key = Expr::Column(keys[self.ids.iter().position(|own| own == id)?].clone());
+            Some(if self.floats.contains(id) { from_ordinal(key) } else { key })
+        })
+    }
+
+    fn localize_all(&self, exprs: &[Expr], keys: &[Column]) -> SqlResult<Vec<Expr>> {
+        exprs.iter().map(|expr| self.localize(expr, keys)).collect()
+    }
+}
+
+impl Binder<'_> {
+    /// The rows of `inner` for every row of `outer`, and the conditions that join each to its own.
+    pub fn for_each_row(&mut self, outer: &LogicalPlan, inner: LogicalPlan) -> SqlResult<(LogicalPlan, Vec<Expr>)> {
+        let ids: Vec<_> = outer_columns(&inner).filter(|id| outer.schema().has_column(id)).collect();
+        if ids.is_empty() {
+            return Ok((inner, vec![lit(true)]));
+        }
+        refuse(is_volatile(&inner), "random() in a correlated subquery")?;
+        let is_float = |id: &&Column| outer.schema().field_from_column(id).is_ok_and(|it| it.data_type().is_floating());
+        let floats: Vec<_> = ids.iter().filter(is_float).cloned().collect();
+        let held = |id: &Column| if floats.contains(id) { to_ordinal(id.clone().into()) } else { id.clone().into() };
+        let held: Vec<_> = ids.iter().map(held).collect();
+        let values = held.iter().zip(&ids).map(|(value, id)| value.clone().alias(&id.name));
+        let values = build(outer.clone(), |plan| plan.project(values)?.aggregate(exprs(&ids), Vec::<Expr>::new()))?;
+        let Keyed { plan, keys } = self.push(&Domain { ids, floats, values, marks: RefCell::default() }, &inner)?;
+        Ok((plan, vec![same(held, exprs(&keys))]))
+    }
+
+    fn new_keys(&mut self, domain: &Domain) -> Vec<Column> {
+        domain.ids.iter().map(|_| self.attribute("outer", Type::Bool).id).collect()
+    }
+
+    fn copy(&mut self, domain: &Domain) -> SqlResult<Keyed> {
+        self.count_copy(&domain.values)?;
+        let keys = self.new_keys(domain);
+        Ok(Keyed { plan: build(domain.values.clone(), |plan| plan.project(renamed(&domain.ids, &keys)))?, keys })
+    }
+
+    fn push(&mut self, domain: &Domain, plan: &LogicalPlan) -> SqlResult<Keyed> {
+        if !domain.is_used_by(plan) {
+            let Keyed { plan: values, keys } = self.copy(domain)?;
+            return Ok(Keyed { plan: build(values, |values| values.cross_join(plan.clone()))?, keys });
+        }
+        match plan {
+            _ if let Some(mark) = as_mark(plan) => self.push_mark(domain, mark),
+            LogicalPlan::Sort(sort) => self.push(domain, &sort.input),
+            LogicalPlan::Limit(limit) => self.push_limit(domain, limit, &limit.input),
+            LogicalPlan::Aggregate(aggregate) => self.push_aggregate(domain, aggregate),
+            LogicalPlan::Join(join) => self.push_join(domain, join),
+            LogicalPlan::Filter(filter) => {
+                let Keyed { plan, keys } = self.push(domain, &filter.input)?;
+                let predicate = domain.localize(&filter.predicate, &keys)?;
+                Ok(Keyed { plan: build(plan, |plan| plan.filter(predicate))?, keys })
+            }
+            LogicalPlan::Projection(projection) => {
+                project(domain, self.push(domain, &projection.input)?, &projection.expr)
+            }
+            LogicalPlan::Window(window) => {
+                let Keyed { plan, keys } = self.push(domain, &window.input)?;
+                let partition = |call: Expr| {
+                    let partitioned = call.transform_up(|mut expr| {
+                        if let Expr::WindowFunction(call) = &mut expr {
+                            call.params.partition_by.extend(exprs(&keys));
+                        }
+                        Ok(Transformed::yes(expr))
+                    });
+                    Ok(partitioned.explained()?.data)
+                };
+                let calls = domain.localize_all(&window.window_expr, &keys)?.into_iter().map(partition);
+                let calls = calls.collect::<SqlResult<Vec<_>>>()?;
+                Ok(Keyed { plan: build(plan, |plan| plan.window(calls))?, keys })
+            }
+            LogicalPlan::Union(union) => {
+                let mut all = self.push_last(domain, &union.inputs[0], None)?;
+                for input in &union.inputs[1..] {
+                    let next = self.push_last(domain, input, Some(&all.keys))?;
+                    all.plan = build(all.plan, |plan| plan.union(next.plan))?;
+                }
+                Ok(all)
+            }
+            _ => Err(SqlError::unsupported("an outer query's column in VALUES or in a recursive query")),
+        }
+    }
+
+    /// Puts the keys after the plan's own columns, under the given ids if there are any.
+    fn push_last(&mut self, domain: &Domain, plan: &LogicalPlan, ids: Option<&[Column]>) -> SqlResult<Keyed> {
+        let pushed = self.push(domain, plan)?;
+        let keys = ids.unwrap_or(&pushed.keys).to_vec();
+        pushed.with_keys_last(plan, keys)
+    }
+
+    fn push_mark(&mut self, domain: &Domain, marked: &MaterializedCte) -> SqlResult<Keyed> {
+        if !domain.marks.borrow().contains_key(&marked.id) {
+            let Keyed { plan, keys } = self.push_last(domain, &marked.cte, None)?;
+            domain.marks.borrow_mut().insert(marked.id, Keyed { plan: mark(plan), keys });
+        }
+        let (pushed, keys) = (domain.marks.borrow()[&marked.id].clone(), self.new_keys(domain));
+        self.count_copy(&pushed.plan)?;
+        pushed.with_keys_last(&marked.cte, keys)
+    }
+
+    fn push_limit(&mut self, domain: &Domain, limit: &Limit, input: &LogicalPlan) -> SqlResult<Keyed> {
+        let order = match input {
+            LogicalPlan::Projection(projection) => {
+                return project(domain, self.push_limit(domain, limit, &projection.input)?, &projection.expr);
+            }
+            LogicalPlan::Sort(sort) => sort.expr.clone(),
+            _ => Vec::new(),
+        };
+        let (SkipType::Literal(skip), FetchType::Literal(fetch)) =
+            (limit.get_skip_type().explained()?, limit.get_fetch_type().explained()?)
+        else {
+            unreachable!("limits are bound as constants")
+        };
+        let Keyed { plan, keys } = self.push(domain, input)?;
+        let number = self.attribute("row", Type::Int8);
+        let last = fetch.map_or(u64::MAX, |fetch| (skip + fetch) as u64);
+        let kept = number.expr().gt(lit(skip as u64)).and(number.expr().lt_eq(lit(last)));
+        let numbered = number.defined_as(row_number(exprs(&keys), order));
+        Ok(Keyed { plan: build(plan, |plan| plan.window([numbered])?.filter(kept))?, keys })
+    }
+
+    fn push_aggregate(&mut self, domain: &Domain, aggregate: &Aggregate) -> SqlResult<Keyed> {
+        let Keyed { plan, keys } = self.push(domain, &aggregate.input)?;
+        let group_by = [domain.localize_all(&aggregate.group_expr, &keys)?, exprs(&keys)].concat();
+        let calls = domain.localize_all(&aggregate.aggr_expr, &keys)?;
+        let grouped = build(plan, |plan| plan.aggregate(group_by, calls))?;
+        if !aggregate.group_expr.is_empty() {
+            return Ok(Keyed { plan: grouped, keys });
+        }
+        // Without GROUP BY there is a row even for no input, in which counts are 0 and the rest NULL.
+        let all = self.copy(domain)?;
+        let mut columns = exprs(&all.keys);
+        for (call, id) in aggregate.aggr_expr.iter().zip(aggregate.schema.columns()) {
+            let value = Expr::Column(id.clone());
+            columns.push(match call.clone().unalias() {
+                Expr::AggregateFunction(call) if call.func.name() == "count" => {
+                    when(value.clone().is_null(), lit(0_i64)).otherwise(value).explained()?.alias(id.name)
+                }
+                _ => value,
+            });
+        }
+        let on = same_values(&all.keys, &keys);
+        let plan = build(all.plan, |plan| plan.join_on(grouped, JoinType::Left, on)?.project(columns))?;
+        Ok(Keyed { plan, keys: all.keys })
+    }
+
+    fn push_join(&mut self, domain: &Domain, join: &Join) -> SqlResult<Keyed> {
+        refuse(join.join_type == JoinType::Full, "an outer query's column in a FULL JOIN")?;
+        let mut on = vec![lit(true)];
+        let left = self.push(domain, &join.left)?;
+        let (right, keys) = if domain.is_used_by(&join.right) || join.join_type == JoinType::Right {
+            let right = self.push(domain, &join.right)?;
+            on.extend(same_values(&left.keys, &right.keys));
+            (right.plan, if join.join_type == JoinType::Right { right.keys } else { left.keys })
+        } else {
+            ((*join.right).clone(), left.keys)
+        };
+        on.extend(domain.localize_all(join.filter.as_slice(), &keys)?);
+        Ok(Keyed { plan: build(left.plan, |plan| plan.join_on(right, join.join_type, on))?, keys })
+    }
+}
+
+fn project(domain: &Domain, Keyed { plan, keys }: Keyed, values: &[Expr]) -> SqlResult<Keyed> {
+    let columns = [domain.localize_all(values, &keys)?, exprs(&keys)].concat();
+    Ok(Keyed { plan: build(plan, |plan| plan.project(columns))?, keys })
+}
+
+fn outer_columns(plan: &LogicalPlan) -> impl Iterator<Item = Column> {
+    plan.all_out_ref_exprs().into_iter().filter_map(|expr| match expr {
+        Expr::OuterReferenceColumn(_, id) => Some(id),
+        _ => None,
+    })
+}
+
+pub fn is_correlated(plan: &LogicalPlan) -> bool {
+    outer_columns(plan).next().is_some()
+}
+
+/// Replaces the outer columns for which `local` has a value in the same query.
+pub fn localize(expr: Expr, local: impl Fn(&Column) -> Option<Expr>) -> SqlResult<Expr> {
+    let localized = expr.transform_up(|expr| match &expr {
+        Expr::OuterReferenceColumn(_, id) if let Some(value) = local(id) => Ok(Transformed::yes(value)),
+        _ => Ok(Transformed::no(expr)),
+    });
+    Ok(localized.explained()?.data)
+}
+
+fn exprs(ids: &[Column]) -> Vec<Expr> {
+    ids.iter().cloned().map(Expr::Column).collect()
+}
+
+fn renamed(from: &[Column], to: &[Column]) -> Vec<Expr> {
+    exprs(from).into_iter().zip(to).map(|(column, id)| column.alias(&id.name)).collect()
+}
+
+fn same_values(left: &[Column], right: &[Column]) -> Vec<Expr> {
+    vec![same(exprs(left), exprs(right))]
+}

@@ -1,0 +1,185 @@
+//! Expressions. The scalar binder does the work, and asks here about the nodes that only a query can
+//! have: columns, aggregates, window functions and subqueries. To it, each of those is just a column.
+
+use datafusion::logical_expr::Expr;
+use freshet_sql::scalar::{self, comparison_type};
+use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
+use freshet_value::arithmetic::Arithmetic;
+use freshet_value::cast::Coercion;
+use freshet_value::typing::unbounded;
+use sqlparser::ast;
+
+use super::Binder;
+use super::relation::Typed;
+use super::scope::Clause;
+use super::system::{empty_array, is_array_of_query};
+use crate::columns;
+use crate::lower::Lowering;
+
+type Bound<const N: usize> = [(scalar::Expr, Type); N];
+
+impl Binder<'_> {
+    pub fn expr(&mut self, expr: &ast::Expr) -> SqlResult<Typed> {
+        self.lowered(Vec::new(), |binder| binder.bind(expr).and_then(|value| binder.settle(value)))
+    }
+
+    /// An item of a select list.
+    pub fn output(&mut self, expr: &ast::Expr) -> SqlResult<Typed> {
+        self.lowered(Vec::new(), |binder| {
+            let value = binder.bind(expr)?;
+            binder.oid_as_name(value).and_then(|value| binder.settle(value))
+        })
+    }
+
+    /// An expression that has the type `ty` unless it has one of its own.
+    pub fn expr_or(&mut self, expr: &ast::Expr, ty: Type) -> SqlResult<Typed> {
+        self.lowered(Vec::new(), |binder| {
+            let value = binder.bind(expr)?;
+            let ty = value.ty.unwrap_or(unbounded(ty));
+            Ok((binder.coerce(value, ty, Coercion::Implicit)?, ty))
+        })
+    }
+
+    pub fn condition(&mut self, expr: &ast::Expr, clause: &str) -> SqlResult<Expr> {
+        Ok(self.lowered(Vec::new(), |binder| Ok((binder.argument(expr, Type::Bool, clause)?, Type::Bool)))?.expr)
+    }
+
+    /// The value of an expression that the plan's shape depends on.
+    pub fn constant(&mut self, expr: &ast::Expr, ty: Type, clause: &'static str) -> SqlResult<(Value, Type)> {
+        let value = self.in_scope(Vec::new(), Clause::Rows(clause), |binder| binder.expr_or(expr, ty))?;
+        match value.expr.as_literal() {
+            Some(literal) => Ok((columns::value(literal, value.ty)?, value.ty)),
+            None => Err(SqlError::unsupported(format_args!("anything but a constant in {clause}"))),
+        }
+    }
+
+    /// Converts to a type that the caller knows to be fitting.
+    pub fn cast(&mut self, value: Typed, to: Type) -> SqlResult<Expr> {
+        let from = operand(0, value.ty);
+        Ok(self.lowered(vec![value], |binder| Ok((binder.coerce(from, to, Coercion::Explicit)?, to)))?.expr)
+    }
+
+    /// Computes in numerics.
+    pub fn arithmetic(&mut self, left: Typed, operator: Arithmetic, right: Typed) -> SqlResult<Typed> {
+        let ty = Type::Numeric(None);
+        let (first, second) = (operand(0, left.ty), operand(1, right.ty));
+        self.lowered(vec![left, right], |binder| {
+            let operands =
+                [binder.coerce(first, ty, Coercion::Implicit)?, binder.coerce(second, ty, Coercion::Implicit)?];
+            Ok((scalar::Expr::Arithmetic { operator, operands: Box::new(operands), ty }, ty))
+        })
+    }
+
+    /// A char of no fixed length, as a text that sorts as it does and still holds its padding.
+    pub fn trimmed_and_padded(&mut self, value: Typed) -> SqlResult<Expr> {
+        let ty = value.ty;
+        let both = self.lowered(vec![value], |binder| {
+            let trimmed = binder.coerce(operand(0, ty), Type::Text, Coercion::Implicit)?;
+            let padded = scalar::Expr::Output(Box::new(scalar::Expr::Column(0)), ty);
+            Ok((scalar::Expr::Concat(vec![trimmed, separator(), padded]), Type::Text))
+        });
+        Ok(both?.expr)
+    }
+
+    /// Undoes [`Self::trimmed_and_padded`].
+    pub fn padded(&mut self, both: Typed) -> SqlResult<Typed> {
+        let split = scalar::Function::resolve("split_part", &[Type::Text, Type::Text, Type::Int4].map(Some))?;
+        let arguments = vec![scalar::Expr::Column(0), separator(), scalar::Expr::Constant(Value::Int(2))];
+        self.lowered(vec![both], |_| Ok((scalar::Expr::Call(split, arguments), Type::Char(None))))
+    }
+
+    /// Two values in the form in which they are compared.
+    pub fn comparables(&mut self, left: Typed, right: Typed) -> SqlResult<(Expr, Expr)> {
+        let (first, second) = (operand(0, left.ty), operand(1, right.ty));
+        let ty = comparison_type([&first, &second])?;
+        let bind = |binder: &mut scalar::Binder| {
+            Ok([(binder.comparable(first, ty)?, ty), (binder.comparable(second, ty)?, ty)])
+        };
+        let [left, right] = self.scalar(vec![left, right], bind, |lowering, node, ty| lowering.key(node, ty))?;
+        Ok((left?.expr, right?.expr))
+    }
+
+    fn lowered(
+        &mut self,
+        operands: Vec<Typed>,
+        bind: impl FnOnce(&mut scalar::Binder) -> SqlResult<(scalar::Expr, Type)>,
+    ) -> SqlResult<Typed> {
+        let [value] =
+            self.scalar(operands, |binder| Ok([bind(binder)?]), |lowering, node, ty| lowering.lower(node, ty))?;
+        value
+    }
+
+    /// Lends out a scalar binder whose first columns are `columns`, and lowers what is bound with it.
+    fn scalar<const N: usize>(
+        &mut self,
+        mut columns: Vec<Typed>,
+        bind: impl FnOnce(&mut scalar::Binder) -> SqlResult<Bound<N>>,
+        lower: impl Fn(&Lowering, &scalar::Expr, Type) -> SqlResult<Expr>,
+    ) -> SqlResult<[SqlResult<Typed>; N]> {
+        let mut binder = scalar::Binder::new(&self.parameter_types, &[]);
+        binder.resolver = Some(Box::new(|expr| {
+            let Some(value) = self.resolve(expr)? else { return Ok(None) };
+            let column = operand(columns.len(), value.ty);
+            columns.push(value);
+            Ok(Some(column))
+        }));
+        let bound = bind(&mut binder)?;
+        let (inferred, sets) = (std::mem::take(&mut binder.parameters), std::mem::take(&mut binder.sets));
+        drop(binder);
+        self.learn_parameters(inferred)?;
+        let Binder { parameters, parameter_types, context, conditions, .. } = self;
+        let lowering = Lowering {
+            columns: &columns,
+            parameters,
+            parameter_types,
+            sets: &sets,
+            context,
+            conditions,
+            depth: 0.into(),
+        };
+        Ok(bound.map(|(node, ty)| Ok(Typed { expr: lower(&lowering, &node, ty)?, ty })))
+    }
+
+    fn learn_parameters(&mut self, inferred: Vec<Option<Type>>) -> SqlResult<()> {
+        self.parameter_types.resize(inferred.len().max(self.parameter_types.len()), None);
+        for (index, (known, inferred)) in self.parameter_types.iter_mut().zip(inferred).enumerate() {
+            if inferred.is_some_and(|ty| *known.get_or_insert(ty) != ty) {
+                let message = format!("inconsistent types deduced for parameter ${}", index + 1);
+                return Err(SqlError::new(SqlState::INDETERMINATE_DATATYPE, message).with_hint("Cast it."));
+            }
+        }
+        Ok(())
+    }
+
+    fn resolve(&mut self, expr: &ast::Expr) -> SqlResult<Option<Typed>> {
+        match expr {
+            ast::Expr::Identifier(name) if scalar::is_current_schema(name) => Ok(None),
+            ast::Expr::Identifier(name) => self.column(std::slice::from_ref(name)).map(Some),
+            ast::Expr::CompoundIdentifier(path) => self.column(path).map(Some),
+            ast::Expr::Function(call) if !is_array_of_query(expr) => self.call(call),
+            _ if let Some(array) = empty_array(expr) => Ok(Some(array)),
+            _ if self.scopes.last().is_some_and(|scope| scope.is_vacant) => self.uncomputed_subquery(expr),
+            _ => self.subquery(expr),
+        }
+    }
+
+    /// A quoted literal, NULL, or a parameter whose type is still open.
+    pub fn is_untyped(&self, expr: &ast::Expr) -> bool {
+        match expr {
+            ast::Expr::Nested(inner) => self.is_untyped(inner),
+            ast::Expr::Value(_) => {
+                scalar::Binder::new(&self.parameter_types, &[]).bind(expr).is_ok_and(|it| it.ty.is_none())
+            }
+            _ => false,
+        }
+    }
+}
+
+fn operand(index: usize, ty: Type) -> scalar::Typed {
+    scalar::Typed::new(scalar::Expr::Column(index), ty)
+}
+
+/// No text holds this, and it sorts before all that one can hold.
+fn separator() -> scalar::Expr {
+    scalar::Expr::Constant(Value::Text("\0".to_owned()))
+}

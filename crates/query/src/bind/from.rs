@@ -1,0 +1,166 @@
+//! FROM: tables, subqueries, `generate_series` and joins.
+
+use std::sync::Arc;
+
+use datafusion::arrow::datatypes::{DataType, Field, Schema};
+use datafusion::catalog::TableProvider;
+use datafusion::common::{Column, JoinType, TableReference};
+use datafusion::datasource::provider_as_source;
+use datafusion::functions_table::generate_series::{GenSeriesArgs, GenerateSeriesTable};
+use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
+use freshet_sql::namespace::{Found, Reference};
+use freshet_sql::system::PG_CATALOG;
+use freshet_types::{SqlError, SqlResult, SqlState, Table, Type, Value};
+use sqlparser::ast::{self, JoinConstraint, JoinOperator, TableFactor};
+
+use super::relation::{Relation, Typed};
+use super::{Binder, identifier, refuse};
+use crate::error::Explained;
+use crate::table::StoredTable;
+
+impl Binder<'_> {
+    pub fn from(&mut self, items: &[ast::TableWithJoins]) -> SqlResult<Relation> {
+        let Some((first, rest)) = items.split_first() else {
+            return Ok(Relation { plan: LogicalPlanBuilder::empty(true).build().explained()?, attributes: Vec::new() });
+        };
+        let mut product = self.joined(first)?;
+        for item in rest {
+            product = if is_lateral(&item.relation) && item.joins.is_empty() {
+                self.lateral(product, &item.relation, JoinType::Inner, None)?
+            } else {
+                refuse(
+                    is_lateral(&item.relation) || item.joins.iter().any(|join| is_lateral(&join.relation)),
+                    "LATERAL in a JOIN after a comma",
+                )?;
+                let next = self.joined(item)?;
+                self.join(product, next, JoinType::Inner, None)?
+            };
+        }
+        Ok(product)
+    }
+
+    fn joined(&mut self, item: &ast::TableWithJoins) -> SqlResult<Relation> {
+        let mut left = self.factor(&item.relation)?;
+        for join in &item.joins {
+            let (kind, constraint) = match &join.join_operator {
+                JoinOperator::Join(on) | JoinOperator::Inner(on) => (JoinType::Inner, Some(on)),
+                JoinOperator::Left(on) | JoinOperator::LeftOuter(on) => (JoinType::Left, Some(on)),
+                JoinOperator::Right(on) | JoinOperator::RightOuter(on) => (JoinType::Right, Some(on)),
+                JoinOperator::FullOuter(on) => (JoinType::Full, Some(on)),
+                JoinOperator::CrossJoin(JoinConstraint::None) => (JoinType::Inner, None),
+                _ => return Err(SqlError::unsupported("this kind of join")),
+            };
+            left = if is_lateral(&join.relation) {
+                self.lateral(left, &join.relation, kind, constraint)?
+            } else {
+                let right = self.factor(&join.relation)?;
+                self.join(left, right, kind, constraint)?
+            };
+        }
+        Ok(left)
+    }
+
+    pub fn factor(&mut self, factor: &TableFactor) -> SqlResult<Relation> {
+        match factor {
+            TableFactor::Table { name, alias, args, with_ordinality: false, sample: None, with_hints, .. }
+                if with_hints.is_empty() =>
+            {
+                let table = Reference::of(name)?;
+                let relation = match args {
+                    Some(args) => self.series(&table, &args.args, alias.as_ref())?.named(None, &table.table),
+                    None if table.schema.is_none()
+                        && let Some(relation) = self.common_table(&table.table)? =>
+                    {
+                        relation.named(None, &table.table)
+                    }
+                    None => {
+                        match table.find(&self.context.search_path, &*self.view)?.ok_or_else(|| table.undefined())? {
+                            Found::Stored(table) => self.stored(table)?,
+                            Found::System(table) => self.system_table(table)?.named(Some(table.schema), table.name),
+                        }
+                    }
+                };
+                relation.aliased(alias.as_ref())
+            }
+            TableFactor::Derived { subquery, alias, sample: None, .. } => {
+                let relation = self.query(subquery)?;
+                self.renumber(relation)?.aliased(alias.as_ref())
+            }
+            TableFactor::NestedJoin { table_with_joins, alias } => {
+                self.joined(table_with_joins)?.aliased(alias.as_ref())
+            }
+            _ => Err(SqlError::unsupported(format!("FROM {factor}"))),
+        }
+    }
+
+    fn stored(&mut self, table: Arc<Table>) -> SqlResult<Relation> {
+        let provider = Arc::new(StoredTable { view: self.view.clone(), table: table.clone() });
+        let columns = table.columns.iter().map(|column| (column.name.clone(), column.ty));
+        let name = table.names();
+        let mut relation = self.scan(&table.name, provider, columns)?.named(Some(&name.schema), &name.table);
+        let key: Arc<[_]> = table.primary_key.iter().map(|&index| relation.attributes[index].id.clone()).collect();
+        for attribute in &mut relation.attributes {
+            attribute.key = (!key.is_empty()).then(|| key.clone());
+        }
+        Ok(relation)
+    }
+
+    pub fn scan(
+        &mut self,
+        name: &str,
+        provider: Arc<dyn TableProvider>,
+        columns: impl Iterator<Item = (String, Type)>,
+    ) -> SqlResult<Relation> {
+        self.count_relations(1)?;
+        let scan = LogicalPlanBuilder::scan(TableReference::bare(name), provider_as_source(provider), None);
+        let plan = scan.and_then(LogicalPlanBuilder::build).explained()?;
+        self.name_columns(plan, columns)
+    }
+
+    pub fn name_columns(
+        &mut self,
+        plan: LogicalPlan,
+        columns: impl Iterator<Item = (String, Type)>,
+    ) -> SqlResult<Relation> {
+        let typed = |((name, ty), column): (_, Column)| (name, Typed { expr: Expr::Column(column), ty });
+        let values = columns.zip(plan.schema().columns()).map(typed);
+        self.project(plan, values)
+    }
+
+    fn series(
+        &mut self,
+        function: &Reference<'_>,
+        args: &[ast::FunctionArg],
+        alias: Option<&ast::TableAlias>,
+    ) -> SqlResult<Relation> {
+        let name = "generate_series";
+        refuse(!function.qualifies(Some(PG_CATALOG), name), format_args!("{function}() in FROM"))?;
+        let mut ty = Type::Int4;
+        let mut bounds = Vec::new();
+        for arg in super::aggregate::positional(args)? {
+            let (value, arg_type) = self.constant(arg, Type::Int4, "generate_series")?;
+            let is_integer = matches!(arg_type, Type::Int2 | Type::Int4 | Type::Int8);
+            refuse(!is_integer, "generate_series of anything but integers")?;
+            ty = if arg_type == Type::Int8 { Type::Int8 } else { ty };
+            bounds.push(value);
+        }
+        let series =
+            |start, end, step| GenSeriesArgs::Int64Args { start, end, step, include_end: true, name: "series" };
+        let args = match bounds[..] {
+            [Value::Int(_), Value::Int(_), Value::Int(0)] => {
+                return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, "step size cannot equal zero"));
+            }
+            [Value::Int(start), Value::Int(end)] => series(start, end, 1),
+            [Value::Int(start), Value::Int(end), Value::Int(step)] => series(start, end, step),
+            [_, _] | [_, _, _] => GenSeriesArgs::ContainsNull { name: "series" },
+            _ => return Err(SqlError::new(SqlState::UNDEFINED_FUNCTION, "generate_series takes 2 or 3 arguments")),
+        };
+        let schema = Arc::new(Schema::new(vec![Field::new("value", DataType::Int64, false)]));
+        let column = alias.map_or(name.to_owned(), |alias| identifier(&alias.name));
+        self.scan(name, Arc::new(GenerateSeriesTable::new(schema, args)), [(column, ty)].into_iter())
+    }
+}
+
+fn is_lateral(factor: &TableFactor) -> bool {
+    matches!(factor, TableFactor::Derived { lateral: true, .. })
+}

@@ -1,0 +1,145 @@
+//! Joins two relations, and works out which names the result has.
+
+use datafusion::common::JoinType;
+use datafusion::logical_expr::{Expr, Operator, binary_expr, lit, when};
+use freshet_sql::error::{ambiguous_column, syntax_error};
+use freshet_types::{SqlError, SqlResult, SqlState};
+use freshet_value::typing::common_type;
+use sqlparser::ast::{self, JoinConstraint, TableFactor};
+
+use super::relation::{Attribute, Relation, build, extend};
+use super::scope::{Clause, visible};
+use super::shared::share;
+use super::{Binder, refuse};
+use crate::error::Explained;
+
+impl Binder<'_> {
+    pub fn join(
+        &mut self,
+        left: Relation,
+        right: Relation,
+        kind: JoinType,
+        constraint: Option<&JoinConstraint>,
+    ) -> SqlResult<Relation> {
+        let attributes = both(&left.attributes, &right.attributes)?;
+        let plan = match constraint {
+            None => build(left.plan, |plan| plan.cross_join(right.plan))?,
+            Some(JoinConstraint::On(on)) => {
+                let on = self.on(on, &attributes)?;
+                build(left.plan, |plan| plan.join_on(right.plan, kind, [on]))?
+            }
+            Some(JoinConstraint::Using(names)) => {
+                let names = names.iter().map(column_name).collect::<SqlResult<_>>()?;
+                return self.join_using(left, right, kind, names);
+            }
+            Some(JoinConstraint::Natural) => {
+                let shared = |name: &String| visible(&right.attributes).any(|other| other.name == *name);
+                let names = visible(&left.attributes).map(|column| column.name.clone()).filter(shared).collect();
+                return self.join_using(left, right, kind, names);
+            }
+            Some(JoinConstraint::None) => return Err(syntax_error("a JOIN needs ON or USING")),
+        };
+        Ok(Relation { plan, attributes })
+    }
+
+    pub fn lateral(
+        &mut self,
+        left: Relation,
+        right: &TableFactor,
+        kind: JoinType,
+        constraint: Option<&JoinConstraint>,
+    ) -> SqlResult<Relation> {
+        refuse(!matches!(kind, JoinType::Inner | JoinType::Left), "LATERAL in a RIGHT or FULL JOIN")?;
+        let right = self.in_scope(left.attributes.clone(), Clause::Rows("FROM"), |binder| binder.factor(right))?;
+        let inner = self.unnest(right.plan)?;
+        let outer = share(self.unnest(left.plan)?)?;
+        let (inner, mut conditions) = self.for_each_row(&outer, inner)?;
+        let attributes = both(&left.attributes, &right.attributes)?;
+        match constraint {
+            None => {}
+            Some(JoinConstraint::On(on)) => conditions.push(self.on(on, &attributes)?),
+            Some(_) => return Err(SqlError::unsupported("a LATERAL join without ON")),
+        }
+        Ok(Relation { plan: build(outer, |plan| plan.join_on(inner, kind, conditions))?, attributes })
+    }
+
+    fn on(&mut self, condition: &ast::Expr, attributes: &[Attribute]) -> SqlResult<Expr> {
+        self.in_scope(attributes.to_vec(), Clause::Rows("JOIN conditions"), |binder| {
+            binder.condition(condition, "JOIN/ON")
+        })
+    }
+
+    fn join_using(
+        &mut self,
+        mut left: Relation,
+        mut right: Relation,
+        kind: JoinType,
+        names: Vec<String>,
+    ) -> SqlResult<Relation> {
+        self.conditions.count(names.len())?;
+        let (mut on, mut attributes, mut merged) = (Vec::new(), Vec::new(), Vec::new());
+        for name in names {
+            let (ours, theirs) = (merge(&mut left, &name, "left")?, merge(&mut right, &name, "right")?);
+            let keys = self.comparables(ours.typed(), theirs.typed())?;
+            on.push(binary_expr(keys.0, Operator::Eq, keys.1));
+            let ty = common_type([ours.ty, theirs.ty], "JOIN/USING")?;
+            let (first, second) = (self.cast(ours.typed(), ty)?, self.cast(theirs.typed(), ty)?);
+            let value = match kind {
+                JoinType::Right => second,
+                JoinType::Full => when(first.clone().is_null(), second).otherwise(first).explained()?,
+                _ => first,
+            };
+            // Where the merged column is one side's own, grouping by either name allows both.
+            let attribute = match value.try_as_col() {
+                Some(id) => Attribute { table: None, ty, ..if *id == ours.id { ours } else { theirs } },
+                None => {
+                    let attribute = self.attribute(&name, ty);
+                    merged.push(attribute.defined_as(value));
+                    attribute
+                }
+            };
+            attributes.push(attribute);
+        }
+        attributes.extend(left.attributes.into_iter().chain(right.attributes));
+        on.push(lit(true));
+        let plan = build(left.plan, |plan| plan.join_on(right.plan, kind, on))?;
+        Ok(Relation { plan: extend(plan, merged)?, attributes })
+    }
+}
+
+fn column_name(name: &ast::ObjectName) -> SqlResult<String> {
+    match &name.0[..] {
+        [ast::ObjectNamePart::Identifier(name)] => Ok(super::identifier(name)),
+        _ => Err(syntax_error("USING names columns without their tables")),
+    }
+}
+
+fn both(left: &[Attribute], right: &[Attribute]) -> SqlResult<Vec<Attribute>> {
+    // Two tables of different schemas may keep their common name.
+    let clashes = |new: &&Attribute| {
+        let differ = |old: &Attribute| old.schema.is_some() && new.schema.is_some() && old.schema != new.schema;
+        new.table.is_some() && left.iter().any(|old| old.table == new.table && !differ(old))
+    };
+    match right.iter().find(clashes).and_then(|attribute| attribute.table.as_deref()) {
+        Some(table) => {
+            Err(SqlError::new(SqlState::DUPLICATE_ALIAS, format!("table name \"{table}\" specified more than once")))
+        }
+        None => Ok([left, right].concat()),
+    }
+}
+
+fn merge(relation: &mut Relation, name: &str, side: &str) -> SqlResult<Attribute> {
+    let mut named = relation.attributes.iter_mut().filter(|attribute| !attribute.merged && attribute.name == name);
+    match (named.next(), named.next()) {
+        (Some(attribute), None) => {
+            let found = attribute.clone();
+            attribute.merged = true;
+            Ok(found)
+        }
+        (Some(_), Some(_)) => Err(ambiguous_column(name)),
+        (None, _) => {
+            let message = format!("column \"{name}\" specified in USING clause does not exist in {side} table");
+            Err(SqlError::new(SqlState::UNDEFINED_COLUMN, message))
+        }
+    }
+}

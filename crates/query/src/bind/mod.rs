@@ -1,0 +1,160 @@
+//! From the parser's tree to a logical plan, by PostgreSQL's rules for names, types and errors.
+//!
+//! A statement is bound afresh each time that it runs, with its parameters as constants, so that they
+//! can narrow a key range.
+
+mod aggregate;
+mod domain;
+mod expr;
+mod from;
+mod group;
+mod join;
+mod keys;
+mod limits;
+mod query;
+mod relation;
+mod scope;
+mod select;
+mod set;
+mod shared;
+mod subquery;
+mod system;
+mod unnest;
+mod window;
+
+use std::fmt::Display;
+use std::sync::Arc;
+
+use datafusion::common::tree_node::Transformed;
+use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder};
+use freshet_sql::error::no_parameter;
+use freshet_sql::scalar;
+use freshet_sql::statement::{Context, OutputColumn, Signature};
+use freshet_types::database::View;
+use freshet_types::{SqlError, SqlResult, Type, Value};
+use sqlparser::ast;
+
+pub use self::limits::Conditions;
+use self::query::CommonTable;
+pub use self::relation::Typed;
+use self::relation::build;
+use self::scope::Scope;
+use super::error::Explained;
+
+pub struct Report {
+    pub plan: LogicalPlan,
+    pub columns: Vec<OutputColumn>,
+    pub explains: bool,
+}
+
+struct Binder<'a> {
+    view: Arc<dyn View>,
+    context: &'a Context,
+    /// Empty while a statement is only being described.
+    parameters: &'a [(Type, Value)],
+    /// As declared, or as far as they have been inferred.
+    parameter_types: Vec<Option<Type>>,
+    scopes: Vec<Scope>,
+    common_tables: Vec<CommonTable>,
+    /// The last number given to a column.
+    ids: usize,
+    /// Tables, subqueries and windows in the plan, counting each use of a WITH query.
+    relations: usize,
+    conditions: Conditions,
+}
+
+/// A parameter that nothing gives a type is text. The caller may know of others, so none is an error.
+pub fn describe(
+    statement: &ast::Statement,
+    declared: &[Option<Type>],
+    view: Arc<dyn View>,
+    context: &Context,
+) -> SqlResult<Signature> {
+    let context = &context.with_catalog(view.clone());
+    let mut binder = Binder::new(view, context, &[], declared.to_vec());
+    let columns = Some(binder.statement(statement)?.columns);
+    Ok(Signature { parameters: binder.parameter_types.iter().map(|ty| ty.unwrap_or(Type::Text)).collect(), columns })
+}
+
+pub fn bind(
+    statement: &ast::Statement,
+    parameters: &[(Type, Value)],
+    view: Arc<dyn View>,
+    context: &Context,
+) -> SqlResult<Report> {
+    let context = &context.with_catalog(view.clone());
+    let mut binder = Binder::new(view, context, parameters, parameters.iter().map(|(ty, _)| Some(*ty)).collect());
+    let report = binder.statement(statement)?;
+    match binder.parameter_types.len() {
+        last if last > parameters.len() => Err(no_parameter(format_args!("${last}"))),
+        _ => Ok(report),
+    }
+}
+
+impl<'a> Binder<'a> {
+    fn new(
+        view: Arc<dyn View>,
+        context: &'a Context,
+        parameters: &'a [(Type, Value)],
+        parameter_types: Vec<Option<Type>>,
+    ) -> Binder<'a> {
+        let (scopes, common_tables, ids, relations, conditions) = Default::default();
+        Binder { view, context, parameters, parameter_types, scopes, common_tables, ids, relations, conditions }
+    }
+
+    fn statement(&mut self, statement: &ast::Statement) -> SqlResult<Report> {
+        match statement {
+            ast::Statement::Query(query) => {
+                let relation = self.query(query)?;
+                let columns = relation.attributes.into_iter().map(|it| OutputColumn { name: it.name, ty: it.ty });
+                Ok(Report { plan: self.finish(relation.plan)?, columns: columns.collect(), explains: false })
+            }
+            ast::Statement::Explain { analyze, statement, format: None, options, .. } => {
+                let ast::Statement::Query(query) = &**statement else {
+                    return Err(SqlError::unsupported("EXPLAIN of anything but a query"));
+                };
+                let analyze = *analyze || options.as_deref().map_or(Ok(false), asks_to_analyze)?;
+                let plan = self.query(query)?.plan;
+                let plan = build(self.finish(plan)?, |plan| plan.explain(false, analyze))?;
+                let columns = vec![OutputColumn { name: "QUERY PLAN".to_owned(), ty: Type::Text }];
+                Ok(Report { plan, columns, explains: true })
+            }
+            _ => Err(SqlError::unsupported("this statement")),
+        }
+    }
+
+    /// DataFusion moves a filter that uses no column below an aggregate, even one that then makes a
+    /// row out of nothing. It moves none past a limit.
+    fn finish(&mut self, plan: LogicalPlan) -> SqlResult<LogicalPlan> {
+        let plan = shared::compute_once(self.unnest(plan)?).explained()?;
+        let fenced = plan.transform_up_with_subqueries(|node| match &node {
+            LogicalPlan::Aggregate(aggregate) if aggregate.group_expr.is_empty() => {
+                LogicalPlanBuilder::from(node).limit(0, Some(1))?.build().map(Transformed::yes)
+            }
+            _ => Ok(Transformed::no(node)),
+        });
+        Ok(fenced.explained()?.data)
+    }
+}
+
+/// Options that only add or hide detail are accepted, and change nothing.
+fn asks_to_analyze(options: &[ast::UtilityOption]) -> SqlResult<bool> {
+    let mut analyze = false;
+    for option in options {
+        let setting = option.arg.as_ref().map(|arg| arg.to_string().to_lowercase());
+        match (identifier(&option.name).as_str(), setting.as_deref()) {
+            ("analyze", setting) => analyze = !matches!(setting, Some("false" | "off" | "0")),
+            ("verbose" | "costs" | "buffers" | "timing" | "summary", _) | ("format", Some("text")) => {}
+            _ => return Err(SqlError::unsupported(format_args!("EXPLAIN ({option})"))),
+        }
+    }
+    Ok(analyze)
+}
+
+fn identifier(ident: &ast::Ident) -> String {
+    scalar::identifier(ident).into_owned()
+}
+
+fn refuse(condition: bool, what: impl Display) -> SqlResult<()> {
+    if condition { Err(SqlError::unsupported(what)) } else { Ok(()) }
+}

@@ -1,0 +1,250 @@
+//! A query's outer layer: WITH, the body, and LIMIT.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use datafusion::arrow::datatypes::{Field, Schema};
+use datafusion::catalog::cte_worktable::CteWorkTable;
+use datafusion::logical_expr::{Expr, LogicalPlan};
+use freshet_sql::error::syntax_error;
+use freshet_sql::namespace::Reference;
+use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
+use freshet_value::format::type_name;
+use sqlparser::ast::{self, LimitClause, SetExpr, SetOperator, SetQuantifier};
+
+use super::relation::{Attribute, Relation, Typed, build};
+use super::scope::Clause;
+use super::shared::{count_nodes, share};
+use super::{Binder, identifier, refuse};
+use crate::columns::data_type;
+use crate::comparable::sorts_as_stored;
+
+/// As good as no limit, with room left for adding an offset.
+pub const ROWS_MAX: usize = 1 << 48;
+
+/// A WITH query. Each use has a copy of its plan.
+pub struct CommonTable {
+    name: String,
+    relation: Relation,
+    uses: usize,
+}
+
+impl Binder<'_> {
+    pub fn query(&mut self, query: &ast::Query) -> SqlResult<Relation> {
+        let ast::Query { with, body, order_by, limit_clause, fetch, locks, for_clause, settings, .. } = query;
+        if let Some(lock) = locks.first() {
+            return Err(SqlError::unsupported(format!("{lock} in this query"))
+                .with_hint("Rows can be locked only by a plain SELECT from one table."));
+        }
+        let foreign = for_clause.is_some() || settings.is_some() || query.format_clause.is_some();
+        if foreign || !query.pipe_operators.is_empty() {
+            return Err(syntax_error("the query ends in a clause that PostgreSQL does not have"));
+        }
+        let order = match order_by {
+            None => &[][..],
+            Some(ast::OrderBy { kind: ast::OrderByKind::Expressions(order), interpolate: None }) => order,
+            Some(order) => return Err(SqlError::unsupported(order)),
+        };
+        refuse(offsets_a_limit(query), "OFFSET after a LIMIT in parentheses")?;
+        self.count_relations(1)?;
+        let outer_tables = self.common_tables.len();
+        if let Some(with) = with {
+            self.with(with)?;
+        }
+        let relation = match &**body {
+            SetExpr::Select(select) => self.select(select, order)?,
+            body => {
+                let relation = self.body(body)?;
+                self.order(relation, order, matches!(body, SetExpr::SetOperation { .. }))?
+            }
+        };
+        self.common_tables.truncate(outer_tables);
+        self.limit(relation, limit_clause.as_ref(), fetch.as_ref())
+    }
+
+    pub fn body(&mut self, body: &SetExpr) -> SqlResult<Relation> {
+        match body {
+            SetExpr::Select(select) => self.select(select, &[]),
+            SetExpr::Query(query) => self.query(query),
+            SetExpr::Values(values) => self.values(values),
+            SetExpr::SetOperation { left, op, set_quantifier, right } => {
+                let (left, right) = (self.body(left)?, self.body(right)?);
+                self.set_operation(left, *op, keeps_duplicates(*set_quantifier)?, right)
+            }
+            SetExpr::Table(_) => Err(SqlError::unsupported("TABLE").with_hint("Write SELECT * FROM instead.")),
+            _ => Err(SqlError::unsupported("a write inside a query")),
+        }
+    }
+
+    fn with(&mut self, with: &ast::With) -> SqlResult<()> {
+        let first = self.common_tables.len();
+        for (index, cte) in with.cte_tables.iter().enumerate() {
+            refuse(
+                with.recursive && uses_any(cte, &with.cte_tables[index + 1..]),
+                "a WITH query that uses a later one",
+            )?;
+            let name = identifier(&cte.alias.name);
+            if self.common_tables[first..].iter().any(|table| table.name == name) {
+                let message = format!("WITH query name \"{name}\" specified more than once");
+                return Err(SqlError::new(SqlState::DUPLICATE_ALIAS, message));
+            }
+            let recursive = if with.recursive { self.recursive(cte)? } else { None };
+            let relation = recursive.map_or_else(|| self.query(&cte.query), Ok)?.aliased(Some(&cte.alias))?;
+            let relation = Relation { plan: share(self.unnest(relation.plan)?)?, ..relation };
+            self.common_tables.push(CommonTable { name, relation, uses: 0 });
+        }
+        Ok(())
+    }
+
+    /// `None` if the query does not use itself after all.
+    fn recursive(&mut self, cte: &ast::Cte) -> SqlResult<Option<Relation>> {
+        let SetExpr::SetOperation { left, op: SetOperator::Union, set_quantifier, right } = &*cte.query.body else {
+            return Ok(None);
+        };
+        let ast::Query { with, order_by, limit_clause, fetch, locks, .. } = &*cte.query;
+        let plain = with.is_none() && order_by.is_none() && limit_clause.is_none() && fetch.is_none();
+        refuse(!plain || !locks.is_empty(), "WITH, ORDER BY, LIMIT or FOR UPDATE around a recursive UNION")?;
+
+        let name = identifier(&cte.alias.name);
+        let start = self.body(left)?.aliased(Some(&cte.alias))?;
+        let work_name = self.attribute(&name, Type::Bool).id.name;
+        let field = |column: &Attribute| Field::new(&column.id.name, data_type(column.ty), true);
+        let schema = Arc::new(Schema::new(start.attributes.iter().map(field).collect::<Vec<_>>()));
+        let columns = start.attributes.iter().map(|column| (column.name.clone(), column.ty));
+        let relation = self.scan(&work_name, Arc::new(CteWorkTable::new(&work_name, schema)), columns)?;
+        self.common_tables.push(CommonTable { name: name.clone(), relation, uses: 0 });
+        let step = self.body(right)?;
+        match self.common_tables.pop().map_or(0, |table| table.uses) {
+            0 => return Ok(None),
+            1 => {}
+            _ => {
+                let message = format!("recursive reference to query \"{name}\" must not appear more than once");
+                return Err(SqlError::new(SqlState::INVALID_RECURSION, message));
+            }
+        }
+
+        let types = super::set::common_types(&start, &step, "UNION")?;
+        for (index, (column, ty)) in start.attributes.iter().zip(&types).enumerate() {
+            if column.ty != *ty {
+                let message = format!(
+                    "recursive query \"{name}\" column {} has type {} in non-recursive term but type {} overall",
+                    index + 1,
+                    type_name(column.ty),
+                    type_name(*ty),
+                );
+                return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message));
+            }
+        }
+        let distinct = !keeps_duplicates(*set_quantifier)?;
+        let inexact = types.iter().find(|ty| distinct && !sorts_as_stored(**ty));
+        inexact.map_or(Ok(()), |ty| Err(SqlError::unsupported(format!("a recursive UNION of {}", type_name(*ty)))))?;
+        let step = self.convert(step, &start.attributes)?;
+        let plan = build(start.plan, |plan| plan.to_recursive_query(work_name, step, distinct))?;
+        Ok(Some(Relation { plan, attributes: start.attributes }))
+    }
+
+    pub fn common_table(&mut self, name: &str) -> SqlResult<Option<Relation>> {
+        let Some(table) = self.common_tables.iter_mut().rfind(|table| table.name == name) else { return Ok(None) };
+        table.uses += 1;
+        let relation = table.relation.clone();
+        self.count_copy(&relation.plan)?;
+        self.renumber(relation).map(Some)
+    }
+
+    /// ORDER BY on anything but a SELECT.
+    fn order(&mut self, relation: Relation, order: &[ast::OrderByExpr], names_only: bool) -> SqlResult<Relation> {
+        if order.is_empty() {
+            return Ok(relation);
+        }
+        let outputs: Vec<(String, Typed)> =
+            relation.attributes.iter().map(|column| (column.name.clone(), column.typed())).collect();
+        let sorts = self.in_scope(relation.attributes.clone(), Clause::Rows("ORDER BY"), |binder| {
+            let sort = |item: &ast::OrderByExpr| {
+                let value = binder.output_or_expr(&item.expr, &outputs, "ORDER BY")?;
+                refuse(names_only && !matches!(value.expr, Expr::Column(_)), "an expression in a UNION's ORDER BY")?;
+                super::select::sort(value, item)
+            };
+            order.iter().map(sort).collect::<SqlResult<Vec<_>>>()
+        })?;
+        Ok(Relation { plan: build(relation.plan, |plan| plan.sort(sorts))?, ..relation })
+    }
+
+    fn limit(
+        &mut self,
+        relation: Relation,
+        clause: Option<&LimitClause>,
+        fetch: Option<&ast::Fetch>,
+    ) -> SqlResult<Relation> {
+        let (limit, offset) = match clause {
+            None => (None, None),
+            Some(LimitClause::LimitOffset { limit, offset, limit_by }) if limit_by.is_empty() => {
+                (limit.as_ref(), offset.as_ref().map(|offset| &offset.value))
+            }
+            Some(_) => return Err(syntax_error("write LIMIT count OFFSET start")),
+        };
+        let skip = self.row_count(offset, "OFFSET", SqlState::INVALID_ROW_COUNT_IN_OFFSET)?;
+        let mut count = |expr| self.row_count(expr, "LIMIT", SqlState::INVALID_ROW_COUNT_IN_LIMIT);
+        let take = match fetch {
+            None => count(limit)?,
+            Some(_) if limit.is_some() => return Err(syntax_error("multiple LIMIT clauses not allowed")),
+            Some(ast::Fetch { with_ties: false, percent: false, quantity: None }) => Some(1),
+            Some(ast::Fetch { with_ties: false, percent: false, quantity }) => count(quantity.as_ref())?,
+            Some(fetch) => return Err(SqlError::unsupported(fetch)),
+        };
+        if skip.is_none() && take.is_none() {
+            return Ok(relation);
+        }
+        Ok(Relation { plan: build(relation.plan, |plan| plan.limit(skip.unwrap_or(0), take))?, ..relation })
+    }
+
+    fn row_count(
+        &mut self,
+        expr: Option<&ast::Expr>,
+        clause: &'static str,
+        state: SqlState,
+    ) -> SqlResult<Option<usize>> {
+        let Some(expr) = expr else { return Ok(None) };
+        let (value, ty) = self.constant(expr, Type::Int8, clause)?;
+        match freshet_value::cast::cast(value, ty, Type::Int8, freshet_value::cast::Coercion::Assignment)? {
+            Value::Int(count) if count < 0 => Err(SqlError::new(state, format!("{clause} must not be negative"))),
+            Value::Int(count) => Ok(Some(ROWS_MAX.min(count as usize))),
+            _ => Ok(None),
+        }
+    }
+}
+
+/// Under RECURSIVE a later query's name hides a table's.
+fn uses_any(cte: &ast::Cte, others: &[ast::Cte]) -> bool {
+    let check = |table: &ast::ObjectName| match Reference::of(table) {
+        Ok(Reference { schema: None, table }) if others.iter().any(|other| identifier(&other.alias.name) == table) => {
+            ControlFlow::Break(())
+        }
+        _ => ControlFlow::Continue(()),
+    };
+    ast::visit_relations(&cte.query, check).is_break()
+}
+
+/// PostgreSQL takes `(… LIMIT 3) OFFSET 1` for one query, and skips before it limits.
+fn offsets_a_limit(query: &ast::Query) -> bool {
+    let has_offset = matches!(query.limit_clause, Some(LimitClause::LimitOffset { offset: Some(_), .. }));
+    let mut body = &*query.body;
+    while has_offset && let SetExpr::Query(inner) = body {
+        if inner.limit_clause.is_some() || inner.fetch.is_some() {
+            return true;
+        }
+        body = &inner.body;
+    }
+    false
+}
+
+fn keeps_duplicates(quantifier: SetQuantifier) -> SqlResult<bool> {
+    match quantifier {
+        SetQuantifier::All => Ok(true),
+        SetQuantifier::None | SetQuantifier::Distinct => Ok(false),
+        _ => Err(SqlError::unsupported(quantifier)),
+    }
+}
+
+pub fn is_volatile(plan: &LogicalPlan) -> bool {
+    count_nodes(plan, |node| node.expressions().iter().any(Expr::is_volatile)) > 0
+}

@@ -1,0 +1,128 @@
+//! A plan together with what SQL calls its columns.
+//!
+//! Every column of every plan has an id that is unique in the statement and has no qualifier, so
+//! DataFusion never resolves a name, and SQL's names may repeat freely.
+
+use std::sync::Arc;
+
+use datafusion::common::Column;
+use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
+use freshet_types::{SqlError, SqlResult, SqlState, Type};
+use sqlparser::ast;
+
+use super::{Binder, identifier};
+use crate::error::Explained;
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Typed {
+    pub expr: Expr,
+    pub ty: Type,
+}
+
+#[derive(Clone)]
+pub struct Attribute {
+    /// `None` unless it is from a table that has no alias.
+    pub schema: Option<String>,
+    pub table: Option<String>,
+    pub name: String,
+    pub id: Column,
+    pub ty: Type,
+    /// A quoted literal or NULL: text, unless a UNION finds it another type.
+    pub untyped: bool,
+    /// Merged by USING, and so reached only through its table's name.
+    pub merged: bool,
+    /// Its table's primary key. A query grouped by that may use this column too.
+    pub key: Option<Arc<[Column]>>,
+}
+
+impl Attribute {
+    pub fn expr(&self) -> Expr {
+        Expr::Column(self.id.clone())
+    }
+
+    pub fn typed(&self) -> Typed {
+        Typed { expr: self.expr(), ty: self.ty }
+    }
+
+    pub fn defined_as(&self, expr: Expr) -> Expr {
+        expr.alias(&self.id.name)
+    }
+}
+
+#[derive(Clone)]
+pub struct Relation {
+    pub plan: LogicalPlan,
+    pub attributes: Vec<Attribute>,
+}
+
+impl Relation {
+    /// Applies `AS table(column, …)`.
+    pub fn aliased(mut self, alias: Option<&ast::TableAlias>) -> SqlResult<Relation> {
+        let Some(alias) = alias else { return Ok(self) };
+        let table = identifier(&alias.name);
+        self.attributes.retain(|attribute| !attribute.merged);
+        if alias.at.is_some() || alias.columns.iter().any(|column| column.data_type.is_some()) {
+            return Err(SqlError::unsupported(format!("the alias {alias}")));
+        }
+        if alias.columns.len() > self.attributes.len() {
+            let (has, named) = (self.attributes.len(), alias.columns.len());
+            let message = format!("table \"{table}\" has {has} columns available but {named} columns specified");
+            return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
+        }
+        for (attribute, column) in self.attributes.iter_mut().zip(&alias.columns) {
+            attribute.name = identifier(&column.name);
+        }
+        Ok(self.named(None, &table))
+    }
+
+    pub fn named(mut self, schema: Option<&str>, table: &str) -> Relation {
+        for attribute in &mut self.attributes {
+            (attribute.schema, attribute.table) = (schema.map(str::to_owned), Some(table.to_owned()));
+        }
+        self
+    }
+}
+
+impl Binder<'_> {
+    pub fn attribute(&mut self, name: &str, ty: Type) -> Attribute {
+        self.ids += 1;
+        let id = Column::new_unqualified(format!("{name}#{}", self.ids));
+        Attribute { schema: None, table: None, name: name.to_owned(), id, ty, untyped: false, merged: false, key: None }
+    }
+
+    /// Computes named values from `plan`, as columns with new ids.
+    pub fn project(
+        &mut self,
+        plan: LogicalPlan,
+        values: impl IntoIterator<Item = (String, Typed)>,
+    ) -> SqlResult<Relation> {
+        let (mut attributes, mut exprs) = (Vec::new(), Vec::new());
+        for (name, value) in values {
+            let attribute = self.attribute(&name, value.ty);
+            exprs.push(attribute.defined_as(value.expr));
+            attributes.push(attribute);
+        }
+        Ok(Relation { plan: build(plan, |plan| plan.project(exprs))?, attributes })
+    }
+
+    /// The same columns under new ids.
+    pub fn renumber(&mut self, relation: Relation) -> SqlResult<Relation> {
+        self.project(relation.plan, relation.attributes.iter().map(|column| (column.name.clone(), column.typed())))
+    }
+}
+
+pub fn build(
+    plan: LogicalPlan,
+    step: impl FnOnce(LogicalPlanBuilder) -> datafusion::common::Result<LogicalPlanBuilder>,
+) -> SqlResult<LogicalPlan> {
+    step(plan.into()).and_then(LogicalPlanBuilder::build).explained()
+}
+
+/// Adds columns to those that `plan` has.
+pub fn extend(plan: LogicalPlan, exprs: Vec<Expr>) -> SqlResult<LogicalPlan> {
+    if exprs.is_empty() {
+        return Ok(plan);
+    }
+    let kept = plan.schema().columns().into_iter().map(Expr::Column);
+    build(plan, |plan| plan.project(kept.chain(exprs)))
+}

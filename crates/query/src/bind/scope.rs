@@ -1,0 +1,119 @@
+//! The names that an expression can see, innermost query last.
+
+use datafusion::logical_expr::Expr;
+use datafusion::logical_expr::expr_fn::out_ref_col;
+use freshet_sql::error::ambiguous_column;
+use freshet_sql::namespace::Reference;
+use freshet_types::{SqlError, SqlResult, SqlState};
+use sqlparser::ast;
+
+use super::relation::{Attribute, Typed};
+use super::{Binder, identifier};
+use crate::columns::data_type;
+
+/// Where in a query an expression stands, which decides whether it may aggregate.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Clause {
+    /// The select list, DISTINCT ON and ORDER BY.
+    Output,
+    Having,
+    WindowArgument,
+    /// Anywhere that is evaluated row by row, named as in an error.
+    Rows(&'static str),
+}
+
+pub struct Scope {
+    pub attributes: Vec<Attribute>,
+    pub clause: Clause,
+    /// It has a `string_agg` or a window that names no order.
+    pub follows_input_order: bool,
+    /// It is sure to have no rows.
+    pub is_vacant: bool,
+    pub named_windows: Vec<ast::NamedWindowDefinition>,
+    /// The calls met so far, each with the column that will hold its result.
+    pub aggregates: Vec<(Attribute, Expr)>,
+    pub windows: Vec<(Attribute, Expr)>,
+    /// The arguments of each call of `grouping`.
+    pub groupings: Vec<(Attribute, Vec<Expr>)>,
+    /// For DISTINCT aggregates: a column that numbers the repeats of these values within a group.
+    pub repeats: Vec<(Attribute, Vec<Expr>)>,
+}
+
+impl Binder<'_> {
+    pub fn scope(&mut self) -> &mut Scope {
+        self.scopes.last_mut().expect("expressions are bound in a scope")
+    }
+
+    pub fn in_scope<T>(
+        &mut self,
+        attributes: Vec<Attribute>,
+        clause: Clause,
+        bind: impl FnOnce(&mut Self) -> SqlResult<T>,
+    ) -> SqlResult<T> {
+        let (follows_input_order, named_windows, aggregates, windows, groupings, repeats) = Default::default();
+        self.scopes.push(Scope {
+            attributes,
+            clause,
+            follows_input_order,
+            is_vacant: false,
+            named_windows,
+            aggregates,
+            windows,
+            groupings,
+            repeats,
+        });
+        let bound = bind(self);
+        self.scopes.pop();
+        bound
+    }
+
+    pub fn in_clause<T>(&mut self, clause: Clause, bind: impl FnOnce(&mut Self) -> SqlResult<T>) -> SqlResult<T> {
+        let outer = std::mem::replace(&mut self.scope().clause, clause);
+        let bound = bind(self);
+        self.scope().clause = outer;
+        bound
+    }
+
+    pub fn column(&self, path: &[ast::Ident]) -> SqlResult<Typed> {
+        let (name, table) = path.split_last().expect("a name has a part");
+        let (name, table) = (identifier(name), if table.is_empty() { None } else { Some(Reference::of_path(table)?) });
+        for (depth, scope) in self.scopes.iter().rev().enumerate() {
+            let visible = columns_of(&scope.attributes, table.as_ref())?;
+            let mut named = visible.iter().filter(|attribute| attribute.name == name);
+            match (named.next(), named.next()) {
+                (Some(_), Some(_)) => return Err(ambiguous_column(&name)),
+                (Some(found), None) if depth == 0 => return Ok(found.typed()),
+                (Some(found), None) => {
+                    return Ok(Typed { expr: out_ref_col(data_type(found.ty), found.id.clone()), ty: found.ty });
+                }
+                _ if let Some(table) = table.as_ref().filter(|_| !visible.is_empty()) => {
+                    let message = format!("column {}.{name} does not exist", table.table);
+                    return Err(SqlError::new(SqlState::UNDEFINED_COLUMN, message));
+                }
+                _ => {}
+            }
+        }
+        let is_table = |scope: &Scope| scope.attributes.iter().any(|column| column.table.as_ref() == Some(&name));
+        Err(match table {
+            Some(table) => table.not_in_from(),
+            None if self.scopes.iter().any(is_table) => SqlError::unsupported("using a whole row as a value"),
+            None => SqlError::new(SqlState::UNDEFINED_COLUMN, format!("column \"{name}\" does not exist")),
+        })
+    }
+}
+
+/// What `*` stands for.
+pub fn visible(attributes: &[Attribute]) -> impl Iterator<Item = &Attribute> {
+    attributes.iter().filter(|attribute| !attribute.merged)
+}
+
+/// What `table.*`, or `*`, stands for.
+pub fn columns_of<'a>(attributes: &'a [Attribute], table: Option<&Reference<'_>>) -> SqlResult<Vec<&'a Attribute>> {
+    let Some(table) = table else { return Ok(visible(attributes).collect()) };
+    let is_named = |it: &&Attribute| it.table.as_ref().is_some_and(|name| table.qualifies(it.schema.as_deref(), name));
+    let named: Vec<_> = attributes.iter().filter(is_named).collect();
+    if named.iter().any(|attribute| attribute.schema != named[0].schema) {
+        return Err(SqlError::new(SqlState::AMBIGUOUS_ALIAS, format!("table reference \"{table}\" is ambiguous")));
+    }
+    Ok(named)
+}

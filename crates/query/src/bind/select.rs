@@ -1,0 +1,242 @@
+//! SELECT. Its clauses are all bound against FROM's columns first; only then is it known whether the
+//! query groups, and the plan is stacked: filter, group, having, windows, outputs, distinct, sort.
+
+use datafusion::logical_expr::{LogicalPlan, SortExpr, lit};
+use freshet_sql::error::syntax_error;
+use freshet_sql::namespace::Reference;
+use freshet_sql::scalar::output_name;
+use freshet_sql::statement::check_width;
+use freshet_types::{SqlError, SqlResult, SqlState, Type};
+use sqlparser::ast::{self, Distinct, SelectItem, SelectItemQualifiedWildcardKind};
+
+use super::keys::GroupKeys;
+use super::query::ROWS_MAX;
+use super::relation::{Attribute, Relation, Typed, build};
+use super::scope::{Clause, columns_of};
+use super::window::row_number;
+use super::{Binder, identifier, refuse};
+use crate::comparable::sort_key;
+use crate::error::Explained;
+
+/// What a SELECT computes. The first `shown` values are its answer; the rest only order it.
+struct Outputs {
+    values: Vec<(String, Typed)>,
+    shown: usize,
+    untyped: Vec<bool>,
+}
+
+impl Outputs {
+    fn index_of(&mut self, value: Typed) -> usize {
+        self.values.iter().position(|(_, known)| *known == value).unwrap_or_else(|| {
+            self.values.push(("sort".to_owned(), value));
+            self.values.len() - 1
+        })
+    }
+}
+
+impl Binder<'_> {
+    pub fn select(&mut self, select: &ast::Select, order: &[ast::OrderByExpr]) -> SqlResult<Relation> {
+        check_clauses(select)?;
+        self.count_relations(select.named_window.len())?;
+        let Relation { mut plan, attributes } = self.from(&select.from)?;
+        self.in_scope(attributes, Clause::Output, |binder| {
+            binder.scope().named_windows = select.named_window.clone();
+            binder.scope().is_vacant = super::system::is_vacant(&select.from);
+            let mut outputs = binder.outputs(&select.projection)?;
+            if let Some(filter) = &select.selection {
+                let filter = binder.in_clause(Clause::Rows("WHERE"), |binder| binder.condition(filter, "WHERE"))?;
+                plan = build(plan, |plan| plan.filter(filter))?;
+            }
+            let having =
+                |binder: &mut Self| select.having.as_ref().map(|it| binder.condition(it, "HAVING")).transpose();
+            let having = binder.in_clause(Clause::Having, having)?;
+            let sorted = binder.place(order.iter().map(|item| &item.expr), &mut outputs, "ORDER BY")?;
+            let distinct_on = match &select.distinct {
+                Some(Distinct::On(exprs)) => binder.place(exprs.iter(), &mut outputs, "DISTINCT ON")?,
+                _ => Vec::new(),
+            };
+
+            let keys = binder.group_keys(&select.group_by, &outputs.values[..outputs.shown])?;
+            if binder.scope().follows_input_order {
+                plan = keep_order(plan)?;
+            }
+            let mut windows = std::mem::take(&mut binder.scope().windows);
+            let aggregates = !binder.scope().aggregates.is_empty() || !binder.scope().groupings.is_empty();
+            if keys.is_some() || having.is_some() || aggregates {
+                let (grouped, grouping) = binder.group(plan, keys.unwrap_or_else(GroupKeys::none))?;
+                plan = grouped;
+                if let Some(having) = having {
+                    let having = grouping.rewrite(having)?;
+                    plan = build(plan, |plan| plan.filter(having))?;
+                }
+                let values = outputs.values.iter_mut().map(|(_, value)| &mut value.expr);
+                for expr in values.chain(windows.iter_mut().map(|(_, call)| call)) {
+                    *expr = grouping.rewrite(std::mem::take(expr))?;
+                }
+            }
+            for (result, call) in windows {
+                plan = build(plan, |plan| plan.window([result.defined_as(call)]))?;
+            }
+
+            let mut relation = binder.project(plan, outputs.values)?;
+            let sorts = sorted.iter().zip(order).map(|(&index, item)| sort(relation.attributes[index].typed(), item));
+            let sorts = sorts.collect::<SqlResult<Vec<_>>>()?;
+            match &select.distinct {
+                Some(Distinct::Distinct) if relation.attributes.len() > outputs.shown => {
+                    return Err(bad_reference("for SELECT DISTINCT, ORDER BY expressions must appear in select list"));
+                }
+                Some(Distinct::Distinct) => relation = binder.distinct(relation)?,
+                Some(Distinct::On(_)) => relation = binder.distinct_on(relation, &distinct_on, &sorted, &sorts)?,
+                _ => relation.attributes.iter_mut().zip(outputs.untyped).for_each(|(it, untyped)| it.untyped = untyped),
+            }
+            let Relation { mut plan, mut attributes } = relation;
+            if !sorts.is_empty() {
+                plan = build(plan, |plan| plan.sort(sorts))?;
+            }
+            attributes.truncate(outputs.shown);
+            if plan.schema().fields().len() > attributes.len() || select.distinct.is_some() {
+                plan = build(plan, |plan| plan.project(attributes.iter().map(Attribute::expr)))?;
+            }
+            Ok(Relation { plan, attributes })
+        })
+    }
+
+    fn outputs(&mut self, items: &[SelectItem]) -> SqlResult<Outputs> {
+        let (mut values, mut untyped) = (Vec::new(), Vec::new());
+        for item in items {
+            check_width(values.len())?;
+            let plain =
+                |options: &ast::WildcardAdditionalOptions| *options == ast::WildcardAdditionalOptions::default();
+            let (name, expr) = match item {
+                SelectItem::UnnamedExpr(expr) => (output_name(expr), expr),
+                SelectItem::ExprWithAlias { expr, alias } => (identifier(alias), expr),
+                SelectItem::Wildcard(options) if plain(options) => {
+                    values.extend(self.expand(None)?);
+                    continue;
+                }
+                SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(table), options)
+                    if plain(options) =>
+                {
+                    values.extend(self.expand(Some(&Reference::of(table)?))?);
+                    continue;
+                }
+                _ => return Err(SqlError::unsupported(item)),
+            };
+            untyped.resize(values.len(), false);
+            untyped.push(self.is_untyped(expr));
+            values.push((name, self.output(expr)?));
+        }
+        check_width(values.len())?;
+        Ok(Outputs { shown: values.len(), values, untyped })
+    }
+
+    fn expand(&mut self, table: Option<&Reference<'_>>) -> SqlResult<Vec<(String, Typed)>> {
+        let columns = columns_of(&self.scope().attributes, table)?
+            .into_iter()
+            .map(|column| (column.name.clone(), column.typed()));
+        match (columns.collect::<Vec<_>>(), table) {
+            (columns, _) if !columns.is_empty() => Ok(columns),
+            (_, Some(table)) => Err(table.not_in_from()),
+            (_, None) => Err(syntax_error("SELECT * with no tables specified is not valid")),
+        }
+    }
+
+    /// Finds each expression among the outputs, or adds it as a hidden one.
+    fn place<'e>(
+        &mut self,
+        exprs: impl Iterator<Item = &'e ast::Expr>,
+        outputs: &mut Outputs,
+        clause: &str,
+    ) -> SqlResult<Vec<usize>> {
+        let place = |expr| {
+            let value = self.output_or_expr(expr, &outputs.values[..outputs.shown], clause)?;
+            let index = outputs.index_of(value);
+            check_width(outputs.values.len()).map(|()| index)
+        };
+        exprs.map(place).collect()
+    }
+
+    /// A number is an output's position, and a bare name is an output's name before it is a column's.
+    pub fn output_or_expr(&mut self, expr: &ast::Expr, outputs: &[(String, Typed)], clause: &str) -> SqlResult<Typed> {
+        match expr {
+            ast::Expr::Nested(inner) => self.output_or_expr(inner, outputs, clause),
+            ast::Expr::Value(literal) if !matches!(literal.value, ast::Value::Placeholder(_)) => {
+                let position = literal.to_string().parse::<usize>();
+                let position = position.map_err(|_| syntax_error(format!("non-integer constant in {clause}")))?;
+                let output = position.checked_sub(1).and_then(|index| outputs.get(index));
+                let missing = || bad_reference(format!("{clause} position {position} is not in select list"));
+                Ok(output.ok_or_else(missing)?.1.clone())
+            }
+            ast::Expr::Identifier(name) => {
+                let name = identifier(name);
+                let mut named = outputs.iter().filter(|output| output.0 == name).map(|output| &output.1);
+                match named.next() {
+                    None => self.expr(expr),
+                    Some(first) if named.all(|other| other == first) => Ok(first.clone()),
+                    Some(_) => {
+                        Err(SqlError::new(SqlState::AMBIGUOUS_COLUMN, format!("{clause} \"{name}\" is ambiguous")))
+                    }
+                }
+            }
+            _ => self.expr(expr),
+        }
+    }
+
+    fn distinct_on(
+        &mut self,
+        rows: Relation,
+        on: &[usize],
+        sorted: &[usize],
+        sorts: &[SortExpr],
+    ) -> SqlResult<Relation> {
+        let leading = sorted.iter().take_while(|index| on.contains(index)).count();
+        if leading < sorted.len() && !on.iter().all(|index| sorted[..leading].contains(index)) {
+            return Err(bad_reference("SELECT DISTINCT ON expressions must match initial ORDER BY expressions"));
+        }
+        let keys = on.iter().map(|&index| sort_key(rows.attributes[index].expr(), rows.attributes[index].ty));
+        let rank = self.attribute("rank", Type::Int8);
+        let ranked = rank.defined_as(row_number(keys.collect::<SqlResult<_>>()?, sorts[leading..].to_vec()));
+        let plan = build(rows.plan, |plan| plan.window([ranked])?.filter(rank.expr().eq(lit(1_u64))))?;
+        Ok(Relation { plan, ..rows })
+    }
+}
+
+pub fn sort(value: Typed, item: &ast::OrderByExpr) -> SqlResult<SortExpr> {
+    let descending = match &item.options.sort {
+        None | Some(ast::OrderBySort::Asc) => false,
+        Some(ast::OrderBySort::Desc) => true,
+        Some(ast::OrderBySort::Using(_)) => return Err(SqlError::unsupported("ORDER BY … USING")),
+    };
+    Ok(sort_key(value.expr, value.ty)?.sort(!descending, item.options.nulls_first.unwrap_or(descending)))
+}
+
+/// DataFusion drops a subquery's ORDER BY unless it has a limit. SQL allows that, but PostgreSQL's
+/// manual offers a sorted subquery as a way to order an aggregate's input.
+pub fn keep_order(plan: LogicalPlan) -> SqlResult<LogicalPlan> {
+    match &plan {
+        LogicalPlan::Sort(_) => build(plan, |plan| plan.limit(0, Some(ROWS_MAX))),
+        LogicalPlan::Projection(_) | LogicalPlan::Filter(_) => {
+            plan.with_new_exprs(plan.expressions(), vec![keep_order(plan.inputs()[0].clone())?]).explained()
+        }
+        _ => Ok(plan),
+    }
+}
+
+/// The parser knows other databases' clauses too.
+fn check_clauses(select: &ast::Select) -> SqlResult<()> {
+    refuse(select.into.is_some(), "SELECT INTO")?;
+    let foreign = select.select_modifiers.is_some()
+        || select.top.is_some()
+        || select.exclude.is_some()
+        || select.prewhere.is_some()
+        || select.qualify.is_some()
+        || select.value_table_mode.is_some()
+        || select.flavor != ast::SelectFlavor::Standard
+        || !(select.lateral_views.is_empty() && select.connect_by.is_empty() && select.cluster_by.is_empty())
+        || !(select.distribute_by.is_empty() && select.sort_by.is_empty());
+    if foreign { Err(syntax_error("the SELECT has a clause that PostgreSQL does not have")) } else { Ok(()) }
+}
+
+fn bad_reference(message: impl Into<String>) -> SqlError {
+    SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message)
+}

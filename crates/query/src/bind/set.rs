@@ -1,0 +1,123 @@
+//! VALUES, UNION, INTERSECT and EXCEPT: where several sources must agree on each column's type.
+
+use datafusion::common::JoinType;
+use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
+use freshet_sql::error::syntax_error;
+use freshet_sql::statement::check_width;
+use freshet_types::{SqlError, SqlResult, Type};
+use freshet_value::typing::{common_type, unbounded};
+use sqlparser::ast::{self, SetOperator};
+
+use super::Binder;
+use super::relation::{Attribute, Relation, build};
+use super::scope::Clause;
+use super::window::row_number;
+use crate::comparable::sort_key;
+use crate::error::Explained;
+use crate::same::same;
+
+impl Binder<'_> {
+    pub fn values(&mut self, values: &ast::Values) -> SqlResult<Relation> {
+        let width = values.rows.first().map_or(0, |row| row.len());
+        if width == 0 || values.rows.iter().any(|row| row.len() != width) {
+            return Err(syntax_error("VALUES lists must all be the same length"));
+        }
+        check_width(width)?;
+        let (mut rows, mut columns) = (vec![Vec::new(); values.rows.len()], Vec::new());
+        self.in_scope(Vec::new(), Clause::Rows("VALUES"), |binder| {
+            for index in 0..width {
+                let cells: Vec<_> = values.rows.iter().map(|row| &row[index]).collect();
+                let (cells, ty) = binder.alike(&cells, "VALUES")?;
+                rows.iter_mut().zip(cells).for_each(|(row, cell)| row.push(cell));
+                columns.push((format!("column{}", index + 1), ty));
+            }
+            Ok(())
+        })?;
+        let plan = LogicalPlanBuilder::values(rows).and_then(LogicalPlanBuilder::build).explained()?;
+        self.name_columns(plan, columns.into_iter())
+    }
+
+    /// Binds expressions that must have one type.
+    pub fn alike(&mut self, exprs: &[&ast::Expr], construct: &str) -> SqlResult<(Vec<Expr>, Type)> {
+        let typed = exprs.iter().map(|expr| (!self.is_untyped(expr)).then(|| self.expr(expr)).transpose());
+        let typed = typed.collect::<SqlResult<Vec<_>>>()?;
+        let mut ty = common_type(typed.iter().flatten().map(|value| value.ty), construct)?;
+        if typed.contains(&None) {
+            ty = unbounded(ty);
+        }
+        let convert = |(expr, value): (&&ast::Expr, Option<_>)| {
+            let value = value.map_or_else(|| self.expr_or(expr, ty), Ok)?;
+            self.cast(value, ty)
+        };
+        Ok((exprs.iter().zip(typed).map(convert).collect::<SqlResult<_>>()?, ty))
+    }
+
+    pub fn set_operation(
+        &mut self,
+        left: Relation,
+        op: SetOperator,
+        all: bool,
+        right: Relation,
+    ) -> SqlResult<Relation> {
+        let types = common_types(&left, &right, &op.to_string())?;
+        let names: Vec<_> = left.attributes.iter().map(|column| column.name.clone()).collect();
+        let mut columns = || names.iter().zip(&types).map(|(name, ty)| self.attribute(name, *ty)).collect::<Vec<_>>();
+        let (attributes, others) = (columns(), columns());
+        let left = self.convert(left, &attributes)?;
+        let plan = match op {
+            SetOperator::Union => {
+                let right = self.convert(right, &attributes)?;
+                build(left, |plan| plan.union(right))?
+            }
+            SetOperator::Intersect | SetOperator::Except => {
+                let right = self.convert(right, &others)?;
+                let (left, ours) = self.match_keys(left, &attributes, all)?;
+                let (right, theirs) = self.match_keys(right, &others, all)?;
+                let kind = if op == SetOperator::Intersect { JoinType::LeftSemi } else { JoinType::LeftAnti };
+                build(left, |plan| {
+                    plan.join_on(right, kind, [same(ours, theirs)])?.project(attributes.iter().map(Attribute::expr))
+                })?
+            }
+            SetOperator::Minus => return Err(SqlError::unsupported("MINUS").with_hint("Write EXCEPT.")),
+        };
+        let relation = Relation { plan, attributes };
+        if all { Ok(relation) } else { self.distinct(relation) }
+    }
+
+    /// What a row is matched by. Under ALL, the nth copy of a row matches only the other side's nth.
+    fn match_keys(
+        &mut self,
+        plan: LogicalPlan,
+        columns: &[Attribute],
+        all: bool,
+    ) -> SqlResult<(LogicalPlan, Vec<Expr>)> {
+        let mut keys =
+            columns.iter().map(|column| sort_key(column.expr(), column.ty)).collect::<SqlResult<Vec<_>>>()?;
+        if !all {
+            return Ok((plan, keys));
+        }
+        let copy = self.attribute("copy", Type::Int8);
+        let plan = build(plan, |plan| plan.window([copy.defined_as(row_number(keys.clone(), Vec::new()))]))?;
+        keys.push(copy.expr());
+        Ok((plan, keys))
+    }
+
+    /// Gives a relation's columns the ids and types of `columns`.
+    pub fn convert(&mut self, relation: Relation, columns: &[Attribute]) -> SqlResult<LogicalPlan> {
+        let convert = |(from, to): (&Attribute, &Attribute)| Ok(to.defined_as(self.cast(from.typed(), to.ty)?));
+        let exprs = relation.attributes.iter().zip(columns).map(convert).collect::<SqlResult<Vec<_>>>()?;
+        build(relation.plan, |plan| plan.project(exprs))
+    }
+}
+
+pub fn common_types(left: &Relation, right: &Relation, construct: &str) -> SqlResult<Vec<Type>> {
+    if left.attributes.len() != right.attributes.len() {
+        return Err(syntax_error(format!("each {construct} query must have the same number of columns")));
+    }
+    let common = |(left, right): (&Attribute, &Attribute)| match (left.untyped, right.untyped) {
+        (true, _) => Ok(unbounded(right.ty)),
+        (_, true) => Ok(unbounded(left.ty)),
+        _ => common_type([left.ty, right.ty], construct),
+    };
+    left.attributes.iter().zip(&right.attributes).map(common).collect()
+}

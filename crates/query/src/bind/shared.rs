@@ -1,0 +1,146 @@
+//! Rows that a query uses more than once: those of a WITH query, of an IN subquery, under grouping sets,
+//! and around a correlated subquery.
+//!
+//! Most come out the same each time. Each use then has its own copy of the plan, which its own conditions
+//! can narrow. But a LIMIT, ties, a sum of floats and `random()` can *vary*, and must be computed once.
+//!
+//! So a plan is marked, before it is copied, around each highest part that varies. When the query is whole, a mark
+//! that occurs once is dropped, and any other becomes a materialized CTE. DataFusion computes that to the end when it
+//! is first read, into the pool or a spill file, so no reader ever waits for another.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use datafusion::catalog::cte_worktable::CteWorkTable;
+use datafusion::common::Result;
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::datasource::source_as_provider;
+use datafusion::logical_expr::{
+    Expr, LogicalPlan, MaterializedCte, MaterializedCteId, MaterializedCtePlan, MaterializedCteScan,
+};
+use freshet_types::SqlResult;
+
+use super::select::keep_order;
+use crate::error::{Explained, external};
+
+const NAME: &str = "shared";
+
+/// Makes `plan` safe to copy. Its subqueries must have been unnested.
+pub fn share(plan: LogicalPlan) -> SqlResult<LogicalPlan> {
+    let marked = plan.transform_down(|node| {
+        if as_mark(&node).is_some() {
+            return Ok(Transformed::new(node, false, TreeNodeRecursion::Jump));
+        }
+        if !is_worth_marking(&node) || reads_work_table(&node) {
+            return Ok(Transformed::no(node));
+        }
+        Ok(Transformed::new(mark(keep_order(node).map_err(external)?), true, TreeNodeRecursion::Jump))
+    });
+    Ok(marked.explained()?.data)
+}
+
+/// All copies of the result give the same rows. A recursive query's last step is the exception: it cannot be
+/// read from outside, and DataFusion refuses to read it twice.
+pub fn mark(plan: LogicalPlan) -> LogicalPlan {
+    if reads_work_table(&plan) {
+        return plan;
+    }
+    let id = MaterializedCteId::next();
+    let scan = MaterializedCtePlan::Scan(MaterializedCteScan::new(id, NAME, plan.schema().clone()));
+    materialized(id, Arc::new(plan), LogicalPlan::MaterializedCte(scan))
+}
+
+pub fn as_mark(plan: &LogicalPlan) -> Option<&MaterializedCte> {
+    match plan {
+        LogicalPlan::MaterializedCte(MaterializedCtePlan::Cte(mark)) => Some(mark),
+        _ => None,
+    }
+}
+
+/// Moves what is marked and repeated to the top of a whole query, and leaves scans of it behind.
+pub fn compute_once(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let (mut repeated, mut bodies) = (repeated_marks(&plan)?, Vec::new());
+    let kept = repeated.clone();
+    let rest = plan.transform_up_with_subqueries(|node| {
+        let Some(mark) = as_mark(&node) else { return Ok(Transformed::no(node)) };
+        if repeated.remove(&mark.id) {
+            bodies.push((mark.id, mark.cte.clone()));
+        }
+        Ok(Transformed::yes(LogicalPlan::clone(if kept.contains(&mark.id) { &mark.continuation } else { &mark.cte })))
+    });
+    Ok(bodies.into_iter().rfold(rest?.data, |rest, (id, body)| materialized(id, body, rest)))
+}
+
+fn repeated_marks(plan: &LogicalPlan) -> Result<BTreeSet<MaterializedCteId>> {
+    let (mut seen, mut repeated) = (BTreeSet::new(), BTreeSet::new());
+    plan.apply_with_subqueries(|node| {
+        if let LogicalPlan::RecursiveQuery(query) = node {
+            query.recursive_term.apply_with_subqueries(|node| {
+                repeated.extend(as_mark(node).map(|mark| mark.id));
+                Ok(TreeNodeRecursion::Continue)
+            })?;
+        }
+        match as_mark(node) {
+            Some(mark) if !seen.insert(mark.id) => {
+                repeated.insert(mark.id);
+                Ok(TreeNodeRecursion::Jump)
+            }
+            _ => Ok(TreeNodeRecursion::Continue),
+        }
+    })?;
+    Ok(repeated)
+}
+
+fn materialized(id: MaterializedCteId, cte: Arc<LogicalPlan>, rest: LogicalPlan) -> LogicalPlan {
+    let cte = MaterializedCte { id, name: NAME.to_owned(), cte, continuation: Arc::new(rest) };
+    LogicalPlan::MaterializedCte(MaterializedCtePlan::Cte(cte))
+}
+
+/// A mark takes in the projections and filters over what varies, since they leave less to keep.
+fn is_worth_marking(node: &LogicalPlan) -> bool {
+    match node {
+        LogicalPlan::Projection(_) | LogicalPlan::Filter(_) => varies(node) || is_worth_marking(node.inputs()[0]),
+        LogicalPlan::RecursiveQuery(_) => varies_anywhere(node),
+        _ => varies(node),
+    }
+}
+
+pub fn varies_anywhere(plan: &LogicalPlan) -> bool {
+    count_nodes(plan, varies) > 0
+}
+
+/// Whether it can make different rows out of the same ones, by chance or by the order in which they come.
+fn varies(node: &LogicalPlan) -> bool {
+    let picks_by_order = |call: &Expr| {
+        matches!(call.clone().unalias(), Expr::AggregateFunction(call)
+            if matches!(call.func.name(), "first_value" | "string_agg" | "exact_min" | "exact_max"))
+    };
+    let depends_on_order = match node {
+        LogicalPlan::Limit(_) | LogicalPlan::Window(_) => true,
+        LogicalPlan::Aggregate(aggregate) => {
+            let mut results = aggregate.schema.fields().iter().skip(aggregate.group_expr.len());
+            results.any(|result| result.data_type().is_floating()) || aggregate.aggr_expr.iter().any(picks_by_order)
+        }
+        _ => false,
+    };
+    depends_on_order || node.expressions().iter().any(Expr::is_volatile)
+}
+
+/// Whether it reads the last step of a recursive query that it is only a part of.
+fn reads_work_table(plan: &LogicalPlan) -> bool {
+    let is_work_table = |node: &LogicalPlan| {
+        matches!(node, LogicalPlan::TableScan(scan)
+            if source_as_provider(&scan.source).is_ok_and(|table| table.downcast_ref::<CteWorkTable>().is_some()))
+    };
+    count_nodes(plan, is_work_table) > count_nodes(plan, |node| matches!(node, LogicalPlan::RecursiveQuery(_)))
+}
+
+pub fn count_nodes(plan: &LogicalPlan, counts: impl Fn(&LogicalPlan) -> bool) -> usize {
+    let mut count = 0;
+    let visited = plan.apply_with_subqueries(|node| {
+        count += usize::from(counts(node));
+        Ok(TreeNodeRecursion::Continue)
+    });
+    visited.expect("counting cannot fail");
+    count
+}

@@ -1,0 +1,70 @@
+//! Subqueries in expressions. They stay subqueries until [`unnest`](super::unnest) makes joins of them.
+
+use std::sync::Arc;
+
+use datafusion::logical_expr::expr::{SetComparison, SetQuantifier};
+use datafusion::logical_expr::{Expr, Operator, Subquery, exists, scalar_subquery};
+use freshet_sql::error::syntax_error;
+use freshet_types::{SqlError, SqlResult, Type};
+use sqlparser::ast::{self, BinaryOperator};
+
+use super::relation::{Attribute, Relation, Typed, build};
+use super::{Binder, refuse};
+
+impl Binder<'_> {
+    /// `None` for any other expression.
+    pub fn subquery(&mut self, expr: &ast::Expr) -> SqlResult<Option<Typed>> {
+        let (test, negated) = match expr {
+            ast::Expr::Subquery(query) => return self.scalar_subquery(query).map(Some),
+            ast::Expr::Exists { subquery, negated } => (exists(Arc::new(self.query(subquery)?.plan)), *negated),
+            ast::Expr::InSubquery { expr, subquery, negated } => (self.any(expr, Operator::Eq, subquery)?, *negated),
+            ast::Expr::AnyOp { left, compare_op, right, .. } if let ast::Expr::Subquery(query) = &**right => {
+                (self.any(left, comparison(compare_op)?.0, query)?, false)
+            }
+            ast::Expr::AllOp { left, compare_op, right } if let ast::Expr::Subquery(query) = &**right => {
+                (self.any(left, comparison(compare_op)?.1, query)?, true)
+            }
+            _ => return Ok(None),
+        };
+        Ok(Some(Typed { expr: if negated { Expr::Not(Box::new(test)) } else { test }, ty: Type::Bool }))
+    }
+
+    fn scalar_subquery(&mut self, query: &ast::Query) -> SqlResult<Typed> {
+        let rows = self.query(query)?;
+        let ty = only_column(&rows)?.ty;
+        Ok(Typed { expr: scalar_subquery(Arc::new(rows.plan)), ty })
+    }
+
+    fn any(&mut self, value: &ast::Expr, operator: Operator, query: &ast::Query) -> SqlResult<Expr> {
+        refuse(matches!(value, ast::Expr::Tuple(_)), "comparing a row with a subquery")?;
+        let rows = self.query(query)?;
+        let member = only_column(&rows)?.typed();
+        let value = self.expr_or(value, member.ty)?;
+        let (value, member) = self.comparables(value, member)?;
+        let member = self.attribute("member", Type::Bool).defined_as(member);
+        let plan = Arc::new(build(rows.plan, |plan| plan.project([member]))?);
+        let subquery =
+            Subquery { outer_ref_columns: plan.all_out_ref_exprs(), subquery: plan, spans: Default::default() };
+        Ok(Expr::SetComparison(SetComparison::new(Box::new(value), subquery, operator, SetQuantifier::Any)))
+    }
+}
+
+fn only_column(rows: &Relation) -> SqlResult<&Attribute> {
+    match &rows.attributes[..] {
+        [column] => Ok(column),
+        _ => Err(syntax_error("subquery must return only one column")),
+    }
+}
+
+/// The operator and its opposite.
+fn comparison(operator: &BinaryOperator) -> SqlResult<(Operator, Operator)> {
+    Ok(match operator {
+        BinaryOperator::Eq => (Operator::Eq, Operator::NotEq),
+        BinaryOperator::NotEq => (Operator::NotEq, Operator::Eq),
+        BinaryOperator::Lt => (Operator::Lt, Operator::GtEq),
+        BinaryOperator::LtEq => (Operator::LtEq, Operator::Gt),
+        BinaryOperator::Gt => (Operator::Gt, Operator::LtEq),
+        BinaryOperator::GtEq => (Operator::GtEq, Operator::Lt),
+        _ => return Err(SqlError::unsupported(format_args!("{operator} with ANY or ALL"))),
+    })
+}

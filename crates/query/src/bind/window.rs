@@ -1,0 +1,228 @@
+//! OVER clauses, and the functions that exist only over a window.
+
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::ScalarValue;
+use datafusion::functions_window::{cume_dist, lead_lag, nth_value, ntile, rank, row_number};
+use datafusion::logical_expr::expr::{WindowFunction, WindowFunctionParams};
+use datafusion::logical_expr::{
+    Expr, SortExpr, WindowFrame, WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition, cast, lit,
+};
+use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
+use freshet_value::typing::unbounded;
+use sqlparser::ast::{self, NamedWindowExpr, WindowSpec, WindowType};
+
+use super::aggregate::no_such_function;
+use super::relation::Typed;
+use super::{Binder, identifier, refuse};
+use crate::comparable::sort_key;
+use crate::error::Explained;
+
+pub const FUNCTIONS: [&str; 11] = [
+    "row_number",
+    "rank",
+    "dense_rank",
+    "percent_rank",
+    "cume_dist",
+    "ntile",
+    "lag",
+    "lead",
+    "first_value",
+    "last_value",
+    "nth_value",
+];
+
+/// No bigint and offset overflow this. DataFusion would take such a bound for none, and let in the NULLs.
+const RANGE_TYPE: DataType = DataType::Decimal128(38, 0);
+
+pub struct Window {
+    partition_by: Vec<Expr>,
+    order_by: Vec<SortExpr>,
+    frame: WindowFrame,
+}
+
+impl Window {
+    /// Whether rows leave the frame as well as enter it.
+    pub fn slides(&self) -> bool {
+        !self.frame.start_bound.is_unbounded()
+    }
+
+    pub fn call(&self, fun: WindowFunctionDefinition, args: Vec<Expr>, filter: Option<Box<Expr>>) -> Expr {
+        let params = WindowFunctionParams {
+            args,
+            partition_by: self.partition_by.clone(),
+            order_by: self.order_by.clone(),
+            window_frame: self.frame.clone(),
+            filter,
+            null_treatment: None,
+            distinct: false,
+        };
+        WindowFunction { fun, params }.into()
+    }
+}
+
+/// Its result is unsigned.
+pub fn row_number(partition_by: Vec<Expr>, order_by: Vec<SortExpr>) -> Expr {
+    let window = Window { partition_by, order_by, frame: WindowFrame::new(Some(true)) };
+    window.call(row_number::row_number_udwf().into(), Vec::new(), None)
+}
+
+impl Binder<'_> {
+    pub fn window(&mut self, over: &WindowType) -> SqlResult<Window> {
+        self.count_relations(1)?;
+        let named = self.scope().named_windows.clone();
+        let spec = match over {
+            WindowType::NamedWindow(name) => look_up(name, &named)?,
+            WindowType::WindowSpec(spec) => inherit(spec, &named)?,
+        };
+        let (mut partition_by, mut order_by, mut order_types) = (Vec::new(), Vec::new(), Vec::new());
+        for expr in &spec.partition_by {
+            let value = self.expr(expr)?;
+            partition_by.push(sort_key(value.expr, value.ty)?);
+        }
+        for item in &spec.order_by {
+            let value = self.expr(&item.expr)?;
+            order_types.push(value.ty);
+            order_by.push(super::select::sort(value, item)?);
+        }
+        self.scope().follows_input_order |= order_by.is_empty();
+        let start = ast::WindowFrameBound::Preceding(None);
+        let default = ast::WindowFrame { units: ast::WindowFrameUnits::Range, start_bound: start, end_bound: None };
+        let frame = self.frame(spec.window_frame.as_ref().unwrap_or(&default), &order_types)?;
+        if frame.units == WindowFrameUnits::Range {
+            order_by.iter_mut().for_each(|sort| sort.expr = cast(sort.expr.clone(), RANGE_TYPE));
+        }
+        Ok(Window { partition_by, order_by, frame })
+    }
+
+    fn frame(&mut self, frame: &ast::WindowFrame, order: &[Type]) -> SqlResult<WindowFrame> {
+        use ast::WindowFrameBound::{CurrentRow, Following, Preceding};
+        let (start, end) = (&frame.start_bound, frame.end_bound.as_ref().unwrap_or(&CurrentRow));
+        if matches!((start, end), (Following(None), _) | (_, Preceding(None)) | (Following(_), CurrentRow))
+            || matches!((start, end), (CurrentRow | Following(_), Preceding(_)))
+        {
+            return Err(windowing_error("a frame cannot start after it ends"));
+        }
+        let has_offset = [start, end].iter().any(|bound| matches!(bound, Preceding(Some(_)) | Following(Some(_))));
+        let units = match (frame.units, order) {
+            (ast::WindowFrameUnits::Rows, _) => WindowFrameUnits::Rows,
+            (ast::WindowFrameUnits::Groups, []) => {
+                return Err(windowing_error("GROUPS mode requires an ORDER BY clause"));
+            }
+            (ast::WindowFrameUnits::Groups, _) => WindowFrameUnits::Groups,
+            // With no order, all rows are peers.
+            (_, []) if !has_offset => return Ok(WindowFrame::new(None)),
+            // Frames of peers are the same in both modes, and only this one takes every type.
+            _ if !has_offset => WindowFrameUnits::Groups,
+            (_, [Type::Int2 | Type::Int4 | Type::Int8]) => WindowFrameUnits::Range,
+            (_, [_]) => return Err(SqlError::unsupported("RANGE with an offset over anything but integers")),
+            _ => {
+                return Err(windowing_error(
+                    "RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column",
+                ));
+            }
+        };
+        Ok(WindowFrame::new_bounds(units, self.bound(start, units)?, self.bound(end, units)?))
+    }
+
+    fn bound(&mut self, bound: &ast::WindowFrameBound, units: WindowFrameUnits) -> SqlResult<WindowFrameBound> {
+        let mut offset = |expr: &Option<Box<ast::Expr>>| {
+            let offset = expr.as_ref().map(|expr| self.integer(expr, Type::Int8, "a window frame")).transpose()?;
+            if offset.is_some_and(|offset| offset < 0) {
+                let message = "frame offset must not be negative";
+                return Err(SqlError::new(SqlState::INVALID_PRECEDING_OR_FOLLOWING_SIZE, message));
+            }
+            let unsigned = offset.map(i64::unsigned_abs);
+            Ok(if units == WindowFrameUnits::Range {
+                ScalarValue::Int64(offset).cast_to(&RANGE_TYPE).explained()?
+            } else {
+                ScalarValue::UInt64(unsigned)
+            })
+        };
+        Ok(match bound {
+            ast::WindowFrameBound::CurrentRow => WindowFrameBound::CurrentRow,
+            ast::WindowFrameBound::Preceding(expr) => WindowFrameBound::Preceding(offset(expr)?),
+            ast::WindowFrameBound::Following(expr) => WindowFrameBound::Following(offset(expr)?),
+        })
+    }
+
+    pub fn window_function(&mut self, name: &str, args: &[&ast::Expr], window: &Window) -> SqlResult<Typed> {
+        let mut positive = |expr, state| match self.integer(expr, Type::Int4, "a window function's count")? {
+            count @ 1.. => Ok(lit(count)),
+            _ => Err(SqlError::new(state, format!("argument of {name} must be greater than zero"))),
+        };
+        let (function, args, ty) = match (name, args) {
+            ("row_number", []) => (row_number::row_number_udwf(), Vec::new(), Type::Int8),
+            ("rank", []) => (rank::rank_udwf(), Vec::new(), Type::Int8),
+            ("dense_rank", []) => (rank::dense_rank_udwf(), Vec::new(), Type::Int8),
+            ("percent_rank", []) => (rank::percent_rank_udwf(), Vec::new(), Type::Float8),
+            ("cume_dist", []) => (cume_dist::cume_dist_udwf(), Vec::new(), Type::Float8),
+            ("ntile", [tiles]) => {
+                (ntile::ntile_udwf(), vec![positive(tiles, SqlState::INVALID_ARGUMENT_FOR_NTILE)?], Type::Int4)
+            }
+            ("nth_value", [value, nth]) => {
+                let (nth, value) = (positive(nth, SqlState::INVALID_ARGUMENT_FOR_NTH_VALUE)?, self.expr(value)?);
+                (nth_value::nth_value_udwf(), vec![value.expr, nth], value.ty)
+            }
+            ("first_value" | "last_value", [value]) => {
+                let value = self.expr(value)?;
+                let function =
+                    if name == "first_value" { nth_value::first_value_udwf } else { nth_value::last_value_udwf };
+                (function(), vec![value.expr], value.ty)
+            }
+            ("lag" | "lead", [value, rest @ ..]) if rest.len() <= 2 => {
+                let (mut args, ty) = self.alike(&[&[*value], rest.get(1..).unwrap_or_default()].concat(), name)?;
+                refuse(args[1..].iter().any(|default| default.as_literal().is_none()), "a default that varies")?;
+                let offset = rest.first().map_or(Ok(1), |expr| self.integer(expr, Type::Int4, "an offset"))?;
+                args.insert(1, lit(offset));
+                (if name == "lag" { lead_lag::lag_udwf() } else { lead_lag::lead_udwf() }, args, ty)
+            }
+            _ => {
+                let args = args.iter().map(|arg| self.expr(arg)).collect::<SqlResult<Vec<_>>>()?;
+                return Err(no_such_function(name, &args));
+            }
+        };
+        let mut result = self.result_of(window.call(function.into(), args, None), unbounded(ty));
+        if matches!(name, "row_number" | "rank" | "dense_rank" | "ntile") {
+            result.expr = cast(result.expr, DataType::Int64);
+        }
+        Ok(result)
+    }
+
+    fn integer(&mut self, expr: &ast::Expr, ty: Type, clause: &'static str) -> SqlResult<i64> {
+        match self.constant(expr, ty, clause)? {
+            (Value::Int(value), _) => Ok(value),
+            (Value::Null, _) if self.parameters.len() < self.parameter_types.len() => Ok(1),
+            _ => Err(SqlError::unsupported(format_args!("anything but an integer in {clause}"))),
+        }
+    }
+}
+
+/// A definition may build only on those before it.
+fn look_up(name: &ast::Ident, named: &[ast::NamedWindowDefinition]) -> SqlResult<WindowSpec> {
+    let name = identifier(name);
+    let missing = || SqlError::new(SqlState::UNDEFINED_OBJECT, format!("window \"{name}\" does not exist"));
+    let index = named.iter().position(|window| identifier(&window.0) == name).ok_or_else(missing)?;
+    match &named[index].1 {
+        NamedWindowExpr::NamedWindow(other) => look_up(other, &named[..index]),
+        NamedWindowExpr::WindowSpec(spec) => inherit(spec, &named[..index]),
+    }
+}
+
+fn inherit(spec: &WindowSpec, named: &[ast::NamedWindowDefinition]) -> SqlResult<WindowSpec> {
+    let Some(name) = &spec.window_name else { return Ok(spec.clone()) };
+    let base = look_up(name, named)?;
+    let reorders = !base.order_by.is_empty() && !spec.order_by.is_empty();
+    if !spec.partition_by.is_empty() || reorders || base.window_frame.is_some() {
+        return Err(windowing_error(format!("cannot override a clause of window \"{}\"", identifier(name))));
+    }
+    let order_by = [base.order_by, spec.order_by.clone()].concat();
+    Ok(WindowSpec { order_by, window_frame: spec.window_frame.clone(), ..base })
+}
+
+pub fn misplaced(clause: &str) -> SqlError {
+    windowing_error(format!("window functions are not allowed in {clause}"))
+}
+
+fn windowing_error(message: impl Into<String>) -> SqlError {
+    SqlError::new(SqlState::WINDOWING_ERROR, message)
+}

@@ -1,0 +1,160 @@
+//! Reports: any query over a [`View`], answered as PostgreSQL would answer it.
+//!
+//! DataFusion optimises and executes, but never sees SQL. [`bind`] resolves names and types by
+//! PostgreSQL's rules and builds the logical plan itself, out of pieces whose meaning is known to be
+//! PostgreSQL's. So whatever it does not know is refused, and no statement can reach a file.
+//!
+//! ```text
+//! statement ─bind→ logical plan ─engine→ Arrow batches ─Rows→ values
+//!                   ↑ leaves: table, scan, ranges, cache
+//!                   ↑ expressions: lower, operation, comparable, ordinal, same, only
+//!                   ↑ aggregates: exact, refold
+//! ```
+
+mod bind;
+mod cache;
+mod columns;
+mod comparable;
+mod engine;
+mod error;
+mod exact;
+mod lower;
+mod only;
+mod operation;
+mod ordinal;
+mod pool;
+mod ranges;
+mod reading;
+mod refold;
+mod retained;
+mod same;
+mod scan;
+mod sequence;
+mod starts;
+mod stop;
+mod table;
+#[cfg(test)]
+mod tests;
+
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use datafusion::arrow::array::{AsArray, RecordBatch};
+use datafusion::execution::memory_pool::MemoryReservation;
+use freshet_sql::memory::{Ballast, Reservation};
+use freshet_sql::statement::{Context, OutputColumn, QueryEngine, QueryRows, Signature};
+use freshet_types::database::View;
+use freshet_types::{Fault, SqlResult, Type, Value};
+use sqlparser::ast;
+
+use self::columns::Reader;
+use self::engine::{Batches, Engine};
+
+/// Rows handed over at a time.
+const ROWS_MAX: usize = 1024;
+
+pub struct Reports {
+    engine: Engine,
+}
+
+impl Reports {
+    /// `memory_bytes` is for all queries together. `spill_dir` is emptied.
+    pub fn new(memory_bytes: u64, threads: usize, spill_dir: &Path) -> Result<Reports, Fault> {
+        Ok(Reports { engine: Engine::new(memory_bytes, threads, spill_dir)? })
+    }
+
+    /// For memory that is held outside any query, and that queries are to do without.
+    pub fn reservation(&self, name: &str) -> Box<dyn Reservation> {
+        Box::new(PoolReservation(self.engine.reservation(name)))
+    }
+}
+
+impl QueryEngine for Reports {
+    fn describe(
+        &self,
+        statement: &ast::Statement,
+        declared: &[Option<Type>],
+        view: Arc<dyn View>,
+        context: &Context,
+    ) -> SqlResult<Signature> {
+        bind::describe(statement, declared, view, context)
+    }
+
+    fn run(
+        &self,
+        statement: &ast::Statement,
+        parameters: &[(Type, Value)],
+        view: Arc<dyn View>,
+        context: &Context,
+        ballast: Arc<Ballast>,
+    ) -> SqlResult<Box<dyn QueryRows>> {
+        let report = bind::bind(statement, parameters, view, context)?;
+        let batches = Some(self.engine.start(report.plan, ballast));
+        Ok(Box::new(Rows { columns: report.columns, explains: report.explains, batches, unread: None }))
+    }
+}
+
+struct PoolReservation(MemoryReservation);
+
+impl Reservation for PoolReservation {
+    fn size(&self) -> usize {
+        self.0.size()
+    }
+
+    fn grow(&mut self, bytes: usize) {
+        self.0.grow(bytes);
+    }
+
+    fn shrink(&mut self, bytes: usize) {
+        self.0.shrink(bytes);
+    }
+}
+
+struct Rows {
+    columns: Vec<OutputColumn>,
+    explains: bool,
+    batches: Option<Batches>,
+    unread: Option<(RecordBatch, Range<usize>)>,
+}
+
+#[async_trait]
+impl QueryRows for Rows {
+    fn columns(&self) -> &[OutputColumn] {
+        &self.columns
+    }
+
+    async fn next(&mut self) -> SqlResult<Option<Vec<Vec<Value>>>> {
+        loop {
+            if let Some((batch, rows)) = self.unread.as_mut().filter(|(_, rows)| rows.start < rows.end) {
+                let rows = rows.take(ROWS_MAX);
+                return Ok(Some(match self.explains {
+                    true => rows.flat_map(|row| plan_lines(batch, row)).collect(),
+                    false => values(batch, rows, &self.columns)?,
+                }));
+            }
+            self.unread = None;
+            let Some(batches) = &mut self.batches else { return Ok(None) };
+            match batches.next().await? {
+                Some(batch) => self.unread = Some((batch.clone(), 0..batch.num_rows())),
+                None => self.batches = None,
+            }
+        }
+    }
+}
+
+fn values(
+    batch: &RecordBatch,
+    rows: impl Iterator<Item = usize>,
+    columns: &[OutputColumn],
+) -> SqlResult<Vec<Vec<Value>>> {
+    let readers: Vec<_> =
+        batch.columns().iter().zip(columns).map(|(array, column)| Reader::new(array, column.ty)).collect();
+    rows.map(|row| readers.iter().map(|reader| Ok(reader.field(row).to_value()?)).collect()).collect()
+}
+
+/// DataFusion explains a plan in one row, as a title and a text.
+fn plan_lines(batch: &RecordBatch, row: usize) -> Vec<Vec<Value>> {
+    batch.column(1).as_string::<i32>().value(row).lines().map(|line| vec![Value::Text(line.to_owned())]).collect()
+}

@@ -1,0 +1,238 @@
+//! Reads one partition of a table into Arrow batches, decoding a row only as far as the last column
+//! that the query needs.
+//!
+//! A scan yields its thread after every batch, which is where queries take turns and where a
+//! cancelled one stops. Batches start small and double, so that a LIMIT reads little more than it needs.
+//!
+//! A zone that an earlier report has read, and no commit has written since, comes out of the cache instead.
+//!
+//! A partition that may hold a wide row reads each batch under its statement's [`Ballast`].
+
+use std::iter::Peekable;
+use std::sync::Arc;
+use std::vec;
+
+use datafusion::arrow::array::{Array, ArrayRef, RecordBatch, RecordBatchOptions};
+use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::execution::SendableRecordBatchStream;
+use datafusion::physical_plan::ExecutionPlan;
+use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
+use datafusion::prelude::SessionConfig;
+use freshet_sql::memory::{Ballast, Claim};
+use freshet_types::SqlResult;
+use freshet_types::database::{Scan, Zone};
+use freshet_types::row::Field;
+use freshet_types::wide::ORDINARY_ROW_BYTES_MAX;
+use freshet_types::wire::Cursor;
+use futures::stream;
+use parking_lot::Mutex;
+
+use super::cache::Passage;
+use super::columns::Builder;
+use super::error::{Explained, external, out_of_memory};
+use super::pool::Pool;
+use super::table::{StoredTable, TableScan};
+
+const BATCH_ROWS_FIRST: usize = 128;
+pub const BATCH_ROWS_MAX: usize = 4096;
+
+/// A batch ends with the row that takes it past this.
+const BATCH_BYTES_MAX: usize = 256 << 10;
+
+/// Operators gather rows into batches of a set number. When that many rows weigh more than this, the
+/// number is too high. No one batch of a scan counts for more than half, so a lone huge row is let by.
+const GATHERED_BYTES_MAX: usize = 4 << 20;
+
+/// How scans ask for their query to be started again with smaller batches.
+#[derive(Default)]
+pub struct BatchSizing(Mutex<Sizing>);
+
+#[derive(Default)]
+struct Sizing {
+    settled: bool,
+    wanted_rows: Option<usize>,
+}
+
+impl BatchSizing {
+    /// Takes no more requests, and returns the one that there was.
+    pub fn settle(&self) -> Option<usize> {
+        let mut sizing = self.0.lock();
+        sizing.settled = true;
+        sizing.wanted_rows
+    }
+
+    fn request(&self, rows: usize) -> SqlResult<()> {
+        let mut sizing = self.0.lock();
+        if sizing.settled {
+            return Ok(());
+        }
+        sizing.wanted_rows = Some(rows);
+        Err(out_of_memory())
+    }
+}
+
+/// Weighs the rows that an operator might gather into one batch.
+struct Scales {
+    sizing: Arc<BatchSizing>,
+    batch_rows: usize,
+    rows: usize,
+    bytes: usize,
+}
+
+impl Scales {
+    fn add(&mut self, rows: usize, bytes: usize) -> SqlResult<()> {
+        if self.rows >= self.batch_rows {
+            (self.rows, self.bytes) = (0, 0);
+        }
+        self.rows += rows;
+        self.bytes += bytes.min(GATHERED_BYTES_MAX / 2);
+        if self.bytes <= GATHERED_BYTES_MAX {
+            return Ok(());
+        }
+        self.sizing.request((self.rows.min(self.batch_rows) / 4).max(1))
+    }
+}
+
+pub fn batches(plan: &TableScan, partition: usize, config: &SessionConfig) -> SendableRecordBatchStream {
+    let decoded = plan.projection.iter().max().map_or(0, |last| last + 1);
+    let zones = plan.partitions[partition].clone();
+    let row_bytes_max = plan.source.row_bytes_max(&zones.iter().map(|zone| zone.range.clone()).collect::<Vec<_>>());
+    let ballast = config.get_extension::<Ballast>().filter(|_| row_bytes_max > 0);
+    let reader = Reader {
+        source: plan.source.clone(),
+        schema: plan.schema(),
+        projection: plan.projection.clone(),
+        outputs: (0..decoded).map(|index| plan.projection.iter().position(|&read| read == index)).collect(),
+        zones: zones.into_iter().peekable(),
+        is_zoned: plan.is_zoned,
+        scan: None,
+        passage: None,
+        pool: config.get_extension().filter(|_| config.batch_size() == BATCH_ROWS_MAX),
+        scales: Scales {
+            sizing: config.get_extension().unwrap_or_default(),
+            batch_rows: config.batch_size(),
+            rows: 0,
+            bytes: 0,
+        },
+        batch_rows: BATCH_ROWS_FIRST,
+        rows_left: plan.limit.unwrap_or(usize::MAX),
+        wide: ballast.map(|ballast| (ballast, row_bytes_max)),
+        carried: None,
+    };
+    let batches = stream::try_unfold(reader, async |mut reader| {
+        tokio::task::yield_now().await;
+        Ok(reader.next().await.map_err(external)?.map(|batch| (batch, reader)))
+    });
+    Box::pin(RecordBatchStreamAdapter::new(plan.schema(), batches))
+}
+
+/// The makings of a batch.
+pub struct Decoded {
+    pub rows: usize,
+    pub bytes: usize,
+    pub arrays: Vec<ArrayRef>,
+}
+
+struct Reader {
+    source: StoredTable,
+    schema: SchemaRef,
+    projection: Vec<usize>,
+    /// For each of the table's leading columns, its place in the batch.
+    outputs: Vec<Option<usize>>,
+    zones: Peekable<vec::IntoIter<Zone>>,
+    is_zoned: bool,
+    scan: Option<Box<dyn Scan>>,
+    passage: Option<Passage>,
+    /// Unless the query wants smaller batches than the cache has.
+    pool: Option<Arc<Pool>>,
+    scales: Scales,
+    batch_rows: usize,
+    rows_left: usize,
+    /// If it may meet a wide row, with the most that one may weigh.
+    wide: Option<(Arc<Ballast>, usize)>,
+    /// The claim for a wide value, and for how many more rows an operator may still be gathering that.
+    carried: Option<(Arc<Claim>, usize)>,
+}
+
+impl Reader {
+    async fn next(&mut self) -> SqlResult<Option<RecordBatch>> {
+        let Some((ballast, row_bytes_max)) = self.wide.clone() else { return self.read_batch() };
+        self.carried.take_if(|(_, rows)| *rows == 0);
+        let (claim, _turn) = ballast.room_for(row_bytes_max).await?;
+        let batch = self.read_batch()?;
+        self.scan.iter_mut().for_each(|scan| scan.rest());
+        let Some(batch) = batch else {
+            self.carried.take().into_iter().for_each(|(claim, _)| ballast.keep_to_the_end(claim));
+            return Ok(None);
+        };
+        if batch.get_array_memory_size() > 2 * BATCH_BYTES_MAX + ORDINARY_ROW_BYTES_MAX {
+            self.carried = Some((claim, self.scales.batch_rows));
+        }
+        self.carried.iter_mut().for_each(|(_, rows)| *rows = rows.saturating_sub(batch.num_rows()));
+        Ok(Some(batch))
+    }
+
+    fn read_batch(&mut self) -> SqlResult<Option<RecordBatch>> {
+        let Some(Decoded { rows, bytes, arrays }) = self.next_rows()? else { return Ok(None) };
+        self.rows_left -= rows;
+        self.batch_rows = self.batch_rows.max(2 * rows);
+        self.scales.add(rows, bytes)?;
+        let options = RecordBatchOptions::new().with_row_count(Some(rows));
+        let batch = RecordBatch::try_new_with_options(self.schema.clone(), arrays, &options);
+        batch.map(Some).map_err(Into::into).explained()
+    }
+
+    fn next_rows(&mut self) -> SqlResult<Option<Decoded>> {
+        while self.rows_left > 0 {
+            let batch = match &mut self.passage {
+                Some(Passage::Recalling(recall)) => recall.next(),
+                _ => self.decode()?,
+            };
+            if let Some(batch) = batch {
+                self.passage.take_if(|passage| !passage.note(&batch));
+                return Ok(Some(batch));
+            }
+            if let Some(Passage::Recording(recording)) = self.passage.take() {
+                recording.finish();
+            }
+            let Some(Zone { range, edition }) = self.zones.next() else { break };
+            let cached = self.pool.as_ref().zip(edition);
+            self.passage = cached.and_then(|(pool, edition)| Passage::begin(pool, edition, &self.projection));
+            if !matches!(self.passage, Some(Passage::Recalling(_))) {
+                self.scan = Some(self.source.view.scan(self.source.table.id, &range)?);
+                self.scan.iter_mut().filter(|_| self.is_zoned).for_each(|scan| scan.in_bulk());
+            }
+        }
+        Ok(None)
+    }
+
+    /// The scan's next rows. A batch may gather many ranges, but ends with a zone, which is kept by itself.
+    fn decode(&mut self) -> SqlResult<Option<Decoded>> {
+        let (StoredTable { view, table }, Some(_)) = (&self.source, &self.scan) else { return Ok(None) };
+        let wanted = self.batch_rows.min(self.scales.batch_rows).min(self.rows_left);
+        let mut builders: Vec<_> =
+            self.projection.iter().map(|&index| Builder::new(table.columns[index].ty, wanted)).collect();
+        let (mut rows, mut bytes) = (0, 0);
+        let mut take = |row: &[u8]| {
+            let mut cursor = Cursor(row);
+            for (column, output) in table.columns.iter().zip(&self.outputs) {
+                let field = if cursor.is_empty() { Field::from(&column.missing) } else { Field::decode(&mut cursor)? };
+                if let Some(output) = output {
+                    bytes += builders[*output].push(field)?;
+                }
+            }
+            rows += 1;
+            Ok(rows < wanted && bytes < BATCH_BYTES_MAX)
+        };
+        while let Some(scan) = &mut self.scan
+            && scan.feed(&mut take)?
+        {
+            let next = self.zones.next_if(|_| !self.is_zoned);
+            self.scan = next.map(|zone| view.scan(table.id, &zone.range)).transpose()?;
+        }
+        let mut arrays: Vec<_> = builders.into_iter().map(Builder::finish).collect();
+        // Operators that keep a batch are charged for its capacity.
+        arrays.iter_mut().for_each(Array::shrink_to_fit);
+        Ok((rows > 0).then_some(Decoded { rows, bytes, arrays }))
+    }
+}

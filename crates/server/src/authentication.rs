@@ -1,0 +1,73 @@
+//! On a node with credentials, a client must start TLS, and then prove its password by SCRAM-SHA-256.
+
+use std::io;
+
+use freshet_env::Connection;
+use freshet_net::credentials::{Access, Logins};
+use freshet_sql::system::read_users;
+use freshet_types::{SqlError, SqlResult, SqlState};
+use pgwire::error::PgWireError;
+use pgwire::messages::startup::{Authentication, PasswordMessageFamily};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, join, split};
+
+use crate::client::{Client, protocol_violation};
+
+// Each is a whole packet: its length, and a code.
+const TLS_REQUEST: u64 = 8 << 32 | 80_877_103;
+const GSS_REQUEST: u64 = 8 << 32 | 80_877_104;
+
+const SCRAM: &str = "SCRAM-SHA-256";
+const SCRAM_WITH_BINDING: &str = "SCRAM-SHA-256-PLUS";
+
+/// Starts TLS if the client asks for it, and says whether it did. One that does not may still cancel a
+/// statement, or be told what is wrong. Nothing is read past the request, so no plain byte can be slipped
+/// in ahead of the encrypted ones.
+pub async fn encrypt(mut socket: Connection, logins: &Logins) -> io::Result<(Connection, bool)> {
+    let mut opening = socket.read_u64().await?;
+    if opening == GSS_REQUEST {
+        socket.write_u8(b'N').await?;
+        opening = socket.read_u64().await?;
+    }
+    if opening == TLS_REQUEST {
+        socket.write_u8(b'S').await?;
+        return Ok((Box::new(logins.tls.accept(socket).await?), true));
+    }
+    let (reader, writer) = split(socket);
+    Ok((Box::new(join(io::Cursor::new(opening.to_be_bytes()).chain(reader), writer)), false))
+}
+
+pub async fn authenticate(client: &mut Client, logins: &Logins, user: &str) -> SqlResult<Access> {
+    let (secret, access) = read_users(logins)?.challenge(user);
+    let refusal = |cause| match cause {
+        PgWireError::InvalidPassword(_) => wrong_password(user),
+        other => protocol_violation(format!("malformed SCRAM message: {other}")),
+    };
+
+    client.replies.send(Authentication::SASL(vec![SCRAM_WITH_BINDING.into(), SCRAM.into()]));
+    let choice = answer(client).await?.into_sasl_initial_response().map_err(refusal)?;
+    let first = choice.data.unwrap_or_default();
+    if choice.auth_method != if first.starts_with(b"p=") { SCRAM_WITH_BINDING } else { SCRAM } {
+        return Err(protocol_violation("client selected an invalid SASL authentication mechanism"));
+    }
+    let (challenge, scram) = logins.scram.on_client_first_message_with_secret(&first, secret).map_err(refusal)?;
+
+    client.replies.send(Authentication::SASLContinue(challenge.into()));
+    let proof = answer(client).await?.into_sasl_response().map_err(refusal)?;
+    let signature = scram.on_client_final_message(&proof.data).map_err(refusal)?;
+    let access = access.ok_or_else(|| wrong_password(user))?;
+    client.replies.send(Authentication::SASLFinal(signature.into()));
+    Ok(access)
+}
+
+async fn answer(client: &mut Client) -> SqlResult<PasswordMessageFamily> {
+    loop {
+        match client.requests.next_proof()? {
+            Some(message) => return Ok(message),
+            None => client.exchange().await?,
+        }
+    }
+}
+
+fn wrong_password(user: &str) -> SqlError {
+    SqlError::new(SqlState::INVALID_PASSWORD, format!("password authentication failed for user \"{user}\""))
+}

@@ -1,0 +1,183 @@
+//! PostgreSQL's wire protocol, and sessions. One server fronts primary and replica alike, through [`Database`].
+//!
+//! ```text
+//! login, authentication        from a socket to a user
+//! registry, limits             how many sessions, how long, and how to cancel one
+//! scheduler, pool, migration   which thread a session runs on
+//! client                       a socket as messages; holds replies until they are durable
+//! session                      the simple and extended protocols, transaction blocks, settings
+//! copy                         COPY in both directions
+//! ```
+
+mod authentication;
+mod client;
+mod copy;
+mod limits;
+mod login;
+mod migration;
+mod pool;
+mod registry;
+mod scheduler;
+mod session;
+
+use std::panic::AssertUnwindSafe;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_env::{Connection, Env, Guests, Listener, Lobby, Priority, Task};
+use freshet_net::credentials::Logins;
+use freshet_query::Reports;
+use freshet_sql::interrupt::Interrupt;
+use freshet_sql::memory::Memory;
+use freshet_sql::plan::{Helpers, Plans};
+use freshet_sql::statement::{Context, User};
+use freshet_sql::system::Cluster;
+use freshet_types::database::Database;
+use freshet_types::{Fault, Lsn, SqlResult, SqlState, Timestamp};
+use futures::FutureExt;
+pub use limits::Limits;
+use login::Login;
+use registry::Registry;
+use scheduler::Scheduler;
+use tokio::time::{Instant, timeout, timeout_at};
+
+use crate::client::{Client, Severity};
+use crate::session::Session;
+
+/// Connections beyond `connections_max`, so that a full node can still hear a cancel or say why it refuses.
+const SPARE_CONNECTIONS: usize = 64;
+const LOBBY: Lobby = Lobby { strangers_max: 256, patience_max: Duration::from_secs(5) };
+const FAREWELL_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Clone)]
+pub struct SqlOptions {
+    /// What all reports and sessions may use together.
+    pub query_memory_bytes: u64,
+    pub query_threads: usize,
+    /// Where reports put what does not fit in memory.
+    pub spill_dir: PathBuf,
+    pub cluster: Cluster,
+    pub limits: Limits,
+    /// Without them there is no TLS, and anyone may log in and write.
+    pub logins: Option<Logins>,
+}
+
+/// Serves SQL clients until the task is stopped, which ends every session and rolls its transaction back.
+pub fn serve(
+    env: &Env,
+    listener: Box<dyn Listener>,
+    database: Arc<dyn Database>,
+    options: SqlOptions,
+) -> Result<Task, Fault> {
+    let reports = Arc::new(Reports::new(options.query_memory_bytes, options.query_threads, &options.spill_dir)?);
+    let memory = Memory::new(options.query_memory_bytes as usize, reports.reservation("sessions"));
+    let sessions = Scheduler::within(env, memory.clone(), options.query_threads, options.limits.threads_max)?;
+    let (helpers, plans) = (Arc::new(Helpers::new(options.query_threads)), Arc::default());
+    let SqlOptions { cluster, limits, logins, .. } = options;
+    let (registry, logins) = (Registry::new(limits.connections_max), logins.map(Arc::new));
+    let server = Server { env: sessions, memory, database, cluster, reports, helpers, plans, registry, limits, logins };
+    Ok(env.spawn("session-logins", Priority::Normal, Arc::new(server).accept(listener)))
+}
+
+struct Server {
+    env: Env,
+    memory: Arc<Memory>,
+    database: Arc<dyn Database>,
+    cluster: Cluster,
+    reports: Arc<Reports>,
+    helpers: Arc<Helpers>,
+    plans: Arc<Plans>,
+    registry: Registry,
+    limits: Limits,
+    logins: Option<Arc<Logins>>,
+}
+
+impl Server {
+    async fn accept(self: Arc<Self>, listener: Box<dyn Listener>) -> Result<(), Fault> {
+        let guests = Guests::new(&self.env, "session", self.limits.connections_max + SPARE_CONNECTIONS, LOBBY);
+        let mut connections = Connections { server: self.clone(), guests };
+        let greet = |socket, peer| {
+            AssertUnwindSafe(self.clone().greet(socket, peer)).catch_unwind().map(|outcome| outcome.ok().flatten())
+        };
+        connections.guests.receive(listener, greet).await
+    }
+
+    /// Returns the session of a client that has shown who it is.
+    async fn greet(self: Arc<Self>, socket: Connection, peer: String) -> Option<impl Future<Output = ()>> {
+        let deadline = Instant::now() + self.limits.login_timeout;
+        let (socket, is_encrypted) = match &self.logins {
+            None => (socket, false),
+            Some(logins) => timeout_at(deadline, authentication::encrypt(socket, logins)).await.ok()?.ok()?,
+        };
+        let mut client = Client::new(socket, self.memory.clone(), self.database.clone(), self.limits.send_timeout);
+        let identified = timeout_at(deadline, login::identify(&mut client, &self, is_encrypted)).await;
+        match identified.unwrap_or_else(|_| Err(login::timed_out())) {
+            Ok(Some(login)) => Some(async move {
+                let outcome = self.run_session(&mut client, login).await;
+                part(client, &peer, outcome).await;
+            }),
+            outcome => {
+                part(client, &peer, outcome.map(drop)).await;
+                None
+            }
+        }
+    }
+
+    async fn run_session(&self, client: &mut Client, login: Login) -> SqlResult<()> {
+        let (settings, slot) = login.admit(client, self)?;
+        let _claim = self.memory.for_connection()?;
+        Session::new(client, settings, self.context(login.user, slot.interrupt()), self.env.clock.clone()).run().await
+    }
+
+    fn context(&self, user: User, interrupt: Interrupt) -> Context {
+        Context {
+            transaction_time: Timestamp::default(),
+            statement_time: Timestamp::default(),
+            random: self.env.random.clone(),
+            database: self.database.clone(),
+            cluster: self.cluster.clone(),
+            user,
+            logins: self.logins.clone(),
+            interrupt,
+            query_engine: self.reports.clone(),
+            helpers: self.helpers.clone(),
+            plans: self.plans.clone(),
+            memory: self.memory.clone(),
+            read_only: false,
+            in_transaction: false,
+            after: Lsn::ZERO,
+            max_staleness: None,
+            search_path: Arc::default(),
+            catalog: None,
+        }
+    }
+}
+
+async fn part(client: Client, peer: &str, outcome: SqlResult<()>) {
+    if let Err(error) = outcome {
+        match error.state {
+            // Without the name, which may be a password in the wrong field.
+            SqlState::INVALID_PASSWORD => tracing::info!(peer, "a login was refused: wrong user or password"),
+            _ => tracing::debug!(peer, %error, "a SQL connection ended"),
+        }
+        if error.state != SqlState::CONNECTION_FAILURE {
+            client.replies.report(Severity::Fatal, &error);
+        }
+    }
+    let _ = timeout(FAREWELL_TIMEOUT, client.replies.close()).await;
+}
+
+/// Waits for its tasks when dropped, so that no transaction outlives the server.
+struct Connections {
+    server: Arc<Server>,
+    guests: Guests,
+}
+
+impl Drop for Connections {
+    fn drop(&mut self) {
+        let stopped = self.guests.stop();
+        let interrupt_the_busy = async { self.server.registry.stop_all() };
+        futures::executor::block_on(tokio::task::unconstrained(futures::future::join(stopped, interrupt_the_busy)));
+    }
+}

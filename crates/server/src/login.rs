@@ -1,0 +1,124 @@
+//! The start of a connection. A node with credentials asks for [proof](super::authentication) of who the client is.
+//! One without declines encryption, and lets any user in to the one database.
+
+use freshet_net::credentials::Access;
+use freshet_sql::error::syntax_error;
+use freshet_sql::statement::User;
+use freshet_types::database::Isolation;
+use freshet_types::{SqlError, SqlResult, SqlState};
+use pgwire::messages::startup::{Authentication, BackendKeyData, NegotiateProtocolVersion, SecretKey, Startup};
+use pgwire::messages::{PgWireFrontendMessage, ProtocolVersion};
+
+use super::registry::{CancelKey, Slot};
+use super::{Server, authentication};
+use crate::client::{Client, protocol_violation};
+use crate::session::Settings;
+
+/// One request for GSS and one for TLS may come before the startup packet.
+const OPENING_PACKETS_MAX: usize = 3;
+const PROTOCOL_OPTION: &str = "_pq_.";
+
+pub struct Login {
+    pub user: User,
+    startup: Startup,
+}
+
+/// `None` if the connection was made only to cancel another's statement.
+pub async fn identify(client: &mut Client, server: &Server, is_encrypted: bool) -> SqlResult<Option<Login>> {
+    let Some(startup) = open(client, server).await? else { return Ok(None) };
+    negotiate_version(client, &startup)?;
+    Ok(Some(Login { user: authenticate(client, server, &startup, is_encrypted).await?, startup }))
+}
+
+impl Login {
+    pub fn admit<'a>(&self, client: &Client, server: &'a Server) -> SqlResult<(Settings, Slot<'a>)> {
+        // Fails while the node is not ready.
+        drop(server.database.begin(Isolation::default())?);
+        let requested = [server.limits.settings(), requested_settings(&self.startup)?].concat();
+        let settings = Settings::at_login(&self.user, server.database.is_replica(), &requested)?;
+        let slot = server.registry.admit(&*server.env.random)?;
+        settings.reported().for_each(|status| client.replies.send(status));
+        client.replies.send(BackendKeyData::new(slot.key.process, SecretKey::I32(slot.key.secret)));
+        Ok((settings, slot))
+    }
+}
+
+pub fn timed_out() -> SqlError {
+    SqlError::new(SqlState::QUERY_CANCELED, "canceling authentication due to timeout")
+}
+
+async fn open(client: &mut Client, server: &Server) -> SqlResult<Option<Startup>> {
+    for _ in 0..OPENING_PACKETS_MAX {
+        let packet = loop {
+            match client.requests.next_opening()? {
+                Some(packet) => break packet,
+                None => client.exchange().await?,
+            }
+        };
+        match packet {
+            PgWireFrontendMessage::Startup(startup) => return Ok(Some(startup)),
+            PgWireFrontendMessage::CancelRequest(request) => {
+                if let Some(secret) = request.secret_key.as_i32() {
+                    server.registry.interrupt(CancelKey { process: request.pid, secret });
+                }
+                return Ok(None);
+            }
+            _encryption => drop(client.replies.append(|out| out.push(b'N'))),
+        }
+    }
+    Err(protocol_violation("invalid startup packet: too many requests for encryption"))
+}
+
+fn negotiate_version(client: &Client, startup: &Startup) -> SqlResult<()> {
+    let (major, minor) = (startup.protocol_number_major, startup.protocol_number_minor);
+    if major != 3 {
+        return Err(SqlError::unsupported(format_args!("frontend protocol {major}.{minor}")));
+    }
+    let options: Vec<_> = startup.parameters.keys().filter(|name| name.starts_with(PROTOCOL_OPTION)).cloned().collect();
+    if minor > 0 || !options.is_empty() {
+        client.replies.send(NegotiateProtocolVersion::new(ProtocolVersion::PROTOCOL3_0.into(), options));
+    }
+    Ok(())
+}
+
+async fn authenticate(client: &mut Client, server: &Server, startup: &Startup, is_encrypted: bool) -> SqlResult<User> {
+    let refused = |message| SqlError::new(SqlState::INVALID_AUTHORIZATION_SPECIFICATION, message);
+    let name = startup.parameters.get("user").ok_or_else(|| refused("no user name specified in startup packet"))?;
+    let access = match &server.logins {
+        None => Access::ReadWrite,
+        Some(logins) if is_encrypted => authentication::authenticate(client, logins, name).await?,
+        Some(_) => {
+            return Err(refused("this node takes only encrypted connections")
+                .with_hint("Connect with sslmode=verify-full, and sslrootcert set to the cluster's ca.crt."));
+        }
+    };
+    client.replies.send(Authentication::Ok);
+    Ok(User { name: name.as_str().into(), may_write: access == Access::ReadWrite })
+}
+
+fn requested_settings(startup: &Startup) -> SqlResult<Vec<(String, String)>> {
+    let mut settings = startup.parameters.get("options").map_or(Ok(Vec::new()), |options| command_line(options))?;
+    for (name, value) in &startup.parameters {
+        match name.as_str() {
+            "user" | "database" | "options" => {}
+            "replication" => return Err(SqlError::unsupported("a replication connection")),
+            _ if name.starts_with(PROTOCOL_OPTION) => {}
+            _ => settings.push((name.clone(), value.clone())),
+        }
+    }
+    Ok(settings)
+}
+
+/// Reads `-c name=value --name=value`, in which a backslash protects a space.
+fn command_line(options: &str) -> SqlResult<Vec<(String, String)>> {
+    let options = options.replace("\\ ", "\0");
+    let assignments = options.split_ascii_whitespace().filter(|&word| word != "-c");
+    let setting = |word: &str| {
+        let assignment = word.strip_prefix("-c").or(word.strip_prefix("--")).unwrap_or(word);
+        let (name, value) = assignment
+            .split_once('=')
+            .ok_or_else(|| syntax_error(format!("invalid command-line argument for server process: {word}")))?;
+        Ok((name.replace('-', "_"), value.replace('\0', " ")))
+    };
+    assignments.map(setting).collect()
+}

@@ -1,0 +1,155 @@
+//! Moves a session between its own thread and the shared ones, by how it behaves.
+//!
+//! A small transaction on a thread that has just woken spends half its time on cold caches. On a thread that
+//! serves many sessions it does not, but then each delays the others for as long as it runs. So a session
+//! joins them once its turns have been short for a while, and goes home when they are not, or are about not to be.
+//!
+//! Not every long turn can be foreseen. If such turns take all the shared threads, every other session's own thread
+//! fetches it home.
+
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
+
+use freshet_sql::placement::{PLACE, Place, STEPS_ASIDE};
+use futures::FutureExt;
+use futures::future::{BoxFuture, Fuse, FusedFuture};
+use parking_lot::Mutex;
+
+use super::pool::Pool;
+
+/// A turn earns what it leaves of this, and pays what it takes beyond it.
+const FAIR_TURN: Duration = Duration::from_micros(300);
+/// With this much, a session may share a thread. It saves no more.
+const CREDIT_MAX: Duration = Duration::from_millis(16);
+/// With less than this, it goes home.
+const CREDIT_MIN: Duration = Duration::from_millis(12);
+
+/// Runs the session to its end. Call it on the session's own thread, which sleeps while the session is away.
+pub async fn run_migrating(work: BoxFuture<'static, ()>, shared: Arc<Pool>) {
+    let mut session = Migrant { work: work.fuse(), credit: Credit::default() };
+    while poll_fn(|cx| session.take_turn(Place::Home, cx)).await == Next::Move {
+        let Some(returned) = visit(session, &shared).await else { return };
+        session = returned;
+    }
+}
+
+/// Lends the session to the pool, until it leaves or the pool stalls. `None` if it has ended there.
+async fn visit(session: Migrant, shared: &Pool) -> Option<Migrant> {
+    let slot = Arc::new(Mutex::new(Some(session)));
+    let lent = slot.clone();
+    let mut away = shared.spawn(poll_fn(move |cx| match &mut *lent.lock() {
+        Some(session) => session.take_turn(Place::Away, cx),
+        None => Poll::Ready(Next::Move),
+    }));
+    loop {
+        tokio::select! {
+            next = &mut away => return slot.lock().take().filter(|_| matches!(next, Ok(Next::Move))),
+            // The slot is locked for as long as the session's own turn lasts.
+            () = shared.stalled() => if let Some(session) = slot.try_lock().and_then(|mut slot| slot.take()) {
+                away.abort();
+                return Some(Migrant { credit: Credit::default(), ..session });
+            }
+        }
+    }
+}
+
+struct Migrant {
+    /// Fused, since a stall may fetch home a session that has just ended.
+    work: Fuse<BoxFuture<'static, ()>>,
+    credit: Credit,
+}
+
+#[derive(PartialEq)]
+enum Next {
+    Move,
+    End,
+}
+
+impl Migrant {
+    fn take_turn(&mut self, place: Place, cx: &mut Context) -> Poll<Next> {
+        PLACE.set(place);
+        let began = Instant::now();
+        if self.work.is_terminated() || self.work.poll_unpin(cx).is_ready() {
+            return Poll::Ready(Next::End);
+        }
+        self.credit = if STEPS_ASIDE.take() { Credit::default() } else { self.credit.after(began.elapsed()) };
+        let moves = if place == Place::Home { self.credit.may_share() } else { self.credit.must_leave() };
+        if moves { Poll::Ready(Next::Move) } else { Poll::Pending }
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+struct Credit(Duration);
+
+impl Credit {
+    fn after(self, turn: Duration) -> Credit {
+        Credit((self.0 + FAIR_TURN).saturating_sub(turn).min(CREDIT_MAX))
+    }
+
+    fn may_share(self) -> bool {
+        self.0 == CREDIT_MAX
+    }
+
+    fn must_leave(self) -> bool {
+        self.0 < CREDIT_MIN
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::thread::current;
+
+    use freshet_sql::placement::step_aside;
+
+    use super::*;
+
+    #[test]
+    fn a_session_shares_a_thread_only_while_its_turns_are_short() {
+        let after =
+            |credit: Credit, turns, micros| (0..turns).fold(credit, |it, _| it.after(Duration::from_micros(micros)));
+        assert!(!after(Credit::default(), 1000, 400).may_share());
+        let brisk = after(Credit::default(), 1000, 100);
+        assert!(brisk.may_share() && !after(brisk, 1, 2000).must_leave());
+        assert!(after(brisk, 1, 5000).must_leave() && after(brisk, 100, 400).must_leave());
+    }
+
+    #[tokio::test]
+    async fn a_session_is_back_on_its_own_thread_before_it_does_anything_long() {
+        let (shared, home) = (Pool::start("shared", 2).unwrap(), current().id());
+        let (done, has_ended) = tokio::sync::oneshot::channel();
+        let work = async move {
+            for _ in 0..3 {
+                while current().id() == home {
+                    tokio::task::yield_now().await;
+                }
+                step_aside().await;
+                assert_eq!(current().id(), home);
+            }
+            done.send(()).unwrap();
+        };
+        run_migrating(Box::pin(work), shared.into()).await;
+        has_ended.await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_session_goes_on_at_home_while_others_hold_every_shared_thread() {
+        let (shared, home) = (Arc::new(Pool::start("shared", 1).unwrap()), current().id());
+        let (pool, (done, is_done)) = (shared.clone(), std::sync::mpsc::channel());
+        let (started, long_turn) = tokio::sync::oneshot::channel();
+        let work = async move {
+            while current().id() == home {
+                tokio::task::yield_now().await;
+            }
+            started.send(pool.spawn(async move { is_done.recv_timeout(Duration::from_secs(60)) })).unwrap();
+            while current().id() != home {
+                tokio::task::yield_now().await;
+            }
+            done.send(()).unwrap();
+        };
+        let session = run_migrating(Box::pin(work), shared.clone());
+        let ((), long_turn) = tokio::join!(session, async { long_turn.await.unwrap().await.unwrap() });
+        long_turn.expect("the session ended while the long turn held the pool");
+    }
+}

@@ -1,0 +1,184 @@
+//! Runs one command, whichever half of the protocol it came by.
+
+use std::fmt;
+use std::pin::pin;
+
+use freshet_sql::plan::{self, Tag};
+use freshet_sql::setting::switch;
+use freshet_sql::statement::{OutputColumn, RowSink};
+use freshet_sql::syntax::{Command, Modes};
+use freshet_sql::wait::{self, Wait};
+use freshet_types::{Lsn, SqlError, SqlResult, SqlState, Type, Value};
+
+use super::Session;
+use super::name::Name;
+use super::rows::{Formats, RowWriter};
+use super::settings::{self, Settings};
+use super::transaction::Block;
+use crate::client::{Client, attend};
+use crate::copy;
+
+#[derive(Clone, Copy)]
+pub enum Call<'a> {
+    /// `alone` if the query has no other statement.
+    Simple { alone: bool },
+    /// The client knows the columns already.
+    Extended { formats: &'a Formats },
+}
+
+/// A command's tag.
+pub enum Outcome {
+    Data(Tag),
+    Copied(u64),
+    Done(&'static str),
+}
+
+impl fmt::Display for Outcome {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Outcome::Data(tag) => tag.fmt(f),
+            Outcome::Copied(rows) => write!(f, "COPY {rows}"),
+            Outcome::Done(tag) => f.write_str(tag),
+        }
+    }
+}
+
+impl Session<'_> {
+    /// The caller must [hold the replies](Session::hold_replies) before it sends the tag.
+    pub(super) async fn run_command(&mut self, command: &Command, call: Call<'_>) -> SqlResult<Outcome> {
+        self.enter(command.ends_failure())?;
+        let alone = !matches!(call, Call::Simple { alone: false });
+        let Client { requests, replies } = &mut *self.client;
+        let (context, notices) = (&self.context, self.settings.now().wants_notices());
+        Ok(match command {
+            Command::Transaction(control) => Outcome::Done(self.control(control, alone).await?),
+            Command::Data(statement) => {
+                let mut sink = RowWriter::announcing(replies, notices);
+                let mut work = Box::pin(plan::run(statement, Block::query(&mut self.block), context, &mut sink));
+                Outcome::Data(attend(requests, replies, &context.interrupt, work.as_mut()).await?)
+            }
+            Command::CopyFrom(copy) => {
+                let transaction = Block::query(&mut self.block);
+                Outcome::Copied(Box::pin(copy::copy_from(copy, self.client, transaction, context)).await?)
+            }
+            Command::CopyTo(copy) => {
+                let transaction = Block::query(&mut self.block);
+                Outcome::Copied(Box::pin(copy::copy_to(copy, self.client, transaction, context)).await?)
+            }
+            Command::Show(name) => Outcome::Done(self.show(name.as_deref(), call).await?),
+            Command::Wait(wait) => Outcome::Done(Box::pin(self.wait(*wait, call)).await?),
+            Command::Set { name, value, local } => {
+                if *local {
+                    self.warn_if_pointless("SET LOCAL", alone);
+                }
+                self.set(name, value.as_deref(), *local).map(|()| Outcome::Done("SET"))?
+            }
+            Command::SetDefaultModes(modes) => self.set_default_modes(*modes).map(|()| Outcome::Done("SET"))?,
+            Command::Reset(Some(name)) => self.set(name, None, false).map(|()| Outcome::Done("RESET"))?,
+            Command::Reset(None) => {
+                self.settings.reset_all();
+                Outcome::Done("RESET")
+            }
+            Command::Deallocate(name) => Outcome::Done(self.deallocate(name.as_deref())?),
+            Command::DiscardAll => {
+                self.refuse_block("DISCARD ALL", alone)?;
+                self.settings.reset_all();
+                self.portals.clear();
+                self.deallocate(None).map(|_| Outcome::Done("DISCARD ALL"))?
+            }
+            Command::Maintenance(tag @ "VACUUM") => self.refuse_block(tag, alone).map(|()| Outcome::Done(tag))?,
+            Command::Maintenance(tag) => Outcome::Done(tag),
+        })
+    }
+
+    fn refuse_block(&self, command: &str, alone: bool) -> SqlResult<()> {
+        if alone && !self.in_explicit_block() {
+            return Ok(());
+        }
+        Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, format!("{command} cannot run inside a transaction block")))
+    }
+
+    fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> SqlResult<()> {
+        let defaults = self.settings.now();
+        let modes = match name {
+            "transaction_isolation" => {
+                let level = value.map_or(Ok(defaults.default_isolation()), settings::isolation_level)?;
+                Modes { isolation: Some(level), read_only: None }
+            }
+            "transaction_read_only" => {
+                let read_only = value.map_or(Ok(defaults.default_read_only()), switch)?;
+                Modes { isolation: None, read_only: Some(read_only) }
+            }
+            _ => return self.settings.set(name, value, local),
+        };
+        self.set_modes(modes)
+    }
+
+    fn set_default_modes(&mut self, Modes { isolation, read_only }: Modes) -> SqlResult<()> {
+        let read_only = read_only.map(settings::on_or_off);
+        [("default_transaction_isolation", isolation), ("default_transaction_read_only", read_only)]
+            .into_iter()
+            .filter(|(_, value)| value.is_some())
+            .try_for_each(|(name, value)| self.settings.set(name, value, false))
+    }
+
+    async fn show(&mut self, name: Option<&str>, call: Call<'_>) -> SqlResult<&'static str> {
+        self.send_rows(&show_columns(name)?, &self.shown_rows(name), call).await.map(|()| "SHOW")
+    }
+
+    async fn wait(&mut self, wait: Wait, call: Call<'_>) -> SqlResult<&'static str> {
+        if self.holds_snapshot()? {
+            return Err(wait::holds_snapshot());
+        }
+        let Client { requests, replies } = &mut *self.client;
+        let status =
+            attend(requests, replies, &self.context.interrupt, pin!(wait.run(&*self.context.database))).await?;
+        self.send_rows(&wait_columns(), &[vec![status]], call).await.map(|()| "WAIT")
+    }
+
+    async fn send_rows(&mut self, columns: &[OutputColumn], rows: &[Vec<Value>], call: Call<'_>) -> SqlResult<()> {
+        let mut sink = match call {
+            Call::Simple { .. } => RowWriter::announcing(&self.client.replies, false),
+            Call::Extended { formats } => RowWriter::described(&self.client.replies, columns, formats, false),
+        };
+        sink.describe(columns);
+        sink.rows(rows, Lsn::ZERO).await
+    }
+
+    fn shown_rows(&self, name: Option<&str>) -> Vec<Vec<Value>> {
+        let value_of = |name: &str| {
+            Value::Text(match name {
+                "transaction_isolation" => self.isolation().to_owned(),
+                "transaction_read_only" => settings::on_or_off(self.context.read_only).to_owned(),
+                _ => self.settings.now().get(name).to_owned(),
+            })
+        };
+        match name {
+            Some(name) => vec![vec![value_of(name)]],
+            None => Settings::names().map(|name| vec![Value::Text(name.into()), value_of(name), Value::Null]).collect(),
+        }
+    }
+
+    fn deallocate(&mut self, name: Option<&str>) -> SqlResult<&'static str> {
+        let Some(name) = name else {
+            self.statements.retain(|name, _| !name.is_given());
+            return Ok("DEALLOCATE ALL");
+        };
+        let name = Name::new(name.as_bytes());
+        self.statement(&name)?;
+        self.statements.remove(&name);
+        Ok("DEALLOCATE")
+    }
+}
+
+pub fn wait_columns() -> Vec<OutputColumn> {
+    vec![OutputColumn { name: "status".to_owned(), ty: Type::Text }]
+}
+
+pub fn show_columns(setting: Option<&str>) -> SqlResult<Vec<OutputColumn>> {
+    let names = match setting {
+        Some(name) => vec![Settings::proper_name(name)?],
+        None => vec!["name", "setting", "description"],
+    };
+    Ok(names.into_iter().map(|name| OutputColumn { name: name.to_owned(), ty: Type::Text }).collect())
+}

@@ -1,0 +1,239 @@
+//! The extended protocol: Parse makes a statement, Bind makes a portal of it, and Execute runs that.
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use freshet_sql::error::syntax_error;
+use freshet_sql::memory::Claim;
+use freshet_sql::plan::Plan;
+use freshet_sql::statement::{OutputColumn, Signature};
+use freshet_sql::syntax::{self, Command, Wording};
+use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
+use freshet_value::format::{type_of_oid, type_oid};
+use pgwire::messages::data::{NoData, ParameterDescription};
+use pgwire::messages::extendedquery::{Close, CloseComplete, Describe, Execute, Parse, ParseComplete, PortalSuspended};
+use pgwire::messages::response::EmptyQueryResponse;
+
+use super::Session;
+use super::commands::{Call, show_columns, wait_columns};
+use super::name::Name;
+use super::portal::Portal;
+use super::rows::{Formats, description};
+use super::transaction::Block;
+use crate::client::{Bind, Client, attend, protocol_violation};
+
+const STATEMENTS_MAX: usize = 1 << 16;
+const PORTALS_MAX: usize = 1 << 12;
+const BIND_COMPLETE: u8 = b'2';
+
+pub struct Prepared {
+    pub body: Body,
+    _claim: Claim,
+}
+
+pub enum Body {
+    Empty(Signature),
+    Planned(Arc<Plan>),
+    Other(Command, Signature),
+}
+
+impl Prepared {
+    pub fn signature(&self) -> &Signature {
+        match &self.body {
+            Body::Planned(plan) => plan.signature(),
+            Body::Empty(signature) | Body::Other(_, signature) => signature,
+        }
+    }
+
+    pub fn columns(&self) -> &[OutputColumn] {
+        self.signature().columns.as_deref().unwrap_or_default()
+    }
+
+    fn ends_failure(&self) -> bool {
+        matches!(&self.body, Body::Other(command, _) if command.ends_failure())
+    }
+}
+
+impl Session<'_> {
+    pub(super) async fn parse(&mut self, Parse { name, query, type_oids, .. }: Parse) -> SqlResult<()> {
+        let name = Name::from(name);
+        if !name.is_given() {
+            self.statements.remove(&name);
+        }
+        let _parsing = self.room_to_parse(&query).await?;
+        let declared = type_oids.into_iter().map(declared_type).collect::<SqlResult<_>>()?;
+        let wording = Wording { text: query, declared };
+        let command = match self.context.plans.get(&wording) {
+            Some(plan) => Some(Command::Data(plan.statement())),
+            None => only_command(&wording.text)?,
+        };
+        self.start_statement();
+        self.enter(command.as_ref().is_none_or(Command::ends_failure))?;
+        let body = self.prepare(command, &wording).await?;
+        self.hold_replies();
+        if self.statements.contains_key(&name) {
+            let message = format!("prepared statement {name} already exists");
+            return Err(SqlError::new(SqlState::DUPLICATE_PREPARED_STATEMENT, message));
+        }
+        check_room(self.statements.len(), STATEMENTS_MAX, "prepared statements")?;
+        let _claim = self.client.requests.memory.for_prepared(&wording.text, name.is_given())?;
+        self.statements.insert(name, Arc::new(Prepared { body, _claim }));
+        self.client.replies.send(ParseComplete::new());
+        Ok(())
+    }
+
+    async fn prepare(&mut self, command: Option<Command>, wording: &Wording) -> SqlResult<Body> {
+        if let Some(Command::Data(statement)) = command {
+            let Client { requests, replies } = &mut *self.client;
+            let work = pin!(Plan::prepare(wording, statement, Block::query(&mut self.block), &self.context));
+            return attend(requests, replies, &self.context.interrupt, work).await.map(Body::Planned);
+        }
+        let parameters = wording.declared.iter().map(|ty| ty.unwrap_or(Type::Text)).collect();
+        let columns = match &command {
+            Some(Command::Show(setting)) => Some(show_columns(setting.as_deref())?),
+            Some(Command::Wait(_)) => Some(wait_columns()),
+            _ => None,
+        };
+        let signature = Signature { parameters, columns };
+        Ok(match command {
+            Some(command) => Body::Other(command, signature),
+            None => Body::Empty(signature),
+        })
+    }
+
+    pub(super) fn bind(&mut self, bind: Bind) -> SqlResult<()> {
+        let statement = self.statement(&Name::new(bind.statement))?.clone();
+        let Signature { parameters: types, columns } = statement.signature();
+        let parameter_formats = Formats::new(bind.parameter_formats, bind.parameters.count, "parameter")?;
+        if bind.parameters.count != types.len() {
+            return Err(protocol_violation(format!(
+                "bind message supplies {} parameters, but prepared statement {} requires {}",
+                bind.parameters.count,
+                Name::new(bind.statement),
+                types.len()
+            )));
+        }
+        self.start_statement();
+        self.enter(statement.ends_failure())?;
+        let name = Name::new(bind.portal);
+        if name.is_given() && self.portals.contains_key(&name) {
+            return Err(SqlError::new(SqlState::DUPLICATE_CURSOR, format!("cursor {name} already exists")));
+        }
+        check_room(self.portals.len(), PORTALS_MAX, "portals")?;
+        let mut parameters = Vec::with_capacity(types.len());
+        for (index, (bytes, &ty)) in bind.parameters.zip(types).enumerate() {
+            parameters.push(bytes.map_or(Ok(Value::Null), |bytes| parameter_formats.of(index).parse(bytes, ty))?);
+        }
+        let codes = if columns.is_some() { bind.result_formats } else { &[] };
+        let formats = Formats::new(codes, statement.columns().len(), "result")?;
+        let claim = if name.is_given() { self.context.memory.for_portal(&parameters)? } else { Claim::default() };
+        self.portals.insert(name, Portal::new(statement, parameters, formats, self.last_mark, claim));
+        self.client.replies.send_short(BIND_COMPLETE, &[]);
+        Ok(())
+    }
+
+    pub(super) async fn execute(&mut self, execute: Execute) -> SqlResult<()> {
+        let name = Name::from(execute.name);
+        let mut portal = self.portals.remove(&name).ok_or_else(|| no_portal(&name))?;
+        self.start_statement();
+        self.enter(portal.statement.ends_failure())?;
+        let outcome = match &portal.statement.body {
+            Body::Planned(_) => {
+                let limit = u64::try_from(execute.max_rows).ok().filter(|&limit| limit > 0);
+                self.run_portal(&mut portal, limit).await?
+            }
+            Body::Other(command, _) => {
+                portal.state.start_once()?;
+                Some(self.run_command(command, Call::Extended { formats: &portal.formats }).await?)
+            }
+            Body::Empty(_) => None,
+        };
+        self.hold_replies();
+        match (outcome, &portal.statement.body) {
+            (Some(outcome), _) => self.client.replies.complete(outcome),
+            (None, Body::Empty(_)) => self.client.replies.send(EmptyQueryResponse::new()),
+            (None, _) => self.client.replies.send(PortalSuspended::new()),
+        }
+        if !portal.statement.ends_failure() {
+            self.portals.insert(name, portal);
+        }
+        Ok(())
+    }
+
+    pub(super) fn describe(&mut self, describe: Describe) -> SqlResult<()> {
+        let name = Name::from(describe.name);
+        let (statement, formats) = match describe.target_type {
+            b'S' => (self.statement(&name)?, Formats::text()),
+            b'P' => self
+                .portals
+                .get(&name)
+                .map(|portal| (&portal.statement, &portal.formats))
+                .ok_or_else(|| no_portal(&name))?,
+            other => return Err(protocol_violation(format!("invalid DESCRIBE message subtype {other}"))),
+        };
+        let Signature { parameters, columns } = statement.signature();
+        if columns.is_some() {
+            self.refuse_if_failed()?;
+        }
+        if describe.target_type == b'S' {
+            self.client.replies.send(ParameterDescription::new(parameters.iter().copied().map(type_oid).collect()));
+        }
+        match columns {
+            Some(columns) => self.client.replies.send(description(columns, formats)),
+            None => self.client.replies.send(NoData::new()),
+        }
+        Ok(())
+    }
+
+    pub(super) fn close(&mut self, close: Close) -> SqlResult<()> {
+        let name = Name::from(close.name);
+        match close.target_type {
+            b'S' => drop(self.statements.remove(&name)),
+            b'P' => drop(self.portals.remove(&name)),
+            other => return Err(protocol_violation(format!("invalid CLOSE message subtype {other}"))),
+        }
+        self.client.replies.send(CloseComplete::new());
+        Ok(())
+    }
+
+    pub(super) fn statement(&self, name: &Name) -> SqlResult<&Arc<Prepared>> {
+        self.statements.get(name).ok_or_else(|| {
+            let message = format!("prepared statement {name} does not exist");
+            SqlError::new(SqlState::INVALID_SQL_STATEMENT_NAME, message)
+        })
+    }
+}
+
+/// `None` leaves the type to be inferred.
+fn declared_type(oid: u32) -> SqlResult<Option<Type>> {
+    const UNKNOWN: u32 = 705;
+    match type_of_oid(oid) {
+        None if oid != 0 && oid != UNKNOWN => {
+            Err(SqlError::unsupported(format_args!("a parameter of the type with OID {oid}")))
+        }
+        ty => Ok(ty),
+    }
+}
+
+/// `None` if the text is empty.
+fn only_command(text: &str) -> SqlResult<Option<Command>> {
+    let mut commands = syntax::commands(text);
+    let command = commands.next().transpose()?;
+    if commands.next().is_some() {
+        let message = "cannot insert multiple commands into a prepared statement";
+        return Err(syntax_error(message));
+    }
+    Ok(command)
+}
+
+fn no_portal(name: &Name) -> SqlError {
+    SqlError::new(SqlState::INVALID_CURSOR_NAME, format!("portal {name} does not exist"))
+}
+
+fn check_room(count: usize, count_max: usize, what: &str) -> SqlResult<()> {
+    if count < count_max {
+        return Ok(());
+    }
+    Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, format!("a session may have at most {count_max} {what}"))
+        .with_hint("Close those that are no longer needed."))
+}

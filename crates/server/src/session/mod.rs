@@ -1,0 +1,180 @@
+//! One client's conversation, from login to its end.
+//!
+//! [`simple`] and [`extended`] are the two halves of the protocol. Both hand their statements to
+//! [`commands`], inside the transaction that [`transaction`] keeps.
+
+mod commands;
+mod extended;
+mod name;
+mod portal;
+mod rows;
+mod settings;
+mod simple;
+mod transaction;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use extended::Prepared;
+use freshet_env::Clock;
+use freshet_sql::memory::Claim;
+use freshet_sql::placement::step_aside;
+use freshet_sql::statement::Context;
+use freshet_types::{SqlError, SqlResult, SqlState};
+use name::Name;
+use pgwire::messages::PgWireFrontendMessage as Frontend;
+use portal::Portal;
+use rustc_hash::FxHashMap;
+use settings::Scoped;
+pub use settings::Settings;
+use tokio::time::Instant;
+use transaction::Block;
+
+use crate::client::{Bind, Client, Request, Severity, attend};
+
+pub struct Session<'a> {
+    client: &'a mut Client,
+    clock: Arc<dyn Clock>,
+    context: Context,
+    settings: Scoped,
+    /// The settings as the client last heard of them.
+    reported: Settings,
+    block: Option<Block>,
+    /// Counts up with each transaction and savepoint, which tells what began inside which.
+    last_mark: u64,
+    statements: FxHashMap<Name, Arc<Prepared>>,
+    portals: FxHashMap<Name, Portal>,
+    /// After an error in the extended protocol, all is ignored until the next Sync.
+    skipping: bool,
+}
+
+impl<'a> Session<'a> {
+    pub fn new(client: &'a mut Client, settings: Settings, context: Context, clock: Arc<dyn Clock>) -> Session<'a> {
+        Session {
+            client,
+            clock,
+            context,
+            reported: settings.clone(),
+            settings: Scoped::new(settings),
+            block: None,
+            last_mark: 0,
+            statements: FxHashMap::default(),
+            portals: FxHashMap::default(),
+            skipping: false,
+        }
+    }
+
+    /// Returns when the client leaves, or with the reason why it can be served no more. Either way an
+    /// open transaction is rolled back.
+    pub async fn run(mut self) -> SqlResult<()> {
+        self.ready();
+        // This makes the socket this task's, before any courier can write to it.
+        self.client.replies.flush().await?;
+        loop {
+            match self.client.requests.next()? {
+                Some(Request::Message(Frontend::Terminate(_))) => return Ok(()),
+                Some(request) => self.handle(request).await?,
+                None => {
+                    self.client.requests.in_transaction = self.block.is_some();
+                    match self.block.as_ref().and_then(|_| self.settings.now().idle_in_transaction_timeout()) {
+                        Some(timeout) => self.wait_in_transaction(timeout).await?,
+                        None => self.client.exchange().await?,
+                    }
+                    self.context.interrupt.clear();
+                }
+            }
+        }
+    }
+
+    /// The client is idle only once it has all its replies.
+    async fn wait_in_transaction(&mut self, timeout: Duration) -> SqlResult<()> {
+        let Client { requests, replies } = &mut *self.client;
+        let idle = async {
+            replies.flush().await?;
+            tokio::time::sleep(timeout).await;
+            let message = "terminating connection due to idle-in-transaction timeout";
+            Err(SqlError::new(SqlState::IDLE_IN_TRANSACTION_SESSION_TIMEOUT, message))
+        };
+        tokio::select! {
+            biased;
+            outcome = requests.read() => outcome,
+            outcome = idle => outcome,
+        }
+    }
+
+    async fn handle(&mut self, request: Request) -> SqlResult<()> {
+        let synchronizes = match request {
+            Request::Message(Frontend::Sync(_)) => true,
+            _ if self.skipping => return Ok(()),
+            Request::Message(Frontend::Query(_)) | Request::Refused { kind: b'Q', .. } => true,
+            _ => false,
+        };
+        let outcome = match request {
+            Request::Bind(body) => Bind::read(&body).and_then(|bind| self.bind(bind)),
+            Request::Message(Frontend::Execute(execute)) => self.execute(execute).await,
+            Request::Message(Frontend::Sync(_)) => self.commit_implicit().await,
+            Request::Message(Frontend::Query(query)) => self.query(&query.query).await,
+            Request::Message(Frontend::Parse(parse)) => self.parse(parse).await,
+            Request::Message(Frontend::Describe(describe)) => self.describe(describe),
+            Request::Message(Frontend::Close(close)) => self.close(close),
+            // Replies leave whenever input runs dry, so Flush needs nothing. The rest are the
+            // remains of a COPY that has failed.
+            Request::Message(_) | Request::Refused { kind: b'd' | b'c' | b'f', .. } => Ok(()),
+            Request::Refused { error, .. } => Err(error),
+        };
+        self.skipping = outcome.is_err() && !synchronizes;
+        if let Err(error) = outcome {
+            self.fail(error).await?;
+        }
+        if synchronizes {
+            self.client.requests.release();
+            self.ready();
+        }
+        self.client.replies.flush_if_full().await
+    }
+
+    /// Waits until there is memory for the text's trees.
+    async fn room_to_parse(&mut self, text: &str) -> SqlResult<Claim> {
+        let Client { requests, replies } = &mut *self.client;
+        let Some(wait) = requests.memory.for_parsing(text, self.block.is_some()) else { return Ok(Claim::default()) };
+        step_aside().await;
+        // The wait is no part of the last statement, whose deadline this is.
+        self.context.interrupt.set_deadline(None);
+        Box::pin(attend(requests, replies, &self.context.interrupt, Box::pin(wait).as_mut())).await
+    }
+
+    async fn fail(&mut self, error: SqlError) -> SqlResult<()> {
+        if error.state == SqlState::CONNECTION_FAILURE {
+            return Err(error);
+        }
+        self.hold_replies();
+        self.client.replies.report(Severity::Error, &error);
+        self.context.interrupt.clear();
+        self.abort().await;
+        Ok(())
+    }
+
+    fn ready(&mut self) {
+        if !self.settings.now().is_same(&self.reported) {
+            let known: Vec<_> = std::mem::replace(&mut self.reported, self.settings.now().clone()).reported().collect();
+            let changed = self.reported.reported().filter(|status| !known.contains(status));
+            changed.for_each(|status| self.client.replies.send(status));
+        }
+        self.client.replies.send_short(b'Z', &[self.status() as u8]);
+    }
+
+    fn start_statement(&mut self) {
+        self.context.statement_time = self.clock.now();
+        self.context.search_path = self.settings.now().search_path().clone();
+        self.context.in_transaction = self.has_queried();
+        self.context.max_staleness = self.settings.now().max_staleness();
+        let timeout = self.settings.now().statement_timeout();
+        self.context.interrupt.set_deadline(timeout.map(|timeout| Instant::now() + timeout));
+    }
+
+    fn warn(&self, warning: &SqlError) {
+        if self.settings.now().wants(Severity::Warning) {
+            self.client.replies.report(Severity::Warning, warning);
+        }
+    }
+}

@@ -1,0 +1,201 @@
+//! A portal is a statement with its parameters. Executed with a row limit, it stops after that many
+//! rows, and other statements may run before it goes on.
+//!
+//! A query that is stopped like this is a future that nobody polls. It reads a view of its own, so it
+//! needs nothing of the transaction, and holds one batch of rows. A statement that writes or locks
+//! does need the transaction: it runs to its end at once, and its rows wait in memory.
+
+use std::collections::VecDeque;
+use std::pin::pin;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use freshet_sql::memory::{Claim, footprint};
+use freshet_sql::plan::{Plan, Tag};
+use freshet_sql::statement::{Context, RowSink};
+use freshet_types::database::{ReadOnly, Transaction, View};
+use freshet_types::{Lsn, SqlError, SqlResult, SqlState, Value};
+use futures::future::BoxFuture;
+use tokio::sync::mpsc;
+
+use super::Session;
+use super::commands::Outcome;
+use super::extended::{Body, Prepared};
+use super::rows::{Formats, RowWriter};
+use super::transaction::Block;
+use crate::client::{Client, attend};
+
+const HELD_BYTES_MAX: usize = 64 << 20;
+
+pub struct Portal {
+    pub statement: Arc<Prepared>,
+    pub formats: Formats,
+    /// The session's last when it was bound or began to run. A rollback to that or an earlier one ends it.
+    pub mark: u64,
+    pub state: State,
+    parameters: Vec<Value>,
+    _claim: Claim,
+}
+
+pub enum State {
+    Bound,
+    Open(Box<Cursor>),
+    /// With the tag that a further Execute gets, if it is allowed.
+    Done(Option<Tag>),
+}
+
+impl Portal {
+    pub fn new(statement: Arc<Prepared>, parameters: Vec<Value>, formats: Formats, mark: u64, _claim: Claim) -> Portal {
+        Portal { statement, formats, mark, state: State::Bound, parameters, _claim }
+    }
+}
+
+impl State {
+    pub fn start_once(&mut self) -> SqlResult<()> {
+        match std::mem::replace(self, State::Done(None)) {
+            State::Bound => Ok(()),
+            _ => Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal has already been run")),
+        }
+    }
+}
+
+impl Session<'_> {
+    /// Runs a planned statement. `None` if it has stopped at the limit.
+    pub(super) async fn run_portal(&mut self, portal: &mut Portal, limit: Option<u64>) -> SqlResult<Option<Outcome>> {
+        let Portal { statement, formats, mark, state, parameters, .. } = portal;
+        let Body::Planned(plan) = &statement.body else { unreachable!("the caller has checked") };
+        let Client { requests, replies } = &mut *self.client;
+        let (transaction, context) = (Block::query(&mut self.block), &self.context);
+        let mut sink = RowWriter::described(replies, statement.columns(), formats, self.settings.now().wants_notices());
+        let has_rows = statement.signature().columns.is_some();
+        let work = pin!(async {
+            if matches!(state, State::Bound) && limit.is_some() && has_rows {
+                let open = Cursor::open(plan.clone(), std::mem::take(parameters), transaction, context);
+                (*state, *mark) = (State::Open(Box::new(Box::pin(open).await?)), self.last_mark);
+            }
+            let tag = match state {
+                State::Open(cursor) => Box::pin(cursor.fetch(limit.unwrap_or(u64::MAX), &mut sink)).await?,
+                State::Done(Some(tag)) => Some(tag.with_rows(0)),
+                _ => {
+                    state.start_once()?;
+                    Some(plan.execute(&std::mem::take(parameters), transaction, context, &mut sink).await?)
+                }
+            };
+            if tag.is_some() {
+                *state = State::Done(tag.filter(|_| has_rows));
+            }
+            Ok(tag)
+        });
+        let tag = attend(requests, replies, &context.interrupt, work).await?;
+        Ok(tag.map(Outcome::Data))
+    }
+}
+
+pub struct Cursor {
+    rows: VecDeque<Vec<Value>>,
+    rests_on: Lsn,
+    source: Source,
+}
+
+enum Source {
+    Running { query: BoxFuture<'static, SqlResult<Tag>>, batches: mpsc::Receiver<Vec<Vec<Value>>> },
+    Ended(Tag),
+}
+
+impl Cursor {
+    async fn open(
+        plan: Arc<Plan>,
+        parameters: Vec<Value>,
+        transaction: &mut dyn Transaction,
+        context: &Context,
+    ) -> SqlResult<Cursor> {
+        if !plan.only_reads() {
+            let mut held = Held::default();
+            let tag = plan.execute(&parameters, transaction, context, &mut held).await?;
+            return Ok(Cursor { rows: held.rows, rests_on: transaction.rests_on(), source: Source::Ended(tag) });
+        }
+        let (mut frozen, mut context) = (Frozen(context.view(transaction).await?), context.clone());
+        // Each Execute has a deadline of its own, which the session keeps.
+        context.interrupt.set_deadline(None);
+        let (sender, batches) = mpsc::channel(1);
+        let query =
+            Box::pin(async move { plan.execute(&parameters, &mut frozen, &context, &mut Handover(sender)).await });
+        Ok(Cursor {
+            rows: VecDeque::new(),
+            rests_on: transaction.rests_on(),
+            source: Source::Running { query, batches },
+        })
+    }
+
+    /// The tag, unless `limit` rows were sent. It counts only the rows of this call.
+    async fn fetch(&mut self, limit: u64, sink: &mut dyn RowSink) -> SqlResult<Option<Tag>> {
+        let mut sent = 0;
+        while sent < limit {
+            let count = self.rows.len().min(usize::try_from(limit - sent).unwrap_or(usize::MAX));
+            match &mut self.source {
+                _ if count > 0 => sink.rows(&self.rows.drain(..count).collect::<Vec<_>>(), self.rests_on).await?,
+                Source::Ended(tag) => return Ok(Some(tag.with_rows(sent))),
+                Source::Running { query, batches } => tokio::select! {
+                    biased;
+                    Some(batch) = batches.recv() => self.rows = batch.into(),
+                    tag = query => {
+                        self.rows = batches.try_recv().unwrap_or_default().into();
+                        self.source = Source::Ended(tag?);
+                    }
+                },
+            }
+            sent += count as u64;
+        }
+        Ok(None)
+    }
+}
+
+struct Handover(mpsc::Sender<Vec<Vec<Value>>>);
+
+#[async_trait]
+impl RowSink for Handover {
+    async fn rows(&mut self, rows: &[Vec<Value>], _: Lsn) -> SqlResult<()> {
+        self.0.send(rows.to_vec()).await.expect("a cursor keeps its query and its receiver together");
+        // Lets the cursor take these rows before the query computes more.
+        self.0.reserve().await.map(drop).expect("a cursor keeps its query and its receiver together");
+        Ok(())
+    }
+
+    fn notice(&mut self, _: String) {}
+}
+
+#[derive(Default)]
+struct Held {
+    rows: VecDeque<Vec<Value>>,
+    bytes: usize,
+}
+
+#[async_trait]
+impl RowSink for Held {
+    async fn rows(&mut self, rows: &[Vec<Value>], _: Lsn) -> SqlResult<()> {
+        self.bytes += rows.iter().flatten().map(footprint).sum::<usize>();
+        if self.bytes > HELD_BYTES_MAX {
+            let message = format!("a statement that writes or locks can hold back {} MB of rows", HELD_BYTES_MAX >> 20);
+            return Err(
+                SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).with_hint("Execute it with no row limit.")
+            );
+        }
+        self.rows.extend(rows.iter().cloned());
+        Ok(())
+    }
+
+    fn notice(&mut self, _: String) {}
+}
+
+/// A transaction as one query sees it: a single view, and no way to change anything.
+struct Frozen(Arc<dyn View>);
+
+impl ReadOnly for Frozen {
+    fn snapshot(&mut self) -> SqlResult<Arc<dyn View>> {
+        Ok(self.0.clone())
+    }
+
+    fn refusal(&self) -> SqlError {
+        SqlError::unsupported("a row limit on a query that writes or locks in a subquery")
+    }
+}

@@ -1,0 +1,112 @@
+//! Results as RowDescription and DataRow messages.
+
+use std::borrow::Cow;
+
+use async_trait::async_trait;
+use freshet_sql::statement::{OutputColumn, RowSink};
+use freshet_types::{Lsn, SqlError, SqlResult, SqlState, Value};
+use freshet_value::format::{Format, type_modifier, type_oid, type_size};
+use pgwire::messages::data::{FieldDescription, RowDescription};
+
+use crate::client::{Replies, Severity, protocol_violation, put_message};
+
+/// What Bind's format codes say: there are none for text throughout, one for all values, or one for each.
+pub enum Formats {
+    All(Format),
+    Each(Vec<Format>),
+}
+
+impl Formats {
+    pub fn new(codes: &[[u8; 2]], values: usize, what: &str) -> SqlResult<Formats> {
+        if codes.len() > 1 && codes.len() != values {
+            let message = format!("bind message has {} {what} formats but needs {values}", codes.len());
+            return Err(protocol_violation(message));
+        }
+        let format = |code: &[u8; 2]| match i16::from_be_bytes(*code) {
+            0 => Ok(Format::Text),
+            1 => Ok(Format::Binary),
+            code => Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, format!("unsupported format code: {code}"))),
+        };
+        match codes {
+            [] => Ok(Formats::All(Format::Text)),
+            [first, rest @ ..] if rest.iter().all(|code| code == first) => format(first).map(Formats::All),
+            _ => codes.iter().map(format).collect::<SqlResult<_>>().map(Formats::Each),
+        }
+    }
+
+    pub fn text() -> &'static Formats {
+        &Formats::All(Format::Text)
+    }
+
+    pub fn of(&self, index: usize) -> Format {
+        match self {
+            Formats::All(format) => *format,
+            Formats::Each(formats) => formats[index],
+        }
+    }
+}
+
+pub fn description(columns: &[OutputColumn], formats: &Formats) -> RowDescription {
+    let field = |(index, OutputColumn { name, ty }): (usize, &OutputColumn)| {
+        let format = i16::from(formats.of(index) == Format::Binary);
+        FieldDescription::new(name.clone(), 0, 0, type_oid(*ty), type_size(*ty), type_modifier(*ty), format)
+    };
+    RowDescription::new(columns.iter().enumerate().map(field).collect())
+}
+
+fn put_row(out: &mut Vec<u8>, row: &[Value], columns: &[OutputColumn], formats: &Formats) {
+    assert_eq!(row.len(), columns.len(), "a row has the columns that were described");
+    put_message(out, b'D', |out| {
+        out.extend((row.len() as u16).to_be_bytes());
+        for (index, (value, column)) in row.iter().zip(columns).enumerate() {
+            formats.of(index).write_counted(value, column.ty, out);
+        }
+    });
+}
+
+pub struct RowWriter<'a> {
+    replies: &'a Replies,
+    columns: Cow<'a, [OutputColumn]>,
+    formats: &'a Formats,
+    announces: bool,
+    notices: bool,
+}
+
+impl<'a> RowWriter<'a> {
+    /// For a client that learns the columns along with the rows.
+    pub fn announcing(replies: &'a Replies, notices: bool) -> RowWriter<'a> {
+        RowWriter { replies, columns: Cow::default(), formats: Formats::text(), announces: true, notices }
+    }
+
+    pub fn described(replies: &'a Replies, columns: &'a [OutputColumn], formats: &'a Formats, notices: bool) -> Self {
+        RowWriter { replies, columns: columns.into(), formats, announces: false, notices }
+    }
+}
+
+#[async_trait]
+impl RowSink for RowWriter<'_> {
+    fn describe(&mut self, columns: &[OutputColumn]) {
+        if self.announces {
+            self.replies.withhold();
+            self.replies.send(description(columns, self.formats));
+            self.columns = columns.to_vec().into();
+        }
+    }
+
+    async fn rows(&mut self, rows: &[Vec<Value>], rests_on: Lsn) -> SqlResult<()> {
+        self.replies.rest_on(rests_on);
+        for row in rows {
+            if self.replies.append(|out| put_row(out, row, &self.columns, self.formats)) {
+                self.replies.flush().await?;
+            }
+        }
+        Ok(())
+    }
+
+    fn notice(&mut self, message: String) {
+        if self.notices {
+            self.replies.withhold();
+            self.replies.report(Severity::Notice, &SqlError::new(SqlState::SUCCESSFUL_COMPLETION, message));
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! Every setting that there is, and which values each accepts.
+
+use freshet_sql::setting::{duration, duration_text, switch};
+use freshet_sql::system::SERVER_VERSION;
+use freshet_types::{SqlError, SqlResult, SqlState};
+
+use super::values::{encoding, float_digits, isolation_level, message_level, on_or_off, search_path};
+
+enum Accepts {
+    Nothing,
+    /// Spellings, in lower case and without spaces, of the one value that there is.
+    Only(&'static [&'static str]),
+    /// Gives the value as SHOW prints it.
+    Checked(fn(&str) -> SqlResult<String>),
+}
+
+use Accepts::{Checked, Nothing, Only};
+
+pub struct Setting {
+    pub name: &'static str,
+    pub default: &'static str,
+    /// The client is told of it at login, and whenever it changes.
+    pub reported: bool,
+    accepts: Accepts,
+}
+
+const fn setting(name: &'static str, default: &'static str, accepts: Accepts) -> Setting {
+    Setting { name, default, reported: false, accepts }
+}
+
+const fn reported(name: &'static str, default: &'static str, accepts: Accepts) -> Setting {
+    Setting { reported: true, ..setting(name, default, accepts) }
+}
+
+const ON: Accepts = Only(&["on", "true", "yes", "1"]);
+const NO_TIMEOUT: Accepts = Only(&["0", "0ms", "0s"]);
+const ANY_DURATION: Accepts = Checked(|value| duration(value).map(duration_text));
+const ANY_SWITCH: Accepts = Checked(|value| Ok(on_or_off(switch(value)?).to_owned()));
+
+pub static SETTINGS: &[Setting] = &[
+    reported("application_name", "", Checked(|value| Ok(value.chars().take(63).collect()))),
+    setting("bytea_output", "hex", Only(&["hex"])),
+    reported("client_encoding", "UTF8", Checked(encoding)),
+    setting("client_min_messages", "notice", Checked(|value| message_level(value).map(|_| value.to_ascii_lowercase()))),
+    reported("DateStyle", "ISO, MDY", Only(&["iso", "iso,mdy", "iso,us"])),
+    setting(
+        "default_transaction_isolation",
+        "read committed",
+        Checked(|value| isolation_level(value).map(str::to_owned)),
+    ),
+    reported("default_transaction_read_only", "off", ANY_SWITCH),
+    setting("extra_float_digits", "1", Checked(float_digits)),
+    setting("idle_in_transaction_session_timeout", "0", ANY_DURATION),
+    setting("idle_session_timeout", "0", NO_TIMEOUT),
+    reported("in_hot_standby", "off", Nothing),
+    reported("integer_datetimes", "on", Nothing),
+    reported("IntervalStyle", "postgres", Only(&["postgres"])),
+    reported("is_superuser", "on", Nothing),
+    setting("lc_collate", "C", Nothing),
+    setting("lock_timeout", "0", NO_TIMEOUT),
+    setting("max_staleness", "0", ANY_DURATION),
+    setting("row_security", "on", ANY_SWITCH),
+    setting("search_path", "public", Checked(|value| search_path(value, "").map(|_| value.to_owned()))),
+    reported("server_encoding", "UTF8", Nothing),
+    reported("server_version", SERVER_VERSION, Nothing),
+    setting("server_version_num", "150000", Nothing),
+    reported("session_authorization", "", Nothing),
+    reported("standard_conforming_strings", "on", ON),
+    setting("statement_timeout", "0", ANY_DURATION),
+    setting("synchronous_commit", "on", ON),
+    reported("TimeZone", "UTC", Only(&["utc", "etc/utc", "gmt", "etc/gmt", "zulu", "0", "+00", "+00:00"])),
+    // These two belong to the transaction, which answers for them.
+    setting("transaction_isolation", "", Nothing),
+    setting("transaction_read_only", "", Nothing),
+];
+
+pub fn find(name: &str) -> SqlResult<&'static Setting> {
+    SETTINGS.iter().find(|setting| setting.name.eq_ignore_ascii_case(name)).ok_or_else(|| {
+        SqlError::new(SqlState::UNDEFINED_OBJECT, format!("unrecognized configuration parameter \"{name}\""))
+            .with_hint("SHOW ALL lists those that Freshet has.")
+    })
+}
+
+impl Setting {
+    pub fn check(&self, value: &str) -> SqlResult<String> {
+        let Setting { name, default, .. } = *self;
+        match self.accepts {
+            Checked(check) => check(value),
+            Only(spellings) if spellings.contains(&&*value.to_ascii_lowercase().replace(' ', "")) => Ok(default.into()),
+            Only(_) => Err(SqlError::unsupported(format_args!("setting {name} to \"{value}\""))
+                .with_hint(format!("It is always \"{default}\"."))),
+            Nothing => Err(SqlError::new(
+                SqlState::CANT_CHANGE_RUNTIME_PARAM,
+                format!("parameter \"{name}\" cannot be changed"),
+            )),
+        }
+    }
+}

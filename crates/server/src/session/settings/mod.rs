@@ -1,0 +1,172 @@
+//! What SET and SHOW reach. A value that we would not act on is refused, never ignored.
+
+mod known;
+mod values;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_sql::namespace::SearchPath;
+use freshet_sql::setting::{duration, switch};
+use freshet_sql::statement::User;
+use freshet_types::SqlResult;
+use pgwire::messages::startup::ParameterStatus;
+
+use self::known::{SETTINGS, find};
+pub use self::values::{isolation_level, isolation_of, on_or_off};
+use self::values::{message_level, search_path};
+use crate::client::Severity;
+
+/// A value for every setting. Cheap to clone, as each savepoint does.
+#[derive(Clone, Default)]
+pub struct Settings(Arc<Values>);
+
+#[derive(Clone, Default)]
+struct Values {
+    changed: BTreeMap<&'static str, String>,
+    /// What RESET goes back to, where that is not the default.
+    at_login: BTreeMap<&'static str, String>,
+    // What every statement asks for, read out of `changed`.
+    statement_timeout: Duration,
+    max_staleness: Duration,
+    idle_timeout: Duration,
+    default_isolation: &'static str,
+    default_read_only: bool,
+    least_message: Option<Severity>,
+    search_path: Arc<SearchPath>,
+}
+
+impl Settings {
+    pub fn at_login(user: &User, is_replica: bool, requested: &[(String, String)]) -> SqlResult<Settings> {
+        let mut changed = BTreeMap::new();
+        changed.insert("session_authorization", user.name.to_string());
+        changed.insert("is_superuser", on_or_off(user.may_write).to_owned());
+        changed.insert("default_transaction_read_only", on_or_off(!user.may_write).to_owned());
+        changed.insert("in_hot_standby", on_or_off(is_replica).to_owned());
+        for (name, value) in requested {
+            let setting = find(name)?;
+            changed.insert(setting.name, setting.check(value)?);
+        }
+        Ok(Settings::new(changed.clone(), changed))
+    }
+
+    fn new(changed: BTreeMap<&'static str, String>, at_login: BTreeMap<&'static str, String>) -> Settings {
+        const CHECKED: &str = "a setting was checked when it was set";
+        let texts = Settings(Arc::new(Values { changed, at_login, ..Values::default() }));
+        Settings(Arc::new(Values {
+            statement_timeout: duration(texts.get("statement_timeout")).expect(CHECKED),
+            idle_timeout: duration(texts.get("idle_in_transaction_session_timeout")).expect(CHECKED),
+            max_staleness: duration(texts.get("max_staleness")).expect(CHECKED),
+            default_isolation: isolation_level(texts.get("default_transaction_isolation")).expect(CHECKED),
+            default_read_only: switch(texts.get("default_transaction_read_only")).expect(CHECKED),
+            least_message: Some(message_level(texts.get("client_min_messages")).expect(CHECKED)),
+            search_path: search_path(texts.get("search_path"), texts.get("session_authorization"))
+                .expect(CHECKED)
+                .into(),
+            ..Arc::unwrap_or_clone(texts.0)
+        }))
+    }
+
+    /// With no value, the setting is as it was at login.
+    fn with(&self, name: &str, value: Option<&str>) -> SqlResult<Settings> {
+        let setting = find(name)?;
+        let value =
+            setting.check(value.unwrap_or(self.0.at_login.get(setting.name).map_or(setting.default, |value| value)))?;
+        let mut changed = self.0.changed.clone();
+        changed.insert(setting.name, value);
+        Ok(Settings::new(changed, self.0.at_login.clone()))
+    }
+
+    pub fn names() -> impl Iterator<Item = &'static str> {
+        SETTINGS.iter().map(|setting| setting.name)
+    }
+
+    pub fn proper_name(name: &str) -> SqlResult<&'static str> {
+        find(name).map(|setting| setting.name)
+    }
+
+    /// The setting must exist.
+    pub fn get(&self, name: &str) -> &str {
+        let setting = find(name).expect("the caller knows the setting");
+        self.0.changed.get(setting.name).map_or(setting.default, |value| value)
+    }
+
+    pub fn reported(&self) -> impl Iterator<Item = ParameterStatus> {
+        let reported = SETTINGS.iter().filter(|setting| setting.reported);
+        reported.map(|setting| ParameterStatus::new(setting.name.to_owned(), self.get(setting.name).to_owned()))
+    }
+
+    /// False may still mean equal values.
+    pub fn is_same(&self, other: &Settings) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+
+    pub fn statement_timeout(&self) -> Option<Duration> {
+        Some(self.0.statement_timeout).filter(|timeout| !timeout.is_zero())
+    }
+
+    pub fn idle_in_transaction_timeout(&self) -> Option<Duration> {
+        Some(self.0.idle_timeout).filter(|timeout| !timeout.is_zero())
+    }
+
+    pub fn max_staleness(&self) -> Option<Duration> {
+        Some(self.0.max_staleness).filter(|bound| !bound.is_zero())
+    }
+
+    pub fn default_isolation(&self) -> &'static str {
+        self.0.default_isolation
+    }
+
+    pub fn default_read_only(&self) -> bool {
+        self.0.default_read_only
+    }
+
+    pub fn search_path(&self) -> &Arc<SearchPath> {
+        &self.0.search_path
+    }
+
+    pub fn wants(&self, severity: Severity) -> bool {
+        Some(severity) >= self.0.least_message
+    }
+
+    pub fn wants_notices(&self) -> bool {
+        self.wants(Severity::Notice)
+    }
+}
+
+/// The session's settings, and over them those that last until the transaction ends.
+#[derive(Clone)]
+pub struct Scoped {
+    session: Settings,
+    local: Option<Settings>,
+}
+
+impl Scoped {
+    pub fn new(session: Settings) -> Scoped {
+        Scoped { session, local: None }
+    }
+
+    pub fn now(&self) -> &Settings {
+        self.local.as_ref().unwrap_or(&self.session)
+    }
+
+    pub fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> SqlResult<()> {
+        if local || self.local.is_some() {
+            self.local = Some(self.now().with(name, value)?);
+        }
+        if !local {
+            self.session = self.session.with(name, value)?;
+        }
+        Ok(())
+    }
+
+    pub fn reset_all(&mut self) {
+        let at_login = &self.session.0.at_login;
+        *self = Scoped::new(Settings::new(at_login.clone(), at_login.clone()));
+    }
+
+    pub fn end_local(&mut self) {
+        self.local = None;
+    }
+}

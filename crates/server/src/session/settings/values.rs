@@ -1,0 +1,66 @@
+//! The values of settings, from their text and back.
+
+use freshet_sql::namespace::SearchPath;
+use freshet_sql::setting::invalid;
+use freshet_types::database::Isolation;
+use freshet_types::{SqlError, SqlResult};
+
+use crate::client::Severity;
+
+pub fn on_or_off(on: bool) -> &'static str {
+    if on { "on" } else { "off" }
+}
+
+const LEVELS: [(&str, Isolation); 3] = [
+    ("read committed", Isolation::ReadCommitted),
+    ("read uncommitted", Isolation::ReadCommitted),
+    ("repeatable read", Isolation::RepeatableRead),
+];
+
+fn level(value: &str) -> SqlResult<(&'static str, Isolation)> {
+    LEVELS.into_iter().find(|(name, _)| name.eq_ignore_ascii_case(value)).ok_or_else(|| {
+        if value.eq_ignore_ascii_case("serializable") {
+            SqlError::unsupported("SERIALIZABLE").with_hint("Use REPEATABLE READ, and FOR UPDATE where needed.")
+        } else {
+            invalid(value, "an isolation level")
+        }
+    })
+}
+
+pub fn isolation_level(value: &str) -> SqlResult<&'static str> {
+    level(value).map(|(name, _)| name)
+}
+
+pub fn isolation_of(value: &str) -> SqlResult<Isolation> {
+    level(value).map(|(_, isolation)| isolation)
+}
+
+pub fn search_path(value: &str, user: &str) -> SqlResult<SearchPath> {
+    SearchPath::parse(value, user).ok_or_else(|| invalid(value, "a list of schemas"))
+}
+
+/// SQL_ASCII asks for no conversion, which is what UTF8 gets too.
+pub fn encoding(value: &str) -> SqlResult<String> {
+    match value.to_ascii_uppercase().replace(['-', '_', '\''], "").as_str() {
+        "UTF8" | "UNICODE" => Ok("UTF8".to_owned()),
+        "SQLASCII" => Ok("SQL_ASCII".to_owned()),
+        _ => Err(SqlError::unsupported(format_args!("the client encoding \"{value}\"")).with_hint("Use UTF8.")),
+    }
+}
+
+/// Any positive value asks for the shortest exact digits.
+pub fn float_digits(value: &str) -> SqlResult<String> {
+    match value {
+        "1" | "2" | "3" => Ok(value.to_owned()),
+        _ => Err(SqlError::unsupported(format_args!("setting extra_float_digits to \"{value}\""))),
+    }
+}
+
+pub fn message_level(value: &str) -> SqlResult<Severity> {
+    match value.to_ascii_lowercase().trim_end_matches(['1', '2', '3', '4', '5']) {
+        "debug" | "log" | "info" | "notice" => Ok(Severity::Notice),
+        "warning" => Ok(Severity::Warning),
+        "error" => Ok(Severity::Error),
+        _ => Err(invalid(value, "a level of messages")),
+    }
+}

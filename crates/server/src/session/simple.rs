@@ -1,0 +1,73 @@
+//! The simple protocol: any number of statements in one text, in one transaction unless they say otherwise.
+
+use std::pin::pin;
+
+use freshet_sql::plan::Templated;
+use freshet_sql::syntax::{self, Command, PARSED_ONCE_BYTES_MAX};
+use freshet_types::SqlResult;
+use pgwire::messages::response::EmptyQueryResponse;
+
+use super::Session;
+use super::commands::{Call, Outcome};
+use super::name::Name;
+use super::rows::RowWriter;
+use super::transaction::Block;
+use crate::client::{Client, attend};
+
+enum Step<'t> {
+    Templated(Templated<'t>),
+    Parsed(Command),
+}
+
+impl Session<'_> {
+    pub(super) async fn query(&mut self, text: &str) -> SqlResult<()> {
+        self.statements.remove(&Name::default());
+        self.portals.remove(&Name::default());
+        let _claim = self.room_to_parse(text).await?;
+        if text.len() <= PARSED_ONCE_BYTES_MAX {
+            let step = |statement| match self.context.plans.recognize(statement) {
+                Some(templated) => Ok(Step::Templated(templated)),
+                None => syntax::parse(statement).map(Step::Parsed),
+            };
+            let steps = syntax::statements(text).map(|statement| step(statement?)).collect::<SqlResult<Vec<_>>>()?;
+            return self.run_all(steps.len(), steps.into_iter().map(Ok)).await;
+        }
+        let mut commands = syntax::commands(text);
+        let first = commands.next();
+        let others = commands.try_fold(0, |count, command| command.map(|_| count + 1));
+        let (first, others) = (first.transpose()?, others?);
+        let count = usize::from(first.is_some()) + others;
+        let commands = first.map(Ok).into_iter().chain(syntax::commands_after(text, 1));
+        self.run_all(count, commands.map(|command| command.map(Step::Parsed))).await
+    }
+
+    async fn run_all(&mut self, count: usize, steps: impl Iterator<Item = SqlResult<Step<'_>>>) -> SqlResult<()> {
+        if count == 0 {
+            self.commit_implicit().await?;
+            self.client.replies.send(EmptyQueryResponse::new());
+        }
+        for (index, step) in steps.enumerate() {
+            self.start_statement();
+            let outcome = match step? {
+                Step::Templated(templated) => self.run_templated(templated).await?,
+                Step::Parsed(command) => self.run_command(&command, Call::Simple { alone: count == 1 }).await?,
+            };
+            self.hold_replies();
+            // The last statement's tag must not say that it is done if the commit then fails.
+            if index + 1 == count {
+                self.commit_implicit().await?;
+            }
+            self.client.replies.complete(outcome);
+            self.client.replies.flush_if_full().await?;
+        }
+        Ok(())
+    }
+
+    async fn run_templated(&mut self, templated: Templated<'_>) -> SqlResult<Outcome> {
+        self.enter(false)?;
+        let Client { requests, replies } = &mut *self.client;
+        let mut sink = RowWriter::announcing(replies, self.settings.now().wants_notices());
+        let work = pin!(templated.run(Block::query(&mut self.block), &self.context, &mut sink));
+        attend(requests, replies, &self.context.interrupt, work).await.map(Outcome::Data)
+    }
+}

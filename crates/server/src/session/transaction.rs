@@ -1,0 +1,286 @@
+//! PostgreSQL's transaction blocks, savepoints included.
+//!
+//! Every statement runs in a block. One that BEGIN did not open is implicit, and commits at the end
+//! of its query or at Sync. An error undoes an implicit block. It fails an explicit one, which is
+//! rolled back at once to its innermost savepoint, so that its locks are free while it waits for the
+//! client to say ROLLBACK.
+
+use freshet_sql::syntax::{Control, Modes};
+use freshet_types::database::{Isolation, Savepoint, Transaction};
+use freshet_types::{SqlError, SqlResult, SqlState};
+use pgwire::messages::response::TransactionStatus;
+
+use super::Session;
+use super::settings::{Scoped, isolation_of};
+
+pub struct Block {
+    explicit: bool,
+    failed: bool,
+    /// `None` once a failed block has been rolled back whole.
+    transaction: Option<Box<dyn Transaction>>,
+    isolation: &'static str,
+    /// A statement has read or written, so the modes are fixed.
+    queried: bool,
+    start: Mark,
+    /// Innermost last. A search passes only what it then removes, so all are linear in total.
+    savepoints: Vec<(String, Savepoint, Mark)>,
+}
+
+/// What a rollback restores besides the data.
+#[derive(Clone)]
+struct Mark {
+    number: u64,
+    settings: Scoped,
+    read_only: bool,
+}
+
+impl Block {
+    /// For a statement that reads or writes. [`Session::enter`] has let it in.
+    pub fn query(block: &mut Option<Block>) -> &mut dyn Transaction {
+        let block = block.as_mut().expect("a statement runs in a block");
+        block.queried = true;
+        block.transaction.as_deref_mut().expect("only a failed block has no transaction")
+    }
+}
+
+impl Session<'_> {
+    pub(super) fn status(&self) -> TransactionStatus {
+        match &self.block {
+            None => TransactionStatus::Idle,
+            Some(block) if block.failed => TransactionStatus::Error,
+            Some(_) => TransactionStatus::Transaction,
+        }
+    }
+
+    pub(super) fn in_explicit_block(&self) -> bool {
+        self.block.as_ref().is_some_and(|block| block.explicit)
+    }
+
+    pub(super) fn isolation(&self) -> &'static str {
+        self.block.as_ref().map_or_else(|| self.settings.now().default_isolation(), |block| block.isolation)
+    }
+
+    pub(super) fn has_queried(&self) -> bool {
+        self.block.as_ref().is_some_and(|block| block.queried)
+    }
+
+    /// Whether the transaction will see no later commit.
+    pub(super) fn holds_snapshot(&self) -> SqlResult<bool> {
+        Ok(self.has_queried() && isolation_of(self.isolation())? == Isolation::RepeatableRead)
+    }
+
+    /// Makes sure of a block for a statement. A failed one takes only those that end the failure.
+    pub(super) fn enter(&mut self, ends_failure: bool) -> SqlResult<()> {
+        match &self.block {
+            None => {
+                let cannot_write = !self.context.user.may_write || self.context.database.is_replica();
+                let read_only = cannot_write || self.settings.now().default_read_only();
+                self.open(self.isolation(), read_only, false)
+            }
+            Some(_) if ends_failure => Ok(()),
+            Some(_) => self.refuse_if_failed(),
+        }
+    }
+
+    pub(super) fn refuse_if_failed(&self) -> SqlResult<()> {
+        if self.status() != TransactionStatus::Error {
+            return Ok(());
+        }
+        let message = "current transaction is aborted, commands ignored until end of transaction block";
+        Err(SqlError::new(SqlState::IN_FAILED_SQL_TRANSACTION, message))
+    }
+
+    fn open(&mut self, isolation: &'static str, read_only: bool, explicit: bool) -> SqlResult<()> {
+        let transaction = Some(self.context.database.begin(isolation_of(isolation)?)?);
+        self.context.transaction_time = self.context.statement_time;
+        self.context.read_only = read_only;
+        let (start, savepoints) = (self.mark(), Vec::new());
+        self.block = Some(Block { explicit, failed: false, transaction, isolation, queried: false, start, savepoints });
+        Ok(())
+    }
+
+    fn block(&mut self) -> &mut Block {
+        self.block.as_mut().expect("a statement runs in a block")
+    }
+
+    /// Whatever is said from here on may depend on what the transaction has seen.
+    pub(super) fn hold_replies(&self) {
+        if let Some(Block { transaction: Some(transaction), .. }) = &self.block {
+            self.client.replies.rest_on(transaction.rests_on());
+        }
+    }
+
+    /// Returns the command's tag.
+    pub(super) async fn control(&mut self, control: &Control, alone: bool) -> SqlResult<&'static str> {
+        match control {
+            Control::Begin { modes, tag } => {
+                if std::mem::replace(&mut self.block().explicit, true) {
+                    let message = "there is already a transaction in progress";
+                    self.warn(&SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
+                    return self.set_modes(*modes).map(|()| *tag);
+                }
+                // A BEGIN that fails leaves no block behind.
+                self.set_modes(*modes).inspect_err(|_| self.block().explicit = false).map(|()| *tag)
+            }
+            Control::SetModes(modes) => {
+                self.warn_if_pointless("SET TRANSACTION", alone);
+                self.set_modes(*modes).map(|()| "SET")
+            }
+            Control::Commit { chain } => self.end(true, *chain).await,
+            Control::Rollback { chain } => self.end(false, *chain).await,
+            Control::Savepoint(name) => {
+                self.require_block("SAVEPOINT")?;
+                let (mark, block) = (self.mark(), self.block());
+                let savepoint = block.transaction.as_mut().expect("the block has not failed").savepoint();
+                block.savepoints.push((name.clone(), savepoint, mark));
+                Ok("SAVEPOINT")
+            }
+            Control::Release(name) => {
+                let index = self.find_savepoint("RELEASE SAVEPOINT", name)?;
+                self.context.read_only = self.block().savepoints[index].2.read_only;
+                self.block().savepoints.truncate(index);
+                Ok("RELEASE")
+            }
+            Control::RollbackTo(name) => {
+                let index = self.find_savepoint("ROLLBACK TO SAVEPOINT", name)?;
+                self.block().savepoints.truncate(index + 1);
+                self.rollback_to_innermost().await?;
+                self.block().failed = false;
+                Ok("ROLLBACK")
+            }
+        }
+    }
+
+    pub(super) fn set_modes(&mut self, modes: Modes) -> SqlResult<()> {
+        let too_late = |message: &str| Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
+        let block = self.block.as_mut().expect("a statement runs in a block");
+        if let Some(level) = modes.isolation.filter(|&level| level != block.isolation) {
+            let isolation = isolation_of(level)?;
+            if block.queried {
+                return too_late("SET TRANSACTION ISOLATION LEVEL must be called before any query");
+            }
+            if !block.savepoints.is_empty() {
+                return too_late("SET TRANSACTION ISOLATION LEVEL must not be called in a subtransaction");
+            }
+            block.transaction = Some(self.context.database.begin(isolation)?);
+            block.isolation = level;
+        }
+        if self.context.read_only && modes.read_only == Some(false) {
+            if !block.savepoints.is_empty() {
+                return too_late("cannot set transaction read-write mode inside a read-only transaction");
+            }
+            if block.queried {
+                return too_late("transaction read-write mode must be set before any query");
+            }
+            if self.context.database.is_replica() {
+                let message = "cannot set transaction read-write mode during recovery";
+                return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message));
+            }
+            if !self.context.user.may_write {
+                let message = format!("user \"{}\" may only read", self.context.user.name);
+                return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message));
+            }
+        }
+        self.context.read_only = modes.read_only.unwrap_or(self.context.read_only);
+        Ok(())
+    }
+
+    async fn end(&mut self, commit: bool, chain: bool) -> SqlResult<&'static str> {
+        if chain {
+            self.require_block(if commit { "COMMIT AND CHAIN" } else { "ROLLBACK AND CHAIN" })?;
+        } else if !self.in_explicit_block() {
+            self.warn(&SqlError::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress"));
+        }
+        let (isolation, read_only, commit) = (self.isolation(), self.context.read_only, commit && !self.block().failed);
+        if commit {
+            self.commit().await?;
+        } else {
+            self.rollback();
+        }
+        if chain {
+            self.open(isolation, read_only, true)?;
+        }
+        Ok(if commit { "COMMIT" } else { "ROLLBACK" })
+    }
+
+    pub(super) async fn commit_implicit(&mut self) -> SqlResult<()> {
+        if self.in_explicit_block() { Ok(()) } else { self.commit().await }
+    }
+
+    /// Cannot be cancelled: a commit that has begun has an outcome, and the client is told it.
+    async fn commit(&mut self) -> SqlResult<()> {
+        self.hold_replies();
+        self.portals.clear();
+        let Some(Block { transaction: Some(transaction), start, .. }) = self.block.take() else { return Ok(()) };
+        let lsn = transaction.commit().await.inspect_err(|_| self.settings = start.settings)?;
+        self.client.replies.rest_on(lsn);
+        self.context.after = self.context.after.max(lsn);
+        self.settings.end_local();
+        Ok(())
+    }
+
+    fn rollback(&mut self) {
+        self.portals.clear();
+        if let Some(block) = self.block.take() {
+            self.settings = block.start.settings;
+        }
+    }
+
+    /// Follows an error.
+    pub(super) async fn abort(&mut self) {
+        if !self.in_explicit_block() {
+            return self.rollback();
+        }
+        if std::mem::replace(&mut self.block().failed, true) {
+            return;
+        }
+        if self.block().savepoints.is_empty() || self.rollback_to_innermost().await.is_err() {
+            self.give_up();
+        }
+    }
+
+    /// Undoes the whole of a block that is still open for the client.
+    fn give_up(&mut self) {
+        self.portals.clear();
+        let block = self.block();
+        (block.failed, block.transaction, block.savepoints) = (true, None, Vec::new());
+        self.settings = self.block().start.settings.clone();
+    }
+
+    async fn rollback_to_innermost(&mut self) -> SqlResult<()> {
+        let block = self.block.as_mut().expect("a statement runs in a block");
+        let (_, savepoint, mark) = block.savepoints.last().expect("the caller has found a savepoint");
+        self.portals.retain(|_, portal| portal.mark < mark.number);
+        (self.settings, self.context.read_only) = (mark.settings.clone(), mark.read_only);
+        let transaction = block.transaction.as_mut().expect("a block with savepoints has its transaction");
+        let outcome = transaction.rollback_to(*savepoint).await;
+        outcome.inspect_err(|_| self.give_up())
+    }
+
+    fn mark(&mut self) -> Mark {
+        self.last_mark += 1;
+        Mark { number: self.last_mark, settings: self.settings.clone(), read_only: self.context.read_only }
+    }
+
+    fn find_savepoint(&mut self, command: &str, name: &str) -> SqlResult<usize> {
+        self.require_block(command)?;
+        self.block().savepoints.iter().rposition(|(candidate, ..)| candidate == name).ok_or_else(|| {
+            SqlError::new(SqlState::INVALID_SAVEPOINT_SPECIFICATION, format!("savepoint \"{name}\" does not exist"))
+        })
+    }
+
+    fn require_block(&self, command: &str) -> SqlResult<()> {
+        if self.in_explicit_block() { Ok(()) } else { Err(needs_block(command)) }
+    }
+
+    /// For a command whose effect ends with its transaction.
+    pub(super) fn warn_if_pointless(&self, command: &str, alone: bool) {
+        if alone && !self.in_explicit_block() {
+            self.warn(&needs_block(command));
+        }
+    }
+}
+
+fn needs_block(command: &str) -> SqlError {
+    SqlError::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, format!("{command} can only be used in transaction blocks"))
+}

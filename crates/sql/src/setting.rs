@@ -1,0 +1,31 @@
+//! Switches and durations, as settings and the options of statements write them.
+
+use std::time::Duration;
+
+use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
+use freshet_value::format::parse_text;
+
+pub fn invalid(value: &str, expected: &str) -> SqlError {
+    SqlError::new(SqlState::INVALID_PARAMETER_VALUE, format!("invalid value \"{value}\" for {expected}"))
+}
+
+pub fn switch(value: &str) -> SqlResult<bool> {
+    parse_text(value, Type::Bool).map(|on| on == Value::Bool(true)).map_err(|_| invalid(value, "a Boolean parameter"))
+}
+
+const UNIT_MILLIS: [(&str, u64); 5] = [("d", 86_400_000), ("h", 3_600_000), ("min", 60_000), ("s", 1000), ("ms", 1)];
+
+pub fn duration(value: &str) -> SqlResult<Duration> {
+    let (number, unit) = value.split_at(value.find(char::is_alphabetic).unwrap_or(value.len()));
+    let unit =
+        UNIT_MILLIS.iter().find(|(name, _)| *name == unit.trim()).map(|unit| unit.1).or(unit.is_empty().then_some(1));
+    let millis = number.trim().parse::<f64>().ok().zip(unit).map(|(number, unit)| (number * unit as f64).round());
+    let millis = millis.filter(|millis| (0.0..=f64::from(i32::MAX)).contains(millis));
+    millis.map(|millis| Duration::from_millis(millis as u64)).ok_or_else(|| invalid(value, "a duration"))
+}
+
+pub fn duration_text(duration: Duration) -> String {
+    let millis = duration.as_millis() as u64;
+    let unit = UNIT_MILLIS.iter().find(|(_, unit)| millis > 0 && millis.is_multiple_of(*unit));
+    unit.map_or("0".to_owned(), |(name, unit)| format!("{}{name}", millis / unit))
+}
