@@ -97,7 +97,7 @@ else
     for index in "${replicas[@]}"; do
         await_replica "$index"
         took=$(($(now_ms) - resumed))
-        echo "r$index: level after $took ms, $((made * 1000 / took)) a second, new seeds $(($(status "r$index" .totals.seeds) - 1))"
+        echo "r$index: level after $took ms, $((made * 1000 / took)) a second, new base backups $(($(status "r$index" .totals.seeds) - 1))"
     done
 fi
 echo "$first: $((($(processor_ms "$first") - processor_before) * 1000000 / made)) ns of processor time for each $unit"

@@ -67,5 +67,5 @@ until [[ $(status primary '.open_transactions | length') -gt 0 ]]; do sleep 0.1;
 for fault in "${faults[@]}"; do strike "${fault%:*}" "${fault#*:}"; done
 wait "$meter" || { cat "$scratch/report"; exit 1; }
 tail -n 1 "$scratch/report"
-echo "seeds since each replica started: $(pages none | xargs curl -fsS | jq -cs 'map(.totals.seeds)')"
+echo "base backups since each replica started: $(pages none | xargs curl -fsS | jq -cs 'map(.totals.seeds)')"
 "$freshet" verify --dir "$dir"

@@ -2,7 +2,7 @@ rule_files: [alerts.yml]
 evaluation_interval: 1m
 
 tests:
-  - name: a healthy night, with a moment of lag, a seed and a job's worth of disk, wakes nobody
+  - name: a healthy night, with a moment of lag, a base backup and a job's worth of disk, wakes nobody
     interval: 1m
     input_series:
       - { series: 'up{job="freshet", instance="p"}', values: 1x60 }

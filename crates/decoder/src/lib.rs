@@ -34,7 +34,7 @@ use freshet_log::LogOptions;
 use freshet_net::peer;
 use freshet_net::peer::{Broken, Fence, Link, Message, RETRY_PAUSE, Request, Service, Standing};
 use freshet_net::status::NodeStatus;
-use freshet_stream::{Stream, lanes, seed};
+use freshet_stream::{Stream, base_backup, lanes};
 use freshet_types::{DatabaseId, Fault, Lsn};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -224,10 +224,10 @@ impl Service for Node {
         match request {
             Request::Commits { after, .. } => lanes::send_commits(&stream()?, after, link).await,
             Request::Spools(holdings) => lanes::send_spools(&stream()?, holdings, link).await,
-            Request::Seed => seed::relay(env, source, stream()?.database(), request, link).await,
+            Request::BaseBackup => base_backup::relay(env, source, stream()?.database(), request, link).await,
             Request::Salvage => {
                 let replica = followers.next().ok_or_else(|| Broken::Peer("no replica follows it".into()))?;
-                seed::relay(env, &replica, stream()?.database(), request, link).await
+                base_backup::relay(env, &replica, stream()?.database(), request, link).await
             }
             Request::Fence(offered) => {
                 let ((fence, position), incarnation) = (self.gate.offer(offered).await?, self.gate.incarnation);

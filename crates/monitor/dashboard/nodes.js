@@ -28,7 +28,7 @@ export function arrange(nodes) {
 
 function state(node) {
   if (node.is_silent) return "silent";
-  if (node.seed) return `seeding ${Math.floor((100 * node.seed.copied_bytes) / (node.seed.total_bytes || 1))}%`;
+  if (node.seed) return `base backup ${Math.floor((100 * node.seed.copied_bytes) / (node.seed.total_bytes || 1))}%`;
   if (node.disk.is_full) return "disk full";
   if (!node.ready) return "not ready";
   return node.holdup && node.role !== "primary" ? "behind" : health(node) === "well" ? "ready" : "waiting";

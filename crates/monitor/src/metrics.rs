@@ -82,7 +82,7 @@ fn counters(status: &NodeStatus) -> impl Iterator<Item = Figure> {
         ("cuts", "Rollbacks to a savepoint in large transactions", totals.cuts),
         ("received_bytes", "Bytes from the upstream", totals.received_bytes),
         ("sent_bytes", "Bytes to followers", totals.sent_bytes),
-        ("seeds", "Times that the node has filled itself from a checkpoint", totals.seeds),
+        ("seeds", "Times that the node has filled itself from a checkpoint", totals.base_backups),
         ("refills", "Times that the node has thrown its stream away, to fetch it again", totals.refills),
     ]
     .into_iter()

@@ -54,7 +54,8 @@ pub struct NodeStatus {
     /// Whether it leaves a large transaction's rows unstaged until the commit.
     pub applies_at_commit: bool,
     pub followers: u64,
-    pub seed: Option<SeedStatus>,
+    #[serde(rename = "seed")]
+    pub base_backup: Option<CopyProgress>,
     pub memory: MemoryStatus,
     pub disk: DiskStatus,
     /// Transactions on a primary that another's lock has held up for more than a moment.
@@ -115,7 +116,8 @@ impl fmt::Display for Holdup {
 #[serde(rename_all = "snake_case")]
 pub enum Limit {
     FullDisk,
-    Seed,
+    #[serde(rename = "seed")]
+    BaseBackup,
     Upstream,
     Link,
     Processor,
@@ -130,7 +132,7 @@ pub enum Limit {
 impl Limit {
     pub const ALL: [Limit; 9] = {
         use Limit::*;
-        [FullDisk, Seed, Upstream, Link, Processor, Disk, Memory, ApplyMode, Volume]
+        [FullDisk, BaseBackup, Upstream, Link, Processor, Disk, Memory, ApplyMode, Volume]
     };
 }
 
@@ -161,7 +163,7 @@ pub struct ThreadTime {
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct SeedStatus {
+pub struct CopyProgress {
     pub copied_bytes: u64,
     pub total_bytes: u64,
 }
@@ -234,7 +236,8 @@ pub struct Totals {
     pub cut_seconds_max: f64,
     pub received_bytes: u64,
     pub sent_bytes: u64,
-    pub seeds: u64,
+    #[serde(rename = "seeds")]
+    pub base_backups: u64,
     /// Times that the stream was thrown away, to be fetched again.
     pub refills: u64,
 }

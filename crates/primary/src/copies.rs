@@ -61,7 +61,7 @@ impl Copies {
 
 /// A counted decoder has the log through here, except for early changes of the large transactions that
 /// committed at `except`. It cannot make one of those durable, nor anything after it. That does not go for
-/// an earlier epoch's, whose client has gone: no replica could be seeded to vouch for it.
+/// an earlier epoch's, whose client has gone: no replica could be filled to vouch for it.
 pub fn confirm(node: &Node, through: Lsn, except: &[Lsn], wakers: &Crew) {
     let settled = node.durable.get().max(node.epoch.first());
     let short_of = except.iter().filter(|&&commit| commit > settled).map(|commit| Lsn(commit.0 - 1));

@@ -107,7 +107,7 @@ impl Primary {
 
     fn run(env: &Env, options: PrimaryOptions, epoch: Epoch, log: Log, handover: Handover) -> Result<Primary, Fault> {
         // What an earlier run left is only wasted space, so failing to remove it is no reason to stop.
-        let _ = env.disk.remove_dir(&options.data.join(peers::SEEDS));
+        let _ = env.disk.remove_dir(&options.data.join(peers::BASE_BACKUPS));
         let (to_stage, jobs) = mpsc::unbounded_channel();
         let node = Arc::new(Node::new(env, options, epoch, log.handle(), handover, to_stage)?);
         let (synced, to_apply) = mpsc::channel(applier::GROUPS_QUEUED_MAX);

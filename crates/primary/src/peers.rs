@@ -1,11 +1,11 @@
-//! What the primary gives other nodes: its log, its position, and seeds. It keeps nothing for any of
+//! What the primary gives other nodes: its log, its position, and base backups. It keeps nothing for any of
 //! them, so one that is slow or dead costs it nothing, so long as some decoder confirms its commits.
 
 use async_trait::async_trait;
 use freshet_env::Priority;
 use freshet_log::Next;
 use freshet_net::peer::{Broken, Incarnation, Link, Message, Request, SILENCE_MAX, STALE_AFTER, Service, WalReader};
-use freshet_stream::{lanes, seed, verify};
+use freshet_stream::{base_backup, lanes, verify};
 use freshet_types::{DatabaseId, Fault, Frame, FrameBuilder, Located, Lsn, Record};
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -14,7 +14,7 @@ use crate::crew::Crew;
 use crate::{Primary, copies};
 
 /// Checkpoints on their way to replicas.
-pub const SEEDS: &str = "seeds";
+pub const BASE_BACKUPS: &str = "seeds";
 
 impl Primary {
     /// The durable position. With two copies, a decoder first confirms something that was logged after
@@ -138,14 +138,16 @@ impl Service for Primary {
             },
             Request::Position { .. } => link.sender.send(&Message::Position(self.confirm().await?)).await,
             Request::Admission(decoder) => link.sender.send(&Message::Position(self.admission(decoder).await?)).await,
-            Request::Seed if !self.node.is_established() => Err(Broken::Peer("it is waiting for a decoder".into())),
-            Request::Seed => {
+            Request::BaseBackup if !self.node.is_established() => {
+                Err(Broken::Peer("it is waiting for a decoder".into()))
+            }
+            Request::BaseBackup => {
                 let store = self.node.store.clone();
-                seed::send(&self.node.env, &self.node.options.data.join(SEEDS), link, move |into| {
+                base_backup::send(&self.node.env, &self.node.options.data.join(BASE_BACKUPS), link, move |into| {
                     store.checkpoint(into)
                 })
                 .await?;
-                // The receiver will refuse a damaged seed and ask again, so we had better know too.
+                // The receiver will refuse a damaged base backup and ask again, so we had better know too.
                 Ok(self.node.store.snapshot().scrub()?)
             }
             Request::Verify => {

@@ -15,7 +15,7 @@ use freshet_types::{DatabaseId, Epoch, Fault, FrameBuilder, Located, Lsn, Progre
 use serde::{Deserialize, Serialize};
 
 use crate::applier::apply_to_store;
-use crate::peers::SEEDS;
+use crate::peers::BASE_BACKUPS;
 use crate::{Primary, PrimaryOptions, budget};
 
 const IDENTITY: &str = "database";
@@ -114,7 +114,10 @@ impl Primary {
     /// Removes all that makes the directory a primary's, and leaves the store.
     pub fn forget(env: &Env, data: &Path) -> Result<(), Fault> {
         control::remove(env, &data.join(IDENTITY))?;
-        [WAL, SEEDS].into_iter().try_for_each(|part| env.disk.remove_dir(&data.join(part))).map_err(Fault::disk(data))
+        [WAL, BASE_BACKUPS]
+            .into_iter()
+            .try_for_each(|part| env.disk.remove_dir(&data.join(part)))
+            .map_err(Fault::disk(data))
     }
 }
 

@@ -1,8 +1,8 @@
 //! A replica's data directory:
 //!
 //! ```text
-//! copy         names the database and the store; written last, so half a seed counts as none
-//! store/<n>/   each seed gets a new name, since reports may still be reading the last
+//! copy         names the database and the store; written last, so half a base backup counts as none
+//! store/<n>/   each base backup gets a new name, since reports may still be reading the last
 //! stream/      the commit log and the spools
 //! seeds/       checkpoints on their way to other replicas
 //! ```
@@ -48,7 +48,7 @@ impl DataDirectory {
         }
     }
 
-    pub fn seeds(&self) -> PathBuf {
+    pub fn base_backups(&self) -> PathBuf {
         self.data.join("seeds")
     }
 
@@ -65,7 +65,7 @@ impl DataDirectory {
     }
 
     pub fn open_store(&self, current: &CurrentStore) -> Result<Store, Fault> {
-        self.remove(&self.seeds())?;
+        self.remove(&self.base_backups())?;
         Store::open(&self.env, &self.store(current), self.store)
     }
 
@@ -89,12 +89,12 @@ impl DataDirectory {
         Stream::create(&self.env, &self.stream(), self.stream, database, at)
     }
 
-    /// From here on the directory counts as empty, though its files stay until a seed needs the room.
+    /// From here on the directory counts as empty, though its files stay until a base backup needs the room.
     pub fn disown(&self) -> Result<(), Fault> {
         control::remove(&self.env, &self.data.join(COPY))
     }
 
-    /// Makes room for a seed, and names it.
+    /// Makes room for a base backup, and names it.
     pub fn clear(&self, database: DatabaseId) -> Result<CurrentStore, Fault> {
         self.disown()?;
         self.remove(&self.data.join("store"))?;

@@ -49,7 +49,7 @@ pub struct ReplicaOptions {
     pub upstreams: Vec<String>,
     /// Its own peer address, which it tells them.
     pub address: String,
-    /// There is no primary, so if it needs a seed, any replica's store will do.
+    /// There is no primary, so if it needs a base backup, any replica's store will do.
     pub salvages: bool,
     pub memory_bytes: u64,
     pub retain_bytes: u64,

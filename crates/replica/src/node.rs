@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use freshet_env::Env;
 use freshet_net::peer::Mark;
-use freshet_net::status::SeedStatus;
+use freshet_net::status::CopyProgress;
 use freshet_store::Store;
 use freshet_stream::lanes::Intake;
 use freshet_stream::{Stream, Trouble};
@@ -28,9 +28,9 @@ pub(crate) struct Node {
     pub mark: Mark,
     /// The replicas through which it gets the stream, itself first.
     pub route: Mutex<Vec<Mark>>,
-    /// An upstream has sent a pulse. A primary never does, though it gives seeds and positions.
+    /// An upstream has sent a pulse. A primary never does, though it gives base backups and positions.
     pub has_upstream: watch::Sender<bool>,
-    /// Outlives a new seed, so that a replica never changes database by itself.
+    /// Outlives a new base backup, so that a replica never changes database by itself.
     pub database: Mutex<Option<DatabaseId>>,
     pub parts: RwLock<Parts>,
     pub activity: Mutex<Activity>,
@@ -46,7 +46,7 @@ pub(crate) struct Node {
 #[derive(Clone, Default)]
 pub(crate) struct Parts {
     pub stream: Option<Stream>,
-    /// Missing while a seed is being copied.
+    /// Missing while a base backup is being copied.
     pub store: Option<Store>,
     /// The store has reached a position that the primary gave since it was opened.
     pub is_ready: bool,
@@ -56,8 +56,8 @@ pub(crate) struct Parts {
 #[derive(Clone, Default)]
 pub(crate) struct Activity {
     pub upstream: Option<String>,
-    pub seed: Option<SeedStatus>,
-    pub seeds: u64,
+    pub base_backup: Option<CopyProgress>,
+    pub base_backups: u64,
     pub refills: u64,
     /// The last that was applied.
     pub heartbeat: Option<Timestamp>,

@@ -1,4 +1,4 @@
-//! What a replica gives other nodes: the lanes and their pulse, seeds, and its word on what its disk holds.
+//! What a replica gives other nodes: the lanes and their pulse, base backups, and its word on what its disk holds.
 
 use std::time::Duration;
 
@@ -6,14 +6,14 @@ use async_trait::async_trait;
 use freshet_net::peer::{Broken, Link, Message, PING_INTERVAL, Pulse, Request, STALE_AFTER, Service};
 use freshet_store::Store;
 use freshet_stream::lanes::Intake;
-use freshet_stream::{Stream, lanes, seed, verify};
+use freshet_stream::{Stream, base_backup, lanes, verify};
 use freshet_types::{DatabaseId, Lsn};
 use tokio::time::Instant;
 
 use crate::node::Node;
 use crate::upstreams;
 
-/// How long after copying a seed it still keeps a follower waiting for one.
+/// How long after copying a base backup it still keeps a follower waiting for one.
 const CATCHING_UP_MAX: Duration = Duration::from_secs(60);
 
 #[async_trait]
@@ -27,16 +27,18 @@ impl Service for Node {
         match request {
             Request::Commits { after, .. } => lanes::send_commits(&stream, after, link).await,
             Request::Spools(holdings) => lanes::send_spools(&stream, holdings, link).await,
-            Request::Seed => {
-                self.await_own_seed(link).await?;
+            Request::BaseBackup => {
+                self.await_own_base_backup(link).await?;
                 let store = self.current_store().ok_or_else(|| Broken::Peer("it is not up to date itself".into()))?;
-                seed::send(&self.env, &self.directory.seeds(), link, move |into| store.checkpoint(into)).await?;
-                // The receiver will refuse a damaged seed and ask again, so we had better know too.
+                base_backup::send(&self.env, &self.directory.base_backups(), link, move |into| store.checkpoint(into))
+                    .await?;
+                // The receiver will refuse a damaged base backup and ask again, so we had better know too.
                 Ok(self.current_store().map(|store| store.snapshot()).map_or(Ok(()), |snapshot| snapshot.scrub())?)
             }
             Request::Salvage => {
                 let store = self.parts.read().store.clone().ok_or_else(empty)?;
-                seed::send(&self.env, &self.directory.seeds(), link, move |into| store.checkpoint(into)).await
+                base_backup::send(&self.env, &self.directory.base_backups(), link, move |into| store.checkpoint(into))
+                    .await
             }
             Request::Position { hops } => {
                 let position = upstreams::ask_position(self, stream.database(), hops).await?;
@@ -67,20 +69,20 @@ impl Service for Node {
 }
 
 impl Node {
-    /// The store, if it is fit to seed another. A stale one may be too old for any upstream to
-    /// continue, and two replicas could then seed each other from it for ever.
+    /// The store, if it is fit to be copied by another. A stale one may be too old for any upstream to
+    /// continue, and two replicas could then fill each other from it for ever.
     fn current_store(&self) -> Option<Store> {
         let parts = self.parts.read();
         parts.store.clone().filter(|_| parts.is_ready && self.moved_at.lock().elapsed() < STALE_AFTER)
     }
 
-    /// Keeps a follower that asks for a seed waiting while we copy our own. It would else ask the next on
-    /// its list, and each replica of a region would fetch a seed over the long link. But not while nobody
+    /// Keeps a follower that asks for a base backup waiting while we copy our own. It would else ask the next on
+    /// its list, and each replica of a region would fetch a base backup over the long link. But not while nobody
     /// feeds us: our upstream may be the one that asks.
-    async fn await_own_seed(&self, link: &mut Link) -> Result<(), Broken> {
+    async fn await_own_base_backup(&self, link: &mut Link) -> Result<(), Broken> {
         let (mut copied_at, mut received, mut fed_at) = (None, Lsn::ZERO, Instant::now());
         loop {
-            if self.activity.lock().seed.is_some() {
+            if self.activity.lock().base_backup.is_some() {
                 copied_at = Some(Instant::now());
             }
             if self.current_store().is_some() || copied_at.is_none_or(|at| at.elapsed() > CATCHING_UP_MAX) {

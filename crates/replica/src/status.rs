@@ -35,13 +35,15 @@ impl Node {
         };
 
         let full = self.env.room.check().err().map(|full| full.to_string());
-        let stopped_by = full.or(activity.seed.map(|_| "copying a seed".into())).or(self.trouble.latest());
+        let stopped_by =
+            full.or(activity.base_backup.map(|_| "copying a base backup".into())).or(self.trouble.latest());
         status.holdup = holdup.filter(|_| stopped_by.is_none());
         status.cause = stopped_by
             .or(holdup.map(|holdup| holdup.to_string()))
             .or((!is_ready).then(|| "waiting to hear how far the primary is".into()));
         (status.role, status.ready, status.position) = (Role::Replica, is_ready, applied);
-        (status.upstream, status.seed, status.totals.seeds) = (activity.upstream, activity.seed, activity.seeds);
+        (status.upstream, status.base_backup, status.totals.base_backups) =
+            (activity.upstream, activity.base_backup, activity.base_backups);
         status.totals.refills = activity.refills;
         status.memory.budget_bytes = self.options.memory_bytes;
         status.memory.memtable_bytes = store_status.memtable_bytes;

@@ -1,10 +1,10 @@
-//! A replica runs as a series of attempts. Each opens the directory, or fills it from a seed, and runs
+//! A replica runs as a series of attempts. Each opens the directory, or fills it from a base backup, and runs
 //! until something in it can no longer be trusted or continued. Then the least is thrown away that
 //! will let the next attempt succeed:
 //!
 //! | What happened | What goes |
 //! |---|---|
-//! | the link broke during a seed | the seed |
+//! | the link broke during a base backup | the base backup |
 //! | a file of the stream is damaged | the stream, which restarts from the store; that goes on answering |
 //! | the disk is full | nothing: the stream is opened again, as after a crash, and waits for room |
 //! | no upstream goes back far enough, the store is damaged, or the data contradicts itself | everything |
@@ -16,7 +16,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use freshet_env::{Priority, Task};
 use freshet_net::peer::{Broken, FULL_DISK_PAUSE, RETRY_PAUSE};
-use freshet_net::status::SeedStatus;
+use freshet_net::status::CopyProgress;
 use freshet_store::Store;
 use freshet_stream::{Marks, Stream};
 use freshet_types::{DatabaseId, Fault, Lsn};
@@ -50,9 +50,9 @@ pub(crate) async fn run(node: Arc<Node>) -> Result<(), Fault> {
         let is_refill = !matches!(ended, Broken::Peer(_));
         let reason;
         (start, reason) = match ended {
-            Broken::Peer(why) => (Start::Seed, format!("the seed was interrupted: {why}")),
+            Broken::Peer(why) => (Start::BaseBackup, format!("the base backup was interrupted: {why}")),
             Broken::TooOld(why) | Broken::Local(Fault::Refused(why)) => {
-                (Start::Seed, format!("taking a new seed, because {why}"))
+                (Start::BaseBackup, format!("taking a new base backup, because {why}"))
             }
             Broken::Local(Fault::Damaged { path, offset, cause }) if path.starts_with(node.directory.stream()) => {
                 Stream::destroy(&node.env, &node.directory.stream())?;
@@ -61,7 +61,7 @@ pub(crate) async fn run(node: Arc<Node>) -> Result<(), Fault> {
             }
             Broken::Local(fault @ (Fault::Damaged { .. } | Fault::DamagedStore(_) | Fault::Inconsistent(_))) => {
                 node.directory.disown()?;
-                (Start::Seed, format!("taking a new seed after this error: {fault}"))
+                (Start::BaseBackup, format!("taking a new base backup after this error: {fault}"))
             }
             Broken::Local(Fault::Stopping) => {
                 node.parts.write().store = store.clone();
@@ -76,11 +76,11 @@ pub(crate) async fn run(node: Arc<Node>) -> Result<(), Fault> {
 }
 
 enum Start {
-    /// From the directory, or from a seed if that is empty.
+    /// From the directory, or from a base backup if that is empty.
     Open,
     /// From a store that is open already.
     Keep(Store),
-    Seed,
+    BaseBackup,
 }
 
 struct Attempt {
@@ -118,7 +118,7 @@ impl Attempt {
         let (current, store) = match (directory.current_store()?, start) {
             (Some(current), Start::Keep(store)) => (current, store),
             (Some(current), Start::Open) => (current.clone(), directory.open_store(&current)?),
-            _ => return self.seed().await,
+            _ => return self.base_backup().await,
         };
         *self.node.database.lock() = Some(current.database);
         let stream = directory.open_stream(&current, &store)?;
@@ -126,29 +126,29 @@ impl Attempt {
         Ok((stream, store))
     }
 
-    async fn seed(&mut self) -> Result<(Stream, Store), Broken> {
+    async fn base_backup(&mut self) -> Result<(Stream, Store), Broken> {
         let node = self.node.clone();
         *node.parts.write() = Parts::default();
-        let (incoming, seeder) = upstreams::request_seed(&node).await;
+        let (incoming, donor) = upstreams::request_base_backup(&node).await;
         let (database, point) = (incoming.database, incoming.manifest.point.clone());
         let (total_bytes, is_empty) = (incoming.manifest.total_bytes(), incoming.manifest.is_empty());
-        info!(%database, at = %point.applied, bytes = total_bytes, "copying a seed");
+        info!(%database, at = %point.applied, bytes = total_bytes, "copying a base backup");
         *node.database.lock() = Some(database);
-        node.activity.lock().seed = Some(SeedStatus { copied_bytes: 0, total_bytes });
+        node.activity.lock().base_backup = Some(CopyProgress { copied_bytes: 0, total_bytes });
 
         let current = node.directory.clear(database)?;
         if let Err(full) = node.env.room.check_fits(total_bytes) {
             // Each request costs the donor a flush, so the next is made only when it can succeed.
             drop(incoming);
-            node.activity.lock().seed = None;
+            node.activity.lock().base_backup = None;
             node.trouble.report_full_disk(&full);
             node.env.room.insist(|| node.env.room.check_fits(total_bytes)).await?;
             return Err(full.into());
         }
         let stream = node.directory.create_stream(database, &point)?;
-        self.follow(&stream, point.applied, Some(seeder));
+        self.follow(&stream, point.applied, Some(donor));
         let into = node.directory.store(&current);
-        let count = |bytes| node.activity.lock().seed.iter_mut().for_each(|seed| seed.copied_bytes += bytes);
+        let count = |bytes| node.activity.lock().base_backup.iter_mut().for_each(|copy| copy.copied_bytes += bytes);
         tokio::select! {
             biased;
             () = stream.failed() => return Err(Fault::Stopping.into()),
@@ -162,12 +162,12 @@ impl Attempt {
         store.snapshot().scrub()?;
         node.directory.adopt(&current)?;
         let mut activity = node.activity.lock();
-        (activity.seed, activity.seeds) = (None, activity.seeds + 1);
+        (activity.base_backup, activity.base_backups) = (None, activity.base_backups + 1);
         Ok((stream, store))
     }
 
     /// Starts receiving. The stream keeps all after `start` until the store has flushed past it.
-    fn follow(&mut self, stream: &Stream, start: Lsn, seeder: Option<usize>) {
+    fn follow(&mut self, stream: &Stream, start: Lsn, donor: Option<usize>) {
         self.node.unapplied_bytes.store(0, Relaxed);
         self.node.parts.write().stream = Some(stream.clone());
         let node = self.node.clone();
@@ -175,7 +175,7 @@ impl Attempt {
             let needed = node.parts.read().store.as_ref().map_or(start, |store| store.flushed().applied);
             Marks { needed, resume: needed }
         }));
-        self.spawn("upstreams", stream, upstreams::follow(self.node.clone(), stream.clone(), seeder));
+        self.spawn("upstreams", stream, upstreams::follow(self.node.clone(), stream.clone(), donor));
     }
 
     fn spawn(&mut self, name: &str, stream: &Stream, work: impl Future<Output = Result<(), Fault>> + Send + 'static) {
@@ -188,7 +188,7 @@ impl Attempt {
             task.stop().await;
         }
         let stream = self.node.parts.write().stream.take();
-        self.node.activity.lock().seed = None;
+        self.node.activity.lock().base_backup = None;
         stream.and_then(|stream| stream.close()).map_or(ended, Broken::from)
     }
 }
@@ -205,7 +205,7 @@ async fn become_ready(node: Arc<Node>, stream: Stream, store: Store) -> Result<(
         }
     };
     store.watch_applied().wait_for(|&applied| applied >= target).await.map_err(|_| Fault::Stopping)?;
-    // A seed alone may reach the target, and would then be all that the replica ever showed.
+    // A base backup alone may reach the target, and would then be all that the replica ever showed.
     node.has_upstream.subscribe().wait_for(|&has_one| has_one).await.map_err(|_| Fault::Stopping)?;
     node.parts.write().is_ready = true;
     info!(at = %target, "caught up with the primary; answering queries");

@@ -28,7 +28,7 @@ impl Stream {
         is_whole && self.oldest_served() <= position
     }
 
-    /// A follower that stands before here needs a seed.
+    /// A follower that stands before here needs a base backup.
     pub fn oldest_served(&self) -> Lsn {
         self.0.log.start().max(self.ledger().floor)
     }

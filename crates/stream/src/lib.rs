@@ -12,6 +12,7 @@
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
+pub mod base_backup;
 mod checkpoint;
 mod failure;
 mod feed;
@@ -19,7 +20,6 @@ mod holdings;
 pub mod lanes;
 mod ledger;
 mod recovery;
-pub mod seed;
 mod spool;
 mod stream;
 mod trouble;

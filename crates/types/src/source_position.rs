@@ -1,5 +1,5 @@
 //! With PostgreSQL as the source, positions are the decoder's own. A source position ties them to the source's: it
-//! is a small commit to one reserved row, so it reaches every log, store and seed with the commits before it.
+//! is a small commit to one reserved row, so it reaches every log, store and base backup with the commits before it.
 
 use crate::wire::Cursor;
 use crate::{Change, Lsn, Op, TableId};

@@ -21,7 +21,7 @@ fn samples() -> Vec<Vec<u8>> {
     let requests = [
         Request::Spools(holdings),
         Request::Commits { after: Lsn::FIRST, follower: "replica:1".into() },
-        Request::Seed,
+        Request::BaseBackup,
         Request::Watch { received: Lsn::FIRST, follower: "replica:1".into() },
     ];
     let hellos = requests.map(|request| Message::Hello { database: None, request });

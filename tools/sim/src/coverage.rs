@@ -48,9 +48,9 @@ events! {
     UpstreamChangeMidTransaction,
     /// Such a change, to an upstream that comes earlier on the replica's list.
     ReturnMidTransaction,
-    Seed,
-    SeedMidTransaction,
-    Reseed,
+    BaseBackup,
+    BaseBackupMidTransaction,
+    LaterBaseBackup,
     /// A decoder or a replica threw its stream away.
     Refill,
     Promotion,
@@ -96,7 +96,7 @@ impl fmt::Display for Coverage {
 #[derive(Default)]
 pub struct Watcher {
     /// Over all the node's lives.
-    pub seeds: u64,
+    pub base_backups: u64,
     pub refills: u64,
     last: NodeStatus,
     /// The last upstream that it received from.
@@ -107,11 +107,11 @@ pub struct Watcher {
 impl Watcher {
     pub fn observe(&mut self, scene: &Scene, machine: &Machine, status: NodeStatus) {
         let open = &status.open_transactions;
-        for _ in self.last.totals.seeds..status.totals.seeds {
-            scene.count(if self.seeds == 0 { Event::Seed } else { Event::Reseed });
-            self.seeds += 1;
+        for _ in self.last.totals.base_backups..status.totals.base_backups {
+            scene.count(if self.base_backups == 0 { Event::BaseBackup } else { Event::LaterBaseBackup });
+            self.base_backups += 1;
             if open.iter().any(|open| stream_start(machine).is_some_and(|start| open.xid.0.0 < start)) {
-                scene.count(Event::SeedMidTransaction);
+                scene.count(Event::BaseBackupMidTransaction);
             }
         }
         for _ in self.last.totals.refills..status.totals.refills {

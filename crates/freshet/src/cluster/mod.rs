@@ -69,7 +69,7 @@ impl Cluster {
         Ok(cluster)
     }
 
-    /// Waits until every node answers. Seeding can take any time, so there is no deadline; a slow
+    /// Waits until every node answers. A base backup can take any time, so there is no deadline; a slow
     /// node's reason is printed instead.
     pub async fn ready(&mut self) -> anyhow::Result<()> {
         let mut noticed = Instant::now();

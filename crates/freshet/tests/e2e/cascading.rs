@@ -94,6 +94,6 @@ async fn followers_leave_a_lost_lead_in_the_middle_of_a_job_and_return_to_it() {
         assert_eq!(sql(&replica.connect().await, TOTAL).await, ["3000|4501500"]);
     }
     let (NodeStatus { totals, .. }, sent) = (leaf.status().await, decoder.status().await.totals);
-    assert_eq!((totals.seeds, totals.refills), (1, 0));
+    assert_eq!((totals.base_backups, totals.refills), (1, 0));
     assert!(totals.chunk_change_bytes <= sent.chunk_change_bytes, "no change is spooled twice");
 }

@@ -58,12 +58,12 @@ fn damage_rows(node: &Node) -> String {
     path.file_name().unwrap().to_str().unwrap().to_owned()
 }
 
-async fn seeded_again(replica: &Node) {
-    replica.wait_until("has a new seed", |status| status.ready && status.totals.seeds == 1).await;
+async fn refilled(replica: &Node) {
+    replica.wait_until("has a new base backup", |status| status.ready && status.totals.base_backups == 1).await;
 }
 
 #[tokio::test]
-async fn a_report_that_meets_damage_fails_and_the_replica_seeds_itself() {
+async fn a_report_that_meets_damage_fails_and_the_replica_refills_itself() {
     let chain = filled().await;
     let (replica, expected) = (&chain.replicas[0], sql(&chain.primary.connect().await, TOTALS).await);
     let client = replica.connect().await;
@@ -72,10 +72,10 @@ async fn a_report_that_meets_damage_fails_and_the_replica_seeds_itself() {
     match client.simple_query(TOTALS).await.map_err(|error| error.as_db_error().cloned().unwrap()) {
         Err(error) if error.code().code() == "XX001" => assert_mentions(error.message(), &[&file]),
         Err(error) => assert_eq!(error.code().code(), "57P03"),
-        Ok(_) => assert_eq!(replica.status().await.totals.seeds, 1),
+        Ok(_) => assert_eq!(replica.status().await.totals.base_backups, 1),
     }
-    seeded_again(replica).await;
-    assert_mentions(&replica.log(), &["taking a new seed", &file]);
+    refilled(replica).await;
+    assert_mentions(&replica.log(), &["taking a new base backup", &file]);
     assert_eq!(sql(&client, TOTALS).await, expected);
 }
 
@@ -96,14 +96,14 @@ async fn damage_that_no_query_meets_is_found_by_the_store_itself() {
     let client = chain.primary.connect().await;
     wait_for("a compaction to reach the file", async || {
         sql(&client, "UPDATE t SET v = md5(v)").await;
-        (replica.status().await.totals.seeds == 1).then_some(())
+        (replica.status().await.totals.base_backups == 1).then_some(())
     })
     .await;
     chain.agree_on(TOTALS).await;
 }
 
 #[tokio::test]
-async fn a_replica_that_starts_with_any_file_of_its_store_damaged_or_missing_seeds_itself() {
+async fn a_replica_that_starts_with_any_file_of_its_store_damaged_or_missing_refills_itself() {
     let mut chain = filled().await;
     type Damage = fn(&Path);
     let damages: [(&str, Damage); 6] = [
@@ -126,22 +126,22 @@ async fn a_replica_that_starts_with_any_file_of_its_store_damaged_or_missing_see
             client.simple_query(TOTALS).await.ok()?;
             Some(sql(&client, TOTALS).await)
         });
-        assert_eq!((answer.await, replica.status().await.totals.seeds), (expected.clone(), 1), "{kind}");
+        assert_eq!((answer.await, replica.status().await.totals.base_backups), (expected.clone(), 1), "{kind}");
     }
 }
 
 #[tokio::test]
-async fn a_seed_from_a_damaged_replica_is_refused_and_both_get_a_sound_one() {
+async fn a_base_backup_from_a_damaged_replica_is_refused_and_both_get_a_sound_one() {
     let mut chain = filled().await;
     damage_rows(&chain.replicas[0]);
     let joined = Node::replica(&[&chain.replicas[0]], &[]).await;
-    seeded_again(&chain.replicas[0]).await;
+    refilled(&chain.replicas[0]).await;
     chain.replicas.push(joined);
     chain.agree_on(TOTALS).await;
 }
 
 #[tokio::test]
-async fn a_primary_stops_and_names_the_file_whether_a_query_or_a_seed_meets_the_damage() {
+async fn a_primary_stops_and_names_the_file_whether_a_query_or_a_base_backup_meets_the_damage() {
     let mut chain = filled().await;
     let file = damage_rows(&chain.primary);
     assert!(chain.primary.connect().await.simple_query(TOTALS).await.is_err());

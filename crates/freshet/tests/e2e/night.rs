@@ -154,7 +154,7 @@ async fn a_starved_replica_on_a_small_budget_holds_nobody_back_and_then_drains()
     for replica in &chain.replicas {
         replica.catch_up_with(&chain.primary).await;
         let NodeStatus { memory, totals, .. } = replica.status().await;
-        assert!(memory.peak_bytes <= 160_000_000 && totals.seeds == 1, "{memory:?} {totals:?}");
+        assert!(memory.peak_bytes <= 160_000_000 && totals.base_backups == 1, "{memory:?} {totals:?}");
     }
     assert!(chain.agree_on(TOTALS).await[0].starts_with(&format!("{}|", 250 * MB)));
 }

@@ -49,7 +49,7 @@ async fn a_killed_replica_fetches_only_what_it_had_not_synced() {
     finish(&chain, &job).await;
     for replica in &chain.replicas {
         let totals = replica.status().await.totals;
-        assert!(totals.received_bytes < 10 * THOUSAND_ROWS_BYTES && totals.seeds == 0, "{totals:?}");
+        assert!(totals.received_bytes < 10 * THOUSAND_ROWS_BYTES && totals.base_backups == 0, "{totals:?}");
     }
 }
 
@@ -62,7 +62,7 @@ async fn a_killed_decoder_reads_again_only_what_it_had_not_synced() {
     let totals = chain.decoder.status().await.totals;
     assert!((1..10 * THOUSAND_ROWS_BYTES).contains(&totals.received_bytes), "{totals:?}");
     for replica in &chain.replicas {
-        assert_eq!(replica.status().await.totals.seeds, 1);
+        assert_eq!(replica.status().await.totals.base_backups, 1);
     }
 }
 
@@ -112,7 +112,7 @@ async fn a_decoder_with_an_old_or_empty_disk_refills_itself_in_the_middle_of_a_t
     }
     finish(&chain, &job).await;
     for replica in &chain.replicas {
-        assert_eq!(replica.status().await.totals.seeds, 1);
+        assert_eq!(replica.status().await.totals.base_backups, 1);
     }
 }
 
@@ -170,7 +170,7 @@ async fn a_replica_joins_while_a_transaction_is_open_and_follows_a_rollback_to_b
 }
 
 #[tokio::test]
-async fn a_dead_replica_fills_no_disk_and_seeds_itself_when_it_returns() {
+async fn a_dead_replica_fills_no_disk_and_refills_itself_when_it_returns() {
     const CAPPED: &[&str] = &["--retain", "2MB", "--segment-size", "200kB"];
     let mut chain = Chain::start(Budgets { primary: CAPPED, decoder: CAPPED, replica: CAPPED }).await;
     let client = chain.primary.connect().await;
@@ -187,8 +187,8 @@ async fn a_dead_replica_fills_no_disk_and_seeds_itself_when_it_returns() {
     }
 
     chain.replicas[0].restart().await;
-    assert_eq!(chain.replicas[0].status().await.totals.seeds, 1);
-    assert_mentions(&chain.replicas[0].log(), &["taking a new seed"]);
+    assert_eq!(chain.replicas[0].status().await.totals.base_backups, 1);
+    assert_mentions(&chain.replicas[0].log(), &["taking a new base backup"]);
     assert!(chain.agree_on(TOTALS).await[0].starts_with("200000|"));
 }
 

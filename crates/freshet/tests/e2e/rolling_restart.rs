@@ -76,7 +76,7 @@ async fn it_loses_nothing_and_stops_no_commit() {
             let found = sql(&replica.connect().await, &format!("SELECT count(*), min(id), max(id) FROM {table}")).await;
             assert_eq!(found, [format!("{rows}|1|{rows}")]);
         }
-        assert_eq!(replica.status().await.totals.seeds, 0, "it went on from its own files");
+        assert_eq!(replica.status().await.totals.base_backups, 0, "it went on from its own files");
     }
 }
 

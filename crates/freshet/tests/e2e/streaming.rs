@@ -77,7 +77,7 @@ async fn every_story_ends_equal(budgets: Budgets) {
         assert_eq!(chain.agree_on(ROWS).await.len(), rows, "{name}");
     }
     for replica in &chain.replicas {
-        assert_eq!(replica.status().await.totals.seeds, 1, "no story was settled by starting over");
+        assert_eq!(replica.status().await.totals.base_backups, 1, "no story was settled by starting over");
     }
 }
 

@@ -146,7 +146,7 @@ async fn a_promoted_replica_has_every_acknowledged_commit() {
     let Cluster { primary: old, replicas: [heir, follower], .. } = &mut cluster;
     assert!(orders(heir).await >= taken);
     take_one_more(heir, &[follower]).await;
-    assert_eq!(follower.status().await.totals.seeds, 1);
+    assert_eq!(follower.status().await.totals.base_backups, 1);
 
     // Each is started as it first was, `--init` and all.
     old.restart().await;

@@ -50,7 +50,7 @@ fn find_limits(status: &NodeStatus, upstream: Option<&Bulletin>) -> Vec<Limit> {
     let is_cramped = pressure.stalled >= STALLED_SHARE_MIN && status.memory.memtable_bytes < MEMTABLE_BYTES_MIN;
     let found = match status.holdup {
         _ if status.disk.is_full => return vec![Limit::FullDisk],
-        _ if status.seed.is_some() => return vec![Limit::Seed],
+        _ if status.base_backup.is_some() => return vec![Limit::BaseBackup],
         None | Some(Holdup::Copy) => return Vec::new(),
         Some(holdup) if holdup.is_inbound() => {
             return Vec::from_iter(inbound_limit(status, upstream.map(|upstream| &upstream.status)));
@@ -99,7 +99,7 @@ fn put_in_words(limit: Limit, status: &NodeStatus, upstream: Option<&Bulletin>) 
     let percent = |part: f64| (100.0 * part / (time.running + time.queued + time.in_io)).round();
     let upstream = upstream.map(|upstream| &upstream.name).or(status.upstream.as_ref()).map_or("", String::as_str);
     Some(match limit {
-        Limit::FullDisk | Limit::Seed => return None,
+        Limit::FullDisk | Limit::BaseBackup => return None,
         Limit::Upstream => (
             format!("its upstream, {upstream}, has nothing newer"),
             "see that node's status; if it is well, compare the machines' clocks",

@@ -1,6 +1,6 @@
 //! The threads' figures here were measured under `scripts/pressure.sh`.
 
-use freshet_net::status::SeedStatus;
+use freshet_net::status::CopyProgress;
 use freshet_types::{Lsn, Xid};
 
 use super::*;
@@ -101,16 +101,20 @@ fn a_thin_link_is_named_before_the_job_commits() {
     };
     assert_blames(holding(1 << 20), holding(1 << 30), Limit::Link, &["faster than it arrives"]);
 
-    let mut seeded_since = holding(1 << 20);
-    seeded_since.open_transactions[0].is_partial = true;
-    explain(&mut seeded_since, Some(&Bulletin { status: holding(1 << 30), ..Bulletin::default() }));
-    assert_eq!(seeded_since.cause, None);
+    let mut joined_since = holding(1 << 20);
+    joined_since.open_transactions[0].is_partial = true;
+    explain(&mut joined_since, Some(&Bulletin { status: holding(1 << 30), ..Bulletin::default() }));
+    assert_eq!(joined_since.cause, None);
 }
 
 #[test]
-fn a_seed_or_a_full_disk_speaks_for_itself() {
-    let mut status = NodeStatus { seed: Some(SeedStatus::default()), cause: Some("copying a seed".into()), ..well() };
-    assert_blames(status.clone(), well(), Limit::Seed, &["Some(\"copying a seed\") None"]);
+fn a_base_backup_or_a_full_disk_speaks_for_itself() {
+    let mut status = NodeStatus {
+        base_backup: Some(CopyProgress::default()),
+        cause: Some("copying a base backup".into()),
+        ..well()
+    };
+    assert_blames(status.clone(), well(), Limit::BaseBackup, &["Some(\"copying a base backup\") None"]);
     status.disk.is_full = true;
     assert_blames(status, well(), Limit::FullDisk, &[]);
 }

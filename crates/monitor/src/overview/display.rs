@@ -20,8 +20,8 @@ impl Sighting {
     fn cells(&self) -> Vec<String> {
         let Some(status) = &self.status else { return vec![self.name.clone(), "-".into(), "down".into()] };
         let (memory, disk) = (status.memory, status.disk);
-        let state = match status.seed {
-            Some(seed) => format!("seeding {}%", seed.copied_bytes * 100 / seed.total_bytes.max(1)),
+        let state = match status.base_backup {
+            Some(copy) => format!("base backup {}%", copy.copied_bytes * 100 / copy.total_bytes.max(1)),
             None if status.ready => "ready".into(),
             None => "not ready".into(),
         };

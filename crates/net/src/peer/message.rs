@@ -23,7 +23,7 @@ pub enum Request {
     /// The primary's durable position, now.
     Position { hops: u8 },
     /// A copy of the nearest store.
-    Seed,
+    BaseBackup,
     /// Checksums of the node's own store, for `freshet verify`.
     Verify,
     /// A copy of any store, however stale, for a primary that has lost its own.
@@ -52,7 +52,7 @@ impl Request {
     pub(super) fn is_striped(&self) -> bool {
         matches!(
             self,
-            Request::Wal(_) | Request::Commits { .. } | Request::Spools(_) | Request::Seed | Request::Salvage
+            Request::Wal(_) | Request::Commits { .. } | Request::Spools(_) | Request::BaseBackup | Request::Salvage
         )
     }
 }
@@ -98,7 +98,7 @@ pub enum Message {
     /// the follower's disk holds the database.
     Position(Lsn),
     Manifest(Manifest),
-    /// The next bytes of a chunk, or of a seed's files in the manifest's order.
+    /// The next bytes of a chunk, or of a base backup's files in the manifest's order.
     Piece(Bytes),
     VerifyAt(Lsn),
     Tables(Vec<Table>),

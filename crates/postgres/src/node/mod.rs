@@ -32,7 +32,7 @@ use crate::session::{self, DELIVERIES_QUEUED_MAX, Delivery, Phase, Session, Sess
 use crate::source::prober;
 use crate::{Interruption, Source};
 
-/// A copy is kept this long whatever `--retain` says, for replicas that are between two requests for a seed.
+/// A copy is kept this long whatever `--retain` says, for replicas that are between two requests for a base backup.
 const COPY_HOLD: Duration = Duration::from_secs(5);
 /// While it waits for a person, the decoder tries again after a pause some times as long as the attempt.
 const SETUP_PAUSE_FACTOR: u32 = 5;
@@ -88,7 +88,7 @@ impl Intake for Node {
             Phase::Connecting => self.shell.trouble.latest().or(Some("connecting to the source".into())),
             Phase::AwaitingSnapshot => Some("a copy must wait for the source's open transactions to end".into()),
             Phase::Copying(progress) => {
-                status.seed = Some(progress);
+                status.base_backup = Some(progress);
                 let [copied, total] = [progress.copied_bytes, progress.total_bytes].map(|it| it.div_ceil(1_000_000));
                 Some(format!("copying the source: {copied} of {total} MB"))
             }
@@ -96,7 +96,7 @@ impl Intake for Node {
         };
         status.upstream = Some(self.shell.options.source.clone());
         status.disk.source_retained_bytes = Some(self.status.retained_bytes.load(Relaxed));
-        status.totals.seeds = self.copies.load(Relaxed);
+        status.totals.base_backups = self.copies.load(Relaxed);
     }
 }
 

@@ -1,4 +1,4 @@
-//! What the decoder offers replicas. It has no store, and the source has none that they could use, so a seed
+//! What the decoder offers replicas. It has no store, and the source has none that they could use, so a base backup
 //! is the first of these that can be had:
 //!
 //! 1. the store of another replica;
@@ -10,16 +10,16 @@ use std::time::Duration;
 use async_trait::async_trait;
 use freshet_net::peer;
 use freshet_net::peer::{Broken, Link, Message, Request, SILENCE_MAX, STALE_AFTER, Service};
-use freshet_stream::{Stream, lanes, seed};
+use freshet_stream::{Stream, base_backup, lanes};
 use freshet_types::DatabaseId;
 use tokio::time::{Instant, timeout};
 
 use super::Node;
 
 /// How long replicas must have asked in vain before the source is troubled. A donor may be restarting.
-const SEED_PATIENCE: Duration = Duration::from_secs(10);
+const BASE_BACKUP_PATIENCE: Duration = Duration::from_secs(10);
 
-/// A spell of requests for a seed that none could meet.
+/// A spell of requests for a base backup that none could meet.
 #[derive(Clone, Copy)]
 pub(super) struct UnmetRequests {
     began: Instant,
@@ -41,7 +41,7 @@ impl Service for Node {
         match request {
             Request::Commits { after, .. } => lanes::send_commits(&stream()?, after, link).await,
             Request::Spools(holdings) => lanes::send_spools(&stream()?, holdings, link).await,
-            Request::Seed => self.send_seed(&stream()?, link).await,
+            Request::BaseBackup => self.send_base_backup(&stream()?, link).await,
             Request::Position { .. } => {
                 let (asked, mut current_at) = (Some(Instant::now()), self.current_at.subscribe());
                 let caught_up = timeout(STALE_AFTER, current_at.wait_for(|&at| at >= asked)).await.is_ok();
@@ -58,29 +58,29 @@ impl Service for Node {
 }
 
 impl Node {
-    async fn send_seed(&self, stream: &Stream, link: &mut Link) -> Result<(), Broken> {
+    async fn send_base_backup(&self, stream: &Stream, link: &mut Link) -> Result<(), Broken> {
         for donor in self.shell.followers.all() {
             link.sender.send(&Message::Ping).await?;
-            if seed::relay(&self.shell.env, &donor, stream.database(), Request::Seed, link).await.is_ok() {
+            if base_backup::relay(&self.shell.env, &donor, stream.database(), Request::BaseBackup, link).await.is_ok() {
                 *self.unmet.lock() = None;
                 return Ok(());
             }
         }
         let origin = self.released.borrow().catalog.origin;
         if let Some(origin) = origin.filter(|&origin| stream.holds_all_after(origin)) {
-            return seed::send_empty(origin, link).await;
+            return base_backup::send_empty(origin, link).await;
         }
         self.note_unmet_request();
         Err(Broken::Peer("no replica can give one; if none soon can, the source will be copied afresh".into()))
     }
 
-    /// While we are behind the source no replica can become fit to give a seed, so that time does not count.
+    /// While we are behind the source no replica can become fit to give a base backup, so that time does not count.
     fn note_unmet_request(&self) {
         let (now, mut unmet) = (Instant::now(), self.unmet.lock());
         let is_current = self.current_at.borrow().is_some_and(|at| now - at < STALE_AFTER);
         let lasting = unmet.filter(|unmet| is_current && now - unmet.last_request < SILENCE_MAX);
         let began = lasting.map_or(now, |unmet| unmet.began);
-        *unmet = (now - began < SEED_PATIENCE).then_some(UnmetRequests { began, last_request: now });
+        *unmet = (now - began < BASE_BACKUP_PATIENCE).then_some(UnmetRequests { began, last_request: now });
         if unmet.is_none() {
             self.status.copy_wanted.notify_waiters();
         }

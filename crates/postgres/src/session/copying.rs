@@ -2,7 +2,7 @@
 //! replicas stage it as it comes, those that had tables go on answering from them until its commit, an
 //! interrupted copy is simply aborted, and its rows lie below every change that follows.
 
-use freshet_net::status::SeedStatus;
+use freshet_net::status::CopyProgress;
 use freshet_types::{Lsn, Run};
 use tracing::info;
 
@@ -54,7 +54,7 @@ async fn copy_tables(
         schemas.into_iter().map(|definition| Replicated::new(log.new_table_id(), definition)).collect();
 
     let mut copy = outlet.meanwhile(log, Copier::start(env, source, &snapshot, &tables)).await??;
-    let (xid, mut progress) = (log.begin(), SeedStatus { copied_bytes: 0, total_bytes: copy.total_bytes });
+    let (xid, mut progress) = (log.begin(), CopyProgress { copied_bytes: 0, total_bytes: copy.total_bytes });
     info!(tables = tables.len(), bytes = copy.total_bytes, at = %start, "copying from the source");
     *status.phase.lock() = Phase::Copying(progress);
     while let Some(copied) = outlet.meanwhile(log, copy.next()).await?? {

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use freshet_env::Env;
-use freshet_net::status::SeedStatus;
+use freshet_net::status::CopyProgress;
 use freshet_types::{DatabaseId, Lsn, SourcePosition};
 use outlet::Outlet;
 pub(crate) use outlet::{DELIVERIES_QUEUED_MAX, Delivery};
@@ -47,7 +47,7 @@ pub(crate) enum Phase {
     #[default]
     Connecting,
     AwaitingSnapshot,
-    Copying(SeedStatus),
+    Copying(CopyProgress),
     Streaming,
 }
 
@@ -123,7 +123,7 @@ impl Session {
             (guarded, ended) = async { tokio::join!(guarding, streaming) } => guarded.and(ended),
             ended = poller.run(probes) => ended,
             () = self.status.copy_wanted.notified() => {
-                Err(Interruption::Recopy("a replica needs a seed, and no other can give one".into()))
+                Err(Interruption::Recopy("a replica needs a base backup, and no other can give one".into()))
             }
         }
     }

@@ -3,7 +3,7 @@
 //! - **Leave** an upstream as soon as another has a better [`Grade`], and take the first of the best.
 //! - **Return** to an earlier one on the list once it has kept up with us, on both lanes, for a while. Each
 //!   return that does not last doubles that while.
-//! - **Give up**, and take a new seed, once upstreams have said often enough that we are too far behind.
+//! - **Give up**, and take a new base backup, once upstreams have said often enough that we are too far behind.
 
 use std::time::Duration;
 
@@ -24,12 +24,12 @@ const TRIAL: Duration = Duration::from_secs(1);
 /// Lanes that stand this long work. An upstream that lacks something has been found out by then.
 const SERVED_AFTER: Duration = Duration::from_secs(5);
 /// How often an upstream must say that we are too far behind, before we believe it.
-const REFUSALS_BEFORE_SEED: u32 = 5;
+const REFUSALS_BEFORE_BASE_BACKUP: u32 = 5;
 /// Unless all say so, we must also have gone unserved for this long. One that could serve us may be
-/// restarting, and a seed costs far more than the wait.
+/// restarting, and a base backup costs far more than the wait.
 const PATIENCE: Duration = Duration::from_secs(30);
 /// The same after a time in which there was nothing to get. It is shorter, since replicas that are all too far
-/// behind find that out one after another, and long enough for a region's lead to begin copying its seed.
+/// behind find that out one after another, and long enough for a region's lead to begin copying its base backup.
 const IDLE_PATIENCE: Duration = Duration::from_secs(10);
 
 pub(super) struct Choice {
@@ -39,9 +39,9 @@ pub(super) struct Choice {
     /// Whose lanes are open, and since when.
     current: Option<(usize, Duration)>,
     patient_until: Duration,
-    /// The upstream that has just given a seed, and so is sure to hold what comes next. It is followed
+    /// The upstream that has just given a base backup, and so is sure to hold what comes next. It is followed
     /// first; and until anyone has served us, its refusal is enough.
-    seeder: Option<usize>,
+    donor: Option<usize>,
 }
 
 /// An order to open lanes to another upstream.
@@ -52,14 +52,14 @@ pub(super) struct Switch {
 }
 
 impl Choice {
-    pub fn new(mark: Mark, upstreams: usize, seeder: Option<usize>) -> Choice {
+    pub fn new(mark: Mark, upstreams: usize, donor: Option<usize>) -> Choice {
         let now = Duration::ZERO;
         Choice {
             upstreams: (0..upstreams).map(|_| Upstream::new()).collect(),
             own: Own { mark, now, commits: Lsn::ZERO, spools: Lsn::ZERO, fed_at: now },
             current: None,
             patient_until: PATIENCE,
-            seeder,
+            donor,
         }
     }
 
@@ -72,16 +72,16 @@ impl Choice {
         self.upstreams[index].lose();
     }
 
-    /// Returns whether only a new seed can help.
+    /// Returns whether only a new base backup can help.
     pub fn on_lanes_broken(&mut self, is_refusal: bool) -> bool {
         let (index, _) = self.current.take().expect("lanes are opened only on a switch");
         let (now, upstream) = (self.own.now, &mut self.upstreams[index]);
         (upstream.failures, upstream.failed_at, upstream.faltered_at) = (upstream.failures + 1, now, now);
         upstream.refusals = if is_refusal { upstream.refusals + 1 } else { 0 };
 
-        let refuses = |upstream: &Upstream| upstream.refusals >= REFUSALS_BEFORE_SEED;
+        let refuses = |upstream: &Upstream| upstream.refusals >= REFUSALS_BEFORE_BASE_BACKUP;
         refuses(&self.upstreams[index])
-            && (self.upstreams.iter().all(refuses) || self.seeder == Some(index) || now > self.patient_until)
+            && (self.upstreams.iter().all(refuses) || self.donor == Some(index) || now > self.patient_until)
     }
 
     /// `ours` says how far our own stream is.
@@ -124,7 +124,7 @@ impl Choice {
         let Some((index, since)) = self.current else { return };
         if self.own.now > since + SERVED_AFTER && self.grade(index) <= Grade::Slow {
             let until = (self.own.fed_at + PATIENCE).max(self.own.now + IDLE_PATIENCE);
-            (self.patient_until, self.seeder) = (until, None);
+            (self.patient_until, self.donor) = (until, None);
             self.upstreams.iter_mut().for_each(|upstream| upstream.refusals = 0);
         }
         if self.own.now > since + RETURN_HAS_LASTED {
@@ -140,7 +140,7 @@ impl Choice {
 
     /// Of equals the one that has failed least, so that all get their turn.
     fn best(&self) -> Option<usize> {
-        let rank = |&index: &usize| (self.grade(index), self.upstreams[index].failures, self.seeder != Some(index));
+        let rank = |&index: &usize| (self.grade(index), self.upstreams[index].failures, self.donor != Some(index));
         (0..self.upstreams.len()).min_by_key(rank)
     }
 

@@ -16,8 +16,8 @@ use freshet_env::{Priority, Task};
 use freshet_net::peer;
 use freshet_net::peer::{Broken, RETRY_PAUSE, Request};
 use freshet_stream::Stream;
+use freshet_stream::base_backup::Incoming;
 use freshet_stream::lanes::Follower;
-use freshet_stream::seed::Incoming;
 use freshet_types::{DatabaseId, Fault, Lsn};
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -33,12 +33,12 @@ pub(crate) const HOPS_MAX: u8 = 16;
 /// How long the commit lane of an upstream that was left runs beside the next one's.
 const OVERLAP: Duration = Duration::from_secs(3);
 
-/// Follows for ever, unless the replica needs a new seed: that is reported as [`Fault::Refused`].
-/// `seeder` is the upstream that has just given one.
-pub(crate) async fn follow(node: Arc<Node>, stream: Stream, seeder: Option<usize>) -> Result<(), Fault> {
+/// Follows for ever, unless the replica needs a new base backup: that is reported as [`Fault::Refused`].
+/// `donor` is the upstream that has just given one.
+pub(crate) async fn follow(node: Arc<Node>, stream: Stream, donor: Option<usize>) -> Result<(), Fault> {
     node.env.room.wait().await;
     let upstreams = 0..node.options.upstreams.len();
-    let choice = Mutex::new(Choice::new(node.mark, upstreams.len(), seeder));
+    let choice = Mutex::new(Choice::new(node.mark, upstreams.len(), donor));
     let follower = Arc::new(Follower::new(&stream, node.clone()));
     let watches = join_all(upstreams.map(|index| watch(&node, &follower, index, &choice)));
     tokio::select! {
@@ -149,15 +149,15 @@ impl Lane {
     }
 }
 
-/// Returns the seed, and which upstream is sending it.
-pub(crate) async fn request_seed(node: &Node) -> (Incoming, usize) {
-    let request = if node.options.salvages { Request::Salvage } else { Request::Seed };
+/// Returns the base backup, and which upstream is sending it.
+pub(crate) async fn request_base_backup(node: &Node) -> (Incoming, usize) {
+    let request = if node.options.salvages { Request::Salvage } else { Request::BaseBackup };
     loop {
         for (index, address) in node.options.upstreams.iter().enumerate() {
             let database = *node.database.lock();
             match Incoming::request(&node.env, address, database, request.clone()).await {
                 Ok(incoming) => return (incoming, index),
-                Err(broken) => node.trouble.report(format!("cannot get a seed from {address}: {broken}")),
+                Err(broken) => node.trouble.report(format!("cannot get a base backup from {address}: {broken}")),
             }
         }
         sleep(node.env.jittered(RETRY_PAUSE)).await;

@@ -40,12 +40,12 @@ struct Story {
     /// The end of the primary's log.
     logged: u64,
     is_primary_up: bool,
-    needs_seed: bool,
+    needs_base_backup: bool,
 }
 
 impl Story {
-    fn new(upstreams: &[Upstream], seeder: Option<usize>) -> Story {
-        let (choice, upstreams) = (Choice::new(OURS, upstreams.len(), seeder), upstreams.to_vec());
+    fn new(upstreams: &[Upstream], donor: Option<usize>) -> Story {
+        let (choice, upstreams) = (Choice::new(OURS, upstreams.len(), donor), upstreams.to_vec());
         Story {
             choice,
             upstreams,
@@ -53,7 +53,7 @@ impl Story {
             ours: Pulse::default(),
             logged: 0,
             is_primary_up: true,
-            needs_seed: false,
+            needs_base_backup: false,
         }
     }
 
@@ -80,7 +80,7 @@ impl Story {
         }
         match self.current.map(|index| &self.upstreams[index]) {
             Some(Upstream { refuses: true, .. }) => {
-                self.needs_seed |= self.choice.on_lanes_broken(true);
+                self.needs_base_backup |= self.choice.on_lanes_broken(true);
                 self.current = None;
             }
             Some(Upstream { is_silent: false, pulse, .. }) => {
@@ -113,7 +113,7 @@ fn nobody_moves_while_the_primary_is_away_nor_when_it_returns() {
     assert_eq!(story.turns_in(4000), [0usize; 0], "the lead is still reconnecting");
     story.upstreams[0].speed = 110;
     assert_eq!(story.turns_in(60_000), [0usize; 0], "the lead is catching up, and we could do no better");
-    assert!(!story.needs_seed);
+    assert!(!story.needs_base_backup);
 }
 
 #[test]
@@ -175,14 +175,14 @@ fn an_upstream_that_follows_us_is_left_at_once() {
 }
 
 #[test]
-fn a_seed_is_taken_soon_if_all_refuse_or_the_seeder_does_and_late_if_one_may_yet_return() {
+fn a_base_backup_is_taken_soon_if_all_refuse_or_the_donor_does_and_late_if_one_may_yet_return() {
     let (refusing, away) = (Upstream { refuses: true, ..decoder() }, Upstream { is_silent: true, ..decoder() });
-    for (other, seeder, after) in [(&refusing, None, 800), (&away, Some(1), 800), (&away, None, 29_000)] {
-        let mut story = Story::new(&[other.clone(), refusing.clone()], seeder);
+    for (other, donor, after) in [(&refusing, None, 800), (&away, Some(1), 800), (&away, None, 29_000)] {
+        let mut story = Story::new(&[other.clone(), refusing.clone()], donor);
         story.turns_in(after);
-        assert!(!story.needs_seed);
+        assert!(!story.needs_base_backup);
         story.turns_in(3000);
-        assert!(story.needs_seed);
+        assert!(story.needs_base_backup);
     }
 }
 
@@ -193,14 +193,14 @@ fn a_replica_that_has_long_had_nothing_waits_less_for_an_upstream_that_is_as_sta
     story.turns_in(60_000);
     (story.upstreams[1].is_silent, story.upstreams[1].refuses) = (false, true);
     story.turns_in(15_000);
-    assert!(!story.needs_seed);
+    assert!(!story.needs_base_backup);
     story.turns_in(3000);
-    assert!(story.needs_seed);
+    assert!(story.needs_base_backup);
 }
 
 #[test]
-fn no_seed_is_taken_while_anyone_serves_us_however_slowly() {
+fn no_base_backup_is_taken_while_anyone_serves_us_however_slowly() {
     let mut story = Story::new(&[Upstream { refuses: true, ..decoder() }, Upstream { speed: 50, ..decoder() }], None);
     assert!(story.turns_in(300_000).len() < 70);
-    assert!(!story.needs_seed);
+    assert!(!story.needs_base_backup);
 }

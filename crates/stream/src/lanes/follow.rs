@@ -21,7 +21,7 @@ pub trait Intake: Send + Sync + 'static {
     /// Called for each batch that the commit lane has appended.
     fn on_commits(&self, bytes: u64);
 
-    /// Not while it copies a seed.
+    /// Not while it copies a base backup.
     fn has_store(&self) -> bool;
 
     fn has_room_for_commits(&self) -> bool;

@@ -28,8 +28,8 @@ pub fn has_tidied_up(scene: &Scene, node: &Node) -> Verdict {
     // The segment that is being written cannot be trimmed.
     let (kept, cap) = (status.disk.log_bytes + status.disk.spool_bytes, scene.plan.retain_bytes(&node.plan));
     ensure!(kept <= cap + node.plan.segment_bytes, "{host} still keeps {kept} bytes, and may retain {cap}");
-    let seeds = files(&node.machine, &Path::new(DATA).join("seeds"));
-    ensure!(seeds.is_empty(), "{host} still keeps {seeds:?}");
+    let backups = files(&node.machine, &Path::new(DATA).join("seeds"));
+    ensure!(backups.is_empty(), "{host} still keeps {backups:?}");
     if status.role == Role::Primary { Ok(()) } else { has_only_committed_spools(scene, node) }
 }
 

@@ -63,9 +63,10 @@ pub fn is_not_promoted(node: &Node) -> Violation {
 }
 
 /// A node that was filled in the middle of a transaction cannot pass its start on, so a follower may
-/// look well and yet need a seed. All have caught up only once such transactions have been applied.
+/// look well and yet need a base backup. All have caught up only once such transactions have been applied.
 pub async fn check_all_catch_up(cluster: &mut Cluster) -> Verdict {
-    let fills = |cluster: &Cluster| cluster.nodes.iter().map(|it| it.watcher.seeds + it.watcher.refills).sum::<u64>();
+    let fills =
+        |cluster: &Cluster| cluster.nodes.iter().map(|it| it.watcher.base_backups + it.watcher.refills).sum::<u64>();
     for _ in 0..FILL_ROUNDS_MAX {
         cluster.demand(|_, node| has_passed(node, Lsn::ZERO)).await?;
         cluster.tick().await?;

@@ -1,5 +1,5 @@
 //! Fetching everything again hides almost any bug, and at full size takes hours. So while nothing is
-//! trimmed and no disk has lost what was synced to it, a replica seeds once, and no stream is thrown
+//! trimmed and no disk has lost what was synced to it, a replica takes one base backup, and no stream is thrown
 //! away, whatever crashes. And however little is kept, only a node whose own files were damaged ever
 //! finds its data wrong.
 
@@ -14,7 +14,7 @@ pub fn check(cluster: &Cluster) -> Verdict {
     if cluster.scene.plan.retention == Retention::Ample && !cluster.has_lost_data {
         for node in &cluster.nodes {
             ensure!(node.watcher.refills == 0, "{} threw its stream away for no reason", node.plan.host);
-            ensure!(node.watcher.seeds <= 1, "{} took a second seed for no reason", node.plan.host);
+            ensure!(node.watcher.base_backups <= 1, "{} took a second base backup for no reason", node.plan.host);
         }
     }
     Ok(())

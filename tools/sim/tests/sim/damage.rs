@@ -99,7 +99,7 @@ fn a_replica_goes_on_answering_while_it_fetches_a_damaged_stream_again() {
             replica.status().position >= at
         })
         .await;
-        assert_eq!((replica.status().totals.refills, replica.status().totals.seeds), (1, 1));
+        assert_eq!((replica.status().totals.refills, replica.status().totals.base_backups), (1, 1));
     });
 }
 

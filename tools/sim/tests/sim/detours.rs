@@ -51,17 +51,17 @@ fn a_promoted_replica_soon_relays_both_lanes_of_a_follower_to_a_decoder_that_is_
 }
 
 #[test]
-fn a_replica_that_is_catching_up_does_not_keep_its_only_upstream_waiting_for_a_seed() {
+fn a_replica_that_is_catching_up_does_not_keep_its_only_upstream_waiting_for_a_base_backup() {
     for seed in 0..5 {
         World::run(seed, async |world| {
             let _decoders = DECODERS.map(|host| start_decoder(&world, host));
             let _primary = start_member(&world, "primary", &[]).await;
             world.cap("d2", "r2", Some(2_000));
             let r2 = launch_member(&world, "r2", &["d2", "r1"]).await;
-            until(|| r2.status().seed.is_some()).await;
+            until(|| r2.status().base_backup.is_some()).await;
             let r1 = launch_member(&world, "r1", &["r2", "d1"]).await;
-            until(|| r2.status().totals.seeds == 1).await;
-            assert!(r1.status().database.is_none(), "r1 should be waiting for r2's seed");
+            until(|| r2.status().totals.base_backups == 1).await;
+            assert!(r1.status().database.is_none(), "r1 should be waiting for r2's base backup");
 
             world.machine("d2").power_cut();
             timeout(Duration::from_secs(10), until(|| r1.status().ready)).await.expect("r1 turns to d1");

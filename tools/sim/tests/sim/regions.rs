@@ -56,8 +56,8 @@ impl Region {
         seen
     }
 
-    fn seeds(&self) -> Vec<u64> {
-        self.replicas.iter().map(|(_, replica)| replica.status().totals.seeds).collect()
+    fn base_backups(&self) -> Vec<u64> {
+        self.replicas.iter().map(|(_, replica)| replica.status().totals.base_backups).collect()
     }
 }
 
@@ -112,13 +112,13 @@ fn a_primary_that_is_away_moves_no_replica() {
         let mut seen = region.watch(60, "").await;
         world.machine("primary").resume();
         seen.links.extend(region.watch(10, "").await.links);
-        assert_eq!((seen.links(), region.seeds()), ("r1<d1 r2<r1 r3<r1 r4<r1".into(), vec![1; 4]));
+        assert_eq!((seen.links(), region.base_backups()), ("r1<d1 r2<r1 r3<r1 r4<r1".into(), vec![1; 4]));
     });
 }
 
 #[test]
-fn a_region_that_was_cut_off_catches_up_through_its_lead_even_if_that_takes_a_seed() {
-    for (seed, (seconds, seeds)) in (0..4).zip([(30, 1), (300, 2)].into_iter().cycle()) {
+fn a_region_that_was_cut_off_catches_up_through_its_lead_even_if_that_takes_a_base_backup() {
+    for (seed, (seconds, backups)) in (0..4).zip([(30, 1), (300, 2)].into_iter().cycle()) {
         World::run(seed, async |world| {
             let region = Region::start(&world).await;
             each_long_link(|near, far| world.cut(near, far));
@@ -126,9 +126,9 @@ fn a_region_that_was_cut_off_catches_up_through_its_lead_even_if_that_takes_a_se
             world.heal_all();
             let is_fresh = |(_, replica): &(_, Member)| replica.status().lag_seconds.is_some_and(|lag| lag < 0.2);
             timeout(PATIENCE, until(|| region.replicas.iter().all(is_fresh))).await.expect("all catch up");
-            // A replica that had its seed from a decoder would be following that now.
+            // A replica that had its base backup from a decoder would be following that now.
             assert_eq!(region.watch(10, "r1").await.links(), "r2<r1 r3<r1 r4<r1");
-            assert_eq!(region.seeds(), [seeds; 4]);
+            assert_eq!(region.base_backups(), [backups; 4]);
         });
     }
 }

@@ -25,13 +25,13 @@ fn a_replica_waits_for_a_restarting_upstream_though_another_says_it_is_too_far_b
 }
 
 #[test]
-fn a_replica_that_is_too_far_behind_takes_no_seed_from_its_own_stale_follower() {
+fn a_replica_that_is_too_far_behind_takes_no_base_backup_from_its_own_stale_follower() {
     let batch = run(5, |seed| {
         let mut plan = Plan::shaped(seed, &CYCLE);
         plan.node("d1").retain_bytes = 8 << 10;
         Plan { retention: Retention::Tight, script: vec![cue(3, Blow::Kill, "r1", 8)], ..plan }
     });
-    assert!(batch.coverage.count(Event::Reseed) > 0);
+    assert!(batch.coverage.count(Event::LaterBaseBackup) > 0);
 }
 
 #[test]

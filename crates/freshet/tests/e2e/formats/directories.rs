@@ -64,7 +64,7 @@ async fn cluster_goes_on(sample: &Path) {
     }
     for node in [&primary, &decoder, &replica] {
         let totals = node.status().await.totals;
-        assert_eq!((totals.seeds, totals.refills), (0, 0), "the {} filled itself again", node.role);
+        assert_eq!((totals.base_backups, totals.refills), (0, 0), "the {} filled itself again", node.role);
     }
 }
 

@@ -14,7 +14,7 @@ use super::{WIRE_VERSIONS_READ, is_recording, samples};
 use crate::harness::{DEADLINE, Node, assert_mentions};
 
 const FILE: &str = "messages.txt";
-/// A request for a seed.
+/// A request for a base backup.
 const HELLO_OF_VERSION_1: &str = "46720100030000006534fea7fa93fd55000004";
 
 fn read(version: u16) -> String {

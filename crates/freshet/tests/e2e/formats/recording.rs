@@ -94,7 +94,7 @@ async fn record_cluster(into: &Path) {
     for statements in [EVERY_TYPE, ORDERS].iter().chain(&SMALL_COMMITS) {
         sql(&primary.connect().await, statements).await;
     }
-    // The seed has the primary's store write its files.
+    // The base backup has the primary's store write its files.
     let mut replica = Node::replica(&[&decoder], &SMALL_FILES).await;
 
     let job = primary.connect().await;

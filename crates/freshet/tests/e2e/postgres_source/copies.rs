@@ -24,7 +24,7 @@ async fn an_interrupted_copy_starts_over_and_writes_made_meanwhile_lie_above_it(
 
     for attempt in 1..=2 {
         tap.allow(5_000_000);
-        trio.decoder.wait_until("copies", |status| status.seed.is_some_and(|seed| seed.total_bytes > 0)).await;
+        trio.decoder.wait_until("copies", |status| status.base_backup.is_some_and(|copy| copy.total_bytes > 0)).await;
         trio.run(&format!("UPDATE orders SET note = '{attempt}' WHERE id % 100 = {attempt}")).await;
         trio.run(&format!("DELETE FROM orders WHERE id % 100 = 50 + {attempt}")).await;
         if attempt == 1 {
@@ -49,12 +49,12 @@ async fn a_copy_may_be_far_larger_than_the_decoders_memory() {
     let postgres = source_with(&format!("{ORDERS} {wide}")).await;
     let mut decoder = decoder_at(&postgres.address, &["--memory", "128MB"]);
     decoder.start();
-    let memory = decoder.wait_until("has copied", |status| status.totals.seeds == 1).await.memory;
+    let memory = decoder.wait_until("has copied", |status| status.totals.base_backups == 1).await.memory;
     assert!(memory.peak_bytes <= memory.budget_bytes, "{memory:?}");
 }
 
 #[tokio::test]
-async fn a_new_replica_seeds_from_another_and_only_if_there_is_none_from_the_source() {
+async fn a_new_replica_takes_a_base_backup_from_another_and_only_if_there_is_none_from_the_source() {
     let mut trio = Trio::start_with(&format!("{ORDERS} {}", many_orders(0)), &FORGETFUL).await;
     trio.run("UPDATE orders SET note = md5(note)").await;
     trio.catch_up(&trio.replica).await;

@@ -119,10 +119,10 @@ impl Trio {
 
     /// Since the decoder last started.
     async fn copies(&self) -> u64 {
-        self.decoder.status().await.totals.seeds
+        self.decoder.status().await.totals.base_backups
     }
 
     async fn wait_for_copies(&self, copies: u64) {
-        self.decoder.wait_until("has copied", |status| status.ready && status.totals.seeds >= copies).await;
+        self.decoder.wait_until("has copied", |status| status.ready && status.totals.base_backups >= copies).await;
     }
 }

@@ -86,7 +86,7 @@ async fn any_other_change_to_a_table_brings_a_fresh_copy_before_its_next_write_s
         trio.assert_same("orders").await;
         assert_eq!(trio.copies().await, copies, "after {change}");
     }
-    assert_eq!(trio.replica.status().await.totals.seeds, 1, "the replica went on from what it had");
+    assert_eq!(trio.replica.status().await.totals.base_backups, 1, "the replica went on from what it had");
 }
 
 #[tokio::test]

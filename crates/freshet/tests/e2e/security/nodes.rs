@@ -30,7 +30,7 @@ async fn a_node_with_a_foreign_certificate_or_none_gets_nothing() {
     for (mut node, mut promotion, why) in intruders {
         node.start();
         let status = node.wait_until("is refused", |it| it.cause.as_ref().is_some_and(|it| it.contains(why))).await;
-        assert_eq!((status.ready, status.totals.received_bytes, status.totals.seeds), (false, 0, 0));
+        assert_eq!((status.ready, status.totals.received_bytes, status.totals.base_backups), (false, 0, 0));
         assert!(!error_of(&mut promotion).contains("127.0.0.1:1"), "the replica has acted on the request");
     }
     cluster.replicates(1).await;

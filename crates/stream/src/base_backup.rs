@@ -1,4 +1,4 @@
-//! A seed is a copy of a store's files, taken while writes go on. Its manifest names the commit that
+//! A base backup is a copy of a store's files, taken while writes go on. Its manifest names the commit that
 //! it stands at and how far each open transaction is staged, so the new replica can follow the stream
 //! from there while the files are still arriving. Nothing waits for an open transaction.
 
@@ -22,17 +22,17 @@ impl Drop for Scratch {
     }
 }
 
-/// Has `checkpoint` make a new directory under `seeds`, and sends it.
+/// Has `checkpoint` make a new directory under `base_backups`, and sends it.
 pub async fn send(
     env: &Env,
-    seeds: &Path,
+    base_backups: &Path,
     link: &mut Link,
     checkpoint: impl FnOnce(&Path) -> Result<RecoveryPoint, Fault> + Send + 'static,
 ) -> Result<(), Broken> {
-    env.disk.create_dir(seeds).map_err(Fault::disk(seeds))?;
-    let scratch = Scratch(env.clone(), seeds.join(format!("{:016x}", env.random.next_u64())));
+    env.disk.create_dir(base_backups).map_err(Fault::disk(base_backups))?;
+    let scratch = Scratch(env.clone(), base_backups.join(format!("{:016x}", env.random.next_u64())));
     let (done, mut taken) = oneshot::channel();
-    let _checkpointer = env.spawn("seed", Priority::Normal, async move {
+    let _checkpointer = env.spawn("backup", Priority::Normal, async move {
         let _ = done.send(checkpoint(&scratch.1).map(|point| (point, scratch)));
         Ok(())
     });
@@ -67,7 +67,7 @@ pub async fn send_empty(applied: Lsn, link: &mut Link) -> Result<(), Broken> {
     link.sender.send(&Message::Manifest(Manifest { point, files: Vec::new() })).await
 }
 
-/// Passes on the seed of a node that has a store.
+/// Passes on the base backup of a node that has a store.
 pub async fn relay(
     env: &Env,
     source: &str,
@@ -89,7 +89,7 @@ pub async fn relay(
     Ok(())
 }
 
-/// A seed whose manifest has arrived.
+/// A base backup whose manifest has arrived.
 pub struct Incoming {
     pub database: DatabaseId,
     pub manifest: Manifest,
