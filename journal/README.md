@@ -12,6 +12,8 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 |---|---|
 | the crates `connect` and `credentials`; `stream::peer` | `net` |
 | `log::env`, `log::sim` | `env` |
+| seed (of a store), seeder; pulse; a replica's mark | base backup, donor; progress report; route id |
+| the stream's ledger, marks, tally; a lane's intake; a decoder's intake, setback | spool table, restart positions, running sum; consumer; front end, stream end |
 | bookmark; landmark; lease (behind PostgreSQL) | source position; last commit; position limit |
 | shape; surveyor, sentry; deed, stretch; fates (of subtransactions) | table schema; catalog poller, schema check; table event, subtransaction range; statuses |
 | in the store: fate, fates; standing, judge | transaction status, transaction table; version status, status lookup |

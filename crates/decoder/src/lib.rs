@@ -18,19 +18,17 @@ mod custody;
 mod decoding;
 mod followers;
 mod gate;
+mod options;
 mod partial;
 mod reorder_buffer;
 mod sealers;
 mod shell;
 mod sorter;
 
-use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
 use async_trait::async_trait;
 use freshet_env::{Env, Listener};
-use freshet_log::LogOptions;
 use freshet_net::peer;
 use freshet_net::peer::{Broken, Fence, Link, Message, RETRY_PAUSE, Request, Service, Standing};
 use freshet_net::status::NodeStatus;
@@ -44,43 +42,10 @@ use crate::custody::Custody;
 use crate::decoding::Decoding;
 pub use crate::followers::Followers;
 use crate::gate::Gate;
+pub use crate::options::DecoderOptions;
 use crate::partial::PartialSpools;
-pub use crate::shell::{Decoder, Intake, Setback, Shell};
+pub use crate::shell::{Decoder, FrontEnd, Shell, StreamEnd};
 pub use crate::sorter::Sorter;
-
-#[derive(Clone)]
-pub struct DecoderOptions {
-    pub data: PathBuf,
-    /// The first primary's peer address. After a promotion, the fence names another.
-    pub source: String,
-    pub memory_bytes: u64,
-    pub retain_bytes: u64,
-    /// It holds even while every replica is gone, so that commits are left with one copy.
-    pub is_cap_strict: bool,
-    /// A transaction's buffered changes are sealed once they reach this size, uncompressed,
-    pub chunk_bytes: u64,
-    /// or this age.
-    pub chunk_age: Duration,
-    pub log: LogOptions,
-    /// Answers [`Request::Bulletins`].
-    pub gossip: Option<Arc<dyn Service>>,
-}
-
-impl DecoderOptions {
-    pub fn new(data: PathBuf, source: String) -> DecoderOptions {
-        DecoderOptions {
-            data,
-            source,
-            memory_bytes: 256_000_000,
-            retain_bytes: 1_000_000_000,
-            is_cap_strict: false,
-            chunk_bytes: 1 << 20,
-            chunk_age: Duration::from_millis(200),
-            log: LogOptions::default(),
-            gossip: None,
-        }
-    }
-}
 
 struct Node {
     shell: Shell,
@@ -108,26 +73,28 @@ impl Decoder {
 }
 
 #[async_trait]
-impl Intake for Node {
+impl FrontEnd for Node {
     fn shell(&self) -> &Shell {
         &self.shell
     }
 
-    async fn run_stream(&self) -> Setback {
+    async fn run_stream(&self) -> StreamEnd {
         match self.decode().await {
-            Broken::TooOld(why) => Setback::Refill(format!("the primary at {} cannot continue: {why}", self.source())),
-            Broken::Local(Fault::Refused(why)) if self.gate.fence().is_some() => Setback::Refill(why),
+            Broken::TooOld(why) => {
+                StreamEnd::Refill(format!("the primary at {} cannot continue: {why}", self.source()))
+            }
+            Broken::Local(Fault::Diverged(why)) if self.gate.fence().is_some() => StreamEnd::Refill(why),
             // A primary that fences nobody cannot know that it has lost nothing.
-            Broken::Local(Fault::Refused(why)) => {
+            Broken::Local(Fault::Diverged(why)) => {
                 self.shell
                     .trouble
                     .alarm(format!("{why}; restore the primary's directory, or empty this one to follow it"));
-                Setback::Wait
+                StreamEnd::Wait
             }
             Broken::Local(fault) => fault.into(),
             Broken::Peer(why) => {
                 self.report(&why);
-                Setback::Wait
+                StreamEnd::Wait
             }
         }
     }
@@ -242,10 +209,10 @@ impl Service for Node {
             }
             Request::Bulletins => peer::refer(&options.gossip, request, link).await,
             Request::Watch { received, follower } => {
-                let pulse = || {
+                let report = || {
                     // For as long as its watch stands, the follower holds at least what it said.
                     followers.note(&follower, received);
-                    stream().ok().map(|stream| stream.pulse())
+                    stream().ok().map(|stream| stream.progress_report())
                 };
                 // A primary that sets no fence counts on no second copy.
                 let on_secured = |position| {
@@ -253,7 +220,7 @@ impl Service for Node {
                         self.custody.note(&stream, position);
                     }
                 };
-                lanes::send_pulses(link, pulse, on_secured).await
+                lanes::send_progress_reports(link, report, on_secured).await
             }
             Request::Vouch(_) => Err(Broken::Peer("it is a decoder".into())),
             Request::Verify => Err(Broken::Peer("it is a decoder, and holds no rows".into())),

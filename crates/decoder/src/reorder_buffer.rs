@@ -88,6 +88,7 @@ impl ReorderBuffer {
         if self.memory_bytes > self.limits.budget_bytes {
             self.evict_largest();
         }
+        assert!(self.memory_bytes <= self.limits.budget_bytes, "the buffer must stay within its budget");
         Ok(())
     }
 

@@ -1,5 +1,5 @@
 //! What every decoder is, whatever its primary: a stream on disk, the followers who read it, and a loop that
-//! opens it again after each setback. An [`Intake`] fills it.
+//! opens it again whenever it has had to be closed. A [`FrontEnd`] fills it.
 //!
 //! The primary can always replace the stream. So one that is damaged is emptied. When the disk is full it is
 //! closed, and opened again as after a crash.
@@ -22,17 +22,17 @@ use crate::{DecoderOptions, Followers, Sorter};
 
 /// The part of a decoder that knows its primary, which is Freshet's own or a PostgreSQL server.
 #[async_trait]
-pub trait Intake: Service {
+pub trait FrontEnd: Service {
     fn shell(&self) -> &Shell;
 
     /// Decodes into the stream on disk, or into a new one, for as long as that stream is good.
-    async fn run_stream(&self) -> Setback;
+    async fn run_stream(&self) -> StreamEnd;
 
     /// Adds what the shell cannot know: the upstream, and why the node is not ready.
     fn describe(&self, status: &mut NodeStatus);
 }
 
-pub enum Setback {
+pub enum StreamEnd {
     /// It has been reported, and may pass.
     Wait,
     /// The stream is of no more use, for this reason.
@@ -40,31 +40,31 @@ pub enum Setback {
     Fault(Fault),
 }
 
-impl From<Fault> for Setback {
-    fn from(fault: Fault) -> Setback {
+impl From<Fault> for StreamEnd {
+    fn from(fault: Fault) -> StreamEnd {
         match fault {
-            Fault::Damaged { .. } | Fault::Inconsistent(_) => Setback::Refill(fault.to_string()),
-            _ => Setback::Fault(fault),
+            Fault::Damaged { .. } | Fault::Inconsistent(_) => StreamEnd::Refill(fault.to_string()),
+            _ => StreamEnd::Fault(fault),
         }
     }
 }
 
 pub struct Decoder {
-    intake: Arc<dyn Intake>,
+    front_end: Arc<dyn FrontEnd>,
     peers: Task,
     runner: Task,
 }
 
 impl Decoder {
-    pub fn start_with(intake: impl Intake, peers: Box<dyn Listener>) -> Decoder {
-        let intake = Arc::new(intake);
-        let env = intake.shell().env.clone();
-        let runner = env.spawn("decoder", Priority::Normal, run(intake.clone()));
-        Decoder { peers: peer::serve(&env, peers, intake.clone()), runner, intake }
+    pub fn start_with(front_end: impl FrontEnd, peers: Box<dyn Listener>) -> Decoder {
+        let front_end = Arc::new(front_end);
+        let env = front_end.shell().env.clone();
+        let runner = env.spawn("decoder", Priority::Normal, run(front_end.clone()));
+        Decoder { peers: peer::serve(&env, peers, front_end.clone()), runner, front_end }
     }
 
     pub fn status(&self) -> NodeStatus {
-        let shell = self.intake.shell();
+        let shell = self.front_end.shell();
         let stream = shell.stream().ok();
         let mut status = stream.as_ref().map(|stream| stream.status(Lsn::MAX, |xid| xid.0)).unwrap_or_default();
         status.role = Role::Decoder;
@@ -72,7 +72,7 @@ impl Decoder {
         status.memory.budget_bytes = shell.options.memory_bytes;
         status.memory.buffered_bytes = shell.buffered_bytes.load(Relaxed);
         status.totals.refills = shell.refills.load(Relaxed);
-        self.intake.describe(&mut status);
+        self.front_end.describe(&mut status);
         status.cause = shell.env.room.check().err().map(|full| full.to_string()).or(status.cause);
         status.ready = status.cause.is_none();
         let is_behind = status.ready && status.lag_seconds > Some(NOTABLE_LAG_SECONDS);
@@ -82,27 +82,27 @@ impl Decoder {
 
     pub async fn stop(mut self) {
         self.peers.stop().await;
-        self.intake.shell().stopping.cancel();
+        self.front_end.shell().stopping.cancel();
         self.runner.join().await;
     }
 }
 
-async fn run(intake: Arc<dyn Intake>) -> Result<(), Fault> {
-    let shell = intake.shell();
+async fn run(front_end: Arc<dyn FrontEnd>) -> Result<(), Fault> {
+    let shell = front_end.shell();
     loop {
-        let pause = match intake.run_stream().await {
-            Setback::Wait => shell.env.jittered(RETRY_PAUSE),
-            Setback::Refill(reason) => {
+        let pause = match front_end.run_stream().await {
+            StreamEnd::Wait => shell.env.jittered(RETRY_PAUSE),
+            StreamEnd::Refill(reason) => {
                 shell.trouble.alarm(format!("refilling from the primary, because {reason}"));
                 shell.refills.fetch_add(1, Relaxed);
                 Stream::destroy(&shell.env, &shell.dir())?;
                 RETRY_PAUSE
             }
-            Setback::Fault(fault) if fault.is_full_disk() => {
+            StreamEnd::Fault(fault) if fault.is_full_disk() => {
                 shell.trouble.report_full_disk(&fault);
                 FULL_DISK_PAUSE
             }
-            Setback::Fault(fault) => return Err(fault),
+            StreamEnd::Fault(fault) => return Err(fault),
         };
         shell.unless_stopping(tokio::time::sleep(pause)).await?;
     }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use freshet_env::{Env, Task};
-use freshet_stream::{Marks, Stream};
+use freshet_stream::{RestartPositions, Stream};
 use freshet_types::{Fault, Frame, FrameBuilder, Lsn, Record};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -58,7 +58,7 @@ impl Sorter {
                 // In the order that records travel, so that none can slip past both.
                 let handed_over = *handed_over.lock();
                 let needed = if is_away.load(Relaxed) && room.check().is_ok() { Lsn::ZERO } else { needed_after() };
-                Marks { needed, resume: unsealed.oldest().map_or(handed_over, |it| it.min(handed_over)) }
+                RestartPositions { needed, resume: unsealed.oldest().map_or(handed_over, |it| it.min(handed_over)) }
             }
         }));
         Sorter {
@@ -143,6 +143,7 @@ impl Sorter {
             self.stream.append_commits(&commits)?;
             self.stream.sync_commits()?;
         }
+        assert!(self.stream.received() >= self.position, "the commit log must cover all that was sorted");
         *self.handed_over.lock() = self.buffer.oldest().unwrap_or(self.position);
         Ok(())
     }

@@ -159,7 +159,7 @@ impl Service for Node {
             Request::Commits { .. } | Request::Spools(_) if is_promoted => {
                 relay::lane(self, &decoders, request, link).await
             }
-            Request::Watch { .. } if is_promoted => relay::pulses(self, link).await,
+            Request::Watch { .. } if is_promoted => relay::reports(self, link).await,
             _ => {
                 let service = self.service().ok_or_else(|| Broken::Peer("it is changing its role".into()))?;
                 service.answer(request, link).await

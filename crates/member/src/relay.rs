@@ -4,7 +4,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use freshet_net::peer;
-use freshet_net::peer::{Broken, Link, Message, Pulse, Receiver, Request, SILENCE_MAX, Sender, Service};
+use freshet_net::peer::{Broken, Link, Message, ProgressReport, Receiver, Request, SILENCE_MAX, Sender, Service};
 use freshet_stream::lanes;
 use freshet_types::database::Database;
 
@@ -22,9 +22,9 @@ pub(crate) async fn lane(node: &Node, decoders: &[String], request: Request, lin
 }
 
 /// The lanes that it relays are as far as it is itself.
-pub(crate) async fn pulses(node: &Node, link: &mut Link) -> Result<(), Broken> {
-    let pulse = |at| Pulse { commits: at, spools: at, ..Pulse::default() };
-    lanes::send_pulses(link, || node.primary().map(|primary| pulse(primary.position())), drop).await
+pub(crate) async fn reports(node: &Node, link: &mut Link) -> Result<(), Broken> {
+    let report = |at| ProgressReport { commits: at, spools: at, ..ProgressReport::default() };
+    lanes::send_progress_reports(link, || node.primary().map(|primary| report(primary.position())), drop).await
 }
 
 async fn relay(node: &Node, decoder: &str, request: Request, link: &mut Link) -> Result<(), Broken> {

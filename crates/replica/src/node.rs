@@ -3,10 +3,10 @@
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use freshet_env::Env;
-use freshet_net::peer::Mark;
+use freshet_net::peer::RouteId;
 use freshet_net::status::CopyProgress;
 use freshet_store::Store;
-use freshet_stream::lanes::Intake;
+use freshet_stream::lanes::Consumer;
 use freshet_stream::{Stream, Trouble};
 use freshet_types::{DatabaseId, Lsn, Timestamp, Xid};
 use parking_lot::{Mutex, RwLock};
@@ -25,10 +25,10 @@ pub(crate) struct Node {
     pub env: Env,
     pub options: ReplicaOptions,
     pub directory: DataDirectory,
-    pub mark: Mark,
+    pub route_id: RouteId,
     /// The replicas through which it gets the stream, itself first.
-    pub route: Mutex<Vec<Mark>>,
-    /// An upstream has sent a pulse. A primary never does, though it gives base backups and positions.
+    pub route: Mutex<Vec<RouteId>>,
+    /// An upstream has sent a progress report. A primary never does, though it gives base backups and positions.
     pub has_upstream: watch::Sender<bool>,
     /// Outlives a new base backup, so that a replica never changes database by itself.
     pub database: Mutex<Option<DatabaseId>>,
@@ -67,12 +67,12 @@ pub(crate) struct Activity {
 
 impl Node {
     pub fn new(env: &Env, options: ReplicaOptions) -> Node {
-        let mark = Mark(env.random.next_u64());
+        let route_id = RouteId(env.random.next_u64());
         Node {
             env: env.clone(),
             directory: DataDirectory::new(env, &options),
-            mark,
-            route: Mutex::new(vec![mark]),
+            route_id,
+            route: Mutex::new(vec![route_id]),
             has_upstream: watch::Sender::new(false),
             options,
             database: Mutex::default(),
@@ -91,7 +91,7 @@ impl Node {
     }
 }
 
-impl Intake for Node {
+impl Consumer for Node {
     fn address(&self) -> String {
         self.options.address.clone()
     }

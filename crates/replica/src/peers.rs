@@ -1,11 +1,11 @@
-//! What a replica gives other nodes: the lanes and their pulse, base backups, and its word on what its disk holds.
+//! What a replica gives other nodes: the lanes, progress reports, base backups, and its word on what its disk holds.
 
 use std::time::Duration;
 
 use async_trait::async_trait;
-use freshet_net::peer::{Broken, Link, Message, PING_INTERVAL, Pulse, Request, STALE_AFTER, Service};
+use freshet_net::peer::{Broken, Link, Message, PING_INTERVAL, ProgressReport, Request, STALE_AFTER, Service};
 use freshet_store::Store;
-use freshet_stream::lanes::Intake;
+use freshet_stream::lanes::Consumer;
 use freshet_stream::{Stream, base_backup, lanes, verify};
 use freshet_types::{DatabaseId, Lsn};
 use tokio::time::Instant;
@@ -44,7 +44,7 @@ impl Service for Node {
                 let position = upstreams::ask_position(self, stream.database(), hops).await?;
                 link.sender.send(&Message::Position(position)).await
             }
-            Request::Watch { .. } => lanes::send_pulses(link, || self.pulse(), drop).await,
+            Request::Watch { .. } => lanes::send_progress_reports(link, || self.progress_report(), drop).await,
             Request::Vouch(origins) => {
                 self.parts.read().store.as_ref().ok_or_else(empty)?;
                 for (xid, through) in origins {
@@ -102,9 +102,9 @@ impl Node {
         self.parts.read().stream.clone().ok_or_else(empty)
     }
 
-    fn pulse(&self) -> Option<Pulse> {
-        let pulse = self.stream().ok()?.pulse();
-        Some(Pulse { route: self.route.lock().clone(), is_relaying: self.has_room_for_commits(), ..pulse })
+    fn progress_report(&self) -> Option<ProgressReport> {
+        let report = self.stream().ok()?.progress_report();
+        Some(ProgressReport { route: self.route.lock().clone(), is_relaying: self.has_room_for_commits(), ..report })
     }
 }
 

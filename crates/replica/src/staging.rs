@@ -11,7 +11,7 @@ use std::sync::Arc;
 use freshet_env::{Priority, Task};
 use freshet_net::peer::Holdings;
 use freshet_store::Store;
-use freshet_stream::{Due, Feed, Scope, Stream};
+use freshet_stream::{Due, Feed, FeedScope, Stream};
 use freshet_types::{Fault, Lsn, Progress, Record, Xid};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -37,8 +37,8 @@ pub(crate) struct Staging {
 impl Staging {
     pub fn start(node: &Arc<Node>, stream: &Stream, store: &Store) -> (Arc<Staging>, Vec<Task>) {
         let scope = match node.options.apply {
-            Apply::Eager => Scope::All,
-            Apply::AtCommit => Scope::Committed,
+            Apply::Eager => FeedScope::All,
+            Apply::AtCommit => FeedScope::Committed,
         };
         let feed = Mutex::new(Feed::new(stream, Holdings::from(&store.recovery_point()), scope));
         let staging =

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use freshet_net::status::{Holdup, NOTABLE_BACKLOG_BYTES, NOTABLE_LAG_SECONDS, NodeStatus, Role};
 use freshet_store::Store;
-use freshet_stream::lanes::Intake;
+use freshet_stream::lanes::Consumer;
 use freshet_types::{Lsn, Xid};
 
 use crate::Apply;

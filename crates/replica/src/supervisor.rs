@@ -18,7 +18,7 @@ use freshet_env::{Priority, Task};
 use freshet_net::peer::{Broken, FULL_DISK_PAUSE, RETRY_PAUSE};
 use freshet_net::status::CopyProgress;
 use freshet_store::Store;
-use freshet_stream::{Marks, Stream};
+use freshet_stream::{RestartPositions, Stream};
 use freshet_types::{DatabaseId, Fault, Lsn};
 use tracing::info;
 
@@ -51,7 +51,7 @@ pub(crate) async fn run(node: Arc<Node>) -> Result<(), Fault> {
         let reason;
         (start, reason) = match ended {
             Broken::Peer(why) => (Start::BaseBackup, format!("the base backup was interrupted: {why}")),
-            Broken::TooOld(why) | Broken::Local(Fault::Refused(why)) => {
+            Broken::TooOld(why) | Broken::Local(Fault::Diverged(why) | Fault::TooFarBehind(why)) => {
                 (Start::BaseBackup, format!("taking a new base backup, because {why}"))
             }
             Broken::Local(Fault::Damaged { path, offset, cause }) if path.starts_with(node.directory.stream()) => {
@@ -173,7 +173,7 @@ impl Attempt {
         let node = self.node.clone();
         self.tasks.extend(stream.maintain(move || {
             let needed = node.parts.read().store.as_ref().map_or(start, |store| store.flushed().applied);
-            Marks { needed, resume: needed }
+            RestartPositions { needed, resume: needed }
         }));
         self.spawn("upstreams", stream, upstreams::follow(self.node.clone(), stream.clone(), donor));
     }

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use freshet_env::Env;
 use freshet_log::LogOptions;
-use freshet_stream::{Marks, Stream, StreamOptions};
+use freshet_stream::{RestartPositions, Stream, StreamOptions};
 use freshet_types::{
     Change, Checksum, DatabaseId, FrameBuilder, Located, Lsn, Op, Record, RecoveryPoint, Run, TableId, Xid,
 };
@@ -28,7 +28,7 @@ fn main() -> Outcome {
     let options = StreamOptions { retain_bytes: 0, log: LogOptions::default() };
     let start = RecoveryPoint { applied: Lsn::FIRST, unfinished: vec![] };
     let stream = Stream::create(&env, &dir, options, DatabaseId(1), &start)?;
-    let tasks = stream.maintain(|| Marks { needed: Lsn::MAX, resume: Lsn::FIRST });
+    let tasks = stream.maintain(|| RestartPositions { needed: Lsn::MAX, resume: Lsn::FIRST });
     let spool = stream.spool(XID).ok_or("no spool")?;
     let append = |records: &[Record]| {
         let mut chunk = FrameBuilder::new(spool.progress().through);

@@ -14,9 +14,9 @@ const PIECE_BYTES: u64 = 1 << 20;
 const SYNC_BYTES: u64 = 32 << 20;
 
 /// A checkpoint's directory, which goes when the sending ends, however it ends.
-struct Scratch(Env, PathBuf);
+struct TemporaryDir(Env, PathBuf);
 
-impl Drop for Scratch {
+impl Drop for TemporaryDir {
     fn drop(&mut self) {
         let _ = self.0.disk.remove_dir(&self.1);
     }
@@ -30,13 +30,13 @@ pub async fn send(
     checkpoint: impl FnOnce(&Path) -> Result<RecoveryPoint, Fault> + Send + 'static,
 ) -> Result<(), Broken> {
     env.disk.create_dir(base_backups).map_err(Fault::disk(base_backups))?;
-    let scratch = Scratch(env.clone(), base_backups.join(format!("{:016x}", env.random.next_u64())));
+    let scratch = TemporaryDir(env.clone(), base_backups.join(format!("{:016x}", env.random.next_u64())));
     let (done, mut taken) = oneshot::channel();
     let _checkpointer = env.spawn("backup", Priority::Normal, async move {
         let _ = done.send(checkpoint(&scratch.1).map(|point| (point, scratch)));
         Ok(())
     });
-    let (point, Scratch(_, dir)) = &loop {
+    let (point, TemporaryDir(_, dir)) = &loop {
         match tokio::time::timeout(PING_INTERVAL, &mut taken).await {
             Ok(outcome) => break outcome.unwrap_or(Err(Fault::Stopping))?,
             Err(_) => link.sender.send(&Message::Ping).await?,

@@ -1,6 +1,6 @@
 //! Makes a stream durable, and bounds its size.
 //!
-//! A checkpoint is the ledger at one position of the commit log, written once that much of the log
+//! A checkpoint is the spool table at one position of the commit log, written once that much of the log
 //! and of every listed spool is synced. Nothing is deleted until a checkpoint that does without it is durable.
 
 use std::collections::BTreeSet;
@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio::task::yield_now;
 
-use crate::ledger::Needs;
 use crate::spool::{Holes, owner};
+use crate::spool_table::Needs;
 use crate::{Spool, Stream};
 
 const INTERVAL: Duration = Duration::from_millis(500);
@@ -28,7 +28,7 @@ pub(crate) struct Checkpoint {
     pub database: DatabaseId,
     pub received: Lsn,
     pub floor: Lsn,
-    /// See [`Marks::resume`].
+    /// See [`RestartPositions::resume`].
     pub resume: Lsn,
     /// Committed ones first, in commit order.
     pub spools: Vec<Listed>,
@@ -47,16 +47,16 @@ type Commit = (Lsn, Progress);
 
 /// The owner's positions, asked for at the start of each checkpoint.
 #[derive(Clone, Copy)]
-pub struct Marks {
+pub struct RestartPositions {
     /// The owner's own recovery may need everything after here.
     pub needed: Lsn,
     /// Every record up to here has been appended. [`Stream::open`] hands this back.
     pub resume: Lsn,
 }
 
-/// The ledger at one moment, on its way to becoming a checkpoint.
+/// The spool table at one moment, on its way to becoming a checkpoint.
 struct Draft {
-    marks: Marks,
+    positions: RestartPositions,
     received: Lsn,
     whole: Lsn,
     floor: Lsn,
@@ -72,7 +72,7 @@ struct Garbage {
 
 impl Stream {
     /// Starts the tasks that checkpoint the stream and delete what it no longer needs.
-    pub fn maintain(&self, marks: impl Fn() -> Marks + Send + 'static) -> [Task; 2] {
+    pub fn maintain(&self, positions: impl Fn() -> RestartPositions + Send + 'static) -> [Task; 2] {
         let (garbage, mut to_delete) = mpsc::channel(GARBAGE_QUEUED_MAX);
         let stream = self.clone();
         let checkpointer = async move {
@@ -83,7 +83,7 @@ impl Stream {
                 }
                 tokio::time::timeout(INTERVAL, stream.0.checkpoint_due.notified()).await.ok();
                 // The lanes run on between these steps. Yielding lets them do so in a simulation too.
-                let draft = stream.draft(marks());
+                let draft = stream.draft(positions());
                 yield_now().await;
                 stream.save(&draft)?;
                 yield_now().await;
@@ -104,28 +104,28 @@ impl Stream {
     }
 
     /// One checkpoint, now. Not while the tasks of [`Stream::maintain`] run.
-    pub fn checkpoint(&self, marks: Marks) -> Result<(), Fault> {
-        let draft = self.draft(marks);
+    pub fn checkpoint(&self, positions: RestartPositions) -> Result<(), Fault> {
+        let draft = self.draft(positions);
         self.save(&draft)?;
         self.delete(self.let_go(draft)?)
     }
 
-    fn draft(&self, mut marks: Marks) -> Draft {
+    fn draft(&self, mut positions: RestartPositions) -> Draft {
         let followers = self.slowest_pin();
         if followers < *self.0.held_through.lock() {
-            marks.needed = marks.needed.min(followers);
+            positions.needed = positions.needed.min(followers);
         }
-        let needs = Needs { own: marks.needed, followers, log_start: self.0.log.start() };
-        let mut ledger = self.ledger();
-        let cap = self.0.env.room.retention(self.0.options.retain_bytes / 2, ledger.finished_bytes());
-        ledger.retain(cap, &needs);
-        let committed = ledger.committed.iter().map(|entry| (entry.spool.clone(), Some((entry.at, entry.last))));
-        let spools: Vec<_> = committed.chain(ledger.open.values().map(|spool| (spool.clone(), None))).collect();
-        let discarded = std::mem::take(&mut ledger.discarded);
-        Draft { marks, received: ledger.received, whole: ledger.whole(), floor: ledger.floor, spools, discarded }
+        let needs = Needs { own: positions.needed, followers, log_start: self.0.log.start() };
+        let mut table = self.spool_table();
+        let cap = self.0.env.room.retention(self.0.options.retain_bytes / 2, table.finished_bytes());
+        table.retain(cap, &needs);
+        let committed = table.committed.iter().map(|entry| (entry.spool.clone(), Some((entry.at, entry.last))));
+        let spools: Vec<_> = committed.chain(table.open.values().map(|spool| (spool.clone(), None))).collect();
+        let discarded = std::mem::take(&mut table.discarded);
+        Draft { positions, received: table.received, whole: table.whole(), floor: table.floor, spools, discarded }
     }
 
-    fn save(&self, &Draft { marks, received, whole, floor, ref spools, .. }: &Draft) -> Result<(), Fault> {
+    fn save(&self, &Draft { positions, received, whole, floor, ref spools, .. }: &Draft) -> Result<(), Fault> {
         self.0.log.sync()?;
         let mut listed = Vec::with_capacity(spools.len());
         for (spool, committed) in spools {
@@ -137,16 +137,16 @@ impl Stream {
                 committed: *committed,
             });
         }
-        let saved = Checkpoint { database: self.database(), received, floor, resume: marks.resume, spools: listed };
+        let saved = Checkpoint { database: self.database(), received, floor, resume: positions.resume, spools: listed };
         control::write(&self.0.env, &self.0.dir.join(FILE), &saved)?;
         *self.0.secured.lock() = whole;
         Ok(())
     }
 
     /// Gives up what the saved draft does without.
-    fn let_go(&self, Draft { marks, received, spools, discarded, .. }: Draft) -> Result<Garbage, Fault> {
+    fn let_go(&self, Draft { positions, received, spools, discarded, .. }: Draft) -> Result<Garbage, Fault> {
         let cap = self.0.env.room.retention(self.0.options.retain_bytes / 2, self.0.log.bytes());
-        self.0.log.trim(cap, marks.needed.min(received))?;
+        self.0.log.trim(cap, positions.needed.min(received))?;
         discarded.iter().for_each(|spool| spool.close());
         let holes = spools.into_iter().map(|(spool, _)| (spool.clone(), spool.take_holes()));
         Ok(Garbage { spools: discarded, holes: holes.filter(|(_, holes)| !holes.is_empty()).collect() })

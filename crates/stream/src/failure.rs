@@ -15,7 +15,7 @@ impl Stream {
         Ok(())
     }
 
-    /// Marks the stream as no longer to be trusted or written. Only the first fault is kept.
+    /// RestartPositions the stream as no longer to be trusted or written. Only the first fault is kept.
     pub fn fail(&self, fault: Fault) {
         let mut first = self.0.fault.lock();
         // `Stopping` is the echo of another task's fault, which may not have been reported yet.
@@ -35,8 +35,8 @@ impl Stream {
         self.0.failed.send_replace(true);
         *self.0.writer.lock() = None;
         let spools: Vec<_> = {
-            let ledger = self.ledger();
-            ledger.unfinished(Lsn::ZERO).chain(&ledger.discarded).cloned().collect()
+            let table = self.spool_table();
+            table.unfinished(Lsn::ZERO).chain(&table.discarded).cloned().collect()
         };
         spools.iter().for_each(|spool| spool.close());
         // A task that finds another already stopped is no reason for the owner to stop too.
@@ -53,7 +53,7 @@ mod tests {
     use freshet_types::{DatabaseId, RecoveryPoint};
 
     use super::*;
-    use crate::{Marks, StreamOptions};
+    use crate::{RestartPositions, StreamOptions};
 
     #[test]
     fn stopping_its_tasks_one_by_one_is_not_a_fault_of_the_stream() {
@@ -61,7 +61,8 @@ mod tests {
             let options = StreamOptions { retain_bytes: 0, log: LogOptions { segment_bytes: 1024 } };
             let (env, at) = (world.machine("replica").env(), RecoveryPoint { applied: Lsn::FIRST, unfinished: vec![] });
             let stream = Stream::create(&env, Path::new("/stream"), options, DatabaseId(1), &at).unwrap();
-            let [mut checkpointer, reclaimer] = stream.maintain(|| Marks { needed: Lsn::FIRST, resume: Lsn::FIRST });
+            let [mut checkpointer, reclaimer] =
+                stream.maintain(|| RestartPositions { needed: Lsn::FIRST, resume: Lsn::FIRST });
             reclaimer.stop().await;
             checkpointer.join().await;
             assert!(stream.close().is_none());

@@ -11,18 +11,18 @@ use freshet_net::peer::{Broken, Holdings};
 use freshet_types::Lsn;
 use parking_lot::Mutex;
 
-use crate::ledger::Ledger;
+use crate::spool_table::SpoolTable;
 use crate::{Chunk, Spool, Stream};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Scope {
+pub enum FeedScope {
     Committed,
     All,
 }
 
 pub struct Feed {
     stream: Stream,
-    scope: Scope,
+    scope: FeedScope,
     holdings: Holdings,
     /// The open transactions that have not had their turn in this round.
     round: VecDeque<Arc<Spool>>,
@@ -38,7 +38,7 @@ pub struct Due {
 }
 
 impl Feed {
-    pub fn new(stream: &Stream, holdings: Holdings, scope: Scope) -> Feed {
+    pub fn new(stream: &Stream, holdings: Holdings, scope: FeedScope) -> Feed {
         let pin = stream.pin(holdings.whole);
         Feed { stream: stream.clone(), scope, holdings, round: VecDeque::new(), pin }
     }
@@ -46,13 +46,13 @@ impl Feed {
     /// The next chunk, which then counts as held. `None` until [`Stream::watch_spools`] changes.
     pub fn next_chunk(&mut self) -> Result<Option<Due>, Broken> {
         let stream = self.stream.clone();
-        let ledger = stream.ledger();
-        if self.holdings.whole < ledger.floor {
-            let (floor, whole) = (ledger.floor, self.holdings.whole);
+        let table = stream.spool_table();
+        if self.holdings.whole < table.floor {
+            let (floor, whole) = (table.floor, self.holdings.whole);
             return Err(Broken::TooOld(format!("its spools go back to {floor}, and {whole} is needed")));
         }
         let mut all_whole = true;
-        for committed in ledger.committed_after(self.holdings.whole) {
+        for committed in table.committed_after(self.holdings.whole) {
             if let Some(due) = self.take(&committed.spool)? {
                 return Ok(Some(due));
             }
@@ -63,23 +63,23 @@ impl Feed {
             }
         }
         if all_whole {
-            self.advance(ledger.received);
+            self.advance(table.received);
         }
-        if let Some(due) = self.next_turn(&ledger)? {
+        if let Some(due) = self.next_turn(&table)? {
             return Ok(Some(due));
         }
         if all_whole {
-            self.holdings.held.retain(|&xid, _| xid.0 >= ledger.received || ledger.open.contains_key(&xid));
+            self.holdings.held.retain(|&xid, _| xid.0 >= table.received || table.open.contains_key(&xid));
         }
-        if self.scope == Scope::All {
-            self.round.extend(ledger.open.values().cloned());
+        if self.scope == FeedScope::All {
+            self.round.extend(table.open.values().cloned());
         }
-        self.next_turn(&ledger)
+        self.next_turn(&table)
     }
 
-    fn next_turn(&mut self, ledger: &Ledger) -> Result<Option<Due>, Broken> {
+    fn next_turn(&mut self, table: &SpoolTable) -> Result<Option<Due>, Broken> {
         while let Some(spool) = self.round.pop_front() {
-            if ledger.open.contains_key(&spool.xid())
+            if table.open.contains_key(&spool.xid())
                 && let Some(due) = self.take(&spool)?
             {
                 return Ok(Some(due));

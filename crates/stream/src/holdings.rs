@@ -1,4 +1,4 @@
-//! What a stream holds and lacks, as its ledger tells: for the lane that fills it, and for whoever must know
+//! What a stream holds and lacks, as its spool table tells: for the lane that fills it, and for whoever must know
 //! whom it can serve, or what it is a copy of.
 
 use std::collections::BTreeMap;
@@ -11,15 +11,15 @@ use crate::Stream;
 impl Stream {
     /// Where the bulk lane into this node must resume.
     pub fn holdings(&self) -> Holdings {
-        let ledger = self.ledger();
-        let whole = ledger.whole();
-        let held = ledger.unfinished(whole).map(|spool| (spool.xid(), spool.progress().through)).collect();
-        Holdings { whole, known: ledger.received, held }
+        let table = self.spool_table();
+        let whole = table.whole();
+        let held = table.unfinished(whole).map(|spool| (spool.xid(), spool.progress().through)).collect();
+        Holdings { whole, known: table.received, held }
     }
 
     /// The origins of the spools that do not begin with their transactions.
     pub fn late_origins(&self) -> BTreeMap<Xid, Lsn> {
-        self.ledger().unfinished(Lsn::ZERO).filter_map(|spool| Some((spool.xid(), spool.late_origin()?))).collect()
+        self.spool_table().unfinished(Lsn::ZERO).filter_map(|spool| Some((spool.xid(), spool.late_origin()?))).collect()
     }
 
     /// Whether a follower that stands there, with no transaction open, can be served.
@@ -30,7 +30,7 @@ impl Stream {
 
     /// A follower that stands before here needs a base backup.
     pub fn oldest_served(&self) -> Lsn {
-        self.0.log.start().max(self.ledger().floor)
+        self.0.log.start().max(self.spool_table().floor)
     }
 
     /// Every commit through here is on this node's disk, whole, as of the last checkpoint.
@@ -39,7 +39,7 @@ impl Stream {
     }
 
     pub fn committed_at(&self, xid: Xid) -> Option<Lsn> {
-        self.ledger().committed_after(xid.0).find(|entry| entry.spool.xid() == xid).map(|entry| entry.at)
+        self.spool_table().committed_after(xid.0).find(|entry| entry.spool.xid() == xid).map(|entry| entry.at)
     }
 
     /// Whether this node's disk holds the transaction through that position, or has no more use for it.
@@ -51,14 +51,14 @@ impl Stream {
     }
 
     pub(crate) fn lacks_committed_chunks(&self) -> bool {
-        self.ledger().committed.iter().any(|committed| !committed.is_whole())
+        self.spool_table().committed.iter().any(|committed| !committed.is_whole())
     }
 
     /// Bytes in whole spools that wait behind the first to commit after `applied`. Zero while that one
     /// is still arriving, so that holding back the bulk lane on this figure cannot starve it.
     pub fn spooled_backlog(&self, applied: Lsn) -> u64 {
-        let ledger = self.ledger();
-        let whole = ledger.committed_after(applied).take_while(|committed| committed.is_whole());
+        let table = self.spool_table();
+        let whole = table.committed_after(applied).take_while(|committed| committed.is_whole());
         whole.skip(1).map(|committed| committed.spool.stored_bytes()).sum()
     }
 }

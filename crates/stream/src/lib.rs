@@ -18,15 +18,15 @@ mod failure;
 mod feed;
 mod holdings;
 pub mod lanes;
-mod ledger;
 mod recovery;
 mod spool;
+mod spool_table;
 mod stream;
 mod trouble;
 pub mod verify;
 
-pub use checkpoint::Marks;
-pub use feed::{Due, Feed, Scope};
+pub use checkpoint::RestartPositions;
+pub use feed::{Due, Feed, FeedScope};
 pub use spool::{Chunk, Spool, inspect_spool};
 pub use stream::{Stream, StreamOptions};
 pub use trouble::Trouble;

@@ -12,8 +12,8 @@ use freshet_log::{Log, Next, control};
 use freshet_types::{DatabaseId, Fault, Lsn, Malformed, Progress, RecoveryPoint, Xid};
 
 use crate::checkpoint::{Checkpoint, FILE, Listed};
-use crate::ledger::Ledger;
-use crate::{Marks, Stream, StreamOptions};
+use crate::spool_table::SpoolTable;
+use crate::{RestartPositions, Stream, StreamOptions};
 
 impl Stream {
     /// Empties the directory, and starts a stream that goes on from `at`.
@@ -26,12 +26,12 @@ impl Stream {
     ) -> Result<Stream, Fault> {
         Stream::destroy(env, dir)?;
         let log = Log::create(env, &dir.join("commits"), at.applied, options.log)?;
-        let stream = Stream::assemble(env, dir, options, database, log, Ledger::new(at.applied, at.applied));
+        let stream = Stream::assemble(env, dir, options, database, log, SpoolTable::new(at.applied, at.applied));
         env.disk.create_dir(&stream.spools_dir()).map_err(Fault::disk(dir))?;
         for &(xid, origin) in &at.unfinished {
-            stream.ledger().open.insert(xid, Arc::new(stream.new_spool(xid, origin)));
+            stream.spool_table().open.insert(xid, Arc::new(stream.new_spool(xid, origin)));
         }
-        stream.checkpoint(Marks { needed: at.applied, resume: at.applied })?;
+        stream.checkpoint(RestartPositions { needed: at.applied, resume: at.applied })?;
         Ok(stream)
     }
 
@@ -41,14 +41,19 @@ impl Stream {
         env.disk.remove_dir(dir).map_err(Fault::disk(dir))
     }
 
-    /// The stream that an earlier run left, if any, and its last [`Marks::resume`].
+    /// The stream that an earlier run left, if any, and its last [`RestartPositions::resume`].
     pub fn open(env: &Env, dir: &Path, options: StreamOptions) -> Result<Option<(Stream, Lsn)>, Fault> {
         let Some(saved) = control::read::<Checkpoint>(env, &dir.join(FILE))? else { return Ok(None) };
         if saved.spools.iter().any(|listed| listed.committed.is_some_and(|(at, _)| at <= listed.xid.0)) {
             return Err(Fault::damaged(&dir.join(FILE), 0)(Malformed("a transaction commits before it begins")));
         }
+        let commits = saved.spools.iter().filter_map(|listed| Some(listed.committed?.0));
+        if !commits.chain([saved.received]).is_sorted() {
+            return Err(Fault::damaged(&dir.join(FILE), 0)(Malformed("its commits are out of order")));
+        }
         let log = Log::open(env, &dir.join("commits"), options.log)?;
-        let stream = Stream::assemble(env, dir, options, saved.database, log, Ledger::new(saved.received, saved.floor));
+        let stream =
+            Stream::assemble(env, dir, options, saved.database, log, SpoolTable::new(saved.received, saved.floor));
 
         let names = stream.spool_files()?;
         let listed: BTreeSet<Xid> = saved.spools.iter().map(|listed| listed.xid).collect();
@@ -58,10 +63,10 @@ impl Stream {
             newer.into_iter().map(|xid| Listed { xid, origin: Progress::none(xid), synced: xid.0, committed: None });
         for Listed { xid, origin, synced, committed } in saved.spools.into_iter().chain(newer) {
             let spool = Arc::new(stream.new_spool(xid, origin).recover(synced)?);
-            let mut ledger = stream.ledger();
-            ledger.open.insert(xid, spool);
+            let mut table = stream.spool_table();
+            table.open.insert(xid, spool);
             if let Some((at, last)) = committed {
-                ledger.commit(xid, at, last);
+                table.commit(xid, at, last);
             }
         }
         stream.remove_spools(&stale)?;

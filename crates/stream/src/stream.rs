@@ -1,6 +1,6 @@
-//! One node's copy of the stream: its commit log, its spools, and the ledger that ties them together.
+//! One node's copy of the stream: its commit log, its spools, and the spool table that ties them together.
 //!
-//! Invariant: `floor <= released <= received`. Followers and the applier read the commit log up to
+//! Invariant: `released <= received`, and neither goes back. Followers and the applier read the commit log up to
 //! `released`; whoever appends decides whether that must first be synced.
 
 use std::ops::Range;
@@ -16,7 +16,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
 use crate::Spool;
-use crate::ledger::Ledger;
+use crate::spool_table::SpoolTable;
 
 #[derive(Clone, Copy)]
 pub struct StreamOptions {
@@ -45,7 +45,7 @@ pub(crate) struct Shared {
     pub secured: Mutex<Lsn>,
     /// `None` once the stream is closed.
     pub writer: Mutex<Option<Log>>,
-    ledger: Mutex<Ledger>,
+    table: Mutex<SpoolTable>,
     pins: Mutex<Vec<Weak<Mutex<Lsn>>>>,
     released: watch::Sender<Lsn>,
     spools: watch::Sender<()>,
@@ -63,7 +63,7 @@ impl Stream {
         options: StreamOptions,
         database: DatabaseId,
         log: Log,
-        ledger: Ledger,
+        table: SpoolTable,
     ) -> Stream {
         Stream(Arc::new(Shared {
             env: env.clone(),
@@ -77,7 +77,7 @@ impl Stream {
             secured: Mutex::default(),
             released: watch::Sender::new(log.handle().end()),
             writer: Mutex::new(Some(log)),
-            ledger: Mutex::new(ledger),
+            table: Mutex::new(table),
             pins: Mutex::default(),
             spools: watch::Sender::new(()),
             failed: watch::Sender::new(false),
@@ -93,7 +93,7 @@ impl Stream {
 
     /// The end of the commit log.
     pub fn received(&self) -> Lsn {
-        self.ledger().received
+        self.spool_table().received
     }
 
     /// Appends to the commit log. The frames must go on from [`Stream::received`].
@@ -109,27 +109,27 @@ impl Stream {
         frames.iter().zip(records).try_for_each(|(frame, records)| self.enter(&records, frame.end))
     }
 
-    /// Brings the ledger up to date with one frame of the commit log.
+    /// Brings the spool table up to date with one frame of the commit log.
     pub(crate) fn enter(&self, records: &[Located], end: Lsn) -> Result<(), Fault> {
         let (mut commits, mut large_commits) = (0, 0);
-        let mut ledger = self.ledger();
+        let mut table = self.spool_table();
         for located in records {
             match located.record {
                 Record::Commit { ref changes } => commits += u64::from(SourcePosition::from_changes(changes).is_none()),
-                Record::Begin => drop(self.spool_in(&mut ledger, Xid(located.start))),
-                Record::StreamCommit { xid, last } if ledger.commit(xid, located.end(), last) => large_commits += 1,
-                Record::StreamAbort { xid } => ledger.abort(xid),
+                Record::Begin => drop(self.spool_in(&mut table, Xid(located.start))),
+                Record::StreamCommit { xid, last } if table.commit(xid, located.end(), last) => large_commits += 1,
+                Record::StreamAbort { xid } => table.abort(xid),
                 Record::Heartbeat { time } => *self.0.heartbeat.lock() = Some(time),
                 Record::Running { ref open } => {
-                    ledger.abort_ruled_out(located);
-                    ledger.note_running(located.start, open);
+                    table.abort_ruled_out(located);
+                    table.note_running(located.start, open);
                 }
-                Record::Epoch { .. } => ledger.abort_ruled_out(located),
+                Record::Epoch { .. } => table.abort_ruled_out(located),
                 _ => return Err(Fault::Inconsistent(format!("the record at {} is out of place", located.start))),
             }
         }
-        ledger.received = end;
-        drop(ledger);
+        table.received = end;
+        drop(table);
         self.count(|totals| totals.commits += commits + large_commits);
         if large_commits > 0 {
             self.0.spools.send_replace(());
@@ -144,7 +144,11 @@ impl Stream {
 
     /// Lets readers have all that was appended to the commit log.
     pub fn release(&self) {
-        self.0.released.send_replace(self.received());
+        self.0.released.send_modify(|released| {
+            let received = self.received();
+            assert!(*released <= received, "a reader may already have what was released");
+            *released = received;
+        });
     }
 
     pub fn watch_released(&self) -> watch::Receiver<Lsn> {
@@ -158,11 +162,11 @@ impl Stream {
 
     /// The transaction's spool, unless it has ended and is gone.
     pub fn spool(&self, xid: Xid) -> Option<Arc<Spool>> {
-        self.spool_in(&mut self.ledger(), xid)
+        self.spool_in(&mut self.spool_table(), xid)
     }
 
-    fn spool_in(&self, ledger: &mut Ledger, xid: Xid) -> Option<Arc<Spool>> {
-        ledger.spool(xid, || self.new_spool(xid, Progress::none(xid)))
+    fn spool_in(&self, table: &mut SpoolTable, xid: Xid) -> Option<Arc<Spool>> {
+        table.spool(xid, || self.new_spool(xid, Progress::none(xid)))
     }
 
     pub(crate) fn new_spool(&self, xid: Xid, origin: Progress) -> Spool {
@@ -210,7 +214,7 @@ impl Stream {
 
     /// The size of what the cap applies to.
     pub fn retained_bytes(&self) -> u64 {
-        self.0.log.bytes() + self.ledger().finished_bytes()
+        self.0.log.bytes() + self.spool_table().finished_bytes()
     }
 
     /// For commits that would cost too much to make again, were a slow follower to miss them. What is returned
@@ -220,8 +224,8 @@ impl Stream {
         self.pin(commits.start)
     }
 
-    pub(crate) fn ledger(&self) -> MutexGuard<'_, Ledger> {
-        self.0.ledger.lock()
+    pub(crate) fn spool_table(&self) -> MutexGuard<'_, SpoolTable> {
+        self.0.table.lock()
     }
 
     pub(crate) fn pin(&self, whole: Lsn) -> Arc<Mutex<Lsn>> {
@@ -248,9 +252,9 @@ impl Stream {
     pub fn status(&self, applied: Lsn, staged: impl Fn(Xid) -> Lsn) -> NodeStatus {
         let mut status = NodeStatus { database: Some(self.database().to_string()), ..NodeStatus::default() };
         let (received, all, unfinished): (_, Vec<_>, Vec<_>) = {
-            let ledger = self.ledger();
-            let all = ledger.unfinished(Lsn::ZERO).chain(&ledger.discarded).cloned().collect();
-            (ledger.received, all, ledger.unfinished(applied).cloned().collect())
+            let table = self.spool_table();
+            let all = table.unfinished(Lsn::ZERO).chain(&table.discarded).cloned().collect();
+            (table.received, all, table.unfinished(applied).cloned().collect())
         };
         status.received = Some(received);
         status.followers = Arc::strong_count(&self.0.followers) as u64 - 1;

@@ -14,9 +14,9 @@ const REMEMBERED_MAX: usize = 8;
 const WARN_AFTER: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
-pub struct Trouble(Mutex<Option<Spell>>);
+pub struct Trouble(Mutex<Option<Episode>>);
 
-struct Spell {
+struct Episode {
     began: Instant,
     /// Newest first, each with whether it has been warned of.
     reasons: VecDeque<(String, bool)>,
@@ -42,8 +42,9 @@ impl Trouble {
     }
 
     fn note(&self, reason: String, warn_after: Duration) {
-        let mut spell = self.0.lock();
-        let Spell { began, reasons } = spell.get_or_insert(Spell { began: Instant::now(), reasons: VecDeque::new() });
+        let mut episode = self.0.lock();
+        let Episode { began, reasons } =
+            episode.get_or_insert(Episode { began: Instant::now(), reasons: VecDeque::new() });
         let known = reasons.iter().position(|(known, _)| *known == reason).and_then(|index| reasons.remove(index));
         let is_serious = began.elapsed() >= warn_after;
         match known {
@@ -56,8 +57,8 @@ impl Trouble {
     }
 
     pub fn clear(&self) {
-        if let Some(spell) = self.0.lock().take() {
-            info!(waited_ms = spell.began.elapsed().as_millis() as u64, "the wait is over");
+        if let Some(episode) = self.0.lock().take() {
+            info!(waited_ms = episode.began.elapsed().as_millis() as u64, "the wait is over");
         }
     }
 

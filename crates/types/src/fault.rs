@@ -39,6 +39,14 @@ pub enum Fault {
     #[error("{0}")]
     Refused(String),
 
+    /// The node holds commits that its upstream's log does without. It must erase its data, and be filled again.
+    #[error("{0}")]
+    Diverged(String),
+
+    /// No upstream's log goes back to where the node stands. It must erase its data, and be filled again.
+    #[error("{0}")]
+    TooFarBehind(String),
+
     /// The node cannot start as it is set up. The message names the next step.
     #[error("{0}")]
     Setup(String),

@@ -113,7 +113,7 @@ impl Located {
     /// Fails if the record begins an epoch that does without some of what is held, through `held`.
     pub fn check_follows(&self, held: Lsn) -> Result<(), Fault> {
         match self.record {
-            Record::Epoch { after } if after < held && held <= self.start => Err(Fault::Refused(format!(
+            Record::Epoch { after } if after < held && held <= self.start => Err(Fault::Diverged(format!(
                 "this node holds the log through {held}, but the primary has gone on from {after}"
             ))),
             _ => Ok(()),

@@ -7,7 +7,7 @@ use freshet_env::Env;
 use freshet_env::sim::{DiskImage, World};
 use freshet_log::{Log, LogOptions, Next, inspect_segment};
 use freshet_net::peer::Holdings;
-use freshet_stream::{Feed, Marks, Scope, Stream, StreamOptions, inspect_spool};
+use freshet_stream::{Feed, FeedScope, RestartPositions, Stream, StreamOptions, inspect_spool};
 use freshet_types::{DatabaseId, Fault, Lsn, RecoveryPoint};
 
 use crate::frames::{XID, story};
@@ -130,12 +130,12 @@ pub fn new_stream(env: &Env) -> Stream {
 
 pub fn checkpoint(stream: &Stream) -> Result<(), Fault> {
     let _ = (stream.holdings(), stream.status(Lsn::FIRST, |xid| xid.0));
-    stream.checkpoint(Marks { needed: Lsn::FIRST, resume: Lsn::FIRST })
+    stream.checkpoint(RestartPositions { needed: Lsn::FIRST, resume: Lsn::FIRST })
 }
 
 /// Reads every chunk that a follower with these holdings would be sent.
 pub fn feed(stream: &Stream, holdings: Holdings) -> Result<(), Fault> {
-    let mut feed = Feed::new(stream, holdings, Scope::All);
+    let mut feed = Feed::new(stream, holdings, FeedScope::All);
     while let Ok(Some(due)) = feed.next_chunk() {
         if let Some(chunk) = due.spool.read(&due.chunk)? {
             chunk.after(due.held)?.records()?;

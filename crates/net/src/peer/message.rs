@@ -8,7 +8,7 @@ use bytes::Bytes;
 use freshet_types::{DatabaseId, Frame, Lsn, Table, Xid};
 use serde::{Deserialize, Serialize};
 
-use super::payload::{Holdings, Manifest, Pulse, Sum, Summed};
+use super::payload::{Holdings, Manifest, ProgressReport, Sum, Summed};
 use super::stripes::Stripe;
 use super::{Fence, Incarnation, Standing};
 
@@ -32,7 +32,7 @@ pub enum Request {
     Fence(Option<Fence>),
     /// The node that others reach at `address` is to be the primary.
     Promote { address: String, decoders: Vec<String> },
-    /// An upstream's [`Pulse`], again and again. `received` is the end of the follower's commit log.
+    /// An upstream's [`ProgressReport`], again and again. `received` is the end of the follower's commit log.
     Watch { received: Lsn, follower: String },
     /// A replica answers with a ping once its disk holds each of these transactions through that position.
     Vouch(BTreeMap<Xid, Lsn>),
@@ -119,7 +119,7 @@ pub enum Message {
         packed: Bytes,
         patience: Option<Duration>,
     },
-    Pulse(Pulse),
+    ProgressReport(ProgressReport),
     /// Comes first on each connection of a bundle. The hello follows, on the stream that they make.
     Stripe(Stripe),
 }
@@ -145,7 +145,7 @@ impl Message {
             Message::Standing(_) => "a decoder's standing",
             Message::Bulletins { .. } => "nodes' statuses",
             Message::Progress(_) => "a report of progress",
-            Message::Pulse(_) => "a pulse",
+            Message::ProgressReport(_) => "a progress report",
             Message::Stripe(_) => "a stripe",
         }
     }

@@ -15,7 +15,7 @@ use freshet_env::{Connection, Env};
 use freshet_types::{DatabaseId, Fault, Lsn};
 pub use link::{Link, Receiver, Sender};
 pub use message::{Message, Refusal, Request, WalReader};
-pub use payload::{Border, Holdings, Manifest, Mark, Pulse, Sum, Summed};
+pub use payload::{Border, Holdings, Manifest, ProgressReport, RouteId, Sum, Summed};
 pub use server::{Service, refer, serve};
 
 /// How often a side with nothing to say shows that it is there.

@@ -24,16 +24,16 @@ impl From<&RecoveryPoint> for Holdings {
 
 /// By which a replica knows itself in a route. It is drawn at each start.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Mark(pub u64);
+pub struct RouteId(pub u64);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Pulse {
+pub struct ProgressReport {
     /// How far it can send the commit log.
     pub commits: Lsn,
     /// Its spools hold all that was logged before here.
     pub spools: Lsn,
     /// The replicas through which it gets the stream, itself first.
-    pub route: Vec<Mark>,
+    pub route: Vec<RouteId>,
     /// It takes in all that it is sent, and would turn to another upstream if that were better. So if
     /// it is behind, its followers could do no better. Never true of a decoder.
     pub is_relaying: bool,

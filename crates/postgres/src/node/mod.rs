@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use durable::{Catalogs, last_source_position};
-use freshet_decoder::{Decoder, DecoderOptions, Intake, Setback, Shell, Sorter};
+use freshet_decoder::{Decoder, DecoderOptions, FrontEnd, Shell, Sorter, StreamEnd};
 use freshet_env::{Env, Listener, Priority};
 use freshet_net::peer::RETRY_PAUSE;
 use freshet_net::status::NodeStatus;
@@ -67,12 +67,12 @@ pub fn start_decoder(env: &Env, options: DecoderOptions, source: Source, peers: 
 }
 
 #[async_trait]
-impl Intake for Node {
+impl FrontEnd for Node {
     fn shell(&self) -> &Shell {
         &self.shell
     }
 
-    async fn run_stream(&self) -> Setback {
+    async fn run_stream(&self) -> StreamEnd {
         let mut files = match self.shell.unless_stopping(self.open()).await.flatten() {
             Ok(files) => files,
             Err(fault) => return fault.into(),

@@ -49,7 +49,9 @@ impl Service for Node {
                 let released = *stream()?.watch_released().borrow();
                 link.sender.send(&Message::Position(released)).await
             }
-            Request::Watch { .. } => lanes::send_pulses(link, || stream().ok().map(|it| it.pulse()), drop).await,
+            Request::Watch { .. } => {
+                lanes::send_progress_reports(link, || stream().ok().map(|it| it.progress_report()), drop).await
+            }
             Request::Verify => self.answer_verify(link).await,
             Request::Bulletins => peer::refer(&self.shell.options.gossip, request, link).await,
             _ => Err(Broken::Peer("it is a decoder, whose primary is a PostgreSQL server".into())),

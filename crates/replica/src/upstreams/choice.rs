@@ -1,4 +1,4 @@
-//! Whom to follow. This is a state machine: it is told of pulses, broken lanes and time, and has three rules.
+//! Whom to follow. This is a state machine: it is told of progress reports, broken lanes and time, and has three rules.
 //!
 //! - **Leave** an upstream as soon as another has a better [`Grade`], and take the first of the best.
 //! - **Return** to an earlier one on the list once it has kept up with us, on both lanes, for a while. Each
@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use freshet_net::peer::{Mark, Pulse, RETRY_PAUSE};
+use freshet_net::peer::{ProgressReport, RETRY_PAUSE, RouteId};
 use freshet_types::Lsn;
 
 use super::HOPS_MAX;
@@ -52,19 +52,19 @@ pub(super) struct Switch {
 }
 
 impl Choice {
-    pub fn new(mark: Mark, upstreams: usize, donor: Option<usize>) -> Choice {
+    pub fn new(route_id: RouteId, upstreams: usize, donor: Option<usize>) -> Choice {
         let now = Duration::ZERO;
         Choice {
             upstreams: (0..upstreams).map(|_| Upstream::new()).collect(),
-            own: Own { mark, now, commits: Lsn::ZERO, spools: Lsn::ZERO, fed_at: now },
+            own: Own { route_id, now, commits: Lsn::ZERO, spools: Lsn::ZERO, fed_at: now },
             current: None,
             patient_until: PATIENCE,
             donor,
         }
     }
 
-    pub fn on_pulse(&mut self, index: usize, pulse: Pulse) {
-        self.upstreams[index].pulse = pulse;
+    pub fn on_report(&mut self, index: usize, report: ProgressReport) {
+        self.upstreams[index].report = report;
         self.upstreams[index].hear(self.own.now);
     }
 
@@ -85,7 +85,7 @@ impl Choice {
     }
 
     /// `ours` says how far our own stream is.
-    pub fn tick(&mut self, elapsed: Duration, ours: &Pulse) -> Option<Switch> {
+    pub fn tick(&mut self, elapsed: Duration, ours: &ProgressReport) -> Option<Switch> {
         self.measure(elapsed, ours);
         self.note_service();
         let to = match self.current {
@@ -97,26 +97,26 @@ impl Choice {
     }
 
     /// The replicas through which we get the stream, ourselves first.
-    pub fn route(&self) -> Vec<Mark> {
-        let beyond = self.current.iter().flat_map(|&(index, _)| &self.upstreams[index].pulse.route);
-        let beyond = beyond.copied().take_while(|&mark| mark != self.own.mark);
-        [self.own.mark].into_iter().chain(beyond).take(HOPS_MAX.into()).collect()
+    pub fn route(&self) -> Vec<RouteId> {
+        let beyond = self.current.iter().flat_map(|&(index, _)| &self.upstreams[index].report.route);
+        let beyond = beyond.copied().take_while(|&route_id| route_id != self.own.route_id);
+        [self.own.route_id].into_iter().chain(beyond).take(HOPS_MAX.into()).collect()
     }
 
-    fn measure(&mut self, elapsed: Duration, ours: &Pulse) {
+    fn measure(&mut self, elapsed: Duration, ours: &ProgressReport) {
         let own = &mut self.own;
         own.now += elapsed.min(TICK_MAX);
         if ours.commits > own.commits {
             own.fed_at = own.now;
-            // Commits say as much as a pulse, which one lost packet can hold up.
+            // Commits say as much as a progress report, which one lost packet can hold up.
             if let Some(upstream) = self.current.map(|(index, _)| &mut self.upstreams[index]) {
-                upstream.pulse.commits = upstream.pulse.commits.max(ours.commits);
+                upstream.report.commits = upstream.report.commits.max(ours.commits);
                 upstream.hear(own.now);
             }
         }
         (own.commits, own.spools) = (ours.commits, ours.spools);
         let audible = self.upstreams.iter().filter(|upstream| upstream.is_audible(own.now));
-        let newest = audible.map(|upstream| upstream.pulse.commits).fold(own.commits, Lsn::max);
+        let newest = audible.map(|upstream| upstream.report.commits).fold(own.commits, Lsn::max);
         self.upstreams.iter_mut().for_each(|upstream| upstream.measure(own, newest));
     }
 
@@ -156,7 +156,7 @@ impl Choice {
 
     fn return_from(&mut self, current: usize) -> Option<usize> {
         // Two replicas that prefer each other must not both return at once.
-        let stagger = Duration::from_millis(self.own.mark.0 % 1000);
+        let stagger = Duration::from_millis(self.own.route_id.0 % 1000);
         let is_due = |upstream: &Upstream| {
             let hold = RETURN_AFTER * (1 << upstream.returns.min(RETURN_DOUBLINGS_MAX)) + stagger;
             self.own.now >= upstream.faltered_at + hold

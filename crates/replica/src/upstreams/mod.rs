@@ -1,4 +1,4 @@
-//! Follows the upstream that [`choice`] names, and tells it what the pulses and the lanes say.
+//! Follows the upstream that [`choice`] names, and tells it what the progress reports and the lanes say.
 //!
 //! The stream resumes by position, so a change of upstream fetches nothing again. New connections take a
 //! few round trips to open and more to reach their speed, so the old commit lane runs on meanwhile.
@@ -33,12 +33,12 @@ pub(crate) const HOPS_MAX: u8 = 16;
 /// How long the commit lane of an upstream that was left runs beside the next one's.
 const OVERLAP: Duration = Duration::from_secs(3);
 
-/// Follows for ever, unless the replica needs a new base backup: that is reported as [`Fault::Refused`].
+/// Follows for ever, unless the replica needs a new base backup: that is reported as [`Fault::TooFarBehind`].
 /// `donor` is the upstream that has just given one.
 pub(crate) async fn follow(node: Arc<Node>, stream: Stream, donor: Option<usize>) -> Result<(), Fault> {
     node.env.room.wait().await;
     let upstreams = 0..node.options.upstreams.len();
-    let choice = Mutex::new(Choice::new(node.mark, upstreams.len(), donor));
+    let choice = Mutex::new(Choice::new(node.route_id, upstreams.len(), donor));
     let follower = Arc::new(Follower::new(&stream, node.clone()));
     let watches = join_all(upstreams.map(|index| watch(&node, &follower, index, &choice)));
     tokio::select! {
@@ -49,9 +49,9 @@ pub(crate) async fn follow(node: Arc<Node>, stream: Stream, donor: Option<usize>
 }
 
 async fn watch(node: &Node, follower: &Follower, index: usize, choice: &Mutex<Choice>) -> Infallible {
-    let hear = |pulse| {
+    let hear = |report| {
         node.has_upstream.send_replace(true);
-        choice.lock().on_pulse(index, pulse);
+        choice.lock().on_report(index, report);
     };
     loop {
         let Err(_) = follower.watch(&node.options.upstreams[index], hear).await;
@@ -65,7 +65,7 @@ async fn steer(node: &Node, stream: &Stream, follower: &Arc<Follower>, choice: &
     let mut left: Option<(Lane, Instant)> = None;
     loop {
         let elapsed = std::mem::replace(&mut ticked, Instant::now()).elapsed();
-        let switch = choice.lock().tick(elapsed, &stream.pulse());
+        let switch = choice.lock().tick(elapsed, &stream.progress_report());
         if let Some(switch) = switch {
             let address = &node.options.upstreams[switch.to];
             if let Some(Lanes { commits, spools, address: from }) = lanes.take() {
@@ -93,7 +93,7 @@ async fn steer(node: &Node, stream: &Stream, follower: &Arc<Follower>, choice: &
         match broken {
             Broken::Local(fault) => return Err(fault),
             Broken::TooOld(why) if is_hopeless => {
-                return Err(Fault::Refused(format!("{address} cannot serve this replica: {why}")));
+                return Err(Fault::TooFarBehind(format!("{address} cannot serve this replica: {why}")));
             }
             Broken::TooOld(why) | Broken::Peer(why) => node.trouble.report(format!("cannot follow {address}: {why}")),
         }

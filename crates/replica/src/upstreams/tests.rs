@@ -2,19 +2,19 @@
 
 use std::time::Duration;
 
-use freshet_net::peer::{Mark, Pulse};
+use freshet_net::peer::{ProgressReport, RouteId};
 use freshet_types::Lsn;
 
 use super::choice::{Choice, TICK};
 
-const OURS: Mark = Mark(1000);
+const OURS: RouteId = RouteId(1000);
 /// Stands for "never moves".
 const STILL: u64 = 0;
 
 /// Positions count milliseconds of the primary's log.
 #[derive(Clone, Default)]
 struct Upstream {
-    pulse: Pulse,
+    report: ProgressReport,
     is_silent: bool,
     refuses: bool,
     /// How fast it takes in the log, in percent of the speed at which that is written.
@@ -29,14 +29,14 @@ fn decoder() -> Upstream {
 }
 
 fn replica() -> Upstream {
-    Upstream { pulse: Pulse { is_relaying: true, ..Pulse::default() }, ..decoder() }
+    Upstream { report: ProgressReport { is_relaying: true, ..ProgressReport::default() }, ..decoder() }
 }
 
 struct Story {
     choice: Choice,
     upstreams: Vec<Upstream>,
     current: Option<usize>,
-    ours: Pulse,
+    ours: ProgressReport,
     /// The end of the primary's log.
     logged: u64,
     is_primary_up: bool,
@@ -50,7 +50,7 @@ impl Story {
             choice,
             upstreams,
             current: None,
-            ours: Pulse::default(),
+            ours: ProgressReport::default(),
             logged: 0,
             is_primary_up: true,
             needs_base_backup: false,
@@ -73,19 +73,19 @@ impl Story {
         let step = TICK.as_millis() as u64;
         self.logged += step * u64::from(self.is_primary_up);
         for (index, upstream) in self.upstreams.iter_mut().enumerate().filter(|(_, it)| !it.is_silent) {
-            let Pulse { commits, spools, .. } = &mut upstream.pulse;
+            let ProgressReport { commits, spools, .. } = &mut upstream.report;
             *commits = (*commits + step * upstream.speed / 100).min(Lsn(self.logged.saturating_sub(upstream.distance)));
             *spools = if upstream.lacks_spools { *spools } else { *commits };
-            self.choice.on_pulse(index, upstream.pulse.clone());
+            self.choice.on_report(index, upstream.report.clone());
         }
         match self.current.map(|index| &self.upstreams[index]) {
             Some(Upstream { refuses: true, .. }) => {
                 self.needs_base_backup |= self.choice.on_lanes_broken(true);
                 self.current = None;
             }
-            Some(Upstream { is_silent: false, pulse, .. }) => {
-                self.ours.commits = self.ours.commits.max(pulse.commits);
-                self.ours.spools = self.ours.spools.max(pulse.spools);
+            Some(Upstream { is_silent: false, report, .. }) => {
+                self.ours.commits = self.ours.commits.max(report.commits);
+                self.ours.spools = self.ours.spools.max(report.spools);
             }
             _ => {}
         }
@@ -125,7 +125,7 @@ fn a_distant_upstream_is_as_good_as_a_near_one() {
 #[test]
 fn our_own_pause_is_not_held_against_an_upstream() {
     let mut story = Story::settled(&[decoder(), decoder()]);
-    story.choice.on_pulse(1, Pulse { commits: Lsn(70_000), ..Pulse::default() });
+    story.choice.on_report(1, ProgressReport { commits: Lsn(70_000), ..ProgressReport::default() });
     assert_eq!(story.choice.tick(Duration::from_secs(60), &story.ours), None);
 }
 
@@ -169,7 +169,7 @@ fn an_upstream_that_fails_again_and_again_has_to_keep_up_for_longer() {
 #[test]
 fn an_upstream_that_follows_us_is_left_at_once() {
     let mut story = Story::settled(&[replica(), decoder()]);
-    story.upstreams[0].pulse.route = vec![Mark(2), OURS, Mark(2)];
+    story.upstreams[0].report.route = vec![RouteId(2), OURS, RouteId(2)];
     assert_eq!((story.turns_in(50), story.turns_in(60_000)), (vec![1], vec![]));
     assert_eq!(story.choice.route(), [OURS]);
 }

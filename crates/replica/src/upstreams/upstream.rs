@@ -5,12 +5,12 @@
 
 use std::time::Duration;
 
-use freshet_net::peer::{Mark, Pulse};
+use freshet_net::peer::{ProgressReport, RouteId};
 use freshet_types::Lsn;
 
-/// Four pulses, and eight of the primary's heartbeats.
+/// Four progress reports, and eight of the primary's heartbeats.
 const SILENT_AFTER: Duration = Duration::from_millis(400);
-/// Added to that for the first pulse, which waits for a connection.
+/// Added to that for the first progress report, which waits for a connection.
 const DIALLING: Duration = Duration::from_millis(600);
 const LATE_AFTER: Duration = Duration::from_millis(500);
 /// Long enough for a relaying replica to lose its own upstream, and to reach the next over a long link.
@@ -52,7 +52,7 @@ impl Grade {
 /// The replica's own circumstances. All times are on the clock of [`Choice`](super::choice::Choice).
 #[derive(Clone, Copy)]
 pub(super) struct Own {
-    pub mark: Mark,
+    pub route_id: RouteId,
     pub now: Duration,
     pub commits: Lsn,
     pub spools: Lsn,
@@ -62,7 +62,7 @@ pub(super) struct Own {
 
 pub(super) struct Upstream {
     /// The latest.
-    pub pulse: Pulse,
+    pub report: ProgressReport,
     /// `None` once its connection has broken.
     heard_at: Option<Duration>,
     /// To the furthest commit that anyone has.
@@ -84,7 +84,7 @@ pub(super) struct Upstream {
 impl Upstream {
     pub fn new() -> Upstream {
         Upstream {
-            pulse: Pulse::default(),
+            report: ProgressReport::default(),
             heard_at: Some(DIALLING),
             to_newest: Chase::default(),
             to_ours: Chase::default(),
@@ -110,7 +110,7 @@ impl Upstream {
     }
 
     pub fn measure(&mut self, own: &Own, newest: Lsn) {
-        let Pulse { commits, spools, .. } = self.pulse;
+        let ProgressReport { commits, spools, .. } = self.report;
         self.to_newest.advance(commits, newest, own.now);
         self.to_ours.advance(commits, newest.min(own.commits + 1), own.now);
         self.to_our_spools.advance(spools, own.spools, own.now);
@@ -124,17 +124,17 @@ impl Upstream {
         }
     }
 
-    /// By its pulse alone, so never [`Grade::Failed`].
+    /// By its progress report alone, so never [`Grade::Failed`].
     pub fn grade(&self, own: &Own) -> Grade {
         let outage = self.to_ours.since.saturating_sub(own.fed_at).min(OUTAGE_CREDIT_MAX);
-        let patience = outage + if self.pulse.is_relaying { DETOUR_MAX } else { LATE_AFTER };
+        let patience = outage + if self.report.is_relaying { DETOUR_MAX } else { LATE_AFTER };
         if !self.is_audible(own.now) {
             Grade::Silent
-        } else if self.pulse.route.contains(&own.mark) {
+        } else if self.report.route.contains(&own.route_id) {
             Grade::Loop
         } else if own.now > self.to_ours.since + patience {
             Grade::Stuck
-        } else if own.now > self.to_newest.since + patience && !self.pulse.is_relaying {
+        } else if own.now > self.to_newest.since + patience && !self.report.is_relaying {
             Grade::Slow
         } else {
             Grade::Fit

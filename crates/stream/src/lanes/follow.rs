@@ -4,7 +4,7 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use freshet_net::peer::{Broken, Link, Message, PING_INTERVAL, Pulse, Receiver, Request, STALE_AFTER, dial};
+use freshet_net::peer::{Broken, Link, Message, PING_INTERVAL, ProgressReport, Receiver, Request, STALE_AFTER, dial};
 use freshet_types::frame::FRAME_BYTES_MAX;
 use freshet_types::{Frame, Lsn};
 use parking_lot::Mutex;
@@ -14,7 +14,7 @@ use super::repeat;
 use crate::Stream;
 
 /// The follower's say in how fast the lanes run.
-pub trait Intake: Send + Sync + 'static {
+pub trait Consumer: Send + Sync + 'static {
     /// The follower's own peer address.
     fn address(&self) -> String;
 
@@ -34,23 +34,23 @@ type Ended = Result<Infallible, Broken>;
 /// Fills a stream from upstreams. Each lane runs until it breaks, and resumes where the stream stands.
 pub struct Follower {
     stream: Stream,
-    intake: Arc<dyn Intake>,
+    consumer: Arc<dyn Consumer>,
     /// Held from reading the commit log's end until what goes on from there is released.
     appending: Mutex<()>,
 }
 
 impl Follower {
-    pub fn new(stream: &Stream, intake: Arc<dyn Intake>) -> Follower {
-        Follower { stream: stream.clone(), intake, appending: Mutex::default() }
+    pub fn new(stream: &Stream, consumer: Arc<dyn Consumer>) -> Follower {
+        Follower { stream: stream.clone(), consumer, appending: Mutex::default() }
     }
 
     /// The commit lane. Several may run at once, and each record is taken from the first to bring it.
     pub async fn commits(&self, address: &str) -> Ended {
         let mut held = self.stream.received();
-        let mut link = self.dial(address, Request::Commits { after: held, follower: self.intake.address() }).await?;
+        let mut link = self.dial(address, Request::Commits { after: held, follower: self.consumer.address() }).await?;
         let receiving = async {
             loop {
-                while !self.intake.has_room_for_commits() {
+                while !self.consumer.has_room_for_commits() {
                     sleep(PING_INTERVAL).await;
                 }
                 let frames = receive_frames(&mut link.receiver, held).await?;
@@ -67,22 +67,23 @@ impl Follower {
     /// The bulk lane. Only one may run at a time.
     pub async fn spools(&self, address: &str) -> Ended {
         let link = self.dial(address, Request::Spools(self.stream.holdings())).await?;
-        receive_chunks(&self.stream, link, &*self.intake).await
+        receive_chunks(&self.stream, link, &*self.consumer).await
     }
 
-    /// Passes on an upstream's pulses, and tells it how much of the database is safe here.
-    pub async fn watch(&self, address: &str, hear: impl Fn(Pulse)) -> Ended {
-        let request = Request::Watch { received: self.stream.received(), follower: self.intake.address() };
+    /// Passes on an upstream's progress reports, and tells it how much of the database is safe here.
+    pub async fn watch(&self, address: &str, hear: impl Fn(ProgressReport)) -> Ended {
+        let request = Request::Watch { received: self.stream.received(), follower: self.consumer.address() };
         let mut link = self.dial(address, request).await?;
         let hearing = async {
             loop {
                 match link.receiver.receive(STALE_AFTER).await? {
-                    Message::Pulse(pulse) => hear(pulse),
+                    Message::ProgressReport(report) => hear(report),
                     other => return Err(Broken::unexpected(&other)),
                 }
             }
         };
-        let report = || if self.intake.has_store() { Message::Position(self.stream.secured()) } else { Message::Ping };
+        let report =
+            || if self.consumer.has_store() { Message::Position(self.stream.secured()) } else { Message::Ping };
         tokio::select! {
             ended = hearing => ended,
             ended = repeat(&mut link.sender, report) => ended,
@@ -102,7 +103,7 @@ impl Follower {
         let Some(first) = frames.first_mut() else { return Ok(()) };
         *first = continuing(received, first.clone())?;
         self.stream.append_commits(&frames)?;
-        self.intake.on_commits(bytes(&frames));
+        self.consumer.on_commits(bytes(&frames));
         self.stream.release();
         Ok(())
     }
@@ -131,7 +132,7 @@ pub fn continuing(held: Lsn, frame: Frame) -> Result<Frame, Broken> {
     })
 }
 
-async fn receive_chunks(stream: &Stream, mut link: Link, intake: &dyn Intake) -> Ended {
+async fn receive_chunks(stream: &Stream, mut link: Link, consumer: &dyn Consumer) -> Ended {
     let (mut pinged, mut satisfied, mut pieces) = (Instant::now(), Instant::now(), Vec::new());
     loop {
         let reply = tokio::select! {
@@ -140,7 +141,7 @@ async fn receive_chunks(stream: &Stream, mut link: Link, intake: &dyn Intake) ->
                 pinged = Instant::now();
                 Message::Ping
             }
-            message = link.receiver.receive(2 * STALE_AFTER), if intake.has_room_for_chunks() => match message? {
+            message = link.receiver.receive(2 * STALE_AFTER), if consumer.has_room_for_chunks() => match message? {
                 Message::Piece(piece) if pieces.len() + piece.len() <= FRAME_BYTES_MAX => {
                     pieces.extend_from_slice(&piece);
                     satisfied = Instant::now();

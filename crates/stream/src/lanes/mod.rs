@@ -1,17 +1,17 @@
 //! The two lanes that carry a stream from one node to the next, each on its own connection and its
-//! own threads, so that a commit never waits behind bulk; and the pulse by which a replica chooses
+//! own threads, so that a commit never waits behind bulk; and the progress report by which a replica chooses
 //! whose lanes to take.
 
 mod follow;
-mod pulse;
+mod progress;
 mod send;
 mod window;
 
 use std::convert::Infallible;
 use std::time::Duration;
 
-pub use follow::{Follower, Intake, continuing, receive_frames};
-pub use pulse::send_pulses;
+pub use follow::{Consumer, Follower, continuing, receive_frames};
+pub use progress::send_progress_reports;
 pub use send::{send_commits, send_log, send_spools};
 
 use freshet_net::peer::{Broken, Message, Receiver, SILENCE_MAX, Sender};

@@ -9,7 +9,7 @@ use tokio::time::{Instant, MissedTickBehavior, sleep_until};
 
 use super::listen;
 use super::window::Window;
-use crate::{Due, Feed, Scope, Stream};
+use crate::{Due, Feed, FeedScope, Stream};
 
 /// Frames are gathered up to about this for one write.
 const WRITE_BYTES: usize = 256 << 10;
@@ -92,7 +92,7 @@ pub async fn send_commits(stream: &Stream, after: Lsn, link: &mut Link) -> Resul
 
 /// The bulk lane.
 pub async fn send_spools(stream: &Stream, holdings: Holdings, link: &mut Link) -> Result<(), Broken> {
-    let mut pieces = Pieces { feed: Feed::new(stream, holdings, Scope::All), rest: None };
+    let mut pieces = Pieces { feed: Feed::new(stream, holdings, FeedScope::All), rest: None };
     let mut spools = stream.watch_spools();
     let (mut window, mut pinged) = (Window::new(), Instant::now());
     until_failure(stream, async {

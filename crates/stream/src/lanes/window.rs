@@ -53,6 +53,7 @@ impl Window {
     }
 
     pub fn on_sent(&mut self, bytes: u64, now: Instant) {
+        assert!(self.has_room(), "a piece is sent only into an open window");
         self.in_flight_bytes += bytes;
         self.in_flight.push_back(Piece { bytes, sent: now, among_bytes: self.in_flight_bytes });
     }

@@ -10,7 +10,7 @@
 
 mod files;
 mod index;
-mod tally;
+mod running_sum;
 #[cfg(test)]
 mod tests;
 
@@ -24,7 +24,7 @@ use freshet_types::{Checksum, Fault, Frame, Located, Lsn, Malformed, Progress, R
 pub use index::Chunk;
 use index::{Hole, Index, Totals};
 use parking_lot::Mutex;
-use tally::Tally;
+use running_sum::RunningSum;
 
 /// With this much unsynced, before compression, a spool asks for a checkpoint: a crash would cost that much again.
 const SYNC_DUE_BYTES: u64 = 16 << 20;
@@ -167,9 +167,9 @@ impl Spool {
         let totals = last.map(|chunk| chunk.totals).unwrap_or_default();
         let (cuts_from, before) = match records.first().map(|first| &first.record) {
             Some(&Record::Cut { from, checksum, .. }) if from <= held.through => {
-                (Some(from), self.tally_before(from, checksum)?)
+                (Some(from), self.sum_before(from, checksum)?)
             }
-            _ if frame.start == held.through => (None, Tally { checksum: held.checksum, bytes: totals.surviving }),
+            _ if frame.start == held.through => (None, RunningSum { checksum: held.checksum, bytes: totals.surviving }),
             _ => return Err(Malformed("a chunk is missing from a spool").into()),
         };
         let after = before.through(self.xid, &records)?;
@@ -189,6 +189,8 @@ impl Spool {
             totals: Totals { received: totals.received + change_bytes, surviving: after.bytes },
         };
         let mut state = self.state.lock();
+        assert!(chunk.start >= held.through, "chunks must not overlap");
+        assert!(chunk.start == held.through || cuts_from.is_some(), "only a cut may void a gap between chunks");
         let holes = state.index.push(chunk);
         state.holes.extend(holes.into_iter().map(|hole| (frame.end, hole)));
         state.unsynced.push(chunk);
@@ -200,16 +202,16 @@ impl Spool {
     }
 
     /// What a cut from `position` leaves. If that is before all we hold, the primary's word must do.
-    fn tally_before(&self, position: Lsn, primary_says: Checksum) -> Result<Tally, Fault> {
+    fn sum_before(&self, position: Lsn, primary_says: Checksum) -> Result<RunningSum, Fault> {
         let divided = self.state.lock().index.before(position);
-        let Some(chunk) = divided else { return Ok(Tally { checksum: primary_says, bytes: 0 }) };
+        let Some(chunk) = divided else { return Ok(RunningSum { checksum: primary_says, bytes: 0 }) };
         let records = self.files.read(&chunk)?.records()?;
         let run_bytes = |located: &Located| match &located.record {
             Record::Changes { run, .. } => u64::from(run.length),
             _ => 0,
         };
         let bytes = chunk.totals.surviving.saturating_sub(records.iter().map(run_bytes).sum());
-        Ok(Tally { checksum: chunk.checksum_before, bytes }.before(position, &records)?)
+        Ok(RunningSum { checksum: chunk.checksum_before, bytes }.before(position, &records)?)
     }
 
     pub fn unsynced_bytes(&self) -> u64 {
@@ -228,7 +230,9 @@ impl Spool {
         let mut end = offset;
         if let Some(last) = chunks.last() {
             end = self.files.sync(&chunks, offset)?;
-            self.state.lock().synced = last.progress.through;
+            let state = &mut *self.state.lock();
+            assert!(state.synced < last.progress.through, "each chunk is synced once, in order");
+            state.synced = last.progress.through;
         }
         *index_size = Some(end);
         Ok(end - offset)

@@ -5,7 +5,7 @@ use freshet_log::LogOptions;
 use freshet_types::{Change, DatabaseId, FrameBuilder, Op, RecoveryPoint, Run, TableId};
 
 use super::*;
-use crate::{Marks, Stream, StreamOptions};
+use crate::{RestartPositions, Stream, StreamOptions};
 
 const XID: Xid = Xid(Lsn(1000));
 const DIR: &str = "/spools";
@@ -179,7 +179,7 @@ fn a_stream_that_outruns_the_checkpoints_timer_loses_little_in_a_crash() {
         let options = StreamOptions { retain_bytes: 0, log: LogOptions { segment_bytes: SEGMENT_BYTES } };
         let at = RecoveryPoint { applied: XID.0 + 1, unfinished: vec![(XID, Progress::none(XID))] };
         let stream = Stream::create(&machine.env(), dir, options, DatabaseId(1), &at).unwrap();
-        let _tasks = stream.maintain(move || Marks { needed: at.applied, resume: at.applied });
+        let _tasks = stream.maintain(move || RestartPositions { needed: at.applied, resume: at.applied });
         let (spool, mut writer) = (stream.spool(XID).unwrap(), Writer::new());
         for _ in 0..100 {
             stream.append_chunk(&spool, writer.write_copies(1, &vec![0; CHUNK_BYTES as usize])).unwrap();

@@ -9,20 +9,20 @@
 use freshet_types::{Checksum, Located, Lsn, Malformed, Record, Run, Xid};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) struct Tally {
+pub(super) struct RunningSum {
     pub checksum: Checksum,
     /// Uncompressed.
     pub bytes: u64,
 }
 
-impl Tally {
+impl RunningSum {
     fn add(&mut self, run: &Run) {
         self.checksum += run.checksum;
         self.bytes += u64::from(run.length);
     }
 
     /// Adds a chunk's runs, checking each of its cuts on the way.
-    pub fn through(mut self, xid: Xid, records: &[Located]) -> Result<Tally, Malformed> {
+    pub fn through(mut self, xid: Xid, records: &[Located]) -> Result<RunningSum, Malformed> {
         for Located { record, .. } in records {
             match record {
                 _ if record.spool() != Some(xid) => return Err(Malformed("a chunk holds another's record")),
@@ -35,7 +35,7 @@ impl Tally {
     }
 
     /// Adds a chunk's changes that lie before `position`.
-    pub fn before(mut self, position: Lsn, records: &[Located]) -> Result<Tally, Malformed> {
+    pub fn before(mut self, position: Lsn, records: &[Located]) -> Result<RunningSum, Malformed> {
         for located in records.iter().take_while(|located| located.start < position) {
             match &located.record {
                 Record::Changes { run, .. } if located.end() <= position => self.add(run),

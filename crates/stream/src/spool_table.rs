@@ -1,4 +1,4 @@
-//! The ledger lists the large transactions that a node holds a spool for, and how each has ended.
+//! The spool table lists the large transactions that a node holds a spool for, and how each has ended.
 //!
 //! Invariant: every transaction that is open at `received` is listed. So one that began before
 //! `received` and is not listed has ended, and a late chunk of it is discarded. The bulk lane may
@@ -20,7 +20,7 @@ const GRACE: Duration = Duration::from_secs(60);
 /// The least that a spool counts for against the cap, which bounds their number.
 const SPOOL_BYTES_MIN: u64 = 64 << 10;
 
-pub(crate) struct Ledger {
+pub(crate) struct SpoolTable {
     /// The end of the commit log.
     pub received: Lsn,
     pub floor: Lsn,
@@ -29,7 +29,7 @@ pub(crate) struct Ledger {
     pub committed: VecDeque<Committed>,
     /// Aborted or dropped, and waiting for a checkpoint that no longer lists them.
     pub discarded: Vec<Arc<Spool>>,
-    /// See [`Ledger::spooled`].
+    /// See [`SpoolTable::spooled`].
     spooled: Lsn,
     /// A later `Running` record: its position, and how far it says that each spool goes.
     awaited: Option<(Lsn, BTreeMap<Xid, Lsn>)>,
@@ -63,10 +63,10 @@ pub(crate) struct Needs {
     pub log_start: Lsn,
 }
 
-impl Ledger {
-    pub fn new(received: Lsn, floor: Lsn) -> Ledger {
+impl SpoolTable {
+    pub fn new(received: Lsn, floor: Lsn) -> SpoolTable {
         let (open, committed, discarded) = Default::default();
-        Ledger { received, floor, open, committed, discarded, spooled: Lsn::ZERO, awaited: None }
+        SpoolTable { received, floor, open, committed, discarded, spooled: Lsn::ZERO, awaited: None }
     }
 
     /// The transaction's spool, which is made if it is new. `None` if it has ended and is gone.
@@ -81,6 +81,7 @@ impl Ledger {
     /// Returns false if the transaction is not open.
     pub fn commit(&mut self, xid: Xid, at: Lsn, last: Progress) -> bool {
         let Some(spool) = self.open.remove(&xid) else { return false };
+        assert!(self.committed.back().is_none_or(|before| before.at <= at), "commits are listed in their order");
         self.committed.push_back(Committed { at, last, spool, since: Instant::now() });
         true
     }

@@ -3,26 +3,30 @@
 
 use std::time::Duration;
 
-use freshet_net::peer::{Broken, Link, Message, Pulse};
+use freshet_net::peer::{Broken, Link, Message, ProgressReport};
 use freshet_types::Lsn;
 use tokio::time::sleep;
 
 use super::listen;
 use crate::Stream;
 
-const PULSE_INTERVAL: Duration = Duration::from_millis(100);
+const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Stream {
     /// As a decoder gives it.
-    pub fn pulse(&self) -> Pulse {
-        Pulse { commits: *self.watch_released().borrow(), spools: self.ledger().spooled(), ..Pulse::default() }
+    pub fn progress_report(&self) -> ProgressReport {
+        ProgressReport {
+            commits: *self.watch_released().borrow(),
+            spools: self.spool_table().spooled(),
+            ..ProgressReport::default()
+        }
     }
 }
 
-/// Answers a watch, until there is no more pulse to take. `on_secured` hears the follower's [`Stream::secured`].
-pub async fn send_pulses(
+/// Answers a watch, until there is no more to report. `on_secured` hears the follower's [`Stream::secured`].
+pub async fn send_progress_reports(
     link: &mut Link,
-    take: impl Fn() -> Option<Pulse>,
+    take: impl Fn() -> Option<ProgressReport>,
     on_secured: impl Fn(Lsn),
 ) -> Result<(), Broken> {
     let hear = |message| {
@@ -31,9 +35,9 @@ pub async fn send_pulses(
         }
     };
     let sending = async {
-        while let Some(pulse) = take() {
-            link.sender.send(&Message::Pulse(pulse)).await?;
-            sleep(PULSE_INTERVAL).await;
+        while let Some(report) = take() {
+            link.sender.send(&Message::ProgressReport(report)).await?;
+            sleep(REPORT_INTERVAL).await;
         }
         Err(Broken::Peer("it is stopping, or filling itself again".into()))
     };
