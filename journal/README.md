@@ -19,6 +19,8 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 | in the store: fate, fates; standing, judge | transaction status, transaction table; version status, status lookup |
 | litter; debt; sweep, sweeper; ripe | garbage estimate; vacuum work; vacuum; settled |
 | the store's ledger, books, account; vantage; waterline | metadata writer, metadata, write summary; horizon pin; flush boundary |
+| brisk; home, away; a session's turn | short-running; dedicated, pooled; poll |
+| ballast; a query's shape; report | row reservation; simple query; analytical query |
 
 ## The job, and the idea
 

@@ -14,7 +14,7 @@ use async_trait::async_trait;
 use freshet_net::bulletin::{Bulletin, Heard};
 use freshet_net::peer;
 use freshet_net::peer::{Broken, Link, Message, Request, SILENCE_MAX, Service};
-use freshet_sql::system::Cluster;
+use freshet_sql::statement::Cluster;
 use freshet_types::{DatabaseId, Fault};
 use tokio::runtime::Handle;
 use tokio::time::timeout;

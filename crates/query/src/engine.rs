@@ -18,7 +18,7 @@ use datafusion::execution::{SendableRecordBatchStream, SessionState, SessionStat
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_plan::execute_stream;
 use datafusion::prelude::SessionConfig;
-use freshet_sql::memory::{Ballast, Claim};
+use freshet_sql::memory::{Claim, RowReservation};
 use freshet_sql::threads::{Background, lower_priority};
 use freshet_types::{Fault, SqlResult, SqlState};
 use futures::{FutureExt, TryStreamExt};
@@ -64,7 +64,7 @@ struct Planners {
 struct Query {
     plan: LogicalPlan,
     stop: Stop,
-    ballast: Arc<Ballast>,
+    row_reservation: Arc<RowReservation>,
 }
 
 /// With the claim for any wide values in it.
@@ -138,10 +138,10 @@ impl Engine {
         MemoryConsumer::new(name).register(&self.planners.template.runtime_env().memory_pool)
     }
 
-    pub fn start(&self, plan: LogicalPlan, ballast: Arc<Ballast>) -> Batches {
+    pub fn start(&self, plan: LogicalPlan, row_reservation: Arc<RowReservation>) -> Batches {
         let (sender, batches) = mpsc::channel(BATCHES_AHEAD_MAX);
         let (planners, stop) = (self.planners.clone(), Stop::default());
-        let query = Query { plan, stop: stop.clone(), ballast };
+        let query = Query { plan, stop: stop.clone(), row_reservation };
         let task = self.runtime.spawn(async move {
             let outcome = AssertUnwindSafe(planners.run(&query, &sender)).catch_unwind().await;
             // The query has given up its snapshot by the time that its client hears of the end.
@@ -159,7 +159,7 @@ impl Planners {
         let mut tuning = Tuning { width: self.width(reading), batch_rows: BATCH_ROWS_MAX, hash_joins: true };
         let (mut batch, mut stream) = loop {
             let _place = match tuning.hash_joins {
-                true => self.starts.first(reading, query.ballast.in_transaction).await,
+                true => self.starts.first(reading, query.row_reservation.in_transaction).await,
                 false => self.starts.second().await,
             };
             let sizing = Arc::new(BatchSizing::default());
@@ -176,7 +176,7 @@ impl Planners {
             }
         };
         while let Some(rows) = batch
-            && out.send(Ok(Some((rows, query.ballast.claim())))).await.is_ok()
+            && out.send(Ok(Some((rows, query.row_reservation.claim())))).await.is_ok()
         {
             batch = stream.try_next().await.explained()?;
         }
@@ -201,7 +201,7 @@ impl Planners {
         let config = planner.config_mut();
         *config = config.clone().with_target_partitions(tuning.width).with_batch_size(tuning.batch_rows);
         config.set_extension(sizing.clone());
-        config.set_extension(query.ballast.clone());
+        config.set_extension(query.row_reservation.clone());
         config.options_mut().optimizer.prefer_hash_join = tuning.hash_joins;
         let physical = planner.query_planner().create_physical_plan(plan, &planner).await;
         let physical =

@@ -43,7 +43,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use datafusion::arrow::array::{AsArray, RecordBatch};
 use datafusion::execution::memory_pool::MemoryReservation;
-use freshet_sql::memory::{Ballast, Reservation};
+use freshet_sql::memory::{Reservation, RowReservation};
 use freshet_sql::statement::{Context, OutputColumn, QueryEngine, QueryRows, Signature};
 use freshet_types::database::View;
 use freshet_types::{Fault, SqlResult, Type, Value};
@@ -88,10 +88,10 @@ impl QueryEngine for Reports {
         parameters: &[(Type, Value)],
         view: Arc<dyn View>,
         context: &Context,
-        ballast: Arc<Ballast>,
+        row_reservation: Arc<RowReservation>,
     ) -> SqlResult<Box<dyn QueryRows>> {
         let report = bind::bind(statement, parameters, view, context)?;
-        let batches = Some(self.engine.start(report.plan, ballast));
+        let batches = Some(self.engine.start(report.plan, row_reservation));
         Ok(Box::new(Rows { columns: report.columns, explains: report.explains, batches, unread: None }))
     }
 }

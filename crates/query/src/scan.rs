@@ -6,7 +6,7 @@
 //!
 //! A zone that an earlier report has read, and no commit has written since, comes out of the cache instead.
 //!
-//! A partition that may hold a wide row reads each batch under its statement's [`Ballast`].
+//! A partition that may hold a wide row reads each batch under its statement's [`RowReservation`].
 
 use std::iter::Peekable;
 use std::sync::Arc;
@@ -18,7 +18,7 @@ use datafusion::execution::SendableRecordBatchStream;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::prelude::SessionConfig;
-use freshet_sql::memory::{Ballast, Claim};
+use freshet_sql::memory::{Claim, RowReservation};
 use freshet_types::SqlResult;
 use freshet_types::database::{Scan, Zone};
 use freshet_types::row::Field;
@@ -97,7 +97,7 @@ pub fn batches(plan: &TableScan, partition: usize, config: &SessionConfig) -> Se
     let decoded = plan.projection.iter().max().map_or(0, |last| last + 1);
     let zones = plan.partitions[partition].clone();
     let row_bytes_max = plan.source.row_bytes_max(&zones.iter().map(|zone| zone.range.clone()).collect::<Vec<_>>());
-    let ballast = config.get_extension::<Ballast>().filter(|_| row_bytes_max > 0);
+    let row_reservation = config.get_extension::<RowReservation>().filter(|_| row_bytes_max > 0);
     let reader = Reader {
         source: plan.source.clone(),
         schema: plan.schema(),
@@ -116,7 +116,7 @@ pub fn batches(plan: &TableScan, partition: usize, config: &SessionConfig) -> Se
         },
         batch_rows: BATCH_ROWS_FIRST,
         rows_left: plan.limit.unwrap_or(usize::MAX),
-        wide: ballast.map(|ballast| (ballast, row_bytes_max)),
+        wide: row_reservation.map(|row_reservation| (row_reservation, row_bytes_max)),
         carried: None,
     };
     let batches = stream::try_unfold(reader, async |mut reader| {
@@ -149,20 +149,20 @@ struct Reader {
     batch_rows: usize,
     rows_left: usize,
     /// If it may meet a wide row, with the most that one may weigh.
-    wide: Option<(Arc<Ballast>, usize)>,
+    wide: Option<(Arc<RowReservation>, usize)>,
     /// The claim for a wide value, and for how many more rows an operator may still be gathering that.
     carried: Option<(Arc<Claim>, usize)>,
 }
 
 impl Reader {
     async fn next(&mut self) -> SqlResult<Option<RecordBatch>> {
-        let Some((ballast, row_bytes_max)) = self.wide.clone() else { return self.read_batch() };
+        let Some((row_reservation, row_bytes_max)) = self.wide.clone() else { return self.read_batch() };
         self.carried.take_if(|(_, rows)| *rows == 0);
-        let (claim, _turn) = ballast.room_for(row_bytes_max).await?;
+        let (claim, _turn) = row_reservation.room_for(row_bytes_max).await?;
         let batch = self.read_batch()?;
         self.scan.iter_mut().for_each(|scan| scan.rest());
         let Some(batch) = batch else {
-            self.carried.take().into_iter().for_each(|(claim, _)| ballast.keep_to_the_end(claim));
+            self.carried.take().into_iter().for_each(|(claim, _)| row_reservation.keep_to_the_end(claim));
             return Ok(None);
         };
         if batch.get_array_memory_size() > 2 * BATCH_BYTES_MAX + ORDINARY_ROW_BYTES_MAX {

@@ -31,8 +31,7 @@ use freshet_query::Reports;
 use freshet_sql::interrupt::Interrupt;
 use freshet_sql::memory::Memory;
 use freshet_sql::plan::{Helpers, Plans};
-use freshet_sql::statement::{Context, User};
-use freshet_sql::system::Cluster;
+use freshet_sql::statement::{Cluster, Context, User};
 use freshet_types::database::Database;
 use freshet_types::{Fault, Lsn, SqlResult, SqlState, Timestamp};
 use futures::FutureExt;
@@ -52,10 +51,10 @@ const FAREWELL_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
 pub struct SqlOptions {
-    /// What all reports and sessions may use together.
+    /// What all analytical queries and sessions may use together.
     pub query_memory_bytes: u64,
     pub query_threads: usize,
-    /// Where reports put what does not fit in memory.
+    /// Where analytical queries put what does not fit in memory.
     pub spill_dir: PathBuf,
     pub cluster: Cluster,
     pub limits: Limits,

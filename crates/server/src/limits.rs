@@ -18,7 +18,7 @@ pub struct Limits {
 }
 
 impl Default for Limits {
-    /// A job may run for hours, and a report hold its snapshot as long, so neither is limited.
+    /// A job may run for hours, and an analytical query hold its snapshot as long, so neither is limited.
     fn default() -> Limits {
         Limits {
             connections_max: 4096,

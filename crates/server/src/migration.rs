@@ -2,10 +2,11 @@
 //!
 //! A small transaction on a thread that has just woken spends half its time on cold caches. On a thread that
 //! serves many sessions it does not, but then each delays the others for as long as it runs. So a session
-//! joins them once its turns have been short for a while, and goes home when they are not, or are about not to be.
+//! joins them once its polls have been short for a while, and goes back to its own when they are not, or are about
+//! not to be.
 //!
-//! Not every long turn can be foreseen. If such turns take all the shared threads, every other session's own thread
-//! fetches it home.
+//! Not every long poll can be foreseen. If such polls take all the shared threads, every other session's own thread
+//! takes it back.
 
 use std::future::poll_fn;
 use std::sync::Arc;
@@ -19,17 +20,17 @@ use parking_lot::Mutex;
 
 use super::pool::Pool;
 
-/// A turn earns what it leaves of this, and pays what it takes beyond it.
-const FAIR_TURN: Duration = Duration::from_micros(300);
+/// A poll earns what it leaves of this, and pays what it takes beyond it.
+const FAIR_POLL: Duration = Duration::from_micros(300);
 /// With this much, a session may share a thread. It saves no more.
 const CREDIT_MAX: Duration = Duration::from_millis(16);
-/// With less than this, it goes home.
+/// With less than this, it goes back to its own thread.
 const CREDIT_MIN: Duration = Duration::from_millis(12);
 
-/// Runs the session to its end. Call it on the session's own thread, which sleeps while the session is away.
+/// Runs the session to its end. Call it on the session's own thread, which sleeps while the session is in the pool.
 pub async fn run_migrating(work: BoxFuture<'static, ()>, shared: Arc<Pool>) {
     let mut session = Migrant { work: work.fuse(), credit: Credit::default() };
-    while poll_fn(|cx| session.take_turn(Place::Home, cx)).await == Next::Move {
+    while poll_fn(|cx| session.poll_once(Place::Dedicated, cx)).await == Next::Move {
         let Some(returned) = visit(session, &shared).await else { return };
         session = returned;
     }
@@ -39,16 +40,16 @@ pub async fn run_migrating(work: BoxFuture<'static, ()>, shared: Arc<Pool>) {
 async fn visit(session: Migrant, shared: &Pool) -> Option<Migrant> {
     let slot = Arc::new(Mutex::new(Some(session)));
     let lent = slot.clone();
-    let mut away = shared.spawn(poll_fn(move |cx| match &mut *lent.lock() {
-        Some(session) => session.take_turn(Place::Away, cx),
+    let mut pooled = shared.spawn(poll_fn(move |cx| match &mut *lent.lock() {
+        Some(session) => session.poll_once(Place::Pooled, cx),
         None => Poll::Ready(Next::Move),
     }));
     loop {
         tokio::select! {
-            next = &mut away => return slot.lock().take().filter(|_| matches!(next, Ok(Next::Move))),
-            // The slot is locked for as long as the session's own turn lasts.
+            next = &mut pooled => return slot.lock().take().filter(|_| matches!(next, Ok(Next::Move))),
+            // The slot is locked for as long as the session's own poll lasts.
             () = shared.stalled() => if let Some(session) = slot.try_lock().and_then(|mut slot| slot.take()) {
-                away.abort();
+                pooled.abort();
                 return Some(Migrant { credit: Credit::default(), ..session });
             }
         }
@@ -56,7 +57,7 @@ async fn visit(session: Migrant, shared: &Pool) -> Option<Migrant> {
 }
 
 struct Migrant {
-    /// Fused, since a stall may fetch home a session that has just ended.
+    /// Fused, since a stall may take back a session that has just ended.
     work: Fuse<BoxFuture<'static, ()>>,
     credit: Credit,
 }
@@ -68,14 +69,14 @@ enum Next {
 }
 
 impl Migrant {
-    fn take_turn(&mut self, place: Place, cx: &mut Context) -> Poll<Next> {
+    fn poll_once(&mut self, place: Place, cx: &mut Context) -> Poll<Next> {
         PLACE.set(place);
         let began = Instant::now();
         if self.work.is_terminated() || self.work.poll_unpin(cx).is_ready() {
             return Poll::Ready(Next::End);
         }
         self.credit = if STEPS_ASIDE.take() { Credit::default() } else { self.credit.after(began.elapsed()) };
-        let moves = if place == Place::Home { self.credit.may_share() } else { self.credit.must_leave() };
+        let moves = if place == Place::Dedicated { self.credit.may_share() } else { self.credit.must_leave() };
         if moves { Poll::Ready(Next::Move) } else { Poll::Pending }
     }
 }
@@ -84,8 +85,8 @@ impl Migrant {
 struct Credit(Duration);
 
 impl Credit {
-    fn after(self, turn: Duration) -> Credit {
-        Credit((self.0 + FAIR_TURN).saturating_sub(turn).min(CREDIT_MAX))
+    fn after(self, poll: Duration) -> Credit {
+        Credit((self.0 + FAIR_POLL).saturating_sub(poll).min(CREDIT_MAX))
     }
 
     fn may_share(self) -> bool {
@@ -106,26 +107,26 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_session_shares_a_thread_only_while_its_turns_are_short() {
+    fn a_session_shares_a_thread_only_while_its_polls_are_short() {
         let after =
-            |credit: Credit, turns, micros| (0..turns).fold(credit, |it, _| it.after(Duration::from_micros(micros)));
+            |credit: Credit, polls, micros| (0..polls).fold(credit, |it, _| it.after(Duration::from_micros(micros)));
         assert!(!after(Credit::default(), 1000, 400).may_share());
-        let brisk = after(Credit::default(), 1000, 100);
-        assert!(brisk.may_share() && !after(brisk, 1, 2000).must_leave());
-        assert!(after(brisk, 1, 5000).must_leave() && after(brisk, 100, 400).must_leave());
+        let short_running = after(Credit::default(), 1000, 100);
+        assert!(short_running.may_share() && !after(short_running, 1, 2000).must_leave());
+        assert!(after(short_running, 1, 5000).must_leave() && after(short_running, 100, 400).must_leave());
     }
 
     #[tokio::test]
     async fn a_session_is_back_on_its_own_thread_before_it_does_anything_long() {
-        let (shared, home) = (Pool::start("shared", 2).unwrap(), current().id());
+        let (shared, dedicated) = (Pool::start("shared", 2).unwrap(), current().id());
         let (done, has_ended) = tokio::sync::oneshot::channel();
         let work = async move {
             for _ in 0..3 {
-                while current().id() == home {
+                while current().id() == dedicated {
                     tokio::task::yield_now().await;
                 }
                 step_aside().await;
-                assert_eq!(current().id(), home);
+                assert_eq!(current().id(), dedicated);
             }
             done.send(()).unwrap();
         };
@@ -134,22 +135,22 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_session_goes_on_at_home_while_others_hold_every_shared_thread() {
-        let (shared, home) = (Arc::new(Pool::start("shared", 1).unwrap()), current().id());
+    async fn a_session_goes_on_on_its_own_thread_while_others_hold_every_shared_thread() {
+        let (shared, dedicated) = (Arc::new(Pool::start("shared", 1).unwrap()), current().id());
         let (pool, (done, is_done)) = (shared.clone(), std::sync::mpsc::channel());
-        let (started, long_turn) = tokio::sync::oneshot::channel();
+        let (started, long_poll) = tokio::sync::oneshot::channel();
         let work = async move {
-            while current().id() == home {
+            while current().id() == dedicated {
                 tokio::task::yield_now().await;
             }
             started.send(pool.spawn(async move { is_done.recv_timeout(Duration::from_secs(60)) })).unwrap();
-            while current().id() != home {
+            while current().id() != dedicated {
                 tokio::task::yield_now().await;
             }
             done.send(()).unwrap();
         };
         let session = run_migrating(Box::pin(work), shared.clone());
-        let ((), long_turn) = tokio::join!(session, async { long_turn.await.unwrap().await.unwrap() });
-        long_turn.expect("the session ended while the long turn held the pool");
+        let ((), long_poll) = tokio::join!(session, async { long_poll.await.unwrap().await.unwrap() });
+        long_poll.expect("the session ended while the long poll held the pool");
     }
 }

@@ -1,8 +1,8 @@
 //! Threads that many sessions share, and a watchdog over them.
 //!
-//! Of a pool's idle threads only one watches the sockets and timers. When it leaves to take a turn, no other takes
-//! its place unless something wakes it. So the watchdog nudges the pool with an empty task, or one long turn would
-//! hold up all its sessions. If no thread gets to the nudge, all are in long turns, and the pool has *stalled*.
+//! Of a pool's idle threads only one watches the sockets and timers. When it leaves to poll a session, no other takes
+//! its place unless something wakes it. So the watchdog nudges the pool with an empty task, or one long poll would
+//! hold up all its sessions. If no thread gets to the nudge, all are in long polls, and the pool has *stalled*.
 
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -68,7 +68,7 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn a_long_turn_leaves_the_other_threads_working() {
+    async fn a_long_poll_leaves_the_other_threads_working() {
         let (pool, (done, is_done)) = (Pool::start("pool", 4).unwrap(), mpsc::channel());
         let long = pool.spawn(async move {
             sleep(Duration::from_millis(50)).await;

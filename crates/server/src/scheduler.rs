@@ -1,6 +1,6 @@
 //! Threads for sessions. A thread of its own answers a session soonest, but costs many times what all the rest of a
 //! connection does. So the first few hundred have one, and those that come later share a pool. From either, a
-//! session that is brisk [migrates](super::migration) to a few threads that are kept for such.
+//! short-running session [migrates](super::migration) to a few threads that are kept for such.
 //!
 //! A session waits for locks, the log and its client only by `.await`, so one in a pool can delay another by
 //! computing or by reading the disk, but never keep it out.
@@ -18,14 +18,14 @@ use super::pool::Pool;
 
 const SHARED_THREADS_MIN: usize = 8;
 /// Few enough to stay awake, and so warm.
-const BRISK_THREADS_MIN: usize = 4;
-const CORES_FOR_A_BRISK_THREAD: usize = 4;
+const SHORT_RUNNING_THREADS_MIN: usize = 4;
+const CORES_FOR_A_SHORT_RUNNING_THREAD: usize = 4;
 
 pub struct Scheduler {
     own: Arc<dyn Tasks>,
     own_places: Arc<Semaphore>,
     shared: Pool,
-    brisk: Arc<Pool>,
+    short_running: Arc<Pool>,
     memory: Arc<Memory>,
 }
 
@@ -40,7 +40,11 @@ impl Scheduler {
             own: env.tasks.clone(),
             own_places: Arc::new(Semaphore::new(memory.threads_max().min(threads_max))),
             shared: pool("session-shared", cores.max(SHARED_THREADS_MIN))?,
-            brisk: pool("session-brisk", (cores / CORES_FOR_A_BRISK_THREAD).max(BRISK_THREADS_MIN))?.into(),
+            short_running: pool(
+                "session-short",
+                (cores / CORES_FOR_A_SHORT_RUNNING_THREAD).max(SHORT_RUNNING_THREADS_MIN),
+            )?
+            .into(),
             memory,
         };
         Ok(Env { tasks: Arc::new(scheduler), ..env.clone() })
@@ -49,7 +53,7 @@ impl Scheduler {
 
 impl Tasks for Scheduler {
     fn start(&self, name: &str, priority: Priority, work: BoxFuture<'static, ()>) {
-        let work = run_migrating(work, self.brisk.clone());
+        let work = run_migrating(work, self.short_running.clone());
         match self.own_places.clone().try_acquire_owned().ok().zip(self.memory.for_thread()) {
             Some(paid) => {
                 let work = async move {

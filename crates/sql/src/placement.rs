@@ -3,16 +3,18 @@
 use std::cell::Cell;
 
 thread_local! {
-    /// Set during a turn that has asked to go home.
+    /// Set during a poll that has asked to go back to its dedicated thread.
     pub static STEPS_ASIDE: Cell<bool> = const { Cell::new(false) };
-    /// Where the turn that is under way runs.
-    pub static PLACE: Cell<Place> = const { Cell::new(Place::Home) };
+    /// Where the poll that is under way runs.
+    pub static PLACE: Cell<Place> = const { Cell::new(Place::Dedicated) };
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Place {
-    Home,
-    Away,
+    /// The thread that the session started on.
+    Dedicated,
+    /// One of those that short-running sessions share.
+    Pooled,
 }
 
 /// For a session that is about to compute, or block, for long. It also lets a cancel be noticed.
@@ -21,10 +23,10 @@ pub async fn step_aside() {
     tokio::task::yield_now().await;
 }
 
-/// For a session whose next step may or may not be long. It costs nothing to one that is at home.
-pub async fn stay_home() {
+/// For a session whose next step may or may not be long. It costs nothing to one that is on its dedicated thread.
+pub async fn stay_dedicated() {
     match PLACE.get() {
-        Place::Home => STEPS_ASIDE.set(true),
-        Place::Away => step_aside().await,
+        Place::Dedicated => STEPS_ASIDE.set(true),
+        Place::Pooled => step_aside().await,
     }
 }

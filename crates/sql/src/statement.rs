@@ -5,16 +5,17 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use freshet_env::Random;
+use freshet_net::bulletin::Heard;
 use freshet_net::credentials::Logins;
 use freshet_types::database::{Database, Transaction, View};
 use freshet_types::{Lsn, SqlError, SqlResult, SqlState, Timestamp, Type, Value};
 use sqlparser::ast::Statement;
 
 use crate::interrupt::Interrupt;
-use crate::memory::{Ballast, Memory};
+use crate::memory::{Memory, RowReservation};
 use crate::namespace::SearchPath;
 use crate::plan::{Helpers, Plans};
-use crate::system::{Catalog, Cluster, LazyCatalog};
+use crate::system::{Catalog, LazyCatalog};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct OutputColumn {
@@ -46,6 +47,9 @@ pub struct User {
     pub may_write: bool,
 }
 
+/// Every node that this one can hear of. It may block for a moment, while it asks.
+pub type Cluster = Arc<dyn Fn() -> Vec<Heard> + Send + Sync>;
+
 /// All that a statement may know besides its parameters and its transaction.
 #[derive(Clone)]
 pub struct Context {
@@ -68,7 +72,7 @@ pub struct Context {
     pub after: Lsn,
     pub max_staleness: Option<Duration>,
     pub search_path: Arc<SearchPath>,
-    /// Only a report has one.
+    /// Only an analytical query has one.
     pub catalog: Option<Arc<LazyCatalog>>,
 }
 
@@ -123,7 +127,7 @@ pub trait QueryEngine: Send + Sync {
         parameters: &[(Type, Value)],
         view: Arc<dyn View>,
         context: &Context,
-        ballast: Arc<Ballast>,
+        reservation: Arc<RowReservation>,
     ) -> SqlResult<Box<dyn QueryRows>>;
 }
 

@@ -1,4 +1,4 @@
-//! What the pools of threads for sessions and reports have in common.
+//! What the pools of threads for sessions and analytical queries have in common.
 
 use std::ops::Deref;
 

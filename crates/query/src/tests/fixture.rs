@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use async_trait::async_trait;
 use freshet_env::Env;
 use freshet_sql::interrupt::Interrupt;
-use freshet_sql::memory::{Ballast, Memory};
+use freshet_sql::memory::{Memory, RowReservation};
 use freshet_sql::plan::Helpers;
 use freshet_sql::statement::{Context, QueryRows};
 use freshet_store::{EngineKind, Snapshot, Store, StoreOptions};
@@ -114,7 +114,7 @@ impl Fixture {
             parameters,
             self.view(),
             &self.context,
-            Ballast::new(self.context.memory.clone(), false),
+            RowReservation::new(self.context.memory.clone(), false),
         )
     }
 

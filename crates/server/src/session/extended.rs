@@ -6,7 +6,7 @@ use std::sync::Arc;
 use freshet_sql::error::syntax_error;
 use freshet_sql::memory::Claim;
 use freshet_sql::plan::Plan;
-use freshet_sql::statement::{OutputColumn, Signature};
+use freshet_sql::statement::Signature;
 use freshet_sql::syntax::{self, Command, Wording};
 use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::format::{type_of_oid, type_oid};
@@ -18,6 +18,7 @@ use super::Session;
 use super::commands::{Call, show_columns, wait_columns};
 use super::name::Name;
 use super::portal::Portal;
+use super::prepared::{Body, Prepared};
 use super::rows::{Formats, description};
 use super::transaction::Block;
 use crate::client::{Bind, Client, attend, protocol_violation};
@@ -25,34 +26,6 @@ use crate::client::{Bind, Client, attend, protocol_violation};
 const STATEMENTS_MAX: usize = 1 << 16;
 const PORTALS_MAX: usize = 1 << 12;
 const BIND_COMPLETE: u8 = b'2';
-
-pub struct Prepared {
-    pub body: Body,
-    _claim: Claim,
-}
-
-pub enum Body {
-    Empty(Signature),
-    Planned(Arc<Plan>),
-    Other(Command, Signature),
-}
-
-impl Prepared {
-    pub fn signature(&self) -> &Signature {
-        match &self.body {
-            Body::Planned(plan) => plan.signature(),
-            Body::Empty(signature) | Body::Other(_, signature) => signature,
-        }
-    }
-
-    pub fn columns(&self) -> &[OutputColumn] {
-        self.signature().columns.as_deref().unwrap_or_default()
-    }
-
-    fn ends_failure(&self) -> bool {
-        matches!(&self.body, Body::Other(command, _) if command.ends_failure())
-    }
-}
 
 impl Session<'_> {
     pub(super) async fn parse(&mut self, Parse { name, query, type_oids, .. }: Parse) -> SqlResult<()> {

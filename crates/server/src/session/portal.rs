@@ -20,7 +20,7 @@ use tokio::sync::mpsc;
 
 use super::Session;
 use super::commands::Outcome;
-use super::extended::{Body, Prepared};
+use super::prepared::{Body, Prepared};
 use super::rows::{Formats, RowWriter};
 use super::transaction::Block;
 use crate::client::{Client, attend};

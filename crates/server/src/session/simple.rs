@@ -25,7 +25,7 @@ impl Session<'_> {
         self.portals.remove(&Name::default());
         let _claim = self.room_to_parse(text).await?;
         if text.len() <= PARSED_ONCE_BYTES_MAX {
-            let step = |statement| match self.context.plans.recognize(statement) {
+            let step = |statement| match Templated::recognize(statement, &self.context) {
                 Some(templated) => Ok(Step::Templated(templated)),
                 None => syntax::parse(statement).map(Step::Parsed),
             };

@@ -147,27 +147,27 @@ async fn a_timeout_ends_a_wait_and_a_long_write() {
     wire.says("SELECT k FROM t", "(1); (2); (3); SELECT 3; idle").await;
 }
 
-/// More sessions turn to `endless` than there are threads for brisk sessions to share.
+/// More sessions turn to `endless` than there are threads for short-running sessions to share.
 async fn others_go_on_beside(endless: &str) {
-    let be_brisk = async |wire: &mut Wire| {
+    let run_short_statements = async |wire: &mut Wire| {
         for _ in 0..200 {
             wire.says("SELECT v FROM t WHERE k = 1", "(a); SELECT 1; idle").await;
         }
     };
     let node = Node::start().await;
     let (mut other, mut busy) = (node.wire().await, Vec::new());
-    be_brisk(&mut other).await;
+    run_short_statements(&mut other).await;
     for _ in 0..5 {
         let mut wire = node.wire().await;
-        be_brisk(&mut wire).await;
+        run_short_statements(&mut wire).await;
         wire.query(endless).send().await;
         busy.push(wire);
     }
-    be_brisk(&mut other).await;
+    run_short_statements(&mut other).await;
 }
 
 #[tokio::test]
-async fn brisk_sessions_that_turn_to_long_work_hold_up_no_other() {
+async fn short_running_sessions_that_turn_to_long_work_hold_up_no_other() {
     const ENDLESS: &str = "SELECT repeat('a', 20000000) LIKE '%' || repeat('a', g) || 'b' \
         FROM generate_series(1000000, 1000100) g";
     others_go_on_beside(ENDLESS).await;
@@ -175,7 +175,7 @@ async fn brisk_sessions_that_turn_to_long_work_hold_up_no_other() {
 
 /// Nothing warns that these will be long.
 #[tokio::test]
-async fn brisk_sessions_that_each_compute_one_endless_row_hold_up_no_other() {
+async fn short_running_sessions_that_each_compute_one_endless_row_hold_up_no_other() {
     others_go_on_beside("SELECT repeat('a', 20000000) LIKE '%' || repeat('a', 1000000) || 'b'").await;
 }
 

@@ -1,4 +1,4 @@
-//! What sessions hold, and who waits when that would be too much. It all comes out of the reports' budget.
+//! What sessions hold, and who waits when that would be too much. It all comes out of the queries' budget.
 //!
 //! | Share | For                                                          | Beyond it                  |
 //! |-------|--------------------------------------------------------------|----------------------------|
@@ -8,15 +8,15 @@
 //! | 1/32  | COPY's batches                                               | it loads smaller ones      |
 //! | 1/8   | wide stored rows, and the copies that are made of them       | they wait, unread          |
 //!
-//! What is used of the first is taken from the reports' pool, so reports spill sooner. A statement of ordinary
+//! What is used of the first is taken from the queries' pool, so analytical queries spill sooner. A statement of ordinary
 //! length is part of its connection's cost, and never comes here.
 //!
 //! A statement that has memory may be waiting for a row lock, whose holder may be waiting for memory. So a session
 //! in a transaction does not wait on a queue that has stopped moving: it borrows from the first share, and if that
 //! stays full too, its statement fails.
 
-mod ballast;
 mod queue;
+mod reservation;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,8 +25,8 @@ use freshet_types::{SqlError, SqlResult, SqlState, Value};
 use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
 
-pub use self::ballast::{Ballast, ROW_COPIES};
 use self::queue::Queue;
+pub use self::reservation::{ROW_COPIES, RowReservation};
 use crate::syntax;
 
 const CONNECTION_BYTES: usize = 24 << 10;
@@ -54,7 +54,7 @@ pub trait Reservation: Send {
 
 pub struct Memory {
     budget_bytes: usize,
-    /// Of the reports' pool.
+    /// Of the queries' pool.
     held: Mutex<Box<dyn Reservation>>,
     messages: Queue,
     trees: Queue,

@@ -29,7 +29,7 @@ fn memory() -> (Arc<Memory>, Pool) {
 }
 
 #[test]
-fn connections_take_from_the_reports_and_are_refused_before_they_take_it_all() {
+fn connections_take_from_the_queries_and_are_refused_before_they_take_it_all() {
     let (memory, pool) = memory();
     let connections: Vec<_> = std::iter::from_fn(|| memory.for_connection().ok()).collect();
     assert_eq!(connections.len(), 20 * MB / CONNECTION_BYTES);

@@ -39,7 +39,7 @@ pub struct Ahead<W> {
     round: Option<Arc<Round>>,
 }
 
-/// A stretch of inputs that is open to helpers.
+/// A range of inputs that is open to helpers.
 struct Round {
     inputs: Range<usize>,
     slots: Vec<Mutex<Slot>>,

@@ -9,7 +9,7 @@ use super::execution::Execution;
 use super::insert::Insert;
 use super::modify::Modify;
 use super::select::Select;
-use super::shape::Shape;
+use super::simple_query::SimpleQuery;
 use super::{Tag, ddl, result_type_changed, subquery};
 use crate::scalar::{Binder, SetSource};
 use crate::statement::{OutputColumn, RowSink, Signature};
@@ -17,7 +17,7 @@ use crate::statement::{OutputColumn, RowSink, Signature};
 pub struct Bound {
     pub table: Option<Arc<Table>>,
     pub parameters: Vec<Option<Type>>,
-    /// A report's are known only once it is described, or started.
+    /// An analytical query's are known only once it is described, or started.
     pub columns: Option<Vec<OutputColumn>>,
     sets: Vec<SetSource>,
     /// Their types rest on tables that the plan does not watch.
@@ -29,7 +29,7 @@ enum Action {
     Select(Select),
     Insert(Insert),
     Modify(Modify),
-    Report,
+    Analytical,
     Ddl,
 }
 
@@ -37,7 +37,7 @@ type Planned = (Action, Option<Vec<OutputColumn>>);
 
 impl Bound {
     /// Tries our own evaluator first. A query that is beyond it, whether the statement or an INSERT's
-    /// source, is then left to the report engine.
+    /// source, is then left to the query engine.
     pub async fn new(
         statement: &Statement,
         table: Option<Arc<Table>>,
@@ -45,10 +45,10 @@ impl Bound {
         execution: &mut Execution<'_>,
     ) -> SqlResult<Bound> {
         let is_read = matches!(statement, Statement::Query(query) if query.locks.is_empty());
-        let (mut parameters, mut subqueries, mut by_report) = (declared.to_vec(), Vec::new(), false);
+        let (mut parameters, mut subqueries, mut by_engine) = (declared.to_vec(), Vec::new(), false);
         loop {
             let mut binder = Binder::new(&parameters, &subqueries);
-            let planned = plan(statement, table.as_ref(), by_report, &mut binder);
+            let planned = plan(statement, table.as_ref(), by_engine, &mut binder);
             let (inferred, sets, undescribed) = binder.finish();
             match (planned, undescribed) {
                 (Ok((action, columns)), _) => {
@@ -61,14 +61,14 @@ impl Bound {
                     match Box::pin(described).await {
                         Ok(subquery) => subqueries.push(subquery),
                         // It may refer to the rows of an INSERT's source.
-                        Err(_) if !by_report => {
-                            (parameters, subqueries, by_report) = (declared.to_vec(), Vec::new(), true)
+                        Err(_) if !by_engine => {
+                            (parameters, subqueries, by_engine) = (declared.to_vec(), Vec::new(), true)
                         }
                         Err(error) => return Err(error),
                     }
                 }
-                (Err(error), _) if !by_report && is_beyond_us(&error) => {
-                    (parameters, subqueries, by_report) = (declared.to_vec(), Vec::new(), true);
+                (Err(error), _) if !by_engine && is_beyond_us(&error) => {
+                    (parameters, subqueries, by_engine) = (declared.to_vec(), Vec::new(), true);
                 }
                 (Err(error), _) => return Err(error),
             }
@@ -89,11 +89,11 @@ impl Bound {
 
     /// Whether it rests on nothing but its statement and its table's definition.
     pub fn is_self_contained(&self) -> bool {
-        !self.has_subqueries && !matches!(self.action, Action::Report | Action::Ddl)
+        !self.has_subqueries && !matches!(self.action, Action::Analytical | Action::Ddl)
     }
 
     pub async fn describe(&mut self, statement: &Statement, execution: &mut Execution<'_>) -> SqlResult<Signature> {
-        if let Action::Report = self.action {
+        if let Action::Analytical = self.action {
             let (view, context) = (execution.view().await?, execution.context);
             let signature = context.query_engine.describe(statement, &self.parameters, view, context)?;
             self.columns.clone_from(&signature.columns);
@@ -102,7 +102,7 @@ impl Bound {
         self.signature()
     }
 
-    /// Not for a report.
+    /// Not for an analytical query.
     pub fn signature(&self) -> SqlResult<Signature> {
         let parameters = self.parameters.iter().zip(1..).map(|(ty, number)| {
             ty.ok_or_else(|| {
@@ -131,25 +131,25 @@ impl Bound {
             Action::Select(select) => select.execute(scope, execution, sink).await,
             Action::Insert(insert) => insert.execute(scope, execution, sink).await,
             Action::Modify(modify) => modify.execute(scope, execution, sink).await,
-            Action::Report => Box::pin(self.report(statement, execution, sink)).await,
+            Action::Analytical => Box::pin(self.analytical(statement, execution, sink)).await,
             Action::Ddl => Box::pin(ddl::execute(statement, execution, sink)).await,
         }
     }
 
-    async fn report(
+    async fn analytical(
         &self,
         statement: &Statement,
         execution: &mut Execution<'_>,
         sink: &mut dyn RowSink,
     ) -> SqlResult<Tag> {
-        let mut report = execution.start_report(statement).await?;
+        let mut answer = execution.start_query(statement).await?;
         match &self.columns {
-            Some(promised) if promised != report.columns() => return Err(result_type_changed()),
+            Some(promised) if promised != answer.columns() => return Err(result_type_changed()),
             Some(_) => {}
-            None => sink.describe(report.columns()),
+            None => sink.describe(answer.columns()),
         }
         let mut count = 0;
-        while let Some(rows) = report.next().await? {
+        while let Some(rows) = answer.next().await? {
             count += rows.len() as u64;
             sink.rows(&rows, execution.txn.rests_on()).await?;
         }
@@ -161,7 +161,7 @@ impl Bound {
     }
 }
 
-/// An aggregate is an error in a write, but not in a report.
+/// An aggregate is an error in a write, but not in an analytical query.
 fn is_beyond_us(error: &SqlError) -> bool {
     error.state == SqlState::FEATURE_NOT_SUPPORTED || error.state == SqlState::GROUPING_ERROR
 }
@@ -169,25 +169,25 @@ fn is_beyond_us(error: &SqlError) -> bool {
 fn plan<'a>(
     statement: &'a Statement,
     table: Option<&'a Arc<Table>>,
-    by_report: bool,
+    by_engine: bool,
     binder: &mut Binder<'a>,
 ) -> SqlResult<Planned> {
     let modify = |(modify, columns)| (Action::Modify(modify), columns);
     match (statement, table) {
         (Statement::Insert(insert), Some(table)) => {
-            Insert::bind(insert, table, by_report, binder).map(|(insert, columns)| (Action::Insert(insert), columns))
+            Insert::bind(insert, table, by_engine, binder).map(|(insert, columns)| (Action::Insert(insert), columns))
         }
         (Statement::Update(update), Some(table)) => Modify::update(update, table, binder).map(modify),
         (Statement::Delete(delete), Some(table)) => Modify::delete(delete, table, binder).map(modify),
-        (Statement::Query(query), _) if !by_report || !query.locks.is_empty() => {
+        (Statement::Query(query), _) if !by_engine || !query.locks.is_empty() => {
             let (select, columns) =
-                Select::bind(&Shape::of(query)?, table, binder).map_err(|error| match error.state {
+                Select::bind(&SimpleQuery::of(query)?, table, binder).map_err(|error| match error.state {
                     SqlState::GROUPING_ERROR => SqlError::unsupported("FOR UPDATE with an aggregate"),
                     _ => error,
                 })?;
             Ok((Action::Select(select), Some(columns)))
         }
-        (Statement::Query(_) | Statement::Explain { .. }, _) => Ok((Action::Report, None)),
+        (Statement::Query(_) | Statement::Explain { .. }, _) => Ok((Action::Analytical, None)),
         _ => Ok((Action::Ddl, None)),
     }
 }

@@ -12,37 +12,23 @@ use std::vec;
 use freshet_types::database::{KeyedRow, Scan, View};
 use freshet_types::row::Field;
 use freshet_types::wide::ORDINARY_ROW_BYTES_MAX;
-use freshet_types::{Column, KeyRange, SqlResult, Table, TableId};
+use freshet_types::{KeyRange, SqlResult, Table, TableId};
 
 use super::access::{Access, Keys};
 use super::ahead::Ahead;
 use super::backwards::Backwards;
 use super::execution::{Execution, Portion};
+use super::filter::Filter;
 use super::helpers::WideBatches;
 use super::lookups::Lookups;
-use super::rows::{BATCH_ROWS_MAX, fields};
+use super::rows::BATCH_ROWS_MAX;
 use crate::memory::Claim;
-use crate::placement::stay_home;
-use crate::scalar::{Expr, Scope};
+use crate::placement::stay_dedicated;
 
 /// A batch closes after this many rows have been looked at, so that a search can be cancelled.
 const EXAMINED_ROWS_MAX: usize = 4096;
 /// Fewer keys than this are got one by one, which is the faster way for rows that are written often.
 const KEYS_TOGETHER_MIN: usize = 16;
-
-#[derive(Clone, Copy)]
-pub struct Filter<'a> {
-    pub columns: &'a [Column],
-    pub condition: Option<&'a Expr>,
-    pub scope: Scope<'a>,
-}
-
-impl Filter<'_> {
-    pub fn passes(&self, row: &[u8]) -> SqlResult<bool> {
-        let Some(condition) = self.condition else { return Ok(true) };
-        condition.holds(&Scope { row: &fields(self.columns, row)?, ..self.scope })
-    }
-}
 
 pub struct Cursor<'a> {
     filter: Filter<'a>,
@@ -153,10 +139,10 @@ impl<'a> Cursor<'a> {
         if std::mem::replace(&mut self.started, true) {
             execution.pause().await?;
         } else if feed.may_be_many() {
-            stay_home().await;
+            stay_dedicated().await;
         }
         let rows_max = rows_max.min(self.wide.as_ref().map_or(BATCH_ROWS_MAX, |wide| wide.rows));
-        let portion = execution.take_turn(|| feed.rest()).await?;
+        let portion = execution.take_permit(|| feed.rest()).await?;
         let (rows, has_more) = feed.steps(Portion { rows: rows_max.min(portion.rows), ..portion }, filter)?;
         if self.claim.is_some() {
             feed.rest();

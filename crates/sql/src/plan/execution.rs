@@ -8,7 +8,7 @@ use freshet_value::compare::ValueSet;
 use sqlparser::ast::Statement;
 
 use super::rows::BATCH_BYTES_MAX;
-use crate::memory::{Ballast, Claim};
+use crate::memory::{Claim, RowReservation};
 use crate::namespace::Reference;
 use crate::placement::step_aside;
 use crate::scalar::Scope;
@@ -22,9 +22,9 @@ pub struct Portion {
     pub bytes: usize,
 }
 
-const IN_TURN: Portion = Portion { rows: usize::MAX, bytes: BATCH_BYTES_MAX };
+const WITH_PERMIT: Portion = Portion { rows: usize::MAX, bytes: BATCH_BYTES_MAX };
 /// Thousands of statements may each be holding this much while they wait for the log.
-const OUT_OF_TURN: Portion = Portion { rows: 8, bytes: 2 << 10 };
+const WITHOUT_PERMIT: Portion = Portion { rows: 8, bytes: 2 << 10 };
 
 pub struct Execution<'a> {
     pub txn: &'a mut dyn Transaction,
@@ -32,13 +32,21 @@ pub struct Execution<'a> {
     parameter_types: &'a [Type],
     parameters: &'a [Value],
     view: Option<Arc<dyn View>>,
-    ballast: Option<Arc<Ballast>>,
+    reservation: Option<Arc<RowReservation>>,
     writes_rows: bool,
 }
 
 impl<'a> Execution<'a> {
     pub fn new(txn: &'a mut dyn Transaction, context: &'a Context) -> Execution<'a> {
-        Execution { txn, context, parameter_types: &[], parameters: &[], view: None, ballast: None, writes_rows: false }
+        Execution {
+            txn,
+            context,
+            parameter_types: &[],
+            parameters: &[],
+            view: None,
+            reservation: None,
+            writes_rows: false,
+        }
     }
 
     pub fn with_parameters(self, parameter_types: &'a [Type], parameters: &'a [Value]) -> Execution<'a> {
@@ -113,12 +121,12 @@ impl<'a> Execution<'a> {
     }
 
     /// Returns how much the next batch may have. `rest` is called if that is little, or long in coming.
-    pub async fn take_turn(&mut self, rest: impl FnOnce()) -> SqlResult<Portion> {
+    pub async fn take_permit(&mut self, rest: impl FnOnce()) -> SqlResult<Portion> {
         if !self.writes_rows || self.txn.writer()?.try_permit() {
-            return Ok(IN_TURN);
+            return Ok(WITH_PERMIT);
         }
         rest();
-        Ok(if self.txn.writer()?.await_permit().await { IN_TURN } else { OUT_OF_TURN })
+        Ok(if self.txn.writer()?.await_permit().await { WITH_PERMIT } else { WITHOUT_PERMIT })
     }
 
     pub fn return_permit(&mut self) -> SqlResult<()> {
@@ -128,22 +136,22 @@ impl<'a> Execution<'a> {
         Ok(())
     }
 
-    pub async fn start_report(&mut self, query: &Statement) -> SqlResult<Box<dyn QueryRows>> {
+    pub async fn start_query(&mut self, query: &Statement) -> SqlResult<Box<dyn QueryRows>> {
         step_aside().await;
         let parameters: Vec<_> = self.parameter_types.iter().copied().zip(self.parameters.iter().cloned()).collect();
         let view = self.view().await?;
-        self.context.query_engine.run(query, &parameters, view, self.context, self.ballast())
+        self.context.query_engine.run(query, &parameters, view, self.context, self.reservation())
     }
 
     /// Waits until there is memory to read a row of `row_bytes`.
     pub async fn room_for_row(&mut self, row_bytes: usize) -> SqlResult<Arc<Claim>> {
         self.return_permit()?;
-        Ok(Box::pin(self.ballast().room_for(row_bytes)).await?.0)
+        Ok(Box::pin(self.reservation().room_for(row_bytes)).await?.0)
     }
 
-    fn ballast(&mut self) -> Arc<Ballast> {
-        let new = || Ballast::new(self.context.memory.clone(), self.writes_rows || self.context.in_transaction);
-        self.ballast.get_or_insert_with(new).clone()
+    fn reservation(&mut self) -> Arc<RowReservation> {
+        let new = || RowReservation::new(self.context.memory.clone(), self.writes_rows || self.context.in_transaction);
+        self.reservation.get_or_insert_with(new).clone()
     }
 
     /// Between two batches of a long statement, lets its session notice a cancel or a shutdown.

@@ -10,7 +10,7 @@ use super::execution::Execution;
 use super::inserter::Inserter;
 use super::output::bind_returning;
 use super::select::Selection;
-use super::shape::{self, Shape};
+use super::simple_query::{self, SimpleQuery};
 use super::target::{column_list, column_name, relation};
 use super::{Tag, assignment, refuse};
 use crate::error::syntax_error;
@@ -28,14 +28,14 @@ pub struct Insert {
 enum Source {
     Values(Vec<Vec<Expr>>),
     Selection(Box<Selection>, Vec<Expr>),
-    Report(Subquery, Vec<Expr>),
+    Analytical(Subquery, Vec<Expr>),
 }
 
 impl Insert {
     pub fn bind<'a>(
         insert: &'a ast::Insert,
         table: &'a Arc<Table>,
-        by_report: bool,
+        by_engine: bool,
         binder: &mut Binder<'a>,
     ) -> SqlResult<(Insert, Option<Vec<OutputColumn>>)> {
         refuse(&[(!is_postgres_form(insert), "this form of INSERT")])?;
@@ -43,10 +43,12 @@ impl Insert {
         let targets = Targets { table, named: column_list(table, names)? };
         let source = match insert.source.as_deref() {
             None => Source::Values(vec![assignment::new_row(table, [], binder)?]),
-            Some(query) if let Some(rows) = shape::values(query) => Source::Values(targets.values(rows, binder)?),
-            Some(query) if by_report => targets.report(query, binder)?,
+            Some(query) if let Some(rows) = simple_query::values(query) => {
+                Source::Values(targets.values(rows, binder)?)
+            }
+            Some(query) if by_engine => targets.analytical(query, binder)?,
             Some(query) => {
-                let (selection, items) = Selection::bind(&Shape::of(query)?, None, binder)?;
+                let (selection, items) = Selection::bind(&SimpleQuery::of(query)?, None, binder)?;
                 let values = items.into_iter().map(|item| item.value).collect();
                 Source::Selection(Box::new(selection), targets.row(values, binder)?)
             }
@@ -77,7 +79,7 @@ impl Insert {
             Source::Selection(selection, values) => {
                 Box::pin(inserter.add_selected(selection, values, execution)).await?
             }
-            Source::Report(query, values) => Box::pin(inserter.add_reported(query, values, execution)).await?,
+            Source::Analytical(query, values) => Box::pin(inserter.add_from_engine(query, values, execution)).await?,
         }
         Ok(Tag::counted("INSERT 0", inserter.finish(execution).await?))
     }
@@ -153,7 +155,7 @@ impl Targets<'_> {
     }
 
     /// A literal or parameter in the select list takes its column's type, so those are bound here.
-    fn report(&self, query: &ast::Query, binder: &mut Binder<'_>) -> SqlResult<Source> {
+    fn analytical(&self, query: &ast::Query, binder: &mut Binder<'_>) -> SqlResult<Source> {
         let items = query.body.as_select().map_or(&[][..], |select| &select.projection);
         let exprs = items.iter().map_while(|item| match item {
             ast::SelectItem::UnnamedExpr(expr) | ast::SelectItem::ExprWithAlias { expr, .. } => Some(expr),
@@ -169,6 +171,6 @@ impl Targets<'_> {
         let mut values: Vec<_> =
             columns.map(|(position, column)| Typed::new(Expr::Column(position), column.ty)).collect();
         literals.into_iter().for_each(|(position, literal)| values[position] = literal);
-        Ok(Source::Report(query, self.row(values, binder)?))
+        Ok(Source::Analytical(query, self.row(values, binder)?))
     }
 }

@@ -94,14 +94,14 @@ impl<'a> Inserter<'a> {
         Ok(())
     }
 
-    pub async fn add_reported(
+    pub async fn add_from_engine(
         &mut self,
         query: &Subquery,
         values: &[Expr],
         execution: &mut Execution<'_>,
     ) -> SqlResult<()> {
-        let mut report = execution.start_report(&query.statement).await?;
-        while let Some(rows) = report.next().await? {
+        let mut answer = execution.start_query(&query.statement).await?;
+        while let Some(rows) = answer.next().await? {
             self.add_all(values, &rows, execution).await?;
         }
         Ok(())

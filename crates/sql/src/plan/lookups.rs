@@ -6,7 +6,7 @@ use freshet_types::Table;
 use freshet_types::database::{KeyedRow, View};
 
 use super::ahead::{Outcome, Work};
-use super::cursor::Filter;
+use super::filter::Filter;
 use crate::scalar::{Expr, OwnedScope};
 
 pub struct Lookups {

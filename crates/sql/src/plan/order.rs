@@ -8,8 +8,9 @@ use freshet_value::compare::compare;
 use sqlparser::ast::{self, OrderBySort};
 
 use super::access::Access;
-use super::cursor::{Cursor, Filter};
+use super::cursor::Cursor;
 use super::execution::Execution;
+use super::filter::Filter;
 use super::output::Item;
 use super::refuse;
 use super::rows::{BATCH_ROWS_MAX, fields};

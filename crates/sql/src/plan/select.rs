@@ -11,11 +11,12 @@ use freshet_types::{Column, SqlError, SqlResult, SqlState, Table, Type, Value};
 use sqlparser::ast::{FunctionArg, FunctionArgExpr};
 
 use super::access::Access;
-use super::cursor::{Cursor, Filter};
+use super::cursor::Cursor;
 use super::execution::Execution;
+use super::filter::Filter;
 use super::order::{SortKey, key_direction, sorted};
 use super::output::{self, Item, Output};
-use super::shape::{Origin, Shape};
+use super::simple_query::{Origin, SimpleQuery};
 use super::source::{self, Source};
 use super::target::relation;
 use super::{Tag, refuse};
@@ -40,13 +41,13 @@ pub struct Selection {
 
 impl Select {
     pub fn bind<'a>(
-        shape: &Shape<'a>,
+        query: &SimpleQuery<'a>,
         table: Option<&'a Arc<Table>>,
         binder: &mut Binder<'a>,
     ) -> SqlResult<(Select, Vec<OutputColumn>)> {
-        let extreme = Selection::extreme(shape, table, binder)?;
+        let extreme = Selection::extreme(query, table, binder)?;
         let is_aggregate = extreme.is_some();
-        let (selection, items) = extreme.map_or_else(|| Selection::bind(shape, table, binder), Ok)?;
+        let (selection, items) = extreme.map_or_else(|| Selection::bind(query, table, binder), Ok)?;
         let (items, columns) = output::settle(items, binder)?;
         Ok((Select { selection, items, is_aggregate }, columns))
     }
@@ -75,26 +76,26 @@ impl Select {
 impl Selection {
     /// `table` is the one that the query names, if that is a user's.
     pub fn bind<'a>(
-        shape: &Shape<'a>,
+        query: &SimpleQuery<'a>,
         table: Option<&'a Arc<Table>>,
         binder: &mut Binder<'a>,
     ) -> SqlResult<(Selection, Vec<Item>)> {
         let mut count = |expr: Option<_>, clause| expr.map(|expr| binder.argument(expr, Int8, clause)).transpose();
-        let (limit, offset) = (count(shape.limit, "LIMIT")?, count(shape.offset, "OFFSET")?);
-        let (mut source, items) = match (shape.origin, table) {
-            (Origin::Nothing, _) => source::in_select_list(shape, binder)?,
+        let (limit, offset) = (count(query.limit, "LIMIT")?, count(query.offset, "OFFSET")?);
+        let (mut source, items) = match (query.origin, table) {
+            (Origin::Nothing, _) => source::in_select_list(query, binder)?,
             (Origin::Function(named, arguments), _) => {
-                (source::in_from(named, arguments, binder)?, output::bind_items(shape.items, binder)?)
+                (source::in_from(named, arguments, binder)?, output::bind_items(query.items, binder)?)
             }
             (Origin::Table(named), Some(table)) => {
                 binder.relations.push(relation(table, named.alias.map(|alias| &alias.name)));
-                let (table, access, locking) = (table.clone(), Access::default(), shape.locking);
-                (Source::Table { table, access, locking, sort: Vec::new() }, output::bind_items(shape.items, binder)?)
+                let (table, access, locking) = (table.clone(), Access::default(), query.locking);
+                (Source::Table { table, access, locking, sort: Vec::new() }, output::bind_items(query.items, binder)?)
             }
             (Origin::Table(_), None) => return Err(SqlError::unsupported("this table here")),
         };
-        let filter = shape.filter.map(|filter| binder.argument(filter, Type::Bool, "WHERE")).transpose()?;
-        let order = shape.order.iter().map(|key| SortKey::bind(key, &items, binder)).collect::<SqlResult<Vec<_>>>()?;
+        let filter = query.filter.map(|filter| binder.argument(filter, Type::Bool, "WHERE")).transpose()?;
+        let order = query.order.iter().map(|key| SortKey::bind(key, &items, binder)).collect::<SqlResult<Vec<_>>>()?;
         if let Source::Table { table, access, locking, sort } = &mut source {
             *access = Access::plan(table, filter.as_ref());
             match key_direction(&order, table, access) {
@@ -111,11 +112,11 @@ impl Selection {
 
     /// `None` unless the query is a lone `min` or `max` of a table.
     fn extreme<'a>(
-        shape: &Shape<'a>,
+        query: &SimpleQuery<'a>,
         table: Option<&'a Arc<Table>>,
         binder: &mut Binder<'a>,
     ) -> SqlResult<Option<(Selection, Vec<Item>)>> {
-        let Shape { items: [item], order: [], limit: None, offset: None, locking: false, .. } = shape else {
+        let SimpleQuery { items: [item], order: [], limit: None, offset: None, locking: false, .. } = query else {
             return Ok(None);
         };
         let Some((function, [FunctionArg::Unnamed(FunctionArgExpr::Expr(argument))], alias)) = source::plain_call(item)
@@ -125,7 +126,7 @@ impl Selection {
         let Some(function) = ["min", "max"].into_iter().find(|name| source::is_named(function, name)) else {
             return Ok(None);
         };
-        let (mut selection, _) = Selection::bind(&Shape { items: &[], ..*shape }, table, binder)?;
+        let (mut selection, _) = Selection::bind(&SimpleQuery { items: &[], ..*query }, table, binder)?;
         let value = binder.bind(argument)?;
         let keeps_type = matches!(value.ty, Some(Int2 | Int4 | Int8 | Text | Date | Timestamp | TimestampTz));
         match (&mut selection.source, &value.expr) {

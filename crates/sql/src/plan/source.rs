@@ -11,8 +11,7 @@ use sqlparser::ast::{self, FunctionArg, FunctionArgExpr, FunctionArguments, Obje
 use super::access::Access;
 use super::order::SortKey;
 use super::output::{Item, bind_items};
-use super::shape::Shape;
-use super::target::Named;
+use super::simple_query::{Named, SimpleQuery};
 use crate::scalar::{Binder, Expr, Relation, Typed, identifier, name_in_schema};
 use crate::system::PG_CATALOG;
 
@@ -50,10 +49,10 @@ pub fn in_from<'a>(named: Named<'a>, arguments: &[FunctionArg], binder: &mut Bin
 
 /// A query with no FROM. An expression can neither wait nor give several rows, so `pg_sleep`,
 /// `wait_for_lsn` and `generate_series` work only as a whole item of such a query, and only once in it.
-pub fn in_select_list(shape: &Shape<'_>, binder: &mut Binder<'_>) -> SqlResult<(Source, Vec<Item>)> {
+pub fn in_select_list(query: &SimpleQuery<'_>, binder: &mut Binder<'_>) -> SqlResult<(Source, Vec<Item>)> {
     let (mut source, mut items) = (Source::Nothing, Vec::new());
-    for item in shape.items {
-        let call = plain_call(item).filter(|_| matches!(source, Source::Nothing) && shape.filter.is_none());
+    for item in query.items {
+        let call = plain_call(item).filter(|_| matches!(source, Source::Nothing) && query.filter.is_none());
         match call {
             Some((function, arguments, alias)) if is_named(function, SERIES) => {
                 let (bounds, column) = series(arguments, alias.as_deref().unwrap_or(SERIES), binder)?;

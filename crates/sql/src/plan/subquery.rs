@@ -84,8 +84,8 @@ async fn answer(
     room: &mut Room,
     execution: &mut Execution<'_>,
 ) -> SqlResult<Vec<Value>> {
-    let (mut report, mut values) = (execution.start_report(&subquery.statement).await?, Vec::new());
-    while let Some(rows) = report.next().await? {
+    let (mut answer, mut values) = (execution.start_query(&subquery.statement).await?, Vec::new());
+    while let Some(rows) = answer.next().await? {
         for mut row in rows {
             values.push(room.take(match usage {
                 SubqueryUse::Exists => return Ok(vec![Value::Bool(true)]),

@@ -5,11 +5,10 @@ use std::sync::Arc;
 
 use freshet_types::database::TableLock;
 use freshet_types::{SqlError, SqlResult, SqlState, Table, TableName};
-use sqlparser::ast::{self, Ident, ObjectName, Statement, TableFactor, TableWithJoins};
+use sqlparser::ast::{self, Ident, ObjectName, Statement};
 
 use super::execution::{Execution, changes_system_table};
-use super::refuse;
-use super::shape::{Origin, Shape};
+use super::simple_query::{Named, Origin, SimpleQuery};
 use crate::namespace::{Found, Reference};
 use crate::scalar::{Relation, identifier};
 
@@ -32,9 +31,13 @@ impl<'a> Subject<'a> {
             Statement::Insert(ast::Insert { table: ast::TableObject::TableName(name), .. }) => write("INSERT", name),
             Statement::Update(update) => write("UPDATE", Named::of(&update.table)?.name),
             Statement::Delete(delete) => write("DELETE", Named::deleted_from(delete)?.name),
-            Statement::Query(query) => match Shape::of(query) {
-                Ok(Shape { origin: Origin::Table(table), locking: true, .. }) => write("SELECT FOR UPDATE", table.name),
-                Ok(Shape { origin: Origin::Table(table), .. }) => Ok(Subject::Read(Some(Reference::of(table.name)?))),
+            Statement::Query(query) => match SimpleQuery::of(query) {
+                Ok(SimpleQuery { origin: Origin::Table(table), locking: true, .. }) => {
+                    write("SELECT FOR UPDATE", table.name)
+                }
+                Ok(SimpleQuery { origin: Origin::Table(table), .. }) => {
+                    Ok(Subject::Read(Some(Reference::of(table.name)?)))
+                }
                 _ => Ok(Subject::Read(None)),
             },
             Statement::Explain { .. } => Ok(Subject::Read(None)),
@@ -82,48 +85,6 @@ impl<'a> Subject<'a> {
                 execution.lock_existing(command, table, TableLock::Shared).await.map(Some)
             }
             _ => self.look_up(execution).await,
-        }
-    }
-}
-
-/// A table, or a table function, as FROM or UPDATE gives it.
-#[derive(Clone, Copy)]
-pub struct Named<'a> {
-    pub name: &'a ObjectName,
-    pub alias: Option<&'a ast::TableAlias>,
-    pub arguments: Option<&'a [ast::FunctionArg]>,
-}
-
-impl<'a> Named<'a> {
-    pub fn of(from: &'a TableWithJoins) -> SqlResult<Named<'a>> {
-        let TableFactor::Table {
-            name,
-            alias,
-            args,
-            with_hints,
-            version: None,
-            with_ordinality: false,
-            partitions,
-            json_path: None,
-            sample: None,
-            index_hints,
-        } = &from.relation
-        else {
-            return Err(SqlError::unsupported("anything but a plain table here"));
-        };
-        refuse(&[
-            (!from.joins.is_empty(), "a join here"),
-            (!with_hints.is_empty() || !partitions.is_empty() || !index_hints.is_empty(), "a table hint"),
-            (args.as_ref().is_some_and(|args| args.settings.is_some()), "SETTINGS"),
-            (args.is_none() && alias.as_ref().is_some_and(|alias| !alias.columns.is_empty()), "renaming columns here"),
-        ])?;
-        Ok(Named { name, alias: alias.as_ref(), arguments: args.as_ref().map(|args| args.args.as_slice()) })
-    }
-
-    pub fn deleted_from(delete: &'a ast::Delete) -> SqlResult<Named<'a>> {
-        match &delete.from {
-            ast::FromTable::WithFromKeyword(tables) if tables.len() == 1 => Named::of(&tables[0]),
-            _ => Err(SqlError::unsupported("DELETE from other than one table")),
         }
     }
 }

@@ -10,10 +10,12 @@ mod bind;
 mod expr;
 mod functions;
 mod names;
+mod output_names;
 mod types;
 
 pub use bind::{Binder, Relation, SetSource, Subquery, SubqueryUse, Typed, comparison_type};
 pub use expr::{Expr, OwnedScope, Scope};
 pub use functions::{Function, Volatility};
-pub use names::{identifier, is_current_schema, name_in_schema, output_name, truncated, unparenthesized};
+pub use names::{identifier, is_current_schema, name_in_schema, truncated, unparenthesized};
+pub use output_names::output_name;
 pub use types::type_of;

@@ -1,16 +1,11 @@
 //! What `freshet status` shows, as views. They are outside any transaction's snapshot, as PostgreSQL's statistics are.
 
-use std::sync::Arc;
-
 use freshet_net::bulletin::Heard;
 use freshet_net::status::TransactionStatus;
 use freshet_types::SqlResult;
 
 use super::SystemTable;
 use crate::statement::Context;
-
-/// Every node that this one can hear of. It may block for a moment, while it asks.
-pub type Cluster = Arc<dyn Fn() -> Vec<Heard> + Send + Sync>;
 
 pub const TABLES: &[SystemTable] = &[
     table!(pg_catalog.freshet_nodes with ask, |nodes| for Heard { age_ms, is_silent, bulletin: it } in nodes => {

@@ -1,5 +1,5 @@
 //! Tables that are stored nowhere. Their rows are worked out for each statement that reads them, from
-//! that statement's view, and a report can then do with them what it does with any table.
+//! that statement's view, and an analytical query can then do with them what it does with any table.
 //!
 //! They have those of PostgreSQL's columns that psql and reporting tools ask for, in the types that we
 //! have: an `oid` is a bigint, and a `name`, a `"char"` or an array is text.
@@ -32,7 +32,6 @@ mod roles;
 mod vacant;
 
 pub use catalog::{Catalog, Kind, LazyCatalog, Relation};
-pub use cluster::Cluster;
 use freshet_types::{SqlResult, TableName, Type, Value};
 pub use roles::read_users;
 pub use vacant::is_vacant;

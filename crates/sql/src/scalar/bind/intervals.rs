@@ -5,7 +5,7 @@ use freshet_value::cast::Coercion;
 use freshet_value::interval::Interval;
 use sqlparser::ast::{self, BinaryOperator, DateTimeField};
 
-use super::operators::no_such_operator;
+use super::errors::no_such_operator;
 use super::{Binder, Typed};
 use crate::scalar::unparenthesized;
 

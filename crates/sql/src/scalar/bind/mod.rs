@@ -5,6 +5,7 @@
 
 mod calls;
 mod coercions;
+mod errors;
 mod intervals;
 mod oids;
 mod operators;
@@ -86,7 +87,7 @@ pub struct Binder<'a> {
     pub parameters: Vec<Option<Type>>,
     /// What must be worked out, in order, to make [`Scope::sets`](super::Scope::sets).
     pub sets: Vec<SetSource>,
-    /// Describing a subquery is the report engine's work. Binding fails at the first that is not listed
+    /// Describing a subquery is the query engine's work. Binding fails at the first that is not listed
     /// here, and leaves it in `undescribed` for the caller to describe before it starts again.
     described: &'a [Subquery],
     pub undescribed: Option<ast::Query>,

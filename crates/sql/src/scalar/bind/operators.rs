@@ -7,6 +7,7 @@ use freshet_value::compare::Comparison;
 use freshet_value::typing::{Category, category, is_string, operand};
 use sqlparser::ast::{self, BinaryOperator, UnaryOperator};
 
+use super::errors::{ambiguous, describe, no_such_operator};
 use super::intervals::interval_term;
 use super::positions::is_position;
 use super::{Binder, Typed, condition, number};
@@ -183,18 +184,4 @@ fn chain<'e>(mut left: &'e ast::Expr, operator: &BinaryOperator, right: &'e ast:
     operands.push(left);
     operands.reverse();
     operands
-}
-
-pub(super) fn describe(left: &Typed, symbol: &str, right: &Typed) -> String {
-    format!("{} {symbol} {}", left.type_name(), right.type_name())
-}
-
-pub(super) fn no_such_operator(operation: &str) -> SqlError {
-    SqlError::new(SqlState::UNDEFINED_FUNCTION, format!("operator does not exist: {operation}"))
-        .with_hint("Cast the operands to types that it takes.")
-}
-
-fn ambiguous(operation: &str) -> SqlError {
-    SqlError::new(SqlState::AMBIGUOUS_FUNCTION, format!("operator is not unique: {operation}"))
-        .with_hint("Cast the operands to the types that you mean.")
 }

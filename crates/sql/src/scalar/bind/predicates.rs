@@ -6,7 +6,7 @@ use freshet_value::compare::Comparison;
 use freshet_value::typing::{is_string, operand, unbounded};
 use sqlparser::ast;
 
-use super::operators::{describe, no_such_operator};
+use super::errors::{describe, no_such_operator};
 use super::positions::is_position;
 use super::{Binder, Typed, condition, number, unsupported};
 use crate::scalar::Expr;

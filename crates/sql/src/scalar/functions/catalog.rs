@@ -18,7 +18,7 @@ const fn of_catalog(name: &'static str, arguments: &'static [Type], returns: Typ
 /// There are no comments, partitions or statistics to ask about.
 const NOTHING: Body = |_| Ok(Value::Null);
 
-/// These read the catalog, which only a report has.
+/// These read the catalog, which only an analytical query has.
 pub(super) static READERS: &[Function] = &[
     of_catalog("current_schema", &[], Text, current_schema),
     of_catalog("regclass", &[Int8], Int8, first),

@@ -1,12 +1,13 @@
 //! Recognises a query of at most one table, with no grouping and no WITH.
 
 use freshet_types::{SqlError, SqlResult};
-use sqlparser::ast::{self, GroupByExpr, LimitClause, LockClause, LockType, OrderByKind, SetExpr};
+use sqlparser::ast::{
+    self, GroupByExpr, LimitClause, LockClause, LockType, ObjectName, OrderByKind, SetExpr, TableFactor, TableWithJoins,
+};
 
 use super::refuse;
-use super::target::Named;
 
-pub struct Shape<'a> {
+pub struct SimpleQuery<'a> {
     pub items: &'a [ast::SelectItem],
     pub origin: Origin<'a>,
     pub filter: Option<&'a ast::Expr>,
@@ -23,9 +24,51 @@ pub enum Origin<'a> {
     Function(Named<'a>, &'a [ast::FunctionArg]),
 }
 
-impl<'a> Shape<'a> {
+/// A table, or a table function, as FROM or UPDATE gives it.
+#[derive(Clone, Copy)]
+pub struct Named<'a> {
+    pub name: &'a ObjectName,
+    pub alias: Option<&'a ast::TableAlias>,
+    pub arguments: Option<&'a [ast::FunctionArg]>,
+}
+
+impl<'a> Named<'a> {
+    pub fn of(from: &'a TableWithJoins) -> SqlResult<Named<'a>> {
+        let TableFactor::Table {
+            name,
+            alias,
+            args,
+            with_hints,
+            version: None,
+            with_ordinality: false,
+            partitions,
+            json_path: None,
+            sample: None,
+            index_hints,
+        } = &from.relation
+        else {
+            return Err(SqlError::unsupported("anything but a plain table here"));
+        };
+        refuse(&[
+            (!from.joins.is_empty(), "a join here"),
+            (!with_hints.is_empty() || !partitions.is_empty() || !index_hints.is_empty(), "a table hint"),
+            (args.as_ref().is_some_and(|args| args.settings.is_some()), "SETTINGS"),
+            (args.is_none() && alias.as_ref().is_some_and(|alias| !alias.columns.is_empty()), "renaming columns here"),
+        ])?;
+        Ok(Named { name, alias: alias.as_ref(), arguments: args.as_ref().map(|args| args.args.as_slice()) })
+    }
+
+    pub fn deleted_from(delete: &'a ast::Delete) -> SqlResult<Named<'a>> {
+        match &delete.from {
+            ast::FromTable::WithFromKeyword(tables) if tables.len() == 1 => Named::of(&tables[0]),
+            _ => Err(SqlError::unsupported("DELETE from other than one table")),
+        }
+    }
+}
+
+impl<'a> SimpleQuery<'a> {
     /// Any other query is `0A000`.
-    pub fn of(query: &'a ast::Query) -> SqlResult<Shape<'a>> {
+    pub fn of(query: &'a ast::Query) -> SqlResult<SimpleQuery<'a>> {
         let SetExpr::Select(select) = body(query)? else { return Err(SqlError::unsupported("a compound query here")) };
         let locking = match query.locks.as_slice() {
             [] => false,
@@ -49,7 +92,7 @@ impl<'a> Shape<'a> {
             Some(named @ Named { arguments: Some(arguments), .. }) => Origin::Function(named, arguments),
             Some(named) => Origin::Table(named),
         };
-        Ok(Shape {
+        Ok(SimpleQuery {
             items: &select.projection,
             origin,
             filter: select.selection.as_ref(),

@@ -1,0 +1,55 @@
+//! The names that PostgreSQL gives to output columns.
+
+use std::borrow::Cow;
+
+use freshet_value::format::catalog_name;
+use sqlparser::ast;
+
+use super::names::{identifier, system_type_name, trim_function, unparenthesized};
+use super::types::type_of;
+
+/// The name of an output column that has no alias.
+pub fn output_name(expr: &ast::Expr) -> String {
+    own_name(expr).or_else(|| fallback_name(expr)).unwrap_or(Cow::Borrowed("?column?")).into_owned()
+}
+
+/// A name that comes from a column or a function, and survives a cast.
+fn own_name(mut expr: &ast::Expr) -> Option<Cow<'_, str>> {
+    use ast::Expr::*;
+    while let Nested(inner)
+    | Cast { expr: inner, .. }
+    | Collate { expr: inner, .. }
+    | Case { else_result: Some(inner), .. } = expr
+    {
+        expr = inner;
+    }
+    Some(Cow::Borrowed(match expr {
+        Identifier(name) => return Some(identifier(name)),
+        CompoundIdentifier(parts) => return parts.last().map(identifier),
+        Function(function) => return function.name.0.last()?.as_ident().map(identifier),
+        Subquery(query) => match query.body.as_select()?.projection.first()? {
+            ast::SelectItem::UnnamedExpr(expr) => return Some(Cow::Owned(output_name(expr))),
+            ast::SelectItem::ExprWithAlias { alias, .. } => return Some(identifier(alias)),
+            _ => return None,
+        },
+        Exists { negated: false, .. } => "exists",
+        Extract { .. } => "extract",
+        Ceil { .. } => "ceil",
+        Floor { .. } => "floor",
+        Position { .. } => "position",
+        Substring { shorthand: true, .. } => "substr",
+        Substring { .. } => "substring",
+        Trim { trim_where, .. } => trim_function(trim_where),
+        _ => return None,
+    }))
+}
+
+fn fallback_name(expr: &ast::Expr) -> Option<Cow<'_, str>> {
+    match unparenthesized(expr) {
+        ast::Expr::Cast { data_type, .. } | ast::Expr::TypedString(ast::TypedString { data_type, .. }) => {
+            type_of(data_type).ok().map(|ty| catalog_name(ty).into()).or_else(|| system_type_name(data_type))
+        }
+        ast::Expr::Case { .. } => Some("case".into()),
+        _ => None,
+    }
+}
