@@ -38,11 +38,11 @@ SEEDS ?= 0..10000
 simulate: build
 	target/release/freshet-sim --seeds $(SEEDS)
 
-## The fault suite of `make test`, for about half a minute a deck: make faults DECKS=100 SEED=7
-DECKS ?= 20
+## The fault suite of `make test`, for about half a minute a schedule: make faults SCHEDULES=100 SEED=7
+SCHEDULES ?= 20
 SEED ?= $(shell date +%s)
 faults: build
-	FAULT_DECKS=$(DECKS) FAULT_SEED=$(SEED) cargo test $(CARGO_FLAGS) --test e2e faults -- --nocapture
+	FAULT_SCHEDULES=$(SCHEDULES) FAULT_SEED=$(SEED) cargo test $(CARGO_FLAGS) --test e2e faults -- --nocapture
 
 ## Every parser of bytes under libFuzzer: make fuzz FUZZ_SECONDS=60 TARGETS="frame sql"
 FUZZ_SECONDS ?= 600

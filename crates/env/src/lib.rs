@@ -7,8 +7,8 @@
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
+mod acceptor;
 mod disk;
-mod guests;
 mod network;
 mod room;
 pub mod sim;
@@ -18,9 +18,9 @@ mod tasks;
 
 use std::sync::Arc;
 
+pub use acceptor::{Acceptor, HandshakeQueue};
 pub use disk::{Disk, File, Space, directory_of};
 use freshet_types::Timestamp;
-pub use guests::{Guests, Lobby};
 pub use network::{Connection, Listener, Network, Socket};
 pub use room::Room;
 pub use tasks::{Priority, Task, Tasks};

@@ -25,7 +25,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_env::{Connection, Env, Guests, Listener, Lobby, Priority, Task};
+use freshet_env::{Acceptor, Connection, Env, HandshakeQueue, Listener, Priority, Task};
 use freshet_net::credentials::Logins;
 use freshet_query::Reports;
 use freshet_sql::interrupt::Interrupt;
@@ -46,7 +46,7 @@ use crate::session::Session;
 
 /// Connections beyond `connections_max`, so that a full node can still hear a cancel or say why it refuses.
 const SPARE_CONNECTIONS: usize = 64;
-const LOBBY: Lobby = Lobby { strangers_max: 256, patience_max: Duration::from_secs(5) };
+const HANDSHAKES: HandshakeQueue = HandshakeQueue { length_max: 256, wait_max: Duration::from_secs(5) };
 const FAREWELL_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
@@ -94,12 +94,12 @@ struct Server {
 
 impl Server {
     async fn accept(self: Arc<Self>, listener: Box<dyn Listener>) -> Result<(), Fault> {
-        let guests = Guests::new(&self.env, "session", self.limits.connections_max + SPARE_CONNECTIONS, LOBBY);
-        let mut connections = Connections { server: self.clone(), guests };
+        let acceptor = Acceptor::new(&self.env, "session", self.limits.connections_max + SPARE_CONNECTIONS, HANDSHAKES);
+        let mut connections = Connections { server: self.clone(), acceptor };
         let greet = |socket, peer| {
             AssertUnwindSafe(self.clone().greet(socket, peer)).catch_unwind().map(|outcome| outcome.ok().flatten())
         };
-        connections.guests.receive(listener, greet).await
+        connections.acceptor.receive(listener, greet).await
     }
 
     /// Returns the session of a client that has shown who it is.
@@ -170,12 +170,12 @@ async fn part(client: Client, peer: &str, outcome: SqlResult<()>) {
 /// Waits for its tasks when dropped, so that no transaction outlives the server.
 struct Connections {
     server: Arc<Server>,
-    guests: Guests,
+    acceptor: Acceptor,
 }
 
 impl Drop for Connections {
     fn drop(&mut self) {
-        let stopped = self.guests.stop();
+        let stopped = self.acceptor.stop();
         let interrupt_the_busy = async { self.server.registry.stop_all() };
         futures::executor::block_on(tokio::task::unconstrained(futures::future::join(stopped, interrupt_the_busy)));
     }

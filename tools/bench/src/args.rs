@@ -8,8 +8,6 @@ use clap::{Args, FromArgMatches, value_parser};
 use serde::Serialize;
 
 use crate::node::Node;
-use crate::plan::KeyOrder;
-use crate::report::Attendance;
 use crate::text::Text;
 
 const LOAD: &str = "Tables";
@@ -191,6 +189,26 @@ impl BenchArgs {
         .into_iter()
         .flat_map(|(nodes, attendance)| nodes.iter().map(move |node| (node, attendance)))
     }
+}
+
+/// Only steady replicas count towards the night's lag. Which they are is said beforehand, so that none leaves the
+/// count by falling silent.
+#[derive(Clone, Copy, Debug, PartialEq, serde::Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Attendance {
+    Steady,
+    Restarting,
+    Joining,
+}
+
+#[derive(clap::ValueEnum, Clone, Copy, Debug, Default, PartialEq, serde::Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum KeyOrder {
+    /// One range of keys in each savepoint
+    #[default]
+    Key,
+    /// Lists of keys from a seeded permutation
+    Random,
 }
 
 pub(crate) struct JobShape {

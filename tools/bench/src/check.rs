@@ -1,14 +1,14 @@
 //! What must hold in every prefix of the commit order, and so in every answer from a replica.
 //!
 //! An answer is read from one snapshot, together with that snapshot's heartbeat and markers. Those place it in the
-//! commit order, and the ledger says what must and may have happened by then.
+//! commit order, and the history says what must and may have happened by then.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 
 use anyhow::{Result, ensure};
 
-use crate::ledger::Ledger;
+use crate::history::History;
 
 /// How far through the commit order a snapshot, or a replica, is known to be.
 #[derive(Clone)]
@@ -51,20 +51,20 @@ impl Fingerprint {
 }
 
 /// `before` is the highest beat that the replica had shown before it was asked.
-pub fn beat(ledger: &Ledger, before: i64, beat: i64) -> Result<()> {
+pub fn beat(history: &History, before: i64, beat: i64) -> Result<()> {
     ensure!(beat >= before, "it went back in time, from heartbeat {before} to {beat}");
-    ensure!(beat <= ledger.beat_sent(), "it shows heartbeat {beat}, which has not been sent");
+    ensure!(beat <= history.beat_sent(), "it shows heartbeat {beat}, which has not been sent");
     Ok(())
 }
 
 /// `before` is all that the replica had shown before it was asked.
-pub fn answer(ledger: &Ledger, before: &Shown, snapshot: &Shown, figures: &Figures) -> Result<()> {
-    beat(ledger, before.beat, snapshot.beat)?;
-    markers(ledger, before, snapshot)?;
+pub fn answer(history: &History, before: &Shown, snapshot: &Shown, figures: &Figures) -> Result<()> {
+    beat(history, before.beat, snapshot.beat)?;
+    markers(history, before, snapshot)?;
     match figures {
         &Figures::Sales { branch, balances, amounts } => {
             ensure!(balances == amounts, "branch {branch}'s customers owe {balances} for orders worth {amounts}");
-            let possible = ledger.possible_takings(branch, snapshot.beat);
+            let possible = history.possible_takings(branch, snapshot.beat);
             ensure!(
                 possible.contains(&amounts),
                 "branch {branch} has taken {amounts}, but the commits up to its heartbeat allow only {possible:?}"
@@ -73,10 +73,10 @@ pub fn answer(ledger: &Ledger, before: &Shown, snapshot: &Shown, figures: &Figur
         Figures::Billing { keys, rows, text_bytes, rewritten } => {
             ensure!(*rows == keys.end - keys.start, "it has {rows} rows for invoices {keys:?}");
             ensure!(
-                *text_bytes == rows * ledger.layout.text_bytes,
+                *text_bytes == rows * history.layout.text_bytes,
                 "invoices {keys:?} hold {text_bytes} bytes of text"
             );
-            let planned = Fingerprint::of(snapshot.jobs.iter().flat_map(|&job| ledger.jobs[job].plan.rewritten(keys)));
+            let planned = Fingerprint::of(snapshot.jobs.iter().flat_map(|&job| history.jobs[job].plan.rewritten(keys)));
             ensure!(
                 *rewritten == planned,
                 "the wrong invoices of {keys:?} are rewritten: {} of them, where the jobs whose markers show kept {}",
@@ -88,12 +88,12 @@ pub fn answer(ledger: &Ledger, before: &Shown, snapshot: &Shown, figures: &Figur
     Ok(())
 }
 
-fn markers(ledger: &Ledger, before: &Shown, snapshot: &Shown) -> Result<()> {
+fn markers(history: &History, before: &Shown, snapshot: &Shown) -> Result<()> {
     for &index in &snapshot.jobs {
-        let commit_sent = ledger.jobs.get(index).is_some_and(|job| job.commit_sent.get().is_some());
+        let commit_sent = history.jobs.get(index).is_some_and(|job| job.commit_sent.get().is_some());
         ensure!(commit_sent, "it shows job {index}, whose COMMIT has not been sent");
     }
-    for (index, job) in ledger.jobs.iter().enumerate().filter(|(index, _)| !snapshot.jobs.contains(index)) {
+    for (index, job) in history.jobs.iter().enumerate().filter(|(index, _)| !snapshot.jobs.contains(index)) {
         ensure!(!before.jobs.contains(&index), "it went back in time, to before job {index}");
         let overtaken = job.committed.get().is_some_and(|commit| snapshot.beat > commit.beat_sent);
         ensure!(!overtaken, "it shows heartbeat {} but not job {index}, which committed earlier", snapshot.beat);
@@ -106,19 +106,19 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
-    use crate::job::Commit;
+    use crate::history::Commit;
 
     /// Branch 3 takes 50; beat 1020 is sent; job 0 commits; beat 1021 and an order of 7 are sent. Job 1 stays open.
-    fn story() -> Ledger {
-        let ledger = Ledger::example();
-        ledger.sending_order(3, 50);
-        ledger.order_acknowledged(3, 50);
-        ledger.sending_beat(1020);
-        ledger.jobs[0].commit_sent.get_or_init(|| ());
-        ledger.jobs[0].committed.get_or_init(|| Commit { acknowledged: Duration::ZERO, beat_sent: 1020 });
-        ledger.sending_beat(1021);
-        ledger.sending_order(3, 7);
-        ledger
+    fn story() -> History {
+        let history = History::example();
+        history.sending_order(3, 50);
+        history.order_acknowledged(3, 50);
+        history.sending_beat(1020);
+        history.jobs[0].commit_sent.get_or_init(|| ());
+        history.jobs[0].committed.get_or_init(|| Commit { acknowledged: Duration::ZERO, beat_sent: 1020 });
+        history.sending_beat(1021);
+        history.sending_order(3, 7);
+        history
     }
 
     fn shown(beat: i64, jobs: &[usize]) -> Shown {

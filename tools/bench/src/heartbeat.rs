@@ -9,16 +9,16 @@ use anyhow::{Context, Result};
 use tokio::time::timeout;
 use tokio_postgres::Client;
 
+use crate::history::History;
 use crate::lag::Beat;
-use crate::ledger::Ledger;
 use crate::node::{only_row, select};
 
 const BEAT_EVERY: Duration = Duration::from_millis(5);
 pub const READ_BEAT: &str = "SELECT beat FROM tidewater_heartbeat WHERE id = 1";
 
 /// When the beat numbered `number` is due.
-pub fn due(ledger: &Ledger, number: i64) -> Duration {
-    BEAT_EVERY * (number - ledger.opening_beat) as u32
+pub fn due(history: &History, number: i64) -> Duration {
+    BEAT_EVERY * (number - history.opening_beat) as u32
 }
 
 pub async fn read(client: &Client) -> Result<i64> {
@@ -33,13 +33,13 @@ pub async fn write(primary: &Client, number: i64, patience: Duration) -> Result<
 }
 
 /// Beats until the night stops.
-pub async fn run(ledger: &Ledger, primary: Client) -> Result<()> {
-    while ledger.is_running() {
-        ledger.sleep_until(due(ledger, ledger.beat_sent() + 1)).await;
-        let number = ledger.opening_beat + (ledger.now().as_micros() / BEAT_EVERY.as_micros()) as i64;
-        ledger.sending_beat(number);
-        write(&primary, number, ledger.args.catch_up.0).await?;
-        ledger.beats_acknowledged.lock().push(Beat { number, at: ledger.now() });
+pub async fn run(history: &History, primary: Client) -> Result<()> {
+    while history.is_running() {
+        history.sleep_until(due(history, history.beat_sent() + 1)).await;
+        let number = history.opening_beat + (history.now().as_micros() / BEAT_EVERY.as_micros()) as i64;
+        history.sending_beat(number);
+        write(&primary, number, history.args.catch_up.0).await?;
+        history.beats_acknowledged.lock().push(Beat { number, at: history.now() });
     }
     Ok(())
 }

@@ -1,35 +1,20 @@
 //! A billing job: one transaction that writes its marker, then rewrites its invoices as its plan says.
 
 use std::ops::Range;
-use std::sync::OnceLock;
-use std::sync::atomic::{AtomicI64, Ordering::SeqCst};
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use tokio_postgres::{Client, SimpleQueryMessage};
 
-use crate::ledger::Ledger;
-use crate::plan::{Ending, Plan};
+use crate::history::{Commit, History, Job};
+use crate::plan::Ending;
 
 /// What a job adds to an invoice's amount, in SQL. `surcharge` is the same in Rust.
 const SURCHARGE: &str = "id % 89 + 1";
 
 pub fn surcharge(key: i64) -> i64 {
     key % 89 + 1
-}
-
-pub struct Job {
-    pub plan: Plan,
-    pub rows_visited: AtomicI64,
-    pub commit_sent: OnceLock<()>,
-    pub committed: OnceLock<Commit>,
-}
-
-#[derive(Clone, Copy)]
-pub struct Commit {
-    pub acknowledged: Duration,
-    /// Every higher heartbeat was sent after the acknowledgement, and so comes later in the commit order.
-    pub beat_sent: i64,
 }
 
 pub struct JobTimes {
@@ -40,44 +25,38 @@ pub struct JobTimes {
     pub rollback_to_max: Option<Duration>,
 }
 
-impl Job {
-    pub fn new(plan: Plan) -> Job {
-        Job { plan, rows_visited: 0.into(), commit_sent: OnceLock::new(), committed: OnceLock::new() }
-    }
-}
-
-pub async fn run(ledger: &Ledger, index: usize, client: Client) -> Result<JobTimes> {
-    let shape = ledger.args.shape_of(index);
+pub async fn run(history: &History, index: usize, client: Client) -> Result<JobTimes> {
+    let shape = history.args.shape_of(index);
     tokio::time::sleep(shape.delay).await;
-    let (job, began) = (&ledger.jobs[index], ledger.now());
-    let marker = ledger.layout.markers().start + index as i64;
+    let (job, began) = (&history.jobs[index], history.now());
+    let marker = history.layout.markers().start + index as i64;
     client
         .batch_execute(&format!("BEGIN; INSERT INTO tidewater_markers VALUES ({marker}, {})", job.plan.rows()))
         .await?;
-    let rollback_to_max = rewrite_invoices(ledger, job, &client, began..began + shape.length).await?;
+    let rollback_to_max = rewrite_invoices(history, job, &client, began..began + shape.length).await?;
 
-    let ending_sent = ledger.now();
-    if ledger.args.abort {
+    let ending_sent = history.now();
+    if history.args.abort {
         client.batch_execute("ROLLBACK").await?;
     } else {
         job.commit_sent.get_or_init(|| ());
         client.batch_execute("COMMIT").await?;
-        job.committed.get_or_init(|| Commit { acknowledged: ledger.now(), beat_sent: ledger.beat_sent() });
+        job.committed.get_or_init(|| Commit { acknowledged: history.now(), beat_sent: history.beat_sent() });
     }
-    let ended = ledger.now();
+    let ended = history.now();
     Ok(JobTimes { job: index, ran: began..ended, ending: ended - ending_sent, rollback_to_max })
 }
 
 /// Returns the time of the slowest ROLLBACK TO, which travels alone so that it can be timed. SAVEPOINT and RELEASE
 /// ride with the next update.
 async fn rewrite_invoices(
-    ledger: &Ledger,
+    history: &History,
     job: &Job,
     client: &Client,
     paced: Range<Duration>,
 ) -> Result<Option<Duration>> {
-    let (args, plan, night) = (&ledger.args, &job.plan, ledger.layout.night);
-    let detail = args.text.expression("id", ledger.layout.text_bytes as usize, night, args.seed);
+    let (args, plan, night) = (&history.args, &job.plan, history.layout.night);
+    let detail = args.text.expression("id", history.layout.text_bytes as usize, night, args.seed);
     let update =
         format!("UPDATE tidewater_invoices SET amount = amount + {SURCHARGE}, night = {night}, detail = {detail}");
     let (mut riders, mut rollback_to_max) = (String::new(), None);
@@ -95,17 +74,17 @@ async fn rewrite_invoices(
             );
             job.rows_visited.store(visits.end, SeqCst);
             let due = paced.start + (paced.end - paced.start).mul_f64(visits.end as f64 / plan.rows() as f64);
-            if due > ledger.now() {
-                ledger.sleep_until(due).await;
+            if due > history.now() {
+                history.sleep_until(due).await;
             }
         }
         match plan.ending(savepoint) {
             Ending::Release => riders = format!("RELEASE SAVEPOINT s{savepoint}; "),
             Ending::StayOpen => {}
             Ending::RollBackTo(target) => {
-                let sent = ledger.now();
+                let sent = history.now();
                 client.batch_execute(&format!("ROLLBACK TO SAVEPOINT s{target}")).await?;
-                rollback_to_max = rollback_to_max.max(Some(ledger.now() - sent));
+                rollback_to_max = rollback_to_max.max(Some(history.now() - sent));
                 riders = format!("RELEASE SAVEPOINT s{target}; ");
             }
         }

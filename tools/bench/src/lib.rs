@@ -4,27 +4,27 @@
 //!   orders ────┐                       ┌── watch: when did each heartbeat and job become visible?
 //!   job ───────┼──→ primary ⇢ replica ←┤
 //!   heartbeat ─┘                       └── reader: reports, each from one snapshot
-//!       └─────────→ ledger ──→ check ←───────┘
+//!       └─────────→ history ─→ check ←───────┘
 //! ```
 //!
-//! Writers note in the `ledger` what they sent and what was acknowledged. That bounds what any prefix of the commit
+//! Writers note in the `history` what they sent and what was acknowledged. That bounds what any prefix of the commit
 //! order can hold, and `check` holds every answer to those bounds. `night` conducts, `lag` does the arithmetic, and
 //! `report` and `chart` present it. The crate is only a SQL client: it knows nothing of Freshet's insides.
 
 mod args;
 mod chart;
 mod check;
-mod crew;
 mod heartbeat;
+mod history;
 mod job;
 mod lag;
-mod ledger;
 mod measure;
 mod night;
 mod node;
 mod orders;
 mod pipeline;
 mod plan;
+mod pool;
 mod progress;
 mod reader;
 mod report;
@@ -41,10 +41,10 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-pub use args::BenchArgs;
+pub use args::{Attendance, BenchArgs};
 pub use lag::Spread;
 pub use progress::{Phase, Progress};
-pub use report::{Attendance, JobsReport, LagReport, NightReport, OrdersReport, ReplicaReport, Report, Sample};
+pub use report::{JobsReport, LagReport, NightReport, OrdersReport, ReplicaReport, Report, Sample};
 
 const PROGRESS_LINE_EVERY: Duration = Duration::from_secs(5);
 

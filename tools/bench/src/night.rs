@@ -16,38 +16,36 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
 use tokio_postgres::Client;
 
-use crate::args::BenchArgs;
-use crate::crew::{Crew, all, joined};
+use crate::args::{Attendance, BenchArgs};
+use crate::history::History;
 use crate::job::JobTimes;
-use crate::ledger::Ledger;
-use crate::measure::{Observed, measure};
+use crate::measure::{Observed, SAMPLE_EVERY, measure};
 use crate::node::{Node, RETRY_PAUSE, is_outage, retry};
 use crate::pipeline::Pipeline;
+use crate::pool::{WorkerPool, all, joined};
 use crate::progress::{Phase, Progress};
 use crate::reader::BEGIN_SNAPSHOT;
-use crate::report::{Attendance, NightReport};
+use crate::report::NightReport;
 use crate::tables::Layout;
 use crate::totals::{self, Totals};
 use crate::watch::Replica;
 use crate::{heartbeat, job, orders, reader};
 
-/// The load is sampled, and progress told, this often.
-pub const SAMPLE_EVERY: Duration = Duration::from_millis(250);
 const SAMPLES_PER_SECOND: usize = 4;
 /// Few enough for any listener's backlog.
 const CONNECTING_MAX: usize = 32;
 
-struct Crews {
-    orders: Crew,
-    meter: Crew,
+struct Pools {
+    orders: WorkerPool,
+    meter: WorkerPool,
     /// Jobs and reports, whose statements and checks can take milliseconds to work out.
-    batch: Crew,
+    batch: WorkerPool,
 }
 
 struct Night {
-    ledger: Arc<Ledger>,
+    history: Arc<History>,
     replicas: Vec<Arc<Replica>>,
-    crews: Crews,
+    pools: Pools,
 }
 
 pub async fn run(args: &BenchArgs, progress: &(dyn Fn(&Progress) + Sync)) -> Result<NightReport> {
@@ -62,21 +60,25 @@ pub async fn run(args: &BenchArgs, progress: &(dyn Fn(&Progress) + Sync)) -> Res
         _ => None,
     };
 
-    let crews = Crews { orders: Crew::new("orders", 4)?, meter: Crew::new("meter", 2)?, batch: Crew::new("batch", 4)? };
+    let pools = Pools {
+        orders: WorkerPool::new("orders", 4)?,
+        meter: WorkerPool::new("meter", 2)?,
+        batch: WorkerPool::new("batch", 4)?,
+    };
     let recycles = args.recycle_orders.is_some();
     let pipeline = move |node: Node| async move { Pipeline::connect(&node, recycles).await };
-    let pipelines = connect(&crews.orders, &args.primary, args.connections, pipeline).await?;
+    let pipelines = connect(&pools.orders, &args.primary, args.connections, pipeline).await?;
     let client = |node: Node| async move { node.connect().await };
-    let job_clients = connect(&crews.batch, &args.primary, args.all_jobs(), client).await?;
-    let beat_client = joined(crews.meter.spawn(client(args.primary.clone()))).await?;
+    let job_clients = connect(&pools.batch, &args.primary, args.all_jobs(), client).await?;
+    let beat_client = joined(pools.meter.spawn(client(args.primary.clone()))).await?;
 
     let night = Night {
-        ledger: Arc::new(Ledger::new(args, layout, opening_beat, takings)),
+        history: Arc::new(History::new(args, layout, opening_beat, takings)),
         replicas: args
             .all_replicas()
             .map(|(node, attendance)| Arc::new(Replica::new(node.clone(), attendance, opening_beat)))
             .collect(),
-        crews,
+        pools,
     };
     night.start_readers();
     let mut committed = Vec::new();
@@ -89,9 +91,9 @@ pub async fn run(args: &BenchArgs, progress: &(dyn Fn(&Progress) + Sync)) -> Res
     let ended = night.close(&primary, &opening).await?;
     if let Some(held) = held {
         let verdict = Totals::read(&held, layout.night).await.and_then(|totals| totals.check(&opening));
-        night.replicas[0].judge(&night.ledger, verdict.context("the snapshot held all night"));
+        night.replicas[0].note_verdict(&night.history, verdict.context("the snapshot held all night"));
     }
-    let report = measure(&night.ledger, &night.replicas, Observed { latencies, jobs, committed, ended });
+    let report = measure(&night.history, &night.replicas, Observed { latencies, jobs, committed, ended });
     progress(&Progress::at(Phase::Done));
     Ok(report)
 }
@@ -121,31 +123,31 @@ async fn hold_snapshot(node: &Node) -> Result<Client> {
 }
 
 /// Opens connections on the threads that will use them.
-async fn connect<T, F>(crew: &Crew, node: &Node, count: u32, open: impl Fn(Node) -> F) -> Result<Vec<T>>
+async fn connect<T, F>(pool: &WorkerPool, node: &Node, count: u32, open: impl Fn(Node) -> F) -> Result<Vec<T>>
 where
     T: Send + 'static,
     F: Future<Output = Result<T>> + Send + 'static,
 {
-    stream::iter(0..count).map(|_| joined(crew.spawn(open(node.clone())))).buffered(CONNECTING_MAX).try_collect().await
+    stream::iter(0..count).map(|_| joined(pool.spawn(open(node.clone())))).buffered(CONNECTING_MAX).try_collect().await
 }
 
 impl Night {
     fn start_readers(&self) {
-        let readers = u64::from(self.ledger.args.readers);
+        let readers = u64::from(self.history.args.readers);
         for (index, replica) in self.replicas.iter().enumerate() {
-            let shared = || (self.ledger.clone(), replica.clone());
-            let (ledger, replica) = shared();
-            self.crews.meter.spawn(async move { replica.watch(&ledger).await });
+            let shared = || (self.history.clone(), replica.clone());
+            let (history, replica) = shared();
+            self.pools.meter.spawn(async move { replica.watch(&history).await });
             for reader in index as u64 * readers..(index as u64 + 1) * readers {
-                let (ledger, replica) = shared();
-                self.crews.batch.spawn(async move {
-                    replica.persist(&ledger, || reader::report_all_night(&ledger, &replica, reader)).await
+                let (history, replica) = shared();
+                self.pools.batch.spawn(async move {
+                    replica.persist(&history, || reader::report_all_night(&history, &replica, reader)).await
                 });
             }
             if readers > 0 {
-                let (ledger, replica) = shared();
-                self.crews.batch.spawn(async move {
-                    replica.persist(&ledger, || reader::report_on_new_jobs(&ledger, &replica)).await
+                let (history, replica) = shared();
+                self.pools.batch.spawn(async move {
+                    replica.persist(&history, || reader::report_on_new_jobs(&history, &replica)).await
                 });
             }
         }
@@ -159,49 +161,51 @@ impl Night {
         job_clients: Vec<Client>,
     ) -> Result<(Vec<orders::Latencies>, Vec<JobTimes>)> {
         let orders = all(pipelines.into_iter().zip(0..).map(|(pipeline, connection)| {
-            let ledger = self.ledger.clone();
-            joined(self.crews.orders.spawn(async move {
-                orders::run(&ledger, connection, pipeline).await.context("a small transaction failed on the primary")
+            let history = self.history.clone();
+            joined(self.pools.orders.spawn(async move {
+                orders::run(&history, connection, pipeline).await.context("a small transaction failed on the primary")
             }))
         }));
-        let ledger = self.ledger.clone();
+        let history = self.history.clone();
         let beats = self
-            .crews
+            .pools
             .meter
-            .spawn(async move { heartbeat::run(&ledger, beat_client).await.context("a heartbeat failed") });
+            .spawn(async move { heartbeat::run(&history, beat_client).await.context("a heartbeat failed") });
         let (latencies, (), jobs) = tokio::try_join!(orders, joined(beats), self.keep_time(job_clients))?;
         Ok((latencies, jobs))
     }
 
     async fn keep_time(&self, job_clients: Vec<Client>) -> Result<Vec<JobTimes>> {
-        let (ledger, args) = (&self.ledger, &self.ledger.args);
-        ledger.sleep_until(args.before.0).await;
+        let (history, args) = (&self.history, &self.history.args);
+        history.sleep_until(args.before.0).await;
         let mut jobs = Vec::new();
         if !job_clients.is_empty() {
-            ledger.jobs_began.get_or_init(|| ledger.now());
+            history.jobs_began.get_or_init(|| history.now());
             jobs = all(job_clients.into_iter().enumerate().map(|(index, client)| {
-                let ledger = ledger.clone();
-                joined(self.crews.batch.spawn(async move {
-                    job::run(&ledger, index, client).await.with_context(|| format!("job {index} failed on the primary"))
+                let history = history.clone();
+                joined(self.pools.batch.spawn(async move {
+                    job::run(&history, index, client)
+                        .await
+                        .with_context(|| format!("job {index} failed on the primary"))
                 }))
             }))
             .await?;
-            ledger.jobs_ended.get_or_init(|| ledger.now());
-            let beat = ledger.beat_sent() + 1;
+            history.jobs_ended.get_or_init(|| history.now());
+            let beat = history.beat_sent() + 1;
             self.await_replicas("show the end of the jobs and report on it", |replica| {
                 let reported = args.readers == 0 || replica.reports.lock().newest_job == *replica.newest_job.borrow();
-                replica.has_shown_beat(beat) && replica.awaited_jobs(ledger).is_empty() && reported
+                replica.has_shown_beat(beat) && replica.awaited_jobs(history).is_empty() && reported
             })
             .await;
         }
         sleep(args.after.0).await;
-        ledger.stopped.get_or_init(|| ledger.now());
+        history.stopped.get_or_init(|| history.now());
         Ok(jobs)
     }
 
     /// Returns the replicas that got there in time. Each of the others fails the run.
     async fn await_replicas(&self, goal: &str, reached: impl Fn(&Replica) -> bool) -> Vec<&Replica> {
-        let patience = self.ledger.args.catch_up.0;
+        let patience = self.history.args.catch_up.0;
         let deadline = Instant::now() + patience;
         while Instant::now() < deadline && !self.replicas.iter().all(|replica| reached(replica)) {
             sleep(RETRY_PAUSE).await;
@@ -209,7 +213,7 @@ impl Night {
         let (there, late): (Vec<_>, Vec<_>) =
             self.replicas.iter().map(Arc::as_ref).partition(|replica| reached(replica));
         for replica in late {
-            replica.judge(&self.ledger, Err(anyhow!("it did not {goal} within {patience:?} (see --catch-up)")));
+            replica.note_verdict(&self.history, Err(anyhow!("it did not {goal} within {patience:?} (see --catch-up)")));
         }
         there
     }
@@ -220,48 +224,48 @@ impl Night {
         committed: &mut Vec<u64>,
         progress: &(dyn Fn(&Progress) + Sync),
     ) -> std::convert::Infallible {
-        let ledger = &self.ledger;
+        let history = &self.history;
         loop {
-            ledger.sleep_until(SAMPLE_EVERY * committed.len() as u32).await;
-            let (elapsed, total) = (ledger.now(), ledger.orders_acknowledged());
+            history.sleep_until(SAMPLE_EVERY * committed.len() as u32).await;
+            let (elapsed, total) = (history.now(), history.orders_acknowledged());
             let a_second_ago = committed.len().checked_sub(SAMPLES_PER_SECOND).map_or(0, |sample| committed[sample]);
             committed.push(total);
-            let visited: i64 = ledger.jobs.iter().map(|job| job.rows_visited.load(SeqCst)).sum();
+            let visited: i64 = history.jobs.iter().map(|job| job.rows_visited.load(SeqCst)).sum();
             let steady = self.replicas.iter().filter(|replica| replica.attendance == Attendance::Steady);
             progress(&Progress {
                 elapsed,
                 committed: total,
                 rate: (total - a_second_ago) as f64,
-                job_done: visited as f64 / ledger.args.invoices().max(1) as f64,
-                lags: steady.map(|replica| replica.lag_now(ledger)).collect(),
+                job_done: visited as f64 / history.args.invoices().max(1) as f64,
+                lags: steady.map(|replica| replica.lag_now(history)).collect(),
                 reports: self.replicas.iter().map(|replica| replica.reports.lock().correct()).sum(),
-                ..Progress::at([Phase::Before, Phase::Jobs, Phase::After][ledger.period(elapsed)])
+                ..Progress::at([Phase::Before, Phase::Jobs, Phase::After][history.period(elapsed)])
             });
         }
     }
 
     /// Compares the closing totals, and returns when the wait for the replicas ended.
     async fn close(&self, primary: &Client, opening: &Totals) -> Result<Duration> {
-        let (ledger, night) = (&self.ledger, self.ledger.layout.night);
-        let closing_beat = ledger.beat_sent() + 1;
-        ledger.sending_beat(closing_beat);
-        heartbeat::write(primary, closing_beat, ledger.args.catch_up.0).await?;
+        let (history, night) = (&self.history, self.history.layout.night);
+        let closing_beat = history.beat_sent() + 1;
+        history.sending_beat(closing_beat);
+        heartbeat::write(primary, closing_beat, history.args.catch_up.0).await?;
         let level = self.await_replicas("catch up", |replica| replica.has_shown_beat(closing_beat)).await;
-        let ended = ledger.now();
-        self.await_replicas("answer a report", |replica| !reader::owes_a_report(ledger, replica)).await;
+        let ended = history.now();
+        self.await_replicas("answer a report", |replica| !reader::owes_a_report(history, replica)).await;
 
         let on_replicas = join_all(level.iter().map(|replica| {
             let read = move || async move { Totals::read(&replica.node.connect().await?, night).await };
-            retry(ledger.args.catch_up.0, is_outage, read)
+            retry(history.args.catch_up.0, is_outage, read)
         }));
         let (closing, on_replicas) = tokio::join!(Totals::read(primary, night), on_replicas);
         let closing = closing?;
-        if let Err(error) = closing.check(&opening.expected(ledger)) {
-            ledger.fail(format!("the primary does not hold what it acknowledged: {error}"));
+        if let Err(error) = closing.check(&opening.expected(history)) {
+            history.fail(format!("the primary does not hold what it acknowledged: {error}"));
         }
         for (replica, totals) in level.into_iter().zip(on_replicas) {
             let verdict = totals.and_then(|totals| totals.check(&closing));
-            replica.judge(ledger, verdict.context("its closing totals against the primary's"));
+            replica.note_verdict(history, verdict.context("its closing totals against the primary's"));
         }
         Ok(ended)
     }

@@ -12,8 +12,8 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::Zipf;
 
-use crate::ledger::Ledger;
-use crate::pipeline::Pipeline;
+use crate::history::History;
+use crate::pipeline::{Order, Pipeline};
 use crate::shuffle::{Shuffle, mix};
 use crate::tables::{BRANCHES, order_key};
 
@@ -21,17 +21,7 @@ const RECENT_ORDERS_MAX: usize = 64;
 const GOODS: [&str; 4] = ["sawn timber", "green coffee", "turbine blades", "bottled olive oil"];
 const HARBOURS: [&str; 6] = ["Antwerp", "Valparaiso", "Mombasa", "Halifax", "Yokohama", "Gdansk"];
 
-pub struct Order {
-    pub key: i64,
-    pub customer: i64,
-    pub amount: i64,
-    /// Brings the row to about 150 bytes.
-    pub note: String,
-    /// The order to advance: one of this connection's own.
-    pub earlier: i64,
-}
-
-/// Microseconds from when an order was due to its acknowledgement, for each `Ledger::period`.
+/// Microseconds from when an order was due to its acknowledgement, for each `History::period`.
 pub type Latencies = [Histogram<u64>; 3];
 
 pub fn no_latencies() -> Latencies {
@@ -40,7 +30,7 @@ pub fn no_latencies() -> Latencies {
 
 /// Makes up one connection's orders. No two connections ever use the same key.
 struct Clerk<'a> {
-    ledger: &'a Ledger,
+    history: &'a History,
     connection: i64,
     random: SmallRng,
     popularity: Zipf<f64>,
@@ -52,10 +42,10 @@ struct Clerk<'a> {
 }
 
 impl Clerk<'_> {
-    fn new(ledger: &Ledger, connection: u32) -> Result<Clerk<'_>> {
-        let (args, layout) = (&ledger.args, &ledger.layout);
+    fn new(history: &History, connection: u32) -> Result<Clerk<'_>> {
+        let (args, layout) = (&history.args, &history.layout);
         Ok(Clerk {
-            ledger,
+            history,
             connection: connection.into(),
             random: SmallRng::seed_from_u64(mix(&[args.seed, layout.night as u64, connection.into()])),
             popularity: Zipf::new(layout.customers as f64, args.zipf).context("--zipf must not be negative")?,
@@ -68,18 +58,18 @@ impl Clerk<'_> {
 
     /// The number, among all connections' orders, of this one's `nth`.
     fn number(&self, nth: i64) -> i64 {
-        nth * i64::from(self.ledger.args.connections) + self.connection
+        nth * i64::from(self.history.args.connections) + self.connection
     }
 
     /// Flat out, an order is due whenever there is room for it.
     fn next_due(&self, now: Duration) -> Duration {
-        Duration::from_secs(self.number(self.taken) as u64).checked_div(self.ledger.args.rate).unwrap_or(now)
+        Duration::from_secs(self.number(self.taken) as u64).checked_div(self.history.args.rate).unwrap_or(now)
     }
 
     fn next_key(&mut self, branch: usize) -> i64 {
-        let args = &self.ledger.args;
+        let args = &self.history.args;
         let key = match args.recycle_orders {
-            None => order_key(branch, self.ledger.layout.night, self.number(self.taken)),
+            None => order_key(branch, self.history.layout.night, self.number(self.taken)),
             Some(keys) => {
                 let own_keys = i64::from(keys / args.connections / BRANCHES as u32).max(1);
                 order_key(branch, 0, self.number(self.taken_by_branch[branch] % own_keys))
@@ -91,9 +81,9 @@ impl Clerk<'_> {
     }
 
     fn take_order(&mut self) -> Order {
-        let rank = (self.random.sample(self.popularity) as i64).min(self.ledger.layout.customers);
+        let rank = (self.random.sample(self.popularity) as i64).min(self.history.layout.customers);
         let customer = self.ranking.forward(rank - 1) + 1;
-        let key = self.next_key(self.ledger.layout.branch_of(customer));
+        let key = self.next_key(self.history.layout.branch_of(customer));
         let random = &mut self.random;
         let earlier = self.recent.get(random.random_range(0..self.recent.len().max(1))).copied().unwrap_or(key);
         self.recent.truncate(RECENT_ORDERS_MAX - 1);
@@ -112,18 +102,18 @@ impl Clerk<'_> {
 }
 
 /// Sends one connection's orders until the night stops, then waits for those in flight.
-pub async fn run(ledger: &Ledger, connection: u32, mut pipeline: Pipeline) -> Result<Latencies> {
-    let mut clerk = Clerk::new(ledger, connection)?;
+pub async fn run(history: &History, connection: u32, mut pipeline: Pipeline) -> Result<Latencies> {
+    let mut clerk = Clerk::new(history, connection)?;
     let mut latencies = no_latencies();
     let mut in_flight = VecDeque::new();
-    let in_flight_max = ledger.args.pipeline as usize;
-    ledger.sleep_until(Duration::ZERO).await;
+    let in_flight_max = history.args.pipeline as usize;
+    history.sleep_until(Duration::ZERO).await;
     loop {
-        let (now, running) = (ledger.now(), ledger.is_running());
+        let (now, running) = (history.now(), history.is_running());
         while running && in_flight.len() < in_flight_max && clerk.next_due(now) <= now {
             let (due, order) = (clerk.next_due(now), clerk.take_order());
-            let branch = ledger.layout.branch_of(order.customer);
-            ledger.sending_order(branch, order.amount);
+            let branch = history.layout.branch_of(order.customer);
+            history.sending_order(branch, order.amount);
             pipeline.queue(&order)?;
             in_flight.push_back((due, branch, order.amount));
         }
@@ -135,12 +125,12 @@ pub async fn run(ledger: &Ledger, connection: u32, mut pipeline: Pipeline) -> Re
         let finished = tokio::select! {
             biased;
             finished = pipeline.exchange() => finished?,
-            () = ledger.sleep_until(wake), if running && in_flight.len() < in_flight_max => 0,
+            () = history.sleep_until(wake), if running && in_flight.len() < in_flight_max => 0,
         };
         for _ in 0..finished {
             let (due, branch, amount) = in_flight.pop_front().context("a reply came that nothing had asked for")?;
-            ledger.order_acknowledged(branch, amount);
-            latencies[ledger.period(due)].record((ledger.now() - due).as_micros() as u64)?;
+            history.order_acknowledged(branch, amount);
+            latencies[history.period(due)].record((history.now() - due).as_micros() as u64)?;
         }
     }
 }
@@ -151,8 +141,8 @@ mod tests {
 
     use super::*;
 
-    fn keys(ledger: &Ledger, connection: u32) -> BTreeSet<i64> {
-        let mut clerk = Clerk::new(ledger, connection).unwrap();
+    fn keys(history: &History, connection: u32) -> BTreeSet<i64> {
+        let mut clerk = Clerk::new(history, connection).unwrap();
         let mut keys = BTreeSet::new();
         for _ in 0..5_000 {
             let order = clerk.take_order();
@@ -164,16 +154,16 @@ mod tests {
 
     #[test]
     fn connections_never_share_a_key_and_recycling_bounds_them() {
-        let mut ledger = Ledger::example();
-        assert_eq!(keys(&ledger, 0).union(&keys(&ledger, 1)).count(), 10_000);
-        ledger.args.recycle_orders = Some(ledger.args.connections * 128);
-        assert_eq!(keys(&ledger, 0).union(&keys(&ledger, 1)).count(), 2 * 128);
+        let mut history = History::example();
+        assert_eq!(keys(&history, 0).union(&keys(&history, 1)).count(), 10_000);
+        history.args.recycle_orders = Some(history.args.connections * 128);
+        assert_eq!(keys(&history, 0).union(&keys(&history, 1)).count(), 2 * 128);
     }
 
     #[test]
     fn an_order_is_due_by_its_number_however_late_the_clock() {
-        let ledger = Ledger::example();
-        let mut clerk = Clerk::new(&ledger, 6).unwrap();
+        let history = History::example();
+        let mut clerk = Clerk::new(&history, 6).unwrap();
         clerk.take_order();
         assert_eq!(clerk.next_due(Duration::from_secs(60)), Duration::from_millis(7));
     }

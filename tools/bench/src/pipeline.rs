@@ -14,10 +14,19 @@ use tokio_postgres::fallible_iterator::FallibleIterator;
 use tokio_postgres::types::Type;
 
 use crate::node::Node;
-use crate::orders::Order;
 
 const BINARY: i16 = 1;
 const READ_BYTES: usize = 16 * 1024;
+
+pub struct Order {
+    pub key: i64,
+    pub customer: i64,
+    pub amount: i64,
+    /// Brings the row to about 150 bytes.
+    pub note: String,
+    /// The order to advance: one of this connection's own.
+    pub earlier: i64,
+}
 
 struct Statement {
     name: &'static str,

@@ -8,21 +8,11 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::index::sample;
 
-use crate::args::{BenchArgs, JobShape};
+use crate::args::{BenchArgs, JobShape, KeyOrder};
 use crate::shuffle::{Shuffle, mix};
 use crate::tables::within;
 
 const LISTED_KEYS_MAX: i64 = 2_000;
-
-#[derive(clap::ValueEnum, Clone, Copy, Debug, Default, PartialEq, serde::Serialize)]
-#[serde(rename_all = "lowercase")]
-pub enum KeyOrder {
-    /// One range of keys in each savepoint
-    #[default]
-    Key,
-    /// Lists of keys from a seeded permutation
-    Random,
-}
 
 /// What follows a savepoint's updates.
 #[derive(Clone, Copy, Debug, PartialEq)]

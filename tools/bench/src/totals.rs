@@ -9,8 +9,8 @@ use anyhow::{Context, Result, ensure};
 use tokio_postgres::Client;
 
 use crate::check::Fingerprint;
+use crate::history::{History, Takings};
 use crate::job::surcharge;
-use crate::ledger::{Ledger, Takings};
 use crate::node::select;
 use crate::tables::{BRANCHES, Layout};
 
@@ -52,10 +52,10 @@ impl Totals {
     }
 
     /// The totals that the run can work out for itself, from those at the night's opening.
-    pub fn expected(&self, ledger: &Ledger) -> Totals {
-        let orders = ledger.orders_acknowledged() as i64;
-        let takings: i64 = ledger.takings_acknowledged().iter().sum();
-        let committed = || ledger.jobs.iter().filter(|job| job.committed.get().is_some());
+    pub fn expected(&self, history: &History) -> Totals {
+        let orders = history.orders_acknowledged() as i64;
+        let takings: i64 = history.takings_acknowledged().iter().sum();
+        let committed = || history.jobs.iter().filter(|job| job.committed.get().is_some());
         let rewritten = || committed().flat_map(|job| job.plan.rewritten(&job.plan.keys));
 
         let mut growth = vec![
@@ -66,7 +66,7 @@ impl Totals {
             ("invoices", "sum(amount)", rewritten().map(surcharge).sum()),
             ("markers", "count(*)", committed().count() as i64),
         ];
-        if ledger.args.recycle_orders.is_none() {
+        if history.args.recycle_orders.is_none() {
             growth.push(("orders", "count(*)", orders));
         }
         let mut expected = BTreeMap::new();
@@ -76,7 +76,7 @@ impl Totals {
         }
         expected.insert(("customers", "sum(balance)".to_owned()), takings);
         expected.insert(("orders", "sum(amount)".to_owned()), takings);
-        let fingerprint_sums = Fingerprint::sums(ledger.layout.night).map(|sum| ("invoices", sum));
+        let fingerprint_sums = Fingerprint::sums(history.layout.night).map(|sum| ("invoices", sum));
         expected.extend(fingerprint_sums.into_iter().zip(Fingerprint::of(rewritten()).0));
         Totals(expected)
     }
@@ -115,9 +115,9 @@ mod tests {
 
     #[test]
     fn the_primary_must_hold_exactly_what_it_acknowledged() {
-        let ledger = Ledger::example();
-        ledger.order_acknowledged(0, 50);
-        let expected = totals(&[("orders", "count(*)", 10)]).expected(&ledger);
+        let history = History::example();
+        history.order_acknowledged(0, 50);
+        let expected = totals(&[("orders", "count(*)", 10)]).expected(&history);
         let closing = [
             ("orders", "count(*)", 11),
             ("orders", "sum(amount)", 50),

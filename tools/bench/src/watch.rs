@@ -1,6 +1,7 @@
 //! Watching a replica: when each heartbeat and each job's marker first shows there.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -11,13 +12,12 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Interval, MissedTickBehavior, sleep, timeout};
 
+use crate::args::Attendance;
 use crate::check::{self, Shown};
 use crate::heartbeat::READ_BEAT;
+use crate::history::History;
 use crate::lag::Beat;
-use crate::ledger::Ledger;
 use crate::node::{Node, RETRY_PAUSE, is_outage};
-use crate::reader::ReportTimes;
-use crate::report::Attendance;
 
 const POLL_EVERY: Duration = Duration::from_millis(2);
 /// Polls overlap, so that a replica half a second away is still sampled at the full rate.
@@ -46,6 +46,25 @@ pub struct Sightings {
     pub answering_since: Option<Duration>,
 }
 
+/// When each correct report ran.
+#[derive(Default)]
+pub struct ReportTimes {
+    pub sales: Vec<Range<Duration>>,
+    pub billing: Vec<Range<Duration>>,
+    /// Billing reports begun as soon as a job showed, with that job.
+    pub first: Vec<(usize, Range<Duration>)>,
+    /// The last job to get its first report, right or wrong.
+    pub newest_job: Option<usize>,
+    /// Reports that ended in an error.
+    pub unanswered: u64,
+}
+
+impl ReportTimes {
+    pub fn correct(&self) -> u64 {
+        (self.sales.len() + self.billing.len() + self.first.len()) as u64
+    }
+}
+
 impl Replica {
     pub fn new(node: Node, attendance: Attendance, opening_beat: i64) -> Replica {
         Replica {
@@ -59,37 +78,37 @@ impl Replica {
     }
 
     /// Runs `work` again and again, through outages. Any other error fails the run.
-    pub async fn persist<F: Future<Output = Result<()>>>(&self, ledger: &Ledger, work: impl Fn() -> F) {
+    pub async fn persist<F: Future<Output = Result<()>>>(&self, history: &History, work: impl Fn() -> F) {
         while let Err(error) = work().await {
             if !is_outage(&error) {
-                self.judge(ledger, Err(error));
+                self.note_verdict(history, Err(error));
             }
             sleep(RETRY_PAUSE).await;
         }
     }
 
-    pub fn judge(&self, ledger: &Ledger, verdict: Result<()>) {
+    pub fn note_verdict(&self, history: &History, verdict: Result<()>) {
         if let Err(error) = verdict {
-            ledger.fail(format!("replica {}: {error:#}", self.node));
+            history.fail(format!("replica {}: {error:#}", self.node));
         }
     }
 
-    pub async fn watch(&self, ledger: &Ledger) {
-        let beats = self.persist(ledger, || async {
-            let result = self.poll_beats(ledger).await;
+    pub async fn watch(&self, history: &History) {
+        let beats = self.persist(history, || async {
+            let result = self.poll_beats(history).await;
             let mut sightings = self.sightings.lock();
             sightings.outages += u64::from(sightings.answering_since.take().is_some());
             result
         });
-        tokio::join!(beats, self.persist(ledger, || self.poll_markers(ledger)));
+        tokio::join!(beats, self.persist(history, || self.poll_markers(history)));
     }
 
     /// How long ago the primary acknowledged the oldest beat that this replica has yet to show.
-    pub fn lag_now(&self, ledger: &Ledger) -> Duration {
+    pub fn lag_now(&self, history: &History) -> Duration {
         let shown = self.shown.lock().beat;
-        let beats = ledger.beats_acknowledged.lock();
+        let beats = history.beats_acknowledged.lock();
         let missing = beats.get(beats.partition_point(|beat| beat.number <= shown));
-        missing.map_or(Duration::ZERO, |beat| ledger.now() - beat.at)
+        missing.map_or(Duration::ZERO, |beat| history.now() - beat.at)
     }
 
     pub fn has_shown_beat(&self, number: i64) -> bool {
@@ -97,14 +116,14 @@ impl Replica {
     }
 
     /// The jobs that may have committed, and whose markers have not been seen here.
-    pub fn awaited_jobs(&self, ledger: &Ledger) -> Vec<usize> {
+    pub fn awaited_jobs(&self, history: &History) -> Vec<usize> {
         let seen = &self.sightings.lock().markers;
-        (0..ledger.jobs.len())
-            .filter(|job| ledger.jobs[*job].commit_sent.get().is_some() && !seen.contains_key(job))
+        (0..history.jobs.len())
+            .filter(|job| history.jobs[*job].commit_sent.get().is_some() && !seen.contains_key(job))
             .collect()
     }
 
-    async fn poll_beats(&self, ledger: &Ledger) -> Result<()> {
+    async fn poll_beats(&self, history: &History) -> Result<()> {
         let client = self.node.connect().await?;
         let read = timeout(SILENCE_MAX, client.prepare(READ_BEAT)).await??;
         let poll = || async {
@@ -118,8 +137,8 @@ impl Replica {
                 _ = ticks.tick(), if polls.len() < POLLS_IN_FLIGHT_MAX => polls.push_back(poll()),
                 Some(reply) = polls.next() => {
                     let (shown_before, number) = reply?;
-                    self.judge(ledger, check::beat(ledger, previous.max(shown_before), number));
-                    self.sight_beat(Beat { number, at: ledger.now() });
+                    self.note_verdict(history, check::beat(history, previous.max(shown_before), number));
+                    self.sight_beat(Beat { number, at: history.now() });
                     previous = number;
                 }
             }
@@ -135,18 +154,18 @@ impl Replica {
         }
     }
 
-    async fn poll_markers(&self, ledger: &Ledger) -> Result<()> {
+    async fn poll_markers(&self, history: &History) -> Result<()> {
         let client = &self.node.connect().await?;
         let read = &timeout(SILENCE_MAX, client.prepare("SELECT id FROM tidewater_markers WHERE id = $1")).await??;
         let mut ticks = ticks();
         loop {
             ticks.tick().await;
-            let polls = self.awaited_jobs(ledger).into_iter().map(|job| async move {
-                let marker = ledger.layout.markers().start + job as i64;
+            let polls = self.awaited_jobs(history).into_iter().map(|job| async move {
+                let marker = history.layout.markers().start + job as i64;
                 if !client.query(read, &[&marker]).await?.is_empty() {
                     self.shown.lock().jobs.insert(job);
                     self.newest_job.send_replace(Some(job));
-                    self.sightings.lock().markers.insert(job, ledger.now());
+                    self.sightings.lock().markers.insert(job, history.now());
                 }
                 anyhow::Ok(())
             });

@@ -46,14 +46,14 @@ impl Cluster {
         world.delay(a, b, self.scene.up_to(plan.distance));
     }
 
-    pub fn is_storm(&self) -> bool {
-        self.scene.now() < self.scene.plan.storm
+    pub fn is_fault_phase(&self) -> bool {
+        self.scene.now() < self.scene.plan.fault_phase
     }
 
     /// Lets a moment pass.
     pub async fn tick(&mut self) -> Verdict {
-        let is_storm = self.is_storm();
-        self.nodes.iter_mut().try_for_each(|node| node.tend(is_storm))?;
+        let is_fault_phase = self.is_fault_phase();
+        self.nodes.iter_mut().try_for_each(|node| node.tend(is_fault_phase))?;
         self.operator.look(&self.nodes);
         refetch::check(self)?;
         sleep(self.scene.up_to(TICK_MAX)).await;

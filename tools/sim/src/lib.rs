@@ -1,22 +1,22 @@
 //! A whole cluster from one seed: the real primary, decoders and replicas, on simulated machines.
 //!
 //! ```text
-//!   seed ─→ plan ─→ storm: clients write, readers read, faults strike
-//!                   heal:  every replica must catch up
-//!                   calm:  commits must be prompt
-//!                   rest:  all must be equal, and nothing left behind
+//!   seed ─→ plan ─→ faults: clients write, readers read, faults strike
+//!                   heal:   every replica must catch up
+//!                   calm:   commits must be prompt
+//!                   rest:   all must be equal, and nothing left behind
 //! ```
 //!
-//! The judge is a [history](history) of what clients sent and got back. It never looks into a log or
+//! The reference is a [history](history) of what clients sent and got back. It never looks into a log or
 //! a store to learn what should be true. Each promise has a file in [`checks`].
 //!
 //! A run uses one thread and no real time, so the same seed and the same code give the same run.
 
-mod blow;
 mod checks;
 mod client;
 mod cluster;
 mod coverage;
+mod fault;
 mod history;
 mod nemesis;
 mod node;
@@ -32,9 +32,9 @@ use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-pub use blow::{Blow, Cue};
 pub use checks::Violation;
 pub use coverage::{Coverage, Event};
+pub use fault::{FaultKind, ScriptedFault};
 use freshet_env::sim::World;
 use parking_lot::Mutex;
 pub use plan::{NodePlan, Plan, Retention};

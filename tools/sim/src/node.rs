@@ -22,7 +22,7 @@ use crate::client;
 use crate::coverage::Watcher;
 use crate::reader::Reader;
 use crate::scene::Scene;
-use crate::{Blow, Event, NodePlan};
+use crate::{Event, FaultKind, NodePlan};
 
 pub const DATA: &str = "/data";
 
@@ -73,7 +73,7 @@ impl Node {
     }
 
     /// Looks at the process, notices if it has ended, and starts another once that is due.
-    pub fn tend(&mut self, is_storm: bool) -> Verdict {
+    pub fn tend(&mut self, is_fault_phase: bool) -> Verdict {
         self.observe()?;
         if self.machine.is_up() {
             return Ok(());
@@ -85,8 +85,8 @@ impl Node {
             (self.process, self.tasks) = Default::default();
             self.starts_at = Some(self.scene.now() + self.downtime.take().unwrap_or_else(|| self.scene.outage()));
         }
-        if self.starts_at.take_if(|&mut at| at <= self.scene.now() || !is_storm).is_some() {
-            self.start(is_storm);
+        if self.starts_at.take_if(|&mut at| at <= self.scene.now() || !is_fault_phase).is_some() {
+            self.start(is_fault_phase);
         }
         Ok(())
     }
@@ -106,11 +106,11 @@ impl Node {
         Ok(())
     }
 
-    fn start(&mut self, is_storm: bool) {
+    fn start(&mut self, is_fault_phase: bool) {
         info!("{} starts", self.plan.host);
         self.machine.restart();
-        if is_storm {
-            Blow::strike_recovery(&self.scene, &self.machine);
+        if is_fault_phase {
+            FaultKind::strike_recovery(&self.scene, &self.machine);
         }
         let (env, scene, plan, slot) =
             (self.machine.env(), self.scene.clone(), self.plan.clone(), self.process.clone());

@@ -15,7 +15,7 @@ use tracing::info;
 use crate::checks::delivery::has_passed;
 use crate::node::{Node, address};
 use crate::scene::Scene;
-use crate::{Blow, Event};
+use crate::{Event, FaultKind};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(300);
 
@@ -67,15 +67,15 @@ impl Operator {
         }
     }
 
-    /// Whether the promises are meant to hold through this blow. If so, it is taken as dealt.
-    pub fn allows(&mut self, blow: Blow, victim: usize, nodes: &[Node]) -> bool {
+    /// Whether the promises are meant to hold through this fault. If so, it is taken as dealt.
+    pub fn allows(&mut self, fault: FaultKind, victim: usize, nodes: &[Node]) -> bool {
         let loss = if victim == self.owner() { Loss::OfThePrimary } else { Loss::OfAFollower };
         // Once there is a deposed primary, only the decoders' fences keep it from going on.
         let loses_fence = nodes[victim].plan.role == Role::Decoder && self.has_promoted();
-        let is_allowed = match blow {
+        let is_allowed = match fault {
             _ if self.loss == Some(Loss::OfThePrimary) => false,
             // Damage may lie unnoticed for any time, and a primary halts on it.
-            Blow::FlippedBit => !self.owners.contains(&victim) && !loses_fence,
+            FaultKind::FlippedBit => !self.owners.contains(&victim) && !loses_fence,
             _ if loss == Loss::OfThePrimary => self.is_whole(nodes),
             _ => !loses_fence || self.loss.is_none() && self.scene.plan.decoders().len() > 1,
         };

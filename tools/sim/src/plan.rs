@@ -12,7 +12,7 @@ use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 
-use crate::{Blow, Cue};
+use crate::{FaultKind, ScriptedFault};
 
 const AMPLE_BYTES: u64 = 1 << 30;
 
@@ -32,12 +32,12 @@ pub struct Plan {
     pub think: Duration,
     /// The longest one-way delay of a healthy link.
     pub distance: Duration,
-    pub blows: Vec<Blow>,
-    /// The mean time between two blows.
-    pub blow_gap: Duration,
-    /// Blows that are not left to chance, in order of time.
-    pub script: Vec<Cue>,
-    pub storm: Duration,
+    pub faults: Vec<FaultKind>,
+    /// The mean time between two faults.
+    pub fault_gap: Duration,
+    /// Faults that are not left to chance, in order of time.
+    pub script: Vec<ScriptedFault>,
+    pub fault_phase: Duration,
     pub calm: Duration,
 }
 
@@ -67,22 +67,22 @@ pub struct NodePlan {
 impl Plan {
     pub fn draw(seed: u64) -> Plan {
         let dice = &mut StdRng::seed_from_u64(!seed);
-        let storm = Duration::from_secs(pick(dice, &[3, 6, 6, 12, 24]));
-        let share_of_blows = pick(dice, &[0.0, 0.15, 0.15, 0.3, 0.3, 0.3, 0.5, 0.5, 1.0]);
+        let fault_phase = Duration::from_secs(pick(dice, &[3, 6, 6, 12, 24]));
+        let share_of_faults = pick(dice, &[0.0, 0.15, 0.15, 0.3, 0.3, 0.3, 0.5, 0.5, 1.0]);
         let mut plan = Plan {
             seed,
             two_copies: false,
-            nodes: draw_nodes(dice, storm),
+            nodes: draw_nodes(dice, fault_phase),
             retention: pick(dice, &[Retention::Ample, Retention::Ample, Retention::Tight]),
             large_bytes: pick(dice, &[1, 100, 100, 300, 300, 1000]),
             clients: dice.random_range(1..=4),
             share_of_jobs: pick(dice, &[0.15, 0.15, 0.15, 0.7]),
             think: Duration::from_millis(pick(dice, &[100, 300, 600])),
             distance: Duration::from_millis(pick(dice, &[0, 5, 40])),
-            blows: Blow::ALL.into_iter().filter(|_| dice.random_bool(share_of_blows)).collect(),
-            blow_gap: Duration::from_millis(pick(dice, &[200, 600, 600, 2000])),
+            faults: FaultKind::ALL.into_iter().filter(|_| dice.random_bool(share_of_faults)).collect(),
+            fault_gap: Duration::from_millis(pick(dice, &[200, 600, 600, 2000])),
             script: Vec::new(),
-            storm,
+            fault_phase,
             calm: Duration::from_secs(3),
         };
         if dice.random_bool(0.7) {
@@ -97,11 +97,12 @@ impl Plan {
         self.two_copies = true;
         self.nodes.iter_mut().filter(|node| node.role == Role::Decoder).for_each(|node| node.joins_at = Duration::ZERO);
         if dice.random_bool(0.7) {
-            self.blows.retain(|&blow| blow != Blow::FlippedBit && dice.random_bool(0.7));
-            let weight = 1 + self.blows.len() / 4;
-            self.blows.extend(std::iter::repeat_n(Blow::LostPrimary, weight));
-            self.blows.extend([Blow::EmptyDisk, Blow::OldDisk].into_iter().filter(|_| dice.random_bool(0.5)));
-            self.storm = self.storm.max(Duration::from_secs(12));
+            self.faults.retain(|&fault| fault != FaultKind::FlippedBit && dice.random_bool(0.7));
+            let weight = 1 + self.faults.len() / 4;
+            self.faults.extend(std::iter::repeat_n(FaultKind::LostPrimary, weight));
+            self.faults
+                .extend([FaultKind::EmptyDisk, FaultKind::OldDisk].into_iter().filter(|_| dice.random_bool(0.5)));
+            self.fault_phase = self.fault_phase.max(Duration::from_secs(12));
         }
     }
 
@@ -122,8 +123,8 @@ impl Plan {
             nodes,
             retention: Retention::Ample,
             two_copies: false,
-            blows: Vec::new(),
-            storm: Duration::from_secs(12),
+            faults: Vec::new(),
+            fault_phase: Duration::from_secs(12),
             ..Plan::draw(seed)
         }
     }
@@ -144,7 +145,7 @@ fn pick<T: Copy>(dice: &mut StdRng, choices: &[T]) -> T {
     *choices.choose(dice).expect("there is a choice")
 }
 
-fn draw_nodes(dice: &mut StdRng, storm: Duration) -> Vec<NodePlan> {
+fn draw_nodes(dice: &mut StdRng, fault_phase: Duration) -> Vec<NodePlan> {
     let decoders = (1..=dice.random_range(1..=2)).map(|number| (format!("d{number}"), Role::Decoder));
     let is_tree = dice.random_bool(0.25);
     let count = if is_tree { dice.random_range(3..=6) } else { dice.random_range(1..=4) };
@@ -158,7 +159,7 @@ fn draw_nodes(dice: &mut StdRng, storm: Duration) -> Vec<NodePlan> {
             _ if is_tree => draw_branch(dice, &nodes[1..]),
             _ => draw_upstreams(dice, &feeders, index),
         };
-        let joins_at = if dice.random_bool(0.3) { storm.mul_f64(dice.random()) } else { Duration::ZERO };
+        let joins_at = if dice.random_bool(0.3) { fault_phase.mul_f64(dice.random()) } else { Duration::ZERO };
         nodes.push(NodePlan { joins_at, ..NodePlan::draw(dice, host, *role, upstreams) });
     }
     nodes

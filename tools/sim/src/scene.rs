@@ -21,7 +21,7 @@ pub struct Scene {
     pub coverage: Mutex<Coverage>,
     /// When the faults were over and every replica had caught up.
     pub healthy_since: OnceLock<Duration>,
-    /// When a node has since come upon a bit that was flipped in the storm.
+    /// When a node has since come upon a bit that was flipped in the fault phase.
     pub last_relapse: Mutex<Option<Duration>>,
     /// Set when clients are to begin nothing more.
     pub closing: OnceLock<()>,

@@ -15,8 +15,8 @@ pub async fn tell(world: World, plan: Plan) -> Verdict<Outcome> {
     let scene = Arc::new(Scene::new(world, plan));
     let (mut cluster, mut nemesis) = (Cluster::new(&scene), Nemesis::default());
 
-    info!("the storm begins");
-    while cluster.is_storm() {
+    info!("the fault phase begins");
+    while cluster.is_fault_phase() {
         cluster.tick().await?;
         nemesis.act(&mut cluster);
     }

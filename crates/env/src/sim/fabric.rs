@@ -14,7 +14,12 @@ use tokio::io::ReadBuf;
 use tokio::time::Instant;
 
 use super::dice::Dice;
-use super::machine::Crash;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Crash {
+    Kill,
+    PowerCut,
+}
 
 /// What a connection holds in one direction, on the wire and unread.
 const WINDOW_BYTES: usize = 256 << 10;

@@ -14,7 +14,8 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::task::JoinSet;
 
 use super::dice::Dice;
-use super::disk::Drive;
+use super::drive::Drive;
+use super::fabric::Crash;
 use super::files::Node;
 use super::{Commons, DiskImage};
 use crate::{Clock, Env, Random, Room};
@@ -45,12 +46,6 @@ pub(super) struct Process {
     disk_writes: u64,
     /// The number of the disk write that this life will not survive.
     doom: Option<(u64, Crash)>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Crash {
-    Kill,
-    PowerCut,
 }
 
 impl Machine {

@@ -8,6 +8,7 @@
 
 mod dice;
 mod disk;
+mod drive;
 mod fabric;
 mod files;
 mod machine;

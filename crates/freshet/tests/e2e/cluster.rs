@@ -134,18 +134,18 @@ async fn down_signals_only_what_holds_a_directory() {
     kill_process(pid(decoder), Signal::KILL).unwrap();
     wait_for("status to miss the decoder", async || output_of(&mut site.freshet("status")).find("d1: no answer")).await;
 
-    // The decoder is started again by hand, and its old id goes to a stranger.
+    // The decoder is started again by hand, and its old id goes to an unrelated process.
     let mut restarted = freshet().args(&argv(decoder)[1..]).stderr(Stdio::null()).spawn().unwrap();
-    let mut stranger = Command::new("cat").stdin(Stdio::piped()).spawn().unwrap();
+    let mut unrelated = Command::new("cat").stdin(Stdio::piped()).spawn().unwrap();
     let mut nodes = site.nodes();
-    nodes[1]["pid"] = stranger.id().into();
+    nodes[1]["pid"] = unrelated.id().into();
     fs::write(site.manifest_path(), serde_json::json!({ "nodes": nodes }).to_string()).unwrap();
     wait_for("the decoder", async || (!output_of(&mut site.freshet("status")).contains("no answer")).then_some(()))
         .await;
 
     assert_eq!(site.down(), "Stopped 2 nodes.\n");
     assert!(restarted.wait().unwrap().success());
-    assert!(stranger.wait().unwrap().success(), "it ends with its input, not by a signal");
+    assert!(unrelated.wait().unwrap().success(), "it ends with its input, not by a signal");
 }
 
 #[test]

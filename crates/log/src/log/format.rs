@@ -36,6 +36,13 @@ pub fn segment_start(name: &str) -> Option<Lsn> {
     u64::from_str_radix(digits, 16).ok().map(Lsn)
 }
 
+#[derive(Clone, Copy)]
+pub struct Segment {
+    pub start: Lsn,
+    /// How much of the file may be read.
+    pub bytes: u64,
+}
+
 /// Which segment of which log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SegmentId {

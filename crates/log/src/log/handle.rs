@@ -10,18 +10,10 @@ use freshet_types::{Fault, Lsn};
 use parking_lot::Mutex;
 
 use super::LogOptions;
-use super::format::{Salt, segment_path};
-use super::reader::LogReader;
+use super::format::{Salt, Segment, segment_path};
 use super::recovery::Recovered;
 use super::scanner::SegmentFile;
 use super::spares::{self, SPARES_MAX};
-
-#[derive(Clone, Copy)]
-pub struct Segment {
-    pub start: Lsn,
-    /// How much of the file may be read.
-    pub bytes: u64,
-}
 
 #[derive(Clone)]
 pub struct LogHandle(pub(super) Arc<Shared>);
@@ -95,12 +87,6 @@ impl LogHandle {
     /// The size of the segments, without spares.
     pub fn bytes(&self) -> u64 {
         self.0.state.lock().bytes
-    }
-
-    /// Reads the frames that end after `after`, which may lie inside a frame or past the end. `None`
-    /// if some of them are trimmed.
-    pub fn reader(&self, after: Lsn) -> Result<Option<LogReader>, Fault> {
-        Ok((after >= self.start()).then(|| LogReader::new(self.clone(), after)))
     }
 
     /// Makes all that was appended before the call durable, and returns how far that is. After one

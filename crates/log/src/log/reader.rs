@@ -4,8 +4,8 @@
 use freshet_types::{Fault, Frame, Lsn};
 
 use super::LogHandle;
-use super::format::{SegmentId, segment_path};
-use super::handle::{Segment, Shared};
+use super::format::{Segment, SegmentId, segment_path};
+use super::handle::Shared;
 use super::scanner::{Scanner, SegmentFile};
 
 #[derive(Debug, PartialEq, Eq)]
@@ -23,11 +23,15 @@ pub struct LogReader {
     scanner: Option<Scanner>,
 }
 
-impl LogReader {
-    pub(super) fn new(log: LogHandle, after: Lsn) -> LogReader {
-        LogReader { log, after, scanner: None }
+impl LogHandle {
+    /// Reads the frames that end after `after`, which may lie inside a frame or past the end. `None`
+    /// if some of them are trimmed.
+    pub fn reader(&self, after: Lsn) -> Result<Option<LogReader>, Fault> {
+        Ok((after >= self.start()).then(|| LogReader { log: self.clone(), after, scanner: None }))
     }
+}
 
+impl LogReader {
     /// The next frame, if it ends at or before `through`. The first may start before the position
     /// that the reader was made for.
     pub fn next(&mut self, through: Lsn) -> Result<Next, Fault> {

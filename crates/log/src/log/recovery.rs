@@ -12,8 +12,7 @@ use std::path::Path;
 use freshet_env::Env;
 use freshet_types::{Fault, Frame, Lsn, Malformed};
 
-use super::format::{SegmentHeader, SegmentId, segment_path, segment_start};
-use super::handle::Segment;
+use super::format::{Segment, SegmentHeader, SegmentId, segment_path, segment_start};
 use super::scanner::{Scanner, SegmentFile, misplaced};
 
 const REWRITE_BLOCK_BYTES: u64 = 1 << 20;

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use freshet_env::Env;
 use freshet_types::{Fault, Frame, Lsn};
 
-use super::format::{FRAME_HEADER_BYTES, SegmentHeader, SegmentId, segment_path};
-use super::handle::{Segment, Shared};
+use super::format::{FRAME_HEADER_BYTES, Segment, SegmentHeader, SegmentId, segment_path};
+use super::handle::Shared;
 use super::recovery::{Recovered, recover};
 use super::scanner::SegmentFile;
 use super::{LogHandle, LogOptions, spares};

@@ -13,7 +13,7 @@ use crate::{OPTIONS, dir, frame, log_of, lsn, read_all};
 const SCRIPT: &str = "asas m asbs abab s t bsas t m aaaaaaaa t s bbb m aaa t as t bbbb";
 
 /// What a log was given and what it has promised, over all its lives.
-struct Witness {
+struct Model {
     machine: Machine,
     life: u8,
     appended: Vec<Frame>,
@@ -21,11 +21,11 @@ struct Witness {
     may_trim_through: Lsn,
 }
 
-impl Witness {
-    fn new(world: &World) -> (Witness, Log) {
+impl Model {
+    fn new(world: &World) -> (Model, Log) {
         let machine = world.machine("a");
         let log = log_of(&machine.env(), 0);
-        (Witness { machine, life: 0, appended: Vec::new(), synced: lsn(0), may_trim_through: lsn(0) }, log)
+        (Model { machine, life: 0, appended: Vec::new(), synced: lsn(0), may_trim_through: lsn(0) }, log)
     }
 
     fn play(&mut self, log: &mut Log, script: &str) -> Result<(), Fault> {
@@ -69,23 +69,23 @@ impl Witness {
 #[test]
 fn a_power_cut_at_every_write_of_a_story() {
     let writes = World::run(0, async |world| {
-        let (mut witness, mut log) = Witness::new(&world);
-        let before = witness.machine.disk_writes();
-        witness.play(&mut log, SCRIPT).unwrap();
+        let (mut model, mut log) = Model::new(&world);
+        let before = model.machine.disk_writes();
+        model.play(&mut log, SCRIPT).unwrap();
         assert!(log.handle().start() > lsn(20), "the story trims");
-        witness.machine.disk_writes() - before
+        model.machine.disk_writes() - before
     });
     for (fatal_write, round) in (1..=writes).flat_map(|write| (0..100).map(move |round| (write, round))) {
         World::run(fatal_write * 1000 + round, async |world| {
-            let (mut witness, mut log) = Witness::new(&world);
-            witness.machine.power_cut_after(fatal_write);
-            witness.play(&mut log, SCRIPT).unwrap_err();
-            let mut log = witness.recover();
+            let (mut model, mut log) = Model::new(&world);
+            model.machine.power_cut_after(fatal_write);
+            model.play(&mut log, SCRIPT).unwrap_err();
+            let mut log = model.recover();
 
             // If anything outlived the cut behind the new end, this frame joins up with it.
-            witness.play(&mut log, "as").unwrap();
-            witness.machine.power_cut();
-            witness.recover();
+            model.play(&mut log, "as").unwrap();
+            model.machine.power_cut();
+            model.recover();
         });
     }
 }
@@ -94,8 +94,8 @@ fn a_power_cut_at_every_write_of_a_story() {
 fn one_crash_after_another_also_during_recovery_and_after_failed_syncs() {
     for seed in 0..1000 {
         World::run(seed, async |world| {
-            let (mut witness, mut log) = Witness::new(&world);
-            let machine = witness.machine.clone();
+            let (mut model, mut log) = Model::new(&world);
+            let machine = model.machine.clone();
             let doom = |writes_max| match world.random(2) {
                 0 => machine.kill_after(1 + world.random(writes_max)),
                 _ => machine.power_cut_after(1 + world.random(writes_max)),
@@ -106,7 +106,7 @@ fn one_crash_after_another_also_during_recovery_and_after_failed_syncs() {
                     machine.fail_next_sync();
                 }
                 let script = &SCRIPT[world.random(SCRIPT.len() as u64) as usize..];
-                let _ = witness.play(&mut log, script);
+                let _ = model.play(&mut log, script);
                 for _ in 0..world.random(4) {
                     machine.restart();
                     doom(12);
@@ -116,7 +116,7 @@ fn one_crash_after_another_also_during_recovery_and_after_failed_syncs() {
                     machine.restart();
                     open_unless_the_disk_fails(&machine);
                 }
-                log = witness.recover();
+                log = model.recover();
             }
         });
     }
@@ -127,15 +127,15 @@ fn one_crash_after_another_also_during_recovery_and_after_failed_syncs() {
 fn a_power_cut_at_every_write_of_a_long_recovery() {
     let interrupts = |fatal_write: u64, round: u64| {
         World::run(fatal_write * 1000 + round, async |world| {
-            let (mut witness, mut log) = Witness::new(&world);
-            witness.play(&mut log, "asbs bbbb bbbb bbbb").unwrap();
-            witness.machine.restart();
-            witness.machine.power_cut_after(fatal_write);
-            let is_interrupted = Log::open(&witness.machine.env(), dir(), OPTIONS).is_err();
-            let mut log = witness.recover();
-            witness.play(&mut log, "as").unwrap();
-            witness.machine.power_cut();
-            witness.recover();
+            let (mut model, mut log) = Model::new(&world);
+            model.play(&mut log, "asbs bbbb bbbb bbbb").unwrap();
+            model.machine.restart();
+            model.machine.power_cut_after(fatal_write);
+            let is_interrupted = Log::open(&model.machine.env(), dir(), OPTIONS).is_err();
+            let mut log = model.recover();
+            model.play(&mut log, "as").unwrap();
+            model.machine.power_cut();
+            model.recover();
             is_interrupted
         })
     };
@@ -152,28 +152,28 @@ fn open_unless_the_disk_fails(machine: &Machine) {
 #[test]
 fn a_failed_sync_is_never_tried_again_and_recovery_writes_its_frames_anew() {
     World::run(0, async |world| {
-        let (mut witness, mut log) = Witness::new(&world);
-        witness.play(&mut log, "as b").unwrap();
-        witness.machine.fail_next_sync();
-        witness.play(&mut log, "s").unwrap_err();
-        witness.play(&mut log, "s").unwrap_err();
-        assert_eq!(witness.recover().handle().end(), lsn(4), "the cache still shows the frames");
-        witness.machine.power_cut();
-        witness.recover();
+        let (mut model, mut log) = Model::new(&world);
+        model.play(&mut log, "as b").unwrap();
+        model.machine.fail_next_sync();
+        model.play(&mut log, "s").unwrap_err();
+        model.play(&mut log, "s").unwrap_err();
+        assert_eq!(model.recover().handle().end(), lsn(4), "the cache still shows the frames");
+        model.machine.power_cut();
+        model.recover();
     });
 }
 
 #[test]
 fn a_full_disk_stops_appends_and_loses_nothing() {
     World::run(0, async |world| {
-        let (mut witness, mut log) = Witness::new(&world);
-        witness.machine.set_disk_capacity(Some(1000));
-        witness.play(&mut log, "as as b").unwrap_err();
-        witness.machine.set_disk_capacity(None);
+        let (mut model, mut log) = Model::new(&world);
+        model.machine.set_disk_capacity(Some(1000));
+        model.play(&mut log, "as as b").unwrap_err();
+        model.machine.set_disk_capacity(None);
         assert!(log.append(&[frame(2, 0)]).is_err(), "half of the failed append lies there");
-        let mut log = witness.recover();
-        witness.play(&mut log, SCRIPT).unwrap();
-        witness.recover();
+        let mut log = model.recover();
+        model.play(&mut log, SCRIPT).unwrap();
+        model.recover();
     });
 }
 

@@ -9,7 +9,6 @@ use freshet_types::{DatabaseId, Frame, Lsn, Table, Xid};
 use serde::{Deserialize, Serialize};
 
 use super::payload::{Holdings, Manifest, ProgressReport, Sum, Summed};
-use super::stripes::Stripe;
 use super::{Fence, Incarnation, Standing};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -149,4 +148,12 @@ impl Message {
             Message::Stripe(_) => "a stripe",
         }
     }
+}
+
+/// A connection's place in its bundle.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Stripe {
+    pub(super) bundle: u64,
+    pub(super) index: u8,
+    pub(super) count: u8,
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use freshet_env::{Env, Guests, Listener, Lobby, Priority, Task};
+use freshet_env::{Acceptor, Env, HandshakeQueue, Listener, Priority, Task};
 use freshet_types::DatabaseId;
 use tokio::time::timeout;
 use tracing::debug;
@@ -16,7 +16,7 @@ use super::{Broken, Link, Message, Refusal, Request, SILENCE_MAX};
 /// Connections at once. A follower uses a few, and about twenty across a long link.
 const CONNECTIONS_MAX: usize = 512;
 /// A flood must not keep a caller waiting until it gives up.
-const LOBBY: Lobby = Lobby { strangers_max: 128, patience_max: Duration::from_millis(500) };
+const HANDSHAKES: HandshakeQueue = HandshakeQueue { length_max: 128, wait_max: Duration::from_millis(500) };
 /// For all of the first message, and a handshake before it.
 const HELLO_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -39,7 +39,7 @@ pub async fn refer(service: &Option<Arc<dyn Service>>, request: Request, link: &
 }
 
 pub fn serve(env: &Env, listener: Box<dyn Listener>, service: Arc<dyn Service>) -> Task {
-    let (mut peers, bundles) = (Guests::new(env, "peer", CONNECTIONS_MAX, LOBBY), Arc::new(Bundles::default()));
+    let (mut peers, bundles) = (Acceptor::new(env, "peer", CONNECTIONS_MAX, HANDSHAKES), Arc::new(Bundles::default()));
     let greet = move |connection, address: String| {
         let (service, bundles, mut link) = (service.clone(), bundles.clone(), Link::new(connection));
         async move {

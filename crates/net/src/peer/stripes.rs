@@ -18,11 +18,11 @@ use bytes::{Buf, BufMut, BytesMut};
 use freshet_env::{Connection, Env};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf, Take};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
+use super::message::Stripe;
 use super::{Broken, Link, Message, SILENCE_MAX, connect};
 
 const TURN_BYTES_MAX: usize = 32 << 10;
@@ -30,14 +30,6 @@ const TURN_BYTES_MAX: usize = 32 << 10;
 const SHORT_LINK: Duration = Duration::from_millis(20);
 /// Enough for 1 Gbit/s at 140 ms.
 const STRIPES: u8 = 8;
-
-/// A connection's place in its bundle.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Stripe {
-    bundle: u64,
-    index: u8,
-    count: u8,
-}
 
 /// Gives a plain connection if the link is short.
 pub(super) async fn connect_bundle(env: &Env, address: &str) -> Result<Connection, Broken> {

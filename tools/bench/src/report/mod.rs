@@ -5,7 +5,7 @@ mod display;
 use serde::ser::{Serialize, SerializeStruct, Serializer};
 
 pub(crate) use self::display::Time;
-use crate::args::BenchArgs;
+use crate::args::{Attendance, BenchArgs};
 use crate::lag::Spread;
 
 #[derive(Debug)]
@@ -63,16 +63,6 @@ pub struct LagReport {
     pub before: Option<Spread>,
     pub during: Option<Spread>,
     pub after: Option<Spread>,
-}
-
-/// Only steady replicas count towards the night's lag. Which they are is said beforehand, so that none leaves the
-/// count by falling silent.
-#[derive(Clone, Copy, Debug, PartialEq, serde::Serialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Attendance {
-    Steady,
-    Restarting,
-    Joining,
 }
 
 #[derive(Debug, serde::Serialize)]

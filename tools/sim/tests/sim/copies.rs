@@ -1,4 +1,4 @@
-//! A second copy that is long in coming. No storm lasts long enough for the primary to run this far ahead.
+//! A second copy that is long in coming. No fault phase lasts long enough for the primary to run this far ahead.
 
 use std::path::Path;
 use std::time::Duration;

@@ -1,4 +1,4 @@
-//! How soon a replica finds its way back to the stream. A storm's checks allow it far longer.
+//! How soon a replica finds its way back to the stream. A fault phase's checks allow it far longer.
 
 use std::time::Duration;
 

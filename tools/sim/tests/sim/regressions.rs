@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use freshet_sim::{Blow, Cue, Event, Plan, Retention};
+use freshet_sim::{Event, FaultKind, Plan, Retention, ScriptedFault};
 
 use crate::run;
 
@@ -11,8 +11,8 @@ const DECODER: (&str, &[&str]) = ("d1", &["primary"]);
 /// Each of the two replicas can feed the other, and only the first can reach the decoder.
 const CYCLE: [(&str, &[&str]); 3] = [DECODER, ("r1", &["r2", "d1"]), ("r2", &["r1"])];
 
-fn cue(at_seconds: u64, blow: Blow, host: &'static str, lasts_seconds: u64) -> Cue {
-    Cue { at: Duration::from_secs(at_seconds), blow, host, lasts: Duration::from_secs(lasts_seconds) }
+fn scripted(at_seconds: u64, fault: FaultKind, host: &'static str, lasts_seconds: u64) -> ScriptedFault {
+    ScriptedFault { at: Duration::from_secs(at_seconds), fault, host, lasts: Duration::from_secs(lasts_seconds) }
 }
 
 #[test]
@@ -20,7 +20,7 @@ fn a_replica_waits_for_a_restarting_upstream_though_another_says_it_is_too_far_b
     run(5, |seed| {
         let mut plan = Plan::shaped(seed, &[DECODER, ("r1", &["d1", "r2"]), ("r2", &["d1"])]);
         plan.node("r2").joins_at = Duration::from_secs(3);
-        Plan { script: vec![cue(2, Blow::Kill, "r1", 4), cue(5, Blow::Kill, "d1", 5)], ..plan }
+        Plan { script: vec![scripted(2, FaultKind::Kill, "r1", 4), scripted(5, FaultKind::Kill, "d1", 5)], ..plan }
     });
 }
 
@@ -29,7 +29,7 @@ fn a_replica_that_is_too_far_behind_takes_no_base_backup_from_its_own_stale_foll
     let batch = run(5, |seed| {
         let mut plan = Plan::shaped(seed, &CYCLE);
         plan.node("d1").retain_bytes = 8 << 10;
-        Plan { retention: Retention::Tight, script: vec![cue(3, Blow::Kill, "r1", 8)], ..plan }
+        Plan { retention: Retention::Tight, script: vec![scripted(3, FaultKind::Kill, "r1", 8)], ..plan }
     });
     assert!(batch.coverage.count(Event::LaterBaseBackup) > 0);
 }
@@ -41,7 +41,7 @@ fn a_replica_with_a_full_backlog_leaves_an_upstream_that_lacks_the_rows_it_waits
         // The decoder has room for the commits that r1 misses, but for no finished spool.
         (plan.node("primary").retain_bytes, plan.node("d1").retain_bytes) = (1 << 20, 120 << 10);
         (plan.node("r1").retain_bytes, plan.node("r1").memory_bytes) = (8 << 10, 2 << 10);
-        let (script, think) = (vec![cue(3, Blow::Kill, "r1", 3)], Duration::from_millis(100));
+        let (script, think) = (vec![scripted(3, FaultKind::Kill, "r1", 3)], Duration::from_millis(100));
         Plan { retention: Retention::Tight, script, think, clients: 4, large_bytes: 300, ..plan }
     });
 }
@@ -49,7 +49,7 @@ fn a_replica_with_a_full_backlog_leaves_an_upstream_that_lacks_the_rows_it_waits
 #[test]
 fn a_decoder_halts_with_the_failed_sync_and_not_with_its_echo() {
     run(60, |seed| {
-        let script = (0..40).map(|second| cue(second, Blow::FailedSync, "d1", 0)).collect();
-        Plan { script, storm: Duration::from_secs(40), clients: 1, ..Plan::shaped(seed, &[DECODER]) }
+        let script = (0..40).map(|second| scripted(second, FaultKind::FailedSync, "d1", 0)).collect();
+        Plan { script, fault_phase: Duration::from_secs(40), clients: 1, ..Plan::shaped(seed, &[DECODER]) }
     });
 }

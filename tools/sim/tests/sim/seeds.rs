@@ -1,19 +1,20 @@
 //! A few hundred whole clusters. `make simulate` runs many more.
 
-use freshet_sim::{Blow, Event, Plan, simulate};
+use freshet_sim::{Event, FaultKind, Plan, simulate};
 
 use crate::run;
 
 #[test]
 fn without_faults_every_promise_holds() {
-    let batch = run(100, |seed| Plan { blows: Vec::new(), ..Plan::draw(seed) });
+    let batch = run(100, |seed| Plan { faults: Vec::new(), ..Plan::draw(seed) });
     assert!(batch.coverage.count(Event::CutIntoSealedChunks) > 0);
 }
 
 #[test]
 fn disks_that_fill_again_and_again_halt_nobody_and_lose_nothing() {
-    let blows = [Blow::FullDisk, Blow::FullDisk, Blow::FullDisk, Blow::PowerCutAtWrite, Blow::Stop];
-    let batch = run(100, |seed| Plan { blows: blows.into(), ..Plan::draw(seed) });
+    let faults =
+        [FaultKind::FullDisk, FaultKind::FullDisk, FaultKind::FullDisk, FaultKind::PowerCutAtWrite, FaultKind::Stop];
+    let batch = run(100, |seed| Plan { faults: faults.into(), ..Plan::draw(seed) });
     assert!(batch.coverage.count(Event::WriteOnFullDisk) > 0);
 }
 

@@ -1,4 +1,4 @@
-//! Changes of primary that no storm brings about: the decoders have all forgotten the last, or the heir is far behind.
+//! Changes of primary that no fault phase brings about: the decoders have all forgotten the last, or the heir is far behind.
 
 use std::time::Duration;
 

@@ -1,8 +1,8 @@
 //! The fault suite: real processes are broken under load while `freshet_audit` records what their
 //! clients see, and that record is then held to every promise.
 //!
-//! Each test deals a shuffled deck of faults, two at a time. `FAULT_DECKS` deals it more than once, and
-//! `FAULT_SEED` shuffles it otherwise. The seed fixes the faults and the statements, but not their timing.
+//! Each test runs a shuffled schedule of faults, two at a time. `FAULT_SCHEDULES` runs more than one, and
+//! `FAULT_SEED` shuffles them otherwise. The seed fixes the faults and the statements, but not their timing.
 
 mod cluster;
 mod link;
@@ -26,7 +26,7 @@ const NODES: Range<usize> = PRIMARY.start..REPLICAS.end;
 type Round = Vec<(Fault, usize)>;
 
 /// Each fault, and the nodes of which it strikes one.
-const DECK: [(Fault, Range<usize>); 22] = [
+const FAULTS: [(Fault, Range<usize>); 22] = [
     (Fault::Kill, PRIMARY),
     (Fault::Kill, PRIMARY),
     (Fault::Kill, DECODERS),
@@ -57,19 +57,19 @@ const RESPITE_MILLISECONDS: Range<u64> = 0..1500;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_promises_hold_with_ordinary_budgets() {
-    storm("ordinary", Cluster::start(Budgets::default(), &[], Copies::One).await, 4000, deal).await;
+    run("ordinary", Cluster::start(Budgets::default(), &[], Copies::One).await, 4000, schedule).await;
 }
 
 /// Nearly every statement of a job is several chunks, and a follower that was away has to start anew.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_promises_hold_with_tiny_budgets() {
-    storm("tiny", Cluster::start(Budgets::TINY, &["--retain", "1MB"], Copies::One).await, 1000, deal).await;
+    run("tiny", Cluster::start(Budgets::TINY, &["--retain", "1MB"], Copies::One).await, 1000, schedule).await;
 }
 
 /// The primary's disk is lost too, though never together with a decoder's.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_promises_hold_with_two_copies() {
-    storm("two-copies", Cluster::start(Budgets::TINY, &[], Copies::Two).await, 2000, deal).await;
+    run("two-copies", Cluster::start(Budgets::TINY, &[], Copies::Two).await, 2000, schedule).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -77,25 +77,25 @@ async fn the_promises_hold_over_tls() {
     let secrets = Secrets::new();
     let mut cluster = Cluster::start(Budgets::default(), &["--credentials", secrets.dir()], Copies::Two).await;
     cluster.secrets = Some(secrets);
-    storm("tls", cluster, 3000, deal).await;
+    run("tls", cluster, 3000, schedule).await;
 }
 
 /// The primary is deposed while it is well, paused, dead and without its disk, and each time comes back.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_promises_hold_through_promotions() {
-    storm("promotions", Cluster::start(Budgets::TINY, &[], Copies::Two).await, 1500, deal_with_promotions).await;
+    run("promotions", Cluster::start(Budgets::TINY, &[], Copies::Two).await, 1500, schedule_with_promotions).await;
 }
 
-async fn storm(name: &str, mut cluster: Cluster, job_rows: i64, deal: fn(&mut StdRng, Copies) -> Vec<Round>) {
+async fn run(name: &str, mut cluster: Cluster, job_rows: i64, schedule: fn(&mut StdRng, Copies) -> Vec<Round>) {
     let setting = |name| std::env::var(name).map_or(1, |value| value.parse().expect("a number"));
-    let (seed, decks) = (setting("FAULT_SEED"), setting("FAULT_DECKS"));
+    let (seed, schedules) = (setting("FAULT_SEED"), setting("FAULT_SCHEDULES"));
     let (urls, timeout, patience) = (cluster.urls(), DEADLINE, DEADLINE);
     cluster.back_up().await;
     let options = Options { urls, seed, small_writers: 4, job_writers: 2, job_rows, timeout, patience };
     let recorder = Recorder::start(options).await.unwrap();
 
     let mut dice = StdRng::seed_from_u64(seed + job_rows as u64);
-    for round in (0..decks).flat_map(|_| deal(&mut dice, cluster.copies)).collect::<Vec<_>>() {
+    for round in (0..schedules).flat_map(|_| schedule(&mut dice, cluster.copies)).collect::<Vec<_>>() {
         let takes_primarys_disk =
             matches!(round[..], [(Fault::Wipe | Fault::Restore, node)] if PRIMARY.contains(&node));
         let promotes = matches!(round[..], [.., (Fault::Promote, _)]);
@@ -130,10 +130,10 @@ async fn storm(name: &str, mut cluster: Cluster, job_rows: i64, deal: fn(&mut St
 }
 
 /// One of the rounds kills every node.
-fn deal(dice: &mut StdRng, copies: Copies) -> Vec<Round> {
-    let (mut deck, mut rounds) = (DECK, Vec::<Round>::new());
-    deck.shuffle(dice);
-    for (fault, nodes) in deck {
+fn schedule(dice: &mut StdRng, copies: Copies) -> Vec<Round> {
+    let (mut faults, mut rounds) = (FAULTS, Vec::<Round>::new());
+    faults.shuffle(dice);
+    for (fault, nodes) in faults {
         let node = dice.random_range(nodes);
         match rounds.last_mut() {
             Some(round) if matches!(round[..], [(_, other)] if other != node) => round.push((fault, node)),
@@ -149,8 +149,8 @@ fn deal(dice: &mut StdRng, copies: Copies) -> Vec<Round> {
     rounds
 }
 
-fn deal_with_promotions(dice: &mut StdRng, copies: Copies) -> Vec<Round> {
-    let mut rounds = deal(dice, copies);
+fn schedule_with_promotions(dice: &mut StdRng, copies: Copies) -> Vec<Round> {
+    let mut rounds = schedule(dice, copies);
     for cause in [None, Some(Fault::Pause), Some(Fault::Kill), Some(Fault::Wipe)] {
         let mut round = Round::from_iter(cause.map(|fault| (fault, PRIMARY.start)));
         round.push((Fault::Promote, dice.random_range(REPLICAS)));

@@ -60,9 +60,9 @@ async fn one_that_has_lost_no_row_has_its_new_commits_in_wal_that_we_had_passed(
 #[tokio::test]
 async fn another_server_at_the_same_address_is_not_followed() {
     let mut trio = Trio::start(&format!("{ORDERS} INSERT INTO orders VALUES (1)")).await;
-    let mut stranger = source_with(ORDERS).await;
-    stranger.crash();
-    trio.restore(&stranger.data).await;
+    let mut unrelated = source_with(ORDERS).await;
+    unrelated.crash();
+    trio.restore(&unrelated.data).await;
     trio.decoder.start();
     let refuses = |cause: &String| cause.contains("it is not the database");
     trio.decoder.wait_until("refuses", |status| status.cause.as_ref().is_some_and(refuses)).await;

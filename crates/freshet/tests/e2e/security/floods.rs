@@ -54,7 +54,7 @@ async fn a_flood_of_half_open_connections_keeps_no_one_out() {
     for node in [&cluster.primary, &cluster.decoder] {
         elsewhere.extend(flood(&node.peer_address, 700, HALF_A_HANDSHAKE).await);
     }
-    // The peer ports are full, and a stranger has seconds yet: this call gets in only if one makes way.
+    // The peer ports are full, and each handshake has seconds yet: this call gets in only if one makes way.
     let env = secured_env(&cluster);
     peer::dial(&env, &cluster.decoder.peer_address, None, Request::Position { hops: 2 }).await.unwrap();
     cluster.replicates(1).await;

@@ -6,13 +6,15 @@ use futures::stream::FuturesUnordered;
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinHandle;
 
-/// Dropping a crew ends its tasks and closes their connections.
-pub struct Crew(Option<Runtime>);
+/// Dropping a pool ends its tasks and closes their connections.
+pub struct WorkerPool(Option<Runtime>);
 
-impl Crew {
-    pub fn new(name: &str, threads_max: usize) -> Result<Crew> {
+impl WorkerPool {
+    pub fn new(name: &str, threads_max: usize) -> Result<WorkerPool> {
         let threads = threads_max.min(std::thread::available_parallelism()?.get());
-        Ok(Crew(Some(Builder::new_multi_thread().thread_name(name).worker_threads(threads).enable_all().build()?)))
+        Ok(WorkerPool(Some(
+            Builder::new_multi_thread().thread_name(name).worker_threads(threads).enable_all().build()?,
+        )))
     }
 
     pub fn spawn<T: Send + 'static>(&self, task: impl Future<Output = T> + Send + 'static) -> JoinHandle<T> {
@@ -20,7 +22,7 @@ impl Crew {
     }
 }
 
-impl Drop for Crew {
+impl Drop for WorkerPool {
     fn drop(&mut self) {
         if let Some(runtime) = self.0.take() {
             runtime.shutdown_background();

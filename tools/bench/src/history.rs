@@ -11,7 +11,6 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::args::BenchArgs;
-use crate::job::Job;
 use crate::lag::Beat;
 use crate::plan::Plan;
 use crate::tables::{BRANCHES, Layout};
@@ -25,8 +24,28 @@ const FAILURES_MAX: usize = 20;
 /// Money by branch.
 pub type Takings = [i64; BRANCHES];
 
+pub struct Job {
+    pub plan: Plan,
+    pub rows_visited: AtomicI64,
+    pub commit_sent: OnceLock<()>,
+    pub committed: OnceLock<Commit>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Commit {
+    pub acknowledged: Duration,
+    /// Every higher heartbeat was sent after the acknowledgement, and so comes later in the commit order.
+    pub beat_sent: i64,
+}
+
+impl Job {
+    pub fn new(plan: Plan) -> Job {
+        Job { plan, rows_visited: 0.into(), commit_sent: OnceLock::new(), committed: OnceLock::new() }
+    }
+}
+
 /// Times are durations since the night began.
-pub struct Ledger {
+pub struct History {
     pub args: BenchArgs,
     pub layout: Layout,
     pub jobs: Vec<Job>,
@@ -46,9 +65,9 @@ pub struct Ledger {
     failures: Mutex<Vec<String>>,
 }
 
-impl Ledger {
-    pub fn new(args: &BenchArgs, layout: Layout, opening_beat: i64, takings: Takings) -> Ledger {
-        Ledger {
+impl History {
+    pub fn new(args: &BenchArgs, layout: Layout, opening_beat: i64, takings: Takings) -> History {
+        History {
             args: args.clone(),
             layout,
             jobs: (0..args.all_jobs() as usize).map(|job| Job::new(Plan::new(args, layout.night, job))).collect(),
@@ -134,10 +153,10 @@ impl Ledger {
 }
 
 #[cfg(test)]
-impl Ledger {
+impl History {
     /// Night 1 of two jobs, with 100 invoices each and a tenth rolled back. It opens at beat 1000 with no takings.
-    pub fn example() -> Ledger {
+    pub fn example() -> History {
         let args = BenchArgs::parse_from(&["--jobs", "2", "--job-rows", "100", "--savepoints", "20"]).unwrap();
-        Ledger::new(&args, Layout { customers: 640, invoices: 200, text_bytes: 10, night: 1 }, 1000, [0; BRANCHES])
+        History::new(&args, Layout { customers: 640, invoices: 200, text_bytes: 10, night: 1 }, 1000, [0; BRANCHES])
     }
 }

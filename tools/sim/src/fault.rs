@@ -10,7 +10,7 @@ use crate::scene::Scene;
 pub const DOOM_WRITES_MAX: u64 = 40;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Blow {
+pub enum FaultKind {
     Stop,
     Kill,
     KillAtWrite,
@@ -36,10 +36,10 @@ pub enum Blow {
     LostPrimary,
 }
 
-impl Blow {
+impl FaultKind {
     /// Those that any plan may have.
-    pub const ALL: [Blow; 19] = {
-        use Blow::*;
+    pub const ALL: [FaultKind; 19] = {
+        use FaultKind::*;
         [
             Stop,
             Kill,
@@ -65,29 +65,32 @@ impl Blow {
 
     /// Recovery takes no simulated time, so a crash within it has to be arranged beforehand.
     pub(crate) fn strike_recovery(scene: &Scene, machine: &Machine) {
-        let strikes = |blow| scene.plan.blows.contains(&blow) && scene.chance(0.15);
-        if strikes(Blow::PowerCutAtWrite) {
+        let strikes = |fault| scene.plan.faults.contains(&fault) && scene.chance(0.15);
+        if strikes(FaultKind::PowerCutAtWrite) {
             machine.power_cut_after(1 + scene.world.random(DOOM_WRITES_MAX));
-        } else if strikes(Blow::KillAtWrite) {
+        } else if strikes(FaultKind::KillAtWrite) {
             machine.kill_after(1 + scene.world.random(DOOM_WRITES_MAX));
         }
     }
 
     /// The [operator](crate::operator) limits these.
     pub(crate) fn loses_data(self) -> bool {
-        matches!(self, Blow::EmptyDisk | Blow::OldDisk | Blow::FlippedBit)
+        matches!(self, FaultKind::EmptyDisk | FaultKind::OldDisk | FaultKind::FlippedBit)
     }
 
     pub(crate) fn strikes_a_link(self) -> bool {
-        matches!(self, Blow::Cut | Blow::OneWayCut | Blow::Reset | Blow::SlowLink | Blow::ThinLink)
+        matches!(
+            self,
+            FaultKind::Cut | FaultKind::OneWayCut | FaultKind::Reset | FaultKind::SlowLink | FaultKind::ThinLink
+        )
     }
 }
 
-/// A blow in a script. One that is for a link strikes between the host and one of its upstreams.
+/// A fault in a script. One that is for a link strikes between the host and one of its upstreams.
 #[derive(Clone, Copy, Debug)]
-pub struct Cue {
+pub struct ScriptedFault {
     pub at: Duration,
-    pub blow: Blow,
+    pub fault: FaultKind,
     pub host: &'static str,
     pub lasts: Duration,
 }

@@ -1,13 +1,14 @@
-//! The connections of one port, up to a limit.
+//! Accepts the connections of one port, up to a limit, so that a flood cannot lock honest peers out.
 //!
-//! A connection is a stranger until it has said who it is. Strangers all share the listener's task, so a
-//! flood of them costs no threads and at most one processor. When every place is taken, a newcomer gets
-//! that of the oldest stranger from the host that has the most. So a flood only displaces itself, and no
-//! one who has been let in is ever displaced.
+//! A connection is *unauthenticated* until it has finished its handshake. All such connections share the
+//! listener's task, so a flood of them costs no threads and at most one processor. When the port is full, a new
+//! connection evicts the oldest unauthenticated one of the host that has the most. So a flood evicts only its own
+//! connections, and an authenticated connection is never evicted.
 //!
-//! A stranger can make us hold some 200 kB that no budget counts, so few are in the [`Lobby`] at once. A crowd of
-//! honest clients fills it too, but soon moves on. So newcomers are left in the kernel's queue for as long as our
-//! patience lasts, and each guest that is let in adds to that. A flood uses it up, and then displaces itself.
+//! A handshake can make us hold some 200 kB that no budget counts, so the [`HandshakeQueue`] is short. A burst of
+//! honest clients fills it too, and evicting those would be wrong. So while the queue is full we first stop accepting,
+//! and leave new connections in the kernel's backlog. The time that we may wait like this is a budget, which each
+//! successful handshake adds to. An honest burst keeps it topped up; a flood spends it, and eviction begins.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -22,29 +23,36 @@ use tracing::warn;
 use super::{Connection, Env, Listener, Priority, Task};
 
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
-const PATIENCE_FOR_A_GUEST: Duration = Duration::from_millis(10);
-/// Patience also returns by itself, so many times more slowly than it is spent.
-const PATIENCE_RETURNS_SLOWER: u32 = 20;
+const WAIT_EARNED_BY_A_HANDSHAKE: Duration = Duration::from_millis(10);
+/// The budget also refills by itself, so many times more slowly than it is spent.
+const REFILLS_SLOWER: u32 = 20;
 const WAIT_MIN: Duration = Duration::from_millis(5);
 
 #[derive(Clone, Copy)]
-pub struct Lobby {
-    pub strangers_max: usize,
-    pub patience_max: Duration,
+pub struct HandshakeQueue {
+    pub length_max: usize,
+    pub wait_max: Duration,
 }
 
-pub struct Guests {
+pub struct Acceptor {
     env: Env,
     task_name: &'static str,
-    places: usize,
-    lobby: Lobby,
-    known: Vec<Task>,
-    strangers: Strangers,
+    connections_max: usize,
+    queue: HandshakeQueue,
+    authenticated: Vec<Task>,
+    unauthenticated: Unauthenticated,
 }
 
-impl Guests {
-    pub fn new(env: &Env, task_name: &'static str, places: usize, lobby: Lobby) -> Guests {
-        Guests { env: env.clone(), task_name, places, lobby, known: Vec::new(), strangers: Strangers::default() }
+impl Acceptor {
+    pub fn new(env: &Env, task_name: &'static str, connections_max: usize, queue: HandshakeQueue) -> Acceptor {
+        Acceptor {
+            env: env.clone(),
+            task_name,
+            connections_max,
+            queue,
+            authenticated: Vec::new(),
+            unauthenticated: Unauthenticated::default(),
+        }
     }
 
     /// Accepts for ever. `greet` is given each connection and its peer's address. It must not block, and
@@ -58,23 +66,23 @@ impl Guests {
         Greeting: Future<Output = Option<Work>>,
         Work: Future<Output = ()> + Send + 'static,
     {
-        let (mut greetings, mut patience) = (FuturesUnordered::new(), self.lobby.patience_max);
+        let (mut greetings, mut wait_budget) = (FuturesUnordered::new(), self.queue.wait_max);
         loop {
-            let (is_waiting, began) = (self.is_lobby_full() && patience >= WAIT_MIN, Instant::now());
+            let (is_waiting, began) = (self.is_queue_full() && wait_budget >= WAIT_MIN, Instant::now());
             tokio::select! {
                 biased;
                 Some((ticket, outcome)) = greetings.next() => {
-                    self.strangers.remove(&ticket);
+                    self.unauthenticated.remove(&ticket);
                     if let Ok(Some(work)) = outcome {
                         self.start(work);
-                        patience += PATIENCE_FOR_A_GUEST;
+                        wait_budget += WAIT_EARNED_BY_A_HANDSHAKE;
                     }
                 }
-                () = sleep(patience), if is_waiting => {}
+                () = sleep(wait_budget), if is_waiting => {}
                 accepted = listener.accept(), if !is_waiting => match accepted {
                     Ok((connection, address)) if self.make_room() => {
                         let (greeting, eviction) = abortable(greet(connection, address.clone()));
-                        let ticket = self.strangers.add(&address, eviction);
+                        let ticket = self.unauthenticated.add(&address, eviction);
                         greetings.push(Box::pin(greeting).map(|outcome| (ticket, outcome)));
                     }
                     Ok((_, address)) => warn!(%address, "no room for another {}; spread them over more nodes", self.task_name),
@@ -84,35 +92,36 @@ impl Guests {
                     }
                 },
             }
-            patience = match is_waiting {
-                true => patience.saturating_sub(began.elapsed()),
-                false => patience + began.elapsed() / PATIENCE_RETURNS_SLOWER,
+            wait_budget = match is_waiting {
+                true => wait_budget.saturating_sub(began.elapsed()),
+                false => wait_budget + began.elapsed() / REFILLS_SLOWER,
             };
-            patience = patience.min(self.lobby.patience_max);
+            wait_budget = wait_budget.min(self.queue.wait_max);
         }
     }
 
-    fn is_lobby_full(&self) -> bool {
-        self.strangers.count() >= self.lobby.strangers_max
+    fn is_queue_full(&self) -> bool {
+        self.unauthenticated.count() >= self.queue.length_max
     }
 
     fn start(&mut self, work: impl Future<Output = ()> + Send + 'static) {
-        self.known.push(self.env.spawn(self.task_name, Priority::Normal, work.map(Ok)));
+        self.authenticated.push(self.env.spawn(self.task_name, Priority::Normal, work.map(Ok)));
     }
 
     fn make_room(&mut self) -> bool {
-        self.known.retain(|task| !task.has_ended());
-        !self.is_lobby_full() && self.known.len() + self.strangers.count() < self.places || self.strangers.evict_one()
+        self.authenticated.retain(|task| !task.has_ended());
+        !self.is_queue_full() && self.authenticated.len() + self.unauthenticated.count() < self.connections_max
+            || self.unauthenticated.evict_one()
     }
 
     /// Stops every task, and waits for them all.
     pub async fn stop(&mut self) {
-        join_all(self.known.drain(..).map(Task::stop)).await;
+        join_all(self.authenticated.drain(..).map(Task::stop)).await;
     }
 }
 
 #[derive(Default)]
-struct Strangers {
+struct Unauthenticated {
     /// Each host's, by their order of arrival.
     by_host: BTreeMap<String, BTreeMap<u64, AbortHandle>>,
     arrivals: u64,
@@ -123,7 +132,7 @@ struct Ticket {
     arrival: u64,
 }
 
-impl Strangers {
+impl Unauthenticated {
     fn count(&self) -> usize {
         self.by_host.values().map(BTreeMap::len).sum()
     }
@@ -157,7 +166,7 @@ mod tests {
     use super::*;
     use crate::sim::World;
 
-    /// A guest is known by its first byte, and then has every byte echoed.
+    /// A client is authenticated by its first byte, and then has every byte echoed.
     async fn greet(mut connection: Connection, _: String) -> Option<impl Future<Output = ()>> {
         let mut byte = connection.read_u8().await.ok()?;
         Some(async move {
@@ -169,12 +178,13 @@ mod tests {
         })
     }
 
-    const LOBBY: Lobby = Lobby { strangers_max: 10, patience_max: Duration::from_secs(1) };
+    const HANDSHAKES: HandshakeQueue = HandshakeQueue { length_max: 10, wait_max: Duration::from_secs(1) };
 
-    fn open_port(world: &World, places: usize) -> Task {
+    fn open_port(world: &World, connections_max: usize) -> Task {
         let env = world.machine("node").env();
-        let (listener, mut guests) = (env.network.listen("node:1").unwrap(), Guests::new(&env, "guest", places, LOBBY));
-        env.spawn("port", Priority::Normal, async move { guests.receive(listener, greet).await })
+        let (listener, mut acceptor) =
+            (env.network.listen("node:1").unwrap(), Acceptor::new(&env, "client", connections_max, HANDSHAKES));
+        env.spawn("port", Priority::Normal, async move { acceptor.receive(listener, greet).await })
     }
 
     async fn crowd(world: &World, host: &str, count: usize) -> Vec<Connection> {
@@ -183,27 +193,27 @@ mod tests {
     }
 
     #[test]
-    fn a_crowd_that_keeps_moving_all_gets_through_a_small_lobby() {
+    fn a_crowd_that_keeps_moving_all_gets_through_a_short_queue() {
         World::run(0, async |world| {
             let _port = open_port(&world, 2000);
-            let mut guests = crowd(&world, "clients", 200).await;
-            let serve = async |(turn, guest): (u64, _)| {
-                sleep(Duration::from_millis(8 * turn)).await;
-                is_served(guest).await
+            let mut clients = crowd(&world, "clients", 200).await;
+            let serve = async |(index, client): (u64, _)| {
+                sleep(Duration::from_millis(8 * index)).await;
+                is_served(client).await
             };
-            assert!(join_all((0..).zip(&mut guests).map(serve)).await.into_iter().all(|is_served| is_served));
+            assert!(join_all((0..).zip(&mut clients).map(serve)).await.into_iter().all(|is_served| is_served));
         });
     }
 
     #[test]
-    fn a_flood_gets_no_more_than_the_lobby_and_holds_up_others_only_at_first() {
+    fn a_flood_gets_no_more_than_the_queue_and_holds_up_others_only_at_first() {
         World::run(0, async |world| {
             let (_port, began) = (open_port(&world, 2000), Instant::now());
             let mut flood = crowd(&world, "flooder", 200).await;
             assert!(is_served(&mut crowd(&world, "other", 1).await[0]).await);
-            assert!(began.elapsed() < 2 * LOBBY.patience_max);
+            assert!(began.elapsed() < 2 * HANDSHAKES.wait_max);
             let outcomes = join_all(flood.iter_mut().map(is_served)).await;
-            assert!(outcomes.into_iter().filter(|&is_served| is_served).count() <= LOBBY.strangers_max);
+            assert!(outcomes.into_iter().filter(|&is_served| is_served).count() <= HANDSHAKES.length_max);
         });
     }
 
@@ -212,7 +222,7 @@ mod tests {
     }
 
     #[test]
-    fn a_flood_displaces_only_itself() {
+    fn a_flood_disconnections_max_only_itself() {
         World::run(0, async |world| {
             let _port = open_port(&world, 4);
             let [flooder, other] = ["flooder", "other"].map(|name| world.machine(name).env());
@@ -231,7 +241,7 @@ mod tests {
             for (index, connection) in flood.iter_mut().enumerate() {
                 assert_eq!(is_served(connection).await, index >= 18, "number {index} of the flood");
             }
-            assert!(!is_served(&mut connect(&other).await).await, "every place is a known guest's");
+            assert!(!is_served(&mut connect(&other).await).await, "every connection is authenticated");
         });
     }
 }
