@@ -16,6 +16,8 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 | the stream's ledger, marks, tally; a lane's intake; a decoder's intake, setback | spool table, restart positions, running sum; consumer; front end, stream end |
 | bookmark; landmark; lease (behind PostgreSQL) | source position; last commit; position limit |
 | shape; surveyor, sentry; deed, stretch; fates (of subtransactions) | table schema; catalog poller, schema check; table event, subtransaction range; statuses |
+| stranger, guest; lobby | unauthenticated, authenticated connection; handshake queue |
+| blow, deck, storm; the load generator's ledger | fault, fault schedule, fault phase; history |
 | in the store: fate, fates; standing, judge | transaction status, transaction table; version status, status lookup |
 | litter; debt; sweep, sweeper; ripe | garbage estimate; vacuum work; vacuum; settled |
 | the store's ledger, books, account; vantage; waterline | metadata writer, metadata, write summary; horizon pin; flush boundary |
