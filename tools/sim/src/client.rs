@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 use tracing::debug;
 
 use crate::Event;
-use crate::checks::{Verdict, delivery, halts, prefix};
+use crate::checks::{Verdict, durability, halts, prefix};
 use crate::history::{Commit, epoch_of};
 use crate::reader::Reader;
 use crate::scene::Scene;
@@ -175,7 +175,7 @@ impl Client {
         if epoch_of(at) < scene.history.lock().epoch {
             scene.count(Event::CommitOnDeposedPrimary);
             self.primary.durable(at).await?;
-            scene.report(delivery::acknowledge(scene, number, at));
+            scene.report(durability::acknowledge(scene, number, at));
             return Ok(());
         }
         let next = prefix::next_state(&scene.history.lock(), at, &writes);
@@ -185,7 +185,7 @@ impl Client {
         };
         scene.history.lock().push(Commit { transaction: number, client: self.number, at, state, acknowledged: None });
         self.primary.durable(at).await?;
-        scene.report(delivery::acknowledge(scene, number, at));
+        scene.report(durability::acknowledge(scene, number, at));
         scene.note((number, at));
         scene.count(Event::Commit);
         if writes.iter().any(|write| matches!(write, Write::Define { .. })) {

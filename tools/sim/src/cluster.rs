@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 
-use crate::checks::{Verdict, delivery, refetch};
+use crate::checks::{Verdict, budgets, delivery, refetch};
 use crate::node::Node;
 use crate::operator::Operator;
 use crate::scene::Scene;
@@ -53,9 +53,15 @@ impl Cluster {
     /// Lets a moment pass.
     pub async fn tick(&mut self) -> Verdict {
         let is_fault_phase = self.is_fault_phase();
-        self.nodes.iter_mut().try_for_each(|node| node.tend(is_fault_phase))?;
+        for node in &mut self.nodes {
+            if let Some(status) = node.status() {
+                budgets::check_memory(&node.plan, &status)?;
+                refetch::check_cause(node, &status)?;
+            }
+            node.tend(is_fault_phase)?;
+        }
         self.operator.look(&self.nodes);
-        refetch::check(self)?;
+        refetch::check(&self.scene, &self.nodes, self.has_lost_data)?;
         sleep(self.scene.up_to(TICK_MAX)).await;
         self.scene.verdict()
     }

@@ -2,10 +2,6 @@
 
 use std::time::Duration;
 
-use freshet_env::sim::Machine;
-
-use crate::scene::Scene;
-
 /// A doomed process dies within this many writes to its disk.
 pub const DOOM_WRITES_MAX: u64 = 40;
 
@@ -62,16 +58,6 @@ impl FaultKind {
             ThinLink,
         ]
     };
-
-    /// Recovery takes no simulated time, so a crash within it has to be arranged beforehand.
-    pub(crate) fn strike_recovery(scene: &Scene, machine: &Machine) {
-        let strikes = |fault| scene.plan.faults.contains(&fault) && scene.chance(0.15);
-        if strikes(FaultKind::PowerCutAtWrite) {
-            machine.power_cut_after(1 + scene.world.random(DOOM_WRITES_MAX));
-        } else if strikes(FaultKind::KillAtWrite) {
-            machine.kill_after(1 + scene.world.random(DOOM_WRITES_MAX));
-        }
-    }
 
     /// The [operator](crate::operator) limits these.
     pub(crate) fn loses_data(self) -> bool {

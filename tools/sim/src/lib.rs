@@ -18,6 +18,7 @@ mod cluster;
 mod coverage;
 mod fault;
 mod history;
+mod hosts;
 mod nemesis;
 mod node;
 mod operator;
@@ -27,6 +28,7 @@ mod scene;
 mod state;
 mod statements;
 mod story;
+mod watcher;
 
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};

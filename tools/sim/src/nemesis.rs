@@ -10,7 +10,8 @@ use tracing::info;
 
 use crate::cluster::Cluster;
 use crate::fault::{DOOM_WRITES_MAX, FaultKind};
-use crate::node::{DATA, Node, files};
+use crate::hosts::{DATA, files};
+use crate::node::Node;
 use crate::scene::Scene;
 
 enum Remedy {

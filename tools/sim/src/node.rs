@@ -17,14 +17,14 @@ use freshet_types::Fault;
 use parking_lot::Mutex;
 use tracing::info;
 
-use crate::checks::{Verdict, budgets, halts, refetch};
+use crate::checks::{Verdict, halts};
 use crate::client;
-use crate::coverage::Watcher;
+use crate::fault::DOOM_WRITES_MAX;
+use crate::hosts::{DATA, address};
 use crate::reader::Reader;
 use crate::scene::Scene;
+use crate::watcher::Watcher;
 use crate::{Event, FaultKind, NodePlan};
-
-pub const DATA: &str = "/data";
 
 pub struct Node {
     pub plan: NodePlan,
@@ -74,7 +74,7 @@ impl Node {
 
     /// Looks at the process, notices if it has ended, and starts another once that is due.
     pub fn tend(&mut self, is_fault_phase: bool) -> Verdict {
-        self.observe()?;
+        self.observe();
         if self.machine.is_up() {
             return Ok(());
         }
@@ -91,10 +91,8 @@ impl Node {
         Ok(())
     }
 
-    fn observe(&mut self) -> Verdict {
-        let Some(status) = self.status() else { return Ok(()) };
-        budgets::check_memory(&self.plan, &status)?;
-        refetch::check_cause(self, &status)?;
+    fn observe(&mut self) {
+        let Some(status) = self.status() else { return };
         if status.cause.as_ref().is_some_and(|cause| cause.contains("is full")) {
             self.scene.count(Event::WaitOnFullDisk);
         }
@@ -103,14 +101,13 @@ impl Node {
         if self.may_be_damaged && self.watcher.refills > refills && self.scene.healthy_since.get().is_some() {
             *self.scene.last_relapse.lock() = Some(self.scene.now());
         }
-        Ok(())
     }
 
     fn start(&mut self, is_fault_phase: bool) {
         info!("{} starts", self.plan.host);
         self.machine.restart();
         if is_fault_phase {
-            FaultKind::strike_recovery(&self.scene, &self.machine);
+            strike_recovery(&self.scene, &self.machine);
         }
         let (env, scene, plan, slot) =
             (self.machine.env(), self.scene.clone(), self.plan.clone(), self.process.clone());
@@ -156,19 +153,13 @@ impl Node {
     }
 }
 
-/// Where a host takes peers.
-pub fn address(host: impl AsRef<str>) -> String {
-    format!("{}:1", host.as_ref())
-}
-
-/// Every file at or under `path`, with its size. The machine must be up.
-pub fn files(machine: &Machine, path: &Path) -> Vec<(PathBuf, u64)> {
-    let disk = machine.env().disk;
-    match disk.list(path) {
-        Ok(names) => names.iter().flat_map(|name| files(machine, &path.join(name))).collect(),
-        Err(_) => {
-            disk.open(path).and_then(|file| file.size()).map(|size| (path.to_owned(), size)).into_iter().collect()
-        }
+/// Recovery takes no simulated time, so a crash within it has to be arranged beforehand.
+fn strike_recovery(scene: &Scene, machine: &Machine) {
+    let strikes = |fault| scene.plan.faults.contains(&fault) && scene.chance(0.15);
+    if strikes(FaultKind::PowerCutAtWrite) {
+        machine.power_cut_after(1 + scene.world.random(DOOM_WRITES_MAX));
+    } else if strikes(FaultKind::KillAtWrite) {
+        machine.kill_after(1 + scene.world.random(DOOM_WRITES_MAX));
     }
 }
 

@@ -13,7 +13,8 @@ use freshet_types::Lsn;
 use tracing::info;
 
 use crate::checks::delivery::has_passed;
-use crate::node::{Node, address};
+use crate::hosts::address;
+use crate::node::Node;
 use crate::scene::Scene;
 use crate::{Event, FaultKind};
 

@@ -10,7 +10,7 @@ use freshet_types::{Lsn, SqlResult, SqlState};
 use tokio::time::sleep;
 
 use crate::Event;
-use crate::checks::{Verdict, atomicity, delivery, freshness, halts, prefix};
+use crate::checks::{Verdict, atomicity, durability, freshness, halts, prefix};
 use crate::history::epoch_of;
 use crate::scene::Scene;
 use crate::state::State;
@@ -70,7 +70,7 @@ impl Reader {
             }
             Err(error) => return halts::refused(host, &error).map(|()| None),
         };
-        delivery::settle_doubts(scene, &*view)?;
+        durability::settle_doubts(scene, &*view)?;
         self.check_contents(&*view)?;
         scene.floors.lock().check(host, floor, view.lsn())?;
         freshness::check(scene, host, view.lsn())?;

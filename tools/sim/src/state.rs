@@ -8,6 +8,17 @@ use bytes::Bytes;
 use freshet_types::database::View;
 use freshet_types::{KeyRange, SqlResult, Table};
 
+/// For each client, a row from its last transaction.
+pub const RECEIPTS: &str = "receipts";
+/// A few rows that everybody wants.
+pub const HOT: &str = "hot";
+/// Has no primary key.
+pub const HEAP: &str = "heap";
+/// The target of most DDL.
+pub const SCRATCH: &str = "scratch";
+pub const WIDE: &str = "wide";
+pub const TABLES: [&str; 5] = [RECEIPTS, HOT, HEAP, SCRATCH, WIDE];
+
 /// Every row begins with the name of the write that made it, so no two are alike.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Stamp {

@@ -10,18 +10,7 @@ use freshet_types::{Column, KeyRange, Lsn, SqlError, SqlResult, SqlState, Table,
 use crate::Event;
 use crate::checks::prefix;
 use crate::scene::Scene;
-use crate::state::{Stamp, State, Write};
-
-/// For each client, a row from its last transaction.
-pub const RECEIPTS: &str = "receipts";
-/// A few rows that everybody wants.
-const HOT: &str = "hot";
-/// Has no primary key.
-const HEAP: &str = "heap";
-/// The target of most DDL.
-const SCRATCH: &str = "scratch";
-const WIDE: &str = "wide";
-pub const TABLES: [&str; 5] = [RECEIPTS, HOT, HEAP, SCRATCH, WIDE];
+use crate::state::{HEAP, HOT, RECEIPTS, SCRATCH, Stamp, State, TABLES, WIDE, Write};
 
 const HOT_KEYS: usize = 3;
 /// Each client has this many keys of its own, and sometimes strays into another's.

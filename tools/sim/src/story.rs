@@ -5,7 +5,7 @@ use std::sync::Arc;
 use freshet_env::sim::World;
 use tracing::info;
 
-use crate::checks::{Verdict, budgets, delivery, freshness, preference};
+use crate::checks::{Verdict, budgets, convergence, delivery, freshness, preference};
 use crate::cluster::Cluster;
 use crate::nemesis::Nemesis;
 use crate::scene::Scene;
@@ -24,7 +24,7 @@ pub async fn tell(world: World, plan: Plan) -> Verdict<Outcome> {
     info!("all is healed");
     nemesis.heal(&cluster);
     cluster.await_promotion().await?;
-    delivery::check_all_catch_up(&mut cluster).await?;
+    convergence::check_all_catch_up(&mut cluster).await?;
 
     info!("all have caught up");
     let since = *scene.healthy_since.get_or_init(|| scene.now());
@@ -35,7 +35,7 @@ pub async fn tell(world: World, plan: Plan) -> Verdict<Outcome> {
     info!("the clients leave");
     scene.closing.get_or_init(|| ());
     cluster.demand(|_, node| delivery::has_served_its_clients(node)).await?;
-    delivery::check_all_equal(&mut cluster).await?;
+    convergence::check_all_equal(&mut cluster).await?;
     cluster.demand(budgets::has_tidied_up).await?;
     preference::check_all_return(&mut cluster).await?;
 

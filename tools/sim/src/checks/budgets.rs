@@ -11,7 +11,8 @@ use freshet_types::{Frame, Located, Op, Record, TableId};
 
 use super::{Verdict, ensure};
 use crate::NodePlan;
-use crate::node::{DATA, Node, files};
+use crate::hosts::{DATA, files};
+use crate::node::Node;
 use crate::scene::Scene;
 use crate::state::Stamp;
 

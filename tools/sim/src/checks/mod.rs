@@ -4,7 +4,7 @@
 //! |---|---|
 //! | [`atomicity`] | 1. only committed changes are shown, and each transaction whole or not at all |
 //! | [`prefix`] | 2. what is shown is the state after some prefix of the commits |
-//! | [`delivery`] | 3. an acknowledged commit reaches every replica, exactly once |
+//! | [`durability`], [`delivery`], [`convergence`] | 3. an acknowledged commit is kept, and reaches every replica exactly once |
 //! | [`freshness`] | 4. when healthy it does so promptly, whatever else is open |
 //! | [`budgets`] | 5. memory and disk stay within bounds |
 //! | [`monotonic`] | 6. no node goes back in time |
@@ -14,7 +14,9 @@
 
 pub mod atomicity;
 pub mod budgets;
+pub mod convergence;
 pub mod delivery;
+pub mod durability;
 pub mod freshness;
 pub mod halts;
 pub mod monotonic;

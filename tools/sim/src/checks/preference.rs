@@ -7,7 +7,7 @@ use freshet_net::status::Role;
 
 use super::{Verdict, ensure};
 use crate::cluster::Cluster;
-use crate::node::address;
+use crate::hosts::address;
 
 pub async fn check_all_return(cluster: &mut Cluster) -> Verdict {
     cluster.until(have_returned).await

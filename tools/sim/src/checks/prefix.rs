@@ -7,8 +7,7 @@ use freshet_types::database::View;
 use super::{Verdict, ensure, violation};
 use crate::history::History;
 use crate::scene::Scene;
-use crate::state::{State, Write, describe};
-use crate::statements::TABLES;
+use crate::state::{State, TABLES, Write, describe};
 
 pub fn check(history: &History, host: &str, lsn: Lsn, shown: &State) -> Verdict {
     shown

@@ -7,12 +7,12 @@ use freshet_net::status::NodeStatus;
 
 use super::{Verdict, ensure};
 use crate::Retention;
-use crate::cluster::Cluster;
 use crate::node::Node;
+use crate::scene::Scene;
 
-pub fn check(cluster: &Cluster) -> Verdict {
-    if cluster.scene.plan.retention == Retention::Ample && !cluster.has_lost_data {
-        for node in &cluster.nodes {
+pub fn check(scene: &Scene, nodes: &[Node], has_lost_data: bool) -> Verdict {
+    if scene.plan.retention == Retention::Ample && !has_lost_data {
+        for node in nodes {
             ensure!(node.watcher.refills == 0, "{} threw its stream away for no reason", node.plan.host);
             ensure!(node.watcher.base_backups <= 1, "{} took a second base backup for no reason", node.plan.host);
         }

@@ -1,0 +1,88 @@
+//! Tells events from the changes in one node's status. It misses those that pass between two looks.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+
+use freshet_env::sim::Machine;
+use freshet_net::status::{NodeStatus, Role};
+use freshet_types::Xid;
+
+use crate::coverage::Event;
+use crate::hosts::{DATA, address};
+use crate::scene::Scene;
+
+#[derive(Default)]
+pub struct Watcher {
+    /// Over all the node's lives.
+    pub base_backups: u64,
+    pub refills: u64,
+    last: NodeStatus,
+    /// The last upstream that it received from.
+    source: Option<String>,
+    cut: BTreeSet<Xid>,
+}
+
+impl Watcher {
+    pub fn observe(&mut self, scene: &Scene, machine: &Machine, status: NodeStatus) {
+        let open = &status.open_transactions;
+        for _ in self.last.totals.base_backups..status.totals.base_backups {
+            scene.count(if self.base_backups == 0 { Event::BaseBackup } else { Event::LaterBaseBackup });
+            self.base_backups += 1;
+            if open.iter().any(|open| stream_start(machine).is_some_and(|start| open.xid.0.0 < start)) {
+                scene.count(Event::BaseBackupMidTransaction);
+            }
+        }
+        for _ in self.last.totals.refills..status.totals.refills {
+            scene.count(Event::Refill);
+            self.refills += 1;
+        }
+        if status.role == Role::Replica {
+            for _ in open.iter().filter(|open| open.cut_bytes > 0 && self.cut.insert(open.xid)) {
+                scene.count(Event::CutIntoSealedChunks);
+            }
+            if status.received > self.last.received {
+                let source = std::mem::replace(&mut self.source, status.upstream.clone());
+                if source != self.source && self.is_mid_transaction() {
+                    scene.count(Event::UpstreamChangeMidTransaction);
+                    let listed =
+                        scene.plan.nodes.iter().filter(|it| it.host == machine.host()).flat_map(|it| &it.upstreams);
+                    let rank = |upstream: &Option<String>| listed.clone().position(|it| Some(address(it)) == *upstream);
+                    if rank(&self.source) < rank(&source) {
+                        scene.count(Event::ReturnMidTransaction);
+                    }
+                }
+            }
+        }
+        let says = |status: &NodeStatus, words| status.cause.as_ref().is_some_and(|cause| cause.contains(words));
+        for (words, event) in [("until level", Event::PrimaryLevelled), ("gone on from", Event::PastTheEndOfAnEpoch)] {
+            if says(&status, words) && !says(&self.last, words) {
+                scene.count(event);
+            }
+        }
+        if self.last.role == Role::Primary && self.last.ready && status.role == Role::Replica {
+            scene.count(Event::DeposedWhileRunning);
+        }
+        self.last = status;
+    }
+
+    pub fn note_crash(&mut self, scene: &Scene) {
+        if self.is_mid_transaction() {
+            scene.count(match self.last.role {
+                Role::Primary => Event::PrimaryCrashMidTransaction,
+                Role::Decoder => Event::DecoderCrashMidTransaction,
+                Role::Replica => Event::ReplicaCrashMidTransaction,
+            });
+        }
+        self.last = NodeStatus::default();
+    }
+
+    fn is_mid_transaction(&self) -> bool {
+        self.last.open_transactions.iter().any(|open| open.received_bytes > 0)
+    }
+}
+
+/// A segment of the commit log is named after its first position.
+fn stream_start(machine: &Machine) -> Option<u64> {
+    let names = machine.env().disk.list(&Path::new(DATA).join("stream/commits")).ok()?;
+    names.iter().find_map(|name| u64::from_str_radix(name.strip_suffix(".log")?, 16).ok())
+}
