@@ -18,6 +18,12 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 | shape; surveyor, sentry; deed, stretch; fates (of subtransactions) | table schema; catalog poller, schema check; table event, subtransaction range; statuses |
 | stranger, guest; lobby | unauthenticated, authenticated connection; handshake queue |
 | blow, deck, storm; the load generator's ledger | fault, fault schedule, fault phase; history |
+| folder | directory, data directory |
+| crew, the applier's writers | `WorkerPool` |
+| a statement's turn; a change of upstream's turn | permit; switch |
+| survey, sight (of rows) | lookup, row state |
+| a replica's life; candidate; sounding | supervisor; upstream; sample |
+| bulletin, roster, sighting | status report, known nodes, observation |
 | in the store: fate, fates; standing, judge | transaction status, transaction table; version status, status lookup |
 | litter; debt; sweep, sweeper; ripe | garbage estimate; vacuum work; vacuum; settled |
 | the store's ledger, books, account; vantage; waterline | metadata writer, metadata, write summary; horizon pin; flush boundary |

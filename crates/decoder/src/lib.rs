@@ -207,7 +207,7 @@ impl Service for Node {
                 let position = peer::ask_position(env, source, stream()?.database(), hops).await?;
                 link.sender.send(&Message::Position(position)).await
             }
-            Request::Bulletins => peer::refer(&options.gossip, request, link).await,
+            Request::StatusReports => peer::refer(&options.gossip, request, link).await,
             Request::Watch { received, follower } => {
                 let report = || {
                     // For as long as its watch stands, the follower holds at least what it said.

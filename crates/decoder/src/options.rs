@@ -21,7 +21,7 @@ pub struct DecoderOptions {
     /// or this age.
     pub chunk_age: Duration,
     pub log: LogOptions,
-    /// Answers [`Request::Bulletins`](freshet_net::peer::Request::Bulletins).
+    /// Answers [`Request::StatusReports`](freshet_net::peer::Request::StatusReports).
     pub gossip: Option<Arc<dyn Service>>,
 }
 

@@ -10,6 +10,7 @@
 mod acceptor;
 mod disk;
 mod network;
+mod pool;
 mod room;
 pub mod sim;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "this is what the seams stand for")]
@@ -22,7 +23,9 @@ pub use acceptor::{Acceptor, HandshakeQueue};
 pub use disk::{Disk, File, Space, directory_of};
 use freshet_types::Timestamp;
 pub use network::{Connection, Listener, Network, Socket};
+pub use pool::WorkerPool;
 pub use room::Room;
+pub use system::lower_priority;
 pub use tasks::{Priority, Task, Tasks};
 
 #[derive(Clone)]

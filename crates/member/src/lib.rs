@@ -46,7 +46,7 @@ pub struct MemberOptions {
     pub primary: PrimaryOptions,
     /// With no upstreams, it follows the decoders.
     pub replica: ReplicaOptions,
-    /// Answers [`peer::Request::Bulletins`].
+    /// Answers [`peer::Request::StatusReports`].
     pub gossip: Option<Arc<dyn peer::Service>>,
 }
 

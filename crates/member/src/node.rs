@@ -154,7 +154,7 @@ impl Service for Node {
         let Claim { owner, decoders } = self.claim.lock().clone();
         let is_promoted = matches!(owner, Some(Owner::Promoted { .. })) && self.primary().is_some();
         match request {
-            Request::Bulletins => peer::refer(&self.options.gossip, request, link).await,
+            Request::StatusReports => peer::refer(&self.options.gossip, request, link).await,
             Request::Promote { address, decoders } => promotion::answer(self, address, decoders, link).await,
             Request::Commits { .. } | Request::Spools(_) if is_promoted => {
                 relay::lane(self, &decoders, request, link).await

@@ -1,7 +1,7 @@
 //! How a node learns of the others, with no list of them anywhere.
 //!
-//! Each second a follower calls its upstream with its own bulletin and those of the nodes below it, and gets
-//! the upstream's in return. So the root knows everyone. Its roster comes down only when someone looks: the
+//! Each second a follower calls its upstream with its own status report and those of the nodes below it, and gets
+//! the upstream's in return. So the root knows everyone. Its list comes down only when someone looks: the
 //! question goes up the tree, each hop waiting less than the last, so that a dead node or a loop costs only
 //! the part of the answer that lies beyond it.
 
@@ -11,9 +11,9 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
-use freshet_net::bulletin::{Bulletin, Heard};
 use freshet_net::peer;
 use freshet_net::peer::{Broken, Link, Message, Request, SILENCE_MAX, Service};
+use freshet_net::status_report::{ReceivedReport, StatusReport};
 use freshet_sql::statement::Cluster;
 use freshet_types::{DatabaseId, Fault};
 use tokio::runtime::Handle;
@@ -21,19 +21,19 @@ use tokio::time::timeout;
 use tracing::debug;
 
 use super::Monitor;
-use super::roster::Side;
+use super::known_nodes::Side;
 
-const BULLETIN_INTERVAL: Duration = Duration::from_secs(1);
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// However many people look, the upstream is asked for everything no more often than this.
-const SURVEY_KEPT: Duration = Duration::from_millis(700);
-const SURVEY_PATIENCE: Duration = Duration::from_millis(2500);
-const SURVEY_PATIENCE_MIN: Duration = Duration::from_millis(200);
+const REFRESH_INTERVAL_MIN: Duration = Duration::from_millis(700);
+const REFRESH_PATIENCE: Duration = Duration::from_millis(2500);
+const REFRESH_PATIENCE_MIN: Duration = Duration::from_millis(200);
 const UNPACKED_BYTES_MAX: u64 = 4 << 20;
 
 impl Monitor {
     /// Every node that can be heard of, this one first.
-    pub async fn cluster(&self) -> Vec<Heard> {
-        self.survey(SURVEY_PATIENCE).await
+    pub async fn cluster(&self) -> Vec<ReceivedReport> {
+        self.refresh(REFRESH_PATIENCE).await
     }
 
     /// The same, for a statement, which cannot await. Call this on the runtime that is to do the asking.
@@ -43,54 +43,54 @@ impl Monitor {
         Arc::new(move || thread::scope(|scope| scope.spawn(&ask).join().expect("asking does not panic")))
     }
 
-    async fn survey(&self, patience: Duration) -> Vec<Heard> {
+    async fn refresh(&self, patience: Duration) -> Vec<ReceivedReport> {
         let asking = async {
-            let mut surveyed = self.surveyed.lock().await;
-            if surveyed.is_none_or(|at| at.elapsed() > SURVEY_KEPT) {
+            let mut refreshed = self.refreshed.lock().await;
+            if refreshed.is_none_or(|at| at.elapsed() > REFRESH_INTERVAL_MIN) {
                 self.call_upstream(Some(patience * 3 / 4)).await;
-                *surveyed = Some(Instant::now());
+                *refreshed = Some(Instant::now());
             }
         };
-        if patience >= SURVEY_PATIENCE_MIN {
+        if patience >= REFRESH_PATIENCE_MIN {
             let _ = timeout(patience, asking).await;
         }
-        let own = self.bulletin().into();
-        [vec![own], self.roster.lock().all(Instant::now())].concat()
+        let own = self.report().into();
+        [vec![own], self.known_nodes.lock().all(Instant::now())].concat()
     }
 
     pub(super) async fn keep_telling(self: Arc<Self>) -> Result<(), Fault> {
         loop {
-            tokio::time::sleep(self.env.jittered(BULLETIN_INTERVAL * 4 / 3)).await;
+            tokio::time::sleep(self.env.jittered(REPORT_INTERVAL * 4 / 3)).await;
             self.call_upstream(None).await;
         }
     }
 
     /// A failure is for the lanes to complain of, since they use the same link.
     async fn call_upstream(&self, patience: Option<Duration>) {
-        let own = self.bulletin();
+        let own = self.report();
         // A source that is named by a URL is no node of ours.
         let Some(upstream) = own.status.upstream.clone().filter(|address| !address.contains("://")) else { return };
         let call = async {
-            let mut link = peer::call(&self.env, &upstream, None, Request::Bulletins).await?;
-            let news = [vec![own.clone().into()], self.roster.lock().below(Instant::now())].concat();
+            let mut link = peer::call(&self.env, &upstream, None, Request::StatusReports).await?;
+            let news = [vec![own.clone().into()], self.known_nodes.lock().below(Instant::now())].concat();
             link.sender.send(&pack(&news, patience)).await?;
             self.listen(&mut link, Side::Upstream, &own).await
         };
         if let Err(broken) = call.await {
-            debug!(%upstream, %broken, "cannot exchange bulletins");
+            debug!(%upstream, %broken, "cannot exchange status reports");
         }
     }
 
     /// Returns how long the peer will wait to hear of the whole cluster, if it wants to.
-    async fn listen(&self, link: &mut Link, from: Side, own: &Bulletin) -> Result<Option<Duration>, Broken> {
+    async fn listen(&self, link: &mut Link, from: Side, own: &StatusReport) -> Result<Option<Duration>, Broken> {
         let (packed, patience) = match link.receiver.receive(SILENCE_MAX).await? {
-            Message::Bulletins { packed, patience } => (packed, patience),
+            Message::StatusReports { packed, patience } => (packed, patience),
             other => return Err(Broken::unexpected(&other)),
         };
-        let mut news = unpack(&packed).map_err(|error| Broken::Peer(format!("unreadable bulletins: {error}")))?;
+        let mut news = unpack(&packed).map_err(|error| Broken::Peer(format!("unreadable status reports: {error}")))?;
         let ours = own.status.database.as_ref();
-        news.retain(|heard| ours.zip(heard.bulletin.status.database.as_ref()).is_none_or(|(ours, its)| ours == its));
-        self.roster.lock().merge(Instant::now(), from, news);
+        news.retain(|heard| ours.zip(heard.report.status.database.as_ref()).is_none_or(|(ours, its)| ours == its));
+        self.known_nodes.lock().merge(Instant::now(), from, news);
         Ok(patience)
     }
 }
@@ -102,22 +102,22 @@ impl Service for Monitor {
     }
 
     async fn answer(&self, _: Request, link: &mut Link) -> Result<(), Broken> {
-        let own = self.bulletin();
+        let own = self.report();
         let news = match self.listen(link, Side::Follower, &own).await? {
-            Some(patience) => self.survey(patience.min(SURVEY_PATIENCE)).await,
+            Some(patience) => self.refresh(patience.min(REFRESH_PATIENCE)).await,
             None => vec![own.into()],
         };
         link.sender.send(&pack(&news, None)).await
     }
 }
 
-/// As JSON, so that nodes of different releases can read what they know of each other's bulletins.
-fn pack(news: &[Heard], patience: Option<Duration>) -> Message {
-    let json = serde_json::to_vec(news).expect("a bulletin is plain data");
-    Message::Bulletins { packed: zstd::bulk::compress(&json, 1).expect("compressing in memory").into(), patience }
+/// As JSON, so that nodes of different releases can read what they know of each other's status reports.
+fn pack(news: &[ReceivedReport], patience: Option<Duration>) -> Message {
+    let json = serde_json::to_vec(news).expect("a report is plain data");
+    Message::StatusReports { packed: zstd::bulk::compress(&json, 1).expect("compressing in memory").into(), patience }
 }
 
-fn unpack(packed: &[u8]) -> anyhow::Result<Vec<Heard>> {
+fn unpack(packed: &[u8]) -> anyhow::Result<Vec<ReceivedReport>> {
     let mut json = Vec::new();
     zstd::Decoder::new(packed)?.take(UNPACKED_BYTES_MAX).read_to_end(&mut json)?;
     Ok(serde_json::from_slice(&json)?)

@@ -1,4 +1,4 @@
-//! A node's recent past, short enough to travel with each of its bulletins.
+//! A node's recent past, short enough to travel with each of its status reports.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};

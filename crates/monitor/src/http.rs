@@ -13,7 +13,7 @@ use freshet_net::status::NodeStatus;
 
 use super::{dashboard, metrics};
 use crate::Monitor;
-use crate::overview::Census;
+use crate::overview::ClusterReports;
 
 /// Serves in the background for the rest of the process's life.
 pub fn serve(listener: TcpListener, monitor: Arc<Monitor>) -> io::Result<()> {
@@ -40,7 +40,7 @@ async fn json(State(monitor): State<Arc<Monitor>>) -> impl IntoResponse {
 }
 
 async fn cluster(State(monitor): State<Arc<Monitor>>) -> impl IntoResponse {
-    Json(Census { nodes: monitor.cluster().await })
+    Json(ClusterReports { nodes: monitor.cluster().await })
 }
 
 async fn prometheus(State(monitor): State<Arc<Monitor>>) -> impl IntoResponse {

@@ -1,26 +1,26 @@
 //! What a node's process knows of its own health and of the cluster's.
 //!
 //! ```text
-//!   the role's status ─┬─→ diagnosis ─→ its own bulletin ──→ roster ←─ gossip ─→ other nodes
-//!   /proc ─→ pressure ─┘       ↑                                │
-//!                              └──── the upstream's bulletin ───┘
+//!   the role's status ─┬─→ diagnosis ─→ its own report ─→ known nodes ←─ gossip ─→ other nodes
+//!   /proc ─→ pressure ─┘       ↑                               │
+//!                              └──── the upstream's report ────┘
 //! ```
 //!
 //! All of it runs on two threads of its own, and decides nothing: replication never reads it.
 
-mod complaint;
 mod dashboard;
 mod diagnosis;
 mod gossip;
 mod history;
 pub mod http;
 mod http_port;
+mod known_nodes;
 mod memory;
 mod metrics;
 pub mod overview;
 mod pressure;
-mod roster;
 pub mod text;
+mod warnings;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -29,18 +29,18 @@ use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
 use freshet_env::{Env, Priority, Task};
-use freshet_net::bulletin::Bulletin;
 use freshet_net::status::{MemoryStatus, NodeStatus, Pressure};
+use freshet_net::status_report::StatusReport;
 use freshet_types::Fault;
 use parking_lot::Mutex;
 
-use self::complaint::Complaint;
 use self::history::{LagHistory, Rate};
-use self::pressure::Gauge;
-use self::roster::Roster;
+use self::known_nodes::KnownNodes;
+use self::pressure::PressureMeter;
+use self::warnings::LagWarnings;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
-/// A bulletin names the oldest open transactions, and counts the rest.
+/// A status report names the oldest open transactions, and counts the rest.
 const TRANSACTIONS_LISTED_MAX: usize = 8;
 
 /// Which node a monitor speaks for, as its flags say.
@@ -64,9 +64,9 @@ pub struct Monitor {
     pressure: Mutex<Pressure>,
     history: Mutex<LagHistory>,
     commit_rate: Mutex<Rate>,
-    roster: Mutex<Roster>,
+    known_nodes: Mutex<KnownNodes>,
     /// When the upstream last told us of the whole cluster. Locked while we ask.
-    surveyed: tokio::sync::Mutex<Option<Instant>>,
+    refreshed: tokio::sync::Mutex<Option<Instant>>,
 }
 
 impl Monitor {
@@ -80,7 +80,7 @@ impl Monitor {
         let name = node.name.unwrap_or_else(|| public(&node.peer_listen));
         Arc::new(Monitor {
             env: env.clone(),
-            roster: Mutex::new(Roster::new(&name)),
+            known_nodes: Mutex::new(KnownNodes::new(&name)),
             name,
             peer: node.peer_listen,
             region: node.region,
@@ -91,7 +91,7 @@ impl Monitor {
             pressure: Mutex::default(),
             history: Mutex::default(),
             commit_rate: Mutex::default(),
-            surveyed: Default::default(),
+            refreshed: Default::default(),
         })
     }
 
@@ -123,24 +123,24 @@ impl Monitor {
         status.disk.is_full = self.env.room.check().is_err();
         (status.peer, status.region) = (Some(self.peer.clone()), self.region.clone());
         status.pressure = *self.pressure.lock();
-        diagnosis::explain(&mut status, self.roster.lock().upstream(Instant::now()));
+        diagnosis::explain(&mut status, self.known_nodes.lock().upstream(Instant::now()));
         status
     }
 
-    fn bulletin(&self) -> Bulletin {
+    fn report(&self) -> StatusReport {
         let mut status = self.status();
         let open_count = status.open_transactions.len();
         status.open_transactions.sort_by_key(|open| open.xid);
         status.open_transactions.truncate(TRANSACTIONS_LISTED_MAX);
-        let follows = status.upstream.as_ref().and_then(|_| self.roster.lock().follows());
+        let follows = status.upstream.as_ref().and_then(|_| self.known_nodes.lock().follows());
         let commits_per_second = self.commit_rate.lock().per_second();
         let lag_ms = self.history.lock().worst_ms();
         let (name, http, made) = (self.name.clone(), self.http.clone(), self.env.clock.now());
-        Bulletin { name, http, follows, made, open_count, commits_per_second, lag_ms, status }
+        StatusReport { name, http, follows, made, open_count, commits_per_second, lag_ms, status }
     }
 
     async fn keep_sampling(self: Arc<Self>) -> Result<(), Fault> {
-        let (mut gauge, mut complaint) = (Gauge::default(), Complaint::default());
+        let (mut meter, mut warnings) = (PressureMeter::default(), LagWarnings::default());
         loop {
             tokio::time::sleep(SAMPLE_INTERVAL).await;
             let (status, now) = ((self.role_status)(), Instant::now());
@@ -149,8 +149,8 @@ impl Monitor {
             // An idle node's threads have nothing to tell, and a primary may have thousands.
             let is_at_work = status.holdup.is_some() || !status.open_transactions.is_empty();
             let threads = if is_at_work && status.upstream.is_some() { pressure::read_threads() } else { Vec::new() };
-            *self.pressure.lock() = gauge.note(now, threads, status.pressure.stalled);
-            complaint.log(now, &self.complete(status));
+            *self.pressure.lock() = meter.note(now, threads, status.pressure.stalled);
+            warnings.log(now, &self.complete(status));
         }
     }
 }

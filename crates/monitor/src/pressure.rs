@@ -59,14 +59,14 @@ fn read_thread(dir: &Path) -> Option<Thread> {
 
 /// Turns readings into averages over the last [`WINDOW`].
 #[derive(Default)]
-pub struct Gauge {
+pub struct PressureMeter {
     last: HashMap<u64, Thread>,
     read_at: Option<Instant>,
     /// When each began, and its figures times its length in seconds.
     spans: VecDeque<(Instant, Pressure)>,
 }
 
-impl Gauge {
+impl PressureMeter {
     pub fn note(&mut self, now: Instant, threads: Vec<Thread>, stalled: f64) -> Pressure {
         let began = self.read_at.replace(now).unwrap_or(now);
         let seconds = (now - began).as_secs_f64();
@@ -102,11 +102,11 @@ mod tests {
 
     #[test]
     fn only_the_last_seconds_count() {
-        let (start, mut gauge) = (Instant::now(), Gauge::default());
+        let (start, mut meter) = (Instant::now(), PressureMeter::default());
         let mut note = |second: u32, queued_for: u32, is_in_io| {
             let (running, queued) = (Duration::from_millis(250) * second, Duration::from_millis(750) * queued_for);
             let stager = Thread { id: 7, stage: Stage::Storing, is_in_io, running, queued };
-            gauge.note(start + Duration::from_secs(second.into()), vec![stager], 0.0).storing
+            meter.note(start + Duration::from_secs(second.into()), vec![stager], 0.0).storing
         };
         let starved: Vec<_> = (100..=110).map(|second| note(second, second, false)).collect();
         assert_eq!(starved[0], ThreadTime::default(), "one reading tells nothing");

@@ -3,12 +3,11 @@
 //! commit never waits for them here.
 
 use bytes::Bytes;
-use freshet_env::Priority;
+use freshet_env::{Priority, WorkerPool};
 use freshet_store::Store;
 use freshet_types::{Fault, Located, Lsn, Progress, Record, Xid};
 use tokio::sync::mpsc;
 
-use crate::crew::{self, Crew};
 use crate::node::{Node, Running};
 
 /// Their bytes are bounded by [`Budget::backlog_bytes`](crate::budget::Budget::backlog_bytes).
@@ -17,32 +16,20 @@ pub const GROUPS_QUEUED_MAX: usize = 1024;
 const COMMITS_SHARED_MIN: usize = 32;
 
 pub async fn apply_groups(node: Running, mut synced: mpsc::Receiver<Vec<Located>>) -> Result<(), Fault> {
-    let (mut groups, crew) = (Vec::new(), Crew::start(&node.env, "applier-crew", Priority::Normal));
+    let (pool, _workers) = WorkerPool::start(&node.env, "applier-worker", Priority::Normal);
+    let mut groups = Vec::new();
     let end_of = |group: &Vec<Located>| group.last().expect("no group is empty").end();
     while !groups.is_empty() || synced.recv_many(&mut groups, GROUPS_QUEUED_MAX).await > 0 {
         node.durable.reached(end_of(&groups[0])).await?;
         let durable = groups.partition_point(|group| end_of(group) <= node.durable.get());
         let records: Vec<_> = groups.drain(..durable).flatten().collect();
         let end = end_of(&records);
-        apply_shared(&node.store, &records, &crew).await?;
+        let (commits, store) = (apply_large(&node.store, &records)?, node.store.clone());
+        pool.run_shared(commits, COMMITS_SHARED_MIN, move |share| store.apply(share)).await?;
         node.store.publish(end, node.wal.replay_from(end))?;
-        node.applied.advance_with(end, &crew);
+        node.applied.advance_with(end, &pool);
         free_applied(&node, &records);
         node.overlay.trim(end);
-    }
-    Ok(())
-}
-
-async fn apply_shared(store: &Store, records: &[Located], crew: &Crew) -> Result<(), Fault> {
-    let mut shares = crew::shares(apply_large(store, records)?, COMMITS_SHARED_MIN);
-    let (own, mut outcomes) = (shares.pop(), Vec::new());
-    for share in shares {
-        let store = store.clone();
-        outcomes.push(crew.run(move || store.apply(&share)));
-    }
-    own.map_or(Ok(()), |share| store.apply(&share))?;
-    for outcome in outcomes {
-        outcome.await?;
     }
     Ok(())
 }

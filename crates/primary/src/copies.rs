@@ -16,7 +16,6 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use crate::crew::Crew;
 use crate::node::Node;
 
 /// Heartbeats are confirmed many times as often.
@@ -62,7 +61,7 @@ impl Copies {
 /// A counted decoder has the log through here, except for early changes of the large transactions that
 /// committed at `except`. It cannot make one of those durable, nor anything after it. That does not go for
 /// an earlier epoch's, whose client has gone: no replica could be filled to vouch for it.
-pub fn confirm(node: &Node, through: Lsn, except: &[Lsn], wakers: &Crew) {
+pub fn confirm(node: &Node, through: Lsn, except: &[Lsn], wakers: &freshet_env::WorkerPool) {
     let settled = node.durable.get().max(node.epoch.first());
     let short_of = except.iter().filter(|&&commit| commit > settled).map(|commit| Lsn(commit.0 - 1));
     let confirmed = short_of.fold(through.min(*node.synced.borrow()), Lsn::min);

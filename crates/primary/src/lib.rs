@@ -16,7 +16,6 @@ mod applier;
 mod budget;
 mod catalog;
 mod copies;
-mod crew;
 mod footprints;
 mod key_changes;
 mod large;

@@ -2,7 +2,7 @@
 //! them, so one that is slow or dead costs it nothing, so long as some decoder confirms its commits.
 
 use async_trait::async_trait;
-use freshet_env::Priority;
+use freshet_env::{Priority, WorkerPool};
 use freshet_log::Next;
 use freshet_net::peer::{Broken, Incarnation, Link, Message, Request, SILENCE_MAX, STALE_AFTER, Service, WalReader};
 use freshet_stream::{base_backup, lanes, verify};
@@ -10,7 +10,6 @@ use freshet_types::{DatabaseId, Fault, Frame, FrameBuilder, Located, Lsn, Record
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use crate::crew::Crew;
 use crate::{Primary, copies};
 
 /// Checkpoints on their way to replicas.
@@ -60,9 +59,9 @@ impl Primary {
         }
 
         let (pace, two_copies) = (node.pace.link(), node.options.two_copies);
-        let wakers = two_copies.then(|| Crew::start(&node.env, "wal-waker", Priority::Normal));
+        let wakers = two_copies.then(|| WorkerPool::start(&node.env, "wal-waker", Priority::Normal));
         let confirm = |through, except: &[Lsn]| {
-            if let Some(wakers) = wakers.as_ref().filter(|_| node.copies.counts(decoder.incarnation)) {
+            if let Some((wakers, _)) = wakers.as_ref().filter(|_| node.copies.counts(decoder.incarnation)) {
                 copies::confirm(node, through, except, wakers);
             }
         };
@@ -154,9 +153,11 @@ impl Service for Primary {
                 let horizon_pin = self.node.store.horizon_pin();
                 verify::answer(&self.node.env, link, horizon_pin.earliest(), |at| horizon_pin.snapshot_at(at)).await
             }
-            Request::Fence(_) | Request::Promote { .. } | Request::Bulletins | Request::Salvage | Request::Vouch(_) => {
-                Err(Broken::Peer("it is the primary".into()))
-            }
+            Request::Fence(_)
+            | Request::Promote { .. }
+            | Request::StatusReports
+            | Request::Salvage
+            | Request::Vouch(_) => Err(Broken::Peer("it is the primary".into())),
             Request::Commits { .. } | Request::Spools(_) | Request::Watch { .. } => {
                 Err(Broken::Peer("it is the primary; --upstream must name a decoder or a replica".into()))
             }

@@ -4,19 +4,18 @@
 //! locks, and its overlay entries go. Several batches of one transaction are under way at once. Two
 //! steps must happen in order, logging and finishing, and for those each batch waits for the one before.
 //!
-//! Packing and staging go to a crew that yields the processor to small commits. The rest stays here,
+//! Packing and staging go to workers that yield the processor to small commits. The rest stays here,
 //! since it takes locks that small commits need, and must not lose the processor while it holds one.
 //!
 //! Every throttle comes before a batch is handed over, none after. So COMMIT and ROLLBACK TO, which
 //! wait for the batches under way, never wait for compaction or for a decoder.
 
-use freshet_env::Priority;
+use freshet_env::{Priority, WorkerPool};
 use freshet_types::{Fault, Lsn, Progress, Run};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::{Semaphore, mpsc};
 
-use crate::crew::Crew;
 use crate::large::Large;
 use crate::node::{Node, Running};
 use crate::staging_job::{OrderedStep, StagingJob};
@@ -25,8 +24,8 @@ use crate::staging_job::{OrderedStep, StagingJob};
 const UNSYNCED_PACKED_BYTES_MAX: usize = 1 << 20;
 
 pub async fn stage_batches(node: Running, mut jobs: mpsc::UnboundedReceiver<StagingJob>) -> Result<(), Fault> {
-    let crew = Crew::start(&node.env, "stager-crew", Priority::Bulk);
-    let stager = Stager { node: &node, crew, unsynced: Semaphore::new(UNSYNCED_PACKED_BYTES_MAX) };
+    let (pool, _workers) = WorkerPool::start(&node.env, "stager-worker", Priority::Bulk);
+    let stager = Stager { node: &node, pool, unsynced: Semaphore::new(UNSYNCED_PACKED_BYTES_MAX) };
     let mut under_way = FuturesUnordered::new();
     loop {
         tokio::select! {
@@ -43,7 +42,7 @@ pub async fn stage_batches(node: Running, mut jobs: mpsc::UnboundedReceiver<Stag
 
 struct Stager<'a> {
     node: &'a Node,
-    crew: Crew,
+    pool: WorkerPool,
     unsynced: Semaphore,
 }
 
@@ -51,13 +50,13 @@ impl Stager<'_> {
     async fn carry(&self, job: StagingJob) -> Result<(), Fault> {
         let (node, StagingJob { large, batch, to_log, mut to_finish, finished, room: _room }) = (self.node, job);
         let to_pack = batch.clone();
-        let run = self.crew.run(move || Ok(Run::pack(to_pack.read().bytes())?)).await?;
+        let run = self.pool.run(move || Ok(Run::pack(to_pack.read().bytes())?)).await?;
         let Some((start, progress)) = self.log(&large, run, to_log).await? else { return Ok(()) };
 
         // Past the applier, the store knows the transaction and holds every commit that the run builds on.
         node.applied.reached(progress.through).await?;
         let (store, xid, to_stage) = (node.store.clone(), large.xid, batch.clone());
-        self.crew.run(move || store.stage(xid, start, to_stage.read().bytes())).await?;
+        self.pool.run(move || store.stage(xid, start, to_stage.read().bytes())).await?;
         {
             let mut extents = large.extents.lock();
             batch.read().changes().for_each(|change| extents.add(&change));

@@ -4,12 +4,11 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
+use freshet_env::WorkerPool;
 use freshet_types::{Fault, Lsn};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
-
-use crate::crew::{self, Crew};
 
 const WAKES_SHARED_MIN: usize = 4;
 
@@ -37,13 +36,13 @@ impl Watermark {
         drop(self.take_satisfied(to));
     }
 
-    /// Waking a thread takes some microseconds, so hundreds take longer than a sync: a crew does it.
-    pub fn advance_with(&self, to: Lsn, crew: &Crew) {
+    /// Waking a thread takes some microseconds, so hundreds take longer than a sync: a pool does it.
+    pub fn advance_with(&self, to: Lsn, pool: &WorkerPool) {
         let satisfied = self.take_satisfied(to);
         if satisfied.len() <= WAKES_SHARED_MIN {
             return drop(satisfied);
         }
-        crew::shares(satisfied, WAKES_SHARED_MIN).into_iter().for_each(|share| crew.give(|| drop(share)));
+        WorkerPool::shares(satisfied, WAKES_SHARED_MIN).into_iter().for_each(|share| pool.submit(|| drop(share)));
     }
 
     fn take_satisfied(&self, to: Lsn) -> Vec<Waiter> {

@@ -18,8 +18,9 @@ use datafusion::execution::{SendableRecordBatchStream, SessionState, SessionStat
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_plan::execute_stream;
 use datafusion::prelude::SessionConfig;
+use freshet_env::lower_priority;
 use freshet_sql::memory::{Claim, RowReservation};
-use freshet_sql::threads::{Background, lower_priority};
+use freshet_sql::threads::Background;
 use freshet_types::{Fault, SqlResult, SqlState};
 use futures::{FutureExt, TryStreamExt};
 use tokio::sync::mpsc;

@@ -9,6 +9,8 @@ use std::mem::take;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use bytes::Bytes;
+use freshet_env::WorkerPool;
 use freshet_log::Next;
 use freshet_store::Store;
 use freshet_stream::Stream;
@@ -17,23 +19,24 @@ use tokio::time::Instant;
 
 use crate::node::Node;
 use crate::staging::Staging;
-use crate::writers::{Commit, Writers};
 
 /// During a backlog, the snapshot moves after about this many bytes of changes.
 const BATCH_BYTES: usize = 1 << 20;
+/// Less is not worth waking a worker for: a few hundred small transactions, and a millisecond or two of work.
+const SHARE_BYTES_MIN: u64 = 64 << 10;
 
 pub(crate) async fn apply(
     node: Arc<Node>,
     stream: Stream,
     store: Store,
     staging: Arc<Staging>,
-    writers: Writers,
+    pool: WorkerPool,
 ) -> Result<(), Fault> {
     let lost = || Fault::Inconsistent("the commit log does not go back to the store".into());
     let mut reader = stream.read_commits(store.applied())?.ok_or_else(lost)?;
     let mut released = stream.watch_released();
     let mut applier =
-        Applier { node, end: store.applied(), store, staging, writers, batch: vec![], bytes: 0, heartbeat: None };
+        Applier { node, end: store.applied(), store, staging, pool, batch: vec![], bytes: 0, heartbeat: None };
     loop {
         let through = *released.borrow_and_update();
         match reader.next(through)? {
@@ -51,10 +54,11 @@ struct Applier {
     node: Arc<Node>,
     store: Store,
     staging: Arc<Staging>,
-    writers: Writers,
+    pool: WorkerPool,
     /// The end of what has been read. All up to here is in the store or in `batch`.
     end: Lsn,
-    batch: Vec<Commit>,
+    /// The start of each record, and its changes.
+    batch: Vec<(Lsn, Bytes)>,
     bytes: usize,
     heartbeat: Option<Timestamp>,
 }
@@ -116,12 +120,21 @@ impl Applier {
         Ok(())
     }
 
+    /// Applying is a blind write, so a backlog can be divided anywhere, and its shares written in any order.
+    async fn write_batch(&mut self) -> Result<(), Fault> {
+        // Only a simulation's budget is small enough to matter here.
+        let share_bytes_min = (self.node.options.memory_bytes / 2048).clamp(1, SHARE_BYTES_MIN) as usize;
+        let (commits, shares, store) =
+            (take(&mut self.batch), take(&mut self.bytes) / share_bytes_min, self.store.clone());
+        let share_min = commits.len().div_ceil(shares.max(1)).max(1);
+        self.pool.run_shared(commits, share_min, move |share| store.apply(share)).await
+    }
+
     async fn publish(&mut self) -> Result<(), Fault> {
         assert!(self.end >= self.store.applied(), "only the applier moves the snapshot");
         assert!(self.batch.last().is_none_or(|(start, _)| *start < self.end), "the snapshot ends after whole commits");
         if self.end > self.store.applied() {
-            self.writers.write(&mut self.batch, take(&mut self.bytes)).await?;
-            assert!(self.batch.is_empty(), "every commit is in the store before the snapshot passes it");
+            self.write_batch().await?;
             self.store.publish(self.end, self.end)?;
             *self.node.moved_at.lock() = Instant::now();
         }

@@ -22,7 +22,6 @@ mod staleness;
 mod status;
 mod supervisor;
 mod upstreams;
-mod writers;
 
 use std::fmt;
 use std::path::PathBuf;

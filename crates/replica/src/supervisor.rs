@@ -14,7 +14,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use freshet_env::{Priority, Task};
+use freshet_env::{Priority, Task, WorkerPool};
 use freshet_net::peer::{Broken, FULL_DISK_PAUSE, RETRY_PAUSE};
 use freshet_net::status::CopyProgress;
 use freshet_store::Store;
@@ -24,7 +24,6 @@ use tracing::info;
 
 use crate::node::{Node, Parts};
 use crate::staging::Staging;
-use crate::writers::Writers;
 use crate::{applier, upstreams};
 
 pub(crate) async fn run(node: Arc<Node>) -> Result<(), Fault> {
@@ -97,13 +96,9 @@ impl Attempt {
         self.node.parts.write().store = Some(store.clone());
 
         let (staging, stagers) = Staging::start(&self.node, &stream, &store);
-        let (writers, writing) = Writers::start(&self.node, &store);
-        self.tasks.extend(stagers.into_iter().chain(writing));
-        self.spawn(
-            "applier",
-            &stream,
-            applier::apply(self.node.clone(), stream.clone(), store.clone(), staging, writers),
-        );
+        let (pool, workers) = WorkerPool::start(&self.node.env, "applier-worker", Priority::Normal);
+        self.tasks.extend(stagers.into_iter().chain(workers));
+        self.spawn("applier", &stream, applier::apply(self.node.clone(), stream.clone(), store.clone(), staging, pool));
         self.spawn("staleness", &stream, sample_positions(self.node.clone(), stream.database(), store.clone()));
         self.spawn("readiness", &stream, become_ready(self.node.clone(), stream.clone(), store.clone()));
         tokio::select! {

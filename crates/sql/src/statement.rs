@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use freshet_env::Random;
-use freshet_net::bulletin::Heard;
 use freshet_net::credentials::Logins;
+use freshet_net::status_report::ReceivedReport;
 use freshet_types::database::{Database, Transaction, View};
 use freshet_types::{Lsn, SqlError, SqlResult, SqlState, Timestamp, Type, Value};
 use sqlparser::ast::Statement;
@@ -48,7 +48,7 @@ pub struct User {
 }
 
 /// Every node that this one can hear of. It may block for a moment, while it asks.
-pub type Cluster = Arc<dyn Fn() -> Vec<Heard> + Send + Sync>;
+pub type Cluster = Arc<dyn Fn() -> Vec<ReceivedReport> + Send + Sync>;
 
 /// All that a statement may know besides its parameters and its transaction.
 #[derive(Clone)]

@@ -28,10 +28,3 @@ impl Drop for Background {
         }
     }
 }
-
-/// Makes the calling thread give way to others.
-pub fn lower_priority(niceness: i32) {
-    if let Err(cause) = rustix::process::setpriority_process(Some(rustix::thread::gettid()), niceness) {
-        tracing::debug!("a thread stays at normal priority: {cause}");
-    }
-}

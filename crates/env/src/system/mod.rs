@@ -9,6 +9,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use freshet_types::Timestamp;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+pub use threads::lower_priority;
 
 use crate::{Clock, Env, Random, Room};
 

@@ -10,12 +10,14 @@ use std::thread;
 
 use freshet_types::Fault;
 use futures::future::BoxFuture;
+use rustix::process::{getpid, getpriority_process, setpriority_process};
 use tracing::Level;
 
 use crate::{Priority, Tasks};
 
 /// Parsing and planning SQL recurse. Only the pages that are touched cost memory.
 const STACK_BYTES: usize = 8 << 20;
+const BULK_NICENESS: i32 = 10;
 const LAUNCHES_QUEUED_MAX: usize = 1024;
 
 pub struct Threads {
@@ -71,7 +73,7 @@ impl Launch {
     fn run(self) {
         let Launch { name, priority, work } = self;
         if priority == Priority::Bulk {
-            be_nice();
+            lower_priority(BULK_NICENESS);
         }
         match tokio::runtime::Builder::new_current_thread().enable_all().build() {
             Ok(runtime) => runtime.block_on(work),
@@ -80,13 +82,14 @@ impl Launch {
     }
 }
 
-/// Only on Linux is niceness a thread's own.
-fn be_nice() {
-    const BULK_NICENESS: i32 = 10;
+/// Makes the calling thread this much nicer than the process's main thread. Calling it again changes nothing.
+pub fn lower_priority(niceness: i32) {
+    // Only on Linux is niceness a thread's own, and only there does `None` mean this thread.
     if cfg!(target_os = "linux")
-        && let Err(error) = rustix::process::nice(BULK_NICENESS)
+        && let Err(error) =
+            getpriority_process(Some(getpid())).and_then(|main| setpriority_process(None, main + niceness))
     {
-        tracing::debug!(%error, "a bulk task runs at normal priority");
+        tracing::debug!(%error, "a thread keeps its priority");
     }
 }
 

@@ -12,7 +12,7 @@ use freshet_net::status::Role;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 
 use super::PassedOn;
-use super::manifest::{Manifest, Member};
+use super::manifest::{LocalNode, Manifest};
 use super::tree::{self, Feeder, HOME, Place};
 
 /// The decoder's settings for a PostgreSQL source. They may hold a password, so they are in no command line.
@@ -73,7 +73,7 @@ impl Layout {
             argv.extend(self.passed_on.flags(role));
             argv.extend(credentials.iter().flat_map(|dir| ["--credentials".into(), dir.display().to_string()]));
             let sql = sql.map(|sql| url(&sql, credentials.as_deref()));
-            nodes.push(Member { name, role, region, pid: 0, data, sql, peer, http, argv });
+            nodes.push(LocalNode { name, role, region, pid: 0, data, sql, peer, http, argv });
         };
 
         let decoders = (1..=self.decoders()).map(peer).collect::<Vec<_>>().join(",");

@@ -13,14 +13,14 @@ const FILE: &str = "cluster.json";
 #[derive(Serialize, Deserialize)]
 pub struct Manifest {
     /// The primary, unless that is PostgreSQL, then the decoders, then the replicas.
-    pub nodes: Vec<Member>,
+    pub nodes: Vec<LocalNode>,
     /// The directory that every node has as its `--credentials`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub credentials: Option<PathBuf>,
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct Member {
+pub struct LocalNode {
     pub name: String,
     pub role: Role,
     pub region: u16,
@@ -35,7 +35,7 @@ pub struct Member {
     pub argv: Vec<String>,
 }
 
-impl Member {
+impl LocalNode {
     pub fn log(&self) -> PathBuf {
         self.data.with_extension("log")
     }

@@ -18,10 +18,10 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
-use freshet_monitor::overview::Sighting;
+use freshet_monitor::overview::Observation;
 pub use last::{last_started, remember};
 pub use layout::Layout;
-pub use manifest::{Manifest, Member};
+pub use manifest::{LocalNode, Manifest};
 pub use passed_on::PassedOn;
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -76,13 +76,13 @@ impl Cluster {
         let mut answered = 0;
         while let Some(node) = self.manifest.nodes.get(answered) {
             // Without its lock, the answer could be from another cluster on the same ports.
-            let sighting = Sighting::fetch(&node.name, &node.http);
-            if sighting.is_ready() && directory::holder(&node.data).is_some() {
+            let observed = Observation::fetch(&node.name, &node.http);
+            if observed.is_ready() && directory::holder(&node.data).is_some() {
                 answered += 1;
                 continue;
             }
             if noticed.elapsed() > NOTICE_EVERY {
-                eprintln!("Waiting for {}: {}", node.name, sighting.trouble().unwrap_or("not ready"));
+                eprintln!("Waiting for {}: {}", node.name, observed.trouble().unwrap_or("not ready"));
                 noticed = Instant::now();
             }
             self.check()?;
@@ -144,7 +144,7 @@ impl Drop for Cluster {
 
 /// The node's command line is all of its settings, so it inherits no variable but the log filter.
 /// It has a process group of its own, so that Ctrl-C reaches only the command that started it.
-fn spawn(node: &Member) -> std::io::Result<Child> {
+fn spawn(node: &LocalNode) -> std::io::Result<Child> {
     let log = File::options().create(true).append(true).open(node.log())?;
     let is_setting = |name: &str| name.strip_prefix(VARIABLE_PREFIX).is_some_and(|setting| !setting.starts_with("LOG"));
     let inherited = std::env::vars_os().filter(|(name, _)| !name.to_str().is_some_and(is_setting));
@@ -170,8 +170,8 @@ pub fn keep_source(dir: &Path, settings: &str) -> anyhow::Result<()> {
 }
 
 /// Stops those of the nodes that are running, and returns how many those were.
-pub fn stop<'a>(nodes: impl IntoIterator<Item = &'a Member>) -> usize {
-    let mut running: Vec<(&Member, Pid)> =
+pub fn stop<'a>(nodes: impl IntoIterator<Item = &'a LocalNode>) -> usize {
+    let mut running: Vec<(&LocalNode, Pid)> =
         nodes.into_iter().filter_map(|node| Some((node, directory::holder(&node.data)?))).collect();
     let count = running.len();
     for signals in [&[Signal::TERM, Signal::CONT][..], &[Signal::KILL]] {

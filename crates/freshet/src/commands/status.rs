@@ -62,8 +62,12 @@ impl Nodes {
     }
 
     /// These, and all that they have heard of. A local cluster's list is complete as it is.
-    fn survey(&self) -> anyhow::Result<Overview> {
-        if self.addresses.is_empty() { Ok(self.manifest()?.overview()) } else { Ok(Overview::survey(&self.addresses)) }
+    fn discover(&self) -> anyhow::Result<Overview> {
+        if self.addresses.is_empty() {
+            Ok(self.manifest()?.overview())
+        } else {
+            Ok(Overview::discover(&self.addresses))
+        }
     }
 
     /// Those that a local cluster was started with.
@@ -81,7 +85,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if args.watch {
         return watch(&args);
     }
-    let overview = args.nodes.survey()?;
+    let overview = args.nodes.discover()?;
     let text = if args.json { serde_json::to_string_pretty(&overview)? } else { overview.to_string() };
     writeln!(io::stdout(), "{}", text.trim_end())?;
     ensure!(
@@ -95,7 +99,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 fn watch(args: &Args) -> anyhow::Result<()> {
     let clear = if io::stdout().is_terminal() { CLEAR_SCREEN } else { "" };
     loop {
-        let overview = args.nodes.survey()?;
+        let overview = args.nodes.discover()?;
         match args.json {
             true => writeln!(io::stdout(), "{}", serde_json::to_string(&overview)?)?,
             false => io::stdout().write_all(format!("{clear}{}\n\n", overview.to_string().trim_end()).as_bytes())?,

@@ -6,21 +6,21 @@
 //!
 //! Behind PostgreSQL the decoder speaks for the primary, and each table is one piece.
 
+mod checked_node;
 mod report;
-mod witness;
 
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use checked_node::CheckedNode;
 use freshet_env::Env;
-use freshet_monitor::overview::{Overview, Sighting};
+use freshet_monitor::overview::{Observation, Overview};
 use freshet_net::peer::{Border, Summed};
 use freshet_net::status::Role;
 use freshet_types::Table;
 use futures::future::join_all;
 pub use report::Report;
 use report::{Difference, ReplicaReport, TableReport};
-use witness::Witness;
 
 use crate::postgres;
 
@@ -48,7 +48,7 @@ struct Piece {
 
 /// Cuts the next piece off `rest`, which is `None` once there are no more.
 async fn cut(
-    primary: &mut Witness,
+    primary: &mut CheckedNode,
     table: &Table,
     rest: &mut Option<Span>,
     rows: u64,
@@ -63,34 +63,40 @@ async fn cut(
 
 struct Replica {
     /// `None` once it has failed, which does not stop the others.
-    witness: Option<Witness>,
+    checked: Option<CheckedNode>,
     report: ReplicaReport,
     divisions_left: u32,
 }
 
 impl Replica {
-    async fn summon(env: &Env, node: &Sighting, primary: &Witness) -> Replica {
+    async fn connect(env: &Env, node: &Observation, primary: &CheckedNode) -> Replica {
         let report = ReplicaReport { name: node.name.clone(), ..ReplicaReport::default() };
-        let mut replica = Replica { witness: None, report, divisions_left: 0 };
-        let summoned = Witness::summon(env, node, Some(primary.database)).await;
-        replica.witness = replica.unless_failed(summoned);
+        let mut replica = Replica { checked: None, report, divisions_left: 0 };
+        let connected = CheckedNode::connect(env, node, Some(primary.database)).await;
+        replica.checked = replica.unless_failed(connected);
         replica
     }
 
     fn unless_failed<T>(&mut self, outcome: anyhow::Result<T>) -> Option<T> {
-        outcome.map_err(|error| (self.witness, self.report.error) = (None, Some(format!("{error:#}")))).ok()
+        outcome.map_err(|error| (self.checked, self.report.error) = (None, Some(format!("{error:#}")))).ok()
     }
 
     /// How many rows it has in the piece, if they differ from the primary's.
     async fn check(&mut self, table: &Table, piece: &Piece) -> Option<u64> {
         let summed =
-            self.witness.as_mut().filter(|witness| witness.has(table))?.sum(table, &piece.span, u64::MAX).await;
+            self.checked.as_mut().filter(|checked| checked.has(table))?.sum(table, &piece.span, u64::MAX).await;
         let Summed { rows, checksum, .. } = self.unless_failed(summed)?;
         ((rows, checksum) != (piece.summed.rows, piece.summed.checksum)).then_some(rows)
     }
 
     /// Reports the parts of a piece that differs.
-    async fn narrow(&mut self, primary: &mut Witness, table: &Table, piece: &Piece, rows: u64) -> anyhow::Result<()> {
+    async fn narrow(
+        &mut self,
+        primary: &mut CheckedNode,
+        table: &Table,
+        piece: &Piece,
+        rows: u64,
+    ) -> anyhow::Result<()> {
         if piece.summed.rows <= 1 || self.divisions_left == 0 {
             self.report.add(Difference::in_rows(table, &piece.span, piece.summed.rows, rows));
             return Ok(());
@@ -108,30 +114,30 @@ impl Replica {
 
 /// `wait` is how long a replica may take to reach the commit.
 pub async fn verify(env: &Env, overview: &Overview, wait: Duration) -> anyhow::Result<Report> {
-    let role = |node: &Sighting| node.status.as_ref().map(|status| status.role);
+    let role = |node: &Observation| node.status.as_ref().map(|status| status.role);
     let absent = "no primary answers; start it, or give its --http address along with the replicas'. \
                   Behind PostgreSQL, give the decoder's";
-    let is_source = |node: &&Sighting| role(node) == Some(Role::Primary) || reads_postgres(node);
+    let is_source = |node: &&Observation| role(node) == Some(Role::Primary) || reads_postgres(node);
     let source = overview.nodes.iter().find(is_source).context(absent)?;
-    let mut primary = Witness::summon(env, source, None).await.context("the primary failed")?;
+    let mut primary = CheckedNode::connect(env, source, None).await.context("the primary failed")?;
 
     let others = overview.nodes.iter().filter(|node| role(node).is_none_or(|role| role == Role::Replica));
-    let mut replicas = join_all(others.map(|node| Replica::summon(env, node, &primary))).await;
+    let mut replicas = join_all(others.map(|node| Replica::connect(env, node, &primary))).await;
     ensure!(!replicas.is_empty(), "there is no replica to compare; give the replicas' --http addresses too");
 
     let (at, divisions) = if reads_postgres(source) {
         (primary.choose(wait).await.context("the primary failed")?, 0)
     } else {
         let acknowledged = source.status.iter().map(|status| status.position);
-        let earliest = replicas.iter().flat_map(|replica| &replica.witness).map(|witness| witness.earliest);
+        let earliest = replicas.iter().flat_map(|replica| &replica.checked).map(|checked| checked.earliest);
         let at = earliest.chain(acknowledged).fold(primary.earliest, Ord::max);
         primary.go_to(at, wait).await.context("the primary failed")?;
         (at, DIVISIONS_MAX)
     };
     let arrivals = replicas.iter_mut().map(async |replica| {
-        let arrived = replica.witness.as_mut()?.go_to(at, wait).await;
+        let arrived = replica.checked.as_mut()?.go_to(at, wait).await;
         replica.unless_failed(arrived)?;
-        replica.report.compare_definitions(&primary, replica.witness.as_ref()?);
+        replica.report.compare_definitions(&primary, replica.checked.as_ref()?);
         Some(())
     });
     join_all(arrivals).await;
@@ -144,11 +150,11 @@ pub async fn verify(env: &Env, overview: &Overview, wait: Duration) -> anyhow::R
     Ok(Report { commit: at.to_string(), tables, replicas: replicas.into_iter().map(|it| it.report).collect() })
 }
 
-fn reads_postgres(node: &Sighting) -> bool {
+fn reads_postgres(node: &Observation) -> bool {
     node.status.as_ref().and_then(|status| status.upstream.as_deref()).is_some_and(postgres::is_url)
 }
 
-async fn compare(primary: &mut Witness, replicas: &mut [Replica], table: &Table) -> anyhow::Result<TableReport> {
+async fn compare(primary: &mut CheckedNode, replicas: &mut [Replica], table: &Table) -> anyhow::Result<TableReport> {
     let (mut rest, mut whole) = (Some(Span::default()), Summed::default());
     let mut next = cut(primary, table, &mut rest, PIECE_ROWS_MIN).await?;
     while let Some(piece) = next {

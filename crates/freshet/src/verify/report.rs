@@ -9,7 +9,7 @@ use freshet_sql::quote::{quote_name, quote_table, quote_value};
 use freshet_types::Table;
 use serde::Serialize;
 
-use super::{Span, Witness};
+use super::{CheckedNode, Span};
 
 #[derive(Serialize)]
 pub struct Report {
@@ -87,7 +87,7 @@ impl ReplicaReport {
         }
     }
 
-    pub(super) fn compare_definitions(&mut self, primary: &Witness, replica: &Witness) {
+    pub(super) fn compare_definitions(&mut self, primary: &CheckedNode, replica: &CheckedNode) {
         let unmatched = primary.tables.iter().chain(&replica.tables).filter(|it| !primary.has(it) || !replica.has(it));
         let names: BTreeSet<_> = unmatched.map(|table| quote_table(&table.names())).collect();
         self.differences.extend(names.into_iter().map(|table| Difference { table, range: None }));

@@ -2,10 +2,10 @@
 //!
 //! The role says *where* work piles up, as a [`Holdup`]. The threads that should be doing that work say *why*:
 //! they wait for a core, or for the disk, or for flushes that a small budget makes too frequent. If they wait for
-//! none of those, the work has not reached them, and the upstream's own bulletin tells it from the link.
+//! none of those, the work has not reached them, and the upstream's own status report tells it from the link.
 
-use freshet_net::bulletin::Bulletin;
 use freshet_net::status::{Holdup, Limit, NOTABLE_BACKLOG_BYTES, NodeStatus, ThreadTime, TransactionStatus};
+use freshet_net::status_report::StatusReport;
 
 use crate::text::size;
 
@@ -16,11 +16,11 @@ const WAITING_SHARE_MIN: f64 = 0.5;
 const STALLED_SHARE_MIN: f64 = 0.25;
 /// With less, the store spends most of its effort on merging small files. The default budget gives twice as much.
 const MEMTABLE_BYTES_MIN: u64 = 12 << 20;
-/// A lag that is shorter than this may have begun since the upstream's last bulletin.
-const BULLETIN_SECONDS_MAX: f64 = 3.0;
+/// A lag that is shorter than this may have begun since the upstream's last status report.
+const REPORT_SECONDS_MAX: f64 = 3.0;
 
-/// Fills in `limit` and `advice`, and adds the evidence to `cause`. A silent upstream has no bulletin.
-pub fn explain(status: &mut NodeStatus, upstream: Option<&Bulletin>) {
+/// Fills in `limit` and `advice`, and adds the evidence to `cause`. A silent upstream has no status report.
+pub fn explain(status: &mut NodeStatus, upstream: Option<&StatusReport>) {
     if status.cause.is_none() {
         status.holdup = status.holdup.or_else(|| undelivered(status, upstream?));
         status.cause = status.holdup.map(|holdup| holdup.to_string());
@@ -35,8 +35,8 @@ pub fn explain(status: &mut NodeStatus, upstream: Option<&Bulletin>) {
     }
 }
 
-/// The upstream's bulletin is the older of the two, so this errs on the quiet side.
-fn undelivered(status: &NodeStatus, upstream: &Bulletin) -> Option<Holdup> {
+/// The upstream's status report is the older of the two, so this errs on the quiet side.
+fn undelivered(status: &NodeStatus, upstream: &StatusReport) -> Option<Holdup> {
     let is_far_ahead = |theirs: &&TransactionStatus| {
         let ours = status.open_transactions.iter().find(|ours| ours.xid == theirs.xid && !ours.is_partial);
         ours.is_some_and(|ours| theirs.received_bytes > ours.received_bytes + theirs.cut_bytes + NOTABLE_BACKLOG_BYTES)
@@ -45,7 +45,7 @@ fn undelivered(status: &NodeStatus, upstream: &Bulletin) -> Option<Holdup> {
 }
 
 /// A small budget multiplies the work for cores and disk, so it is named first, and what runs short after it.
-fn find_limits(status: &NodeStatus, upstream: Option<&Bulletin>) -> Vec<Limit> {
+fn find_limits(status: &NodeStatus, upstream: Option<&StatusReport>) -> Vec<Limit> {
     let pressure = status.pressure;
     let is_cramped = pressure.stalled >= STALLED_SHARE_MIN && status.memory.memtable_bytes < MEMTABLE_BYTES_MIN;
     let found = match status.holdup {
@@ -65,7 +65,7 @@ fn find_limits(status: &NodeStatus, upstream: Option<&Bulletin>) -> Vec<Limit> {
     if found.is_empty() { vec![Limit::Volume] } else { found }
 }
 
-/// The link is blamed only for what the upstream is known to have had, or if not even its bulletins get through.
+/// The link is blamed only for what the upstream is known to have had, or if not even its status reports get through.
 fn inbound_limit(status: &NodeStatus, upstream: Option<&NodeStatus>) -> Option<Limit> {
     let has_it_all = |upstream: &NodeStatus| {
         status.holdup == Some(Holdup::Arrival) && status.received >= upstream.received.or(Some(upstream.position))
@@ -74,9 +74,9 @@ fn inbound_limit(status: &NodeStatus, upstream: Option<&NodeStatus>) -> Option<L
         (Some(upstream), _) if cannot_forward(upstream, status) => Some(Limit::Upstream),
         (_, Some(limit)) => Some(limit),
         (Some(upstream), None) if has_it_all(upstream) => {
-            (status.lag_seconds > Some(BULLETIN_SECONDS_MAX)).then_some(Limit::Upstream)
+            (status.lag_seconds > Some(REPORT_SECONDS_MAX)).then_some(Limit::Upstream)
         }
-        // PostgreSQL sends no bulletins, so a slow one cannot be told from a thin link.
+        // PostgreSQL sends no status reports, so a slow one cannot be told from a thin link.
         _ if status.disk.source_retained_bytes.is_some() => None,
         _ => Some(Limit::Link),
     }
@@ -94,7 +94,7 @@ fn shortage(time: ThreadTime) -> Option<Limit> {
     (waiting >= WAITING_THREADS_MIN && waiting / (waiting + time.running) >= WAITING_SHARE_MIN).then_some(limit)
 }
 
-fn put_in_words(limit: Limit, status: &NodeStatus, upstream: Option<&Bulletin>) -> Option<(String, &'static str)> {
+fn put_in_words(limit: Limit, status: &NodeStatus, upstream: Option<&StatusReport>) -> Option<(String, &'static str)> {
     let time = if status.holdup?.is_inbound() { status.pressure.receiving } else { status.pressure.storing };
     let percent = |part: f64| (100.0 * part / (time.running + time.queued + time.in_io)).round();
     let upstream = upstream.map(|upstream| &upstream.name).or(status.upstream.as_ref()).map_or("", String::as_str);

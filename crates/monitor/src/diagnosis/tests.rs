@@ -30,7 +30,7 @@ fn cramped(mut status: NodeStatus) -> NodeStatus {
 
 #[track_caller]
 fn assert_blames(mut status: NodeStatus, upstream: NodeStatus, limit: Limit, words: &[&str]) {
-    explain(&mut status, Some(&Bulletin { name: "d1".into(), status: upstream, ..Bulletin::default() }));
+    explain(&mut status, Some(&StatusReport { name: "d1".into(), status: upstream, ..StatusReport::default() }));
     let said = format!("{:?} {:?}", status.cause, status.advice);
     assert_eq!(status.limit, Some(limit), "{said}");
     assert!(words.iter().all(|word| said.contains(word)), "{said}");
@@ -89,7 +89,7 @@ fn late_commits_are_the_links_fault_only_if_the_upstream_has_them() {
     assert_blames(late(4.0), at(50), Limit::Upstream, &["clocks"]);
 
     let mut just_begun = late(0.6);
-    explain(&mut just_begun, Some(&Bulletin { status: at(50), ..Bulletin::default() }));
+    explain(&mut just_begun, Some(&StatusReport { status: at(50), ..StatusReport::default() }));
     assert_eq!((just_begun.cause.as_deref(), just_begun.limit), (Some("commits arrive late"), None));
 }
 
@@ -103,7 +103,7 @@ fn a_thin_link_is_named_before_the_job_commits() {
 
     let mut joined_since = holding(1 << 20);
     joined_since.open_transactions[0].is_partial = true;
-    explain(&mut joined_since, Some(&Bulletin { status: holding(1 << 30), ..Bulletin::default() }));
+    explain(&mut joined_since, Some(&StatusReport { status: holding(1 << 30), ..StatusReport::default() }));
     assert_eq!(joined_since.cause, None);
 }
 

@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Display};
 
-use super::{Overview, Sighting};
+use super::{Observation, Overview};
 use crate::text::{size, table};
 
 const TRANSACTIONS_SHOWN_MAX: usize = 5;
@@ -10,13 +10,13 @@ const TRANSACTIONS_SHOWN_MAX: usize = 5;
 impl Display for Overview {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let header = ["NODE", "ROLE", "STATE", "POSITION", "LAG", "MEMORY", "DISK", "OPEN", "UPSTREAM"];
-        f.write_str(&table(&header, self.nodes.iter().map(Sighting::cells)))?;
+        f.write_str(&table(&header, self.nodes.iter().map(Observation::cells)))?;
         self.nodes.iter().try_for_each(|node| node.write_transactions(f))?;
         self.nodes.iter().try_for_each(|node| node.write_trouble(f))
     }
 }
 
-impl Sighting {
+impl Observation {
     fn cells(&self) -> Vec<String> {
         let Some(status) = &self.status else { return vec![self.name.clone(), "-".into(), "down".into()] };
         let (memory, disk) = (status.memory, status.disk);

@@ -5,15 +5,15 @@ mod display;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use freshet_net::bulletin::{Bulletin, Heard};
 use freshet_net::status::NodeStatus;
+use freshet_net::status_report::{ReceivedReport, StatusReport};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 const ANSWER_SECONDS_MAX: u64 = 4;
 /// What one node said, or why it said nothing.
 #[derive(Serialize)]
-pub struct Sighting {
+pub struct Observation {
     pub name: String,
     pub http: String,
     /// Of the open transactions, `status` may list only the oldest.
@@ -26,32 +26,32 @@ pub struct Sighting {
 
 /// What `/cluster` serves. The node that was asked comes first.
 #[derive(Serialize, Deserialize)]
-pub struct Census {
-    pub nodes: Vec<Heard>,
+pub struct ClusterReports {
+    pub nodes: Vec<ReceivedReport>,
 }
 
-impl From<Heard> for Sighting {
-    fn from(Heard { age_ms, is_silent, bulletin }: Heard) -> Sighting {
-        let Bulletin { name, http, open_count, status, .. } = bulletin;
+impl From<ReceivedReport> for Observation {
+    fn from(ReceivedReport { age_ms, is_silent, report }: ReceivedReport) -> Observation {
+        let StatusReport { name, http, open_count, status, .. } = report;
         let error = is_silent.then(|| format!("not heard from for {} s", age_ms / 1000));
-        Sighting { name, http, open_count, status: Some(status).filter(|_| !is_silent), error }
+        Observation { name, http, open_count, status: Some(status).filter(|_| !is_silent), error }
     }
 }
 
-impl Sighting {
-    pub fn fetch(name: &str, http: &str) -> Sighting {
+impl Observation {
+    pub fn fetch(name: &str, http: &str) -> Observation {
         match get::<NodeStatus>(http, "status") {
             Ok(status) => {
                 let (name, http, open_count) = (name.to_owned(), http.to_owned(), status.open_transactions.len());
-                Sighting { name, http, open_count, status: Some(status), error: None }
+                Observation { name, http, open_count, status: Some(status), error: None }
             }
-            Err(error) => Sighting::unanswered(name, http, &error),
+            Err(error) => Observation::unanswered(name, http, &error),
         }
     }
 
-    fn unanswered(name: &str, http: &str, error: &anyhow::Error) -> Sighting {
+    fn unanswered(name: &str, http: &str, error: &anyhow::Error) -> Observation {
         let error = Some(format!("no answer from {http}: {error}"));
-        Sighting { name: name.to_owned(), http: http.to_owned(), open_count: 0, status: None, error }
+        Observation { name: name.to_owned(), http: http.to_owned(), open_count: 0, status: None, error }
     }
 
     pub fn is_ready(&self) -> bool {
@@ -87,32 +87,32 @@ fn get<T: DeserializeOwned>(http: &str, page: &str) -> anyhow::Result<T> {
 
 #[derive(Serialize)]
 pub struct Overview {
-    pub nodes: Vec<Sighting>,
+    pub nodes: Vec<Observation>,
 }
 
 impl Overview {
     /// Asks each `(name, HTTP address)` about itself.
     pub fn fetch<'a>(nodes: impl Iterator<Item = (&'a str, &'a str)>) -> Overview {
-        Overview { nodes: ask_all(nodes, |(name, http)| Sighting::fetch(name, http)) }
+        Overview { nodes: ask_all(nodes, |(name, http)| Observation::fetch(name, http)) }
     }
 
     /// Asks each address about every node that it has heard of, and takes the latest word on each.
-    pub fn survey(addresses: &[String]) -> Overview {
-        let (mut latest, mut unanswered) = (BTreeMap::<String, Heard>::new(), Vec::new());
-        for (http, census) in ask_all(addresses.iter(), |http| (http, get::<Census>(http, "cluster"))) {
-            match census {
-                Ok(census) => census.nodes.into_iter().for_each(|heard| {
-                    if latest.get(&heard.bulletin.name).is_none_or(|known| heard.age_ms < known.age_ms) {
-                        latest.insert(heard.bulletin.name.clone(), heard);
+    pub fn discover(addresses: &[String]) -> Overview {
+        let (mut latest, mut unanswered) = (BTreeMap::<String, ReceivedReport>::new(), Vec::new());
+        for (http, reports) in ask_all(addresses.iter(), |http| (http, get::<ClusterReports>(http, "cluster"))) {
+            match reports {
+                Ok(reports) => reports.nodes.into_iter().for_each(|heard| {
+                    if latest.get(&heard.report.name).is_none_or(|known| heard.age_ms < known.age_ms) {
+                        latest.insert(heard.report.name.clone(), heard);
                     }
                 }),
-                Err(error) => unanswered.push(Sighting::unanswered(http, http, &error)),
+                Err(error) => unanswered.push(Observation::unanswered(http, http, &error)),
             }
         }
         let mut heard: Vec<_> = latest.into_values().collect();
         // By length too, so that r10 comes after r9.
-        heard.sort_by_key(|heard| (heard.bulletin.status.role as u8, heard.bulletin.name.len()));
-        Overview { nodes: heard.into_iter().map(Sighting::from).chain(unanswered).collect() }
+        heard.sort_by_key(|heard| (heard.report.status.role as u8, heard.report.name.len()));
+        Overview { nodes: heard.into_iter().map(Observation::from).chain(unanswered).collect() }
     }
 }
 

@@ -35,8 +35,8 @@ pub enum Request {
     Watch { received: Lsn, follower: String },
     /// A replica answers with a ping once its disk holds each of these transactions through that position.
     Vouch(BTreeMap<Xid, Lsn>),
-    /// One [`Message::Bulletins`] each way. No role answers this: it is for the process around them.
-    Bulletins,
+    /// One [`Message::StatusReports`] each way. No role answers this: it is for the process around them.
+    StatusReports,
     /// The primary's durable position, once it knows whether this decoder's confirmations count.
     Admission(Incarnation),
 }
@@ -44,7 +44,7 @@ pub enum Request {
 impl Request {
     /// These may be put to a node that belongs to no database yet, and are answered with no welcome.
     pub(super) fn is_call(&self) -> bool {
-        matches!(self, Request::Fence(_) | Request::Promote { .. } | Request::Bulletins)
+        matches!(self, Request::Fence(_) | Request::Promote { .. } | Request::StatusReports)
     }
 
     /// The answers to these may need more of a long link than one connection can use.
@@ -114,7 +114,7 @@ pub enum Message {
         commits: Vec<Lsn>,
     },
     /// Nodes' statuses, packed. A caller that wants the whole cluster's says how long it will wait.
-    Bulletins {
+    StatusReports {
         packed: Bytes,
         patience: Option<Duration>,
     },
@@ -142,7 +142,7 @@ impl Message {
             Message::Summed(_) => "a checksum",
             Message::Confirmed(_) | Message::ConfirmedExcept { .. } => "a confirmation",
             Message::Standing(_) => "a decoder's standing",
-            Message::Bulletins { .. } => "nodes' statuses",
+            Message::StatusReports { .. } => "nodes' statuses",
             Message::Progress(_) => "a report of progress",
             Message::ProgressReport(_) => "a progress report",
             Message::Stripe(_) => "a stripe",

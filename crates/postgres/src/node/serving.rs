@@ -53,7 +53,7 @@ impl Service for Node {
                 lanes::send_progress_reports(link, || stream().ok().map(|it| it.progress_report()), drop).await
             }
             Request::Verify => self.answer_verify(link).await,
-            Request::Bulletins => peer::refer(&self.shell.options.gossip, request, link).await,
+            Request::StatusReports => peer::refer(&self.shell.options.gossip, request, link).await,
             _ => Err(Broken::Peer("it is a decoder, whose primary is a PostgreSQL server".into())),
         }
     }

@@ -2,13 +2,12 @@
 
 use std::time::Duration;
 
-use freshet_env::Priority;
+use freshet_env::{Priority, WorkerPool};
 use freshet_log::Log;
 use freshet_types::{Fault, Frame, FrameBuilder, Located};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
-use crate::crew::Crew;
 use crate::node::Running;
 
 const HEARTBEAT_PERIOD: Duration = Duration::from_millis(50);
@@ -19,7 +18,7 @@ const FRAME_BYTES: usize = 1 << 20;
 /// Hands each group to `synced` once it is on this disk. The first failure ends the task, and the node.
 pub async fn write_groups(node: Running, mut log: Log, synced: mpsc::Sender<Vec<Located>>) -> Result<(), Fault> {
     let (mut heartbeat_due, mut running_due) = (Instant::now(), Instant::now() + RUNNING_PERIOD);
-    let wakers = Crew::start(&node.env, "wal-waker", Priority::Normal);
+    let (wakers, _workers) = WorkerPool::start(&node.env, "wal-waker", Priority::Normal);
     loop {
         let _ = timeout_at(heartbeat_due, node.wal.group_opened.notified()).await;
         // A closed log refuses these two records, but its last group must still be written.

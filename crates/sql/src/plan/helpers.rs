@@ -11,7 +11,6 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::rows::BATCH_ROWS_MAX;
-use crate::threads::lower_priority;
 
 const THREADS_MAX: usize = 16;
 /// Expressions are evaluated by recursion.
@@ -73,7 +72,7 @@ pub struct WideBatches<'a> {
 
 /// Does chores until the [`Helpers`] are dropped.
 fn serve(idle: Weak<Idle>) {
-    lower_priority(NICENESS);
+    freshet_env::lower_priority(NICENESS);
     loop {
         let (helper, chores) = mpsc::sync_channel(1);
         idle.upgrade().inspect(move |idle| idle.lock().push(helper));

@@ -1,14 +1,14 @@
 //! What `freshet status` shows, as views. They are outside any transaction's snapshot, as PostgreSQL's statistics are.
 
-use freshet_net::bulletin::Heard;
 use freshet_net::status::TransactionStatus;
+use freshet_net::status_report::ReceivedReport;
 use freshet_types::SqlResult;
 
 use super::SystemTable;
 use crate::statement::Context;
 
 pub const TABLES: &[SystemTable] = &[
-    table!(pg_catalog.freshet_nodes with ask, |nodes| for Heard { age_ms, is_silent, bulletin: it } in nodes => {
+    table!(pg_catalog.freshet_nodes with ask, |nodes| for ReceivedReport { age_ms, is_silent, report: it } in nodes => {
         name: Text = it.name,
         role: Text = it.status.role.to_string(),
         region: Text = it.status.region,
@@ -41,12 +41,12 @@ pub const TABLES: &[SystemTable] = &[
     }),
 ];
 
-fn ask(context: &Context) -> SqlResult<Vec<Heard>> {
+fn ask(context: &Context) -> SqlResult<Vec<ReceivedReport>> {
     Ok((context.cluster)())
 }
 
 /// The oldest few on each node that is still heard.
-fn open_transactions(nodes: Vec<Heard>) -> impl Iterator<Item = (String, TransactionStatus)> {
-    let bulletins = nodes.into_iter().filter(|heard| !heard.is_silent).map(|heard| heard.bulletin);
-    bulletins.flat_map(|it| it.status.open_transactions.into_iter().map(move |open| (it.name.clone(), open)))
+fn open_transactions(nodes: Vec<ReceivedReport>) -> impl Iterator<Item = (String, TransactionStatus)> {
+    let reports = nodes.into_iter().filter(|heard| !heard.is_silent).map(|heard| heard.report);
+    reports.flat_map(|it| it.status.open_transactions.into_iter().map(move |open| (it.name.clone(), open)))
 }

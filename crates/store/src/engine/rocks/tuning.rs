@@ -151,10 +151,5 @@ impl Budget {
 
 /// Called on a compaction's own thread. RocksDB's setting for this offers only the lowest priority.
 pub fn give_way() {
-    // Only on Linux is niceness a thread's own, and only there does process 0 mean this thread.
-    if cfg!(target_os = "linux")
-        && let Err(error) = rustix::process::setpriority_process(None, COMPACTION_NICENESS)
-    {
-        tracing::debug!(%error, "a compaction keeps its priority");
-    }
+    freshet_env::lower_priority(COMPACTION_NICENESS);
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
 use freshet_env::Env;
-use freshet_monitor::overview::Sighting;
+use freshet_monitor::overview::Observation;
 use freshet_net::peer;
 use freshet_net::peer::{Broken, Link, Message, Request, SILENCE_MAX, Sum, Summed};
 use freshet_stream::verify::PATIENCE;
@@ -12,7 +12,7 @@ use freshet_types::{DatabaseId, Lsn, Table};
 
 use super::Span;
 
-pub struct Witness {
+pub struct CheckedNode {
     link: Link,
     pub database: DatabaseId,
     /// It can show any commit from here on.
@@ -21,13 +21,13 @@ pub struct Witness {
     pub tables: Vec<Table>,
 }
 
-impl Witness {
-    pub async fn summon(env: &Env, node: &Sighting, database: Option<DatabaseId>) -> anyhow::Result<Witness> {
+impl CheckedNode {
+    pub async fn connect(env: &Env, node: &Observation, database: Option<DatabaseId>) -> anyhow::Result<CheckedNode> {
         let address =
             node.peer_address().with_context(|| node.trouble().unwrap_or("it has no peer port").to_owned())?;
         let (mut link, database) = peer::dial(env, &address, database, Request::Verify).await?;
         let earliest = link.receiver.position(SILENCE_MAX).await?;
-        Ok(Witness { link, database, earliest, tables: Vec::new() })
+        Ok(CheckedNode { link, database, earliest, tables: Vec::new() })
     }
 
     pub async fn go_to(&mut self, at: Lsn, wait: Duration) -> anyhow::Result<()> {

@@ -7,7 +7,7 @@ use crate::status::NodeStatus;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
-pub struct Bulletin {
+pub struct StatusReport {
     pub name: String,
     pub http: String,
     /// The name of its upstream.
@@ -23,17 +23,17 @@ pub struct Bulletin {
     pub status: NodeStatus,
 }
 
-/// A bulletin as another node holds it.
+/// A status report as another node holds it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Heard {
+pub struct ReceivedReport {
     pub age_ms: u32,
     pub is_silent: bool,
     #[serde(flatten)]
-    pub bulletin: Bulletin,
+    pub report: StatusReport,
 }
 
-impl From<Bulletin> for Heard {
-    fn from(bulletin: Bulletin) -> Heard {
-        Heard { age_ms: 0, is_silent: false, bulletin }
+impl From<StatusReport> for ReceivedReport {
+    fn from(report: StatusReport) -> ReceivedReport {
+        ReceivedReport { age_ms: 0, is_silent: false, report }
     }
 }
