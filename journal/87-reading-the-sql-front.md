@@ -16,7 +16,7 @@ that, three ended the primary. None of them writes, so any user could have sent 
 
 Four more took memory without bound: a ROLLUP of 50,000 keys (3.9 GB when we stopped it), an IN list of sixty 30 MB values
 (2.6 GB), 1,500 DISTINCT aggregates (1.3 GB) and 5,000 windows (0.5 GB). Named portals kept their parameters uncounted.
-All are now refused. The [limits](../crates/sql/src/report/bind/limits.rs) count for the whole query, since limits on each
+All are now refused. The [limits](../crates/query/src/bind/limits.rs) count for the whole query, since limits on each
 list would multiply by nesting.
 
 *What remains.* Planning cannot be cancelled, and within the limits it can be slow: an IN list of 3,990 expressions, and a
@@ -75,7 +75,7 @@ the other brisk sessions. The options were weighed, not measured.
 | More threads | Moves the bound, and cools them |
 | **Fetch the others home** | Needs to know nothing of why a turn is long. A turn costs one more uncontended lock |
 
-The [watchdog](../crates/sql/src/server/pool.rs) already nudged each pool every 5 ms. If a nudge has not run after 35 ms, every
+The [watchdog](../crates/server/src/pool.rs) already nudged each pool every 5 ms. If a nudge has not run after 35 ms, every
 session that is not itself in a turn is taken back by its own thread. A timer that such a session had already set stays
 with the stalled pool, and is late. Sessions beyond the first few hundred have no thread of their own, and can still be held up by
 as many long turns as there are cores.

@@ -15,7 +15,7 @@ in one partition, which fails when one copy spills and the other does not.
 | Hand each batch to all readers as it is made | A join reads one side to the end first, so a bounded queue deadlocks |
 | **Keep only what can vary, computed to the end at its first use** | DataFusion's materialized CTE does the keeping, within the pool, and spills |
 
-Only the last was built. A plan is [marked](../crates/sql/src/report/bind/shared.rs) before it is copied, since
+Only the last was built. A plan is [marked](../crates/query/src/bind/shared.rs) before it is copied, since
 unnesting gives each copy new column ids and copies cannot be recognised afterwards. A mark that is used once is dropped,
 so such plans are as they were. Use inside a recursive step counts as many. `random()` in shared rows need no longer be refused.
 
@@ -25,7 +25,7 @@ Marked rows that depend on an outer row are marked again once the outer values a
 ## What went wrong
 
 We expected DataFusion's part just to work. But it runs all of a query's scalar subqueries at once, and one that read shared rows
-which needed another's value failed with an internal error. They now [run in order](../crates/sql/src/report/sequence.rs).
+which needed another's value failed with an internal error. They now [run in order](../crates/query/src/sequence.rs).
 
 ## Result
 
@@ -49,6 +49,6 @@ of `char` that showed the other of two equal values, `'a'` and `'a '`.
 
 | | Now |
 |---|---|
-| `min`, `max` and correlated subqueries took `-0` for `0` | They work on [integers](../crates/sql/src/report/ordinal.rs) that keep the sign |
+| `min`, `max` and correlated subqueries took `-0` for `0` | They work on [integers](../crates/query/src/ordinal.rs) that keep the sign |
 | A `RANGE` bound that overflowed a `bigint` took in the NULLs | The frame is found in 38 digits |
 | `a IS NOT NULL` became NULL with the key `a IS NULL` | `0A000` |

@@ -12,6 +12,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 |---|---|
 | the crates `connect` and `credentials`; `stream::peer` | `net` |
 | `log::env`, `log::sim` | `env` |
+| the crate `sql`: `format`, `report`, `server` | the crates `value`, `query`, `server` |
 | seed (of a store), seeder; pulse; a replica's mark | base backup, donor; progress report; route id |
 | the stream's ledger, marks, tally; a lane's intake; a decoder's intake, setback | spool table, restart positions, running sum; consumer; front end, stream end |
 | bookmark; landmark; lease (behind PostgreSQL) | source position; last commit; position limit |

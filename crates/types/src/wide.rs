@@ -10,16 +10,16 @@ use crate::{KeyRange, TableId};
 
 /// A row that is longer than this is wide.
 pub const ORDINARY_ROW_BYTES_MAX: usize = 256 << 10;
-const STRETCHES_MAX: usize = 1024;
+const ENTRIES_MAX: usize = 1024;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct WideRows {
     /// Ascending, and disjoint.
-    stretches: Vec<Stretch>,
+    entries: Vec<Entry>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-struct Stretch {
+struct Entry {
     first: Place,
     last: Place,
     row_bytes: usize,
@@ -51,28 +51,28 @@ impl WideRows {
 
     pub fn add(&mut self, table: TableId, key: &[u8], row_bytes: usize) {
         let place = place(table, key);
-        let index = self.stretches.partition_point(|stretch| stretch.last < place);
-        match self.stretches.get_mut(index).filter(|stretch| stretch.first <= place) {
-            Some(stretch) => stretch.row_bytes = stretch.row_bytes.max(row_bytes),
-            None => self.stretches.insert(index, Stretch { first: place, last: place, row_bytes }),
+        let index = self.entries.partition_point(|entry| entry.last < place);
+        match self.entries.get_mut(index).filter(|entry| entry.first <= place) {
+            Some(entry) => entry.row_bytes = entry.row_bytes.max(row_bytes),
+            None => self.entries.insert(index, Entry { first: place, last: place, row_bytes }),
         }
-        if self.stretches.len() > STRETCHES_MAX {
+        if self.entries.len() > ENTRIES_MAX {
             self.join_nearest();
         }
     }
 
     fn between(&self, first: Place, last: Place) -> usize {
-        let from = &self.stretches[self.stretches.partition_point(|stretch| stretch.last < first)..];
-        from.iter().take_while(|stretch| stretch.first <= last).map(|stretch| stretch.row_bytes).max().unwrap_or(0)
+        let from = &self.entries[self.entries.partition_point(|entry| entry.last < first)..];
+        from.iter().take_while(|entry| entry.first <= last).map(|entry| entry.row_bytes).max().unwrap_or(0)
     }
 
     fn join_nearest(&mut self) {
         let gap = |&index: &usize| {
-            let (before, after) = (self.stretches[index - 1].last, self.stretches[index].first);
+            let (before, after) = (self.entries[index - 1].last, self.entries[index].first);
             (after.0 - before.0, after.1.abs_diff(before.1))
         };
-        let index = (1..self.stretches.len()).min_by_key(gap).expect("the list is full");
-        let (after, before) = (self.stretches.remove(index), &mut self.stretches[index - 1]);
+        let index = (1..self.entries.len()).min_by_key(gap).expect("the list is full");
+        let (after, before) = (self.entries.remove(index), &mut self.entries[index - 1]);
         (before.last, before.row_bytes) = (after.last, before.row_bytes.max(after.row_bytes));
     }
 }
@@ -101,7 +101,7 @@ mod tests {
         let (mut wide, rows) = (WideRows::default(), (1..3000_u64).map(|row| (row * 7907 % 100_003, row as usize)));
         wide.add(TableId(9), b"lone", 1);
         rows.clone().for_each(|(key, bytes)| wide.add(TABLE, &key.to_be_bytes(), bytes));
-        assert_eq!(wide.stretches.len(), STRETCHES_MAX);
+        assert_eq!(wide.entries.len(), ENTRIES_MAX);
         assert!(rows.clone().all(|(key, bytes)| wide.at(TABLE, &key.to_be_bytes()) >= bytes));
         assert_eq!(wide.within(TableId(8), &[KeyRange::default()]), 0);
     }
