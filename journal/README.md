@@ -30,6 +30,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 | the store's ledger, books, account; vantage; waterline | metadata writer, metadata, write summary; horizon pin; flush boundary |
 | brisk; home, away; a session's turn | short-running; dedicated, pooled; poll |
 | ballast; a query's shape; report | row reservation; simple query; analytical query |
+| in reports: passage; edition; shelves; starts; reading; refold | cache scan; zone version; entries; admission; estimate; sliding aggregate |
 
 ## The job, and the idea
 

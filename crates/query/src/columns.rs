@@ -34,6 +34,13 @@ pub fn data_type(ty: Type) -> DataType {
     }
 }
 
+/// The makings of a batch.
+pub struct Decoded {
+    pub rows: usize,
+    pub bytes: usize,
+    pub arrays: Vec<ArrayRef>,
+}
+
 pub enum Builder {
     Bool(BooleanBuilder),
     Int(Int64Builder),

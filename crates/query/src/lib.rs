@@ -6,33 +6,20 @@
 //!
 //! ```text
 //! statement ─bind→ logical plan ─engine→ Arrow batches ─Rows→ values
-//!                   ↑ leaves: table, scan, ranges, cache
-//!                   ↑ expressions: lower, operation, comparable, ordinal, same, only
-//!                   ↑ aggregates: exact, refold
+//!                   ↑ scan: its leaves, which read tables through the cache
+//!                   ↑ functions: its expressions and aggregates
+//!
+//! columns   how values lie in Arrow arrays      pool   the memory that all queries share
 //! ```
 
 mod bind;
 mod cache;
 mod columns;
-mod comparable;
 mod engine;
 mod error;
-mod exact;
-mod lower;
-mod only;
-mod operation;
-mod ordinal;
+mod functions;
 mod pool;
-mod ranges;
-mod reading;
-mod refold;
-mod retained;
-mod same;
 mod scan;
-mod sequence;
-mod starts;
-mod stop;
-mod table;
 #[cfg(test)]
 mod tests;
 

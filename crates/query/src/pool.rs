@@ -10,7 +10,7 @@ use datafusion::execution::memory_pool::{FairSpillPool, MemoryConsumer, MemoryLi
 
 use super::cache::Cache;
 
-const PASSAGE: &str = "Passage";
+const CACHE_SCAN: &str = "CacheScan";
 
 pub struct Pool {
     fair: FairSpillPool,
@@ -24,8 +24,8 @@ impl Pool {
     }
 
     /// For a zone on its way into or out of the cache. It grows only while the pool is nearly idle.
-    pub fn passage(self: &Arc<Self>) -> MemoryReservation {
-        MemoryConsumer::new(PASSAGE).register(&(self.clone() as _))
+    pub fn cache_scan(self: &Arc<Self>) -> MemoryReservation {
+        MemoryConsumer::new(CACHE_SCAN).register(&(self.clone() as _))
     }
 
     pub fn room_for_cache(&self) -> usize {
@@ -72,7 +72,7 @@ impl MemoryPool for Pool {
         if name.starts_with("HashJoin") && self.reserved() + bytes > self.bytes / 3 * 2 {
             return resources_err!("there is no room for a hash join");
         }
-        if name == PASSAGE && self.reserved() + bytes > self.bytes / 6 {
+        if name == CACHE_SCAN && self.reserved() + bytes > self.bytes / 6 {
             return resources_err!("there is no room for a zone");
         }
         self.fair.try_grow(reservation, bytes)?;

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
-use freshet_types::database::{Edition, Zone};
+use freshet_types::database::{Zone, ZoneVersion};
 use freshet_types::{Fault, KeyRange, Lsn, TableId};
 use parking_lot::Mutex;
 
@@ -82,8 +82,8 @@ impl Zones {
                 let ranges = split::ranges(engine, table, &part, parts as usize);
                 zones.extend(ranges.into_iter().map(Zone::from));
             } else {
-                let edition = Edition { zone: zoning.first_zone + index as u64, since };
-                zones.push(Zone { edition: (part == whole && since <= lsn).then_some(edition), range: part });
+                let version = ZoneVersion { zone: zoning.first_zone + index as u64, since };
+                zones.push(Zone { version: (part == whole && since <= lsn).then_some(version), range: part });
             }
         }
         Ok(zones)

@@ -92,18 +92,18 @@ pub trait View: Send + Sync {
 #[derive(Clone, Debug)]
 pub struct Zone {
     pub range: KeyRange,
-    pub edition: Option<Edition>,
+    pub version: Option<ZoneVersion>,
 }
 
 impl From<KeyRange> for Zone {
     fn from(range: KeyRange) -> Zone {
-        Zone { range, edition: None }
+        Zone { range, version: None }
     }
 }
 
-/// Within a process, zones of the same edition have the same rows.
+/// Within a process, zones of the same version have the same rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Edition {
+pub struct ZoneVersion {
     pub zone: u64,
     pub since: Lsn,
 }

@@ -18,16 +18,18 @@ use freshet_value::format::type_name;
 use freshet_value::typing::unbounded;
 use sqlparser::ast::{self, DuplicateTreatment, FunctionArg, FunctionArgExpr, FunctionArgumentClause};
 
+use super::arguments::{no_such_function, positional};
+use super::order::sort;
 use super::relation::{Attribute, Typed};
 use super::scope::Clause;
 use super::window::{self, Window};
 use super::{Binder, refuse};
 use crate::columns::data_type;
-use crate::comparable::{comparable, sort_key};
 use crate::error::Explained;
-use crate::exact::Fold;
-use crate::ordinal::{from_ordinal, to_ordinal};
-use crate::refold::refold;
+use crate::functions::comparable::{comparable, sort_key};
+use crate::functions::exact::Fold;
+use crate::functions::ordinal::{from_ordinal, to_ordinal};
+use crate::functions::sliding::sliding;
 
 const NUMERIC: Type = Type::Numeric(None);
 
@@ -114,7 +116,7 @@ impl Binder<'_> {
                 return binder.window_function(&name, &positional(&list.args)?, &window).map(Some);
             }
             let filter = call.filter.as_ref().map(|filter| binder.condition(filter, "FILTER")).transpose()?;
-            let order = order.iter().map(|item| super::select::sort(binder.expr(&item.expr)?, item));
+            let order = order.iter().map(|item| sort(binder.expr(&item.expr)?, item));
             let feed = Feed { distinct, filter, order: order.collect::<SqlResult<_>>()?, window };
             let args = match &list.args[..] {
                 [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)] if name == "count" && !distinct => {
@@ -238,7 +240,7 @@ impl Binder<'_> {
         if let Some(window) = &feed.window {
             let retracts =
                 matches!(function.name(), "count" | "exact_sum" | "min" | "max" | "sum") && ty != Type::Float8;
-            let function = if window.slides() && !retracts { refold(function) } else { function };
+            let function = if window.slides() && !retracts { sliding(function) } else { function };
             return self.result_of(window.call(function.into(), args, filter), ty);
         }
         let order = if function.name() == "string_agg" { feed.order.clone() } else { Vec::new() };
@@ -261,20 +263,6 @@ impl Binder<'_> {
         });
         Typed { expr: calls[index].0.expr(), ty }
     }
-}
-
-pub fn positional(args: &[FunctionArg]) -> SqlResult<Vec<&ast::Expr>> {
-    let exprs = args.iter().map(|arg| match arg {
-        FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Ok(expr),
-        _ => Err(SqlError::unsupported(format_args!("the argument {arg}"))),
-    });
-    exprs.collect()
-}
-
-pub fn no_such_function(name: &str, args: &[Typed]) -> SqlError {
-    let types: Vec<_> = args.iter().map(|arg| type_name(unbounded(arg.ty))).collect();
-    SqlError::new(SqlState::UNDEFINED_FUNCTION, format!("function {name}({}) does not exist", types.join(", ")))
-        .with_hint("Cast the arguments to types that it takes.")
 }
 
 pub fn misplaced(clause: &str) -> SqlError {

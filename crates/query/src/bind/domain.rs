@@ -16,14 +16,13 @@ use datafusion::logical_expr::{
 };
 use freshet_types::{SqlError, SqlResult, Type};
 
-use super::query::is_volatile;
 use super::relation::build;
-use super::shared::{as_mark, mark};
+use super::shared::{as_mark, is_volatile, mark};
 use super::window::row_number;
 use super::{Binder, refuse};
 use crate::error::Explained;
-use crate::ordinal::{from_ordinal, to_ordinal};
-use crate::same::same;
+use crate::functions::ordinal::{from_ordinal, to_ordinal};
+use crate::functions::same::same;
 
 struct Domain {
     /// The outer columns.

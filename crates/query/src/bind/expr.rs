@@ -10,11 +10,11 @@ use freshet_value::typing::unbounded;
 use sqlparser::ast;
 
 use super::Binder;
+use super::lower::Lowering;
 use super::relation::Typed;
 use super::scope::Clause;
 use super::system::{empty_array, is_array_of_query};
 use crate::columns;
-use crate::lower::Lowering;
 
 type Bound<const N: usize> = [(scalar::Expr, Type); N];
 

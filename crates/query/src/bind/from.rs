@@ -16,7 +16,7 @@ use sqlparser::ast::{self, JoinConstraint, JoinOperator, TableFactor};
 use super::relation::{Relation, Typed};
 use super::{Binder, identifier, refuse};
 use crate::error::Explained;
-use crate::table::StoredTable;
+use crate::scan::StoredTable;
 
 impl Binder<'_> {
     pub fn from(&mut self, items: &[ast::TableWithJoins]) -> SqlResult<Relation> {
@@ -137,7 +137,7 @@ impl Binder<'_> {
         refuse(!function.qualifies(Some(PG_CATALOG), name), format_args!("{function}() in FROM"))?;
         let mut ty = Type::Int4;
         let mut bounds = Vec::new();
-        for arg in super::aggregate::positional(args)? {
+        for arg in super::arguments::positional(args)? {
             let (value, arg_type) = self.constant(arg, Type::Int4, "generate_series")?;
             let is_integer = matches!(arg_type, Type::Int2 | Type::Int4 | Type::Int8);
             refuse(!is_integer, "generate_series of anything but integers")?;

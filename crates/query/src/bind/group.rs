@@ -14,8 +14,8 @@ use super::shared::{share, varies_anywhere};
 use super::window::row_number;
 use super::{Binder, refuse};
 use crate::columns;
-use crate::comparable::{sort_key, sorts_as_stored};
 use crate::error::{Explained, external};
+use crate::functions::comparable::{sort_key, sorts_as_stored};
 
 /// How to ask of a group what was asked of a row.
 pub struct Grouping {

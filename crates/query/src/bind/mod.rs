@@ -4,6 +4,7 @@
 //! can narrow a key range.
 
 mod aggregate;
+mod arguments;
 mod domain;
 mod expr;
 mod from;
@@ -11,6 +12,8 @@ mod group;
 mod join;
 mod keys;
 mod limits;
+mod lower;
+mod order;
 mod query;
 mod relation;
 mod scope;
@@ -34,9 +37,8 @@ use freshet_types::database::View;
 use freshet_types::{SqlError, SqlResult, Type, Value};
 use sqlparser::ast;
 
-pub use self::limits::Conditions;
+use self::limits::Conditions;
 use self::query::CommonTable;
-pub use self::relation::Typed;
 use self::relation::build;
 use self::scope::Scope;
 use super::error::Explained;

@@ -5,22 +5,20 @@ use std::sync::Arc;
 
 use datafusion::arrow::datatypes::{Field, Schema};
 use datafusion::catalog::cte_worktable::CteWorkTable;
-use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::logical_expr::Expr;
 use freshet_sql::error::syntax_error;
 use freshet_sql::namespace::Reference;
 use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::format::type_name;
 use sqlparser::ast::{self, LimitClause, SetExpr, SetOperator, SetQuantifier};
 
+use super::order::{ROWS_MAX, sort};
 use super::relation::{Attribute, Relation, Typed, build};
 use super::scope::Clause;
-use super::shared::{count_nodes, share};
+use super::shared::share;
 use super::{Binder, identifier, refuse};
 use crate::columns::data_type;
-use crate::comparable::sorts_as_stored;
-
-/// As good as no limit, with room left for adding an offset.
-pub const ROWS_MAX: usize = 1 << 48;
+use crate::functions::comparable::sorts_as_stored;
 
 /// A WITH query. Each use has a copy of its plan.
 pub struct CommonTable {
@@ -159,12 +157,12 @@ impl Binder<'_> {
         let outputs: Vec<(String, Typed)> =
             relation.attributes.iter().map(|column| (column.name.clone(), column.typed())).collect();
         let sorts = self.in_scope(relation.attributes.clone(), Clause::Rows("ORDER BY"), |binder| {
-            let sort = |item: &ast::OrderByExpr| {
+            let key = |item: &ast::OrderByExpr| {
                 let value = binder.output_or_expr(&item.expr, &outputs, "ORDER BY")?;
                 refuse(names_only && !matches!(value.expr, Expr::Column(_)), "an expression in a UNION's ORDER BY")?;
-                super::select::sort(value, item)
+                sort(value, item)
             };
-            order.iter().map(sort).collect::<SqlResult<Vec<_>>>()
+            order.iter().map(key).collect::<SqlResult<Vec<_>>>()
         })?;
         Ok(Relation { plan: build(relation.plan, |plan| plan.sort(sorts))?, ..relation })
     }
@@ -243,8 +241,4 @@ fn keeps_duplicates(quantifier: SetQuantifier) -> SqlResult<bool> {
         SetQuantifier::None | SetQuantifier::Distinct => Ok(false),
         _ => Err(SqlError::unsupported(quantifier)),
     }
-}
-
-pub fn is_volatile(plan: &LogicalPlan) -> bool {
-    count_nodes(plan, |node| node.expressions().iter().any(Expr::is_volatile)) > 0
 }

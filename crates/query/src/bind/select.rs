@@ -1,7 +1,7 @@
 //! SELECT. Its clauses are all bound against FROM's columns first; only then is it known whether the
 //! query groups, and the plan is stacked: filter, group, having, windows, outputs, distinct, sort.
 
-use datafusion::logical_expr::{LogicalPlan, SortExpr, lit};
+use datafusion::logical_expr::{SortExpr, lit};
 use freshet_sql::error::syntax_error;
 use freshet_sql::namespace::Reference;
 use freshet_sql::scalar::output_name;
@@ -10,13 +10,12 @@ use freshet_types::{SqlError, SqlResult, SqlState, Type};
 use sqlparser::ast::{self, Distinct, SelectItem, SelectItemQualifiedWildcardKind};
 
 use super::keys::GroupKeys;
-use super::query::ROWS_MAX;
+use super::order::{keep_order, sort};
 use super::relation::{Attribute, Relation, Typed, build};
 use super::scope::{Clause, columns_of};
 use super::window::row_number;
 use super::{Binder, identifier, refuse};
-use crate::comparable::sort_key;
-use crate::error::Explained;
+use crate::functions::comparable::sort_key;
 
 /// What a SELECT computes. The first `shown` values are its answer; the rest only order it.
 struct Outputs {
@@ -198,27 +197,6 @@ impl Binder<'_> {
         let ranked = rank.defined_as(row_number(keys.collect::<SqlResult<_>>()?, sorts[leading..].to_vec()));
         let plan = build(rows.plan, |plan| plan.window([ranked])?.filter(rank.expr().eq(lit(1_u64))))?;
         Ok(Relation { plan, ..rows })
-    }
-}
-
-pub fn sort(value: Typed, item: &ast::OrderByExpr) -> SqlResult<SortExpr> {
-    let descending = match &item.options.sort {
-        None | Some(ast::OrderBySort::Asc) => false,
-        Some(ast::OrderBySort::Desc) => true,
-        Some(ast::OrderBySort::Using(_)) => return Err(SqlError::unsupported("ORDER BY … USING")),
-    };
-    Ok(sort_key(value.expr, value.ty)?.sort(!descending, item.options.nulls_first.unwrap_or(descending)))
-}
-
-/// DataFusion drops a subquery's ORDER BY unless it has a limit. SQL allows that, but PostgreSQL's
-/// manual offers a sorted subquery as a way to order an aggregate's input.
-pub fn keep_order(plan: LogicalPlan) -> SqlResult<LogicalPlan> {
-    match &plan {
-        LogicalPlan::Sort(_) => build(plan, |plan| plan.limit(0, Some(ROWS_MAX))),
-        LogicalPlan::Projection(_) | LogicalPlan::Filter(_) => {
-            plan.with_new_exprs(plan.expressions(), vec![keep_order(plan.inputs()[0].clone())?]).explained()
-        }
-        _ => Ok(plan),
     }
 }
 

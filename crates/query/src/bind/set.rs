@@ -12,9 +12,9 @@ use super::Binder;
 use super::relation::{Attribute, Relation, build};
 use super::scope::Clause;
 use super::window::row_number;
-use crate::comparable::sort_key;
 use crate::error::Explained;
-use crate::same::same;
+use crate::functions::comparable::sort_key;
+use crate::functions::same::same;
 
 impl Binder<'_> {
     pub fn values(&mut self, values: &ast::Values) -> SqlResult<Relation> {

@@ -20,7 +20,7 @@ use datafusion::logical_expr::{
 };
 use freshet_types::SqlResult;
 
-use super::select::keep_order;
+use super::order::keep_order;
 use crate::error::{Explained, external};
 
 const NAME: &str = "shared";
@@ -103,6 +103,10 @@ fn is_worth_marking(node: &LogicalPlan) -> bool {
         LogicalPlan::RecursiveQuery(_) => varies_anywhere(node),
         _ => varies(node),
     }
+}
+
+pub fn is_volatile(plan: &LogicalPlan) -> bool {
+    count_nodes(plan, |node| node.expressions().iter().any(Expr::is_volatile)) > 0
 }
 
 pub fn varies_anywhere(plan: &LogicalPlan) -> bool {

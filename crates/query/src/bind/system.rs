@@ -19,7 +19,7 @@ use freshet_types::{SqlResult, SqlState, Type};
 use sqlparser::ast::{self, JoinOperator, TableFactor};
 
 use super::Binder;
-use super::aggregate::positional;
+use super::arguments::positional;
 use super::relation::{Relation, Typed};
 use crate::columns::{Builder, data_type};
 use crate::error::Explained;

@@ -21,12 +21,11 @@ use datafusion::logical_expr::{
 use freshet_types::{SqlError, SqlResult, Type};
 
 use super::domain::{is_correlated, localize};
-use super::query::is_volatile;
 use super::relation::{build, extend};
-use super::shared::{share, varies_anywhere};
+use super::shared::{is_volatile, share, varies_anywhere};
 use super::{Binder, refuse};
 use crate::error::{Explained, external};
-use crate::only::only;
+use crate::functions::only::only;
 
 /// The rows that an expression is asked of.
 struct Outer {

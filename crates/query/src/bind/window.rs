@@ -11,11 +11,12 @@ use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::typing::unbounded;
 use sqlparser::ast::{self, NamedWindowExpr, WindowSpec, WindowType};
 
-use super::aggregate::no_such_function;
+use super::arguments::no_such_function;
+use super::order::sort;
 use super::relation::Typed;
 use super::{Binder, identifier, refuse};
-use crate::comparable::sort_key;
 use crate::error::Explained;
+use crate::functions::comparable::sort_key;
 
 pub const FUNCTIONS: [&str; 11] = [
     "row_number",
@@ -82,7 +83,7 @@ impl Binder<'_> {
         for item in &spec.order_by {
             let value = self.expr(&item.expr)?;
             order_types.push(value.ty);
-            order_by.push(super::select::sort(value, item)?);
+            order_by.push(sort(value, item)?);
         }
         self.scope().follows_input_order |= order_by.is_empty();
         let start = ast::WindowFrameBound::Preceding(None);

@@ -1,35 +1,33 @@
-//! The columns that reports have read, kept for the next report that finds the same [`Edition`] of a zone.
+//! The columns that reports have read, kept for the next report that finds the same [`ZoneVersion`] of a zone.
 //!
 //! It lives in what the pool has not given to anyone, and gives that up the moment it is asked for. When it is full,
 //! only what has lain unused makes way for more. So a table that is too large keeps a part here, rather than each of
 //! its zones pushing out the one that will be wanted next.
 
 mod packed;
-mod passage;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use freshet_types::database::Edition;
+use freshet_types::database::ZoneVersion;
 use parking_lot::Mutex;
 
-use self::packed::Packed;
-pub use self::passage::Passage;
+pub use self::packed::Packed;
 
 /// Columns are unused once this many scans have been planned since the last that read them.
 const UNUSED_AFTER_SCANS: u64 = 8;
 const ENTRY_BYTES: usize = 256;
 
 /// Some columns of all the rows of a zone.
-struct Columns {
+pub struct Columns {
     /// In the table.
     indexes: Vec<usize>,
-    batches: Vec<Packed>,
-    bytes: usize,
+    pub batches: Vec<Packed>,
+    pub bytes: usize,
 }
 
 impl Columns {
-    fn new(indexes: Vec<usize>) -> Columns {
+    pub fn new(indexes: Vec<usize>) -> Columns {
         Columns { bytes: ENTRY_BYTES + 2 * size_of_val(&indexes[..]), indexes, batches: Vec::new() }
     }
 
@@ -40,17 +38,17 @@ impl Columns {
 }
 
 #[derive(Default)]
-pub struct Cache(Mutex<Shelves>);
+pub struct Cache(Mutex<Entries>);
 
 #[derive(Default)]
-struct Shelves {
+struct Entries {
     zones: BTreeMap<u64, Vec<Entry>>,
     bytes: usize,
     scans: u64,
 }
 
 struct Entry {
-    edition: Edition,
+    version: ZoneVersion,
     columns: Arc<Columns>,
     used_at: u64,
 }
@@ -64,9 +62,9 @@ impl Cache {
         self.0.lock().evict(bytes, 0);
     }
 
-    fn find(&self, edition: Edition, indexes: &[usize]) -> Option<(Arc<Columns>, Vec<usize>)> {
-        let Shelves { zones, scans, .. } = &mut *self.0.lock();
-        zones.get_mut(&edition.zone)?.iter_mut().filter(|entry| entry.edition == edition).find_map(|entry| {
+    pub fn find(&self, version: ZoneVersion, indexes: &[usize]) -> Option<(Arc<Columns>, Vec<usize>)> {
+        let Entries { zones, scans, .. } = &mut *self.0.lock();
+        zones.get_mut(&version.zone)?.iter_mut().filter(|entry| entry.version == version).find_map(|entry| {
             let places = entry.columns.places(indexes)?;
             entry.used_at = *scans;
             Some((entry.columns.clone(), places))
@@ -74,25 +72,25 @@ impl Cache {
     }
 
     /// `room` is how much the whole cache may hold.
-    fn offer(&self, edition: Edition, columns: Columns, room: usize) {
-        let shelves = &mut *self.0.lock();
-        shelves.remove(edition.zone, |old| {
-            old.edition.since < edition.since
-                || old.edition == edition && columns.places(&old.columns.indexes).is_some()
+    pub fn offer(&self, version: ZoneVersion, columns: Columns, room: usize) {
+        let entries = &mut *self.0.lock();
+        entries.remove(version.zone, |old| {
+            old.version.since < version.since
+                || old.version == version && columns.places(&old.columns.indexes).is_some()
         });
-        if room.checked_sub(columns.bytes).is_some_and(|rest| shelves.evict(rest, UNUSED_AFTER_SCANS)) {
-            shelves.bytes += columns.bytes;
-            let entry = Entry { edition, columns: Arc::new(columns), used_at: shelves.scans };
-            shelves.zones.entry(edition.zone).or_default().push(entry);
+        if room.checked_sub(columns.bytes).is_some_and(|rest| entries.evict(rest, UNUSED_AFTER_SCANS)) {
+            entries.bytes += columns.bytes;
+            let entry = Entry { version, columns: Arc::new(columns), used_at: entries.scans };
+            entries.zones.entry(version.zone).or_default().push(entry);
         }
     }
 }
 
-impl Shelves {
+impl Entries {
     /// Removes the least recently used, but none that the last `spared_scans` read. Returns whether that was enough.
     fn evict(&mut self, bytes_max: usize, spared_scans: u64) -> bool {
         while self.bytes > bytes_max {
-            let entries = self.zones.values().flatten().map(|entry| (entry.used_at, entry.edition.zone));
+            let entries = self.zones.values().flatten().map(|entry| (entry.used_at, entry.version.zone));
             let Some((used_at, zone)) = entries.min().filter(|(used_at, _)| used_at + spared_scans <= self.scans)
             else {
                 return false;

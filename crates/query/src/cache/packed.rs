@@ -6,7 +6,7 @@ use datafusion::arrow::array::{Array, ArrayRef, AsArray, Int64Array};
 use datafusion::arrow::buffer::NullBuffer;
 use datafusion::arrow::datatypes::Int64Type;
 
-use crate::scan::Decoded;
+use crate::columns::Decoded;
 
 /// A value must lie within one word, wherever in a byte it begins.
 const BITS_MAX: usize = 56;

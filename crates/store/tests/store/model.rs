@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use freshet_store::{Snapshot, Store, Version};
-use freshet_types::database::{Edition, View};
+use freshet_types::database::{View, ZoneVersion};
 use freshet_types::{Change, Checksum, KeyRange, Lsn, Op, Progress, TableId, Xid};
 use rand::prelude::*;
 
@@ -147,7 +147,7 @@ struct Follower<'a> {
     /// Nothing later than `written` is in the store, so lockers must see exactly that state.
     is_exact_from: usize,
     readers: Vec<(Snapshot, Rows)>,
-    editions: Vec<(Edition, Scanned)>,
+    zone_versions: Vec<(ZoneVersion, Scanned)>,
 }
 
 impl Follower<'_> {
@@ -247,11 +247,11 @@ impl Follower<'_> {
                     assert_eq!(rig::scan(snapshot, table, &range), expected, "at {}", snapshot.lsn());
                 }
                 for zone in snapshot.zones(table, &KeyRange::default()) {
-                    let Some(edition) = zone.edition else { continue };
+                    let Some(version) = zone.version else { continue };
                     let found = rig::scan(snapshot, table, &zone.range);
-                    match self.editions.iter().find(|(known, _)| *known == edition) {
-                        Some((_, before)) => assert_eq!(*before, found, "{edition:?} at {}", snapshot.lsn()),
-                        None => self.editions.push((edition, found)),
+                    match self.zone_versions.iter().find(|(known, _)| *known == version) {
+                        Some((_, before)) => assert_eq!(*before, found, "{version:?} at {}", snapshot.lsn()),
+                        None => self.zone_versions.push((version, found)),
                     }
                 }
                 for key in (0..KEYS).map(key) {
@@ -323,7 +323,7 @@ async fn follow(rig: &Rig, seed: u64) {
         written: 0,
         is_exact_from: 0,
         readers: vec![],
-        editions: vec![],
+        zone_versions: vec![],
     };
     while follower.written < log.len() {
         follower.act(rig).await;

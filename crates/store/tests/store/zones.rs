@@ -1,4 +1,4 @@
-//! Which parts of a table keep their editions, and which do not.
+//! Which parts of a table keep their versions, and which do not.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -6,7 +6,7 @@ use std::thread;
 
 use freshet_store::Snapshot;
 use freshet_types::KeyRange;
-use freshet_types::database::{Edition, View, Zone};
+use freshet_types::database::{View, Zone, ZoneVersion};
 use rand::prelude::*;
 
 use crate::history::{History, ORDERS, delete, insert, update};
@@ -29,20 +29,20 @@ fn zones(snapshot: &Snapshot) -> Vec<Zone> {
     snapshot.zones(ORDERS, &KeyRange::default())
 }
 
-fn editions(snapshot: &Snapshot) -> Vec<Option<Edition>> {
-    zones(snapshot).iter().map(|zone| zone.edition).collect()
+fn zone_versions(snapshot: &Snapshot) -> Vec<Option<ZoneVersion>> {
+    zones(snapshot).iter().map(|zone| zone.version).collect()
 }
 
 #[test]
-fn a_commit_changes_only_the_editions_of_the_zones_that_it_writes() {
+fn a_commit_changes_only_the_versions_of_the_zones_that_it_writes() {
     on_rocks(async |rig| {
         let mut history = loaded(rig);
         let first = history.store.snapshot();
-        let before = editions(&first);
+        let before = zone_versions(&first);
         let last = before.len() - 1;
         assert!(last >= 3 && before.iter().all(Option::is_some), "{before:?}");
         let changed = |history: &History| {
-            let now = editions(&history.store.snapshot());
+            let now = zone_versions(&history.store.snapshot());
             (0..=last).filter(|&index| now[index] != before[index]).collect::<Vec<_>>()
         };
 
@@ -58,15 +58,15 @@ fn a_commit_changes_only_the_editions_of_the_zones_that_it_writes() {
         assert_eq!(changed(&history), [1]);
         history.commit(job);
         assert_eq!(changed(&history), [1, last]);
-        assert_eq!(editions(&first)[..3], [before[0], None, before[2]]);
+        assert_eq!(zone_versions(&first)[..3], [before[0], None, before[2]]);
 
         let inner = first.zones(ORDERS, &KeyRange { start: key(1), end: Some(key(ROWS - 2)) });
-        assert_eq!((inner[0].edition, inner[2].edition, &inner[0].range.start), (None, before[2], &key(1)));
+        assert_eq!((inner[0].version, inner[2].version, &inner[0].range.start), (None, before[2], &key(1)));
     });
 }
 
 #[test]
-fn an_edition_has_the_same_rows_whenever_it_is_read() {
+fn a_version_of_a_zone_has_the_same_rows_whenever_it_is_read() {
     on_rocks(async |rig| {
         let mut history = loaded(rig);
         let (store, is_done) = (history.store.clone(), AtomicBool::new(false));
@@ -75,8 +75,8 @@ fn an_edition_has_the_same_rows_whenever_it_is_read() {
                 let mut seen = BTreeMap::new();
                 while !is_done.load(Ordering::SeqCst) {
                     let snapshot = store.snapshot();
-                    for Zone { range, edition } in zones(&snapshot) {
-                        let Some(Edition { zone, since }) = edition else { continue };
+                    for Zone { range, version } in zones(&snapshot) {
+                        let Some(ZoneVersion { zone, since }) = version else { continue };
                         let rows = rig::scan(&snapshot, ORDERS, &range);
                         if let Some((old_since, old_rows)) = seen.insert(zone, (since, rows)) {
                             assert!(old_since != since || old_rows == seen[&zone].1, "zone {zone} has changed");

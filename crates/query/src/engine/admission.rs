@@ -6,7 +6,7 @@ use std::time::Duration;
 use freshet_sql::memory::ROW_COPIES;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use super::reading::Reading;
+use super::estimate::Estimate;
 
 /// The budget that pays for each.
 const QUERY_MEMORY_BYTES: usize = 12 << 20;
@@ -16,7 +16,7 @@ const SECOND_TRIES_MAX: usize = 2;
 /// Those who have a place in the wide line may be waiting for a transaction that wants one.
 const WIDE_WAIT_IN_TRANSACTION_MAX: Duration = Duration::from_secs(10);
 
-pub struct Starts {
+pub struct Admission {
     places: usize,
     ordinary: Semaphore,
     /// A brief query takes a place here if the ordinary ones are full.
@@ -28,16 +28,16 @@ pub struct Starts {
     second_tries: Semaphore,
 }
 
-impl Starts {
-    pub fn new(memory_bytes: usize) -> Starts {
+impl Admission {
+    pub fn new(memory_bytes: usize) -> Admission {
         let places = QUERIES_MIN.max(memory_bytes / QUERY_MEMORY_BYTES);
         let [ordinary, brief, wide, second_tries] =
             [places, BRIEF_QUERIES_MAX, places, SECOND_TRIES_MAX].map(Semaphore::new);
-        Starts { places, ordinary, brief, wide, second_tries }
+        Admission { places, ordinary, brief, wide, second_tries }
     }
 
-    pub async fn first(&self, reading: Reading, in_transaction: bool) -> SemaphorePermit<'_> {
-        let wide_places = (reading.row_bytes_max * ROW_COPIES).div_ceil(QUERY_MEMORY_BYTES).min(self.places);
+    pub async fn first_attempt(&self, estimate: Estimate, in_transaction: bool) -> SemaphorePermit<'_> {
+        let wide_places = (estimate.row_bytes_max * ROW_COPIES).div_ceil(QUERY_MEMORY_BYTES).min(self.places);
         if wide_places > 0 {
             tokio::select! {
                 Ok(places) = self.wide.acquire_many(wide_places as u32) => return places,
@@ -47,11 +47,11 @@ impl Starts {
         tokio::select! {
             biased;
             Ok(place) = self.ordinary.acquire() => place,
-            Ok(place) = self.brief.acquire(), if reading.is_brief() => place,
+            Ok(place) = self.brief.acquire(), if estimate.is_brief() => place,
         }
     }
 
-    pub async fn second(&self) -> SemaphorePermit<'_> {
+    pub async fn second_attempt(&self) -> SemaphorePermit<'_> {
         self.second_tries.acquire().await.expect("the semaphore is never closed")
     }
 }

@@ -9,8 +9,8 @@ use datafusion::logical_expr::{
 };
 use freshet_sql::error::too_many_rows;
 
-use super::error::external;
 use super::operation::check_typed;
+use crate::error::external;
 
 pub fn only(first: Expr, rows: Expr) -> Expr {
     ScalarUDF::from(Only(Signature::any(2, Volatility::Immutable))).call(vec![first, rows])

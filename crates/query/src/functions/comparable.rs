@@ -13,8 +13,8 @@ use datafusion::logical_expr::{
 use freshet_types::{Numeric, SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::format::type_name;
 
-use super::columns;
 use super::operation::check_typed;
+use crate::columns;
 
 const SCALE: u8 = Numeric::PRECISION_MAX;
 const DECIMAL: DataType = DataType::Decimal256(2 * SCALE, SCALE as i8);

@@ -15,12 +15,13 @@ use freshet_value::arithmetic::Arithmetic;
 use freshet_value::compare::Comparison;
 use freshet_value::format::type_name;
 
-use super::bind::{Conditions, Typed};
-use super::columns;
-use super::comparable::comparable;
-use super::error::Explained;
-use super::operation::Operation;
-use super::same::same;
+use super::limits::Conditions;
+use super::relation::Typed;
+use crate::columns;
+use crate::error::Explained;
+use crate::functions::comparable::comparable;
+use crate::functions::operation::Operation;
+use crate::functions::same::same;
 
 /// DataFusion's time to plan an expression grows with the cube of its depth, and cannot be cancelled.
 const DEPTH_MAX: usize = 100;

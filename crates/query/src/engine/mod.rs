@@ -7,6 +7,12 @@
 //! cannot spill, so one that runs out of memory is tried with joins that sort. And DataFusion sizes its
 //! batches in rows, so a scan that meets wide rows asks for smaller ones.
 
+mod admission;
+mod cancel;
+mod estimate;
+mod subquery_order;
+mod window_memory;
+
 use std::panic::AssertUnwindSafe;
 use std::path::Path;
 use std::sync::Arc;
@@ -26,15 +32,15 @@ use futures::{FutureExt, TryStreamExt};
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 
-use super::error::{Explained, panicked};
-use super::pool::Pool;
-use super::reading::Reading;
-use super::retained::charge_windows;
-use super::scan::{BATCH_ROWS_MAX, BatchSizing};
-use super::sequence::sequence_subqueries;
-use super::starts::Starts;
-use super::stop::{Stop, yield_after_joins};
-use super::table::PARTITION_BYTES_MIN;
+use self::admission::Admission;
+use self::cancel::{Cancellation, yield_after_joins};
+use self::estimate::Estimate;
+use self::subquery_order::sequence_subqueries;
+use self::window_memory::charge_windows;
+use crate::error::{Explained, panicked};
+use crate::pool::Pool;
+use crate::scan::reader::{BATCH_ROWS_MAX, BatchSizing};
+use crate::scan::table::PARTITION_BYTES_MIN;
 
 const NICENESS: i32 = 10;
 
@@ -59,12 +65,12 @@ struct Planners {
     /// It has no catalog, functions or file formats: a plan brings all that it uses.
     template: SessionState,
     width_max: usize,
-    starts: Starts,
+    admission: Admission,
 }
 
 struct Query {
     plan: LogicalPlan,
-    stop: Stop,
+    cancellation: Cancellation,
     row_reservation: Arc<RowReservation>,
 }
 
@@ -84,7 +90,7 @@ pub struct Batches {
     /// That of the last batch.
     claim: Option<Arc<Claim>>,
     task: AbortHandle,
-    stop: Stop,
+    cancellation: Cancellation,
 }
 
 impl Batches {
@@ -100,7 +106,7 @@ impl Batches {
 impl Drop for Batches {
     fn drop(&mut self) {
         self.task.abort();
-        self.stop.raise();
+        self.cancellation.raise();
     }
 }
 
@@ -130,8 +136,8 @@ impl Engine {
             .build()
             .map_err(|cause| cannot_start(&cause))?;
         let width_max = threads.min((memory_bytes / PARTITION_MEMORY_BYTES) as usize).max(1);
-        let starts = Starts::new(memory_bytes as usize);
-        let planners = Arc::new(Planners { template: template(shared, pool, pool_bytes), width_max, starts });
+        let admission = Admission::new(memory_bytes as usize);
+        let planners = Arc::new(Planners { template: template(shared, pool, pool_bytes), width_max, admission });
         Ok(Engine { runtime: runtime.into(), planners })
     }
 
@@ -141,27 +147,28 @@ impl Engine {
 
     pub fn start(&self, plan: LogicalPlan, row_reservation: Arc<RowReservation>) -> Batches {
         let (sender, batches) = mpsc::channel(BATCHES_AHEAD_MAX);
-        let (planners, stop) = (self.planners.clone(), Stop::default());
-        let query = Query { plan, stop: stop.clone(), row_reservation };
+        let (planners, cancellation) = (self.planners.clone(), Cancellation::default());
+        let query = Query { plan, cancellation: cancellation.clone(), row_reservation };
         let task = self.runtime.spawn(async move {
             let outcome = AssertUnwindSafe(planners.run(&query, &sender)).catch_unwind().await;
             // The query has given up its snapshot by the time that its client hears of the end.
             drop((query, planners));
             let _ = sender.send(outcome.unwrap_or_else(|panic| Err(panicked(panic))).map(|()| None)).await;
         });
-        Batches { batches, claim: None, task: task.abort_handle(), stop }
+        Batches { batches, claim: None, task: task.abort_handle(), cancellation }
     }
 }
 
 impl Planners {
     async fn run(self: &Arc<Self>, query: &Query, out: &mpsc::Sender<SqlResult<Option<Output>>>) -> SqlResult<()> {
-        let plan = self.template.optimize(&query.plan).and_then(|plan| query.stop.watch_joins(plan)).explained()?;
-        let reading = Reading::of(&plan)?;
-        let mut tuning = Tuning { width: self.width(reading), batch_rows: BATCH_ROWS_MAX, hash_joins: true };
+        let plan =
+            self.template.optimize(&query.plan).and_then(|plan| query.cancellation.watch_joins(plan)).explained()?;
+        let estimate = Estimate::of(&plan)?;
+        let mut tuning = Tuning { width: self.width(estimate), batch_rows: BATCH_ROWS_MAX, hash_joins: true };
         let (mut batch, mut stream) = loop {
             let _place = match tuning.hash_joins {
-                true => self.starts.first(reading, query.row_reservation.in_transaction).await,
-                false => self.starts.second().await,
+                true => self.admission.first_attempt(estimate, query.row_reservation.in_transaction).await,
+                false => self.admission.second_attempt().await,
             };
             let sizing = Arc::new(BatchSizing::default());
             let started = self.first_batch(&plan, query, tuning, &sizing).await;
@@ -184,10 +191,10 @@ impl Planners {
         Ok(())
     }
 
-    fn width(self: &Arc<Self>, reading: Reading) -> usize {
+    fn width(self: &Arc<Self>, estimate: Estimate) -> usize {
         // The engine holds one reference, and each query another.
         let running = Arc::strong_count(self).saturating_sub(1).max(1);
-        let worth = (reading.largest_scan_bytes / PARTITION_BYTES_MIN) as usize;
+        let worth = (estimate.largest_scan_bytes / PARTITION_BYTES_MIN) as usize;
         (self.width_max / running).min(worth).max(1)
     }
 

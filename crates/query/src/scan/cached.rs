@@ -1,4 +1,4 @@
-//! One scan's way through one zone: out of the cache, or out of the store and into the cache.
+//! A scan of one zone through the cache. A hit reads the cache, and a miss fills it with what the store gives.
 //!
 //! Whatever it holds is charged to the pool, since the cache may drop it meanwhile. If the pool is busy, the scan
 //! does without the cache.
@@ -6,48 +6,48 @@
 use std::sync::Arc;
 
 use datafusion::execution::memory_pool::MemoryReservation;
-use freshet_types::database::Edition;
+use freshet_types::database::ZoneVersion;
 
-use super::{Columns, Packed};
+use crate::cache::{Columns, Packed};
+use crate::columns::Decoded;
 use crate::pool::Pool;
-use crate::scan::Decoded;
 
 /// Long values would fill the cache for little gain: a report spends more on them than the store does.
 const VALUE_BYTES_MAX: usize = 32;
 
-pub enum Passage {
-    Recalling(Recall),
-    Recording(Recording),
+pub enum CacheScan {
+    Hit(Hit),
+    Miss(Miss),
 }
 
-pub struct Recall {
+pub struct Hit {
     columns: Arc<Columns>,
     places: Vec<usize>,
     given: usize,
     _charge: MemoryReservation,
 }
 
-pub struct Recording {
+pub struct Miss {
     pool: Arc<Pool>,
-    edition: Edition,
+    version: ZoneVersion,
     columns: Columns,
     charge: MemoryReservation,
 }
 
-impl Passage {
-    pub fn begin(pool: &Arc<Pool>, edition: Edition, indexes: &[usize]) -> Option<Passage> {
-        let charge = pool.passage();
-        let Some((columns, places)) = pool.cache.find(edition, indexes) else {
+impl CacheScan {
+    pub fn begin(pool: &Arc<Pool>, version: ZoneVersion, indexes: &[usize]) -> Option<CacheScan> {
+        let charge = pool.cache_scan();
+        let Some((columns, places)) = pool.cache.find(version, indexes) else {
             let columns = Columns::new(indexes.to_vec());
-            return Some(Passage::Recording(Recording { pool: pool.clone(), edition, columns, charge }));
+            return Some(CacheScan::Miss(Miss { pool: pool.clone(), version, columns, charge }));
         };
         charge.try_grow(columns.bytes).ok()?;
-        Some(Passage::Recalling(Recall { columns, places, given: 0, _charge: charge }))
+        Some(CacheScan::Hit(Hit { columns, places, given: 0, _charge: charge }))
     }
 
-    /// Is told of each of the zone's batches, and says whether the passage goes on.
+    /// Is told of each of the zone's batches, and says whether to go on telling it.
     pub fn note(&mut self, batch: &Decoded) -> bool {
-        let Passage::Recording(Recording { columns, charge, .. }) = self else { return true };
+        let CacheScan::Miss(Miss { columns, charge, .. }) = self else { return true };
         if batch.bytes > VALUE_BYTES_MAX * batch.rows * batch.arrays.len() {
             return false;
         }
@@ -58,7 +58,7 @@ impl Passage {
     }
 }
 
-impl Iterator for Recall {
+impl Iterator for Hit {
     type Item = Decoded;
 
     fn next(&mut self) -> Option<Decoded> {
@@ -68,10 +68,10 @@ impl Iterator for Recall {
     }
 }
 
-impl Recording {
+impl Miss {
     /// All of the zone's rows have been noted.
     pub fn finish(self) {
         drop(self.charge);
-        self.pool.cache.offer(self.edition, self.columns, self.pool.room_for_cache());
+        self.pool.cache.offer(self.version, self.columns, self.pool.room_for_cache());
     }
 }

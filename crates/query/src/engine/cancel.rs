@@ -16,19 +16,20 @@ use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::coop::CooperativeExec;
 use freshet_types::{SqlError, SqlState};
 
-use super::error::external;
+use crate::error::external;
 
 #[derive(Clone, Debug, Default)]
-pub struct Stop(Arc<AtomicBool>);
+pub struct Cancellation(Arc<AtomicBool>);
 
-impl Stop {
+impl Cancellation {
     pub fn raise(&self) {
         self.0.store(true, Ordering::Relaxed);
     }
 
     /// For a plan that has been optimised, since this hides the conditions from the optimiser.
     pub fn watch_joins(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
-        let watch = ScalarUDF::from(Watch { stop: self.clone(), signature: Signature::any(1, Volatility::Volatile) });
+        let watch =
+            ScalarUDF::from(Watch { cancellation: self.clone(), signature: Signature::any(1, Volatility::Volatile) });
         let watched = plan.transform_up_with_subqueries(|mut node| {
             if let LogicalPlan::Join(join) = &mut node {
                 join.filter = join.filter.take().map(|condition| watch.call(vec![condition]));
@@ -50,7 +51,7 @@ pub fn yield_after_joins(plan: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn Executi
 /// Passes its argument through.
 #[derive(Debug)]
 struct Watch {
-    stop: Stop,
+    cancellation: Cancellation,
     signature: Signature,
 }
 
@@ -68,7 +69,7 @@ impl ScalarUDFImpl for Watch {
     }
 
     fn invoke_with_args(&self, mut call: ScalarFunctionArgs) -> Result<ColumnarValue> {
-        if self.stop.0.load(Ordering::Relaxed) {
+        if self.cancellation.0.load(Ordering::Relaxed) {
             return Err(external(SqlError::new(SqlState::QUERY_CANCELED, "the query was stopped")));
         }
         Ok(call.args.swap_remove(0))
@@ -77,7 +78,7 @@ impl ScalarUDFImpl for Watch {
 
 impl PartialEq for Watch {
     fn eq(&self, other: &Watch) -> bool {
-        Arc::ptr_eq(&self.stop.0, &other.stop.0)
+        Arc::ptr_eq(&self.cancellation.0, &other.cancellation.0)
     }
 }
 
@@ -85,6 +86,6 @@ impl Eq for Watch {}
 
 impl Hash for Watch {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        Arc::as_ptr(&self.stop.0).hash(state);
+        Arc::as_ptr(&self.cancellation.0).hash(state);
     }
 }

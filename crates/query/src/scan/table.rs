@@ -1,4 +1,4 @@
-//! A table of a [`View`], as DataFusion plans with it: which key ranges to read, in how many
+//! A table of a view, as DataFusion plans with it: which key ranges to read, in how many
 //! partitions, in what order, and how many rows to expect.
 
 use std::fmt;
@@ -18,12 +18,15 @@ use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr, PhysicalSor
 use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType, SchedulingType};
 use datafusion::physical_plan::statistics::StatisticsArgs;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties};
-use freshet_types::database::{View, Zone};
-use freshet_types::{KeyRange, Table};
+use freshet_types::KeyRange;
+use freshet_types::database::Zone;
 
-use super::comparable::sorts_as_stored;
-use super::pool::Pool;
-use super::{columns, ranges, scan};
+use super::StoredTable;
+use super::ranges;
+use super::reader::{ScanPlan, batches};
+use crate::columns;
+use crate::functions::comparable::sorts_as_stored;
+use crate::pool::Pool;
 
 /// Less than this is not worth another thread.
 pub const PARTITION_BYTES_MIN: u64 = 2 << 20;
@@ -31,28 +34,7 @@ pub const PARTITION_BYTES_MIN: u64 = 2 << 20;
 /// The store estimates bytes, and the planner thinks in rows.
 const COLUMN_BYTES_GUESS: u64 = 12;
 
-#[derive(Clone)]
-pub struct StoredTable {
-    pub view: Arc<dyn View>,
-    pub table: Arc<Table>,
-}
-
-impl fmt::Debug for StoredTable {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&self.table.name)
-    }
-}
-
 impl StoredTable {
-    pub fn estimate_bytes(&self, ranges: &[KeyRange]) -> u64 {
-        ranges.iter().map(|range| self.view.estimate_bytes(self.table.id, range)).sum()
-    }
-
-    /// Zero if all the rows in `ranges` are ordinary.
-    pub fn row_bytes_max(&self, ranges: &[KeyRange]) -> usize {
-        self.view.wide_rows().map_or(0, |rows| rows.within(self.table.id, ranges))
-    }
-
     fn partition(&self, ranges: Vec<KeyRange>, parts: usize) -> Vec<Vec<Zone>> {
         let zones = |ranges: &[KeyRange]| ranges.iter().cloned().map(Zone::from).collect();
         match &ranges[..] {
@@ -117,17 +99,13 @@ impl TableProvider for StoredTable {
         let dealt = pool.inspect(|pool| pool.cache.count_scan()).and_then(|_| self.deal_zones(&ranges, parts));
         let (is_zoned, partitions) = (dealt.is_some(), dealt.unwrap_or_else(|| self.partition(ranges, parts)));
         let properties = PlanProperties::new(
-            EquivalenceProperties::new_with_orderings(schema, [self.key_order(&projection)]),
+            EquivalenceProperties::new_with_orderings(schema.clone(), [self.key_order(&projection)]),
             Partitioning::UnknownPartitioning(partitions.len()),
             EmissionType::Incremental,
             Boundedness::Bounded,
         );
         Ok(Arc::new(TableScan {
-            source: self.clone(),
-            projection,
-            partitions,
-            is_zoned,
-            limit,
+            plan: ScanPlan { source: self.clone(), schema, projection, partitions, is_zoned, limit },
             keys,
             rows: (1 + bytes / (COLUMN_BYTES_GUESS * self.table.columns.len().max(1) as u64)) as usize,
             properties: Arc::new(properties.with_scheduling_type(SchedulingType::Cooperative)),
@@ -136,13 +114,8 @@ impl TableProvider for StoredTable {
 }
 
 #[derive(Debug)]
-pub struct TableScan {
-    pub source: StoredTable,
-    pub projection: Vec<usize>,
-    pub partitions: Vec<Vec<Zone>>,
-    /// Its zones are the table's own, and not mere ranges.
-    pub is_zoned: bool,
-    pub limit: Option<usize>,
+struct TableScan {
+    plan: ScanPlan,
     /// For EXPLAIN.
     keys: String,
     rows: usize,
@@ -151,9 +124,9 @@ pub struct TableScan {
 
 impl DisplayAs for TableScan {
     fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let table = &self.source.table;
-        let names: Vec<_> = self.projection.iter().map(|&index| table.columns[index].name.as_str()).collect();
-        let (keys, partitions) = (&self.keys, self.partitions.len());
+        let table = &self.plan.source.table;
+        let names: Vec<_> = self.plan.projection.iter().map(|&index| table.columns[index].name.as_str()).collect();
+        let (keys, partitions) = (&self.keys, self.plan.partitions.len());
         write!(f, "TableScan: {}, columns=[{}], keys={keys}, partitions={partitions}", table.name, names.join(", "))
     }
 }
@@ -183,13 +156,13 @@ impl ExecutionPlan for TableScan {
     }
 
     fn statistics_from_inputs(&self, _: &[Arc<Statistics>], of: &StatisticsArgs) -> Result<Arc<Statistics>> {
-        let rows = if of.partition().is_some() { self.rows / self.partitions.len() } else { self.rows };
-        let bytes = rows * self.projection.len() * COLUMN_BYTES_GUESS as usize;
+        let rows = if of.partition().is_some() { self.rows / self.plan.partitions.len() } else { self.rows };
+        let bytes = rows * self.plan.projection.len() * COLUMN_BYTES_GUESS as usize;
         let unknown = Statistics::new_unknown(&self.schema());
         Ok(Arc::new(unknown.with_num_rows(Precision::Inexact(rows)).with_total_byte_size(Precision::Inexact(bytes))))
     }
 
     fn execute(&self, partition: usize, task: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        Ok(scan::batches(self, partition, task.session_config()))
+        Ok(batches(&self.plan, partition, task.session_config()))
     }
 }

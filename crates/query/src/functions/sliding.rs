@@ -11,17 +11,17 @@ use datafusion::logical_expr::function::AccumulatorArgs;
 use datafusion::logical_expr::{Accumulator, AggregateUDF, AggregateUDFImpl, Signature, Volatility};
 use datafusion::physical_expr::aggregate::{AggregateExprBuilder, AggregateFunctionExpr};
 
-pub fn refold(function: Arc<AggregateUDF>) -> Arc<AggregateUDF> {
-    Arc::new(Refold { function, signature: Signature::variadic_any(Volatility::Immutable) }.into())
+pub fn sliding(function: Arc<AggregateUDF>) -> Arc<AggregateUDF> {
+    Arc::new(Sliding { function, signature: Signature::variadic_any(Volatility::Immutable) }.into())
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
-struct Refold {
+struct Sliding {
     function: Arc<AggregateUDF>,
     signature: Signature,
 }
 
-impl AggregateUDFImpl for Refold {
+impl AggregateUDFImpl for Sliding {
     fn name(&self) -> &str {
         self.function.name()
     }

@@ -14,9 +14,9 @@ use freshet_types::row::Field;
 use freshet_types::{Numeric, SqlError, SqlState, Type, Value};
 use freshet_value::arithmetic::Arithmetic;
 
-use super::columns::{self, Builder};
 use super::comparable::widen;
-use super::error::external;
+use crate::columns::{self, Builder};
+use crate::error::external;
 
 const RESULT: Type = Type::Numeric(None);
 const SPECIALS: [Numeric; 3] = [Numeric::NEG_INFINITY, Numeric::INFINITY, Numeric::NAN];

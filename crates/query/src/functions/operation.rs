@@ -15,8 +15,8 @@ use freshet_types::change::ROW_BYTES_MAX;
 use freshet_types::row::Field;
 use freshet_types::{SqlResult, Type, Value};
 
-use super::columns::{self, Builder, Reader, data_type};
-use super::error::{external, out_of_memory};
+use crate::columns::{self, Builder, Reader, data_type};
+use crate::error::{external, out_of_memory};
 
 /// A literal is copied for each row of a batch where no bound sees it, so long ones are not made.
 const FOLDED_BYTES_MAX: usize = 4096;

@@ -4,7 +4,7 @@
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator, lit};
 use freshet_types::{KeyRange, Table, Type, key};
 
-use super::comparable;
+use crate::functions::comparable;
 
 /// Lists of values on several columns multiply.
 const RANGES_MAX: usize = 10_000;

@@ -12,10 +12,9 @@ use std::iter::Peekable;
 use std::sync::Arc;
 use std::vec;
 
-use datafusion::arrow::array::{Array, ArrayRef, RecordBatch, RecordBatchOptions};
+use datafusion::arrow::array::{Array, RecordBatch, RecordBatchOptions};
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::execution::SendableRecordBatchStream;
-use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::prelude::SessionConfig;
 use freshet_sql::memory::{Claim, RowReservation};
@@ -27,11 +26,11 @@ use freshet_types::wire::Cursor;
 use futures::stream;
 use parking_lot::Mutex;
 
-use super::cache::Passage;
-use super::columns::Builder;
-use super::error::{Explained, external, out_of_memory};
-use super::pool::Pool;
-use super::table::{StoredTable, TableScan};
+use super::StoredTable;
+use super::cached::CacheScan;
+use crate::columns::{Builder, Decoded};
+use crate::error::{Explained, external, out_of_memory};
+use crate::pool::Pool;
 
 const BATCH_ROWS_FIRST: usize = 128;
 pub const BATCH_ROWS_MAX: usize = 4096;
@@ -72,14 +71,14 @@ impl BatchSizing {
 }
 
 /// Weighs the rows that an operator might gather into one batch.
-struct Scales {
+struct BatchGauge {
     sizing: Arc<BatchSizing>,
     batch_rows: usize,
     rows: usize,
     bytes: usize,
 }
 
-impl Scales {
+impl BatchGauge {
     fn add(&mut self, rows: usize, bytes: usize) -> SqlResult<()> {
         if self.rows >= self.batch_rows {
             (self.rows, self.bytes) = (0, 0);
@@ -93,22 +92,34 @@ impl Scales {
     }
 }
 
-pub fn batches(plan: &TableScan, partition: usize, config: &SessionConfig) -> SendableRecordBatchStream {
+/// What a scan is to read.
+#[derive(Debug)]
+pub struct ScanPlan {
+    pub source: StoredTable,
+    pub schema: SchemaRef,
+    pub projection: Vec<usize>,
+    pub partitions: Vec<Vec<Zone>>,
+    /// Its zones are the table's own, and not mere ranges.
+    pub is_zoned: bool,
+    pub limit: Option<usize>,
+}
+
+pub fn batches(plan: &ScanPlan, partition: usize, config: &SessionConfig) -> SendableRecordBatchStream {
     let decoded = plan.projection.iter().max().map_or(0, |last| last + 1);
     let zones = plan.partitions[partition].clone();
     let row_bytes_max = plan.source.row_bytes_max(&zones.iter().map(|zone| zone.range.clone()).collect::<Vec<_>>());
     let row_reservation = config.get_extension::<RowReservation>().filter(|_| row_bytes_max > 0);
     let reader = Reader {
         source: plan.source.clone(),
-        schema: plan.schema(),
+        schema: plan.schema.clone(),
         projection: plan.projection.clone(),
         outputs: (0..decoded).map(|index| plan.projection.iter().position(|&read| read == index)).collect(),
         zones: zones.into_iter().peekable(),
         is_zoned: plan.is_zoned,
         scan: None,
-        passage: None,
+        cache_scan: None,
         pool: config.get_extension().filter(|_| config.batch_size() == BATCH_ROWS_MAX),
-        scales: Scales {
+        gauge: BatchGauge {
             sizing: config.get_extension().unwrap_or_default(),
             batch_rows: config.batch_size(),
             rows: 0,
@@ -123,14 +134,7 @@ pub fn batches(plan: &TableScan, partition: usize, config: &SessionConfig) -> Se
         tokio::task::yield_now().await;
         Ok(reader.next().await.map_err(external)?.map(|batch| (batch, reader)))
     });
-    Box::pin(RecordBatchStreamAdapter::new(plan.schema(), batches))
-}
-
-/// The makings of a batch.
-pub struct Decoded {
-    pub rows: usize,
-    pub bytes: usize,
-    pub arrays: Vec<ArrayRef>,
+    Box::pin(RecordBatchStreamAdapter::new(plan.schema.clone(), batches))
 }
 
 struct Reader {
@@ -142,10 +146,10 @@ struct Reader {
     zones: Peekable<vec::IntoIter<Zone>>,
     is_zoned: bool,
     scan: Option<Box<dyn Scan>>,
-    passage: Option<Passage>,
+    cache_scan: Option<CacheScan>,
     /// Unless the query wants smaller batches than the cache has.
     pool: Option<Arc<Pool>>,
-    scales: Scales,
+    gauge: BatchGauge,
     batch_rows: usize,
     rows_left: usize,
     /// If it may meet a wide row, with the most that one may weigh.
@@ -158,7 +162,7 @@ impl Reader {
     async fn next(&mut self) -> SqlResult<Option<RecordBatch>> {
         let Some((row_reservation, row_bytes_max)) = self.wide.clone() else { return self.read_batch() };
         self.carried.take_if(|(_, rows)| *rows == 0);
-        let (claim, _turn) = row_reservation.room_for(row_bytes_max).await?;
+        let (claim, _permit) = row_reservation.room_for(row_bytes_max).await?;
         let batch = self.read_batch()?;
         self.scan.iter_mut().for_each(|scan| scan.rest());
         let Some(batch) = batch else {
@@ -166,7 +170,7 @@ impl Reader {
             return Ok(None);
         };
         if batch.get_array_memory_size() > 2 * BATCH_BYTES_MAX + ORDINARY_ROW_BYTES_MAX {
-            self.carried = Some((claim, self.scales.batch_rows));
+            self.carried = Some((claim, self.gauge.batch_rows));
         }
         self.carried.iter_mut().for_each(|(_, rows)| *rows = rows.saturating_sub(batch.num_rows()));
         Ok(Some(batch))
@@ -176,7 +180,7 @@ impl Reader {
         let Some(Decoded { rows, bytes, arrays }) = self.next_rows()? else { return Ok(None) };
         self.rows_left -= rows;
         self.batch_rows = self.batch_rows.max(2 * rows);
-        self.scales.add(rows, bytes)?;
+        self.gauge.add(rows, bytes)?;
         let options = RecordBatchOptions::new().with_row_count(Some(rows));
         let batch = RecordBatch::try_new_with_options(self.schema.clone(), arrays, &options);
         batch.map(Some).map_err(Into::into).explained()
@@ -184,21 +188,21 @@ impl Reader {
 
     fn next_rows(&mut self) -> SqlResult<Option<Decoded>> {
         while self.rows_left > 0 {
-            let batch = match &mut self.passage {
-                Some(Passage::Recalling(recall)) => recall.next(),
+            let batch = match &mut self.cache_scan {
+                Some(CacheScan::Hit(hit)) => hit.next(),
                 _ => self.decode()?,
             };
             if let Some(batch) = batch {
-                self.passage.take_if(|passage| !passage.note(&batch));
+                self.cache_scan.take_if(|cache_scan| !cache_scan.note(&batch));
                 return Ok(Some(batch));
             }
-            if let Some(Passage::Recording(recording)) = self.passage.take() {
-                recording.finish();
+            if let Some(CacheScan::Miss(miss)) = self.cache_scan.take() {
+                miss.finish();
             }
-            let Some(Zone { range, edition }) = self.zones.next() else { break };
-            let cached = self.pool.as_ref().zip(edition);
-            self.passage = cached.and_then(|(pool, edition)| Passage::begin(pool, edition, &self.projection));
-            if !matches!(self.passage, Some(Passage::Recalling(_))) {
+            let Some(Zone { range, version }) = self.zones.next() else { break };
+            let cached = self.pool.as_ref().zip(version);
+            self.cache_scan = cached.and_then(|(pool, version)| CacheScan::begin(pool, version, &self.projection));
+            if !matches!(self.cache_scan, Some(CacheScan::Hit(_))) {
                 self.scan = Some(self.source.view.scan(self.source.table.id, &range)?);
                 self.scan.iter_mut().filter(|_| self.is_zoned).for_each(|scan| scan.in_bulk());
             }
@@ -209,7 +213,7 @@ impl Reader {
     /// The scan's next rows. A batch may gather many ranges, but ends with a zone, which is kept by itself.
     fn decode(&mut self) -> SqlResult<Option<Decoded>> {
         let (StoredTable { view, table }, Some(_)) = (&self.source, &self.scan) else { return Ok(None) };
-        let wanted = self.batch_rows.min(self.scales.batch_rows).min(self.rows_left);
+        let wanted = self.batch_rows.min(self.gauge.batch_rows).min(self.rows_left);
         let mut builders: Vec<_> =
             self.projection.iter().map(|&index| Builder::new(table.columns[index].ty, wanted)).collect();
         let (mut rows, mut bytes) = (0, 0);

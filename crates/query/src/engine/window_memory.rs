@@ -21,7 +21,7 @@ const COPIES: usize = 2;
 pub fn charge_windows(plan: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPlan>> {
     let charged = plan.transform_up(|node| {
         let Some(window) = node.downcast_ref::<WindowAggExec>() else { return Ok(Transformed::no(node)) };
-        let input = Arc::new(Retained(window.input().clone()));
+        let input = Arc::new(WindowMemory(window.input().clone()));
         node.replace_children(vec![input], ReplaceChildrenOptions::new(ChildrenPropertiesMode::Keep))
             .map(Transformed::yes)
     });
@@ -29,17 +29,17 @@ pub fn charge_windows(plan: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionP
 }
 
 #[derive(Debug)]
-struct Retained(Arc<dyn ExecutionPlan>);
+struct WindowMemory(Arc<dyn ExecutionPlan>);
 
-impl DisplayAs for Retained {
+impl DisplayAs for WindowMemory {
     fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(self.name())
     }
 }
 
-impl ExecutionPlan for Retained {
+impl ExecutionPlan for WindowMemory {
     fn name(&self) -> &str {
-        "Retained"
+        "WindowMemory"
     }
 
     fn properties(&self) -> &Arc<PlanProperties> {
@@ -51,7 +51,7 @@ impl ExecutionPlan for Retained {
     }
 
     fn with_new_children(self: Arc<Self>, mut children: Vec<Arc<dyn ExecutionPlan>>) -> Result<Arc<dyn ExecutionPlan>> {
-        Ok(Arc::new(Retained(children.remove(0))))
+        Ok(Arc::new(WindowMemory(children.remove(0))))
     }
 
     fn apply_expressions(

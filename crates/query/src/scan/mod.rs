@@ -1,0 +1,40 @@
+//! The leaves of a plan: tables, read from a [`View`] into Arrow batches.
+//!
+//! ```text
+//! table    what DataFusion plans with        ranges   the keys that a scan's filters leave
+//! reader   decodes one partition's rows      cached   a zone's way through the cache
+//! ```
+
+mod cached;
+pub mod ranges;
+pub mod reader;
+pub mod table;
+
+use std::fmt;
+use std::sync::Arc;
+
+use freshet_types::database::View;
+use freshet_types::{KeyRange, Table};
+
+#[derive(Clone)]
+pub struct StoredTable {
+    pub view: Arc<dyn View>,
+    pub table: Arc<Table>,
+}
+
+impl fmt::Debug for StoredTable {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.table.name)
+    }
+}
+
+impl StoredTable {
+    pub fn estimate_bytes(&self, ranges: &[KeyRange]) -> u64 {
+        ranges.iter().map(|range| self.view.estimate_bytes(self.table.id, range)).sum()
+    }
+
+    /// Zero if all the rows in `ranges` are ordinary.
+    pub fn row_bytes_max(&self, ranges: &[KeyRange]) -> usize {
+        self.view.wide_rows().map_or(0, |rows| rows.within(self.table.id, ranges))
+    }
+}
