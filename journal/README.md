@@ -38,6 +38,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [02](02-how-others-stream.md) How other databases stream open transactions
 - [07](07-eager-against-at-commit.md) Staging as changes arrive, measured against applying at commit
 - [27](27-measuring-lag.md) How lag is measured, and answers checked
+- [100](100-the-layout.md) The layout, and the words
 
 ## Logs and the stream
 

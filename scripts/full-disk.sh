@@ -69,10 +69,10 @@ for name in "${roles[@]}"; do
 done
 
 echo "the database fills the disks itself"
-sql 0 'CREATE TABLE ballast (n int, v text)'
-while insert ballast 200000 2>>"$scratch/errors"; do :; done
+sql 0 'CREATE TABLE padding (n int, v text)'
+while insert padding 200000 2>>"$scratch/errors"; do :; done
 tail -n 2 "$scratch/errors"
-sql 0 'DROP TABLE ballast'
+sql 0 'DROP TABLE padding'
 await "after DROP TABLE it takes writes" has_room
 for name in "${roles[@]}"; do mount -o remount,size=100% "$dir/$name"; done
 await "with larger disks, the replica has caught up" agree

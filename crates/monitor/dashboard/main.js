@@ -72,7 +72,7 @@ function draw(unsorted) {
       troubled.length > 1 ? `${troubled.length} nodes need a look` : `${troubled[0].name} needs a look`,
     );
   }
-  fill("vantage", `as seen from ${unsorted[0].name}`);
+  fill("seen-from", `as seen from ${unsorted[0].name}`);
   fill("figures", ...figures(nodes));
   fill("causes", ...causes(troubled, nodes));
   fill("nodes", nodeTable(rows));

@@ -197,7 +197,7 @@ impl Store {
     }
 
     /// Moves the snapshot: every commit through `applied` is whole in the store. There is one caller,
-    /// and `replay_from` is its own bookmark, which [`Store::flushed`] hands back. A position that is
+    /// and `replay_from` is its own restart position, which [`Store::flushed`] hands back. A position that is
     /// behind the snapshot, as during a replay, is ignored.
     pub fn publish(&self, applied: Lsn, replay_from: Lsn) -> Result<(), Fault> {
         if applied < self.applied() {

@@ -196,16 +196,17 @@ fn a_commit_frees_its_rows_before_it_is_durable_and_whoever_sees_it_rests_on_it(
         a.create("new").await.unwrap();
         let at = a.inner.commit().await.unwrap();
 
-        let [mut update, mut miss, mut duplicate, mut definition, mut stranger] = [(); 5].map(|()| Txn::begin(primary));
+        let [mut update, mut miss, mut duplicate, mut definition, mut unrelated] =
+            [(); 5].map(|()| Txn::begin(primary));
         assert_eq!(update.add("t", 1, 1).await.unwrap(), Some(12));
         assert_eq!(miss.add("t", 2, 1).await.unwrap(), None);
         assert_eq!(duplicate.insert("t", &[(4, 0)]).await.unwrap(), [0]);
         definition.table("new").await.unwrap();
-        stranger.add("t", 3, 1).await.unwrap();
+        unrelated.add("t", 3, 1).await.unwrap();
         assert!(primary.position() < at, "none of that waited for the sync");
 
         assert_eq!([&update, &miss, &duplicate, &definition].map(|txn| txn.inner.rests_on()), [at; 4]);
-        assert!((Lsn::FIRST..at).contains(&stranger.inner.rests_on()));
+        assert!((Lsn::FIRST..at).contains(&unrelated.inner.rests_on()));
         assert_eq!(miss.rows("t").await.unwrap(), [(1, 11), (3, 30), (4, 40)]);
         assert_eq!(miss.inner.commit().await.unwrap(), at, "a commit without writes adds nothing to the log");
     });
