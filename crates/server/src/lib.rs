@@ -32,9 +32,10 @@ use freshet_sql::interrupt::Interrupt;
 use freshet_sql::memory::Memory;
 use freshet_sql::plan::{Helpers, Plans};
 use freshet_sql::statement::{Cluster, Context, User};
-use freshet_types::database::Database;
-use freshet_types::{Fault, Lsn, SqlResult, SqlState, Timestamp};
-use futures::FutureExt;
+use freshet_types::database::{Database, Sessions};
+use freshet_types::{Fault, Lsn, SqlError, SqlResult, SqlState, Timestamp};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 pub use limits::Limits;
 use login::Login;
 use registry::Registry;
@@ -66,23 +67,24 @@ pub struct SqlOptions {
 pub fn serve(
     env: &Env,
     listener: Box<dyn Listener>,
-    database: Arc<dyn Database>,
+    sessions: Arc<dyn Sessions>,
     options: SqlOptions,
 ) -> Result<Task, Fault> {
     let reports = Arc::new(Reports::new(options.query_memory_bytes, options.query_threads, &options.spill_dir)?);
     let memory = Memory::new(options.query_memory_bytes as usize, reports.reservation("sessions"));
-    let sessions = Scheduler::within(env, memory.clone(), options.query_threads, options.limits.threads_max)?;
+    let env_of_sessions = Scheduler::within(env, memory.clone(), options.query_threads, options.limits.threads_max)?;
     let (helpers, plans) = (Arc::new(Helpers::new(options.query_threads)), Arc::default());
     let SqlOptions { cluster, limits, logins, .. } = options;
     let (registry, logins) = (Registry::new(limits.connections_max), logins.map(Arc::new));
-    let server = Server { env: sessions, memory, database, cluster, reports, helpers, plans, registry, limits, logins };
+    let server =
+        Server { env: env_of_sessions, memory, sessions, cluster, reports, helpers, plans, registry, limits, logins };
     Ok(env.spawn("session-logins", Priority::Normal, Arc::new(server).accept(listener)))
 }
 
 struct Server {
     env: Env,
     memory: Arc<Memory>,
-    database: Arc<dyn Database>,
+    sessions: Arc<dyn Sessions>,
     cluster: Cluster,
     reports: Arc<Reports>,
     helpers: Arc<Helpers>,
@@ -109,7 +111,7 @@ impl Server {
             None => (socket, false),
             Some(logins) => timeout_at(deadline, authentication::encrypt(socket, logins)).await.ok()?.ok()?,
         };
-        let mut client = Client::new(socket, self.memory.clone(), self.database.clone(), self.limits.send_timeout);
+        let mut client = Client::new(socket, self.memory.clone(), self.limits.send_timeout);
         let identified = timeout_at(deadline, login::identify(&mut client, &self, is_encrypted)).await;
         match identified.unwrap_or_else(|_| Err(login::timed_out())) {
             Ok(Some(login)) => Some(async move {
@@ -126,15 +128,22 @@ impl Server {
     async fn run_session(&self, client: &mut Client, login: Login) -> SqlResult<()> {
         let (settings, slot) = login.admit(client, self)?;
         let _claim = self.memory.for_connection()?;
-        Session::new(client, settings, self.context(login.user, slot.interrupt()), self.env.clock.clone()).run().await
+        let context = self.context(login.user, login.database.clone(), slot.interrupt());
+        // In a set of its own it is polled only when it is woken, and not with each of the session's messages.
+        let mut ended = FuturesUnordered::from_iter([login.database.ended()]);
+        tokio::select! {
+            biased;
+            _ = ended.next() => Err(role_ended()),
+            outcome = Session::new(client, settings, context, self.env.clock.clone()).run() => outcome,
+        }
     }
 
-    fn context(&self, user: User, interrupt: Interrupt) -> Context {
+    fn context(&self, user: User, database: Arc<dyn Database>, interrupt: Interrupt) -> Context {
         Context {
             transaction_time: Timestamp::default(),
             statement_time: Timestamp::default(),
             random: self.env.random.clone(),
-            database: self.database.clone(),
+            database,
             cluster: self.cluster.clone(),
             user,
             logins: self.logins.clone(),
@@ -151,6 +160,12 @@ impl Server {
             catalog: None,
         }
     }
+}
+
+fn role_ended() -> SqlError {
+    SqlError::new(SqlState::ADMIN_SHUTDOWN, "terminating connection because this node's role has changed").with_hint(
+        "Connect again. A URL that names every voter, with target_session_attrs=read-write, finds the leader.",
+    )
 }
 
 async fn part(client: Client, peer: &str, outcome: SqlResult<()>) {

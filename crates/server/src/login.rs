@@ -1,10 +1,12 @@
 //! The start of a connection. A node with credentials asks for [proof](super::authentication) of who the client is.
 //! One without declines encryption, and lets any user in to the one database.
 
+use std::sync::Arc;
+
 use freshet_net::credentials::Access;
 use freshet_sql::error::syntax_error;
 use freshet_sql::statement::User;
-use freshet_types::database::Isolation;
+use freshet_types::database::Database;
 use freshet_types::{SqlError, SqlResult, SqlState};
 use pgwire::messages::startup::{Authentication, BackendKeyData, NegotiateProtocolVersion, SecretKey, Startup};
 use pgwire::messages::{PgWireFrontendMessage, ProtocolVersion};
@@ -20,6 +22,7 @@ const PROTOCOL_OPTION: &str = "_pq_.";
 
 pub struct Login {
     pub user: User,
+    pub database: Arc<dyn Database>,
     startup: Startup,
 }
 
@@ -27,15 +30,18 @@ pub struct Login {
 pub async fn identify(client: &mut Client, server: &Server, is_encrypted: bool) -> SqlResult<Option<Login>> {
     let Some(startup) = open(client, server).await? else { return Ok(None) };
     negotiate_version(client, &startup)?;
-    Ok(Some(Login { user: authenticate(client, server, &startup, is_encrypted).await?, startup }))
+    let user = authenticate(client, server, &startup, is_encrypted).await?;
+    // libpq goes on to its next host only if it is refused before it hears that it is authenticated.
+    let database = server.sessions.open()?;
+    client.replies.bind(database.clone());
+    client.replies.send(Authentication::Ok);
+    Ok(Some(Login { user, database, startup }))
 }
 
 impl Login {
     pub fn admit<'a>(&self, client: &Client, server: &'a Server) -> SqlResult<(Settings, Slot<'a>)> {
-        // Fails while the node is not ready.
-        drop(server.database.begin(Isolation::default())?);
         let requested = [server.limits.settings(), requested_settings(&self.startup)?].concat();
-        let settings = Settings::at_login(&self.user, server.database.is_replica(), &requested)?;
+        let settings = Settings::at_login(&self.user, self.database.is_replica(), &requested)?;
         let slot = server.registry.admit(&*server.env.random)?;
         settings.reported().for_each(|status| client.replies.send(status));
         client.replies.send(BackendKeyData::new(slot.key.process, SecretKey::I32(slot.key.secret)));
@@ -92,7 +98,6 @@ async fn authenticate(client: &mut Client, server: &Server, startup: &Startup, i
                 .with_hint("Connect with sslmode=verify-full, and sslrootcert set to the cluster's ca.crt."));
         }
     };
-    client.replies.send(Authentication::Ok);
     Ok(User { name: name.as_str().into(), may_write: access == Access::ReadWrite })
 }
 

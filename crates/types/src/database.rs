@@ -11,6 +11,20 @@ use async_trait::async_trait;
 
 use crate::{Checksum, KeyRange, Lsn, Malformed, SqlError, SqlResult, Table, TableId, WideRows};
 
+/// Gives each session, at its login, the [`Database`] that it keeps until it ends. A voter has another one for each
+/// term that it leads, because a position that one leader gave out and never committed is used again by the next.
+pub trait Sessions: Send + Sync {
+    /// Fails with `57P03` while the node is not ready to answer.
+    fn open(&self) -> SqlResult<Arc<dyn Database>>;
+}
+
+/// For a node whose role never changes.
+impl Sessions for Arc<dyn Database> {
+    fn open(&self) -> SqlResult<Arc<dyn Database>> {
+        self.begin(Isolation::default()).map(|_| self.clone())
+    }
+}
+
 #[async_trait]
 pub trait Database: Send + Sync {
     /// Fails with `57P03` while the node is not ready to answer.
@@ -32,6 +46,11 @@ pub trait Database: Send + Sync {
     /// fails with `57P03` if it cannot be.
     async fn await_fresh(&self, _bound: Duration) -> SqlResult<()> {
         Ok(())
+    }
+
+    /// Returns once the node has left the role that this was opened for. Its sessions are then closed.
+    async fn ended(&self) {
+        std::future::pending().await
     }
 }
 

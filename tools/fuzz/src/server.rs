@@ -61,7 +61,8 @@ impl Server {
             limits,
             logins: None,
         };
-        let front = Some(serve(&env, Box::new(Door(accepted)), Arc::new(primary.clone()), options).unwrap());
+        let database: Arc<dyn freshet_types::database::Database> = Arc::new(primary.clone());
+        let front = Some(serve(&env, Box::new(Door(accepted)), Arc::new(database), options).unwrap());
         let mut server = Server { front, primary, connections, runtime, commits_when_new: 0, _spill: spill };
         server.exchange(setup, None);
         server.commits_when_new = server.primary.status().totals.commits;

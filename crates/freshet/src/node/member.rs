@@ -46,7 +46,7 @@ pub async fn run(
     };
     options.gossip = Some(node.monitor.clone());
     let member = Member::start(&node.env, options, peers).await?;
-    let sessions = freshet_server::serve(&node.env, clients, member.database(), sql)?;
+    let sessions = freshet_server::serve(&node.env, clients, std::sync::Arc::new(member.database()), sql)?;
 
     let member = node.run_until_signal(member).await;
     sessions.stop().await;

@@ -17,7 +17,6 @@ pub use bind::Bind;
 use freshet_env::Connection;
 use freshet_sql::interrupt::Interrupt;
 use freshet_sql::memory::Memory;
-use freshet_types::database::Database;
 use freshet_types::{SqlError, SqlResult, SqlState};
 use futures::FutureExt;
 pub use replies::{Replies, Severity, put_message};
@@ -29,9 +28,9 @@ pub struct Client {
 }
 
 impl Client {
-    pub fn new(socket: Connection, memory: Arc<Memory>, database: Arc<dyn Database>, send_timeout: Duration) -> Client {
+    pub fn new(socket: Connection, memory: Arc<Memory>, send_timeout: Duration) -> Client {
         let (reader, writer) = tokio::io::split(socket);
-        Client { requests: Requests::new(reader, memory), replies: Replies::new(writer, database, send_timeout) }
+        Client { requests: Requests::new(reader, memory), replies: Replies::new(writer, send_timeout) }
     }
 
     /// Waits for more input, and meanwhile sends the replies. Input does not wait for them: what it

@@ -30,19 +30,6 @@ const COURIER_BYTES_MAX: usize = 8 << 10;
 pub struct Batch {
     pub bytes: Vec<u8>,
     pub rests_on: Lsn,
-    /// What it rests on in earlier epochs. A primary that was deposed may have left those in doubt, however
-    /// durable `rests_on` is. There is at most one for each epoch.
-    pub earlier: Vec<Lsn>,
-}
-
-impl Batch {
-    pub fn rest_on(&mut self, lsn: Lsn) {
-        let may_be_a_later_epoch = lsn.0 >> 32 > self.rests_on.0 >> 32;
-        if may_be_a_later_epoch && self.rests_on > Lsn::ZERO {
-            self.earlier.push(self.rests_on);
-        }
-        self.rests_on = self.rests_on.max(lsn);
-    }
 }
 
 pub struct Outbox {
@@ -62,12 +49,13 @@ struct Sending {
     /// Runs from when the socket last refused a byte, until it takes one.
     stall: Option<Pin<Box<Sleep>>>,
     socket: WriteHalf<Connection>,
-    database: Arc<dyn Database>,
+    /// From the login on. Nothing before that rests on the log.
+    database: Option<Arc<dyn Database>>,
     courier: Waker,
 }
 
 impl Outbox {
-    pub fn new(socket: WriteHalf<Connection>, database: Arc<dyn Database>, send_timeout: Duration) -> Arc<Outbox> {
+    pub fn new(socket: WriteHalf<Connection>, send_timeout: Duration) -> Arc<Outbox> {
         Arc::new_cyclic(|outbox| {
             let (batch, courier) = (Batch::default(), Arc::new(Courier(outbox.clone())).into());
             let sending = Sending {
@@ -78,11 +66,16 @@ impl Outbox {
                 awaited: false,
                 stall: None,
                 socket,
-                database,
+                database: None,
                 courier,
             };
             Outbox { sending: Mutex::new(sending), session: AtomicWaker::new(), send_timeout }
         })
+    }
+
+    pub fn bind(&self, database: Arc<dyn Database>) {
+        let earlier = self.sending.lock().database.replace(database);
+        assert!(earlier.is_none(), "a position means something only in one database");
     }
 
     /// Sends batches until `refill`, which is given one that has left, empties it. The caller is woken when
@@ -124,14 +117,9 @@ impl Sending {
     fn poll_batch(&mut self, cx: &mut Context) -> Poll<SqlResult<()>> {
         if self.batch.rests_on > self.durable {
             let wait = self.wait.get_or_insert_with(|| {
-                let (database, lsn) = (self.database.clone(), self.batch.rests_on);
-                let earlier = std::mem::take(&mut self.batch.earlier);
-                Box::pin(async move {
-                    for lsn in earlier {
-                        database.durable(lsn).await?;
-                    }
-                    database.durable(lsn).await
-                })
+                let (database, lsn) =
+                    (self.database.clone().expect("statements follow the login"), self.batch.rests_on);
+                Box::pin(async move { database.durable(lsn).await })
             });
             let outcome = ready!(wait.poll_unpin(&mut Context::from_waker(&self.courier)));
             // The log is not asked twice about a commit that it has left in doubt.

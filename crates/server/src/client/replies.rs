@@ -62,19 +62,23 @@ impl Gathering {
         }
         std::mem::swap(&mut sent.bytes, &mut self.batch.bytes);
         sent.rests_on = self.batch.rests_on;
-        sent.earlier.append(&mut self.batch.earlier);
     }
 }
 
 impl Replies {
-    pub fn new(socket: WriteHalf<Connection>, database: Arc<dyn Database>, send_timeout: Duration) -> Replies {
-        Replies { gathering: Mutex::default(), outbox: Outbox::new(socket, database, send_timeout) }
+    pub fn new(socket: WriteHalf<Connection>, send_timeout: Duration) -> Replies {
+        Replies { gathering: Mutex::default(), outbox: Outbox::new(socket, send_timeout) }
+    }
+
+    /// Names the database whose log the replies will wait for.
+    pub fn bind(&self, database: Arc<dyn Database>) {
+        self.outbox.bind(database);
     }
 
     /// Holds back every reply from here on until `lsn` is durable.
     pub fn rest_on(&self, lsn: Lsn) {
         let Gathering { batch, withheld, .. } = &mut *self.gathering.lock();
-        batch.rest_on(lsn);
+        batch.rests_on = batch.rests_on.max(lsn);
         *withheld = None;
     }
 
@@ -170,50 +174,4 @@ fn abridged(text: &str) -> String {
     const FIELD_BYTES_MAX: usize = 4 << 10;
     let kept = &text[..text.floor_char_boundary(FIELD_BYTES_MAX)];
     kept.replace('\0', "\\0") + if kept.len() < text.len() { "..." } else { "" }
-}
-
-#[cfg(test)]
-mod tests {
-    use async_trait::async_trait;
-    use freshet_types::database::{Isolation, Transaction};
-    use freshet_types::{Epoch, Fault};
-
-    use super::*;
-
-    /// A node that has been the primary several times, and has left one commit in doubt.
-    struct Doubting(Lsn);
-
-    #[async_trait]
-    impl Database for Doubting {
-        fn begin(&self, _: Isolation) -> SqlResult<Box<dyn Transaction>> {
-            Err(Fault::Stopping.into())
-        }
-
-        fn is_replica(&self) -> bool {
-            false
-        }
-
-        fn position(&self) -> Lsn {
-            Lsn::MAX
-        }
-
-        async fn durable(&self, lsn: Lsn) -> SqlResult<()> {
-            if lsn == self.0 { Err(Fault::Stopping.into()) } else { Ok(()) }
-        }
-    }
-
-    #[tokio::test]
-    async fn a_later_epoch_does_not_answer_for_a_commit_in_doubt() {
-        let commit_in = |epoch| Epoch(epoch).first() + 100;
-        for (doubtful, is_answered) in [(1, false), (2, false), (3, false), (4, true)] {
-            let (socket, _client) = tokio::io::duplex(1024);
-            let (_, writer) = tokio::io::split(Box::new(socket) as Connection);
-            let replies = Replies::new(writer, Arc::new(Doubting(commit_in(doubtful))), Duration::MAX);
-            for epoch in 1..=3 {
-                replies.rest_on(commit_in(epoch));
-                replies.complete("COMMIT");
-            }
-            assert_eq!(replies.flush().await.is_ok(), is_answered, "with epoch {doubtful} in doubt");
-        }
-    }
 }

@@ -19,6 +19,7 @@ struct Gate {
     asked: Notify,
     verdict: watch::Sender<Option<bool>>,
     ready: AtomicBool,
+    has_ended: watch::Sender<bool>,
 }
 
 #[async_trait]
@@ -43,11 +44,21 @@ impl Database for Gate {
         let synced = *self.verdict.subscribe().wait_for(Option::is_some).await.unwrap() == Some(true);
         if synced { self.primary.durable(lsn).await } else { Err(Fault::Stopping.into()) }
     }
+
+    async fn ended(&self) {
+        self.has_ended.subscribe().wait_for(|&has_ended| has_ended).await.unwrap();
+    }
 }
 
 async fn gated(node: &Node) -> (Arc<Gate>, Front, Wire) {
     let (asked, verdict) = (Notify::new(), watch::Sender::new(None));
-    let gate = Arc::new(Gate { primary: node.primary.clone(), asked, verdict, ready: true.into() });
+    let gate = Arc::new(Gate {
+        primary: node.primary.clone(),
+        asked,
+        verdict,
+        ready: true.into(),
+        has_ended: Default::default(),
+    });
     let front = node.front_for(gate.clone());
     let wire = Wire::log_in(&front.address).await;
     (gate, front, wire)
@@ -84,6 +95,20 @@ async fn a_commit_that_may_not_be_durable_gets_no_answer() {
     let (gate, _front, mut wire) = gated(&node).await;
     gate.verdict.send_replace(Some(false));
     wire.says("INSERT INTO t VALUES (4)", "closed").await;
+}
+
+#[tokio::test]
+async fn sessions_end_with_the_role_that_they_logged_in_to() {
+    let node = Node::start().await;
+    let (gate, front, mut idle) = gated(&node).await;
+    let (mut holder, mut waiter) = (node.wire().await, Wire::log_in(&front.address).await);
+    gate.verdict.send_replace(Some(true));
+    holder.says("BEGIN; DELETE FROM t", "BEGIN; DELETE 3; open").await;
+    waiter.says("BEGIN; DELETE FROM t", "BEGIN").await;
+    gate.has_ended.send_replace(true);
+    idle.hears("FATAL 57P01; closed").await;
+    let last_words = waiter.listen(|heard, _| heard == "closed").await;
+    assert!(["closed", "FATAL 57P01; closed"].contains(&&*last_words), "{last_words}");
 }
 
 #[tokio::test]

@@ -73,7 +73,7 @@ impl Front {
             limits,
             logins: None,
         };
-        Front { task: serve(env, listener, database, options).unwrap(), address }
+        Front { task: serve(env, listener, Arc::new(database), options).unwrap(), address }
     }
 }
 
