@@ -41,7 +41,7 @@ pub(crate) async fn find_start(
                 _ => continue,
             };
             unfinished.sort_by_key(|&(xid, _)| xid);
-            return Ok((database, RecoveryPoint { applied, unfinished }));
+            return Ok((database, RecoveryPoint { unfinished, ..RecoveryPoint::at(applied) }));
         }
     }
 }

@@ -65,7 +65,11 @@ fn apply_large(store: &Store, records: &[Located]) -> Result<Vec<(Lsn, Bytes)>, 
             }
             Record::StreamCommit { xid, .. } => store.commit(xid, located.end())?,
             Record::StreamAbort { xid } => store.abort(xid, located.end())?,
-            Record::Changes { .. } | Record::Heartbeat { .. } | Record::Running { .. } | Record::Epoch { .. } => {}
+            Record::Changes { .. }
+            | Record::Heartbeat { .. }
+            | Record::Running { .. }
+            | Record::Epoch { .. }
+            | Record::Term { .. } => {}
         }
     }
     Ok(commits)

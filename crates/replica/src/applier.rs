@@ -17,7 +17,7 @@ use freshet_env::WorkerPool;
 use freshet_log::Next;
 use freshet_store::{DeferredCommit, Store};
 use freshet_stream::Stream;
-use freshet_types::{Fault, Frame, Located, Lsn, Progress, Record, Timestamp, Xid};
+use freshet_types::{Fault, Frame, Located, Lsn, Progress, Record, Term, Timestamp, Xid};
 use tokio::time::Instant;
 
 use crate::node::Node;
@@ -80,9 +80,18 @@ impl Applier {
     async fn take(&mut self, frame: Frame) -> Result<(), Fault> {
         for located in frame.records()? {
             let (start, end) = (located.start, located.end());
+            if end <= self.end {
+                continue;
+            }
+            if matches!(located.record, Record::StreamCommit { .. } | Record::StreamAbort { .. }) {
+                self.store.announce(end)?;
+            }
             match located.record {
-                _ if end <= self.end => continue,
                 Record::Running { .. } | Record::Epoch { .. } => self.abort_ruled_out(&located).await?,
+                Record::Term { id } => {
+                    self.store.begin_term(Term { start, id })?;
+                    self.abort_ruled_out(&located).await?;
+                }
                 Record::Commit { changes } => {
                     assert!(self.batch.last().is_none_or(|(last, _)| *last < start), "commits come in log order");
                     self.bytes += changes.len();
@@ -107,7 +116,7 @@ impl Applier {
         Ok(())
     }
 
-    /// A stager may begin a transaction of the last epoch just as that ends, so every list is checked.
+    /// A stager may begin a transaction of the last term just as that ends, so every list is checked.
     async fn abort_ruled_out(&mut self, by: &Located) -> Result<(), Fault> {
         by.check_follows(self.end)?;
         self.publish().await?;
@@ -166,6 +175,9 @@ impl Applier {
         assert!(self.end >= self.store.applied(), "only the applier moves the snapshot");
         assert!(self.batch.last().is_none_or(|(start, _)| *start < self.end), "the snapshot ends after whole commits");
         if self.end > self.store.applied() {
+            if !self.batch.is_empty() {
+                self.store.announce(self.end)?;
+            }
             self.write_batch().await?;
             self.store.publish(self.end, self.end)?;
             *self.node.moved_at.lock() = Instant::now();

@@ -28,6 +28,7 @@ mod engine;
 mod estimate;
 mod flush_boundary;
 mod garbage;
+mod history;
 mod horizon_pin;
 mod latest;
 mod layout;

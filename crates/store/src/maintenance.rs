@@ -40,7 +40,7 @@ impl Store {
         let disk = &self.0.env.disk;
         disk.create_dir(into).and_then(|()| disk.remove_dir(into)).map_err(Fault::disk(into))?;
         let copy = Recovered::read(self.0.shared.engine.checkpoint(into, Access::Bulk(&system::span().end))?)?;
-        Ok(system::recovery_point(copy.mark.applied, &copy.transactions, &copy.summaries))
+        Ok(system::recovery_point(copy.mark.applied, &copy.transactions, &copy.summaries, &copy.history))
     }
 
     /// Waits until anyone finds a file damaged: a reader, a compaction or [`Snapshot::scrub`]. The

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use freshet_types::{Fault, Lsn, Progress, RecoveryPoint, TableId, Xid};
+use freshet_types::{Fault, History, Lsn, Progress, RecoveryPoint, TableId, Xid};
 use parking_lot::MutexGuard;
 
 use crate::engine::{Batch, Engine};
@@ -23,6 +23,8 @@ use crate::visibility::Visibility;
 #[derive(Default)]
 pub struct Metadata {
     pub staged_below: Lsn,
+    pub history: History,
+    pub announced: Lsn,
     pub summaries: BTreeMap<Xid, WriteSummary>,
     /// The delete markers that no large transaction answers for.
     pub markers: BTreeMap<TableId, GarbageEstimate>,
@@ -174,7 +176,12 @@ impl<'a> MetadataWriter<'a> {
     }
 
     pub fn recovery_point(&self) -> RecoveryPoint {
-        system::recovery_point(self.visibility.readers.applied(), &self.transactions, &self.metadata.summaries)
+        system::recovery_point(
+            self.visibility.readers.applied(),
+            &self.transactions,
+            &self.metadata.summaries,
+            &self.metadata.history,
+        )
     }
 
     /// Comes before the row is written.

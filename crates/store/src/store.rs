@@ -78,8 +78,17 @@ impl Store {
     }
 
     fn recover(env: &Env, engine: Box<dyn Engine>, visibility: Arc<Visibility>) -> Result<Store, Fault> {
-        let Recovered { mark, tables_with_moves, staged_below, wide_rows, transactions, summaries, markers } =
-            Recovered::read(engine.cursor(Access::Bulk(&system::span().end)))?;
+        let Recovered {
+            mark,
+            tables_with_moves,
+            staged_below,
+            history,
+            announced,
+            wide_rows,
+            transactions,
+            summaries,
+            markers,
+        } = Recovered::read(engine.cursor(Access::Bulk(&system::span().end)))?;
         for transaction in transactions.entries.values().filter(|transaction| transaction.writes_catalog) {
             if let TransactionStatus::Committed(at) = transaction.status {
                 visibility.note_catalog_commit(at);
@@ -93,7 +102,8 @@ impl Store {
         // Before anything is published, so that these are held from the very beginning.
         tables_with_moves.into_iter().for_each(|table| visibility.hold_for_move(table));
         visibility.publish(mark.applied);
-        let metadata = Mutex::new(Metadata { staged_below, summaries, markers, ..Metadata::default() });
+        let metadata =
+            Mutex::new(Metadata { staged_below, history, announced, summaries, markers, ..Metadata::default() });
         let shared = Arc::new(Shared { engine, visibility, metadata, splitting: Mutex::default() });
         shared.note_flushes()?;
         Ok(Store(Arc::new(Inner {

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use freshet_types::wire::Cursor as Bytes;
-use freshet_types::{DISK_VERSION, Fault, Lsn, Malformed, Progress, RecoveryPoint, TableId, WideRows, Xid};
+use freshet_types::{DISK_VERSION, Fault, History, Lsn, Malformed, Progress, RecoveryPoint, TableId, WideRows, Xid};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +42,10 @@ pub enum Key {
     Retired,
     /// An LSN above every position that has been staged.
     StagedBelow,
+    /// [`History`].
+    History,
+    /// An LSN at or above every commit that has been [announced](crate::Store::announce).
+    Announced,
     /// [`WideRows`].
     WideRows,
     /// The [`GarbageEstimate`] of small transactions' deletes.
@@ -69,6 +73,8 @@ impl Key {
             Key::Mark => words(&[1]),
             Key::Retired => words(&[2]),
             Key::StagedBelow => words(&[5]),
+            Key::History => words(&[8]),
+            Key::Announced => words(&[9]),
             Key::WideRows => words(&[6]),
             Key::Markers(table) => words(&[3, table.0]),
             Key::Move(table, position) => words(&[7, table.0, position.0]),
@@ -90,6 +96,8 @@ impl Key {
             [_, 1] => Key::Mark,
             [_, 2] => Key::Retired,
             [_, 5] => Key::StagedBelow,
+            [_, 8] => Key::History,
+            [_, 9] => Key::Announced,
             [_, 6] => Key::WideRows,
             [_, 7, table, position] => Key::Move(TableId(table), Lsn(position)),
             [_, TRANSACTION, xid, 2, 1] => Key::Deferred(Xid(Lsn(xid))),
@@ -144,6 +152,8 @@ pub struct WriteSummary {
 pub struct Recovered {
     pub mark: Flushed,
     pub staged_below: Lsn,
+    pub history: History,
+    pub announced: Lsn,
     pub wide_rows: Option<WideRows>,
     pub tables_with_moves: BTreeSet<TableId>,
     pub transactions: TransactionTable,
@@ -169,6 +179,8 @@ impl Recovered {
                 Key::Mark => all.mark = value(bytes)?,
                 Key::Retired => all.transactions.retired = value(bytes)?,
                 Key::StagedBelow => all.staged_below = value(bytes)?,
+                Key::History => all.history = value(bytes)?,
+                Key::Announced => all.announced = value(bytes)?,
                 Key::WideRows => all.wide_rows = Some(value(bytes)?),
                 Key::Markers(table) => drop(all.markers.insert(table, value(bytes)?)),
                 Key::Move(table, _) => drop(all.tables_with_moves.insert(table)),
@@ -197,10 +209,11 @@ pub fn recovery_point(
     applied: Lsn,
     transactions: &TransactionTable,
     summaries: &BTreeMap<Xid, WriteSummary>,
+    history: &History,
 ) -> RecoveryPoint {
     let unfinished = summaries
         .iter()
         .filter(|(xid, _)| transactions.get(**xid).is_some_and(|transaction| !transaction.status.has_ended_by(applied)))
         .map(|(&xid, summary)| (xid, summary.progress.unwrap_or(Progress::none(xid))));
-    RecoveryPoint { applied, unfinished: unfinished.collect() }
+    RecoveryPoint { applied, unfinished: unfinished.collect(), history: history.through(applied) }
 }

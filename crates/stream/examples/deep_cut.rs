@@ -26,7 +26,7 @@ fn main() -> Outcome {
     };
     let (env, dir) = (Env::system(), PathBuf::from(dir).join("stream"));
     let options = StreamOptions { retain_bytes: 0, log: LogOptions::default() };
-    let start = RecoveryPoint { applied: Lsn::FIRST, unfinished: vec![] };
+    let start = RecoveryPoint::at(Lsn::FIRST);
     let stream = Stream::create(&env, &dir, options, DatabaseId(1), &start)?;
     let tasks = stream.maintain(|| RestartPositions { needed: Lsn::MAX, resume: Lsn::FIRST });
     let spool = stream.spool(XID).ok_or("no spool")?;

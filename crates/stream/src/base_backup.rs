@@ -63,7 +63,7 @@ pub async fn send(
 
 /// For a follower that can get every row from the stream after `applied`.
 pub async fn send_empty(applied: Lsn, link: &mut Link) -> Result<(), Broken> {
-    let point = RecoveryPoint { applied, unfinished: Vec::new() };
+    let point = RecoveryPoint::at(applied);
     link.sender.send(&Message::Manifest(Manifest { point, files: Vec::new() })).await
 }
 

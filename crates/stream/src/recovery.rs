@@ -101,7 +101,8 @@ mod tests {
         World::run(1, async |world| {
             let (env, dir, xid) = (world.machine("replica").env(), Path::new("/stream"), Xid(Lsn::FIRST));
             let options = StreamOptions { retain_bytes: 0, log: LogOptions { segment_bytes: 1024 } };
-            let at = RecoveryPoint { applied: Lsn::FIRST + 1, unfinished: vec![(xid, Progress::none(xid))] };
+            let at =
+                RecoveryPoint { unfinished: vec![(xid, Progress::none(xid))], ..RecoveryPoint::at(Lsn::FIRST + 1) };
             Stream::create(&env, dir, options, DatabaseId(1), &at).unwrap();
             let mut saved: Checkpoint = control::read(&env, &dir.join(FILE)).unwrap().unwrap();
             saved.spools[0].committed = Some((Lsn::ZERO, Progress::none(xid)));

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::run::RUN_BYTES_MAX;
 use crate::wire::{Cursor, put_counted, put_varint};
-use crate::{Checksum, Fault, Lsn, Malformed, Run, Timestamp, Xid};
+use crate::{Checksum, Fault, History, Lsn, Malformed, Run, Timestamp, Xid};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Record {
@@ -51,10 +51,14 @@ pub enum Record {
     Running {
         open: Vec<(Xid, Progress)>,
     },
-    /// The first record of an [`Epoch`](crate::Epoch). It aborts every open transaction. The log before
-    /// it ended at `after`: a node that holds anything between there and here holds what never happened.
+    /// Behind PostgreSQL, the first record of a session with the source. It aborts every open transaction. The log
+    /// before it ended at `after`: a node that holds anything between there and here holds what never happened.
     Epoch {
         after: Lsn,
+    },
+    /// A leader's first record. It aborts every open transaction. See [`History`] for the id.
+    Term {
+        id: u64,
     },
 }
 
@@ -80,9 +84,16 @@ pub struct RecoveryPoint {
     pub applied: Lsn,
     /// Every large transaction that the copy knows and that had not ended by `applied`, in id order.
     pub unfinished: Vec<(Xid, Progress)>,
+    /// Through `applied`.
+    pub history: History,
 }
 
 impl RecoveryPoint {
+    /// With no transaction open, in a log that has had no term.
+    pub fn at(applied: Lsn) -> RecoveryPoint {
+        RecoveryPoint { applied, unfinished: Vec::new(), history: History::default() }
+    }
+
     /// The furthest position of which the copy holds anything.
     pub fn reach(&self) -> Lsn {
         self.unfinished.iter().map(|(_, progress)| progress.through).fold(self.applied, Lsn::max)
@@ -106,7 +117,7 @@ impl Located {
         xid.0 < self.start
             && match &self.record {
                 Record::Running { open } => open.iter().all(|&(listed, _)| listed != xid),
-                record => matches!(record, Record::Epoch { .. }),
+                record => matches!(record, Record::Epoch { .. } | Record::Term { .. }),
             }
     }
 
@@ -131,6 +142,7 @@ mod tag {
     pub const HEARTBEAT: u8 = 7;
     pub const RUNNING: u8 = 8;
     pub const EPOCH: u8 = 9;
+    pub const TERM: u8 = 10;
 }
 
 impl Record {
@@ -190,6 +202,10 @@ impl Record {
                 out.push(tag::EPOCH);
                 put_varint(out, after.0);
             }
+            Record::Term { id } => {
+                out.push(tag::TERM);
+                out.extend(id.to_le_bytes());
+            }
         }
     }
 
@@ -217,6 +233,7 @@ impl Record {
                 Record::Running { open: (0..cursor.varint()?).map(|_| progress(cursor)).collect::<Result<_, _>>()? }
             }
             tag::EPOCH => Record::Epoch { after: Lsn(cursor.varint()?) },
+            tag::TERM => Record::Term { id: u64::from_le_bytes(cursor.array()?) },
             _ => return Err(Malformed("unknown kind of record")),
         })
     }

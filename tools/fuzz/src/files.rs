@@ -121,7 +121,7 @@ fn open_stream(env: &Env) -> Result<(), Fault> {
 }
 
 fn beginning() -> RecoveryPoint {
-    RecoveryPoint { applied: Lsn::FIRST, unfinished: Vec::new() }
+    RecoveryPoint::at(Lsn::FIRST)
 }
 
 pub fn new_stream(env: &Env) -> Stream {

@@ -124,6 +124,7 @@ fn describe_record(located: &Located) -> String {
         }
         Record::StreamAbort { xid } => format!("StreamAbort of {xid}"),
         Record::Heartbeat { time } => format!("Heartbeat at {}", timestamp(time.0 as i64)),
+        Record::Term { id } => format!("Term {id:016x}"),
         Record::Epoch { after } => format!("Epoch, going on from {after}"),
         Record::Running { open } => {
             let open: Vec<_> =

@@ -112,8 +112,7 @@ impl Node {
                         Err(interruption) => self.endure(interruption, Duration::ZERO).await,
                     }
                 };
-                let stream =
-                    Stream::create(env, dir, options, database, &RecoveryPoint { applied, unfinished: vec![] })?;
+                let stream = Stream::create(env, dir, options, database, &RecoveryPoint::at(applied))?;
                 (Catalogs::create(env, dir)?, stream)
             }
         };

@@ -59,7 +59,7 @@ pub fn check(records: &[Located]) -> usize {
             Record::Running { open: listed } => {
                 assert_eq!(*listed, Vec::from_iter(open.iter().map(|(&xid, told)| (xid, told.progress()))));
             }
-            Record::Epoch { .. } => open.clear(),
+            Record::Epoch { .. } | Record::Term { .. } => open.clear(),
             Record::Heartbeat { .. } => {}
         }
     }

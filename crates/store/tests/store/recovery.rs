@@ -17,8 +17,10 @@ fn the_recovery_point_lists_every_transaction_that_had_not_ended_by_it() {
         let progress = Progress { through: history.end, checksum: Checksum(7) };
         history.store.mark_staged(open, progress).unwrap();
         history.commit(ended);
-        let point =
-            RecoveryPoint { applied: history.end, unfinished: vec![(open, progress), (ahead, Progress::none(ahead))] };
+        let point = RecoveryPoint {
+            unfinished: vec![(open, progress), (ahead, Progress::none(ahead))],
+            ..RecoveryPoint::at(history.end)
+        };
         history.store.commit(ahead, history.end + 1).unwrap();
         history.store.flush().unwrap();
         history.small(insert(2..3, "lost"));
