@@ -1,102 +1,132 @@
-//! Reads the primary's log, has it sorted, and confirms it.
+//! Reads the committed log from one voter after another, and has it sorted.
 //!
 //! Invariant: a commit is released only once it, every earlier commit and all their spools are synced
-//! here. That is also when it is confirmed to the primary. Chunks are offered at once, since they show
-//! nothing by themselves.
+//! here. Chunks are offered at once, since they show nothing by themselves.
 
-use std::convert::Infallible;
-use std::sync::Arc;
-
-use freshet_env::Env;
-use freshet_net::peer::{Broken, Fence, Link, Message, PING_INTERVAL, Request, STALE_AFTER, WalReader, dial};
+use freshet_net::peer::{Broken, Link, Message, PING_INTERVAL, Request, STALE_AFTER, WalReader, dial};
+use freshet_stream::Stream;
 use freshet_stream::lanes::receive_frames;
-use freshet_stream::{Stream, Trouble};
-use freshet_types::{DatabaseId, Fault, Record, RecoveryPoint};
+use freshet_types::{DatabaseId, Fault, Lsn, Record, RecoveryPoint};
 use tokio::time::Instant;
+use tracing::info;
 
-use crate::gate::Gate;
-use crate::partial::PartialSpools;
+use crate::shell::Shell;
 use crate::sorter::Sorter;
+use crate::voters::Voters;
 
-/// The primary lets large writers run only so far ahead of our reports, so make one at least this often.
+/// The leader lets large writers run only so far ahead of our reports, so make one at least this often.
 const REPORT_BYTES: u64 = 512 << 10;
 
-/// The first place in the primary's oldest log at which all open transactions are known.
-pub(crate) async fn find_start(
-    env: &Env,
-    source: &str,
-    database: Option<DatabaseId>,
-) -> Result<(DatabaseId, RecoveryPoint), Broken> {
-    let (mut link, database) = dial(env, source, database, Request::Wal(None)).await?;
+/// The first place in a voter's oldest log at which all open transactions are known.
+pub(crate) async fn find_start(shell: &Shell, voters: &Voters) -> Result<(DatabaseId, RecoveryPoint), Broken> {
+    let (index, known) = (voters.choose().await?, *voters.database.lock());
+    let finding = async {
+        let (mut link, database) = dial(&shell.env, &voters.addresses[index], known, Request::Wal(None)).await?;
+        Ok((database, read_start(&mut link).await?))
+    };
+    let found = tokio::select! {
+        biased;
+        found = finding => found,
+        () = voters.superseded(index) => return Err(Broken::Peer("turning to another voter".into())),
+    };
+    found.map_err(|broken: Broken| {
+        voters.on_link_broken(index, &broken, Lsn::MAX);
+        Broken::Peer(waiting_for(voters, index, &broken))
+    })
+}
+
+async fn read_start(link: &mut Link) -> Result<RecoveryPoint, Broken> {
+    let history = match link.receiver.receive(STALE_AFTER).await? {
+        Message::History(history) => history,
+        other => return Err(Broken::unexpected(&other)),
+    };
     loop {
         let frame = match link.receiver.receive(STALE_AFTER).await? {
             Message::Frame(frame) => frame,
+            Message::Ping => {
+                link.sender.send(&Message::Ping).await?;
+                continue;
+            }
             other => return Err(Broken::unexpected(&other)),
         };
         for located in frame.records().map_err(Fault::from)? {
             let (applied, mut unfinished) = match &located.record {
                 Record::Running { open } => (located.end(), open.clone()),
                 // From before the record, so that replicas which stand there can be served.
-                Record::Epoch { after } => (*after, Vec::new()),
+                Record::Term { .. } => (located.start, Vec::new()),
                 _ => continue,
             };
             unfinished.sort_by_key(|&(xid, _)| xid);
-            return Ok((database, RecoveryPoint { unfinished, ..RecoveryPoint::at(applied) }));
+            return Ok(RecoveryPoint { applied, unfinished, history: history.through(applied) });
         }
     }
 }
 
-pub(crate) struct Decoding {
-    pub stream: Stream,
-    pub sorter: Sorter,
-    pub partial: Arc<PartialSpools>,
+pub(crate) struct Decoding<'a> {
+    pub shell: &'a Shell,
+    pub voters: &'a Voters,
+    pub stream: &'a Stream,
+    pub sorter: &'a mut Sorter,
 }
 
-impl Decoding {
-    /// Decodes until the link breaks. Unless the fault was ours, it can be called again.
-    pub async fn follow(
-        &mut self,
-        env: &Env,
-        source: &str,
-        fence: Option<Fence>,
-        gate: &Gate,
-        trouble: &Trouble,
-    ) -> Broken {
-        let following = async {
-            let (after, received, incarnation) = (self.sorter.position(), self.stream.received(), gate.incarnation);
-            let request = Request::Wal(Some(WalReader { after, received, incarnation, fence: fence.clone() }));
-            let (mut link, _) = dial(env, source, Some(self.stream.database()), request).await?;
-            // The last confirmation may have been lost, and a primary that is waiting for it may log no more.
-            self.confirm(&mut link, &fence).await?;
-            let (mut reported, mut reported_at) = (self.sorter.position(), Instant::now());
-            loop {
-                let frames = receive_frames(&mut link.receiver, self.sorter.position()).await?;
-                let pass = gate.enter(&fence).await?;
-                self.sorter.sort(&frames).await?;
-                let confirmed = self.confirm(&mut link, &fence).await;
-                self.stream.release();
-                pass.leave(self.stream.received());
-                confirmed?;
-                trouble.clear();
-
-                // A slow disk here holds back the primary's large writers, and not its small ones.
-                let taken = self.sorter.taken().max(reported);
-                if taken - reported >= REPORT_BYTES || reported_at.elapsed() >= PING_INTERVAL {
-                    (reported, reported_at) = (taken, Instant::now());
-                    link.sender.send(&Message::Position(taken)).await?;
+impl Decoding<'_> {
+    /// Decodes until no voter's log goes back far enough, and then says so.
+    pub async fn run(&mut self) -> Result<String, Fault> {
+        let Decoding { shell: Shell { env, trouble, .. }, voters, stream, .. } = *self;
+        loop {
+            env.room.wait().await;
+            let index = match voters.choose().await {
+                Ok(index) => index,
+                Err(silence) => {
+                    trouble.report(silence.to_string());
+                    continue;
                 }
+            };
+            match self.follow(index).await {
+                Ok(()) => info!("leaving {} for {}", voters.addresses[index], voters.current()),
+                Err(Broken::Local(fault)) => return Err(fault),
+                Err(broken) if voters.on_link_broken(index, &broken, stream.received()) => {
+                    return Ok("no voter's log goes back to where this decoder stands".into());
+                }
+                Err(broken) => trouble.report(waiting_for(voters, index, &broken)),
             }
-        };
-        let Err(broken): Result<Infallible, Broken> = following.await;
-        broken
-    }
-
-    /// Every commit on the primary is waiting for this. One that has set no fence waits for nobody.
-    async fn confirm(&self, link: &mut Link, fence: &Option<Fence>) -> Result<(), Broken> {
-        if fence.is_some() {
-            link.sender.send(&self.partial.confirmation(self.sorter.position())).await
-        } else {
-            Ok(())
         }
     }
+
+    /// Returns once another voter is better. That is noticed only between batches, so none is ever sorted in part.
+    async fn follow(&mut self, index: usize) -> Result<(), Broken> {
+        let Decoding { shell, voters, stream, .. } = *self;
+        let request = Request::Wal(Some(WalReader { after: self.sorter.position(), tip: stream.tip() }));
+        let mut superseded = std::pin::pin!(voters.superseded(index));
+        let (mut link, _) = tokio::select! {
+            biased;
+            () = &mut superseded => return Ok(()),
+            dialled = dial(&shell.env, &voters.addresses[index], Some(stream.database()), request) => dialled?,
+        };
+        let (mut reported, mut reported_at) = (self.sorter.position(), Instant::now());
+        loop {
+            let frames = tokio::select! {
+                biased;
+                () = &mut superseded => return Ok(()),
+                frames = receive_frames(&mut link.receiver, self.sorter.position()) => frames?,
+            };
+            if let Some(last) = frames.last() {
+                voters.on_frames(index, last.end);
+                shell.trouble.clear();
+            }
+            self.sorter.sort(&frames).await?;
+            stream.release();
+
+            // A slow disk here holds back the primary's large writers, and not its small ones.
+            let taken = self.sorter.taken().max(reported);
+            if taken - reported >= REPORT_BYTES || reported_at.elapsed() >= PING_INTERVAL {
+                (reported, reported_at) = (taken, Instant::now());
+                link.sender.send(&Message::Position(taken)).await?;
+            }
+        }
+    }
+}
+
+fn waiting_for(voters: &Voters, index: usize, broken: &Broken) -> String {
+    format!("waiting for the primary at {}: {broken}", voters.addresses[index])
 }

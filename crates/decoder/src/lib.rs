@@ -6,68 +6,55 @@
 //!          └─ runs and cuts ─→ reorder buffer ─→ sealers ───────→ spools ─────→ bulk lanes
 //! ```
 //!
-//! All that it holds can be read again from the primary. So when its files are damaged, or too old
-//! for the primary's log to continue, its [`Shell`] empties them, and it refills itself.
-//!
-//! It is also the second copy of each commit, and has a say in who the primary is: see [`custody`] and [`gate`].
+//! All that it holds can be read again from any voter, and no commit waits for it. So when its files are damaged, or
+//! too old for any voter's log to continue, its [`Shell`] empties them, and it refills itself.
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
-mod admission;
-mod custody;
+mod choice;
 mod decoding;
 mod followers;
-mod gate;
 mod options;
-mod partial;
 mod reorder_buffer;
 mod sealers;
 mod shell;
 mod sorter;
+mod voters;
 
+use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use async_trait::async_trait;
-use freshet_env::{Env, Listener};
-use freshet_net::peer;
-use freshet_net::peer::{Broken, Fence, Link, Message, RETRY_PAUSE, Request, Service, Standing};
+use freshet_env::{Env, Listener, Priority};
+use freshet_net::peer::{self, Broken, Link, Message, RETRY_PAUSE, Request, STALE_AFTER, Service};
 use freshet_net::status::NodeStatus;
 use freshet_stream::{Stream, base_backup, lanes};
-use freshet_types::{DatabaseId, Fault, Lsn};
-use parking_lot::Mutex;
-use tokio::time::Instant;
+use freshet_types::{DatabaseId, Fault, Lsn, Tip};
+use tokio::time::{sleep, timeout};
 
-use crate::admission::Admission;
-use crate::custody::Custody;
 use crate::decoding::Decoding;
 pub use crate::followers::Followers;
-use crate::gate::Gate;
 pub use crate::options::DecoderOptions;
-use crate::partial::PartialSpools;
 pub use crate::shell::{Decoder, FrontEnd, Shell, StreamEnd};
 pub use crate::sorter::Sorter;
+use crate::voters::Voters;
 
 struct Node {
     shell: Shell,
-    /// Outlives a refill, so that a decoder never changes database by itself.
-    database: Mutex<Option<DatabaseId>>,
-    gate: Gate,
-    custody: Arc<Custody>,
-    admission: Admission,
-    started_at: Instant,
+    voters: Arc<Voters>,
+    /// The stream has reached a position that the primary gave since it was opened. Only status depends on this.
+    has_caught_up: AtomicBool,
 }
 
 impl Decoder {
     /// Behind Freshet's own primary.
     pub fn start(env: &Env, options: DecoderOptions, peers: Box<dyn Listener>) -> Result<Decoder, Fault> {
-        let node = Node {
-            gate: Gate::open(env, &options.data)?,
-            custody: Arc::new(Custody::open(env, &options.data, options.is_cap_strict)),
-            shell: Shell::new(env, options),
-            database: Mutex::default(),
-            admission: Admission::default(),
-            started_at: Instant::now(),
-        };
+        if options.sources.is_empty() {
+            return Err(Fault::Setup("a decoder needs a voter to read; pass --source".into()));
+        }
+        let voters = Arc::new(Voters::new(env, options.sources.clone()));
+        let node = Node { shell: Shell::new(env, options), voters, has_caught_up: AtomicBool::new(false) };
         Ok(Decoder::start_with(node, peers))
     }
 }
@@ -79,154 +66,96 @@ impl FrontEnd for Node {
     }
 
     async fn run_stream(&self) -> StreamEnd {
-        match self.decode().await {
-            Broken::TooOld(why) => {
-                StreamEnd::Refill(format!("the primary at {} cannot continue: {why}", self.source()))
-            }
-            Broken::Local(Fault::Diverged(why)) if self.gate.fence().is_some() => StreamEnd::Refill(why),
-            // A primary that fences nobody cannot know that it has lost nothing.
-            Broken::Local(Fault::Diverged(why)) => {
-                self.shell
-                    .trouble
-                    .alarm(format!("{why}; restore the primary's directory, or empty this one to follow it"));
-                StreamEnd::Wait
-            }
-            Broken::Local(fault) => fault.into(),
-            Broken::Peer(why) => {
-                self.report(&why);
-                StreamEnd::Wait
-            }
-        }
+        let (shell, voters) = (&self.shell, self.voters.clone());
+        let _watching = shell.env.spawn("voters", Priority::Normal, async move { match voters.watch().await {} });
+        let (stream, resume) = match shell.unless_stopping(self.open_or_begin()).await.flatten() {
+            Ok(opened) => opened,
+            Err(fault) => return fault.into(),
+        };
+        self.has_caught_up.store(false, Relaxed);
+        let mut sorter = shell.offer(&stream, resume);
+        let mut decoding = Decoding { shell, voters: &self.voters, stream: &stream, sorter: &mut sorter };
+        let too_far_behind = tokio::select! {
+            biased;
+            ended = shell.while_good(&stream, decoding.run()) => ended,
+            never = self.catch_up(&stream) => match never {},
+            never = stream.detect_forks(|tip| self.ask_position(stream.database(), tip, 1)) => match never {},
+        };
+        let fault = shell.close(sorter).await.map(StreamEnd::from);
+        fault.or(too_far_behind.map(StreamEnd::Refill)).unwrap_or(Fault::Stopping.into())
     }
 
     fn describe(&self, status: &mut NodeStatus) {
-        let starting = self.shell.stream().is_err().then(|| "starting".into());
-        status.cause = self.shell.trouble.latest().or(starting).or(self.admission.obstacle());
-        status.upstream = Some(self.source());
+        let stream = self.shell.stream().ok();
+        let fork = stream.as_ref().and_then(|stream| stream.watch_fork().borrow().clone());
+        let behind = (!self.has_caught_up.load(Relaxed)).then(|| "catching up with the primary".into());
+        status.cause = fork.or(self.shell.trouble.latest()).or(stream.map_or(Some("starting".into()), |_| behind));
+        status.upstream = Some(self.voters.current().to_owned());
     }
 }
 
 impl Node {
-    async fn decode(&self) -> Broken {
-        let shell @ Shell { env, followers, trouble, .. } = &self.shell;
-        let (stream, resume) = match shell.unless_stopping(self.open_or_begin()).await {
-            Ok(Ok(opened)) => opened,
-            Ok(Err(broken)) => return broken,
-            Err(stopping) => return stopping.into(),
-        };
-        let admission = self.admission.seek(self, &stream);
-        let partial = Arc::new(PartialSpools::of(&stream));
-        let (custody, kept) = (self.custody.clone(), stream.clone());
-        let sorter = shell.offer(&stream, resume, move || custody.needed_after(&kept));
-        let mut decoding = Decoding { stream: stream.clone(), sorter, partial: partial.clone() };
-        let vouching = async {
-            tokio::join!(admission, partial.find_voucher(env, followers));
-            std::future::pending().await
-        };
-        let following = async {
-            loop {
-                env.room.wait().await;
-                let fence = self.gate.fence();
-                match decoding.follow(env, &self.source_under(&fence), fence, &self.gate, trouble).await {
-                    Broken::Peer(why) => self.report(&why),
-                    Broken::Local(fault) => return Err(fault),
-                    too_old => return Ok(too_old),
-                }
-                decoding.sorter.note_source_away();
-                tokio::time::sleep(env.jittered(RETRY_PAUSE)).await;
-            }
-        };
-        let ended = tokio::select! {
-            biased;
-            ended = shell.while_good(&stream, following) => ended,
-            never = vouching => never,
-        };
-        shell.close(decoding.sorter).await.map(Broken::from).or(ended).unwrap_or(Fault::Stopping.into())
-    }
-
-    async fn open_or_begin(&self) -> Result<(Stream, Lsn), Broken> {
+    async fn open_or_begin(&self) -> Result<(Stream, Lsn), Fault> {
         let (env, dir, options) = (&self.shell.env, self.shell.dir(), self.shell.stream_options());
-        if let Some((stream, resume)) = Stream::open(env, &dir, options)? {
-            *self.database.lock() = Some(stream.database());
-            self.gate.found(stream.received()).await;
-            return Ok((stream, resume));
+        let opened = match Stream::open(env, &dir, options)? {
+            Some(opened) => opened,
+            None => loop {
+                match decoding::find_start(&self.shell, &self.voters).await {
+                    Ok((database, point)) => {
+                        break (Stream::create(env, &dir, options, database, &point)?, point.applied);
+                    }
+                    Err(broken) => self.shell.trouble.report(broken.to_string()),
+                }
+            },
+        };
+        *self.voters.database.lock() = Some(opened.0.database());
+        Ok(opened)
+    }
+
+    /// Whoever restarts the decoders one by one waits for this before stopping the next.
+    async fn catch_up(&self, stream: &Stream) -> Infallible {
+        let mut released = stream.watch_released();
+        loop {
+            match self.ask_position(stream.database(), stream.tip(), 1).await {
+                // If this takes long, the primary will have moved on meanwhile.
+                Ok(target) if timeout(STALE_AFTER, released.wait_for(|&at| at >= target.lsn)).await.is_ok() => break,
+                _ => sleep(self.shell.env.jittered(RETRY_PAUSE)).await,
+            }
         }
-        self.gate.found(Lsn::ZERO).await;
-        let (known, fence) = (*self.database.lock(), self.gate.fence());
-        let (database, point) = decoding::find_start(env, &self.source_under(&fence), known).await?;
-        let pass = self.gate.enter(&fence).await?;
-        let stream = Stream::create(env, &dir, options, database, &point)?;
-        *self.database.lock() = Some(database);
-        pass.leave(point.applied);
-        Ok((stream, point.applied))
+        self.has_caught_up.store(true, Relaxed);
+        std::future::pending().await
     }
 
-    fn source(&self) -> String {
-        self.source_under(&self.gate.fence())
-    }
-
-    fn source_under(&self, fence: &Option<Fence>) -> String {
-        fence.as_ref().and_then(|fence| fence.owner.address()).unwrap_or(&self.shell.options.source).clone()
-    }
-
-    fn report(&self, why: &str) {
-        self.shell.trouble.report(format!("waiting for the primary at {}: {why}", self.source()));
+    async fn ask_position(&self, database: DatabaseId, tip: Tip, hops: u8) -> Result<Tip, Broken> {
+        peer::ask_position(&self.shell.env, self.voters.best_informed()?, database, tip, hops).await
     }
 }
 
 #[async_trait]
 impl Service for Node {
     fn database(&self) -> Option<DatabaseId> {
-        *self.database.lock()
-    }
-
-    fn notice(&self, request: &Request) {
-        self.shell.note_follower(request);
-        self.custody.note_call(request);
+        *self.voters.database.lock()
     }
 
     async fn answer(&self, request: Request, link: &mut Link) -> Result<(), Broken> {
-        let Shell { env, options, followers, .. } = &self.shell;
-        let (stream, source) = (|| self.shell.stream(), &self.source());
+        let (Shell { env, options, .. }, stream) = (&self.shell, || self.shell.stream());
         match request {
-            Request::Commits { after, .. } => lanes::send_commits(&stream()?, after, link).await,
-            Request::Spools(holdings) => lanes::send_spools(&stream()?, holdings, link).await,
-            Request::BaseBackup => base_backup::relay(env, source, stream()?.database(), request, link).await,
-            Request::Salvage => {
-                let replica = followers.next().ok_or_else(|| Broken::Peer("no replica follows it".into()))?;
-                base_backup::relay(env, &replica, stream()?.database(), request, link).await
+            Request::Commits { after, tip, .. } => lanes::send_commits(&stream()?, after, tip, link).await,
+            Request::Spools { holdings, tip } => lanes::send_spools(&stream()?, holdings, tip, link).await,
+            Request::Watch { .. } => {
+                let stream = stream()?;
+                lanes::send_progress_reports(&stream, link, || stream.progress_report()).await
             }
-            Request::Fence(offered) => {
-                let ((fence, position), incarnation) = (self.gate.offer(offered).await?, self.gate.incarnation);
-                let (age, witness) = (self.started_at.elapsed(), followers.furthest());
-                let standing = Standing { incarnation, fence, database: self.database(), position, age, witness };
-                link.sender.send(&Message::Standing(standing)).await
+            Request::BaseBackup => {
+                base_backup::relay(env, self.voters.best_informed()?, stream()?.database(), link).await
             }
-            Request::Promote { .. } => Err(Broken::Peer("it is a decoder; --replica must name a replica".into())),
-            Request::Position { hops } => {
-                let position = peer::ask_position(env, source, stream()?.database(), hops).await?;
-                link.sender.send(&Message::Position(position)).await
+            Request::Position { tip, hops } => {
+                let position = self.ask_position(stream()?.database(), tip, hops).await?;
+                link.sender.send(&Message::Tip(position)).await
             }
             Request::StatusReports => peer::refer(&options.gossip, request, link).await,
-            Request::Watch { received, follower } => {
-                let report = || {
-                    // For as long as its watch stands, the follower holds at least what it said.
-                    followers.note(&follower, received);
-                    stream().ok().map(|stream| stream.progress_report())
-                };
-                // A primary that sets no fence counts on no second copy.
-                let on_secured = |position| {
-                    if let (Ok(stream), Some(_)) = (stream(), self.gate.fence()) {
-                        self.custody.note(&stream, position);
-                    }
-                };
-                lanes::send_progress_reports(link, report, on_secured).await
-            }
-            Request::Vouch(_) => Err(Broken::Peer("it is a decoder".into())),
             Request::Verify => Err(Broken::Peer("it is a decoder, and holds no rows".into())),
-            Request::Wal(_) | Request::Admission(_) => {
-                Err(Broken::Peer("it is a decoder; --source must name the primary".into()))
-            }
+            _ => Err(Broken::Peer("it is a decoder, and not a voter; correct the address".into())),
         }
     }
 }

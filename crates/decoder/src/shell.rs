@@ -33,8 +33,6 @@ pub trait FrontEnd: Service {
 }
 
 pub enum StreamEnd {
-    /// It has been reported, and may pass.
-    Wait,
     /// The stream is of no more use, for this reason.
     Refill(String),
     Fault(Fault),
@@ -91,7 +89,6 @@ async fn run(front_end: Arc<dyn FrontEnd>) -> Result<(), Fault> {
     let shell = front_end.shell();
     loop {
         let pause = match front_end.run_stream().await {
-            StreamEnd::Wait => shell.env.jittered(RETRY_PAUSE),
             StreamEnd::Refill(reason) => {
                 shell.trouble.alarm(format!("refilling from the primary, because {reason}"));
                 shell.refills.fetch_add(1, Relaxed);
@@ -139,8 +136,8 @@ impl Shell {
     }
 
     pub fn note_follower(&self, request: &Request) {
-        if let Request::Commits { after: received, follower } | Request::Watch { received, follower } = request {
-            self.followers.note(follower, *received);
+        if let Request::Commits { follower, .. } | Request::Watch { follower } = request {
+            self.followers.note(follower);
         }
     }
 
@@ -148,10 +145,10 @@ impl Shell {
         self.stopping.run_until_cancelled(work).await.ok_or(Fault::Stopping)
     }
 
-    /// Offers the stream to followers, until [`Shell::close`]. All after `needed_after` is kept, whatever the cap.
-    pub fn offer(&self, stream: &Stream, resume: Lsn, needed_after: impl Fn() -> Lsn + Send + 'static) -> Sorter {
+    /// Offers the stream to followers, until [`Shell::close`].
+    pub fn offer(&self, stream: &Stream, resume: Lsn) -> Sorter {
         *self.stream.lock() = Some(stream.clone());
-        Sorter::start(&self.env, &self.options, stream.clone(), resume, self.buffered_bytes.clone(), needed_after)
+        Sorter::start(&self.env, &self.options, stream.clone(), resume, self.buffered_bytes.clone())
     }
 
     /// `None` if the stream fails, the work does, or the node stops. [`Shell::close`] then says why.

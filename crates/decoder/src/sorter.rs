@@ -5,7 +5,7 @@
 //! checkpoint. Whatever the commit log or a spool holds already is skipped.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use freshet_env::{Env, Task};
 use freshet_stream::{RestartPositions, Stream};
@@ -32,7 +32,6 @@ pub struct Sorter {
     sealers: Sealers,
     /// Every record before this is in the stream, or in the sealers' queues.
     handed_over: Arc<Mutex<Lsn>>,
-    is_source_away: Arc<AtomicBool>,
     tasks: Vec<Task>,
 }
 
@@ -43,22 +42,22 @@ impl Sorter {
         stream: Stream,
         resume: Lsn,
         buffered_bytes: Arc<AtomicU64>,
-        needed_after: impl Fn() -> Lsn + Send + 'static,
     ) -> Sorter {
         let share = (options.memory_bytes.saturating_sub(OVERHEAD_BYTES) / 3)
             .max(QUEUE_BYTES_MIN)
             .min(options.memory_bytes / 3);
         let limits = Limits { budget_bytes: share, chunk_bytes: options.chunk_bytes, chunk_age: options.chunk_age };
         let (sealers, mut tasks) = Sealers::start(env, &stream, share);
-        let (handed_over, is_source_away) = (Arc::new(Mutex::new(resume)), Arc::new(AtomicBool::new(true)));
+        let handed_over = Arc::new(Mutex::new(resume));
         tasks.extend(stream.maintain({
             let (handed_over, unsealed) = (handed_over.clone(), sealers.unsealed.clone());
-            let (room, is_away) = (env.room.clone(), is_source_away.clone());
             move || {
                 // In the order that records travel, so that none can slip past both.
                 let handed_over = *handed_over.lock();
-                let needed = if is_away.load(Relaxed) && room.check().is_ok() { Lsn::ZERO } else { needed_after() };
-                RestartPositions { needed, resume: unsealed.oldest().map_or(handed_over, |it| it.min(handed_over)) }
+                RestartPositions {
+                    needed: Lsn::MAX,
+                    resume: unsealed.oldest().map_or(handed_over, |it| it.min(handed_over)),
+                }
             }
         }));
         Sorter {
@@ -68,7 +67,6 @@ impl Sorter {
             buffered_bytes,
             sealers,
             handed_over,
-            is_source_away,
             tasks,
         }
     }
@@ -77,11 +75,6 @@ impl Sorter {
         for task in self.tasks {
             task.stop().await;
         }
-    }
-
-    /// Nothing is let go until more frames come: nothing grows meanwhile, and what is here may be the only copy.
-    pub fn note_source_away(&self) {
-        self.is_source_away.store(true, Relaxed);
     }
 
     /// The end of what has been sorted.
@@ -96,7 +89,6 @@ impl Sorter {
 
     /// On return the commit log is synced through the end of the frames, even if they held no record for it.
     pub async fn sort(&mut self, frames: &[Frame]) -> Result<(), Fault> {
-        self.is_source_away.store(false, Relaxed);
         let (received, now) = (self.stream.received(), Instant::now());
         let (mut commits, mut building, mut finishing) = (Vec::new(), FrameBuilder::new(received), Vec::new());
         for frame in frames {

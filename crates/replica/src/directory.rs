@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! copy         names the database and the store; written last, so half a base backup counts as none
-//! store/<n>/   each base backup gets a new name, since reports may still be reading the last
+//! store/<n>/   each base backup gets a new name, and the last is kept until the new one is whole
 //! stream/      the commit log and the spools
 //! seeds/       checkpoints on their way to other replicas
 //! ```
@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use crate::ReplicaOptions;
 
 const COPY: &str = "copy";
+const STORES: &str = "store";
 /// Left out of the store's budget for code, stacks, links' buffers and chunks being staged.
 const OVERHEAD_BYTES: u64 = 96 << 20;
 const STORE_BYTES_MIN: u64 = 16 << 20;
@@ -73,10 +74,13 @@ impl DataDirectory {
         Store::create(&self.env, &self.store(current), at, self.store)
     }
 
-    /// The stream that is there, or else a new one that goes on from the store.
+    /// The stream that is there, or else a new one that goes on from the store. One that begins later was made for a
+    /// base backup which was never finished.
     pub fn open_stream(&self, current: &CurrentStore, store: &Store) -> Result<Stream, Fault> {
         match Stream::open(&self.env, &self.stream(), self.stream)? {
-            Some((stream, _)) if stream.database() == current.database => Ok(stream),
+            Some((stream, _)) if stream.database() == current.database && stream.oldest_served() <= store.applied() => {
+                Ok(stream)
+            }
             _ => {
                 // The store must never recover to a point before the stream's start.
                 store.flush()?;
@@ -89,20 +93,32 @@ impl DataDirectory {
         Stream::create(&self.env, &self.stream(), self.stream, database, at)
     }
 
-    /// From here on the directory counts as empty, though its files stay until a base backup needs the room.
+    /// For a store that is wrong. From here on the directory counts as empty, though its files stay until a base backup
+    /// is on its way.
     pub fn disown(&self) -> Result<(), Fault> {
         control::remove(&self.env, &self.data.join(COPY))
     }
 
-    /// Makes room for a base backup, and names it.
-    pub fn clear(&self, database: DatabaseId) -> Result<CurrentStore, Fault> {
-        self.disown()?;
-        self.remove(&self.data.join("store"))?;
-        Ok(CurrentStore { database, store: format!("store/{:016x}", self.env.random.next_u64()).into() })
+    /// Names a store that is to come.
+    pub fn next_store(&self, database: DatabaseId) -> CurrentStore {
+        CurrentStore { database, store: Path::new(STORES).join(format!("{:016x}", self.env.random.next_u64())) }
     }
 
     pub fn adopt(&self, current: &CurrentStore) -> Result<(), Fault> {
         control::write(&self.env, &self.data.join(COPY), current)
+    }
+
+    /// Removes every store but the current one: those that it replaced, and base backups that were never finished.
+    pub fn remove_other_stores(&self) -> Result<(), Fault> {
+        let (stores, current) = (self.data.join(STORES), self.current_store()?);
+        let names = self.env.disk.list(&stores).unwrap_or_default();
+        let is_current = |dir: &PathBuf| current.as_ref().is_some_and(|current| self.store(current) == *dir);
+        let others: Vec<_> = names.iter().map(|name| stores.join(name)).filter(|dir| !is_current(dir)).collect();
+        // After a failed write, the disk may still name another store than the file that we read.
+        if !others.is_empty() {
+            self.env.disk.sync_dir(&self.data).map_err(Fault::disk(&self.data))?;
+        }
+        others.iter().try_for_each(|dir| self.remove(dir))
     }
 
     fn remove(&self, dir: &Path) -> Result<(), Fault> {

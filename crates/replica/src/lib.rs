@@ -28,16 +28,14 @@ use std::path::PathBuf;
 use std::str::FromStr;
 use std::sync::Arc;
 
-use freshet_env::{Env, Priority, Task};
+use freshet_env::{Env, Listener, Priority, Task};
 use freshet_log::LogOptions;
-use freshet_net::peer::Service;
+use freshet_net::peer;
 use freshet_net::status::NodeStatus;
-use freshet_store::{EngineKind, Handover, Store};
-use freshet_stream::Stream;
+use freshet_store::EngineKind;
+use freshet_types::Fault;
 use freshet_types::database::Database;
-use freshet_types::{Fault, RecoveryPoint};
 
-use crate::directory::{CurrentStore, DataDirectory};
 use crate::node::Node;
 use crate::reads::Reads;
 
@@ -46,15 +44,13 @@ pub struct ReplicaOptions {
     pub data: PathBuf,
     /// Decoders or other replicas, in order of preference.
     pub upstreams: Vec<String>,
-    /// Its own peer address, which it tells them.
-    pub address: String,
-    /// There is no primary, so if it needs a base backup, any replica's store will do.
-    pub salvages: bool,
     pub memory_bytes: u64,
     pub retain_bytes: u64,
     pub apply: Apply,
     pub engine: EngineKind,
     pub log: LogOptions,
+    /// Answers [`peer::Request::StatusReports`].
+    pub gossip: Option<Arc<dyn peer::Service>>,
 }
 
 impl ReplicaOptions {
@@ -62,13 +58,12 @@ impl ReplicaOptions {
         ReplicaOptions {
             data,
             upstreams,
-            address: String::new(),
-            salvages: false,
             memory_bytes: 512_000_000,
             retain_bytes: 1_000_000_000,
             apply: Apply::default(),
             engine: EngineKind::Rocks,
             log: LogOptions::default(),
+            gossip: None,
         }
     }
 }
@@ -106,43 +101,18 @@ impl FromStr for Apply {
 
 pub struct Replica {
     node: Arc<Node>,
+    peers: Task,
     runner: Task,
 }
 
 impl Replica {
-    /// `open` is the directory's store, if that is open already.
-    pub fn start(env: &Env, options: ReplicaOptions, open: Option<Store>) -> Result<Replica, Fault> {
+    pub fn start(env: &Env, options: ReplicaOptions, peers: Box<dyn Listener>) -> Result<Replica, Fault> {
         if options.upstreams.is_empty() {
             return Err(Fault::Setup("a replica needs a decoder or another replica to follow; pass --upstream".into()));
         }
-        let node = Arc::new(Node::new(env, options));
-        node.parts.write().store = open;
+        let node = Arc::new(Node::new(env, options, peers.address()));
         let runner = env.spawn("replica", Priority::Normal, supervisor::run(node.clone()));
-        Ok(Replica { runner, node })
-    }
-
-    /// Makes the directory that of a replica, whose stream will go on from this store.
-    pub fn inherit(env: &Env, options: &ReplicaOptions, handover: &Handover) -> Result<(), Fault> {
-        Replica::forget(env, options)?;
-        handover.store.flush()?;
-        DataDirectory::new(env, options)
-            .adopt(&CurrentStore { database: handover.database, store: handover.dir.clone() })
-    }
-
-    /// Removes all that makes the directory a replica's, and leaves the store.
-    pub fn forget(env: &Env, options: &ReplicaOptions) -> Result<(), Fault> {
-        let directory = DataDirectory::new(env, options);
-        directory.disown()?;
-        Stream::destroy(env, &directory.stream())
-    }
-
-    pub fn service(&self) -> Arc<dyn Service> {
-        self.node.clone()
-    }
-
-    /// `None` while it has no store.
-    pub fn recovery_point(&self) -> Option<RecoveryPoint> {
-        self.node.parts.read().store.as_ref().map(Store::recovery_point)
+        Ok(Replica { peers: peer::serve(env, peers, node.clone()), runner, node })
     }
 
     pub fn database(&self) -> Arc<dyn Database> {
@@ -153,12 +123,9 @@ impl Replica {
         self.node.status()
     }
 
-    /// Returns the store, if it has one.
-    pub async fn stop(mut self) -> Option<Handover> {
+    pub async fn stop(mut self) {
+        self.peers.stop().await;
         self.node.stopping.cancel();
         self.runner.join().await;
-        let store = self.node.parts.write().store.take()?;
-        let CurrentStore { database, store: dir } = self.node.directory.current_store().ok()??;
-        Some(Handover { database, dir, store })
     }
 }

@@ -8,7 +8,7 @@ use freshet_net::status::CopyProgress;
 use freshet_store::Store;
 use freshet_stream::lanes::Consumer;
 use freshet_stream::{Stream, Trouble};
-use freshet_types::{DatabaseId, Lsn, Timestamp, Xid};
+use freshet_types::{DatabaseId, Lsn, Timestamp, Tip, Xid};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -24,6 +24,8 @@ const BACKLOG_BYTES_MIN: u64 = 64 << 20;
 pub(crate) struct Node {
     pub env: Env,
     pub options: ReplicaOptions,
+    /// Its own peer address, which it tells its upstreams.
+    address: String,
     pub directory: DataDirectory,
     pub route_id: RouteId,
     /// The replicas through which it gets the stream, itself first.
@@ -32,6 +34,8 @@ pub(crate) struct Node {
     pub has_upstream: watch::Sender<bool>,
     /// Outlives a new base backup, so that a replica never changes database by itself.
     pub database: Mutex<Option<DatabaseId>>,
+    /// The tip of the store on disk, while that is closed and waits to be replaced by a newer.
+    pub outdated: Mutex<Option<Tip>>,
     pub parts: RwLock<Parts>,
     pub activity: Mutex<Activity>,
     /// Of the commit log.
@@ -66,10 +70,12 @@ pub(crate) struct Activity {
 }
 
 impl Node {
-    pub fn new(env: &Env, options: ReplicaOptions) -> Node {
+    pub fn new(env: &Env, options: ReplicaOptions, address: String) -> Node {
         let route_id = RouteId(env.random.next_u64());
         Node {
             env: env.clone(),
+            address,
+            outdated: Mutex::default(),
             directory: DataDirectory::new(env, &options),
             route_id,
             route: Mutex::new(vec![route_id]),
@@ -93,16 +99,12 @@ impl Node {
 
 impl Consumer for Node {
     fn address(&self) -> String {
-        self.options.address.clone()
+        self.address.clone()
     }
 
     fn on_commits(&self, bytes: u64) {
         self.unapplied_bytes.fetch_add(bytes, Relaxed);
         self.trouble.clear();
-    }
-
-    fn has_store(&self) -> bool {
-        self.parts.read().store.is_some()
     }
 
     fn has_room_for_commits(&self) -> bool {

@@ -1,9 +1,9 @@
-//! What a replica gives other nodes: the lanes, progress reports, base backups, and its word on what its disk holds.
+//! What a replica gives other nodes: the lanes, progress reports and base backups.
 
 use std::time::Duration;
 
 use async_trait::async_trait;
-use freshet_net::peer::{Broken, Link, Message, PING_INTERVAL, ProgressReport, Request, STALE_AFTER, Service};
+use freshet_net::peer::{self, Broken, Link, Message, PING_INTERVAL, ProgressReport, Request, STALE_AFTER, Service};
 use freshet_store::Store;
 use freshet_stream::lanes::Consumer;
 use freshet_stream::{Stream, base_backup, lanes, verify};
@@ -23,10 +23,13 @@ impl Service for Node {
     }
 
     async fn answer(&self, request: Request, link: &mut Link) -> Result<(), Broken> {
+        if let Request::StatusReports = request {
+            return peer::refer(&self.options.gossip, request, link).await;
+        }
         let stream = self.stream()?;
         match request {
-            Request::Commits { after, .. } => lanes::send_commits(&stream, after, link).await,
-            Request::Spools(holdings) => lanes::send_spools(&stream, holdings, link).await,
+            Request::Commits { after, tip, .. } => lanes::send_commits(&stream, after, tip, link).await,
+            Request::Spools { holdings, tip } => lanes::send_spools(&stream, holdings, tip, link).await,
             Request::BaseBackup => {
                 self.await_own_base_backup(link).await?;
                 let store = self.current_store().ok_or_else(|| Broken::Peer("it is not up to date itself".into()))?;
@@ -35,35 +38,18 @@ impl Service for Node {
                 // The receiver will refuse a damaged base backup and ask again, so we had better know too.
                 Ok(self.current_store().map(|store| store.snapshot()).map_or(Ok(()), |snapshot| snapshot.scrub())?)
             }
-            Request::Salvage => {
-                let store = self.parts.read().store.clone().ok_or_else(empty)?;
-                base_backup::send(&self.env, &self.directory.base_backups(), link, move |into| store.checkpoint(into))
-                    .await
+            Request::Position { tip, hops } => {
+                let position = upstreams::ask_position(self, stream.database(), tip, hops).await?;
+                link.sender.send(&Message::Tip(position)).await
             }
-            Request::Position { hops } => {
-                let position = upstreams::ask_position(self, stream.database(), hops).await?;
-                link.sender.send(&Message::Position(position)).await
-            }
-            Request::Watch { .. } => lanes::send_progress_reports(link, || self.progress_report(), drop).await,
-            Request::Vouch(origins) => {
-                self.parts.read().store.as_ref().ok_or_else(empty)?;
-                for (xid, through) in origins {
-                    if !stream.vouches_for(xid, through)? {
-                        return Err(Broken::Peer(format!("it lacks early changes of transaction {xid} too")));
-                    }
-                }
-                link.sender.send(&Message::Ping).await
+            Request::Watch { .. } => {
+                lanes::send_progress_reports(&stream, link, || self.progress_report(&stream)).await
             }
             Request::Verify => {
                 let horizon_pin = self.parts.read().store.as_ref().map(Store::horizon_pin).ok_or_else(empty)?;
                 verify::answer(&self.env, link, horizon_pin.earliest(), |at| horizon_pin.snapshot_at(at)).await
             }
-            Request::Wal(_) | Request::Admission(_) => {
-                Err(Broken::Peer("it is a replica; --source must name the primary".into()))
-            }
-            Request::Fence(_) | Request::Promote { .. } | Request::StatusReports => {
-                Err(Broken::Peer("it is a replica".into()))
-            }
+            _ => Err(Broken::Peer("it is a replica, and not a voter; correct the address".into())),
         }
     }
 }
@@ -103,9 +89,9 @@ impl Node {
         self.parts.read().stream.clone().ok_or_else(empty)
     }
 
-    fn progress_report(&self) -> Option<ProgressReport> {
-        let report = self.stream().ok()?.progress_report();
-        Some(ProgressReport { route: self.route.lock().clone(), is_relaying: self.has_room_for_commits(), ..report })
+    fn progress_report(&self, stream: &Stream) -> ProgressReport {
+        let (route, is_relaying) = (self.route.lock().clone(), self.has_room_for_commits());
+        ProgressReport { route, is_relaying, ..stream.progress_report() }
     }
 }
 

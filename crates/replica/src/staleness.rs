@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use freshet_net::peer::Broken;
 use freshet_store::Store;
-use freshet_types::{Fault, Lsn};
+use freshet_types::{Fault, Tip};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -32,7 +32,7 @@ struct Samples {
     taken: VecDeque<Sample>,
     /// When a question last went unanswered, and why.
     failure: Option<(Instant, String)>,
-    /// Nobody is asking, and after a promotion nobody ever will.
+    /// Nobody is asking: the replica is stopping, or filling itself again.
     have_ceased: bool,
 }
 
@@ -56,7 +56,7 @@ impl Drop for Asking<'_> {
 struct Sample {
     asked: Instant,
     answered: Instant,
-    position: Lsn,
+    position: Tip,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -68,14 +68,15 @@ enum Freshness {
 
 impl Staleness {
     /// Returns once the store has every commit that was acknowledged `bound` ago, or says why it may not.
-    pub async fn prove(&self, bound: Duration, mut applied: watch::Receiver<Lsn>) -> Result<(), String> {
-        let (began, mut samples) = (Instant::now(), self.samples.subscribe());
+    pub async fn prove(&self, bound: Duration, store: &Store) -> Result<(), String> {
+        let (began, mut samples, mut applied) = (Instant::now(), self.samples.subscribe(), store.watch_applied());
         let is_recent = |sample: &Sample| began < sample.asked + bound / QUESTIONS_IN_A_BOUND;
         loop {
             if !samples.borrow().taken.back().is_some_and(is_recent) {
                 self.wanted.notify_one();
             }
-            let freshness = samples.borrow_and_update().freshness(bound, began, *applied.borrow_and_update());
+            applied.mark_unchanged();
+            let freshness = samples.borrow_and_update().freshness(bound, began, |tip| store.has_applied(tip));
             match freshness {
                 Freshness::Fresh => return Ok(()),
                 Freshness::Stale(why) => return Err(why),
@@ -88,16 +89,14 @@ impl Staleness {
                     heard = samples.changed() => heard,
                 }
             };
-            if let Ok(Err(_)) = timeout(LOOK_INTERVAL, news).await {
-                return Err("It is stopping, or filling itself again.".into());
-            }
+            let _ = timeout(LOOK_INTERVAL, news).await;
         }
     }
 
     /// Asks the primary for its position whenever a session wants it to.
     pub async fn sample<A>(&self, store: &Store, ask_position: impl Fn() -> A) -> Result<(), Fault>
     where
-        A: Future<Output = Result<Lsn, Broken>>,
+        A: Future<Output = Result<Tip, Broken>>,
     {
         let _asking = Asking::begin(self);
         loop {
@@ -105,7 +104,9 @@ impl Staleness {
             let asked = Instant::now();
             let answer = ask_position().await;
             self.samples.send_modify(|samples| match answer {
-                Ok(position) => samples.add(Sample { asked, answered: Instant::now(), position }, store.applied()),
+                Ok(position) => {
+                    samples.add(Sample { asked, answered: Instant::now(), position }, |tip| store.has_applied(tip))
+                }
                 Err(broken) => samples.failure = Some((Instant::now(), broken.to_string())),
             });
             sleep(QUESTION_GAP_MIN).await;
@@ -114,19 +115,19 @@ impl Staleness {
 }
 
 impl Samples {
-    fn add(&mut self, sample: Sample, applied: Lsn) {
-        self.taken.drain(..self.passed(applied).saturating_sub(1));
+    fn add(&mut self, sample: Sample, is_applied: impl Fn(Tip) -> bool) {
+        self.taken.drain(..self.passed(is_applied).saturating_sub(1));
         self.taken.truncate(SAMPLES_MAX - 1);
         self.taken.push_back(sample);
     }
 
-    fn passed(&self, applied: Lsn) -> usize {
-        self.taken.iter().take_while(|sample| sample.position <= applied).count()
+    fn passed(&self, is_applied: impl Fn(Tip) -> bool) -> usize {
+        self.taken.iter().take_while(|sample| is_applied(sample.position)).count()
     }
 
     /// For a statement that `began` then.
-    fn freshness(&self, bound: Duration, began: Instant, applied: Lsn) -> Freshness {
-        let passed = self.passed(applied);
+    fn freshness(&self, bound: Duration, began: Instant, is_applied: impl Fn(Tip) -> bool) -> Freshness {
+        let passed = self.passed(is_applied);
         let suffices = |sample: &Sample| began <= sample.asked + bound;
         let behind = self.taken.get(passed).map(|next| next.answered.elapsed()).filter(|&behind| behind > bound);
         match (behind, &self.failure) {
@@ -145,6 +146,8 @@ impl Samples {
 mod tests {
     use freshet_env::sim::World;
 
+    use freshet_types::Lsn;
+
     use super::*;
 
     #[test]
@@ -152,9 +155,11 @@ mod tests {
         World::run(0, async |_| {
             let (mut samples, asked, seconds) = (Samples::default(), Instant::now(), Duration::from_secs);
             sleep(seconds(4)).await;
-            samples.add(Sample { asked, answered: Instant::now(), position: Lsn(10) }, Lsn(0));
+            samples
+                .add(Sample { asked, answered: Instant::now(), position: Tip { lsn: Lsn(10), term: None } }, |_| false);
             sleep(seconds(2)).await;
-            let freshness = |bound, applied| samples.freshness(seconds(bound), Instant::now(), Lsn(applied));
+            let freshness =
+                |bound, applied| samples.freshness(seconds(bound), Instant::now(), |tip| tip.lsn <= Lsn(applied));
             assert_eq!(
                 [freshness(6, 10), freshness(5, 10), freshness(6, 9)],
                 [Freshness::Fresh, Freshness::Unknown, Freshness::Unknown]

@@ -35,8 +35,9 @@ impl Node {
         };
 
         let full = self.env.room.check().err().map(|full| full.to_string());
+        let fork = stream.as_ref().and_then(|stream| stream.watch_fork().borrow().clone());
         let stopped_by =
-            full.or(activity.base_backup.map(|_| "copying a base backup".into())).or(self.trouble.latest());
+            fork.or(full).or(activity.base_backup.map(|_| "copying a base backup".into())).or(self.trouble.latest());
         status.holdup = holdup.filter(|_| stopped_by.is_none());
         status.cause = stopped_by
             .or(holdup.map(|holdup| holdup.to_string()))

@@ -7,10 +7,12 @@
 //! | the link broke during a base backup | the base backup |
 //! | a file of the stream is damaged | the stream, which restarts from the store; that goes on answering |
 //! | the disk is full | nothing: the stream is opened again, as after a crash, and waits for room |
-//! | no upstream goes back far enough, the store is damaged, or the data contradicts itself | everything |
-//! | it holds commits that the next epoch does without | everything |
+//! | no upstream goes back far enough | the stream; and the store, but only once a newer one is whole beside it |
+//! | the store is damaged, contradicts itself, or holds what a decoder of PostgreSQL has taken back | everything |
+//! | the primary is on another history | nothing: the replica stops answering, and waits for a person |
 //! | the disk fails | nothing: the node halts |
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -19,52 +21,51 @@ use freshet_net::peer::{Broken, FULL_DISK_PAUSE, RETRY_PAUSE};
 use freshet_net::status::CopyProgress;
 use freshet_store::Store;
 use freshet_stream::{RestartPositions, Stream};
-use freshet_types::{DatabaseId, Fault, Lsn};
+use freshet_types::{Fault, Lsn, Tip};
 use tracing::info;
 
 use crate::node::{Node, Parts};
 use crate::staging::Staging;
+use crate::upstreams::HOPS_MAX;
 use crate::{applier, upstreams};
 
 pub(crate) async fn run(node: Arc<Node>) -> Result<(), Fault> {
-    let mut start = node.parts.read().store.clone().map_or(Start::Open, Start::Keep);
     loop {
         let mut attempt = Attempt { node: node.clone(), tasks: Vec::new() };
-        let ended = node.stopping.run_until_cancelled(attempt.run(start)).await;
+        let ended = node.stopping.run_until_cancelled(attempt.run()).await;
         let ended = attempt.end(ended.unwrap_or(Fault::Stopping.into())).await;
-        if let Broken::Local(fault) = &ended
-            && fault.is_full_disk()
-        {
-            node.trouble.report_full_disk(fault);
-            start = node.parts.read().store.clone().map_or(Start::Open, Start::Keep);
-            tokio::time::sleep(FULL_DISK_PAUSE).await;
-            continue;
-        }
-        let store = match &ended {
-            Broken::Local(Fault::Damaged { path, .. }) if path.starts_with(node.directory.stream()) => {
-                node.parts.read().store.clone()
-            }
-            _ => std::mem::take(&mut *node.parts.write()).store,
-        };
         let is_refill = !matches!(ended, Broken::Peer(_));
-        let reason;
-        (start, reason) = match ended {
-            Broken::Peer(why) => (Start::BaseBackup, format!("the base backup was interrupted: {why}")),
-            Broken::TooOld(why) | Broken::Local(Fault::Diverged(why) | Fault::TooFarBehind(why)) => {
-                (Start::BaseBackup, format!("taking a new base backup, because {why}"))
+        let close_store = || std::mem::take(&mut *node.parts.write()).store;
+        let reason = match ended {
+            Broken::Local(fault) if fault.is_full_disk() => {
+                node.trouble.report_full_disk(&fault);
+                tokio::time::sleep(FULL_DISK_PAUSE).await;
+                continue;
+            }
+            Broken::Peer(_) | Broken::Forked => format!("the base backup was interrupted: {ended}"),
+            Broken::TooOld(why) | Broken::Local(Fault::TooFarBehind(why)) => {
+                if let Some(store) = close_store() {
+                    *node.outdated.lock() = Some(store.tip());
+                    store.flush().or_else(Fault::unless_full_disk)?;
+                }
+                format!("taking a new base backup, because {why}")
             }
             Broken::Local(Fault::Damaged { path, offset, cause }) if path.starts_with(node.directory.stream()) => {
                 Stream::destroy(&node.env, &node.directory.stream())?;
-                let damage = format!("{} is damaged at offset {offset}: {cause}", path.display());
-                (store.map_or(Start::Open, Start::Keep), format!("fetching the stream again, because {damage}"))
+                format!("fetching the stream again, because {} is damaged at offset {offset}: {cause}", path.display())
             }
-            Broken::Local(fault @ (Fault::Damaged { .. } | Fault::DamagedStore(_) | Fault::Inconsistent(_))) => {
-                node.directory.disown()?;
-                (Start::BaseBackup, format!("taking a new base backup after this error: {fault}"))
+            Broken::Local(
+                fault @ (Fault::Damaged { .. } | Fault::DamagedStore(_) | Fault::Inconsistent(_) | Fault::Diverged(_)),
+            ) => {
+                // While the store waits to be replaced, the fault can only be in what was to replace it.
+                if node.outdated.lock().is_none() {
+                    close_store();
+                    node.directory.disown()?;
+                }
+                format!("taking a new base backup after this error: {fault}")
             }
             Broken::Local(Fault::Stopping) => {
-                node.parts.write().store = store.clone();
-                return store.map_or(Ok(()), |store| store.flush().or_else(Fault::unless_full_disk));
+                return close_store().map_or(Ok(()), |store| store.flush().or_else(Fault::unless_full_disk));
             }
             Broken::Local(fault) => return Err(fault),
         };
@@ -74,22 +75,14 @@ pub(crate) async fn run(node: Arc<Node>) -> Result<(), Fault> {
     }
 }
 
-enum Start {
-    /// From the directory, or from a base backup if that is empty.
-    Open,
-    /// From a store that is open already.
-    Keep(Store),
-    BaseBackup,
-}
-
 struct Attempt {
     node: Arc<Node>,
     tasks: Vec<Task>,
 }
 
 impl Attempt {
-    async fn run(&mut self, start: Start) -> Broken {
-        let (stream, store) = match self.open(start).await {
+    async fn run(&mut self) -> Broken {
+        let (stream, store) = match self.open().await {
             Ok(opened) => opened,
             Err(broken) => return broken,
         };
@@ -99,8 +92,8 @@ impl Attempt {
         let (pool, workers) = WorkerPool::start(&self.node.env, "applier-worker", Priority::Normal);
         self.tasks.extend(stagers.into_iter().chain(workers));
         self.spawn("applier", &stream, applier::apply(self.node.clone(), stream.clone(), store.clone(), staging, pool));
-        self.spawn("staleness", &stream, sample_positions(self.node.clone(), stream.database(), store.clone()));
-        self.spawn("readiness", &stream, become_ready(self.node.clone(), stream.clone(), store.clone()));
+        self.spawn("staleness", &stream, sample_positions(self.node.clone(), stream.clone(), store.clone()));
+        self.spawn("readiness", &stream, track_readiness(self.node.clone(), stream.clone(), store.clone()));
         tokio::select! {
             biased;
             damage = store.damaged() => damage.into(),
@@ -108,15 +101,17 @@ impl Attempt {
         }
     }
 
-    async fn open(&mut self, start: Start) -> Result<(Stream, Store), Broken> {
+    async fn open(&mut self) -> Result<(Stream, Store), Broken> {
         let directory = &self.node.directory;
-        let (current, store) = match (directory.current_store()?, start) {
-            (Some(current), Start::Keep(store)) => (current, store),
-            (Some(current), Start::Open) => (current.clone(), directory.open_store(&current)?),
-            _ => return self.base_backup().await,
+        let Some(current) = directory.current_store()?.filter(|_| self.node.outdated.lock().is_none()) else {
+            return self.base_backup().await;
         };
+        let open = self.node.parts.read().store.clone();
+        let store = open.map_or_else(|| directory.open_store(&current), Ok)?;
+        directory.remove_other_stores()?;
         *self.node.database.lock() = Some(current.database);
         let stream = directory.open_stream(&current, &store)?;
+        stream.note_store(store.history(), store.tip().lsn);
         self.follow(&stream, store.flushed().applied, None);
         Ok((stream, store))
     }
@@ -131,12 +126,15 @@ impl Attempt {
         *node.database.lock() = Some(database);
         node.activity.lock().base_backup = Some(CopyProgress { copied_bytes: 0, total_bytes });
 
-        let current = node.directory.clear(database)?;
+        node.directory.remove_other_stores()?;
+        let current = node.directory.next_store(database);
         if let Err(full) = node.env.room.check_fits(total_bytes) {
             // Each request costs the donor a flush, so the next is made only when it can succeed.
             drop(incoming);
             node.activity.lock().base_backup = None;
-            node.trouble.report_full_disk(&full);
+            let advice =
+                if node.outdated.lock().is_some() { ", or once its outdated store is deleted by hand" } else { "" };
+            node.trouble.report(format!("{full}{advice}"));
             node.env.room.insist(|| node.env.room.check_fits(total_bytes)).await?;
             return Err(full.into());
         }
@@ -155,7 +153,10 @@ impl Attempt {
             node.directory.open_store(&current)
         }?;
         store.snapshot().scrub()?;
+        stream.note_store(store.history(), store.tip().lsn);
         node.directory.adopt(&current)?;
+        (*node.outdated.lock(), node.parts.write().store) = (None, Some(store.clone()));
+        node.directory.remove_other_stores()?;
         let mut activity = node.activity.lock();
         (activity.base_backup, activity.base_backups) = (None, activity.base_backups + 1);
         Ok((stream, store))
@@ -188,21 +189,45 @@ impl Attempt {
     }
 }
 
-async fn sample_positions(node: Arc<Node>, database: DatabaseId, store: Store) -> Result<(), Fault> {
-    node.staleness.sample(&store, || upstreams::ask_position(&node, database, upstreams::HOPS_MAX)).await
+async fn ask_position(node: &Node, stream: &Stream) -> Result<Tip, Broken> {
+    upstreams::ask_position(node, stream.database(), stream.tip(), HOPS_MAX).await
 }
 
-async fn become_ready(node: Arc<Node>, stream: Stream, store: Store) -> Result<(), Fault> {
-    let target = loop {
-        match upstreams::ask_position(&node, stream.database(), upstreams::HOPS_MAX).await {
-            Ok(target) => break target,
-            Err(_) => tokio::time::sleep(node.env.jittered(RETRY_PAUSE)).await,
+async fn sample_positions(node: Arc<Node>, stream: Stream, store: Store) -> Result<(), Fault> {
+    node.staleness.sample(&store, || ask_position(&node, &stream)).await
+}
+
+/// The replica answers from when it has caught up with the primary until it finds that on another history.
+async fn track_readiness(node: Arc<Node>, stream: Stream, store: Store) -> Result<(), Fault> {
+    let mut fork = stream.watch_fork();
+    let tracking = async {
+        loop {
+            tokio::select! {
+                biased;
+                _ = fork.wait_for(Option::is_some) => {}
+                never = become_ready(&node, &stream, &store) => match never {},
+            }
+            node.parts.write().is_ready = false;
+            let _ = fork.wait_for(Option::is_none).await;
         }
     };
-    store.watch_applied().wait_for(|&applied| applied >= target).await.map_err(|_| Fault::Stopping)?;
+    let detecting = stream.detect_forks(|tip| upstreams::ask_position(&node, stream.database(), tip, HOPS_MAX));
+    tokio::join!(tracking, detecting).0
+}
+
+async fn become_ready(node: &Node, stream: &Stream, store: &Store) -> Infallible {
+    let target = loop {
+        if let Ok(target) = ask_position(node, stream).await {
+            let _ = store.watch_applied().wait_for(|&applied| applied >= target.lsn).await;
+            if store.has_applied(target) {
+                break target;
+            }
+        }
+        tokio::time::sleep(node.env.jittered(RETRY_PAUSE)).await;
+    };
     // A base backup alone may reach the target, and would then be all that the replica ever showed.
-    node.has_upstream.subscribe().wait_for(|&has_one| has_one).await.map_err(|_| Fault::Stopping)?;
+    let _ = node.has_upstream.subscribe().wait_for(|&has_one| has_one).await;
     node.parts.write().is_ready = true;
-    info!(at = %target, "caught up with the primary; answering queries");
-    Ok(())
+    info!(at = %target.lsn, "caught up with the primary; answering queries");
+    std::future::pending().await
 }

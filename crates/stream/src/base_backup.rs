@@ -68,14 +68,8 @@ pub async fn send_empty(applied: Lsn, link: &mut Link) -> Result<(), Broken> {
 }
 
 /// Passes on the base backup of a node that has a store.
-pub async fn relay(
-    env: &Env,
-    source: &str,
-    database: DatabaseId,
-    request: Request,
-    link: &mut Link,
-) -> Result<(), Broken> {
-    let (mut from, _) = dial(env, source, Some(database), request).await?;
+pub async fn relay(env: &Env, source: &str, database: DatabaseId, link: &mut Link) -> Result<(), Broken> {
+    let (mut from, _) = dial(env, source, Some(database), Request::BaseBackup).await?;
     let mut left = None;
     while left != Some(0) {
         let message = from.receiver.receive(2 * STALE_AFTER).await?;
@@ -97,13 +91,8 @@ pub struct Incoming {
 }
 
 impl Incoming {
-    pub async fn request(
-        env: &Env,
-        address: &str,
-        database: Option<DatabaseId>,
-        request: Request,
-    ) -> Result<Incoming, Broken> {
-        let (mut link, database) = dial(env, address, database, request).await?;
+    pub async fn request(env: &Env, address: &str, database: Option<DatabaseId>) -> Result<Incoming, Broken> {
+        let (mut link, database) = dial(env, address, database, Request::BaseBackup).await?;
         loop {
             match link.receiver.receive(2 * STALE_AFTER).await? {
                 Message::Ping => {}

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use freshet_env::{Priority, Task};
 use freshet_log::control;
-use freshet_types::{DatabaseId, Fault, Lsn, Progress, Xid};
+use freshet_types::{DatabaseId, Fault, History, Lsn, Progress, Xid};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio::task::yield_now;
@@ -27,6 +27,7 @@ pub(crate) const FILE: &str = "checkpoint";
 pub(crate) struct Checkpoint {
     pub database: DatabaseId,
     pub received: Lsn,
+    pub history: History,
     pub floor: Lsn,
     /// See [`RestartPositions::resume`].
     pub resume: Lsn,
@@ -58,7 +59,6 @@ pub struct RestartPositions {
 struct Draft {
     positions: RestartPositions,
     received: Lsn,
-    whole: Lsn,
     floor: Lsn,
     /// Each with its commit, if it has one.
     spools: Vec<(Arc<Spool>, Option<Commit>)>,
@@ -122,10 +122,10 @@ impl Stream {
         let committed = table.committed.iter().map(|entry| (entry.spool.clone(), Some((entry.at, entry.last))));
         let spools: Vec<_> = committed.chain(table.open.values().map(|spool| (spool.clone(), None))).collect();
         let discarded = std::mem::take(&mut table.discarded);
-        Draft { positions, received: table.received, whole: table.whole(), floor: table.floor, spools, discarded }
+        Draft { positions, received: table.received, floor: table.floor, spools, discarded }
     }
 
-    fn save(&self, &Draft { positions, received, whole, floor, ref spools, .. }: &Draft) -> Result<(), Fault> {
+    fn save(&self, &Draft { positions, received, floor, ref spools, .. }: &Draft) -> Result<(), Fault> {
         self.0.log.sync()?;
         let mut listed = Vec::with_capacity(spools.len());
         for (spool, committed) in spools {
@@ -137,10 +137,16 @@ impl Stream {
                 committed: *committed,
             });
         }
-        let saved = Checkpoint { database: self.database(), received, floor, resume: positions.resume, spools: listed };
-        control::write(&self.0.env, &self.0.dir.join(FILE), &saved)?;
-        *self.0.secured.lock() = whole;
-        Ok(())
+        let history = self.0.history.lock().history.through(received);
+        let saved = Checkpoint {
+            database: self.database(),
+            received,
+            history,
+            floor,
+            resume: positions.resume,
+            spools: listed,
+        };
+        control::write(&self.0.env, &self.0.dir.join(FILE), &saved)
     }
 
     /// Gives up what the saved draft does without.

@@ -1,10 +1,8 @@
 //! What a stream holds and lacks, as its spool table tells: for the lane that fills it, and for whoever must know
-//! whom it can serve, or what it is a copy of.
-
-use std::collections::BTreeMap;
+//! whom it can serve.
 
 use freshet_net::peer::Holdings;
-use freshet_types::{Fault, Lsn, Xid};
+use freshet_types::Lsn;
 
 use crate::Stream;
 
@@ -17,37 +15,18 @@ impl Stream {
         Holdings { whole, known: table.received, held }
     }
 
-    /// The origins of the spools that do not begin with their transactions.
-    pub fn late_origins(&self) -> BTreeMap<Xid, Lsn> {
-        self.spool_table().unfinished(Lsn::ZERO).filter_map(|spool| Some((spool.xid(), spool.late_origin()?))).collect()
-    }
-
     /// Whether a follower that stands there, with no transaction open, can be served.
     pub fn holds_all_after(&self, position: Lsn) -> bool {
-        let is_whole = self.late_origins().keys().all(|xid| xid.0 < position);
+        let is_whole = self
+            .spool_table()
+            .unfinished(Lsn::ZERO)
+            .all(|spool| spool.late_origin().is_none() || spool.xid().0 < position);
         is_whole && self.oldest_served() <= position
     }
 
     /// A follower that stands before here needs a base backup.
     pub fn oldest_served(&self) -> Lsn {
         self.0.log.start().max(self.spool_table().floor)
-    }
-
-    /// Every commit through here is on this node's disk, whole, as of the last checkpoint.
-    pub fn secured(&self) -> Lsn {
-        *self.0.secured.lock()
-    }
-
-    pub fn committed_at(&self, xid: Xid) -> Option<Lsn> {
-        self.spool_table().committed_after(xid.0).find(|entry| entry.spool.xid() == xid).map(|entry| entry.at)
-    }
-
-    /// Whether this node's disk holds the transaction through that position, or has no more use for it.
-    pub fn vouches_for(&self, xid: Xid, through: Lsn) -> Result<bool, Fault> {
-        if self.received() <= xid.0 {
-            return Ok(false);
-        }
-        self.spool(xid).map_or(Ok(true), |spool| self.sync_spool(&spool).map(|()| spool.synced() >= through))
     }
 
     pub(crate) fn lacks_committed_chunks(&self) -> bool {

@@ -16,6 +16,7 @@ pub mod base_backup;
 mod checkpoint;
 mod failure;
 mod feed;
+mod history;
 mod holdings;
 pub mod lanes;
 mod recovery;

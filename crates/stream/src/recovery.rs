@@ -27,6 +27,7 @@ impl Stream {
         Stream::destroy(env, dir)?;
         let log = Log::create(env, &dir.join("commits"), at.applied, options.log)?;
         let stream = Stream::assemble(env, dir, options, database, log, SpoolTable::new(at.applied, at.applied));
+        stream.0.history.lock().history = at.history.clone();
         env.disk.create_dir(&stream.spools_dir()).map_err(Fault::disk(dir))?;
         for &(xid, origin) in &at.unfinished {
             stream.spool_table().open.insert(xid, Arc::new(stream.new_spool(xid, origin)));
@@ -54,6 +55,7 @@ impl Stream {
         let log = Log::open(env, &dir.join("commits"), options.log)?;
         let stream =
             Stream::assemble(env, dir, options, saved.database, log, SpoolTable::new(saved.received, saved.floor));
+        stream.0.history.lock().history = saved.history;
 
         let names = stream.spool_files()?;
         let listed: BTreeSet<Xid> = saved.spools.iter().map(|listed| listed.xid).collect();

@@ -10,7 +10,9 @@ use std::sync::{Arc, Weak};
 use freshet_env::Env;
 use freshet_log::{Log, LogHandle, LogOptions, LogReader};
 use freshet_net::status::{NodeStatus, Totals};
-use freshet_types::{DatabaseId, Fault, Frame, Located, Lsn, Progress, Record, SourcePosition, Timestamp, Xid};
+use freshet_types::{
+    DatabaseId, Fault, Frame, History, Located, Lsn, Progress, Record, SourcePosition, Term, Timestamp, Xid,
+};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
@@ -29,6 +31,13 @@ pub struct StreamOptions {
 #[derive(Clone)]
 pub struct Stream(pub(crate) Arc<Shared>);
 
+#[derive(Default)]
+pub(crate) struct NodeHistory {
+    pub history: History,
+    /// See [`Stream::note_store`].
+    pub store_end: Lsn,
+}
+
 pub(crate) struct Shared {
     pub env: Env,
     pub dir: PathBuf,
@@ -41,8 +50,9 @@ pub(crate) struct Shared {
     pub checkpoint_due: Notify,
     /// A connected follower that has not come this far is kept all that it needs, whatever the cap.
     pub held_through: Mutex<Lsn>,
-    /// See [`Stream::secured`].
-    pub secured: Mutex<Lsn>,
+    pub history: Mutex<NodeHistory>,
+    /// See [`Stream::watch_fork`].
+    pub fork: watch::Sender<Option<String>>,
     /// `None` once the stream is closed.
     pub writer: Mutex<Option<Log>>,
     table: Mutex<SpoolTable>,
@@ -74,7 +84,8 @@ impl Stream {
             followers: Arc::new(()),
             checkpoint_due: Notify::new(),
             held_through: Mutex::default(),
-            secured: Mutex::default(),
+            history: Mutex::default(),
+            fork: watch::Sender::new(None),
             released: watch::Sender::new(log.handle().end()),
             writer: Mutex::new(Some(log)),
             table: Mutex::new(table),
@@ -125,6 +136,10 @@ impl Stream {
                     table.note_running(located.start, open);
                 }
                 Record::Epoch { .. } => table.abort_ruled_out(located),
+                Record::Term { id } => {
+                    table.abort_ruled_out(located);
+                    self.0.history.lock().history.push(Term { start: located.start, id });
+                }
                 _ => return Err(Fault::Inconsistent(format!("the record at {} is out of place", located.start))),
             }
         }

@@ -19,10 +19,10 @@ fn samples() -> Vec<Vec<u8>> {
         .chain(commits.into_iter().map(Message::Frame));
     let holdings = Holdings { whole: Lsn::FIRST, known: Lsn::FIRST, held: [(XID, XID.0)].into() };
     let requests = [
-        Request::Spools(holdings),
-        Request::Commits { after: Lsn::FIRST, follower: "replica:1".into() },
+        Request::Spools { holdings, tip: Tip::default() },
+        Request::Commits { after: Lsn::FIRST, tip: Tip::default(), follower: "replica:1".into() },
         Request::BaseBackup,
-        Request::Watch { received: Lsn::FIRST, follower: "replica:1".into() },
+        Request::Watch { follower: "replica:1".into() },
     ];
     let hellos = requests.map(|request| Message::Hello { database: None, request });
     let others = [Message::Piece("piece".into()), Message::Ping, Message::Refused(Refusal::TooOld("why".into()))];
@@ -59,7 +59,7 @@ fn take(stream: &Stream, message: Message) -> Result<(), Broken> {
         Message::Chunk { xid, frame } => {
             stream.spool(xid).map_or(Ok(()), |spool| stream.append_chunk(&spool, frame))?
         }
-        Message::Hello { request: Request::Spools(holdings), .. } => feed(stream, holdings)?,
+        Message::Hello { request: Request::Spools { holdings, .. }, .. } => feed(stream, holdings)?,
         Message::Hello { request: Request::Commits { after, .. }, .. } => _ = stream.read_commits(after)?,
         Message::Manifest(manifest) => _ = manifest.total_bytes(),
         _ => {}

@@ -122,7 +122,11 @@ impl Receiver {
         }
         match message {
             Message::Refused(Refusal::TooOld(why)) => Err(Broken::TooOld(why)),
-            Message::Refused(Refusal::Other(why)) => Err(Broken::Peer(format!("refused: {why}"))),
+            Message::Refused(Refusal::Forked) => Err(Broken::Forked),
+            // A node that passes another's refusal on has said so already.
+            Message::Refused(Refusal::Other(why)) => {
+                Err(Broken::Peer(format!("refused: {}", why.trim_start_matches("refused: "))))
+            }
             message => Ok(Some(message)),
         }
     }

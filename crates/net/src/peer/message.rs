@@ -1,58 +1,45 @@
 //! Everything that one node can say to another. Variants are only ever added at the end, each with a
 //! sample in `crates/freshet/tests/samples`.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshet_types::{DatabaseId, Frame, Lsn, Table, Xid};
+use freshet_types::{DatabaseId, Frame, History, Lsn, Table, Tip, Xid};
 use serde::{Deserialize, Serialize};
 
-use super::payload::{Holdings, Manifest, ProgressReport, Sum, Summed};
-use super::{Fence, Incarnation, Standing};
+use super::payload::{Holdings, Manifest, ProgressReport, Sum, Summed, VoterReport};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
-    /// The primary's log, from where a decoder needs it, or else from the oldest that it keeps.
+    /// A voter's committed log, from where a decoder needs it, or else from the oldest that it keeps.
     Wal(Option<WalReader>),
-    /// The commit lane. `follower` is the peer address of the replica that asks.
-    Commits { after: Lsn, follower: String },
+    /// A voter's [`VoterReport`], again and again.
+    WatchVoter,
+    /// The commit lane. `follower` is the peer address of the replica that asks, and `tip` the furthest that it holds.
+    Commits { after: Lsn, tip: Tip, follower: String },
     /// The bulk lane.
-    Spools(Holdings),
-    /// The primary's durable position, now.
-    Position { hops: u8 },
+    Spools { holdings: Holdings, tip: Tip },
+    /// The primary's committed position, now, unless its log lacks the asker's tip.
+    Position { tip: Tip, hops: u8 },
     /// A copy of the nearest store.
     BaseBackup,
     /// Checksums of the node's own store, for `freshet verify`.
     Verify,
-    /// A copy of any store, however stale, for a primary that has lost its own.
-    Salvage,
-    /// A decoder's [`Standing`], once it has been offered the fence, if there is one.
-    Fence(Option<Fence>),
-    /// The node that others reach at `address` is to be the primary.
-    Promote { address: String, decoders: Vec<String> },
-    /// An upstream's [`ProgressReport`], again and again. `received` is the end of the follower's commit log.
-    Watch { received: Lsn, follower: String },
-    /// A replica answers with a ping once its disk holds each of these transactions through that position.
-    Vouch(BTreeMap<Xid, Lsn>),
+    /// An upstream's [`ProgressReport`], again and again.
+    Watch { follower: String },
     /// One [`Message::StatusReports`] each way. No role answers this: it is for the process around them.
     StatusReports,
-    /// The primary's durable position, once it knows whether this decoder's confirmations count.
-    Admission(Incarnation),
 }
 
 impl Request {
     /// These may be put to a node that belongs to no database yet, and are answered with no welcome.
     pub(super) fn is_call(&self) -> bool {
-        matches!(self, Request::Fence(_) | Request::Promote { .. } | Request::StatusReports)
+        matches!(self, Request::StatusReports)
     }
 
     /// The answers to these may need more of a long link than one connection can use.
     pub(super) fn is_striped(&self) -> bool {
-        matches!(
-            self,
-            Request::Wal(_) | Request::Commits { .. } | Request::Spools(_) | Request::BaseBackup | Request::Salvage
-        )
+        matches!(self, Request::Wal(_) | Request::Commits { .. } | Request::Spools { .. } | Request::BaseBackup)
     }
 }
 
@@ -61,14 +48,13 @@ impl Request {
 pub struct WalReader {
     pub after: Lsn,
     /// The end of its commit log. It reads what lies before only for the sake of open transactions.
-    pub received: Lsn,
-    pub incarnation: Incarnation,
-    pub fence: Option<Fence>,
+    pub tip: Tip,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Refusal {
     TooOld(String),
+    Forked,
     Other(String),
 }
 
@@ -93,9 +79,13 @@ pub enum Message {
     },
     /// One more piece or chunk has been taken off the bulk lane.
     Receipt,
-    /// The answer to [`Request::Position`]; from a decoder, how far it has room for more; on a watch, how far
-    /// the follower's disk holds the database.
+    /// From a decoder: how far it has room for more.
     Position(Lsn),
+    /// The answer to [`Request::Position`].
+    Tip(Tip),
+    /// Comes before a voter's oldest log.
+    History(History),
+    VoterReport(VoterReport),
     Manifest(Manifest),
     /// The next bytes of a chunk, or of a base backup's files in the manifest's order.
     Piece(Bytes),
@@ -103,16 +93,6 @@ pub enum Message {
     Tables(Vec<Table>),
     Sum(Sum),
     Summed(Summed),
-    /// From a decoder: every commit through here is synced on its disk.
-    Confirmed(Lsn),
-    Standing(Standing),
-    /// What a promotion is waiting for.
-    Progress(String),
-    /// As `Confirmed`, but it lacks early changes of the transactions that committed at these positions.
-    ConfirmedExcept {
-        through: Lsn,
-        commits: Vec<Lsn>,
-    },
     /// Nodes' statuses, packed. A caller that wants the whole cluster's says how long it will wait.
     StatusReports {
         packed: Bytes,
@@ -140,10 +120,10 @@ impl Message {
             Message::Tables(_) => "a list of tables",
             Message::Sum(_) => "a range to sum",
             Message::Summed(_) => "a checksum",
-            Message::Confirmed(_) | Message::ConfirmedExcept { .. } => "a confirmation",
-            Message::Standing(_) => "a decoder's standing",
+            Message::Tip(_) => "the primary's position",
+            Message::History(_) => "a history",
+            Message::VoterReport(_) => "a voter's report",
             Message::StatusReports { .. } => "nodes' statuses",
-            Message::Progress(_) => "a report of progress",
             Message::ProgressReport(_) => "a progress report",
             Message::Stripe(_) => "a stripe",
         }

@@ -1,7 +1,5 @@
-//! How nodes talk to each other. A connection carries one [`Request`] and its answer, except
-//! that one for a fence may be followed by another.
+//! How nodes talk to each other. A connection carries one [`Request`] and its answer.
 
-mod fence;
 mod link;
 mod message;
 mod payload;
@@ -10,12 +8,11 @@ mod stripes;
 
 use std::time::Duration;
 
-pub use fence::{Fence, Incarnation, Owner, Standing, Witness};
 use freshet_env::{Connection, Env};
-use freshet_types::{DatabaseId, Fault, Lsn};
+use freshet_types::{DatabaseId, Fault, Tip};
 pub use link::{Link, Receiver, Sender};
 pub use message::{Message, Refusal, Request, WalReader};
-pub use payload::{Border, Holdings, Manifest, ProgressReport, RouteId, Sum, Summed};
+pub use payload::{Border, Holdings, Manifest, ProgressReport, RouteId, Sum, Summed, VoterReport};
 pub use server::{Service, refer, serve};
 
 /// How often a side with nothing to say shows that it is there.
@@ -38,6 +35,9 @@ pub enum Broken {
     /// The peer no longer holds, or never held, what was asked for.
     #[error("{0}")]
     TooOld(String),
+    /// The peer's log and ours are of different [histories](freshet_types::history).
+    #[error("its log is of another history than this node's")]
+    Forked,
     /// Our own files failed.
     #[error(transparent)]
     Local(#[from] Fault),
@@ -84,10 +84,13 @@ async fn connect(env: &Env, address: &str) -> Result<Connection, Broken> {
     }
 }
 
-/// The primary's durable position, at some moment after this call began. Any node passes the
-/// question on towards the primary, at most `hops` times.
-pub async fn ask_position(env: &Env, address: &str, database: DatabaseId, hops: u8) -> Result<Lsn, Broken> {
+/// The primary's committed position, at some moment after this call began. Any node passes the
+/// question on towards the primary, at most `hops` times. [`Broken::Forked`] if its log lacks `tip`.
+pub async fn ask_position(env: &Env, address: &str, database: DatabaseId, tip: Tip, hops: u8) -> Result<Tip, Broken> {
     let hops = hops.checked_sub(1).ok_or_else(|| Broken::Peer("the upstreams form a loop with no primary".into()))?;
-    let (mut link, _) = dial(env, address, Some(database), Request::Position { hops }).await?;
-    link.receiver.position(2 * STALE_AFTER).await
+    let (mut link, _) = dial(env, address, Some(database), Request::Position { tip, hops }).await?;
+    match link.receiver.receive(2 * STALE_AFTER).await? {
+        Message::Tip(position) => Ok(position),
+        other => Err(Broken::unexpected(&other)),
+    }
 }

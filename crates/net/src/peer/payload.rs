@@ -39,6 +39,14 @@ pub struct ProgressReport {
     pub is_relaying: bool,
 }
 
+/// What a voter tells the decoders that watch it.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct VoterReport {
+    /// How far it can send the log.
+    pub committed: Lsn,
+    pub is_leader: bool,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Manifest {
     pub point: RecoveryPoint,

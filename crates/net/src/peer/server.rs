@@ -62,16 +62,8 @@ async fn attend(service: Arc<dyn Service>, bundles: Arc<Bundles>, mut link: Link
             Err(broken) => return refuse(link, &address, broken).await,
         };
     }
-    loop {
-        let may_ask_again = matches!(hello, Message::Hello { request: Request::Fence(_), .. });
-        if let Err(broken) = converse(&*service, hello, &mut link, &address).await {
-            return refuse(link, &address, broken).await;
-        }
-        if !may_ask_again {
-            return;
-        }
-        let Ok(next) = link.receiver.receive(SILENCE_MAX).await else { return };
-        hello = next;
+    if let Err(broken) = converse(&*service, hello, &mut link, &address).await {
+        refuse(link, &address, broken).await;
     }
 }
 
@@ -87,7 +79,7 @@ async fn converse(service: &dyn Service, hello: Message, link: &mut Link, from: 
              correct the address, or empty this node's directory to join that database"
         )));
     }
-    if let Request::Commits { follower, .. } | Request::Watch { follower, .. } = &mut request {
+    if let Request::Commits { follower, .. } | Request::Watch { follower } = &mut request {
         *follower = reachable(follower, from);
     }
     service.notice(&request);
@@ -110,6 +102,7 @@ async fn refuse(mut link: Link, address: &str, broken: Broken) {
     debug!(%address, %broken, "a peer's connection has ended");
     let refusal = match broken {
         Broken::TooOld(why) => Refusal::TooOld(why),
+        Broken::Forked => Refusal::Forked,
         other => Refusal::Other(other.to_string()),
     };
     if link.sender.send(&Message::Refused(refusal)).await.is_ok() {

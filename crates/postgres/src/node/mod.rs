@@ -22,7 +22,7 @@ use freshet_env::{Env, Listener, Priority};
 use freshet_net::peer::RETRY_PAUSE;
 use freshet_net::status::NodeStatus;
 use freshet_stream::Stream;
-use freshet_types::{Fault, Lsn, RecoveryPoint, SourcePosition};
+use freshet_types::{Fault, RecoveryPoint, SourcePosition};
 use parking_lot::Mutex;
 use released::Released;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -59,7 +59,7 @@ struct Files {
     copy_hold: Option<(Instant, Arc<dyn Send + Sync>)>,
 }
 
-/// `options.source` only names the source to people.
+/// `options.sources` only names the source to people.
 pub fn start_decoder(env: &Env, options: DecoderOptions, source: Source, peers: Box<dyn Listener>) -> Decoder {
     let (status, released, current_at, unmet, copies) = Default::default();
     let shell = Shell::new(env, options);
@@ -94,7 +94,7 @@ impl FrontEnd for Node {
             }
             Phase::Streaming => None,
         };
-        status.upstream = Some(self.shell.options.source.clone());
+        status.upstream = Some(self.shell.options.sources.join(","));
         status.disk.source_retained_bytes = Some(self.status.retained_bytes.load(Relaxed));
         status.totals.base_backups = self.copies.load(Relaxed);
     }
@@ -125,7 +125,7 @@ impl Node {
             durable.borrow().passed,
             stream.received(),
         ));
-        let sorter = self.shell.offer(&stream, stream.received(), || Lsn::MAX);
+        let sorter = self.shell.offer(&stream, stream.received());
         Ok(Files { stream, sorter, catalogs, durable, copy_hold: None })
     }
 
@@ -135,7 +135,6 @@ impl Node {
             self.wait_for_room().await;
             let (began, copies) = (Instant::now(), self.copies.load(Relaxed));
             let interruption = self.run_session(files, must_copy).await?;
-            files.sorter.note_source_away();
             must_copy &= self.copies.load(Relaxed) == copies;
             must_copy |= matches!(interruption, Interruption::Recopy(_));
             let was_streaming = matches!(std::mem::take(&mut *self.status.phase.lock()), Phase::Streaming);
@@ -211,7 +210,7 @@ impl Node {
 
     /// Says why a session ended, and waits as long as is fitting before the next.
     async fn endure(&self, interruption: Interruption, attempt: Duration) {
-        let (source, mut pause) = (&self.shell.options.source, RETRY_PAUSE);
+        let (source, mut pause) = (self.shell.options.sources.join(","), RETRY_PAUSE);
         match interruption {
             Interruption::Reconnect(why) => self.shell.trouble.report(format!("reconnecting to {source}: {why}")),
             Interruption::Recopy(why) => self.shell.trouble.alarm(format!("copying {source} afresh, because {why}")),

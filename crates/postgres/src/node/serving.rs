@@ -11,7 +11,7 @@ use async_trait::async_trait;
 use freshet_net::peer;
 use freshet_net::peer::{Broken, Link, Message, Request, SILENCE_MAX, STALE_AFTER, Service};
 use freshet_stream::{Stream, base_backup, lanes};
-use freshet_types::DatabaseId;
+use freshet_types::{DatabaseId, Tip};
 use tokio::time::{Instant, timeout};
 
 use super::Node;
@@ -39,18 +39,19 @@ impl Service for Node {
     async fn answer(&self, request: Request, link: &mut Link) -> Result<(), Broken> {
         let stream = || self.shell.stream();
         match request {
-            Request::Commits { after, .. } => lanes::send_commits(&stream()?, after, link).await,
-            Request::Spools(holdings) => lanes::send_spools(&stream()?, holdings, link).await,
+            Request::Commits { after, tip, .. } => lanes::send_commits(&stream()?, after, tip, link).await,
+            Request::Spools { holdings, tip } => lanes::send_spools(&stream()?, holdings, tip, link).await,
             Request::BaseBackup => self.send_base_backup(&stream()?, link).await,
             Request::Position { .. } => {
                 let (asked, mut current_at) = (Some(Instant::now()), self.current_at.subscribe());
                 let caught_up = timeout(STALE_AFTER, current_at.wait_for(|&at| at >= asked)).await.is_ok();
                 caught_up.then_some(()).ok_or_else(|| Broken::Peer("it has not caught up with the source".into()))?;
                 let released = *stream()?.watch_released().borrow();
-                link.sender.send(&Message::Position(released)).await
+                link.sender.send(&Message::Tip(Tip { lsn: released, term: None })).await
             }
             Request::Watch { .. } => {
-                lanes::send_progress_reports(link, || stream().ok().map(|it| it.progress_report()), drop).await
+                let stream = stream()?;
+                lanes::send_progress_reports(&stream, link, || stream.progress_report()).await
             }
             Request::Verify => self.answer_verify(link).await,
             Request::StatusReports => peer::refer(&self.shell.options.gossip, request, link).await,
@@ -63,7 +64,7 @@ impl Node {
     async fn send_base_backup(&self, stream: &Stream, link: &mut Link) -> Result<(), Broken> {
         for donor in self.shell.followers.all() {
             link.sender.send(&Message::Ping).await?;
-            if base_backup::relay(&self.shell.env, &donor, stream.database(), Request::BaseBackup, link).await.is_ok() {
+            if base_backup::relay(&self.shell.env, &donor, stream.database(), link).await.is_ok() {
                 *self.unmet.lock() = None;
                 return Ok(());
             }

@@ -14,11 +14,11 @@ use std::time::Duration;
 
 use freshet_env::{Priority, Task};
 use freshet_net::peer;
-use freshet_net::peer::{Broken, RETRY_PAUSE, Request};
+use freshet_net::peer::{Broken, RETRY_PAUSE};
 use freshet_stream::Stream;
 use freshet_stream::base_backup::Incoming;
 use freshet_stream::lanes::Follower;
-use freshet_types::{DatabaseId, Fault, Lsn};
+use freshet_types::{Comparison, DatabaseId, Fault, RecoveryPoint, Tip};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -32,6 +32,8 @@ use crate::node::Node;
 pub(crate) const HOPS_MAX: u8 = 16;
 /// How long the commit lane of an upstream that was left runs beside the next one's.
 const OVERLAP: Duration = Duration::from_secs(3);
+/// After a base backup that was of no use. Each request costs the donor a flush.
+const UNFIT_PAUSE: Duration = Duration::from_secs(2);
 
 /// Follows for ever, unless the replica needs a new base backup: that is reported as [`Fault::TooFarBehind`].
 /// `donor` is the upstream that has just given one.
@@ -95,7 +97,7 @@ async fn steer(node: &Node, stream: &Stream, follower: &Arc<Follower>, choice: &
             Broken::TooOld(why) if is_hopeless => {
                 return Err(Fault::TooFarBehind(format!("{address} cannot serve this replica: {why}")));
             }
-            Broken::TooOld(why) | Broken::Peer(why) => node.trouble.report(format!("cannot follow {address}: {why}")),
+            why => node.trouble.report(format!("cannot follow {address}: {why}")),
         }
     }
 }
@@ -149,24 +151,42 @@ impl Lane {
     }
 }
 
-/// Returns the base backup, and which upstream is sending it.
+/// Returns the base backup, and which upstream is sending it. If we have a store, only a later state of the same
+/// history may replace that.
 pub(crate) async fn request_base_backup(node: &Node) -> (Incoming, usize) {
-    let request = if node.options.salvages { Request::Salvage } else { Request::BaseBackup };
+    let (outdated, mut pause) = (*node.outdated.lock(), RETRY_PAUSE);
     loop {
         for (index, address) in node.options.upstreams.iter().enumerate() {
             let database = *node.database.lock();
-            match Incoming::request(&node.env, address, database, request.clone()).await {
-                Ok(incoming) => return (incoming, index),
-                Err(broken) => node.trouble.report(format!("cannot get a base backup from {address}: {broken}")),
-            }
+            let why = match Incoming::request(&node.env, address, database).await {
+                Ok(incoming) => match outdated.map_or(Ok(()), |ours| check_replaces(&incoming.manifest.point, ours)) {
+                    Ok(()) => return (incoming, index),
+                    Err(why) => {
+                        pause = UNFIT_PAUSE;
+                        why.into()
+                    }
+                },
+                Err(broken) => broken.to_string(),
+            };
+            node.trouble.report(format!("cannot get a base backup from {address}: {why}"));
         }
-        sleep(node.env.jittered(RETRY_PAUSE)).await;
+        sleep(node.env.jittered(std::mem::replace(&mut pause, RETRY_PAUSE))).await;
+    }
+}
+
+fn check_replaces(theirs: &RecoveryPoint, ours: Tip) -> Result<(), &'static str> {
+    match theirs.history.compare(theirs.applied, ours) {
+        Comparison::Forked => {
+            Err("it lacks commits that this replica holds; to give those up, empty this data directory")
+        }
+        _ if theirs.applied <= ours.lsn => Err("its store is no newer than this replica's"),
+        _ => Ok(()),
     }
 }
 
 /// Asks only the upstream that we are following, so a question takes one path however the nodes are
 /// linked.
-pub(crate) async fn ask_position(node: &Node, database: DatabaseId, hops: u8) -> Result<Lsn, Broken> {
+pub(crate) async fn ask_position(node: &Node, database: DatabaseId, tip: Tip, hops: u8) -> Result<Tip, Broken> {
     let upstream = node.activity.lock().upstream.clone().unwrap_or_else(|| node.options.upstreams[0].clone());
-    peer::ask_position(&node.env, &upstream, database, hops).await
+    peer::ask_position(&node.env, &upstream, database, tip, hops).await
 }

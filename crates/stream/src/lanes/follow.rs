@@ -10,7 +10,7 @@ use freshet_types::{Frame, Lsn};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::repeat;
+use super::keep_listening;
 use crate::Stream;
 
 /// The follower's say in how fast the lanes run.
@@ -20,9 +20,6 @@ pub trait Consumer: Send + Sync + 'static {
 
     /// Called for each batch that the commit lane has appended.
     fn on_commits(&self, bytes: u64);
-
-    /// Not while it copies a base backup.
-    fn has_store(&self) -> bool;
 
     fn has_room_for_commits(&self) -> bool;
 
@@ -47,7 +44,8 @@ impl Follower {
     /// The commit lane. Several may run at once, and each record is taken from the first to bring it.
     pub async fn commits(&self, address: &str) -> Ended {
         let mut held = self.stream.received();
-        let mut link = self.dial(address, Request::Commits { after: held, follower: self.consumer.address() }).await?;
+        let request = Request::Commits { after: held, tip: self.stream.tip(), follower: self.consumer.address() };
+        let mut link = self.dial(address, request).await?;
         let receiving = async {
             loop {
                 while !self.consumer.has_room_for_commits() {
@@ -60,19 +58,20 @@ impl Follower {
         };
         tokio::select! {
             ended = receiving => ended,
-            ended = repeat(&mut link.sender, || Message::Ping) => ended,
+            ended = keep_listening(&mut link.sender) => ended,
         }
     }
 
     /// The bulk lane. Only one may run at a time.
     pub async fn spools(&self, address: &str) -> Ended {
-        let link = self.dial(address, Request::Spools(self.stream.holdings())).await?;
+        let link =
+            self.dial(address, Request::Spools { holdings: self.stream.holdings(), tip: self.stream.tip() }).await?;
         receive_chunks(&self.stream, link, &*self.consumer).await
     }
 
-    /// Passes on an upstream's progress reports, and tells it how much of the database is safe here.
+    /// Passes on an upstream's progress reports.
     pub async fn watch(&self, address: &str, hear: impl Fn(ProgressReport)) -> Ended {
-        let request = Request::Watch { received: self.stream.received(), follower: self.consumer.address() };
+        let request = Request::Watch { follower: self.consumer.address() };
         let mut link = self.dial(address, request).await?;
         let hearing = async {
             loop {
@@ -82,11 +81,9 @@ impl Follower {
                 }
             }
         };
-        let report =
-            || if self.consumer.has_store() { Message::Position(self.stream.secured()) } else { Message::Ping };
         tokio::select! {
             ended = hearing => ended,
-            ended = repeat(&mut link.sender, report) => ended,
+            ended = keep_listening(&mut link.sender) => ended,
         }
     }
 

@@ -11,23 +11,24 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 pub use follow::{Consumer, Follower, continuing, receive_frames};
-pub use progress::send_progress_reports;
-pub use send::{send_commits, send_log, send_spools};
+pub use progress::{send_progress_reports, send_reports};
+pub use send::{await_tip, send_commits, send_log, send_spools};
 
 use freshet_net::peer::{Broken, Message, Receiver, SILENCE_MAX, Sender};
 
 /// How often a follower with nothing to say shows that it is still listening.
 const LISTENING_INTERVAL: Duration = Duration::from_secs(1);
 
-async fn repeat(sender: &mut Sender, message: impl Fn() -> Message) -> Result<Infallible, Broken> {
+/// Shows an upstream that we are still there, until the link breaks.
+pub async fn keep_listening(sender: &mut Sender) -> Result<Infallible, Broken> {
     loop {
-        sender.send(&message()).await?;
+        sender.send(&Message::Ping).await?;
         tokio::time::sleep(LISTENING_INTERVAL).await;
     }
 }
 
-/// The other end of [`repeat`]. Fails once the follower is gone.
-async fn listen(receiver: &mut Receiver, hear: impl Fn(Message)) -> Result<(), Broken> {
+/// The other end of [`keep_listening`]. Fails once the follower is gone.
+pub async fn listen(receiver: &mut Receiver, hear: impl Fn(Message)) -> Result<(), Broken> {
     loop {
         hear(receiver.receive(SILENCE_MAX).await?);
     }

@@ -4,10 +4,10 @@
 use std::time::Duration;
 
 use freshet_net::peer::{Broken, Link, Message, ProgressReport};
-use freshet_types::Lsn;
 use tokio::time::sleep;
 
 use super::listen;
+use super::send::while_served;
 use crate::Stream;
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
@@ -23,26 +23,25 @@ impl Stream {
     }
 }
 
-/// Answers a watch, until there is no more to report. `on_secured` hears the follower's [`Stream::secured`].
+/// Answers a replica's watch, for as long as the stream is served.
 pub async fn send_progress_reports(
+    stream: &Stream,
     link: &mut Link,
-    take: impl Fn() -> Option<ProgressReport>,
-    on_secured: impl Fn(Lsn),
+    take: impl Fn() -> ProgressReport,
 ) -> Result<(), Broken> {
-    let hear = |message| {
-        if let Message::Position(secured) = message {
-            on_secured(secured);
-        }
-    };
+    while_served(stream, send_reports(link, || Message::ProgressReport(take()))).await
+}
+
+/// Answers a watch of any kind, until the watcher is gone.
+pub async fn send_reports(link: &mut Link, take: impl Fn() -> Message) -> Result<(), Broken> {
     let sending = async {
-        while let Some(report) = take() {
-            link.sender.send(&Message::ProgressReport(report)).await?;
+        loop {
+            link.sender.send(&take()).await?;
             sleep(REPORT_INTERVAL).await;
         }
-        Err(Broken::Peer("it is stopping, or filling itself again".into()))
     };
     tokio::select! {
         ended = sending => ended,
-        ended = listen(&mut link.receiver, hear) => ended,
+        ended = listen(&mut link.receiver, drop) => ended,
     }
 }

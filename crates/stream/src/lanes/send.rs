@@ -3,9 +3,9 @@
 
 use freshet_log::{LogReader, Next};
 use freshet_net::peer::{Broken, Holdings, Link, Message, PING_INTERVAL, SILENCE_MAX, Sender};
-use freshet_types::{Fault, Frame, Lsn, Xid};
+use freshet_types::{Comparison, Fault, Frame, Lsn, Tip, Xid};
 use tokio::sync::watch;
-use tokio::time::{Instant, MissedTickBehavior, sleep_until};
+use tokio::time::{Instant, MissedTickBehavior, sleep_until, timeout};
 
 use super::listen;
 use super::window::Window;
@@ -14,40 +14,45 @@ use crate::{Due, Feed, FeedScope, Stream};
 /// Frames are gathered up to about this for one write.
 const WRITE_BYTES: usize = 256 << 10;
 
-/// Sends a log's frames as `end` moves, for ever. It sends no pings: the primary's heartbeats are in
-/// the log, so silence tells a decoder the truth.
-pub async fn send_log(
-    reader: Option<LogReader>,
+/// Waits until our log, which is released through `end`, reaches the follower's tip. Only if it has that very tip can
+/// it continue the follower's. `compare` must know the log's history through `end`.
+pub async fn await_tip(
+    tip: Tip,
     mut end: watch::Receiver<Lsn>,
+    compare: impl Fn(Tip) -> Comparison,
     sender: &mut Sender,
-    prepare: fn(Frame) -> Frame,
-    sent: impl Fn(u64),
-) -> Broken {
-    let Some(mut reader) = reader else { return too_old() };
+) -> Result<(), Broken> {
     loop {
-        if let Err(broken) = send_released(&mut reader, &mut end, sender, prepare, &sent).await {
-            return broken;
+        let is_reached = *end.borrow() >= tip.lsn;
+        match compare(tip) {
+            Comparison::Forked => return Err(Broken::Forked),
+            Comparison::Same if is_reached => return Ok(()),
+            Comparison::Unknown if is_reached => return Err(too_old()),
+            _ => {}
         }
-        if end.changed().await.is_err() {
-            return Fault::Stopping.into();
+        let reached = async { end.wait_for(|&end| end >= tip.lsn).await.map(drop) };
+        match timeout(PING_INTERVAL, reached).await {
+            Ok(reached) => reached.map_err(|_| Fault::Stopping)?,
+            Err(_) => sender.send(&Message::Ping).await?,
         }
     }
 }
 
-/// Returns once it has caught up with `end`.
-async fn send_released(
-    reader: &mut LogReader,
-    end: &mut watch::Receiver<Lsn>,
+/// Sends a log's frames as `end` moves, for ever. It pings too, so the link stands however long the primary is away.
+pub async fn send_log(
+    reader: Option<LogReader>,
+    mut end: watch::Receiver<Lsn>,
     sender: &mut Sender,
-    prepare: fn(Frame) -> Frame,
-    sent: &impl Fn(u64),
+    prepare: fn(Frame) -> Result<Frame, Fault>,
+    sent: impl Fn(u64),
 ) -> Result<(), Broken> {
+    let (mut reader, mut pinged) = (reader.ok_or_else(too_old)?, tokio::time::interval(PING_INTERVAL));
+    pinged.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
-        let through = *end.borrow_and_update();
-        let mut bytes = 0;
+        let (through, mut bytes) = (*end.borrow_and_update(), 0);
         while bytes < WRITE_BYTES {
             match reader.next(through)? {
-                Next::Frame(frame) => bytes += sender.queue(&Message::Frame(prepare(frame))),
+                Next::Frame(frame) => bytes += sender.queue(&Message::Frame(prepare(frame)?)),
                 Next::CaughtUp => break,
                 Next::Trimmed => return Err(too_old()),
             }
@@ -55,7 +60,11 @@ async fn send_released(
         sender.flush().await?;
         sent(bytes as u64);
         if bytes < WRITE_BYTES {
-            return Ok(());
+            tokio::select! {
+                biased;
+                _ = pinged.tick() => drop(sender.queue(&Message::Ping)),
+                moved = end.changed() => moved.map_err(|_| Fault::Stopping)?,
+            }
         }
     }
 }
@@ -64,24 +73,15 @@ fn too_old() -> Broken {
     Broken::TooOld("its log no longer goes back that far".into())
 }
 
-/// The commit lane. It pings too, so it stands however long the primary is away.
-pub async fn send_commits(stream: &Stream, after: Lsn, link: &mut Link) -> Result<(), Broken> {
+/// The commit lane.
+pub async fn send_commits(stream: &Stream, after: Lsn, tip: Tip, link: &mut Link) -> Result<(), Broken> {
     let _following = stream.0.followers.clone();
     let sending = async {
-        let (mut reader, mut end) = (stream.read_commits(after)?.ok_or_else(too_old)?, stream.watch_released());
-        let mut pinged = tokio::time::interval(PING_INTERVAL);
-        pinged.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        await_tip(tip, stream.watch_released(), |tip| stream.compare(tip), &mut link.sender).await?;
         let count = |bytes| stream.count(|totals| totals.sent_bytes += bytes);
-        loop {
-            send_released(&mut reader, &mut end, &mut link.sender, |frame| frame, &count).await?;
-            tokio::select! {
-                biased;
-                _ = pinged.tick() => drop(link.sender.queue(&Message::Ping)),
-                moved = end.changed() => moved.map_err(|_| Fault::Stopping)?,
-            }
-        }
+        send_log(stream.read_commits(after)?, stream.watch_released(), &mut link.sender, Ok, count).await
     };
-    until_failure(stream, async {
+    while_served(stream, async {
         tokio::select! {
             outcome = sending => outcome,
             outcome = listen(&mut link.receiver, drop) => outcome,
@@ -90,12 +90,16 @@ pub async fn send_commits(stream: &Stream, after: Lsn, link: &mut Link) -> Resul
     .await
 }
 
-/// The bulk lane.
-pub async fn send_spools(stream: &Stream, holdings: Holdings, link: &mut Link) -> Result<(), Broken> {
+/// The bulk lane. It does not wait for the follower's tip: a chunk of another history can never show, since its
+/// transaction would fail the checksum in its commit.
+pub async fn send_spools(stream: &Stream, holdings: Holdings, tip: Tip, link: &mut Link) -> Result<(), Broken> {
+    if stream.compare(tip) == Comparison::Forked {
+        return Err(Broken::Forked);
+    }
     let mut pieces = Pieces { feed: Feed::new(stream, holdings, FeedScope::All), rest: None };
     let mut spools = stream.watch_spools();
     let (mut window, mut pinged) = (Window::new(), Instant::now());
-    until_failure(stream, async {
+    while_served(stream, async {
         loop {
             spools.mark_unchanged();
             while window.has_room()
@@ -144,11 +148,15 @@ impl Pieces {
     }
 }
 
-/// Serves until the stream is closed. A fault in its files is for its owner to deal with.
-async fn until_failure(stream: &Stream, serving: impl Future<Output = Result<(), Broken>>) -> Result<(), Broken> {
+/// Serves until the stream is closed, or found to be of a lost history. A fault in its files is for its owner to deal with.
+pub(super) async fn while_served(
+    stream: &Stream,
+    serving: impl Future<Output = Result<(), Broken>>,
+) -> Result<(), Broken> {
     let outcome = tokio::select! {
         biased;
         () = stream.failed() => Ok(()),
+        forked = stream.forked() => Err(forked),
         outcome = serving => outcome,
     };
     match outcome {
