@@ -7,6 +7,9 @@ tests:
     input_series:
       - { series: 'up{job="freshet", instance="p"}', values: 1x60 }
       - { series: 'freshet_ready{role="primary", instance="p"}', values: 1x60 }
+      - { series: 'freshet_leader{instance="p"}', values: 1x60 }
+      - { series: 'freshet_voters{instance="p"}', values: 1x60 }
+      - { series: 'freshet_voters_spare{instance="p"}', values: 0x60 }
       - { series: 'freshet_followers{role="primary", instance="p"}', values: 2x60 }
       - { series: 'freshet_disk_free_bytes{instance="p"}', values: 100000000000-300000000x60 }
       - { series: 'freshet_lag_seconds{role="replica", instance="r1"}', values: 0.03x28 12 0.03x30 }
@@ -35,26 +38,29 @@ tests:
           - exp_labels: { severity: critical, role: replica, instance: r1 }
             exp_annotations: { summary: "r1 is 1m 30s behind. `freshet status` says why." }
 
-  - name: a primary whose last replica stops is the only store
+  - name: a failover wakes nobody, until the lost voter has stayed away
     interval: 1m
     input_series:
-      - { series: 'freshet_ready{role="primary", instance="p"}', values: 1x20 }
-      - { series: 'freshet_ready{role="replica", instance="r1"}', values: 1x9 stale }
-      - { series: 'freshet_lag_seconds{role="replica", instance="r1"}', values: 0.03x9 stale }
+      - { series: 'freshet_leader{instance="v1"}', values: 1x9 stale }
+      - { series: 'freshet_leader{instance="v2"}', values: 0x9 1x10 }
+      - { series: 'freshet_voters{instance="v2"}', values: _x10 3x10 }
+      - { series: 'freshet_voters_spare{instance="v2"}', values: _x10 0x10 }
+    promql_expr_test:
+      - { expr: 'count_over_time(ALERTS{alertstate="firing"}[1h])', eval_time: 11m, exp_samples: [] }
     alert_rule_test:
-      - { eval_time: 9m, alertname: FreshetNoCurrentReplica }
-      - eval_time: 12m
-        alertname: FreshetNoCurrentReplica
+      - eval_time: 13m
+        alertname: FreshetQuorumAtRisk
         exp_alerts:
           - exp_labels: { severity: critical }
             exp_annotations:
-              summary: "No replica is up to date, so losing the primary's disk could lose commits. Start or mend one."
+              summary: Losing or restarting one more voter stops writes. Bring the missing one back, or replace it.
 
   - name: each of the other troubles fires its own alert
     interval: 1m
     input_series:
       - { series: 'up{job="freshet", instance="d1"}', values: 0x30 }
-      - { series: 'freshet_ready{role="primary", instance="p"}', values: 0x30 }
+      - { series: 'freshet_leader{instance="p"}', values: 0x30 }
+      - { series: 'freshet_term{instance="p"}', values: 0+1x30 }
       - { series: 'freshet_followers{role="primary", instance="p"}', values: 0x30 }
       - { series: 'freshet_ready{role="replica", instance="r1"}', values: 0x30 }
       - { series: 'freshet_limited{limit="full_disk", instance="r2"}', values: 1x30 }
@@ -66,8 +72,9 @@ tests:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 30m
         exp_samples:
-          - { value: 1, labels: '{alertname="FreshetNoPrimary"}' }
-          - { value: 1, labels: '{alertname="FreshetNoDecoder", instance="p"}' }
+          - { value: 1, labels: '{alertname="FreshetNoLeader"}' }
+          - { value: 1, labels: '{alertname="FreshetFrequentElections"}' }
+          - { value: 1, labels: '{alertname="FreshetNoDecoder"}' }
           - { value: 1, labels: '{alertname="FreshetNodeDown", instance="d1"}' }
           - { value: 1, labels: '{alertname="FreshetNodeNotReady", instance="r1"}' }
           - { value: 1, labels: '{alertname="FreshetDiskFull", instance="r2"}' }
@@ -75,7 +82,7 @@ tests:
           - { value: 1, labels: '{alertname="FreshetOverMemoryBudget", instance="r4"}' }
           - { value: 1, labels: '{alertname="FreshetRefilling", instance="r5"}' }
 
-  - name: with PostgreSQL as the source no primary is missed, but WAL that piles up there is noticed
+  - name: with PostgreSQL as the source no leader is missed, but WAL that piles up there is noticed
     interval: 1m
     input_series:
       - { series: 'freshet_source_retained_bytes{instance="d1"}', values: 0+1000000000x30 }

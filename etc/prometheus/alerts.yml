@@ -3,26 +3,39 @@
 #   rule_files: [/etc/freshet/prometheus/alerts.yml]
 #   scrape_configs:
 #     - job_name: freshet
-#       static_configs: [{ targets: ["primary:7600", "d1:7611", "r1:7601"] }]
+#       static_configs: [{ targets: ["v1:7600", "v2:7600", "v3:7600", "d1:7611", "r1:7601"] }]
 #
 # One Prometheus is taken to watch one cluster. `promtool test rules alerts.test.yml` tries the rules.
 groups:
   - name: freshet
     rules:
-      # A cluster that follows PostgreSQL has no primary of its own.
-      - alert: FreshetNoPrimary
-        expr: absent(freshet_ready{role="primary"} == 1) unless on () last_over_time(freshet_source_retained_bytes[1d])
-        for: 1m
-        labels: { severity: critical }
-        annotations:
-          summary: No node takes writes. Start the primary, or run `freshet promote`.
-
-      - alert: FreshetNoDecoder
-        expr: freshet_followers{role="primary"} == 0
+      # A cluster that follows PostgreSQL has no voters.
+      - alert: FreshetNoLeader
+        expr: absent(freshet_leader == 1) unless on () last_over_time(freshet_source_retained_bytes[1d])
         for: 30s
         labels: { severity: critical }
         annotations:
-          summary: No decoder follows the primary, so replicas stand still and, with two copies, commits wait.
+          summary: No voter takes writes. Start those that are down; `freshet status` says what the others wait for.
+
+      - alert: FreshetQuorumAtRisk
+        expr: max(freshet_voters_spare == 0 and on (instance) freshet_voters > 1)
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: Losing or restarting one more voter stops writes. Bring the missing one back, or replace it.
+
+      - alert: FreshetFrequentElections
+        expr: max(changes(freshet_term[30m])) > 5
+        labels: { severity: warning }
+        annotations:
+          summary: The leader keeps changing, which aborts open transactions. Check the voters' disks and links.
+
+      - alert: FreshetNoDecoder
+        expr: sum(freshet_followers{role="primary"}) == 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: No decoder follows any voter, so replicas stand still.
 
       - alert: FreshetNodeDown
         expr: up{job="freshet"} == 0
@@ -32,7 +45,7 @@ groups:
           summary: "{{ $labels.instance }} does not answer. Start it again; it catches up by itself."
 
       - alert: FreshetNodeNotReady
-        expr: freshet_ready{role!="primary"} == 0 unless on (instance) freshet_limited{limit="seed"} == 1
+        expr: freshet_ready == 0 unless on (instance) freshet_limited{limit="seed"} == 1
         for: 5m
         labels: { severity: warning }
         annotations:
@@ -44,16 +57,6 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} is {{ $value | humanizeDuration }} behind. `freshet status` says why."
-
-      # A decoder keeps only a stream, and not for ever: it is a second copy only together with a replica's store.
-      - alert: FreshetNoCurrentReplica
-        expr: >
-          count(freshet_ready{role="primary"} == 1)
-          unless on () (freshet_lag_seconds{role="replica"} < 10 and on (instance) freshet_ready == 1)
-        for: 30s
-        labels: { severity: critical }
-        annotations:
-          summary: "No replica is up to date, so losing the primary's disk could lose commits. Start or mend one."
 
       # It fires while a large transaction is still open, before its commit turns the backlog into lag.
       - alert: FreshetFallingBehind

@@ -2,7 +2,7 @@
 
 import { drawLag } from "./chart.js";
 import { arrange, nodeTable } from "./nodes.js";
-import { count, duration, h, health, sentence, size } from "./parts.js";
+import { count, duration, h, health, leaderOf, sentence, size } from "./parts.js";
 import { transactionList } from "./transactions.js";
 
 const POLL_MS = 1000;
@@ -22,11 +22,19 @@ function figures(nodes) {
   const replicas = nodes.filter((node) => node.role === "replica");
   const answering = replicas.filter((node) => node.ready && !node.is_silent);
   const slowest = answering.toSorted((a, b) => b.lag_seconds - a.lag_seconds)[0];
-  const source = live.find((node) => node.role === "primary") ?? live.find((node) => node.role === "decoder");
+  const source = leaderOf(nodes) ?? live.find((node) => node.role === "decoder");
   const written = source?.open_transactions.reduce((sum, open) => sum + open.received_bytes, 0);
   const regions = new Set(nodes.map((node) => node.region)).size;
   const figure = (label, value, note) => h("div", h("span", label), h("strong", value), h("span", note));
+  const leader = leaderOf(nodes);
+  const voters = leader?.group.voters.filter((voter) => !voter.is_learner) ?? [];
+  const inContact = voters.filter((voter) => voter.is_self || voter.is_in_contact);
+  const group = [
+    figure("Leader", leader?.name ?? "none", leader ? `in term ${leader.group.term}` : "writes wait"),
+    figure("Voters in contact", leader ? `${inContact.length} of ${voters.length}` : "–", leader?.one_more_loss),
+  ];
   return [
+    ...(nodes.some((node) => node.group) ? group : []),
     figure("Worst lag", duration(slowest?.lag_seconds), slowest && `on ${slowest.name}`),
     figure("Replicas answering", `${answering.length} of ${replicas.length}`, `in ${count(regions, "region")}`),
     figure("Commits a second", source?.commits_per_second.toLocaleString("en") ?? "–", source && `on ${source.name}`),
@@ -63,7 +71,8 @@ function draw(unsorted) {
   const rows = arrange(unsorted);
   const nodes = rows.map((row) => row.node);
   const troubled = nodes.filter((node) => health(node) !== "well");
-  if (troubled.length === 0)
+  if (nodes.some((node) => node.group) && !leaderOf(nodes)) showVerdict("down", "There is no leader, so writes wait");
+  else if (troubled.length === 0)
     showVerdict("well", nodes.length > 1 ? `All ${nodes.length} nodes are well` : "All is well");
   else {
     const state = troubled.some((node) => health(node) === "down") ? "down" : "behind";

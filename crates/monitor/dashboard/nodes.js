@@ -41,6 +41,7 @@ function gauge(whole, layers, used, rest) {
 function role(node, isRoot) {
   const retained = node.disk.source_retained_bytes;
   if (retained != null) return `decoder of PostgreSQL, holding ${size(retained)} of WAL`;
+  if (node.group) return node.is_silent ? "voter" : `voter, ${node.group.state}`;
   return isRoot && node.follows ? `${node.role} of ${node.follows}` : node.role;
 }
 

@@ -37,6 +37,12 @@ export function bar(whole, layers) {
   return h("div.bar", Object.entries(layers).map(layer));
 }
 
+/** The voter that takes writes. A deposed leader's last report may still be about, so the highest term wins. */
+export function leaderOf(nodes) {
+  const leaders = nodes.filter((node) => node.group?.state === "leader" && node.ready && !node.is_silent);
+  return leaders.toSorted((a, b) => b.group.term - a.group.term)[0];
+}
+
 /** "well", "behind" or "down". */
 export function health(node) {
   if (node.is_silent || node.disk.is_full) return "down";

@@ -4,6 +4,9 @@
 //! the upstream's in return. So the root knows everyone. Its list comes down only when someone looks: the
 //! question goes up the tree, each hop waiting less than the last, so that a dead node or a loop costs only
 //! the part of the answer that lies beyond it.
+//!
+//! The voters are the root together. Each calls all the others in the same way, so any of them knows everyone, with
+//! or without a leader.
 
 use std::io::Read;
 use std::sync::Arc;
@@ -16,6 +19,7 @@ use freshet_net::peer::{Broken, Link, Message, Request, SILENCE_MAX, Service};
 use freshet_net::status_report::{ReceivedReport, StatusReport};
 use freshet_sql::statement::Cluster;
 use freshet_types::{DatabaseId, Fault};
+use futures::future::join_all;
 use tokio::runtime::Handle;
 use tokio::time::timeout;
 use tracing::debug;
@@ -61,23 +65,36 @@ impl Monitor {
     pub(super) async fn keep_telling(self: Arc<Self>) -> Result<(), Fault> {
         loop {
             tokio::time::sleep(self.env.jittered(REPORT_INTERVAL * 4 / 3)).await;
-            self.call_upstream(None).await;
+            tokio::join!(self.call_upstream(None), self.call_voters());
         }
     }
 
-    /// A failure is for the lanes to complain of, since they use the same link.
     async fn call_upstream(&self, patience: Option<Duration>) {
         let own = self.report();
         // A source that is named by a URL is no node of ours.
-        let Some(upstream) = own.status.upstream.clone().filter(|address| !address.contains("://")) else { return };
+        let upstream = own.status.upstream.as_ref().filter(|address| !address.contains("://"));
+        if let Some(upstream) = upstream.filter(|_| own.status.group.is_none()) {
+            self.call(upstream, &own, patience).await;
+        }
+    }
+
+    /// One that does not answer must not hold up the next round for the others.
+    async fn call_voters(&self) {
+        let own = self.report();
+        let others = own.status.group.iter().flat_map(|group| &group.voters).filter(|voter| !voter.is_self);
+        let _ = timeout(REPORT_INTERVAL, join_all(others.map(|voter| self.call(&voter.address, &own, None)))).await;
+    }
+
+    /// A failure is for replication to complain of, since it uses the same link.
+    async fn call(&self, address: &str, own: &StatusReport, patience: Option<Duration>) {
         let call = async {
-            let mut link = peer::call(&self.env, &upstream, None, Request::StatusReports).await?;
+            let mut link = peer::call(&self.env, address, None, Request::StatusReports).await?;
             let news = [vec![own.clone().into()], self.known_nodes.lock().below(Instant::now())].concat();
             link.sender.send(&pack(&news, patience)).await?;
-            self.listen(&mut link, Side::Upstream, &own).await
+            self.listen(&mut link, Side::Upstream, own).await
         };
         if let Err(broken) = call.await {
-            debug!(%upstream, %broken, "cannot exchange status reports");
+            debug!(address, %broken, "cannot exchange status reports");
         }
     }
 
@@ -90,6 +107,8 @@ impl Monitor {
         let mut news = unpack(&packed).map_err(|error| Broken::Peer(format!("unreadable status reports: {error}")))?;
         let ours = own.status.database.as_ref();
         news.retain(|heard| ours.zip(heard.report.status.database.as_ref()).is_none_or(|(ours, its)| ours == its));
+        let is_from_voter = news.first().is_some_and(|sender| sender.report.status.group.is_some());
+        let from = if is_from_voter && own.status.group.is_some() { Side::Voter } else { from };
         self.known_nodes.lock().merge(Instant::now(), from, news);
         Ok(patience)
     }

@@ -19,6 +19,7 @@ use crate::overview::ClusterReports;
 pub fn serve(listener: TcpListener, monitor: Arc<Monitor>) -> io::Result<()> {
     let routes = dashboard::routes()
         .route("/health", get(health))
+        .route("/leader", get(leader))
         .route("/status", get(json))
         .route("/cluster", get(cluster))
         .route("/metrics", get(prometheus))
@@ -32,6 +33,14 @@ async fn health(State(monitor): State<Arc<Monitor>>) -> impl IntoResponse {
     match monitor.status() {
         NodeStatus { ready: true, .. } => (StatusCode::OK, "ready\n".to_owned()),
         NodeStatus { cause, .. } => (StatusCode::SERVICE_UNAVAILABLE, cause.unwrap_or("not ready".into()) + "\n"),
+    }
+}
+
+/// For a load balancer that is to send writes to the leader.
+async fn leader(State(monitor): State<Arc<Monitor>>) -> impl IntoResponse {
+    match monitor.status().is_leader() {
+        true => (StatusCode::OK, "leader\n"),
+        false => (StatusCode::SERVICE_UNAVAILABLE, "this node takes no writes\n"),
     }
 }
 

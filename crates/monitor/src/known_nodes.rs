@@ -16,6 +16,8 @@ const FORGOTTEN_AFTER: Duration = Duration::from_secs(3600);
 pub enum Side {
     Upstream,
     Follower,
+    /// Another voter, if this node is one.
+    Voter,
 }
 
 struct Entry {
@@ -69,6 +71,15 @@ impl KnownNodes {
 
     pub fn follows(&self) -> Option<String> {
         self.follows.clone()
+    }
+
+    /// The node that last said that it is the voter at this address.
+    pub fn name_of_voter(&self, address: &str) -> Option<String> {
+        let is_it = |entry: &&Entry| {
+            let mut voters = entry.report.status.group.iter().flat_map(|group| &group.voters);
+            voters.any(|voter| voter.is_self && voter.address == address)
+        };
+        self.entries.values().filter(is_it).max_by_key(|entry| entry.came).map(|entry| entry.report.name.clone())
     }
 
     /// `None` if it is silent.

@@ -19,6 +19,7 @@ mod memory;
 mod metrics;
 pub mod overview;
 mod pressure;
+pub mod quorum;
 pub mod text;
 mod warnings;
 
@@ -37,6 +38,7 @@ use parking_lot::Mutex;
 use self::history::{LagHistory, Rate};
 use self::known_nodes::KnownNodes;
 use self::pressure::PressureMeter;
+use self::quorum::Quorum;
 use self::warnings::LagWarnings;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
@@ -122,6 +124,8 @@ impl Monitor {
         status.disk.free_bytes = self.env.disk.space(&self.data).map_or(0, |space| space.free_bytes);
         status.disk.is_full = self.env.room.check().is_err();
         (status.peer, status.region) = (Some(self.peer.clone()), self.region.clone());
+        let led = status.group.as_ref().filter(|_| status.is_leader());
+        status.one_more_loss = led.map(|group| Quorum::of(group).one_more_loss().to_owned());
         status.pressure = *self.pressure.lock();
         diagnosis::explain(&mut status, self.known_nodes.lock().upstream(Instant::now()));
         status
@@ -132,7 +136,10 @@ impl Monitor {
         let open_count = status.open_transactions.len();
         status.open_transactions.sort_by_key(|open| open.xid);
         status.open_transactions.truncate(TRANSACTIONS_LISTED_MAX);
-        let follows = status.upstream.as_ref().and_then(|_| self.known_nodes.lock().follows());
+        let follows = match &status.group {
+            Some(group) => group.leader.as_ref().and_then(|leader| self.known_nodes.lock().name_of_voter(leader)),
+            None => status.upstream.as_ref().and_then(|_| self.known_nodes.lock().follows()),
+        };
         let commits_per_second = self.commit_rate.lock().per_second();
         let lag_ms = self.history.lock().worst_ms();
         let (name, http, made) = (self.name.clone(), self.http.clone(), self.env.clock.now());

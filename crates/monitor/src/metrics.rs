@@ -8,6 +8,7 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 
 use crate::Monitor;
+use crate::quorum::Quorum;
 
 pub const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 
@@ -29,7 +30,14 @@ pub fn encode(monitor: &Monitor) -> String {
     registry.register("limited", "1 for what is holding the node back, if anything is", limited);
 
     let retained_bytes = status.disk.source_retained_bytes.map(|bytes| bytes as f64);
+    let group = status.group.as_ref();
+    let quorum = group.filter(|_| status.is_leader()).map(Quorum::of);
     let optional = [
+        ("leader", "1 while this voter takes writes", group.map(|_| status.is_leader().into())),
+        ("term", "This voter's Raft term, which rises with each election", group.map(|group| group.term as f64)),
+        ("voters", "On the leader, the voters in the group", quorum.map(|quorum| quorum.voters as f64)),
+        ("voters_in_contact", "Those that it hears, itself included", quorum.map(|quorum| quorum.in_contact as f64)),
+        ("voters_spare", "How many more may be lost before writes stop", quorum.map(|quorum| quorum.spare() as f64)),
         ("lag_seconds", "The age of the newest heartbeat passed", status.lag_seconds),
         ("lag_worst_seconds", "The most that this has been in the last minute", monitor.worst_lag_seconds()),
         ("source_retained_bytes", "The WAL that a PostgreSQL source keeps for this decoder", retained_bytes),

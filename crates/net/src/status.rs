@@ -35,6 +35,10 @@ pub struct NodeStatus {
     /// Its `--region`.
     pub region: Option<String>,
     pub ready: bool,
+    /// On a voter.
+    pub group: Option<GroupStatus>,
+    /// On the leader: in plain words, what the loss of one more voter would do.
+    pub one_more_loss: Option<String>,
     /// In plain words, why the node is not ready or is behind.
     pub cause: Option<String>,
     /// What a person can do about it, unless `cause` says so.
@@ -64,6 +68,54 @@ pub struct NodeStatus {
     pub totals: Totals,
 }
 
+impl NodeStatus {
+    /// Whether it takes writes now.
+    pub fn is_leader(&self) -> bool {
+        self.ready && self.group.as_ref().is_some_and(|group| group.state == VoterState::Leader)
+    }
+}
+
+/// The Raft group, as one voter sees it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct GroupStatus {
+    pub term: u64,
+    pub state: VoterState,
+    /// Its peer address.
+    pub leader: Option<String>,
+    pub voters: Vec<VoterStatus>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum VoterState {
+    /// It neither votes nor counts yet, since its disk may be old.
+    #[default]
+    Joining,
+    Follower,
+    Candidate,
+    Leader,
+}
+
+impl fmt::Display for VoterState {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(f)
+    }
+}
+
+/// Only the leader knows the last three of other voters.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct VoterStatus {
+    pub address: String,
+    /// It is being added, and does not vote yet.
+    pub is_learner: bool,
+    pub is_self: bool,
+    pub is_in_contact: bool,
+    pub synced: Lsn,
+    pub applied: Lsn,
+}
+
 /// Beyond this, a node counts as behind.
 pub const NOTABLE_LAG_SECONDS: f64 = 0.5;
 /// So does one that has this much of an open transaction still to receive or to stage.
@@ -84,8 +136,8 @@ pub enum Holdup {
     OpenStaging(Xid),
     /// Before the applier.
     Backlog,
-    /// On a primary, between a commit's sync and its reply.
-    Copy,
+    /// On the leader, between a commit's sync and its reply.
+    Quorum,
 }
 
 impl Holdup {
@@ -106,7 +158,7 @@ impl fmt::Display for Holdup {
             Holdup::Staging(xid) => write!(f, "transaction {xid} has committed, and its rows are still being applied"),
             Holdup::OpenStaging(xid) => write!(f, "open transaction {xid} arrives faster than it is staged"),
             Holdup::Backlog => write!(f, "commits arrive faster than they are applied"),
-            Holdup::Copy => write!(f, "commits are waiting for a decoder's copy; see the decoders' status"),
+            Holdup::Quorum => write!(f, "commits are waiting for the other voters; see their status"),
         }
     }
 }

@@ -14,7 +14,7 @@ impl Primary {
             (node.halted.is_cancelled(), "the node is stopping"),
             (!ready, "waiting for a decoder to confirm the new epoch"),
         ]));
-        let holdup = (stopped_by.is_none() && copies::are_overdue(node)).then_some(Holdup::Copy);
+        let holdup = (stopped_by.is_none() && copies::are_overdue(node)).then_some(Holdup::Quorum);
         let trouble = stopped_by.or(holdup.map(|holdup| holdup.to_string()));
         let pace = first([
             (store.throttled, "large transactions are waiting for compaction"),

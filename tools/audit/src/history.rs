@@ -1,10 +1,9 @@
 //! All that the clients sent and got back. Times are the recorder's own, since it began. Nodes are
-//! numbered: the first primary is 0, and the replicas follow.
+//! numbered: 0 is the primary, which is whichever voter leads, and the nodes that are only read follow.
 
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, BufReader, BufWriter, Write};
-use std::ops::Range;
 use std::path::Path;
 use std::time::Duration;
 
@@ -13,7 +12,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::statement::{Statement, Table};
 
-pub const FIRST_PRIMARY: usize = 0;
+pub const PRIMARY: usize = 0;
 
 #[derive(Clone, Debug, Default)]
 pub struct History(pub Vec<Event>);
@@ -38,11 +37,6 @@ pub enum Event {
     Restarted {
         node: usize,
         at: Duration,
-    },
-    /// The same must say when a node has been promoted: from before the command, until after it.
-    Promoted {
-        node: usize,
-        during: Range<Duration>,
     },
     /// The same may say how much memory a process has had at most.
     Weighed {
@@ -120,6 +114,8 @@ pub struct Tally {
     /// How many different commits each node was seen at.
     pub states: Vec<usize>,
     pub failed_calls: usize,
+    /// Between one acknowledged commit and the next. It is only reported, never judged.
+    pub longest_write_pause: Duration,
 }
 
 impl Tally {
@@ -145,19 +141,6 @@ impl History {
         if let Some(&Event::Began { nodes, writers }) = self.0.first() { (nodes, writers) } else { (0, 0) }
     }
 
-    /// The times in which the node was surely the primary, in order.
-    pub fn terms(&self, of: usize) -> Vec<Range<Duration>> {
-        let (mut terms, mut since) = (Vec::new(), (of == FIRST_PRIMARY).then_some(Duration::ZERO));
-        for event in &self.0 {
-            if let Event::Promoted { node, during } = event {
-                terms.extend(since.map(|since| since..during.start));
-                since = (*node == of).then_some(during.end);
-            }
-        }
-        terms.extend(since.map(|since| since..Duration::MAX));
-        terms
-    }
-
     pub fn tally(&self) -> Tally {
         let acknowledged = || self.transactions().filter(|transaction| transaction.acknowledged.is_some());
         let statements = |wanted: fn(&Statement, u64) -> bool| {
@@ -168,7 +151,9 @@ impl History {
             tickets.collect::<BTreeSet<_>>().len()
         };
         let (commits, sent) = (acknowledged().count(), self.transactions().filter_map(|it| it.commit_sent).count());
+        let times = Vec::from_iter(BTreeSet::from_iter(self.transactions().filter_map(|it| it.acknowledged)));
         Tally {
+            longest_write_pause: times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or_default(),
             commits,
             job_commits: acknowledged().filter(|transaction| transaction.is_job).count(),
             aborts: self.transactions().count() - sent,

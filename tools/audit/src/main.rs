@@ -20,10 +20,10 @@ enum Command {
 
 #[derive(Args)]
 struct Recording {
-    /// Such as postgres://freshet@127.0.0.1:7400/freshet
+    /// Such as postgres://freshet@127.0.0.1:7400/freshet. With several voters, the URL that finds the leader
     #[arg(long, value_name = "URL")]
     primary: String,
-    /// Once for each replica
+    /// Once for each replica, and for each voter that is to be read by itself
     #[arg(long, value_name = "URL")]
     replica: Vec<String>,
     #[arg(long, default_value = "60s")]

@@ -51,7 +51,7 @@ fn find_limits(status: &NodeStatus, upstream: Option<&StatusReport>) -> Vec<Limi
     let found = match status.holdup {
         _ if status.disk.is_full => return vec![Limit::FullDisk],
         _ if status.base_backup.is_some() => return vec![Limit::BaseBackup],
-        None | Some(Holdup::Copy) => return Vec::new(),
+        None | Some(Holdup::Quorum) => return Vec::new(),
         Some(holdup) if holdup.is_inbound() => {
             return Vec::from_iter(inbound_limit(status, upstream.map(|upstream| &upstream.status)));
         }

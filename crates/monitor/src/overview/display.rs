@@ -1,8 +1,11 @@
-//! An overview for a person: a row for each node, then the open transactions, then whatever is wrong.
+//! An overview for a person: a row for each node, then the quorum, the open transactions, and whatever is wrong.
 
 use std::fmt::{self, Display};
 
+use freshet_net::status::VoterState;
+
 use super::{Observation, Overview};
+use crate::quorum::Quorum;
 use crate::text::{size, table};
 
 const TRANSACTIONS_SHOWN_MAX: usize = 5;
@@ -11,8 +14,21 @@ impl Display for Overview {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let header = ["NODE", "ROLE", "STATE", "POSITION", "LAG", "MEMORY", "DISK", "OPEN", "UPSTREAM"];
         f.write_str(&table(&header, self.nodes.iter().map(Observation::cells)))?;
+        self.write_quorum(f)?;
         self.nodes.iter().try_for_each(|node| node.write_transactions(f))?;
         self.nodes.iter().try_for_each(|node| node.write_trouble(f))
+    }
+}
+
+impl Overview {
+    fn write_quorum(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self.leader().and_then(|leader| Some((&leader.name, leader.group()?))) {
+            Some((name, group)) => write!(f, "\n{name} is the leader, in term {}. {}", group.term, Quorum::of(group)),
+            None if self.nodes.iter().any(|node| node.group().is_some()) => {
+                write!(f, "\nThere is no leader, so writes wait.")
+            }
+            None => Ok(()),
+        }
     }
 }
 
@@ -22,8 +38,13 @@ impl Observation {
         let (memory, disk) = (status.memory, status.disk);
         let state = match status.base_backup {
             Some(copy) => format!("base backup {}%", copy.copied_bytes * 100 / copy.total_bytes.max(1)),
-            None if status.ready => "ready".into(),
-            None => "not ready".into(),
+            None => match (status.group.as_ref().map(|group| group.state), status.ready) {
+                (Some(state), true) | (Some(state @ (VoterState::Joining | VoterState::Candidate)), _) => {
+                    state.to_string()
+                }
+                (None, true) => "ready".into(),
+                (_, false) => "not ready".into(),
+            },
         };
         vec![
             self.name.clone(),

@@ -5,7 +5,7 @@ mod display;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use freshet_net::status::NodeStatus;
+use freshet_net::status::{GroupStatus, NodeStatus};
 use freshet_net::status_report::{ReceivedReport, StatusReport};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -54,6 +54,10 @@ impl Observation {
         Observation { name: name.to_owned(), http: http.to_owned(), open_count: 0, status: None, error }
     }
 
+    pub fn group(&self) -> Option<&GroupStatus> {
+        self.status.as_ref()?.group.as_ref()
+    }
+
     pub fn is_ready(&self) -> bool {
         self.status.as_ref().is_some_and(|status| status.ready)
     }
@@ -91,6 +95,12 @@ pub struct Overview {
 }
 
 impl Overview {
+    /// A deposed leader's last report may still be about, so the highest term wins.
+    pub fn leader(&self) -> Option<&Observation> {
+        let leaders = self.nodes.iter().filter(|node| node.status.as_ref().is_some_and(NodeStatus::is_leader));
+        leaders.max_by_key(|node| node.group().map(|group| group.term))
+    }
+
     /// Asks each `(name, HTTP address)` about itself.
     pub fn fetch<'a>(nodes: impl Iterator<Item = (&'a str, &'a str)>) -> Overview {
         Overview { nodes: ask_all(nodes, |(name, http)| Observation::fetch(name, http)) }

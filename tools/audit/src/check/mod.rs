@@ -7,7 +7,6 @@ mod reads;
 mod tests;
 
 use std::fmt;
-use std::time::Duration;
 
 use crate::history::{Event, History, Tally};
 
@@ -15,8 +14,6 @@ const VIOLATIONS_SHOWN: usize = 20;
 
 /// What a fault may make a node say: not ready, shutting down, connection lost, disk full.
 const EXCUSES: [&str; 4] = ["57P03", "57P01", "08006", "53100"];
-/// What a deposed primary says to a writer.
-const READ_ONLY: &str = "25006";
 
 /// The promises of docs/guarantees.md, in its order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -55,17 +52,12 @@ pub fn check(history: &History) -> Verdict {
     }
     reads::check_freshness(history, &mut verdict);
     reads::check_monotonicity(history, &mut verdict);
-    let is_excused = |node, at: &Duration, state: &str| {
-        let is_deposed =
-            || history.terms(node).iter().rfind(|term| term.start <= *at).is_some_and(|term| term.end <= *at);
-        EXCUSES.contains(&state) || state == READ_ONLY && is_deposed()
-    };
     for event in &history.0 {
         match event {
             Event::Weighed { process, peak_bytes, budget_bytes } if peak_bytes > budget_bytes => {
                 verdict.broken(Promise::Memory, format!("{process} took {peak_bytes} bytes of {budget_bytes}"))
             }
-            Event::Failed { node, at, state: Some(state), message } if !is_excused(*node, at, state) => {
+            Event::Failed { node, at, state: Some(state), message } if !EXCUSES.contains(&state.as_str()) => {
                 verdict.broken(Promise::Sql, format!("node {node} at {at:?} said {state}: {message}"))
             }
             _ => {}

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::{Promise, Verdict};
-use crate::history::{Event, History, Snapshot};
+use crate::history::{Event, History, PRIMARY, Snapshot};
 use crate::statement::Table;
 
 /// Each node was read in full at the last commit.
@@ -35,8 +35,7 @@ pub fn check_freshness(history: &History, verdict: &mut Verdict) {
 }
 
 /// A read shows no less than any that ended before it began on that node. On the primary it also shows
-/// every commit acknowledged by then, and on a replica every one acknowledged before its last start, or
-/// before it was deposed.
+/// every commit acknowledged by then, and on any other node every one acknowledged before its last start.
 pub fn check_monotonicity(history: &History, verdict: &mut Verdict) {
     let acknowledged = Floor::new(history.transactions().filter_map(|it| it.acknowledged.zip(it.ticket)));
     for node in 0..history.shape().0 {
@@ -45,10 +44,8 @@ pub fn check_monotonicity(history: &History, verdict: &mut Verdict) {
             Event::Restarted { node: restarted, at } if restarted == node => Some((at, acknowledged.at(at))),
             _ => None,
         }));
-        let terms = history.terms(node);
         for Snapshot { began, ticket, .. } in of_node(history, node) {
-            let last_term = terms.iter().rfind(|term| term.start <= *began);
-            let as_primary = last_term.map_or(0, |term| acknowledged.at(term.end.min(*began)));
+            let as_primary = if node == PRIMARY { acknowledged.at(*began) } else { 0 };
             let due = shown.at(*began).max(caught_up.at(*began)).max(as_primary);
             if ticket.number < due {
                 let evidence = format!("node {node} at {began:?} showed commit {}, and owed {due}", ticket.number);

@@ -212,15 +212,9 @@ fn a_primary_that_hides_an_acknowledged_commit() {
 }
 
 #[test]
-fn a_promoted_replica_that_hides_an_acknowledged_commit() {
-    let promoted = || Event::Promoted { node: REPLICA, during: second(9)..second(10) };
-    let stale = read(REPLICA, 11, &[SETUP, A, D], &[FILL, MOVE, BY_D]);
-    assert_breaks(&[Monotonicity], |events| events.extend([promoted(), stale.clone()]));
-
-    let refusal = |node| Event::Failed { node, at: second(11), state: Some("25006".into()), message: String::new() };
-    assert_breaks(&[Sql], |events| events.push(refusal(REPLICA)));
-    assert_breaks(&[], |events| events.extend([promoted(), refusal(0)]));
-    assert_breaks(&[Sql], |events| events.extend([promoted(), refusal(REPLICA)]));
+fn a_deposed_leader_that_keeps_a_writer_instead_of_closing_its_session() {
+    let state = Some("25006".into());
+    assert_event_breaks(Sql, Event::Failed { node: 0, at: second(11), state, message: String::new() });
 }
 
 #[test]

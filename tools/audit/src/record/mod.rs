@@ -6,7 +6,7 @@ mod session;
 
 use std::future::ready;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
@@ -19,7 +19,7 @@ use session::{Session, Work};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::history::{Event, FIRST_PRIMARY, History, Tally, Ticket};
+use crate::history::{Event, History, PRIMARY, Tally, Ticket};
 use crate::statement::{Statement, Table};
 
 const GLANCE_INTERVAL: Duration = Duration::from_millis(10);
@@ -30,7 +30,7 @@ const JOB_PAUSE_MAX: Duration = Duration::from_millis(40);
 
 #[derive(Clone, Debug)]
 pub struct Options {
-    /// The primary's, then the replicas'.
+    /// One that finds the leader, and then one for each node that is to be read: replicas, and single voters.
     pub urls: Vec<String>,
     pub seed: u64,
     pub small_writers: usize,
@@ -48,7 +48,6 @@ struct Shared {
     began: Instant,
     dice: Mutex<StdRng>,
     history: Mutex<History>,
-    primary: AtomicUsize,
     stopping: AtomicBool,
 }
 
@@ -71,13 +70,12 @@ impl Recorder {
             began: Instant::now(),
             dice: Mutex::new(StdRng::seed_from_u64(options.seed)),
             history: Mutex::new(History(vec![Event::Began { nodes, writers }])),
-            primary: AtomicUsize::new(FIRST_PRIMARY),
             stopping: AtomicBool::new(false),
             options,
         });
         let mut clients = JoinSet::new();
         for writer in 0..writers {
-            clients.spawn(shared.clone().keep_writing(Session::with_primary(&shared), writer));
+            clients.spawn(shared.clone().keep_writing(Session::new(&shared, PRIMARY), writer));
         }
         for node in 0..nodes {
             clients.spawn(shared.clone().keep_glancing(Session::new(&shared, node)));
@@ -116,9 +114,6 @@ impl Shared {
     }
 
     fn record(&self, event: Event) {
-        if let Event::Promoted { node, .. } = event {
-            self.primary.store(node, Ordering::Relaxed);
-        }
         self.history.lock().0.push(event);
     }
 
@@ -163,7 +158,7 @@ impl Shared {
 
     /// Commits a small transaction beside an open job, and ends the job only once all nodes show it.
     async fn overtake_a_job(self: &Arc<Self>) {
-        let (mut job, mut small) = (Session::with_primary(self), Session::with_primary(self));
+        let (mut job, mut small) = (Session::new(self, PRIMARY), Session::new(self, PRIMARY));
         let fill = Statement::Upsert { table: Table::Own(0), keys: 0..self.options.job_rows, salt: 1 };
         let touch = Statement::Update { table: Table::Shared, keys: 0..1, salt: 1 };
         let work =
@@ -178,7 +173,7 @@ impl Shared {
     }
 
     async fn read_everything(self: &Arc<Self>) {
-        let (mut session, text) = (Session::with_primary(self), format!("SELECT * FROM {}", Table::Order));
+        let (mut session, text) = (Session::new(self, PRIMARY), format!("SELECT * FROM {}", Table::Order));
         let mut order = loop {
             if let Some(order) = session.call(async |client| client.tickets(&text).await).await {
                 break order;
@@ -207,7 +202,7 @@ impl Shared {
 /// One transaction, whose ticket is 0.
 async fn set_up(options: &Options, writers: usize) -> Result<Ticket, Failure> {
     let (client, id) =
-        (Client::connect(&options.urls[FIRST_PRIMARY], options.patience).await?, rand::random_range(1..i64::MAX));
+        (Client::connect(&options.urls[PRIMARY], options.patience).await?, rand::random_range(1..i64::MAX));
     client.execute("BEGIN", &[]).await?;
     for table in Table::all(writers) {
         client.execute(&format!("DROP TABLE IF EXISTS {table}"), &[]).await?;

@@ -1,7 +1,6 @@
 //! A client's dealings with one node. Whatever is sent or received here goes into the history.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use rand::prelude::*;
@@ -9,7 +8,7 @@ use tokio::time::sleep;
 
 use super::Shared;
 use super::client::{Client, Failure, Protocol};
-use crate::history::{Event, FIRST_PRIMARY, Snapshot, Ticket, Transaction};
+use crate::history::{Event, Snapshot, Ticket, Transaction};
 use crate::statement::{Statement, Table};
 
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(50);
@@ -18,7 +17,6 @@ pub struct Session {
     pub dice: StdRng,
     shared: Arc<Shared>,
     node: usize,
-    seeks_primary: bool,
     client: Option<Client>,
 }
 
@@ -33,12 +31,7 @@ pub struct Work {
 impl Session {
     pub fn new(shared: &Arc<Shared>, node: usize) -> Session {
         let dice = StdRng::from_rng(&mut *shared.dice.lock());
-        Session { dice, shared: shared.clone(), node, seeks_primary: false, client: None }
-    }
-
-    /// It stays with a deposed primary until that fails a call.
-    pub fn with_primary(shared: &Arc<Shared>) -> Session {
-        Session { seeks_primary: true, ..Session::new(shared, FIRST_PRIMARY) }
+        Session { dice, shared: shared.clone(), node, client: None }
     }
 
     /// Makes some calls on the connection, or on a new one if the last has failed.
@@ -58,9 +51,6 @@ impl Session {
     }
 
     async fn connection(&mut self) -> Result<Client, Failure> {
-        if self.seeks_primary && self.client.is_none() {
-            self.node = self.shared.primary.load(Ordering::Relaxed);
-        }
         let mut client = match self.client.take() {
             Some(client) => client,
             None => Client::connect(&self.shared.options.urls[self.node], self.shared.options.timeout).await?,
