@@ -1,4 +1,4 @@
-//! A client of the primary. It runs on the primary's machine, as its session would, and ends with it.
+//! A client of the leader. It runs on the leader's machine, as its session would, and ends with it.
 //!
 //! Most transactions are a statement or two. The rest are jobs: many statements under nested
 //! savepoints, some left open for seconds. A statement that waits long for a lock is cancelled.
@@ -8,96 +8,82 @@ use std::time::Duration;
 
 use freshet_env::{Env, Priority, Task};
 use freshet_types::database::{Database, Isolation, Savepoint};
-use freshet_types::{Epoch, SqlError, SqlResult, SqlState};
-use parking_lot::Mutex;
+use freshet_types::{SqlError, SqlResult, SqlState};
+use futures::FutureExt;
 use tokio::time::{sleep, timeout};
 use tracing::debug;
 
 use crate::Event;
 use crate::checks::{Verdict, durability, halts, prefix};
-use crate::history::{Commit, epoch_of};
-use crate::reader::Reader;
+use crate::history::Commit;
+use crate::reader::{first_view, is_unavailable};
+use crate::checks::monotonic::Floors;
 use crate::scene::Scene;
 use crate::state::Write;
 use crate::statements::Session;
 
 const STATEMENT_PATIENCE: Duration = Duration::from_millis(400);
-const ARRIVAL_PAUSE: Duration = Duration::from_millis(30);
 /// What a statement may fail with, in a transaction that can go on from a savepoint.
 const CONFLICTS: [SqlState; 3] =
     [SqlState::DEADLOCK_DETECTED, SqlState::SERIALIZATION_FAILURE, SqlState::UNIQUE_VIOLATION];
 
-/// Gives a node clients for each epoch in which it is the primary.
-pub async fn attract(env: Env, reader: Reader, clients: Arc<Mutex<Vec<Task>>>) -> Verdict {
-    let (Reader { scene, host, database }, mut served) = (&reader, None);
-    loop {
-        // The read settles what was in doubt, before any client can add to it.
-        if !database.is_replica()
-            && epoch_of(database.position()) > served
-            && let Some(view) = reader.read().await?
-        {
-            served = epoch_of(view.lsn());
-            let client = |number| Client {
-                scene: scene.clone(),
-                host: host.clone(),
-                primary: database.clone(),
-                epoch: served,
-                number,
-            };
-            if scene.history.lock().commits().is_empty() {
-                client(0).create_tables().await.or_else(|error| client(0).excuse(&error))?;
+/// Starts the clients of a new leader, unless it cannot be read yet or has been deposed already.
+pub async fn arrive(env: &Env, scene: &Arc<Scene>, host: &str, primary: Arc<dyn Database>, term: u64) -> Verdict<Vec<Task>> {
+    // This read settles what was in doubt, before any client can add to it.
+    match first_view(&*primary).await {
+        Ok((_, recovered)) if term > scene.history.lock().term => {
+            if scene.history.lock().is_forking {
+                *scene.floors.lock() = Floors::default();
             }
-            clients.lock().extend((0..scene.plan.clients).map(|number| client(number).start(&env)));
+            durability::begin_term(scene, host, term, &recovered)?;
         }
-        sleep(ARRIVAL_PAUSE).await;
+        Err(error) if !is_unavailable(&error) => return halts::refused(host, &error).map(|()| Vec::new()),
+        _ => return Ok(Vec::new()),
     }
+    let client = |number| Client { scene: scene.clone(), host: host.to_owned(), primary: primary.clone(), term, number };
+    while scene.history.lock().commits().is_empty() && client(0).is_in_term() {
+        client(0).endure(client(0).create_tables().await).await;
+    }
+    Ok((0..scene.plan.clients).map(|number| client(number).start(env)).collect())
 }
 
 struct Client {
     scene: Arc<Scene>,
     host: String,
     primary: Arc<dyn Database>,
-    /// It leaves when this is over.
-    epoch: Option<Epoch>,
+    /// It leaves when its leader says that this is over.
+    term: u64,
     number: u8,
 }
 
 impl Client {
     fn start(self, env: &Env) -> Task {
         env.spawn("client", Priority::Normal, async move {
-            while self.scene.closing.get().is_none() && self.is_on_primary() {
-                match self.transaction().await {
-                    Ok(()) => sleep(self.scene.up_to(self.scene.plan.think)).await,
-                    Err(error) if error.state == SqlState::ADMIN_SHUTDOWN => break,
-                    Err(error) if self.is_for_want_of_room(&error) => sleep(STATEMENT_PATIENCE).await,
-                    Err(error) => self.scene.report(halts::refused(&self.host, &error)),
-                }
+            while self.scene.closing.get().is_none() && self.is_in_term() {
+                self.endure(self.transaction().await).await;
             }
             Ok(())
         })
     }
 
-    fn is_on_primary(&self) -> bool {
-        !self.primary.is_replica() && epoch_of(self.primary.position()) == self.epoch
+    fn is_in_term(&self) -> bool {
+        self.primary.ended().now_or_never().is_none()
     }
 
-    fn excuse(&self, error: &SqlError) -> Verdict {
-        if error.state == SqlState::ADMIN_SHUTDOWN { Ok(()) } else { halts::refused(&self.host, error) }
+    /// Rests after a transaction.
+    async fn endure(&self, outcome: SqlResult<()>) {
+        match outcome {
+            Ok(()) => return sleep(self.scene.up_to(self.scene.plan.think)).await,
+            Err(error) if is_unavailable(&error) || self.is_for_want_of_room(&error) => {}
+            Err(error) => self.scene.report(halts::refused(&self.host, &error)),
+        }
+        sleep(STATEMENT_PATIENCE).await;
     }
 
     async fn create_tables(&self) -> SqlResult<()> {
-        let create = async || {
-            let mut session = self.begin(Isolation::ReadCommitted)?;
-            session.create_tables().await?;
-            self.commit(session).await
-        };
-        while self.is_on_primary() {
-            match create().await {
-                Err(error) if self.is_for_want_of_room(&error) => sleep(STATEMENT_PATIENCE).await,
-                outcome => return outcome,
-            }
-        }
-        Ok(())
+        let mut session = self.begin(Isolation::ReadCommitted)?;
+        session.create_tables().await?;
+        self.commit(session).await
     }
 
     fn is_for_want_of_room(&self, error: &SqlError) -> bool {
@@ -172,8 +158,8 @@ impl Client {
         let (scene, Session { transaction, number, writes, .. }) = (&self.scene, session);
         let at = transaction.commit().await?;
         debug!(transaction = number, %at, writes = writes.len(), "committing");
-        if epoch_of(at) < scene.history.lock().epoch {
-            scene.count(Event::CommitOnDeposedPrimary);
+        if !scene.history.lock().may_keep(self.term, at) {
+            scene.count(Event::CommitOnDeposedLeader);
             self.primary.durable(at).await?;
             scene.report(durability::acknowledge(scene, number, at));
             return Ok(());
@@ -183,7 +169,7 @@ impl Client {
             scene.report(next.map(drop));
             return Ok(());
         };
-        scene.history.lock().push(Commit { transaction: number, client: self.number, at, state, acknowledged: None });
+        scene.history.lock().push(Commit { transaction: number, client: self.number, at, state, acknowledged: None, is_shown: false });
         self.primary.durable(at).await?;
         scene.report(durability::acknowledge(scene, number, at));
         scene.note((number, at));

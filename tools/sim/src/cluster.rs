@@ -3,9 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_net::status::VoterState;
 use tokio::time::sleep;
 
-use crate::checks::{Verdict, budgets, delivery, refetch};
+use crate::checks::elections::Leaders;
+use crate::checks::{Verdict, budgets, refetch};
 use crate::node::Node;
 use crate::operator::Operator;
 use crate::scene::Scene;
@@ -18,24 +20,20 @@ pub struct Cluster {
     pub scene: Arc<Scene>,
     pub nodes: Vec<Node>,
     pub operator: Operator,
-    /// Some disk has been emptied, swapped or damaged, or the primary has changed.
+    /// Some disk has been emptied, swapped or damaged.
     pub has_lost_data: bool,
+    leaders: Leaders,
 }
 
 impl Cluster {
     pub fn new(scene: &Arc<Scene>) -> Cluster {
         let nodes = scene.plan.nodes.iter().map(|plan| Node::new(scene, plan.clone())).collect();
-        let cluster = Cluster { scene: scene.clone(), nodes, operator: Operator::new(scene), has_lost_data: false };
-        for (a, b) in cluster.links() {
-            cluster.mend(&a, &b);
+        let (operator, leaders) = (Operator::new(scene), Leaders::default());
+        let cluster = Cluster { scene: scene.clone(), nodes, operator, has_lost_data: false, leaders };
+        for node in &scene.plan.nodes {
+            node.upstreams.iter().for_each(|upstream| cluster.mend(&node.host, upstream));
         }
         cluster
-    }
-
-    /// The pairs of hosts that may talk to each other.
-    fn links(&self) -> Vec<(String, String)> {
-        let nodes = self.scene.plan.nodes.iter();
-        nodes.flat_map(|node| node.upstreams.iter().map(|upstream| (node.host.clone(), upstream.clone()))).collect()
     }
 
     /// Makes a link healthy.
@@ -50,36 +48,48 @@ impl Cluster {
         self.scene.now() < self.scene.plan.fault_phase
     }
 
+    pub fn in_service(&self) -> impl Iterator<Item = &Node> {
+        self.nodes.iter().filter(|node| self.operator.is_in_service(node))
+    }
+
+    /// The voter that calls itself the leader of the latest term.
+    pub fn leader(&self) -> Option<usize> {
+        let groups = self.nodes.iter().enumerate().filter_map(|(index, node)| Some((index, node.status()?.group?)));
+        let leaders = groups.filter(|(_, group)| group.state == VoterState::Leader);
+        leaders.max_by_key(|(_, group)| group.term).map(|(index, _)| index)
+    }
+
     /// Lets a moment pass.
     pub async fn tick(&mut self) -> Verdict {
-        let is_fault_phase = self.is_fault_phase();
+        let (scene, is_fault_phase, mut statuses) = (&self.scene, self.is_fault_phase(), Vec::new());
         for node in &mut self.nodes {
-            if let Some(status) = node.status() {
-                budgets::check_memory(&node.plan, &status)?;
-                refetch::check_cause(node, &status)?;
+            let status = node.status();
+            if let Some(status) = &status {
+                budgets::check_memory(&node.plan, status)?;
+                refetch::check_cause(scene, node, status)?;
+                node.observe(status.clone());
             }
-            node.tend(is_fault_phase)?;
-        }
-        self.operator.look(&self.nodes);
-        refetch::check(&self.scene, &self.nodes, self.has_lost_data)?;
-        sleep(self.scene.up_to(TICK_MAX)).await;
-        self.scene.verdict()
-    }
-
-    pub async fn await_promotion(&mut self) -> Verdict {
-        let deadline = self.scene.now() + PATIENCE;
-        while self.operator.is_promoting() {
-            self.tick().await?;
-            if self.scene.now() > deadline {
-                return Err(delivery::is_not_promoted(&self.nodes[self.operator.owner()]));
+            statuses.push(status.filter(|_| node.machine.is_up()));
+            if let Some(Some(status)) = statuses.last() {
+                self.leaders.check(scene, &node.plan.host, status)?;
+            }
+            refetch::check_store_is_kept(node)?;
+            if node.tend(is_fault_phase)? && self.operator.wants_running(node) {
+                node.start(self.operator.flags(node), is_fault_phase);
+            }
+            if scene.plan.skip_bytes_max > 0 && scene.chance(0.05) {
+                node.skip_positions(1 + scene.world.random(scene.plan.skip_bytes_max));
             }
         }
-        Ok(())
+        self.operator.look(&mut self.nodes, &statuses, is_fault_phase);
+        refetch::check(scene, &self.nodes, self.has_lost_data)?;
+        sleep(scene.up_to(TICK_MAX)).await;
+        scene.verdict()
     }
 
-    /// Waits until every node meets the demand at once. If that never happens, says what was lacking.
+    /// Waits until every node in service meets the demand at once. If that never happens, says what was lacking.
     pub async fn demand(&mut self, demand: impl Fn(&Scene, &Node) -> Verdict) -> Verdict {
-        self.until(|cluster| cluster.nodes.iter().try_for_each(|node| demand(&cluster.scene, node))).await
+        self.until(|cluster| cluster.in_service().try_for_each(|node| demand(&cluster.scene, node))).await
     }
 
     pub async fn until(&mut self, holds: impl Fn(&Cluster) -> Verdict) -> Verdict {

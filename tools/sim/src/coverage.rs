@@ -24,11 +24,12 @@ events! {
     KeyChange,
     Conflict,
     CancelledStatement,
-    /// A crash of the primary came between a commit's place in the log and its acknowledgement.
+    /// The loss of a leader came between a commit's place in the log and its acknowledgement.
     DoubtfulCommitKept,
     DoubtfulCommitLost,
     Read,
     OldSnapshotRead,
+    BoundedStalenessRead,
     NotReady,
     /// A read was held to the promise of freshness, with a commit to be late for.
     FreshRead,
@@ -45,15 +46,25 @@ events! {
     LaterBaseBackup,
     /// A decoder or a replica threw its stream away.
     Refill,
-    Promotion,
-    /// A node that was to be the primary found a decoder ahead of it.
-    PrimaryLevelled,
-    /// A primary that was running became a replica.
+    /// After the first.
+    Election,
+    /// A leader that went on running became a follower.
     DeposedWhileRunning,
-    /// A deposed primary had not yet heard of it, and gave a commit a place in its log.
-    CommitOnDeposedPrimary,
-    /// A replica, or a deposed primary, held commits that the next epoch did without.
-    PastTheEndOfAnEpoch,
+    /// A deposed leader had not yet heard of it, and gave a commit a place in its log.
+    CommitOnDeposedLeader,
+    VoterBaseBackup,
+    VoterRecoveredFromBadDisk,
+    VoterAdded,
+    VoterRemoved,
+    LeadHandedOver,
+    MistypedStart,
+    DecoderChangeOfVoter,
+    /// The only voter was given an old disk, which lacked this commit.
+    CommitLostWithOnlyVoter,
+    /// A decoder or a replica stopped, because it held such commits.
+    StoppedOnLostHistory,
+    /// A node's log passed a multiple of 4 GiB, where an LSN's upper half changes.
+    PastFourGigabytes,
     HaltOnFailedSync,
     /// A statement was refused with 53100.
     WriteOnFullDisk,

@@ -28,13 +28,17 @@ pub enum FaultKind {
     Reset,
     SlowLink,
     ThinLink,
-    /// Its disk is emptied or swapped, or another node is promoted, whether or not it is still running.
-    LostPrimary,
+    /// A voter, and perhaps a second, is cut off from the other voters, and sometimes from the decoders.
+    Partition,
+    /// A voter or a decoder is started with a wrong list of voters.
+    Mistype,
+    /// A voter is added, removed, or made the leader.
+    Reconfigure,
 }
 
 impl FaultKind {
     /// Those that any plan may have.
-    pub const ALL: [FaultKind; 19] = {
+    pub const ALL: [FaultKind; 22] = {
         use FaultKind::*;
         [
             Stop,
@@ -56,6 +60,9 @@ impl FaultKind {
             Reset,
             SlowLink,
             ThinLink,
+            Partition,
+            Mistype,
+            Reconfigure,
         ]
     };
 
@@ -72,7 +79,7 @@ impl FaultKind {
     }
 }
 
-/// A fault in a script. One that is for a link strikes between the host and one of its upstreams.
+/// A fault in a script. One that is for a link strikes between the host and a node that it calls.
 #[derive(Clone, Copy, Debug)]
 pub struct ScriptedFault {
     pub at: Duration,

@@ -1,29 +1,44 @@
-//! The commits that clients made, in the order that the primary gave them, each with the state that
-//! must follow it.
+//! The commits that clients made, in the order that the leaders gave them, each with the state that must follow it.
 //!
-//! A commit is listed once it has a place in the log, and is in doubt until it is acknowledged. If
-//! the primary crashes meanwhile, its client settles the matter as a real one would: every
-//! transaction leaves a receipt, and the client looks for it in the next epoch.
+//! A commit is listed once it has a place in a leader's log, and is in doubt until it is acknowledged or shown. If that
+//! leader is lost meanwhile, the matter is settled as a real client would settle it: every transaction leaves a
+//! receipt, and any node that has passed the commit's position either shows that receipt or never will.
 
 use std::time::Duration;
 
-use freshet_types::{Epoch, Lsn};
+use freshet_types::Lsn;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::state::State;
 
+#[derive(Clone)]
 pub struct Commit {
     pub transaction: u32,
     pub client: u8,
     pub at: Lsn,
     pub state: State,
     pub acknowledged: Option<Duration>,
+    pub is_shown: bool,
+}
+
+impl Commit {
+    pub fn is_in_doubt(&self) -> bool {
+        self.acknowledged.is_none() && !self.is_shown
+    }
 }
 
 #[derive(Default)]
 pub struct History {
-    /// The latest that anyone has seen. No commit of an earlier one is in doubt.
-    pub epoch: Option<Epoch>,
+    /// The term of the latest leader that has had clients. No commit of an earlier one is in doubt.
+    pub term: u64,
+    /// A commit of that term has been found lost, so all its later ones will be.
+    pub is_term_over: bool,
+    /// The furthest position at which any node has answered.
+    pub shown: Lsn,
+    /// The commits as they were before each time that the only voter was given an old disk.
+    pub abandoned: Vec<Vec<Commit>>,
+    /// That has just happened, and nobody knows yet how much the disk holds.
+    pub is_forking: bool,
     commits: Vec<Commit>,
     /// Of each transaction in `commits`.
     indexes: FxHashMap<u32, usize>,
@@ -33,15 +48,15 @@ pub struct History {
     empty: State,
 }
 
-/// For logs as short as these, which never outgrow an epoch's range.
-pub fn epoch_of(lsn: Lsn) -> Option<Epoch> {
-    Some(Epoch((lsn.0 >> 32) as u32))
-}
-
 impl History {
     pub fn new_transaction(&mut self) -> u32 {
         self.transactions += 1;
         self.transactions
+    }
+
+    /// Whether a commit that this term's leader has just placed can still succeed.
+    pub fn may_keep(&self, term: u64, at: Lsn) -> bool {
+        term == self.term && !self.is_term_over && at > self.shown
     }
 
     pub fn push(&mut self, commit: Commit) {
@@ -50,14 +65,39 @@ impl History {
     }
 
     pub fn acknowledge(&mut self, transaction: u32, now: Duration) {
-        self.commits[self.indexes[&transaction]].acknowledged = Some(now);
+        self.commits[self.indexes[&transaction]].acknowledged.get_or_insert(now);
     }
 
-    /// Forgets the commits that a crash took back.
+    /// A node has shown the commits through `lsn`.
+    pub fn note_shown(&mut self, lsn: Lsn) {
+        let passed = self.through(lsn).len();
+        self.commits[..passed].iter_mut().rev().take_while(|it| !it.is_shown).for_each(|it| it.is_shown = true);
+        self.shown = self.shown.max(lsn);
+    }
+
+    /// Forgets the commits that were lost with a leader.
     pub fn truncate(&mut self, kept: usize) {
         for lost in self.commits.drain(kept..) {
             self.indexes.remove(&lost.transaction);
+            self.is_term_over = true;
         }
+    }
+
+    /// The only voter has been given an old disk. Every commit is in doubt again, and terms are counted anew.
+    pub fn fork(&mut self) {
+        self.abandoned.push(self.commits.clone());
+        self.commits.iter_mut().for_each(|commit| (commit.acknowledged, commit.is_shown) = (None, false));
+        (self.term, self.shown, self.is_forking) = (0, Lsn::ZERO, true);
+    }
+
+    /// Whether the database was in that state at `lsn`, on a history that was abandoned at fork number `first` or later.
+    pub fn was_abandoned(&self, first: usize, lsn: Lsn, shown: &State) -> bool {
+        self.abandoned[first..].iter().any(|commits| {
+            let through = &commits[..commits.partition_point(|commit| commit.at <= lsn)];
+            let certain = through.iter().rposition(|commit| !commit.is_in_doubt());
+            through[certain.unwrap_or(0)..].iter().any(|commit| commit.state == *shown)
+                || certain.is_none() && *shown == self.empty
+        })
     }
 
     pub fn commits(&self) -> &[Commit] {
@@ -72,16 +112,24 @@ impl History {
         self.indexes.contains_key(&transaction) || self.hollow.contains(&transaction)
     }
 
+    pub fn through(&self, lsn: Lsn) -> &[Commit] {
+        &self.commits[..self.commits.partition_point(|commit| commit.at <= lsn)]
+    }
+
     pub fn after(&self, lsn: Lsn) -> &[Commit] {
-        &self.commits[self.commits.partition_point(|commit| commit.at <= lsn)..]
+        &self.commits[self.through(lsn).len()..]
     }
 
     pub fn state_at(&self, lsn: Lsn) -> &State {
-        let through = &self.commits[..self.commits.len() - self.after(lsn).len()];
-        through.last().map_or(&self.empty, |commit| &commit.state)
+        self.through(lsn).last().map_or(&self.empty, |commit| &commit.state)
     }
 
     pub fn last_acknowledged(&self) -> Lsn {
-        self.commits.iter().rfind(|commit| commit.acknowledged.is_some()).map_or(Lsn::ZERO, |commit| commit.at)
+        self.acknowledged_by(Duration::MAX)
+    }
+
+    pub fn acknowledged_by(&self, time: Duration) -> Lsn {
+        let last = self.commits.iter().rfind(|commit| commit.acknowledged.is_some_and(|at| at <= time));
+        last.map_or(Lsn::ZERO, |commit| commit.at)
     }
 }

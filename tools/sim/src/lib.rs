@@ -1,4 +1,4 @@
-//! A whole cluster from one seed: the real primary, decoders and replicas, on simulated machines.
+//! A whole cluster from one seed: the real voters, decoders and replicas, on simulated machines.
 //!
 //! ```text
 //!   seed ─→ plan ─→ faults: clients write, readers read, faults strike
@@ -23,6 +23,7 @@ mod nemesis;
 mod node;
 mod operator;
 mod plan;
+mod process;
 mod reader;
 mod scene;
 mod state;

@@ -18,6 +18,7 @@ enum Remedy {
     Resume(Machine),
     Unstall(Machine),
     MakeRoom(Machine),
+    Correct(String),
     Mend(String, String),
 }
 
@@ -27,8 +28,8 @@ pub struct Nemesis {
     scripted: usize,
     next_fault: Duration,
     remedies: Vec<(Duration, Remedy)>,
-    /// A backup for each host that has had one made.
-    images: BTreeMap<String, DiskImage>,
+    /// A backup for each host that has had one made, and whether a bit may have flipped in it.
+    images: BTreeMap<String, (DiskImage, bool)>,
 }
 
 impl Nemesis {
@@ -43,91 +44,68 @@ impl Nemesis {
         while self.next_fault <= scene.now() && !scene.plan.faults.is_empty() {
             self.next_fault += scene.up_to(2 * scene.plan.fault_gap);
             let fault = scene.pick(&scene.plan.faults);
-            if fault == FaultKind::LostPrimary {
-                self.lose_primary(cluster);
-                continue;
-            }
-            let first = usize::from(fault.loses_data() && !scene.plan.two_copies || fault.strikes_a_link());
-            self.strike(cluster, fault, first + scene.below(cluster.nodes.len() - first), scene.outage());
+            let victim = choose_victim(cluster, fault);
+            self.strike(cluster, fault, victim, scene.outage());
         }
-    }
-
-    fn lose_primary(&mut self, cluster: &mut Cluster) {
-        let (scene, owner) = (cluster.scene.clone(), cluster.operator.owner());
-        if scene.chance(0.4) {
-            return self.strike(
-                cluster,
-                scene.pick(&[FaultKind::EmptyDisk, FaultKind::OldDisk]),
-                owner,
-                scene.outage(),
-            );
-        }
-        if !cluster.operator.allows(FaultKind::LostPrimary, owner, &cluster.nodes) {
-            return;
-        }
-        cluster.has_lost_data = true;
-        // A cut or a stall leaves it running, and its clients with it.
-        let fault = scene.pick(&[
-            FaultKind::EmptyDisk,
-            FaultKind::PowerCut,
-            FaultKind::Pause,
-            FaultKind::Stall,
-            FaultKind::Cut,
-            FaultKind::Cut,
-        ]);
-        let (lasts, node) = (scene.outage(), &mut cluster.nodes[owner]);
-        node.downtime = Some(lasts);
-        let remedies: Vec<_> = match fault {
-            FaultKind::Cut => {
-                let cut_off = |decoder| strike_link(&scene, fault, (node.plan.host.clone(), decoder));
-                scene.plan.decoders().into_iter().filter_map(cut_off).collect()
-            }
-            _ => self.strike_node(&scene, fault, node).into_iter().collect(),
-        };
-        self.remedies.extend(remedies.into_iter().map(|remedy| (scene.now() + lasts, remedy)));
-        let is_heir = |&index: &usize| index != owner && cluster.nodes[index].plan.role != Role::Decoder;
-        cluster.operator.promote(scene.pick(&(0..cluster.nodes.len()).filter(is_heir).collect::<Vec<_>>()));
     }
 
     fn strike(&mut self, cluster: &mut Cluster, fault: FaultKind, victim: usize, lasts: Duration) {
-        let (scene, owner, machine) = (cluster.scene.clone(), cluster.operator.owner(), &cluster.nodes[victim].machine);
-        if fault == FaultKind::OldDisk && (!self.images.contains_key(machine.host()) || scene.chance(0.3)) {
-            info!("{} is backed up", machine.host());
-            return drop(self.images.insert(machine.host().into(), machine.save_disk()));
-        }
-        if fault.loses_data() && !cluster.operator.allows(fault, victim, &cluster.nodes) {
+        let scene = cluster.scene.clone();
+        if fault.loses_data() && !self.may_lose_data(cluster, fault, victim) {
             return;
         }
-        // A promoted node may have lost its claim with its disk.
-        if fault.loses_data() && victim == owner && cluster.operator.has_promoted() {
-            cluster.operator.promote(owner);
-        }
-        cluster.has_lost_data |= fault.loses_data();
         let node = &mut cluster.nodes[victim];
-        node.may_be_damaged |= fault == FaultKind::FlippedBit;
-        let remedy = if fault.strikes_a_link() {
-            let other = match node.plan.role {
-                Role::Decoder => scene.plan.nodes[owner].host.clone(),
-                _ => scene.pick(&node.plan.upstreams),
-            };
-            strike_link(&scene, fault, (node.plan.host.clone(), other))
-        } else if fault == FaultKind::Blackout {
-            info!("Blackout");
-            cluster.nodes.iter().for_each(|node| node.machine.power_cut());
-            None
-        } else {
-            node.downtime = Some(lasts);
-            self.strike_node(&scene, fault, node)
+        let host = node.plan.host.clone();
+        let remedies = match fault {
+            FaultKind::Blackout => {
+                info!("Blackout");
+                return cluster.nodes.iter().for_each(|node| node.machine.power_cut());
+            }
+            FaultKind::Reconfigure => return cluster.operator.reconfigure(&host),
+            FaultKind::Partition => partition(&scene, &host),
+            _ if fault.strikes_a_link() => {
+                let other = (!node.plan.upstreams.is_empty()).then(|| scene.pick(&node.plan.upstreams));
+                other.and_then(|other| strike_link(&scene, fault, (host, other))).into_iter().collect()
+            }
+            _ => {
+                node.downtime = Some(lasts);
+                self.strike_node(&scene, fault, node).into_iter().collect()
+            }
         };
-        self.remedies.extend(remedy.map(|remedy| (scene.now() + lasts, remedy)));
+        self.remedies.extend(remedies.into_iter().map(|remedy| (scene.now() + lasts, remedy)));
     }
 
-    pub fn heal(&mut self, cluster: &Cluster) {
+    /// An old disk needs an earlier backup, so the first such fault at a host only makes one.
+    fn may_lose_data(&mut self, cluster: &mut Cluster, fault: FaultKind, victim: usize) -> bool {
+        let (scene, node) = (&cluster.scene, &cluster.nodes[victim]);
+        let (host, is_voter) = (&node.plan.host, node.plan.role == Role::Primary);
+        let is_only_voter = is_voter && cluster.operator.has_one_voter();
+        if fault == FaultKind::OldDisk && (!self.images.contains_key(host) || scene.chance(0.3)) {
+            // The only voter would make another database on a disk from before the first.
+            if !is_only_voter || node.has_had_store && !scene.history.lock().is_forking {
+                info!("{host} is backed up");
+                self.images.insert(host.clone(), (node.machine.save_disk(), node.may_be_damaged));
+            }
+            return false;
+        }
+        if !cluster.operator.allows(fault, node) {
+            return false;
+        }
+        if is_only_voter {
+            scene.history.lock().fork();
+        } else if is_voter && fault == FaultKind::FlippedBit {
+            scene.has_damaged_voter.get_or_init(|| ());
+        }
+        cluster.has_lost_data = true;
+        true
+    }
+
+    pub fn heal(&mut self, cluster: &mut Cluster) {
         self.remedy(cluster, Duration::MAX);
         cluster.nodes.iter().for_each(|node| node.machine.reprieve());
     }
 
-    fn remedy(&mut self, cluster: &Cluster, through: Duration) {
+    fn remedy(&mut self, cluster: &mut Cluster, through: Duration) {
         for (_, remedy) in self.remedies.extract_if(.., |(due, _)| *due <= through) {
             match remedy {
                 Remedy::Resume(machine) => {
@@ -141,6 +119,13 @@ impl Nemesis {
                 Remedy::MakeRoom(machine) => {
                     info!("{} has room again", machine.host());
                     machine.set_disk_capacity(None);
+                }
+                Remedy::Correct(host) => {
+                    for node in cluster.nodes.iter_mut().filter(|node| node.plan.host == host && node.is_mistyped) {
+                        info!("{host}'s list is corrected");
+                        (node.is_mistyped, node.downtime) = (false, Some(Duration::ZERO));
+                        node.machine.kill();
+                    }
                 }
                 Remedy::Mend(a, b) => {
                     info!("the link between {a} and {b} is mended");
@@ -180,13 +165,53 @@ impl Nemesis {
                 machine.set_disk_capacity(Some(machine.disk_used_bytes() + scene.world.random(4096)));
                 return Some(Remedy::MakeRoom(machine));
             }
-            FaultKind::EmptyDisk => machine.wipe(),
-            FaultKind::OldDisk => machine.restore_disk(&self.images[host]),
-            FaultKind::FlippedBit => flip_bit(scene, &machine),
+            FaultKind::EmptyDisk => node.wipe(),
+            FaultKind::OldDisk => {
+                node.wipe();
+                let (image, may_be_damaged) = &self.images[host];
+                machine.restore_disk(image);
+                node.may_be_damaged = *may_be_damaged;
+                // The history knows only one line of descent.
+                if scene.history.lock().is_forking {
+                    self.images.remove(host);
+                }
+            }
+            FaultKind::FlippedBit => {
+                node.may_be_damaged = true;
+                flip_bit(scene, &machine);
+            }
+            FaultKind::Mistype => {
+                (node.is_mistyped, node.downtime) = (true, Some(Duration::ZERO));
+                machine.kill();
+                return Some(Remedy::Correct(host.to_owned()));
+            }
             _ => unreachable!("{fault:?} does not strike one node"),
         }
         None
     }
+}
+
+/// The leader gets more than its share.
+fn choose_victim(cluster: &Cluster, fault: FaultKind) -> usize {
+    let (scene, nodes) = (&cluster.scene, &cluster.nodes);
+    let is_fit = |node: &Node| match fault {
+        FaultKind::Reconfigure => node.plan.role == Role::Primary,
+        FaultKind::Partition => node.plan.role == Role::Primary && cluster.operator.wants_running(node),
+        FaultKind::Mistype => node.plan.role != Role::Replica && cluster.operator.wants_running(node),
+        _ => cluster.operator.wants_running(node),
+    };
+    let fit: Vec<_> = (0..nodes.len()).filter(|&index| is_fit(&nodes[index])).collect();
+    cluster.leader().filter(|_| scene.chance(0.25)).unwrap_or_else(|| scene.pick(&fit))
+}
+
+fn partition(scene: &Scene, host: &str) -> Vec<Remedy> {
+    let companion = scene.pick(&scene.plan.nodes).host;
+    let (fault, takes_decoders) = (scene.pick(&[FaultKind::Cut, FaultKind::Cut, FaultKind::OneWayCut]), scene.chance(0.5));
+    let is_involved = |role| role == Role::Primary || role == Role::Decoder && takes_decoders;
+    let hosts = scene.plan.nodes.iter().filter(|node| is_involved(node.role)).map(|node| &node.host);
+    let (inside, outside): (Vec<_>, Vec<_>) = hosts.partition(|&it| it == host || *it == companion);
+    let links = inside.iter().flat_map(|&a| outside.iter().map(move |&b| (a.clone(), b.clone())));
+    links.filter_map(|link| strike_link(scene, fault, link)).collect()
 }
 
 fn strike_link(scene: &Scene, fault: FaultKind, (a, b): (String, String)) -> Option<Remedy> {

@@ -1,26 +1,19 @@
 //! One machine, and the process that is started on it again whenever it is found down.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_decoder::{Decoder, DecoderOptions};
 use freshet_env::sim::Machine;
-use freshet_env::{Env, Priority, Task};
-use freshet_log::LogOptions;
-use freshet_member::{Member, MemberOptions};
-use freshet_net::status::{NodeStatus, Role};
-use freshet_primary::PrimaryOptions;
-use freshet_replica::ReplicaOptions;
-use freshet_store::EngineKind;
+use freshet_env::{Priority, Task};
+use freshet_net::status::NodeStatus;
 use freshet_types::Fault;
 use parking_lot::Mutex;
 use tracing::info;
 
 use crate::checks::{Verdict, halts};
-use crate::client;
 use crate::fault::DOOM_WRITES_MAX;
-use crate::hosts::{DATA, address};
+use crate::process::{Flags, Process};
 use crate::reader::Reader;
 use crate::scene::Scene;
 use crate::watcher::Watcher;
@@ -31,6 +24,10 @@ pub struct Node {
     pub machine: Machine,
     pub watcher: Watcher,
     pub may_be_damaged: bool,
+    /// It has answered from this disk.
+    pub has_had_store: bool,
+    /// Its list of voters is wrong, at each start while this is set.
+    pub is_mistyped: bool,
     /// How long it will stay down, when next it goes down.
     pub downtime: Option<Duration>,
     scene: Arc<Scene>,
@@ -42,41 +39,29 @@ pub struct Node {
     starts_at: Option<Duration>,
 }
 
-struct Process {
-    server: Server,
-    reader: Option<Reader>,
-    clients: Arc<Mutex<Vec<Task>>>,
-    _tasks: Vec<Task>,
-}
-
-enum Server {
-    Member(Member),
-    Decoder(Decoder),
-}
-
 impl Node {
     pub fn new(scene: &Arc<Scene>, plan: NodePlan) -> Node {
         let machine = scene.world.machine(&plan.host);
         machine.kill();
-        let (starts_at, watcher) = (Some(plan.joins_at), Watcher::default());
         Node {
+            starts_at: Some(plan.joins_at),
             plan,
             machine,
-            watcher,
+            watcher: Watcher::default(),
             may_be_damaged: false,
+            has_had_store: false,
+            is_mistyped: false,
             downtime: None,
             scene: scene.clone(),
             process: Arc::default(),
             tasks: Vec::new(),
-            starts_at,
         }
     }
 
-    /// Looks at the process, notices if it has ended, and starts another once that is due.
-    pub fn tend(&mut self, is_fault_phase: bool) -> Verdict {
-        self.observe();
+    /// Notices if the process has ended. Returns whether another is due to start.
+    pub fn tend(&mut self, is_fault_phase: bool) -> Verdict<bool> {
         if self.machine.is_up() {
-            return Ok(());
+            return Ok(false);
         }
         if self.starts_at.is_none() {
             info!("{} is down", self.plan.host);
@@ -85,17 +70,14 @@ impl Node {
             (self.process, self.tasks) = Default::default();
             self.starts_at = Some(self.scene.now() + self.downtime.take().unwrap_or_else(|| self.scene.outage()));
         }
-        if self.starts_at.take_if(|&mut at| at <= self.scene.now() || !is_fault_phase).is_some() {
-            self.start(is_fault_phase);
-        }
-        Ok(())
+        Ok(self.starts_at.is_some_and(|at| at <= self.scene.now() || !is_fault_phase))
     }
 
-    fn observe(&mut self) {
-        let Some(status) = self.status() else { return };
+    pub fn observe(&mut self, status: NodeStatus) {
         if status.cause.as_ref().is_some_and(|cause| cause.contains("is full")) {
             self.scene.count(Event::WaitOnFullDisk);
         }
+        self.has_had_store |= status.ready && self.machine.is_up();
         let refills = self.watcher.refills;
         self.watcher.observe(&self.scene, &self.machine, status);
         if self.may_be_damaged && self.watcher.refills > refills && self.scene.healthy_since.get().is_some() {
@@ -103,20 +85,31 @@ impl Node {
         }
     }
 
-    fn start(&mut self, is_fault_phase: bool) {
-        info!("{} starts", self.plan.host);
+    pub fn start(&mut self, flags: Flags, is_fault_phase: bool) {
+        info!("{} starts, with {flags:?}", self.plan.host);
+        self.starts_at = None;
         self.machine.restart();
         if is_fault_phase {
-            strike_recovery(&self.scene, &self.machine);
+            self.strike_recovery();
         }
         let (env, scene, plan, slot) =
             (self.machine.env(), self.scene.clone(), self.plan.clone(), self.process.clone());
         self.spawn(async move {
             let env = env.with_reserve(Path::new("/"), Some(plan.reserve_bytes()))?;
-            let process = Process::start(&env, scene, plan).await?;
-            *slot.lock() = Some(process);
+            *slot.lock() = Some(Process::start(&env, &scene, &plan, flags)?);
             Ok(())
         });
+    }
+
+    /// Recovery takes no simulated time, so a crash within it has to be arranged beforehand.
+    fn strike_recovery(&self) {
+        let scene = &self.scene;
+        let strikes = |fault| scene.plan.faults.contains(&fault) && scene.chance(0.15);
+        if strikes(FaultKind::PowerCutAtWrite) {
+            self.machine.power_cut_after(1 + scene.world.random(DOOM_WRITES_MAX));
+        } else if strikes(FaultKind::KillAtWrite) {
+            self.machine.kill_after(1 + scene.world.random(DOOM_WRITES_MAX));
+        }
     }
 
     /// As SIGTERM does.
@@ -124,13 +117,15 @@ impl Node {
         let Some(process) = self.process.lock().take() else { return };
         let machine = self.machine.clone();
         self.spawn(async move {
-            match process.server {
-                Server::Member(member) => member.stop().await,
-                Server::Decoder(decoder) => decoder.stop().await,
-            }
+            process.stop().await;
             machine.kill();
             Ok(())
         });
+    }
+
+    pub fn wipe(&mut self) {
+        self.machine.wipe();
+        (self.may_be_damaged, self.has_had_store) = (false, false);
     }
 
     fn spawn(&mut self, work: impl Future<Output = Result<(), Fault>> + Send + 'static) {
@@ -138,10 +133,7 @@ impl Node {
     }
 
     pub fn status(&self) -> Option<NodeStatus> {
-        self.process.lock().as_ref().map(|process| match &process.server {
-            Server::Member(member) => member.status(),
-            Server::Decoder(decoder) => decoder.status(),
-        })
+        self.process.lock().as_ref().and_then(Process::status)
     }
 
     pub fn reader(&self) -> Option<Reader> {
@@ -149,70 +141,11 @@ impl Node {
     }
 
     pub fn has_clients(&self) -> bool {
-        self.process.lock().iter().any(|process| process.clients.lock().iter().any(|client| !client.has_ended()))
+        self.process.lock().as_ref().is_some_and(Process::has_clients)
     }
-}
 
-/// Recovery takes no simulated time, so a crash within it has to be arranged beforehand.
-fn strike_recovery(scene: &Scene, machine: &Machine) {
-    let strikes = |fault| scene.plan.faults.contains(&fault) && scene.chance(0.15);
-    if strikes(FaultKind::PowerCutAtWrite) {
-        machine.power_cut_after(1 + scene.world.random(DOOM_WRITES_MAX));
-    } else if strikes(FaultKind::KillAtWrite) {
-        machine.kill_after(1 + scene.world.random(DOOM_WRITES_MAX));
-    }
-}
-
-impl Process {
-    async fn start(env: &Env, scene: Arc<Scene>, plan: NodePlan) -> Result<Process, Fault> {
-        let listen = || env.network.listen(&address(&plan.host)).map_err(|error| Fault::Setup(error.to_string()));
-        let (data, upstreams) = (PathBuf::from(DATA), plan.upstreams.iter().map(address).collect::<Vec<_>>());
-        let (retain_bytes, log) = (scene.plan.retain_bytes(&plan), LogOptions { segment_bytes: plan.segment_bytes });
-        let NodePlan { memory_bytes, chunk_bytes, chunk_age, apply, .. } = plan;
-        let (engine, large_bytes) = (EngineKind::Simulated, scene.plan.large_bytes);
-
-        let clients = Arc::default();
-        if plan.role == Role::Decoder {
-            let defaults = DecoderOptions::new(data, upstreams[0].clone());
-            let options = DecoderOptions {
-                memory_bytes,
-                retain_bytes,
-                is_cap_strict: true,
-                chunk_bytes,
-                chunk_age,
-                log,
-                ..defaults
-            };
-            let server = Server::Decoder(Decoder::start(env, options, listen()?)?);
-            return Ok(Process { server, reader: None, clients, _tasks: Vec::new() });
-        }
-
-        let (is_founder, two_copies) = (plan.role == Role::Primary, scene.plan.two_copies);
-        let (primary, replica) = (PrimaryOptions::new(&data), ReplicaOptions::new(data, upstreams));
-        let options = MemberOptions {
-            gossip: None,
-            is_founder,
-            decoders: scene.plan.decoders().iter().filter(|_| is_founder && two_copies).map(address).collect(),
-            primary: PrimaryOptions {
-                init: true,
-                two_copies,
-                memory_bytes,
-                retain_bytes,
-                engine,
-                large_bytes,
-                log,
-                ..primary
-            },
-            replica: ReplicaOptions { memory_bytes, retain_bytes, apply, engine, log, ..replica },
-        };
-        let member = Member::start(env, options, listen()?).await?;
-        let reader = Reader { scene: scene.clone(), host: plan.host, database: member.database() };
-        let attracting = client::attract(env.clone(), reader.clone(), clients.clone());
-        let doorman = env.spawn("doorman", Priority::Normal, async move {
-            scene.report(attracting.await);
-            Ok(())
-        });
-        let tasks = vec![reader.clone().start(env), doorman];
-        Ok(Process { server: Server::Member(member), reader: Some(reader), clients, _tasks: tasks })
+    /// Does nothing unless it leads.
+    pub fn skip_positions(&self, bytes: u64) {
+        self.process.lock().iter().for_each(|process| process.skip_positions(bytes));
     }
 }

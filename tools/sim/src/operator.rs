@@ -1,118 +1,203 @@
-//! The person who promotes a replica; and the limit on what the nemesis may destroy.
+//! The person who starts nodes and changes the voters; and the one limit on what the nemesis may destroy.
 //!
-//! Two copies survive the loss of either, not of both. So the primary's disk is lost only while all
-//! is whole, and then nothing else is until the primary and every decoder are whole again. A decoder's
-//! copy is only a stream, so "whole" also takes a replica whose store that stream goes on from.
+//! The operator is not careful. They change the voters whatever else is going on, several changes at once, leave `--init`
+//! on, and mistype lists. They keep only to what the documents demand: `--trust-disk` is said only of a disk that is
+//! the right one, and a wrong list never comes with `--init`.
+//!
+//! The limit is that of the promises: at most one *voter's* disk is bad at a time. It stays bad until that voter has
+//! caught up, or for as long as a flipped bit may lie on it. Any other node's disk may go at any time.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_consensus::admin;
 use freshet_env::{Priority, Task};
-use freshet_net::status::Role;
+use freshet_net::status::{NodeStatus, Role};
 use freshet_types::Lsn;
+use parking_lot::Mutex;
 use tracing::info;
 
-use crate::checks::delivery::has_passed;
 use crate::hosts::address;
 use crate::node::Node;
+use crate::process::Flags;
 use crate::scene::Scene;
+use crate::watcher::is_forked;
 use crate::{Event, FaultKind};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(300);
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Loss {
-    OfAFollower,
-    OfThePrimary,
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Change {
+    Add,
+    Remove,
+    Lead,
+}
+
+struct Command {
+    change: Change,
+    task: Task,
+    last_error: Arc<Mutex<String>>,
+}
+
+struct BadDisk {
+    host: String,
+    /// Whoever has synced this holds all that was committed before the loss.
+    mark: Option<Lsn>,
 }
 
 pub struct Operator {
     scene: Arc<Scene>,
-    /// The nodes that are or have been meant as the primary, the newest last.
-    owners: Vec<usize>,
-    promotion: Option<Task>,
-    /// The worst that has not been made good.
-    loss: Option<Loss>,
-    /// Whoever has passed this holds all that was committed before that loss.
-    mark: Option<Lsn>,
+    /// The hosts that vote, as far as commands have returned.
+    members: BTreeSet<String>,
+    /// At most one for each host.
+    commands: BTreeMap<String, Command>,
+    bad_disk: Option<BadDisk>,
 }
 
 impl Operator {
     pub fn new(scene: &Arc<Scene>) -> Operator {
-        Operator { scene: scene.clone(), owners: vec![0], promotion: None, loss: Some(Loss::OfAFollower), mark: None }
+        let members = scene.plan.voters().filter(|node| !node.is_spare).map(|node| node.host.clone()).collect();
+        Operator { scene: scene.clone(), members, commands: BTreeMap::new(), bad_disk: None }
     }
 
-    pub fn owner(&self) -> usize {
-        self.owners[self.owners.len() - 1]
+    /// Whether the node is meant to keep up.
+    pub fn is_in_service(&self, node: &Node) -> bool {
+        node.plan.role != Role::Primary || self.members.contains(&node.plan.host)
     }
 
-    pub fn has_promoted(&self) -> bool {
-        self.owners.len() > 1
+    pub fn wants_running(&self, node: &Node) -> bool {
+        let host = &node.plan.host;
+        self.is_in_service(node) || self.commands.contains_key(host) || self.scene.retired.lock().contains(host)
     }
 
-    pub fn is_promoting(&self) -> bool {
-        self.promotion.as_ref().is_some_and(|promotion| !promotion.has_ended())
+    pub fn waiting_for(&self) -> Option<String> {
+        let (host, Command { change, last_error, .. }) = self.commands.first_key_value()?;
+        Some(format!("{change:?} {host} has still not succeeded: {}", last_error.lock()))
     }
 
-    /// Notices when a loss has been made good.
-    pub fn look(&mut self, nodes: &[Node]) {
-        let primary = &nodes[self.owner()];
-        if self.is_promoting() || has_passed(primary, Lsn::ZERO).is_err() {
-            return;
+    pub fn flags(&self, node: &Node) -> Flags {
+        let (scene, own) = (&self.scene, &node.plan.host);
+        let mut hosts: Vec<_> = match node.plan.role {
+            Role::Primary => self.members.iter().chain([own]).cloned().collect::<BTreeSet<_>>().into_iter().collect(),
+            _ => node.plan.upstreams.clone(),
+        };
+        if node.is_mistyped {
+            scene.count(Event::MistypedStart);
+            let kept = scene.pick(&hosts.iter().filter(|&host| host != own || hosts.len() == 1).cloned().collect::<Vec<_>>());
+            hosts.retain(|host| *host == kept || scene.chance(0.5));
+            hosts.extend([scene.pick(&scene.plan.nodes).host, "typo".into()].into_iter().filter(|_| scene.chance(0.2)));
         }
-        let Some(status) = primary.status().filter(|status| status.role == Role::Primary) else { return };
-        let last_commit = self.scene.history.lock().commits().last().map_or(Lsn::ZERO, |commit| commit.at);
-        let mark = *self.mark.get_or_insert(status.position.max(last_commit));
-        if nodes.iter().filter(|node| node.plan.role == Role::Decoder).all(|node| has_passed(node, mark).is_ok()) {
-            self.loss = None;
+        let is_founder = node.plan.role == Role::Primary && !node.plan.is_spare;
+        let is_sound = node.plan.role == Role::Primary && self.bad_disk.as_ref().is_none_or(|bad| bad.host != *own);
+        Flags {
+            init: is_founder && !node.is_mistyped,
+            trust_disk: is_sound && scene.chance(scene.plan.share_of_trusted_starts),
+            hosts,
         }
+    }
+
+    /// Notices what has been done or made good, and empties the nodes that ask for it. `statuses` are of those that are up.
+    pub fn look(&mut self, nodes: &mut [Node], statuses: &[Option<NodeStatus>], is_fault_phase: bool) {
+        for (host, Command { change, .. }) in self.commands.extract_if(.., |_, command| command.task.has_ended()) {
+            info!("{change:?} {host} has succeeded");
+            match change {
+                Change::Add => drop(self.members.insert(host)),
+                Change::Remove => {
+                    self.members.remove(&host);
+                    self.scene.retired.lock().extend(self.scene.chance(0.3).then_some(host));
+                }
+                Change::Lead => {}
+            }
+        }
+        for (node, status) in nodes.iter_mut().zip(statuses) {
+            if !self.wants_running(node) && node.machine.is_up() {
+                node.machine.kill();
+            } else if status.as_ref().is_some_and(is_forked) && (!is_fault_phase || self.scene.chance(0.1)) {
+                info!("the operator empties {}, which is on a lost history", node.plan.host);
+                node.wipe();
+            }
+        }
+        self.look_at_bad_disk(nodes, statuses);
+    }
+
+    fn look_at_bad_disk(&mut self, nodes: &[Node], statuses: &[Option<NodeStatus>]) {
+        let Some(bad) = &mut self.bad_disk else { return };
+        // A commit from before the loss may be known to no leader but the next, so the mark is a later heartbeat.
+        let leader = statuses.iter().flatten().filter(|status| status.is_leader()).max_by_key(|status| status.position);
+        let Some(leader) = leader else { return };
+        let mark = *bad.mark.get_or_insert(leader.position.max(self.scene.history.lock().last_acknowledged()));
+        let is_member = self.members.contains(&bad.host);
+        let has_caught_up = |status: &NodeStatus| {
+            let mut voters = status.group.iter().flat_map(|group| &group.voters);
+            status.ready && status.position > mark && voters.any(|voter| voter.is_self && voter.synced > mark)
+        };
+        let is_good = nodes.iter().zip(statuses).all(|(node, status)| {
+            let is_bad = node.plan.host == bad.host;
+            let must_catch_up = if is_member { is_bad } else { self.members.contains(&node.plan.host) };
+            !(is_bad && node.may_be_damaged) && (!must_catch_up || status.as_ref().is_some_and(has_caught_up))
+        });
+        if is_good {
+            info!("the loss of {}'s disk has been made good", bad.host);
+            self.scene.count(Event::VoterRecoveredFromBadDisk);
+            self.bad_disk = None;
+        }
+    }
+
+    pub fn has_one_voter(&self) -> bool {
+        self.members.len() == 1
     }
 
     /// Whether the promises are meant to hold through this fault. If so, it is taken as dealt.
-    pub fn allows(&mut self, fault: FaultKind, victim: usize, nodes: &[Node]) -> bool {
-        let loss = if victim == self.owner() { Loss::OfThePrimary } else { Loss::OfAFollower };
-        // Once there is a deposed primary, only the decoders' fences keep it from going on.
-        let loses_fence = nodes[victim].plan.role == Role::Decoder && self.has_promoted();
-        let is_allowed = match fault {
-            _ if self.loss == Some(Loss::OfThePrimary) => false,
-            // Damage may lie unnoticed for any time, and a primary halts on it.
-            FaultKind::FlippedBit => !self.owners.contains(&victim) && !loses_fence,
-            _ if loss == Loss::OfThePrimary => self.is_whole(nodes),
-            _ => !loses_fence || self.loss.is_none() && self.scene.plan.decoders().len() > 1,
-        };
+    pub fn allows(&mut self, fault: FaultKind, victim: &Node) -> bool {
+        let host = &victim.plan.host;
+        if victim.plan.role != Role::Primary {
+            return true;
+        }
+        if self.scene.plan.voters().filter(|node| !node.is_spare).count() == 1 {
+            // No promise survives this. What is checked then is that every follower stops or follows, and none mixes.
+            return fault == FaultKind::OldDisk && self.has_one_voter() && self.commands.is_empty();
+        }
+        let is_allowed = self.bad_disk.as_ref().is_none_or(|bad| bad.host == *host);
         if is_allowed {
-            (self.loss, self.mark) = (self.loss.max(Some(loss)), None);
+            self.bad_disk = Some(BadDisk { host: host.clone(), mark: None });
         }
         is_allowed
     }
 
-    fn is_whole(&self, nodes: &[Node]) -> bool {
-        let (plan, decoders) = (&self.scene.plan, self.scene.plan.decoders());
-        let is_salvage = |(index, node): (usize, &Node)| {
-            let is_known = index == 0 || node.plan.upstreams.iter().any(|upstream| decoders.contains(upstream));
-            let is_current = self.mark.is_some_and(|mark| has_passed(node, mark).is_ok());
-            index != self.owner() && node.plan.role != Role::Decoder && is_known && is_current
+    /// Adds the host if it is not a voter, and else removes it or hands the lead to it. Two voters are always left.
+    pub fn reconfigure(&mut self, host: &str) {
+        let is_leaving = |command: &&Command| command.change == Change::Remove;
+        let staying = self.members.len() - self.commands.values().filter(is_leaving).count();
+        let change = match self.members.contains(host) {
+            _ if self.commands.contains_key(host) => return,
+            false => Change::Add,
+            true if staying > 2 && self.scene.chance(0.6) => Change::Remove,
+            true => Change::Lead,
         };
-        plan.two_copies
-            && self.loss.is_none()
-            && nodes.iter().all(|node| !node.may_be_damaged)
-            && nodes.iter().enumerate().any(is_salvage)
-    }
-
-    /// Runs `freshet promote` until it succeeds.
-    pub fn promote(&mut self, heir: usize) {
-        let scene = self.scene.clone();
-        let (env, host) = (scene.world.machine("operator").env(), scene.plan.nodes[heir].host.clone());
-        info!("the operator promotes {host}");
-        self.owners.push(heir);
-        self.promotion = Some(env.clone().spawn("operator", Priority::Normal, async move {
-            let decoders: Vec<_> = scene.plan.decoders().iter().map(address).collect();
-            while let Err(why) = freshet_member::promote(&env, &address(&host), decoders.clone(), drop).await {
-                info!("{host} is not promoted: {why}");
+        info!("the operator asks: {change:?} {host}");
+        self.scene.retired.lock().remove(host);
+        let (scene, target, last_error) = (self.scene.clone(), address(host), Arc::<Mutex<String>>::default());
+        let (env, noted) = (scene.world.machine("operator").env(), last_error.clone());
+        let via: Vec<_> = scene.plan.voters().map(|node| address(&node.host)).collect();
+        let task = env.clone().spawn("operator", Priority::Normal, async move {
+            loop {
+                let (outcome, event) = match change {
+                    Change::Add => (admin::add(&env, &via, &target).await.map(drop), Event::VoterAdded),
+                    Change::Remove => (admin::remove(&env, &via, &target).await.map(drop), Event::VoterRemoved),
+                    Change::Lead => (admin::lead(&env, &via, &target).await.map(drop), Event::LeadHandedOver),
+                };
+                match outcome {
+                    Ok(()) => break scene.count(event),
+                    // Two of these could take the lead from each other for ever.
+                    Err(_) if change == Change::Lead => break,
+                    Err(why) => *noted.lock() = why.to_string(),
+                }
+                info!("{change:?} {target} has failed: {}", noted.lock());
                 tokio::time::sleep(RETRY_PAUSE).await;
             }
-            scene.count(Event::Promotion);
             Ok(())
-        }));
+        });
+        self.commands.insert(host.to_owned(), Command { change, task, last_error });
     }
 }

@@ -7,23 +7,26 @@ use std::fmt;
 use std::time::Duration;
 
 use freshet_net::status::Role;
-use freshet_replica::Apply;
+use freshet_decoder::DecoderOptions;
+use freshet_primary::PrimaryOptions;
+use freshet_replica::{Apply, ReplicaOptions};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 
 use crate::{FaultKind, ScriptedFault};
 
-const AMPLE_BYTES: u64 = 1 << 30;
-
 #[derive(Clone, Debug)]
 pub struct Plan {
     pub seed: u64,
-    /// The primary, then the decoders, then the replicas.
+    /// The voters, then the decoders, then the replicas.
     pub nodes: Vec<NodePlan>,
     pub retention: Retention,
-    /// If not, the primary is told of no decoder.
-    pub two_copies: bool,
+    pub election_timeout: Duration,
+    /// Of the starts of a voter whose disk is sound, how many are given `--trust-disk`.
+    pub share_of_trusted_starts: f64,
+    /// Now and then the leader leaves out up to so many positions, as if a job had written that much.
+    pub skip_bytes_max: u64,
     pub large_bytes: u64,
     pub clients: u8,
     /// Of the clients' transactions, how many are jobs.
@@ -43,8 +46,8 @@ pub struct Plan {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Retention {
-    /// Nothing is ever trimmed.
-    Ample,
+    /// What each role keeps unless it is told otherwise. Here that is everything.
+    Default,
     /// Each node keeps its own `retain_bytes`: seconds of the log, or less.
     Tight,
 }
@@ -53,7 +56,9 @@ pub enum Retention {
 pub struct NodePlan {
     pub host: String,
     pub role: Role,
-    /// Hosts, in order of preference.
+    /// A voter's host that does not belong to the group at first.
+    pub is_spare: bool,
+    /// The hosts that it calls; for a replica, in order of preference.
     pub upstreams: Vec<String>,
     pub joins_at: Duration,
     pub memory_bytes: u64,
@@ -69,11 +74,14 @@ impl Plan {
         let dice = &mut StdRng::seed_from_u64(!seed);
         let fault_phase = Duration::from_secs(pick(dice, &[3, 6, 6, 12, 24]));
         let share_of_faults = pick(dice, &[0.0, 0.15, 0.15, 0.3, 0.3, 0.3, 0.5, 0.5, 1.0]);
+        let voters = pick(dice, &[1, 1, 1, 3, 3, 3, 3, 3, 3, 5]);
         let mut plan = Plan {
             seed,
-            two_copies: false,
-            nodes: draw_nodes(dice, fault_phase),
-            retention: pick(dice, &[Retention::Ample, Retention::Ample, Retention::Tight]),
+            nodes: draw_nodes(dice, voters, fault_phase),
+            election_timeout: Duration::from_millis(pick(dice, &[500, 1000])),
+            share_of_trusted_starts: pick(dice, &[0.0, 0.0, 0.5, 1.0]),
+            skip_bytes_max: pick(dice, &[0, 0, 1 << 20, 3 << 30]),
+            retention: pick(dice, &[Retention::Default, Retention::Default, Retention::Tight]),
             large_bytes: pick(dice, &[1, 100, 100, 300, 300, 1000]),
             clients: dice.random_range(1..=4),
             share_of_jobs: pick(dice, &[0.15, 0.15, 0.15, 0.7]),
@@ -85,33 +93,28 @@ impl Plan {
             fault_phase,
             calm: Duration::from_secs(3),
         };
-        if dice.random_bool(0.7) {
-            plan.draw_succession(dice);
+        if dice.random_bool(0.6) {
+            plan.draw_failovers(dice);
         }
         plan
     }
 
-    /// A primary can be lost only from a cluster that is whole, so plans that are to lose one are longer,
-    /// and strike often enough at it and seldom enough elsewhere.
-    fn draw_succession(&mut self, dice: &mut StdRng) {
-        self.two_copies = true;
-        self.nodes.iter_mut().filter(|node| node.role == Role::Decoder).for_each(|node| node.joins_at = Duration::ZERO);
-        if dice.random_bool(0.7) {
-            self.faults.retain(|&fault| fault != FaultKind::FlippedBit && dice.random_bool(0.7));
-            let weight = 1 + self.faults.len() / 4;
-            self.faults.extend(std::iter::repeat_n(FaultKind::LostPrimary, weight));
-            self.faults
-                .extend([FaultKind::EmptyDisk, FaultKind::OldDisk].into_iter().filter(|_| dice.random_bool(0.5)));
-            self.fault_phase = self.fault_phase.max(Duration::from_secs(12));
-        }
+    /// Each election takes a second or two, so plans that are about them are longer, and strike often enough at the
+    /// voters and seldom enough elsewhere.
+    fn draw_failovers(&mut self, dice: &mut StdRng) {
+        use FaultKind::*;
+        self.faults.retain(|_| dice.random_bool(0.5));
+        let favourites = [Partition, Partition, PowerCut, EmptyDisk, OldDisk, OldDisk, Reconfigure, Mistype];
+        self.faults.extend(favourites.into_iter().filter(|_| dice.random_bool(0.5)));
+        self.fault_phase = self.fault_phase.max(Duration::from_secs(12));
     }
 
-    pub(crate) fn decoders(&self) -> Vec<String> {
-        self.nodes.iter().filter(|node| node.role == Role::Decoder).map(|node| node.host.clone()).collect()
+    pub(crate) fn voters(&self) -> impl Iterator<Item = &NodePlan> {
+        self.nodes.iter().filter(|node| node.role == Role::Primary)
     }
 
-    /// For a story about one cluster: each host after the primary, with its upstreams. All join at
-    /// once, nothing is trimmed and nothing strikes; the rest is drawn.
+    /// For a story about one cluster whose only voter is called `primary`: each other host, with its upstreams. All join
+    /// at once, nothing is trimmed and nothing strikes; the rest is drawn.
     pub fn shaped(seed: u64, hosts: &[(&str, &[&str])]) -> Plan {
         let dice = &mut StdRng::seed_from_u64(seed);
         let mut nodes = vec![NodePlan::draw(dice, "primary", Role::Primary, Vec::new())];
@@ -119,14 +122,8 @@ impl Plan {
             let role = if upstreams == ["primary"] { Role::Decoder } else { Role::Replica };
             nodes.push(NodePlan::draw(dice, host, role, upstreams.iter().map(|&host| host.into()).collect()));
         }
-        Plan {
-            nodes,
-            retention: Retention::Ample,
-            two_copies: false,
-            faults: Vec::new(),
-            fault_phase: Duration::from_secs(12),
-            ..Plan::draw(seed)
-        }
+        let (retention, fault_phase) = (Retention::Default, Duration::from_secs(12));
+        Plan { nodes, retention, faults: Vec::new(), fault_phase, ..Plan::draw(seed) }
     }
 
     pub fn node(&mut self, host: &str) -> &mut NodePlan {
@@ -135,8 +132,12 @@ impl Plan {
 
     pub(crate) fn retain_bytes(&self, node: &NodePlan) -> u64 {
         match self.retention {
-            Retention::Ample => AMPLE_BYTES,
             Retention::Tight => node.retain_bytes,
+            Retention::Default => match node.role {
+                Role::Primary => PrimaryOptions::new("").retain_bytes,
+                Role::Decoder => DecoderOptions::new("".into(), Vec::new()).retain_bytes,
+                Role::Replica => ReplicaOptions::new("".into(), Vec::new()).retain_bytes,
+            },
         }
     }
 }
@@ -145,18 +146,23 @@ fn pick<T: Copy>(dice: &mut StdRng, choices: &[T]) -> T {
     *choices.choose(dice).expect("there is a choice")
 }
 
-fn draw_nodes(dice: &mut StdRng, fault_phase: Duration) -> Vec<NodePlan> {
+fn draw_nodes(dice: &mut StdRng, voters: usize, fault_phase: Duration) -> Vec<NodePlan> {
     let decoders = (1..=dice.random_range(1..=2)).map(|number| (format!("d{number}"), Role::Decoder));
     let is_tree = dice.random_bool(0.25);
     let count = if is_tree { dice.random_range(3..=6) } else { dice.random_range(1..=4) };
     let replicas = (1..=count).map(|number| (format!("r{number}"), Role::Replica));
     let feeders: Vec<_> = decoders.chain(replicas).collect();
 
-    let mut nodes = vec![NodePlan::draw(dice, "primary", Role::Primary, Vec::new())];
+    let hosts: Vec<_> = (1..=(voters + dice.random_range(0..=2)).min(6)).map(|number| format!("v{number}")).collect();
+    let mut nodes = Vec::new();
+    for (index, host) in hosts.iter().enumerate() {
+        let others = hosts.iter().filter(|&other| other != host).cloned().collect();
+        nodes.push(NodePlan { is_spare: index >= voters, ..NodePlan::draw(dice, host, Role::Primary, others) });
+    }
     for (index, (host, role)) in feeders.iter().enumerate() {
         let upstreams = match role {
-            Role::Decoder => vec!["primary".into()],
-            _ if is_tree => draw_branch(dice, &nodes[1..]),
+            Role::Decoder => hosts.choose_multiple(dice, hosts.len()).cloned().collect(),
+            _ if is_tree => draw_branch(dice, &nodes[hosts.len()..]),
             _ => draw_upstreams(dice, &feeders, index),
         };
         let joins_at = if dice.random_bool(0.3) { fault_phase.mul_f64(dice.random()) } else { Duration::ZERO };
@@ -197,6 +203,7 @@ impl NodePlan {
         NodePlan {
             host: host.into(),
             role,
+            is_spare: false,
             upstreams,
             joins_at: Duration::ZERO,
             memory_bytes: pick(dice, &[2 << 10, 16 << 10, 256 << 20]),

@@ -5,47 +5,78 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_env::{Env, Priority, Task};
-use freshet_types::database::{Database, Isolation, View};
-use freshet_types::{Lsn, SqlResult, SqlState};
+use freshet_types::database::{Database, Isolation, Sessions, View};
+use freshet_types::{Lsn, SqlError, SqlResult, SqlState};
 use tokio::time::sleep;
 
 use crate::Event;
 use crate::checks::{Verdict, atomicity, durability, freshness, halts, prefix};
-use crate::history::epoch_of;
 use crate::scene::Scene;
 use crate::state::State;
 
 const PAUSE_MAX: Duration = Duration::from_millis(300);
 const HOLD_MAX: Duration = Duration::from_secs(25);
 const HELD_MAX: usize = 2;
+/// A session that asks for so fresh an answer must get every commit that was acknowledged that long before.
+const STALENESS_MAX: Duration = Duration::from_millis(200);
+
+/// A view, and all that it showed.
+pub type Answer = (Arc<dyn View>, State);
 
 #[derive(Clone)]
 pub struct Reader {
     pub scene: Arc<Scene>,
     pub host: String,
-    pub database: Arc<dyn Database>,
+    pub sessions: Arc<dyn Sessions>,
+    /// How often the log had forked when the node started. It may be slow to learn only of later forks.
+    forks_before: usize,
+}
+
+pub fn is_unavailable(error: &SqlError) -> bool {
+    [SqlState::CANNOT_CONNECT_NOW, SqlState::ADMIN_SHUTDOWN].contains(&error.state)
+}
+
+pub async fn first_view(database: &dyn Database) -> SqlResult<Answer> {
+    let view = database.begin(Isolation::ReadCommitted)?.view(Lsn::ZERO).await?;
+    State::read(&*view).map(|state| (view, state))
 }
 
 impl Reader {
-    pub fn start(self, env: &Env) -> Task {
-        self.scene.floors.lock().raise(&self.host, self.scene.history.lock().last_acknowledged());
-        env.spawn("reader", Priority::Normal, async move {
-            self.scene.report(self.keep_reading().await);
-            Ok(())
-        })
+    /// For a node that has just started.
+    pub fn new(scene: &Arc<Scene>, host: &str, sessions: Arc<dyn Sessions>) -> Reader {
+        let history = scene.history.lock();
+        scene.floors.lock().raise(host, history.last_acknowledged());
+        Reader { scene: scene.clone(), host: host.to_owned(), sessions, forks_before: history.abandoned.len() }
+    }
+
+    pub fn start(self, env: &Env) -> [Task; 2] {
+        let bounded = self.clone();
+        [
+            env.spawn("reader", Priority::Normal, async move {
+                self.scene.report(self.keep_reading().await);
+                Ok(())
+            }),
+            env.spawn("reader", Priority::Normal, async move {
+                bounded.scene.report(bounded.keep_bounding_staleness().await);
+                Ok(())
+            }),
+        ]
     }
 
     async fn keep_reading(&self) -> Verdict {
-        let (scene, mut held) = (&self.scene, Vec::<(Arc<dyn View>, Duration)>::new());
+        let (scene, mut held) = (&self.scene, Vec::<(Answer, Duration)>::new());
         let holds = scene.chance(0.5);
         loop {
-            let view = self.read().await?;
+            let answer = self.read().await?;
             if holds && held.len() < HELD_MAX && scene.chance(0.1) {
-                held.extend(view.map(|view| (view, scene.now() + scene.up_to(HOLD_MAX))));
+                held.extend(answer.map(|answer| (answer, scene.now() + scene.up_to(HOLD_MAX))));
             }
-            for (view, until) in &held {
+            for ((view, first), until) in &held {
                 if *until <= scene.now() || scene.chance(0.05) {
-                    self.check_contents(&**view)?;
+                    match State::read(&**view) {
+                        Ok(again) => prefix::check_repeats(scene, &self.host, &**view, first, &again)?,
+                        Err(error) => halts::refused(&self.host, &error)?,
+                    }
                     scene.count(Event::OldSnapshotRead);
                 }
             }
@@ -54,43 +85,67 @@ impl Reader {
         }
     }
 
-    /// A new view that has passed every check, unless the node is not ready.
-    pub async fn read(&self) -> Verdict<Option<Arc<dyn View>>> {
-        let (scene, host) = (&self.scene, &self.host);
-        // A primary that has not yet heard that it is deposed is as stale as a replica that is cut off.
-        if !self.database.is_replica() && epoch_of(self.database.position()) >= scene.history.lock().epoch {
-            scene.floors.lock().raise(host, scene.history.lock().last_acknowledged());
+    async fn keep_bounding_staleness(&self) -> Verdict {
+        let scene = &self.scene;
+        loop {
+            sleep(scene.up_to(10 * PAUSE_MAX)).await;
+            let Ok(database) = self.sessions.open() else { continue };
+            let (due, forks) = {
+                let history = scene.history.lock();
+                (history.acknowledged_by(scene.now().saturating_sub(STALENESS_MAX)), history.abandoned.len())
+            };
+            if database.await_fresh(STALENESS_MAX).await.is_ok()
+                && let Ok((view, _)) = first_view(&*database).await
+                && forks == scene.history.lock().abandoned.len()
+            {
+                freshness::check_bound(&self.host, due, view.lsn())?;
+                scene.count(Event::BoundedStalenessRead);
+            }
         }
-        let floor = scene.floors.lock().of(host);
-        let view = match self.view().await {
-            Ok(view) => view,
-            Err(error) if [SqlState::CANNOT_CONNECT_NOW, SqlState::ADMIN_SHUTDOWN].contains(&error.state) => {
+    }
+
+    /// A new answer that has passed every check, unless the node is not ready.
+    pub async fn read(&self) -> Verdict<Option<Answer>> {
+        let (scene, host) = (&self.scene, &self.host);
+        let (acknowledged, forks) = {
+            let history = scene.history.lock();
+            (history.last_acknowledged(), history.abandoned.len())
+        };
+        let mut floor = scene.floors.lock().of(host);
+        let reading = async {
+            let database = self.sessions.open()?;
+            // A node that takes writes shows every commit, even if it has been deposed and has yet to hear so.
+            floor = if database.is_replica() { floor } else { floor.max(acknowledged) };
+            first_view(&*database).await
+        };
+        let (view, shown) = match reading.await {
+            Ok(answer) => answer,
+            Err(error) if is_unavailable(&error) => {
                 scene.count(Event::NotReady);
                 return freshness::check(scene, host, Lsn::ZERO).map(|()| None);
             }
             Err(error) => return halts::refused(host, &error).map(|()| None),
         };
-        durability::settle_doubts(scene, &*view)?;
-        self.check_contents(&*view)?;
+        if self.is_of_a_lost_history(forks, view.lsn(), &shown) {
+            return Ok(None);
+        }
+        durability::settle_doubts(scene, host, view.lsn(), &shown)?;
+        atomicity::check(&scene.history.lock(), host, view.lsn(), &shown)?;
+        prefix::check(&scene.history.lock(), host, view.lsn(), &shown)?;
+        prefix::check_lookups(scene, host, &*view, &shown)?;
         scene.floors.lock().check(host, floor, view.lsn())?;
         freshness::check(scene, host, view.lsn())?;
         scene.note((host, view.lsn()));
         scene.count(Event::Read);
-        Ok(Some(view))
+        Ok(Some((view, shown)))
     }
 
-    async fn view(&self) -> SqlResult<Arc<dyn View>> {
-        self.database.begin(Isolation::ReadCommitted)?.view(Lsn::ZERO).await
-    }
-
-    fn check_contents(&self, view: &dyn View) -> Verdict {
-        let (history, host) = (self.scene.history.lock(), &self.host);
-        let shown = match State::read(view) {
-            Ok(shown) => shown,
-            Err(error) => return halts::refused(host, &error),
-        };
-        atomicity::check(&history, host, view.lsn(), &shown)?;
-        prefix::check(&history, host, view.lsn(), &shown)?;
-        prefix::check_lookups(&self.scene, host, view, &shown)
+    /// When the only voter goes back in time, a replica that is running cannot know at once. Until it does, it may show
+    /// the history that was lost, but never a mixture of the two.
+    fn is_of_a_lost_history(&self, forks_when_asked: usize, lsn: Lsn, shown: &State) -> bool {
+        let history = self.scene.history.lock();
+        history.is_forking
+            || history.abandoned.len() > forks_when_asked
+            || self.scene.healthy_since.get().is_none() && history.was_abandoned(self.forks_before, lsn, shown)
     }
 }

@@ -1,5 +1,6 @@
 //! What the story, the clients and the readers of one run all share.
 
+use std::collections::BTreeSet;
 use std::hash::{Hash, Hasher};
 use std::sync::OnceLock;
 use std::time::Duration;
@@ -23,6 +24,10 @@ pub struct Scene {
     pub healthy_since: OnceLock<Duration>,
     /// When a node has since come upon a bit that was flipped in the fault phase.
     pub last_relapse: Mutex<Option<Duration>>,
+    /// Set once a bit has flipped on a voter's disk. It may lie there for any time.
+    pub has_damaged_voter: OnceLock<()>,
+    /// Voters that were removed, and that nobody has switched off.
+    pub retired: Mutex<BTreeSet<String>>,
     /// Set when clients are to begin nothing more.
     pub closing: OnceLock<()>,
     violation: OnceLock<Violation>,
@@ -39,6 +44,8 @@ impl Scene {
             coverage: Mutex::default(),
             healthy_since: OnceLock::new(),
             last_relapse: Mutex::default(),
+            has_damaged_voter: OnceLock::new(),
+            retired: Mutex::default(),
             closing: OnceLock::new(),
             violation: OnceLock::new(),
             digest: Mutex::default(),

@@ -22,8 +22,8 @@ pub async fn tell(world: World, plan: Plan) -> Verdict<Outcome> {
     }
 
     info!("all is healed");
-    nemesis.heal(&cluster);
-    cluster.await_promotion().await?;
+    nemesis.heal(&mut cluster);
+    convergence::check_operator_finishes(&mut cluster).await?;
     convergence::check_all_catch_up(&mut cluster).await?;
 
     info!("all have caught up");

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use freshet_env::sim::Machine;
-use freshet_net::status::{NodeStatus, Role};
+use freshet_net::status::{NodeStatus, Role, VoterState};
 use freshet_types::Xid;
 
 use crate::coverage::Event;
@@ -26,7 +26,11 @@ impl Watcher {
     pub fn observe(&mut self, scene: &Scene, machine: &Machine, status: NodeStatus) {
         let open = &status.open_transactions;
         for _ in self.last.totals.base_backups..status.totals.base_backups {
-            scene.count(if self.base_backups == 0 { Event::BaseBackup } else { Event::LaterBaseBackup });
+            scene.count(match status.role {
+                Role::Primary => Event::VoterBaseBackup,
+                _ if self.base_backups == 0 => Event::BaseBackup,
+                _ => Event::LaterBaseBackup,
+            });
             self.base_backups += 1;
             if open.iter().any(|open| stream_start(machine).is_some_and(|start| open.xid.0.0 < start)) {
                 scene.count(Event::BaseBackupMidTransaction);
@@ -53,14 +57,17 @@ impl Watcher {
                 }
             }
         }
-        let says = |status: &NodeStatus, words| status.cause.as_ref().is_some_and(|cause| cause.contains(words));
-        for (words, event) in [("until level", Event::PrimaryLevelled), ("gone on from", Event::PastTheEndOfAnEpoch)] {
-            if says(&status, words) && !says(&self.last, words) {
+        let state = |status: &NodeStatus| status.group.as_ref().map(|group| group.state);
+        let has_turned = status.role == Role::Decoder && status.ready && self.last.ready && status.upstream != self.last.upstream;
+        for (has_happened, event) in [
+            (is_forked(&status) && !is_forked(&self.last), Event::StoppedOnLostHistory),
+            (state(&self.last) == Some(VoterState::Leader) && state(&status) == Some(VoterState::Follower), Event::DeposedWhileRunning),
+            (has_turned, Event::DecoderChangeOfVoter),
+            (self.last.ready && status.position.0 >> 32 > self.last.position.0 >> 32, Event::PastFourGigabytes),
+        ] {
+            if has_happened {
                 scene.count(event);
             }
-        }
-        if self.last.role == Role::Primary && self.last.ready && status.role == Role::Replica {
-            scene.count(Event::DeposedWhileRunning);
         }
         self.last = status;
     }
@@ -79,6 +86,11 @@ impl Watcher {
     fn is_mid_transaction(&self) -> bool {
         self.last.open_transactions.iter().any(|open| open.received_bytes > 0)
     }
+}
+
+/// It says that it holds commits which the primary has lost.
+pub fn is_forked(status: &NodeStatus) -> bool {
+    status.cause.as_ref().is_some_and(|cause| cause.contains("give those"))
 }
 
 /// A segment of the commit log is named after its first position.

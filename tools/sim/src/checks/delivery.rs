@@ -1,16 +1,9 @@
-//! Promise 3. Every commit acknowledged as durable reaches every replica, once it is reachable,
-//! exactly once. So it survives the primary's crashes and, with two copies, the loss of its disk;
-//! and once the faults are over, every node moves on, and ends with the history's last state.
+//! The second half of promise 3: what it means for a node to have caught up.
 
 use freshet_types::Lsn;
 
-use super::{Verdict, Violation, ensure, violation};
+use super::{Verdict, ensure, violation};
 use crate::node::Node;
-
-pub fn is_not_promoted(node: &Node) -> Violation {
-    let cause = node.status().and_then(|status| status.cause).unwrap_or_default();
-    violation!("{} is still not the primary: {cause}", node.plan.host)
-}
 
 pub fn has_ended_all_before(node: &Node, position: Lsn) -> Verdict {
     let old = node.status().unwrap_or_default().open_transactions.into_iter().find(|open| open.xid.0 < position);

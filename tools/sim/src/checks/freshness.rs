@@ -23,9 +23,12 @@ pub fn recovered_at(scene: &Scene, healthy_since: Duration) -> Duration {
 }
 
 pub fn check(scene: &Scene, host: &str, shown: Lsn) -> Verdict {
-    let Some(&healthy_since) = scene.healthy_since.get().filter(|_| scene.plan.retention == Retention::Ample) else {
+    let Some(&healthy_since) = scene.healthy_since.get().filter(|_| scene.plan.retention == Retention::Default) else {
         return Ok(());
     };
+    if scene.retired.lock().contains(host) {
+        return Ok(());
+    }
     // A relapse excuses lateness, but not a refusal to answer.
     let since = if shown > Lsn::ZERO { recovered_at(scene, healthy_since) } else { healthy_since };
     for commit in scene.history.lock().after(shown) {
@@ -33,5 +36,11 @@ pub fn check(scene: &Scene, host: &str, shown: Lsn) -> Verdict {
         ensure!(lag <= LAG_MAX, "{host} does not show the commit at {} after {lag:?}", commit.at);
     }
     scene.count(Event::FreshRead);
+    Ok(())
+}
+
+/// For a session that set `max_staleness`, at any time. `due` was acknowledged at least that long before it asked.
+pub fn check_bound(host: &str, due: Lsn, shown: Lsn) -> Verdict {
+    ensure!(shown >= due, "{host} calls itself fresh at {shown}, and lacks the commit at {due}");
     Ok(())
 }

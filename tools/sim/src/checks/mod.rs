@@ -1,4 +1,4 @@
-//! One check for each promise, and three for what goes without saying.
+//! One check for each promise, and four for what goes without saying.
 //!
 //! | Check | Holds that |
 //! |---|---|
@@ -10,6 +10,7 @@
 //! | [`monotonic`] | 6. no node goes back in time |
 //! | [`halts`] | no node halts, panics or fails a query, unless its disk has failed |
 //! | [`refetch`] | no node throws away what it could have gone on from |
+//! | [`elections`] | no term has two leaders, and a healthy group keeps its leader |
 //! | [`preference`] | once all is calm, each replica follows the upstream that it prefers |
 
 pub mod atomicity;
@@ -17,6 +18,7 @@ pub mod budgets;
 pub mod convergence;
 pub mod delivery;
 pub mod durability;
+pub mod elections;
 pub mod freshness;
 pub mod halts;
 pub mod monotonic;

@@ -17,10 +17,6 @@ impl Floors {
         self.0.get(host).copied().unwrap_or_default()
     }
 
-    pub fn highest(&self) -> Lsn {
-        self.0.values().copied().max().unwrap_or_default()
-    }
-
     pub fn raise(&mut self, host: &str, to: Lsn) {
         self.0.insert(host.to_owned(), self.of(host).max(to));
     }

@@ -15,6 +15,13 @@ pub fn check(history: &History, host: &str, lsn: Lsn, shown: &State) -> Verdict 
         .map_or(Ok(()), |difference| Err(violation!("on {host} at {lsn}, {difference}")))
 }
 
+/// An old view shows what it first showed.
+pub fn check_repeats(scene: &Scene, host: &str, view: &dyn View, first: &State, again: &State) -> Verdict {
+    let difference = again.difference(first);
+    difference.map_or(Ok(()), |difference| Err(violation!("in an old view of {host} at {}, {difference}", view.lsn())))?;
+    check_lookups(scene, host, view, again)
+}
+
 /// A transaction sees its own writes on top of such a prefix.
 pub fn check_own(history: &History, lsn: Lsn, writes: &[Write], shown: &State) -> Verdict {
     let mut expected = history.state_at(lsn).clone();
