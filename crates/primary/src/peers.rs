@@ -1,166 +1,102 @@
-//! What the primary gives other nodes: its log, its position, and base backups. It keeps nothing for any of
-//! them, so one that is slow or dead costs it nothing, so long as some decoder confirms its commits.
+//! What a voter gives decoders and replicas: its committed log, the primary's position, and base backups. A follower
+//! answers as a leader does. It keeps nothing for any of them, so one that is slow or dead costs it nothing.
 
-use async_trait::async_trait;
-use freshet_env::{Priority, WorkerPool};
-use freshet_log::Next;
-use freshet_net::peer::{Broken, Incarnation, Link, Message, Request, SILENCE_MAX, STALE_AFTER, Service, WalReader};
+use freshet_consensus::Entry;
+use freshet_net::peer::{Broken, Link, Message, Request, SILENCE_MAX, STALE_AFTER, VoterReport, WalReader};
+use freshet_store::Store;
 use freshet_stream::{base_backup, lanes, verify};
-use freshet_types::{DatabaseId, Fault, Frame, FrameBuilder, Located, Lsn, Record};
-use tokio::sync::watch;
-use tokio::time::Instant;
+use freshet_types::{Comparison, Fault, Frame, Tip};
+use tokio::time::timeout;
 
-use crate::{Primary, copies};
+use crate::voter::Node;
 
-/// Checkpoints on their way to replicas.
+/// Checkpoints on their way to other nodes.
 pub const BASE_BACKUPS: &str = "seeds";
 
-impl Primary {
-    /// The durable position. With two copies, a decoder first confirms something that was logged after
-    /// this call began, so no later primary can have gone further by then.
-    pub async fn confirm(&self) -> Result<Lsn, Broken> {
-        let node = &self.node;
-        if node.options.two_copies {
-            let asked = Some(Instant::now());
-            let confirmed = tokio::time::timeout(2 * STALE_AFTER, node.durable.reached(node.wal.end() + 1)).await;
-            confirmed.map_err(|_| Broken::Peer("no decoder confirms its log".into()))??;
-            let mut sole_at = node.copies.sole_at.lock();
-            *sole_at = asked.max(*sole_at);
-        }
-        Ok(node.durable.get())
-    }
+pub async fn answer(node: &Node, request: Request, link: &mut Link) -> Result<(), Broken> {
+    let ended = node.group.ended();
+    let answering = answer_from(node, node.store()?, request, link);
+    ended.run_until_cancelled(answering).await.unwrap_or(Err(Fault::Stopping.into()))
+}
 
-    async fn admission(&self, decoder: Incarnation) -> Result<Lsn, Broken> {
-        let node = &self.node;
-        if node.options.two_copies {
-            let decided = tokio::time::timeout(SILENCE_MAX / 2, node.copies.decided(decoder));
-            let decided = node.halted.run_until_cancelled(decided).await.ok_or(Fault::Stopping)?;
-            decided.map_err(|_| Broken::Peer("it has yet to hear from every decoder".into()))?;
+async fn answer_from(node: &Node, store: Store, request: Request, link: &mut Link) -> Result<(), Broken> {
+    match request {
+        Request::Wal(decoder) => send_wal(node, &store, decoder, link).await,
+        Request::WatchVoter => {
+            let (committed, group) = (node.group.committed(), &node.group);
+            let report = || VoterReport { committed: *committed.borrow(), is_leader: group.is_leader() };
+            lanes::send_reports(link, || Message::VoterReport(report())).await
         }
-        Ok(node.durable.get())
-    }
-
-    /// For a decoder that is looking for a place to start.
-    async fn send_oldest_wal(&self, link: &mut Link) -> Result<(), Broken> {
-        let (log, synced) = (&self.node.log, self.node.synced.subscribe());
-        tokio::select! {
-            biased;
-            broken = lanes::send_log(log.reader(log.start())?, synced, &mut link.sender, Frame::compressed, drop) => Err(broken),
-            _ = link.receiver.receive(SILENCE_MAX) => Ok(()),
+        Request::Position { tip, .. } => link.sender.send(&Message::Tip(position(node, &store, tip).await?)).await,
+        Request::BaseBackup => {
+            let (dir, copied) = (node.options.data.join(BASE_BACKUPS), store.clone());
+            base_backup::send(&node.env, &dir, link, move |into| copied.checkpoint(into)).await?;
+            // The receiver will refuse a damaged base backup and ask again, so we had better know too.
+            Ok(store.snapshot().scrub()?)
         }
-    }
-
-    async fn send_wal(&self, decoder: WalReader, link: &mut Link) -> Result<(), Broken> {
-        let (node, mut after) = (&*self.node, decoder.after);
-        self.admit(&decoder)?;
-        if let Some(start) = self.clean_start()?.filter(|&start| after < start && start <= decoder.received) {
-            link.sender.queue(&Message::Frame(FrameBuilder::new(after).finish_at(start)));
-            after = start;
+        Request::Verify => {
+            let pin = store.horizon_pin();
+            verify::answer(&node.env, link, pin.earliest(), |at| pin.snapshot_at(at)).await
         }
-
-        let (pace, two_copies) = (node.pace.link(), node.options.two_copies);
-        let wakers = two_copies.then(|| WorkerPool::start(&node.env, "wal-waker", Priority::Normal));
-        let confirm = |through, except: &[Lsn]| {
-            if let Some((wakers, _)) = wakers.as_ref().filter(|_| node.copies.counts(decoder.incarnation)) {
-                copies::confirm(node, through, except, wakers);
-            }
-        };
-        let reports = async {
-            loop {
-                match link.receiver.receive(SILENCE_MAX).await? {
-                    Message::Position(lsn) => pace.received(lsn),
-                    Message::Confirmed(through) => confirm(through, &[]),
-                    Message::ConfirmedExcept { through, commits } => confirm(through, &commits),
-                    _ => {}
-                }
-            }
-        };
-        let (allowance, allowed) = watch::channel(Lsn::ZERO);
-        let end = if two_copies { allowed } else { node.synced.subscribe() };
-        tokio::select! {
-            biased;
-            ended = reports => ended,
-            never = copies::allow(node, decoder.incarnation, allowance), if two_copies => match never {},
-            broken = lanes::send_log(node.log.reader(after)?, end, &mut link.sender, Frame::compressed, drop) => Err(broken),
-        }
-    }
-
-    fn admit(&self, decoder: &WalReader) -> Result<(), Broken> {
-        let (after, end) = (decoder.after, *self.node.synced.borrow());
-        if decoder.fence.as_ref().is_some_and(|fence| fence.epoch > self.node.epoch) {
-            return Err(Broken::Peer(
-                "this decoder is fenced for a later epoch; start the primary with --decoders".into(),
-            ));
-        }
-        if after > end {
-            return Err(Broken::Peer(format!(
-                "its log ends at {end}, before this decoder's {after}; the primary has an old disk, so start it with --decoders"
-            )));
-        }
-        Ok(())
-    }
-
-    /// The start of the WAL, if an epoch begins there, as after a promotion. The transactions that were
-    /// open then are aborted, so a decoder that has every commit before it needs nothing else.
-    fn clean_start(&self) -> Result<Option<Lsn>, Fault> {
-        let start = self.node.log.start();
-        let Some(mut reader) = self.node.log.reader(start)? else { return Ok(None) };
-        let Next::Frame(frame) = reader.next(Lsn::MAX)? else { return Ok(None) };
-        Ok(matches!(frame.records()?[..], [Located { record: Record::Epoch { .. }, .. }]).then_some(start))
-    }
-
-    async fn send_log(&self, decoder: Option<WalReader>, link: &mut Link) -> Result<(), Broken> {
-        let sending = async {
-            match decoder {
-                Some(decoder) => self.send_wal(decoder, link).await,
-                None => self.send_oldest_wal(link).await,
-            }
-        };
-        self.node.halted.run_until_cancelled(sending).await.unwrap_or(Err(Fault::Stopping.into()))
+        _ => Err(Broken::Peer("it is a voter; --upstream must name a decoder or a replica".into())),
     }
 }
 
-#[async_trait]
-impl Service for Primary {
-    fn database(&self) -> Option<DatabaseId> {
-        Some(self.node.database)
+/// The asker's tip was committed before it asked. So a position that a quorum confirms afterwards covers that tip,
+/// unless the log has forked.
+async fn position(node: &Node, store: &Store, asker: Tip) -> Result<Tip, Broken> {
+    let confirmed = node.group.confirm().await?;
+    let mut applied = store.watch_applied();
+    // Only the store knows the log's history.
+    let waiting = async { applied.wait_for(|&applied| applied >= confirmed).await.is_ok() };
+    if timeout(STALE_AFTER, waiting).await != Ok(true) {
+        return Err(Broken::Peer("it is behind in applying its log".into()));
     }
+    let history = store.history();
+    match asker.lsn > confirmed || history.compare(confirmed, asker) == Comparison::Forked {
+        true => Err(Broken::Forked),
+        false => Ok(history.tip(confirmed)),
+    }
+}
 
-    async fn answer(&self, request: Request, link: &mut Link) -> Result<(), Broken> {
-        match request {
-            Request::Wal(decoder) => match self.send_log(decoder, link).await {
-                Err(Broken::Local(damage @ Fault::Damaged { .. })) => {
-                    self.node.env.tasks.halt(damage);
-                    Err(Fault::Stopping.into())
+async fn send_wal(node: &Node, store: &Store, decoder: Option<WalReader>, link: &mut Link) -> Result<(), Broken> {
+    let log = node.group.log().ok_or(Fault::Stopping)?;
+    let sending = async {
+        let after = match decoder {
+            Some(WalReader { after, tip }) => {
+                let compare = |tip| store.history().compare(store.applied(), tip);
+                lanes::await_tip(tip, store.watch_applied(), compare, &mut link.sender).await?;
+                after
+            }
+            // The log is trimmed only behind the store, so the history covers its start.
+            None => {
+                let start = log.start();
+                link.sender.send(&Message::History(store.history())).await?;
+                start
+            }
+        };
+        lanes::send_log(log.reader(after)?, node.group.committed(), &mut link.sender, unwrap_entry, drop).await
+    };
+    // A decoder may well stay on this link while we become the leader.
+    let pacing = async {
+        let mut pace = None;
+        loop {
+            if let Message::Position(taken) = link.receiver.receive(SILENCE_MAX).await? {
+                let primary = node.primary();
+                pace.take_if(|(term, _)| Some(*term) != primary.as_ref().map(|primary| primary.term()));
+                if let Some(primary) = primary {
+                    pace.get_or_insert_with(|| (primary.term(), primary.decoder_link())).1.received(taken);
                 }
-                ended => ended,
-            },
-            Request::Position { .. } => link.sender.send(&Message::Position(self.confirm().await?)).await,
-            Request::Admission(decoder) => link.sender.send(&Message::Position(self.admission(decoder).await?)).await,
-            Request::BaseBackup if !self.node.is_established() => {
-                Err(Broken::Peer("it is waiting for a decoder".into()))
-            }
-            Request::BaseBackup => {
-                let store = self.node.store.clone();
-                base_backup::send(&self.node.env, &self.node.options.data.join(BASE_BACKUPS), link, move |into| {
-                    store.checkpoint(into)
-                })
-                .await?;
-                // The receiver will refuse a damaged base backup and ask again, so we had better know too.
-                Ok(self.node.store.snapshot().scrub()?)
-            }
-            Request::Verify => {
-                let horizon_pin = self.node.store.horizon_pin();
-                verify::answer(&self.node.env, link, horizon_pin.earliest(), |at| horizon_pin.snapshot_at(at)).await
-            }
-            Request::Fence(_)
-            | Request::Promote { .. }
-            | Request::StatusReports
-            | Request::Salvage
-            | Request::Vouch(_) => Err(Broken::Peer("it is the primary".into())),
-            Request::Commits { .. } | Request::Spools(_) | Request::Watch { .. } => {
-                Err(Broken::Peer("it is the primary; --upstream must name a decoder or a replica".into()))
             }
         }
+    };
+    tokio::select! {
+        biased;
+        ended = pacing => ended,
+        ended = sending => ended,
     }
+}
+
+fn unwrap_entry(stored: Frame) -> Result<Frame, Fault> {
+    Ok(Entry::decode(&stored)?.frame.compressed())
 }

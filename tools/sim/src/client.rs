@@ -14,10 +14,10 @@ use tokio::time::{sleep, timeout};
 use tracing::debug;
 
 use crate::Event;
+use crate::checks::monotonic::Floors;
 use crate::checks::{Verdict, durability, halts, prefix};
 use crate::history::Commit;
 use crate::reader::{first_view, is_unavailable};
-use crate::checks::monotonic::Floors;
 use crate::scene::Scene;
 use crate::state::Write;
 use crate::statements::Session;
@@ -28,7 +28,13 @@ const CONFLICTS: [SqlState; 3] =
     [SqlState::DEADLOCK_DETECTED, SqlState::SERIALIZATION_FAILURE, SqlState::UNIQUE_VIOLATION];
 
 /// Starts the clients of a new leader, unless it cannot be read yet or has been deposed already.
-pub async fn arrive(env: &Env, scene: &Arc<Scene>, host: &str, primary: Arc<dyn Database>, term: u64) -> Verdict<Vec<Task>> {
+pub async fn arrive(
+    env: &Env,
+    scene: &Arc<Scene>,
+    host: &str,
+    primary: Arc<dyn Database>,
+    term: u64,
+) -> Verdict<Vec<Task>> {
     // This read settles what was in doubt, before any client can add to it.
     match first_view(&*primary).await {
         Ok((_, recovered)) if term > scene.history.lock().term => {
@@ -40,7 +46,8 @@ pub async fn arrive(env: &Env, scene: &Arc<Scene>, host: &str, primary: Arc<dyn 
         Err(error) if !is_unavailable(&error) => return halts::refused(host, &error).map(|()| Vec::new()),
         _ => return Ok(Vec::new()),
     }
-    let client = |number| Client { scene: scene.clone(), host: host.to_owned(), primary: primary.clone(), term, number };
+    let client =
+        |number| Client { scene: scene.clone(), host: host.to_owned(), primary: primary.clone(), term, number };
     while scene.history.lock().commits().is_empty() && client(0).is_in_term() {
         client(0).endure(client(0).create_tables().await).await;
     }
@@ -169,7 +176,14 @@ impl Client {
             scene.report(next.map(drop));
             return Ok(());
         };
-        scene.history.lock().push(Commit { transaction: number, client: self.number, at, state, acknowledged: None, is_shown: false });
+        scene.history.lock().push(Commit {
+            transaction: number,
+            client: self.number,
+            at,
+            state,
+            acknowledged: None,
+            is_shown: false,
+        });
         self.primary.durable(at).await?;
         scene.report(durability::acknowledge(scene, number, at));
         scene.note((number, at));

@@ -206,7 +206,8 @@ fn choose_victim(cluster: &Cluster, fault: FaultKind) -> usize {
 
 fn partition(scene: &Scene, host: &str) -> Vec<Remedy> {
     let companion = scene.pick(&scene.plan.nodes).host;
-    let (fault, takes_decoders) = (scene.pick(&[FaultKind::Cut, FaultKind::Cut, FaultKind::OneWayCut]), scene.chance(0.5));
+    let (fault, takes_decoders) =
+        (scene.pick(&[FaultKind::Cut, FaultKind::Cut, FaultKind::OneWayCut]), scene.chance(0.5));
     let is_involved = |role| role == Role::Primary || role == Role::Decoder && takes_decoders;
     let hosts = scene.plan.nodes.iter().filter(|node| is_involved(node.role)).map(|node| &node.host);
     let (inside, outside): (Vec<_>, Vec<_>) = hosts.partition(|&it| it == host || *it == companion);

@@ -84,7 +84,8 @@ impl Operator {
         };
         if node.is_mistyped {
             scene.count(Event::MistypedStart);
-            let kept = scene.pick(&hosts.iter().filter(|&host| host != own || hosts.len() == 1).cloned().collect::<Vec<_>>());
+            let kept =
+                scene.pick(&hosts.iter().filter(|&host| host != own || hosts.len() == 1).cloned().collect::<Vec<_>>());
             hosts.retain(|host| *host == kept || scene.chance(0.5));
             hosts.extend([scene.pick(&scene.plan.nodes).host, "typo".into()].into_iter().filter(|_| scene.chance(0.2)));
         }

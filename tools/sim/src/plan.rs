@@ -6,8 +6,8 @@
 use std::fmt;
 use std::time::Duration;
 
-use freshet_net::status::Role;
 use freshet_decoder::DecoderOptions;
+use freshet_net::status::Role;
 use freshet_primary::PrimaryOptions;
 use freshet_replica::{Apply, ReplicaOptions};
 use rand::rngs::StdRng;

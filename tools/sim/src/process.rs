@@ -81,7 +81,8 @@ impl Process {
                     ..PrimaryOptions::new(data)
                 };
                 let voter = Voter::start(env, options, peers)?;
-                let (reader, voter) = (Reader::new(scene, &plan.host, voter.sessions()), Arc::new(Mutex::new(Some(voter))));
+                let (reader, voter) =
+                    (Reader::new(scene, &plan.host, voter.sessions()), Arc::new(Mutex::new(Some(voter))));
                 let (scene, attracting) =
                     (scene.clone(), attract_clients(env.clone(), reader.clone(), voter.clone(), Arc::clone(&clients)));
                 tasks.push(env.spawn("clients", Priority::Normal, async move {

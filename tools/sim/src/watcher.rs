@@ -58,10 +58,14 @@ impl Watcher {
             }
         }
         let state = |status: &NodeStatus| status.group.as_ref().map(|group| group.state);
-        let has_turned = status.role == Role::Decoder && status.ready && self.last.ready && status.upstream != self.last.upstream;
+        let has_turned =
+            status.role == Role::Decoder && status.ready && self.last.ready && status.upstream != self.last.upstream;
         for (has_happened, event) in [
             (is_forked(&status) && !is_forked(&self.last), Event::StoppedOnLostHistory),
-            (state(&self.last) == Some(VoterState::Leader) && state(&status) == Some(VoterState::Follower), Event::DeposedWhileRunning),
+            (
+                state(&self.last) == Some(VoterState::Leader) && state(&status) == Some(VoterState::Follower),
+                Event::DeposedWhileRunning,
+            ),
             (has_turned, Event::DecoderChangeOfVoter),
             (self.last.ready && status.position.0 >> 32 > self.last.position.0 >> 32, Event::PastFourGigabytes),
         ] {

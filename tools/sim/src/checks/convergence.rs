@@ -27,7 +27,8 @@ pub async fn check_all_catch_up(cluster: &mut Cluster) -> Verdict {
         cluster.tick().await?;
         let positions = cluster.in_service().filter_map(Node::status).map(|status| status.position);
         let (filled, position) = (fills(cluster), positions.max().unwrap_or_default());
-        let position = if cluster.scene.history.lock().abandoned.is_empty() { position } else { past_forks(cluster).await? };
+        let position =
+            if cluster.scene.history.lock().abandoned.is_empty() { position } else { past_forks(cluster).await? };
         cluster
             .demand(|_, node| has_passed(node, position).and_then(|()| has_ended_all_before(node, position)))
             .await?;
@@ -44,7 +45,11 @@ async fn past_forks(cluster: &mut Cluster) -> Verdict<Lsn> {
     let furthest = |cluster: &Cluster| cluster.in_service().map(position).max().unwrap_or_default();
     let is_led = |cluster: &Cluster| {
         let led = cluster.leader().map(|leader| position(&cluster.nodes[leader]));
-        ensure!(led == Some(furthest(cluster)), "a node is at {}, ahead of the primary, and does not stop", furthest(cluster));
+        ensure!(
+            led == Some(furthest(cluster)),
+            "a node is at {}, ahead of the primary, and does not stop",
+            furthest(cluster)
+        );
         Ok(())
     };
     cluster.until(is_led).await.map(|()| furthest(cluster))

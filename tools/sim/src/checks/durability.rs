@@ -26,7 +26,8 @@ pub fn begin_term(scene: &Scene, host: &str, term: u64, recovered: &State) -> Ve
     let mut history = scene.history.lock();
     let kept = history.commits().iter().take_while(|commit| has_receipt(recovered, commit)).count();
     forget_from(scene, &mut history, host, kept)?;
-    let found: Vec<_> = history.commits().iter().filter(|it| it.acknowledged.is_none()).map(|it| it.transaction).collect();
+    let found: Vec<_> =
+        history.commits().iter().filter(|it| it.acknowledged.is_none()).map(|it| it.transaction).collect();
     for transaction in found {
         history.acknowledge(transaction, scene.now());
         if !history.is_forking {

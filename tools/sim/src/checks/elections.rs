@@ -14,7 +14,9 @@ pub struct Leaders(BTreeMap<(usize, u64), String>);
 
 impl Leaders {
     pub fn check(&mut self, scene: &Scene, host: &str, status: &NodeStatus) -> Verdict {
-        let Some(group) = status.group.as_ref().filter(|group| group.state == VoterState::Leader) else { return Ok(()) };
+        let Some(group) = status.group.as_ref().filter(|group| group.state == VoterState::Leader) else {
+            return Ok(());
+        };
         let (forks, term) = (scene.history.lock().abandoned.len(), group.term);
         if let Some(known) = self.0.get(&(forks, term)) {
             ensure!(known == host, "both {known} and {host} have led term {term}");

@@ -18,7 +18,8 @@ pub fn check(history: &History, host: &str, lsn: Lsn, shown: &State) -> Verdict 
 /// An old view shows what it first showed.
 pub fn check_repeats(scene: &Scene, host: &str, view: &dyn View, first: &State, again: &State) -> Verdict {
     let difference = again.difference(first);
-    difference.map_or(Ok(()), |difference| Err(violation!("in an old view of {host} at {}, {difference}", view.lsn())))?;
+    difference
+        .map_or(Ok(()), |difference| Err(violation!("in an old view of {host} at {}, {difference}", view.lsn())))?;
     check_lookups(scene, host, view, again)
 }
 

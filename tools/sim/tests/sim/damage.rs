@@ -1,19 +1,19 @@
 //! Damage that must land on one very byte or write, and so cannot be left to a seed.
 
 use std::path::Path;
-use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_decoder::{Decoder, DecoderOptions};
-use freshet_env::Task;
 use freshet_env::sim::{Machine, World};
 use freshet_log::LogOptions;
-use freshet_primary::{Primary, PrimaryOptions};
+use freshet_primary::{Primary, PrimaryOptions, Voter};
 use freshet_replica::{Replica, ReplicaOptions};
 use freshet_store::EngineKind;
 use freshet_types::TableId;
 use freshet_types::database::{Database, Isolation, KeyedRow, Transaction};
 use tokio::time::sleep;
+
+use crate::nodes::{launch_voter, until};
 
 const LOG: LogOptions = LogOptions { segment_bytes: 4096 };
 
@@ -24,22 +24,21 @@ fn primary_options() -> PrimaryOptions {
     PrimaryOptions { init: true, large_bytes: 1, log: LOG, engine, ..PrimaryOptions::new("/data") }
 }
 
-async fn start_primary(world: &World) -> (Primary, Task) {
-    let env = world.machine("primary").env();
-    let primary = Primary::start(&env, primary_options()).await.unwrap();
-    let peers = freshet_net::peer::serve(&env, env.network.listen("primary:1").unwrap(), Arc::new(primary.clone()));
-    (primary, peers)
+async fn start_primary(world: &World) -> (Primary, Voter) {
+    let voter = launch_voter(world, "primary", primary_options());
+    until(|| voter.status().ready).await;
+    (voter.primary().unwrap(), voter)
 }
 
 fn start_decoder(machine: &Machine) -> Decoder {
-    let (env, options) = (machine.env(), DecoderOptions::new("/data".into(), "primary:1".into()));
+    let (env, options) = (machine.env(), DecoderOptions::new("/data".into(), vec!["primary:1".into()]));
     Decoder::start(&env, DecoderOptions { log: LOG, ..options }, env.network.listen("decoder:1").unwrap()).unwrap()
 }
 
 fn start_replica(machine: &Machine) -> Replica {
     let (env, defaults) = (machine.env(), ReplicaOptions::new("/data".into(), vec!["decoder:1".into()]));
     let options = ReplicaOptions { log: LOG, engine: EngineKind::Simulated, ..defaults };
-    Replica::start(&env, options, None).unwrap()
+    Replica::start(&env, options, env.network.listen("replica:1").unwrap()).unwrap()
 }
 
 async fn insert(transaction: &mut dyn Transaction) {
@@ -53,16 +52,10 @@ fn flip_bit_in_spool(machine: &Machine, extension: &str) {
     machine.flip_bit(&Path::new(SPOOLS).join(name), 5, 0);
 }
 
-async fn until(condition: impl Fn() -> bool) {
-    while !condition() {
-        sleep(Duration::from_millis(1)).await;
-    }
-}
-
 #[test]
 fn a_decoder_mends_a_committed_spool_whose_damage_looks_like_a_torn_tail() {
     World::run(1, async |world| {
-        let ((primary, _peers), machine) = (start_primary(&world).await, world.machine("decoder"));
+        let ((primary, _voter), machine) = (start_primary(&world).await, world.machine("decoder"));
         let decoder = start_decoder(&machine);
         let mut transaction = primary.begin(Isolation::ReadCommitted).unwrap();
         insert(&mut *transaction).await;
@@ -82,7 +75,7 @@ fn a_decoder_mends_a_committed_spool_whose_damage_looks_like_a_torn_tail() {
 #[test]
 fn a_replica_goes_on_answering_while_it_fetches_a_damaged_stream_again() {
     World::run(1, async |world| {
-        let ((primary, _peers), machine) = (start_primary(&world).await, world.machine("replica"));
+        let ((primary, _voter), machine) = (start_primary(&world).await, world.machine("replica"));
         let (_decoder, replica) = (start_decoder(&world.machine("decoder")), start_replica(&machine));
         until(|| replica.status().ready).await;
         let mut transaction = primary.begin(Isolation::ReadCommitted).unwrap();
@@ -109,12 +102,12 @@ fn a_database_that_has_served_is_never_made_again_wherever_its_making_was_killed
         World::run(seed, async |world| {
             let machine = world.machine("primary");
             machine.kill_after(1 + seed % 50);
-            let _killed = Primary::start(&machine.env(), primary_options()).await;
-            machine.restart();
-            let (served, _peers) = start_primary(&world).await;
+            let (env, killed) = (machine.env(), || !machine.is_up());
+            let first = Voter::start(&env, primary_options(), env.network.listen("primary:1").unwrap());
+            until(|| killed() || first.as_ref().is_ok_and(|voter| voter.status().ready)).await;
+            let served = start_primary(&world).await.1.status().database;
             machine.power_cut();
-            machine.restart();
-            assert_eq!(start_primary(&world).await.0.database(), served.database());
+            assert!(served.is_some() && start_primary(&world).await.1.status().database == served);
         });
     }
 }

@@ -3,16 +3,17 @@
 use std::time::Duration;
 
 use freshet_env::sim::World;
-use freshet_member::{Member, promote};
+use freshet_primary::Voter;
+use freshet_replica::Replica;
 use tokio::time::timeout;
 
-use crate::nodes::{DECODERS, PATIENCE, addresses, launch_member, start_decoder, start_member, until};
+use crate::nodes::{DECODERS, PATIENCE, launch_replica, start_decoder, start_primary, start_replica, until};
 
 /// Of simulated time, and less than it takes to give up an upstream that is alive.
 const DETOUR_MAX: Duration = Duration::from_secs(1);
 
 /// Waits for the replica to pass the primary's next heartbeat.
-async fn hears_from(primary: &Member, replica: &Member) {
+async fn hears_from(primary: &Voter, replica: &Replica) {
     let before = primary.status().position;
     until(|| primary.status().position > before).await;
     let position = primary.status().position;
@@ -23,29 +24,12 @@ async fn hears_from(primary: &Member, replica: &Member) {
 fn replicas_that_have_come_to_follow_each_other_do_not_wait_out_the_silence() {
     for seed in 0..10 {
         World::run(seed, async |world| {
-            let _decoders = DECODERS.map(|host| start_decoder(&world, host));
-            let primary = start_member(&world, "primary", &[]).await;
-            let r1 = start_member(&world, "r1", &["d1", "r3", "d2"]).await;
-            let _followers = (start_member(&world, "r2", &["r1"]).await, start_member(&world, "r3", &["r2"]).await);
+            let _decoders = DECODERS.map(|host| start_decoder(&world, host, &["primary"]));
+            let primary = start_primary(&world).await;
+            let r1 = start_replica(&world, "r1", &["d1", "r3", "d2"]).await;
+            let _followers = (start_replica(&world, "r2", &["r1"]).await, start_replica(&world, "r3", &["r2"]).await);
             world.reset("r1", "d1");
             timeout(DETOUR_MAX, hears_from(&primary, &r1)).await.expect("r1 leaves the loop for d2");
-        });
-    }
-}
-
-#[test]
-fn a_promoted_replica_soon_relays_both_lanes_of_a_follower_to_a_decoder_that_is_up() {
-    for seed in 0..20 {
-        World::run(seed, async |world| {
-            let [d1, _d2] = DECODERS.map(|host| start_decoder(&world, host));
-            let _deposed = start_member(&world, "primary", &[]).await;
-            let heir = start_member(&world, "r1", &["d1"]).await;
-            let follower = start_member(&world, "r2", &["r1"]).await;
-            promote(&world.machine("operator").env(), "r1:1", addresses(&DECODERS), drop).await.unwrap();
-            timeout(PATIENCE, hears_from(&heir, &follower)).await.expect("r2 follows the new primary");
-            d1.stop().await;
-            world.reset("r2", "r1");
-            timeout(DETOUR_MAX, hears_from(&heir, &follower)).await.expect("r2 is relayed to d2");
         });
     }
 }
@@ -54,12 +38,12 @@ fn a_promoted_replica_soon_relays_both_lanes_of_a_follower_to_a_decoder_that_is_
 fn a_replica_that_is_catching_up_does_not_keep_its_only_upstream_waiting_for_a_base_backup() {
     for seed in 0..5 {
         World::run(seed, async |world| {
-            let _decoders = DECODERS.map(|host| start_decoder(&world, host));
-            let _primary = start_member(&world, "primary", &[]).await;
+            let _decoders = DECODERS.map(|host| start_decoder(&world, host, &["primary"]));
+            let _primary = start_primary(&world).await;
             world.cap("d2", "r2", Some(2_000));
-            let r2 = launch_member(&world, "r2", &["d2", "r1"]).await;
+            let r2 = launch_replica(&world, "r2", &["d2", "r1"]);
             until(|| r2.status().base_backup.is_some()).await;
-            let r1 = launch_member(&world, "r1", &["r2", "d1"]).await;
+            let r1 = launch_replica(&world, "r1", &["r2", "d1"]);
             until(|| r2.status().totals.base_backups == 1).await;
             assert!(r1.status().database.is_none(), "r1 should be waiting for r2's base backup");
 

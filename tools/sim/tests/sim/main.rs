@@ -1,14 +1,16 @@
 //! The simulator's runs, and stories that no seed is likely to tell.
 
-mod copies;
-mod custody;
+mod base_backups;
 mod damage;
 mod detours;
+mod failover;
+mod forks;
+mod group;
+mod lost_disks;
 mod nodes;
 mod regions;
 mod regressions;
 mod seeds;
-mod succession;
 
 use std::num::NonZero;
 

@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use freshet_decoder::Decoder;
 use freshet_env::sim::{Machine, World};
-use freshet_member::Member;
+use freshet_primary::Voter;
+use freshet_replica::Replica;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::nodes::{DECODERS, PATIENCE, start_decoder, start_member, until};
+use crate::nodes::{DECODERS, PATIENCE, start_decoder, start_primary, start_replica, until};
 
 const REGION: [(&str, &[&str]); 4] = [
     ("r1", &["d1", "d2"]),
@@ -20,8 +21,8 @@ const REGION: [(&str, &[&str]); 4] = [
 const ONE_WAY: Duration = Duration::from_millis(70);
 
 struct Region {
-    _home: ([Decoder; 2], Member),
-    replicas: Vec<(&'static str, Member)>,
+    _home: ([Decoder; 2], Voter),
+    replicas: Vec<(&'static str, Replica)>,
 }
 
 #[derive(Debug, Default)]
@@ -34,10 +35,10 @@ struct Seen {
 impl Region {
     async fn start(world: &World) -> Region {
         each_long_link(|near, far| world.delay(near, far, ONE_WAY));
-        let _home = (DECODERS.map(|host| start_decoder(world, host)), start_member(world, "primary", &[]).await);
+        let _home = (DECODERS.map(|host| start_decoder(world, host, &["primary"])), start_primary(world).await);
         let mut replicas = Vec::new();
         for (host, upstreams) in REGION {
-            replicas.push((host, start_member(world, host, upstreams).await));
+            replicas.push((host, start_replica(world, host, upstreams).await));
         }
         sleep(Duration::from_millis(2000 + world.random(1000))).await;
         Region { _home, replicas }
@@ -124,7 +125,7 @@ fn a_region_that_was_cut_off_catches_up_through_its_lead_even_if_that_takes_a_ba
             each_long_link(|near, far| world.cut(near, far));
             sleep(Duration::from_secs(seconds)).await;
             world.heal_all();
-            let is_fresh = |(_, replica): &(_, Member)| replica.status().lag_seconds.is_some_and(|lag| lag < 0.2);
+            let is_fresh = |(_, replica): &(_, Replica)| replica.status().lag_seconds.is_some_and(|lag| lag < 0.2);
             timeout(PATIENCE, until(|| region.replicas.iter().all(is_fresh))).await.expect("all catch up");
             // A replica that had its base backup from a decoder would be following that now.
             assert_eq!(region.watch(10, "r1").await.links(), "r2<r1 r3<r1 r4<r1");

@@ -1,0 +1,75 @@
+//! A replica gives up its store only for one that is whole, newer and of the same history.
+
+use std::path::Path;
+use std::time::Duration;
+
+use freshet_env::sim::World;
+use freshet_store::{EngineKind, Store, StoreOptions};
+use freshet_types::Lsn;
+use tokio::time::sleep;
+
+use crate::nodes::{commit, eventually, launch_replica, never, shows, start_decoder, start_primary, start_replica};
+
+/// How far each store in the stopped replica's directory goes, if it can be opened.
+fn stores(world: &World) -> Vec<Option<Lsn>> {
+    world.machine("r1").restart();
+    let (env, dir) = (world.machine("r1").env(), Path::new("/data/store"));
+    let options = StoreOptions { memory_bytes: 16 << 20, engine: EngineKind::Simulated };
+    let open = |name: &String| Store::open(&env, &dir.join(name), options).ok().map(|store| store.applied());
+    env.disk.list(dir).unwrap().iter().map(open).collect()
+}
+
+#[test]
+fn the_old_store_outlasts_a_base_backup_that_is_cut_short() {
+    for seed in 0..5 {
+        World::run(seed, async |world| {
+            let (primary, _decoder) = (start_primary(&world).await, start_decoder(&world, "d1", &["primary"]));
+            let replica = start_replica(&world, "r1", &["d1"]).await;
+            let first = commit(&world, &primary, 0).await.unwrap();
+            shows(&replica, &[0]).await;
+            replica.stop().await;
+            let all: Vec<u16> = (0..2000).collect();
+            for &key in &all[1..] {
+                commit(&world, &primary, key).await.unwrap();
+                sleep(Duration::from_millis(2)).await;
+            }
+
+            world.cap("d1", "r1", Some(20_000));
+            let replica = launch_replica(&world, "r1", &["d1"]);
+            eventually("it needs a base backup", || replica.status().base_backup.is_some()).await;
+            sleep(Duration::from_secs(3)).await;
+            world.machine("r1").power_cut();
+            assert!(stores(&world).into_iter().any(|applied| applied >= Some(first)));
+
+            world.cap("d1", "r1", None);
+            shows(&start_replica(&world, "r1", &["d1"]).await, &all).await;
+            assert_eq!(stores(&world).len(), 1, "and it goes once the new one is whole");
+        });
+    }
+}
+
+#[test]
+fn a_replica_that_needs_a_base_backup_takes_none_that_lacks_its_commits() {
+    World::run(0, async |world| {
+        let (primary, machine) = (start_primary(&world).await, world.machine("primary"));
+        let (_decoder, replica) =
+            (start_decoder(&world, "d1", &["primary"]), start_replica(&world, "r1", &["d1"]).await);
+        let old_disk = machine.save_disk();
+        let lost_at = commit(&world, &primary, 1).await.unwrap();
+        shows(&replica, &[1]).await;
+        replica.stop().await;
+        sleep(Duration::from_secs(300)).await;
+        world.cap("d1", "primary", Some(500));
+        let replica = launch_replica(&world, "r1", &["d1"]);
+        eventually("it gives up following", || replica.status().totals.refills == 1).await;
+
+        machine.restore_disk(&old_disk);
+        world.machine("d1").wipe();
+        world.cap("d1", "primary", None);
+        let (primary, _decoder) = (start_primary(&world).await, start_decoder(&world, "d1", &["primary"]));
+        primary.primary().unwrap().skip_positions(1 << 20);
+        eventually("it says why", || replica.status().cause.is_some_and(|it| it.contains("lacks commits"))).await;
+        never("it takes one", || replica.status().base_backup.is_some()).await;
+        assert!(stores(&world).into_iter().any(|applied| applied >= Some(lost_at)));
+    });
+}
