@@ -139,12 +139,14 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [45](45-naming-the-cause.md) Naming the cause of lag
 - [46](46-one-node-shows-all.md) How one node shows the whole cluster
 - [48](48-when-a-decoder-is-healthy.md) When a decoder is healthy
+- [140](140-derived-nodes-and-forks.md) Decoders and replicas that count for nothing, and how they tell a fork
 - [62](62-a-full-disk.md) A full disk
 - [63](63-a-damaged-store.md) A damaged store
 - [64](64-verify.md) Verifying replicas at one commit
 
 ## Testing
 
+- [141](141-an-operator-who-is-not-careful.md) An operator who is not careful, and what the simulator found in Raft
 - [12](12-the-simulated-world.md) One set of seams, two worlds
 - [50](50-the-simulator.md) A simulator for the whole cluster
 - [51](51-what-the-simulator-found.md) What the simulator found

@@ -11,6 +11,9 @@ use freshet_sim::{Plan, simulate, simulate_many};
 use tracing::Level;
 use tracing_subscriber::fmt::format::Writer;
 
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
 /// Runs whole Freshet clusters in simulation, breaks them, and checks every promise.
 #[derive(Parser)]
 struct Arguments {

@@ -130,8 +130,10 @@ impl Reader {
             return Ok(None);
         }
         durability::settle_doubts(scene, host, view.lsn(), &shown)?;
-        atomicity::check(&scene.history.lock(), host, view.lsn(), &shown)?;
-        prefix::check(&scene.history.lock(), host, view.lsn(), &shown)?;
+        let history = || scene.history.lock();
+        // The second promise implies the first, which is checked only to say which of them was broken.
+        let is_prefix = prefix::check(&history(), host, view.lsn(), &shown);
+        is_prefix.or_else(|violation| atomicity::check(&history(), host, view.lsn(), &shown).and(Err(violation)))?;
         prefix::check_lookups(scene, host, &*view, &shown)?;
         scene.floors.lock().check(host, floor, view.lsn())?;
         freshness::check(scene, host, view.lsn())?;
