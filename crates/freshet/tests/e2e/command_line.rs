@@ -57,9 +57,9 @@ fn an_unknown_setting_is_refused() {
 #[test]
 fn what_is_not_supported_yet_is_refused_before_anything_is_written() {
     let refusals: [(Role, &[&str], &str); 4] = [
-        (Role::Primary, &["--commit-copies", "2"], "pass --commit-copies 1"),
-        (Role::Primary, &["--decoders", "127.0.0.1:1", "--lost", "127.0.0.1:1"], "every decoder is lost"),
-        (Role::Primary, &["--lost", "127.0.0.1:1"], "not among --decoders"),
+        (Role::Primary, &["--voters", "127.0.0.1:1,v2"], "give a host and a port"),
+        (Role::Primary, &["--election-timeout", "1ms"], "give between"),
+        (Role::Decoder, &["--source", "127.0.0.1:1,v2"], "give a host and a port"),
         (Role::Replica, &["--upstream", "postgres://localhost/orders"], "--peer-listen address"),
     ];
     for (role, flags, advice) in refusals {
@@ -69,7 +69,7 @@ fn what_is_not_supported_yet_is_refused_before_anything_is_written() {
     }
 
     let directory = TempDir::new().unwrap();
-    for flags in [["--commit-copies", "3"], ["--regions", "0"], ["--source", "postgres://localhost/orders?typo=1"]] {
+    for flags in [["--voters", "0"], ["--regions", "0"], ["--source", "postgres://localhost/orders?typo=1"]] {
         assert_mentions(
             &error_of(freshet().args(["cluster", "up", "--dir"]).arg(directory.path()).args(flags)),
             &flags[..1],

@@ -53,7 +53,6 @@ fn they_list_every_flag() {
 #[tokio::test]
 async fn they_make_a_cluster() {
     let [mut primary, mut decoder, mut replica] = ROLES.map(|role| Node::new(role, &["--config", &path(role)]));
-    primary.flags.extend(["--decoders".into(), decoder.peer_address.clone()]);
     decoder.flags.extend(["--source".into(), primary.peer_address.clone()]);
     replica.flags.extend(["--upstream".into(), decoder.peer_address.clone()]);
     decoder.start();

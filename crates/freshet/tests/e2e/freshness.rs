@@ -1,9 +1,8 @@
 //! Reading one's own writes on a replica, and refusing to read from a stale one.
 
-use freshet_net::status::Role;
 use tokio_postgres::{Client, NoTls};
 
-use crate::harness::{Node, sql, wait_for};
+use crate::harness::{Group, Node, connect, sql, wait_for};
 
 const NEVER: &str = "FFFF/0";
 
@@ -90,17 +89,24 @@ async fn a_wait_that_cannot_succeed_says_why_and_can_be_cancelled() {
 }
 
 #[tokio::test]
-async fn a_primary_that_may_have_been_deposed_refuses_the_sessions_that_mind() {
-    let mut primary = Node::new(Role::Primary, &["--init"]);
-    let mut decoder = Node::new(Role::Decoder, &["--source", &primary.peer_address]);
-    primary.flags.extend(["--decoders".into(), decoder.peer_address.clone()]);
-    decoder.start();
-    primary.restart().await;
-    let client = primary.connect().await;
-    sql(&client, "CREATE TABLE orders (id int PRIMARY KEY)").await;
-    decoder.kill();
-    sql(&client, "SELECT pg_sleep(0.1); SELECT * FROM orders; SET max_staleness = '100ms'").await;
-    assert_eq!(state_of(&client, "SELECT * FROM orders WHERE id = 1 FOR UPDATE").await, "57P03");
+async fn a_voter_that_has_lost_its_quorum_does_not_answer_the_sessions_that_mind() {
+    let mut group = Group::start(3, &[]).await;
+    let strict = async |voter: &Node| {
+        let client = connect(&voter.url()).await.ok()?;
+        let read = "SET max_staleness = '100ms'; SELECT count(*) FROM pg_class";
+        client.simple_query(read).await.ok().map(|_| client)
+    };
+    for survivor in [0, 1] {
+        group.until_ready().await;
+        let roles = group.roles().await;
+        let client = wait_for("an answer", async || strict(&group.voters[roles[survivor]]).await).await;
+        let others = || roles.into_iter().filter(|&voter| voter != roles[survivor]);
+        others().for_each(|voter| group.voters[voter].kill());
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        let error = client.simple_query("SELECT count(*) FROM pg_class").await.unwrap_err();
+        assert!(error.code().is_none_or(|state| ["57P01", "57P03"].contains(&state.code())), "{error:?}");
+        others().for_each(|voter| group.voters[voter].start());
+    }
 }
 
 #[tokio::test]

@@ -26,5 +26,5 @@ mod resuming;
 mod rolling_restart;
 mod security;
 mod streaming;
-mod succession;
 mod verify;
+mod voters;

@@ -146,7 +146,7 @@ async fn ordinary_rows_do_not_wait_for_a_reader_of_wide_ones() {
 #[test]
 fn a_budget_that_cannot_be_kept_is_refused() {
     for (role, flags, least) in [
-        (Role::Primary, ["--memory", "100MB", "--commit-copies", "1"], "256MB"),
+        (Role::Primary, ["--memory", "100MB", "--voters", "127.0.0.1:1"], "256MB"),
         (Role::Decoder, ["--memory", "10MB", "--source", "127.0.0.1:1"], "64MB"),
         (Role::Replica, ["--memory", "100MB", "--upstream", "127.0.0.1:1"], "128MB"),
         (Role::Replica, ["--query-memory", "1MB", "--upstream", "127.0.0.1:1"], "32MB"),

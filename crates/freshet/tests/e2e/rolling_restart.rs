@@ -1,11 +1,12 @@
-//! The procedure of docs/running.md: stop a node, start it, and wait for its /health before the next.
+//! The procedure of docs/running.md: stop a node, start it, and wait for its /health before the next. Here the primary
+//! stays up, and so does a job; `voters::membership` restarts voters too.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 
 use freshet_net::status::Role;
 
-use crate::harness::{Budgets, Node, assert_mentions, sql, wait_for};
+use crate::harness::{Budgets, Node, sql, wait_for};
 
 const CLERKS: u32 = 4;
 const ROWS_PER_STEP: u32 = 2000;
@@ -14,7 +15,6 @@ async fn primary_and_decoders() -> (Node, [Node; 2]) {
     let mut primary = Node::new(Role::Primary, &[&["--init"], Budgets::TINY.primary].concat());
     let flags = [&["--source", &primary.peer_address], Budgets::TINY.decoder].concat();
     let mut decoders = [(); 2].map(|()| Node::new(Role::Decoder, &flags));
-    primary.flags.extend(["--decoders".into(), decoders.each_ref().map(|node| &*node.peer_address).join(",")]);
     decoders.iter_mut().for_each(Node::start);
     primary.restart().await;
     for decoder in &decoders {
@@ -78,27 +78,4 @@ async fn it_loses_nothing_and_stops_no_commit() {
         }
         assert_eq!(replica.status().await.totals.base_backups, 0, "it went on from its own files");
     }
-}
-
-#[tokio::test]
-async fn a_restarted_decoder_is_healthy_only_once_it_counts_as_a_copy() {
-    let (primary, [mut restarted, mut other]) = primary_and_decoders().await;
-    let acknowledged = primary.status().await.position;
-    other.kill();
-    restarted.kill();
-    restarted.start();
-    let is_uncounted = |cause: &String| cause.contains("count it as a copy");
-    restarted.wait_until("says why", |it| it.position >= acknowledged && it.cause.iter().any(is_uncounted)).await;
-    let (code, why) = restarted.get("/health").await.unwrap();
-    assert_eq!(code, 503);
-    assert_mentions(&why, &["primary"]);
-
-    other.start();
-    healthy(&restarted).await;
-    other.kill();
-    sql(&primary.connect().await, "CREATE TABLE orders (id int)").await;
-
-    // One that is not among --decoders will never count, and need not wait for that.
-    other.start();
-    Node::decoder(&primary, &[]).await;
 }

@@ -80,14 +80,18 @@ async fn pgbench_balances_add_up_in_every_protocol() {
     }
 }
 
-/// A script that uses a primary as an application would.
-pub fn psycopg(url: &str) -> Command {
+/// One that has psycopg.
+pub fn python() -> Command {
     let has_psycopg = |python: &&str| {
         Command::new(python).args(["-c", "import psycopg"]).output().is_ok_and(|run| run.status.success())
     };
     let python = ["python3", "/usr/bin/python3"].into_iter().find(has_psycopg);
-    let python = python.expect("this test needs psycopg 3: apt-get install python3-psycopg");
-    let mut script = Command::new(python);
+    Command::new(python.expect("this test needs psycopg 3: apt-get install python3-psycopg"))
+}
+
+/// A script that uses a primary as an application would.
+pub fn psycopg(url: &str) -> Command {
+    let mut script = python();
     script.args([concat!(env!("CARGO_MANIFEST_DIR"), "/tests/e2e/clients/psycopg_client.py"), url]);
     script
 }

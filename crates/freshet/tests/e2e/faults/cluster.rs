@@ -1,27 +1,31 @@
-//! The cluster that is broken. Every follower reaches each of its upstreams through a [`Link`].
+//! The cluster that is broken. Every node reaches each of its upstreams, and each voter, through a [`Link`].
 //!
 //! ```text
-//!            ┌─ decoder 1 ─┬─ replica 3, eager ─────┬─ replica 5, eager
-//! primary 0 ─┤             ╳                        ╳
-//!            └─ decoder 2 ─┴─ replica 4, at commit ─┴─ replica 6, at commit
+//! voter 0 ─┐ ┌─ decoder 1 ─┬─ replica 3, eager ─────┬─ replica 5, eager
+//! voter 7 ─┼─┤             ╳                        ╳
+//! voter 8 ─┘ └─ decoder 2 ─┴─ replica 4, at commit ─┴─ replica 6, at commit
 //! ```
 
 use std::fs;
 use std::ops::Range;
-use std::process::{Command, Stdio};
+use std::process::Command;
 
 use freshet_audit::{Event, Recorder};
 use freshet_net::status::Role;
 
-use super::link::{Link, State};
-use crate::harness::{Budgets, Node, freshet, output_of, wait_for};
+use crate::harness::link::{Link, State};
+use crate::harness::{Budgets, FINDING_THE_LEADER, Node, freshet, output_of, wait_for};
 use crate::security::Secrets;
 
+/// A fault that is aimed here strikes whichever voter leads.
 pub const PRIMARY: Range<usize> = 0..1;
 pub const DECODERS: Range<usize> = 1..3;
 pub const REPLICAS: Range<usize> = 3..7;
+/// The other two voters, if there are three.
+pub const FOLLOWERS: Range<usize> = 7..9;
 
-const UPSTREAMS: [&[usize]; 7] = [&[], &[0], &[0], &[1, 2], &[2, 1], &[4, 3], &[3, 4]];
+/// Of each replica.
+const UPSTREAMS: [&[usize]; 4] = [&[1, 2], &[2, 1], &[4, 3], &[3, 4]];
 const QUERY_MEMORY_BYTES: u64 = 32_000_000;
 
 #[derive(Clone, Copy, Debug)]
@@ -35,67 +39,107 @@ pub enum Fault {
     /// The link to the node's preferred upstream.
     FirstLink(State),
     AllLinks(State),
-    Promote,
-}
-
-/// How many disks hold a commit before it is acknowledged.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Copies {
-    One,
-    Two,
+    /// Flips bytes in a voter's WAL.
+    Damage,
+    /// No other voter hears this one, and it hears none.
+    Isolate,
+    /// The connections that other voters make to this one.
+    VoterLink(State),
+    /// `freshet voters lead`
+    Lead,
+    /// `freshet voters remove`, and `add` once the node is back with an empty directory.
+    Replace,
+    /// No fault: the round goes on once more commits have been acknowledged.
+    UntilWritesReturn,
 }
 
 pub struct Cluster {
-    pub copies: Copies,
     /// What clients log in with, if the nodes ask.
     pub secrets: Option<Secrets>,
     members: Vec<Member>,
-    primary: usize,
-    has_promoted: bool,
+    /// The last that was seen to lead comes first.
+    voters: Vec<usize>,
+    removed: Option<usize>,
 }
 
 struct Member {
     node: Node,
     links: Vec<Link>,
+    /// By which the other voters know a voter.
+    front: Link,
     memory_bytes: u64,
     is_down: bool,
 }
 
 impl Cluster {
-    pub async fn start(budgets: Budgets, everywhere: &[&str], copies: Copies) -> Cluster {
+    pub async fn start(budgets: Budgets, everywhere: &[&str], voters: usize) -> Cluster {
+        let voters = Vec::from_iter(PRIMARY.chain(FOLLOWERS).take(voters));
         let mut members: Vec<Member> = Vec::new();
-        for (number, upstreams) in UPSTREAMS.into_iter().enumerate() {
-            let mut links = Vec::new();
-            for &upstream in upstreams {
-                links.push(Link::to(&members[upstream].node.peer_address).await);
-            }
-            let addresses = links.iter().map(|link| link.address.as_str()).collect::<Vec<_>>().join(",");
+        for number in 0..REPLICAS.end + voters.len() - 1 {
             let (apply, query_memory) = (["at-commit", "eager"][number % 2], QUERY_MEMORY_BYTES.to_string());
-            let replica = ["--upstream", &addresses, "--apply", apply, "--query-memory", &query_memory];
+            let replica = ["--apply", apply, "--query-memory", &query_memory];
             let (role, memory_bytes, flags) = match number {
-                _ if PRIMARY.contains(&number) => (Role::Primary, 512_000_000, [&["--init"], budgets.primary].concat()),
-                _ if DECODERS.contains(&number) => {
-                    (Role::Decoder, 64_000_000, [&["--source", &addresses], budgets.decoder].concat())
-                }
+                _ if voters.contains(&number) => (Role::Primary, 512_000_000, [&["--init"], budgets.primary].concat()),
+                _ if DECODERS.contains(&number) => (Role::Decoder, 64_000_000, budgets.decoder.to_vec()),
                 _ => (Role::Replica, 256_000_000, [&replica, budgets.replica].concat()),
             };
             let node = Node::new(role, &[&flags, everywhere, &["--memory", &memory_bytes.to_string()]].concat());
-            members.push(Member { node, links, memory_bytes, is_down: false });
+            let front = Link::to(&node.peer_address).await;
+            members.push(Member { node, links: Vec::new(), front, memory_bytes, is_down: false });
         }
-        if copies == Copies::Two {
-            let decoders = peer_addresses(&members[DECODERS]);
-            members[PRIMARY.start].node.flags.extend(["--decoders".into(), decoders]);
+        let mut cluster = Cluster { members, secrets: None, voters, removed: None };
+        for number in 0..cluster.members.len() {
+            let flags = match cluster.members[number].node.role {
+                Role::Primary if cluster.voters.len() == 1 => Vec::new(),
+                Role::Primary => vec!["--voters".into(), cluster.voter_addresses()],
+                Role::Decoder => vec!["--source".into(), cluster.link(number, &cluster.voters.clone()).await],
+                Role::Replica => {
+                    vec!["--upstream".into(), cluster.link(number, UPSTREAMS[number - REPLICAS.start]).await]
+                }
+            };
+            cluster.members[number].node.flags.extend(flags);
+            cluster.members[number].node.start();
         }
-        members.iter_mut().for_each(|member| member.node.start());
-        let cluster = Cluster { members, copies, secrets: None, primary: PRIMARY.start, has_promoted: false };
         cluster.until_ready().await;
         cluster
     }
 
-    /// In the order in which the recorder numbers them.
+    /// Returns the addresses that the follower is to dial.
+    async fn link(&mut self, follower: usize, upstreams: &[usize]) -> String {
+        for &upstream in upstreams {
+            let link = Link::to(&self.members[upstream].node.peer_address).await;
+            self.members[follower].links.push(link);
+        }
+        self.members[follower].links.iter().map(|link| link.address.as_str()).collect::<Vec<_>>().join(",")
+    }
+
+    fn voter_addresses(&self) -> String {
+        self.voters.iter().map(|&voter| self.members[voter].front.address.as_str()).collect::<Vec<_>>().join(",")
+    }
+
+    pub fn nodes(&self) -> Range<usize> {
+        0..self.members.len()
+    }
+
+    pub fn has_followers(&self) -> bool {
+        self.voters.len() > 1
+    }
+
+    /// In the order in which the recorder numbers them: one that finds the leader, and then one for each node.
     pub fn urls(&self) -> Vec<String> {
         let url = |node: &Node| self.secrets.as_ref().map_or_else(|| node.url(), |secrets| secrets.writers_url(node));
-        PRIMARY.chain(REPLICAS).map(|number| url(&self.members[number].node)).collect()
+        let mut urls: Vec<_> = self.with_sql().map(|number| url(&self.members[number].node)).collect();
+        if self.has_followers() {
+            let hosts: Vec<_> =
+                self.voters.iter().map(|&voter| self.members[voter].node.sql_address.as_str()).collect();
+            let all = urls[0].replace(&self.members[PRIMARY.start].node.sql_address, &hosts.join(","));
+            urls.insert(0, format!("{all}{}{FINDING_THE_LEADER}", if all.contains('?') { '&' } else { '?' }));
+        }
+        urls
+    }
+
+    fn with_sql(&self) -> impl Iterator<Item = usize> + use<> {
+        self.nodes().filter(|number| !DECODERS.contains(number))
     }
 
     /// Gives each node an old copy of its directory to come back with.
@@ -107,30 +151,42 @@ impl Cluster {
         }
     }
 
-    /// The node that now plays the part which `number` played at first.
-    pub fn in_place_of(&self, number: usize) -> usize {
-        match number {
-            _ if PRIMARY.contains(&number) => self.primary,
-            _ if number == self.primary => PRIMARY.start,
-            _ => number,
+    /// Waits for no leader, so that faults strike during elections too.
+    pub async fn look_for_leader(&mut self) {
+        for place in 0..self.voters.len() {
+            if self.members[self.voters[place]].node.is_leader().await {
+                return self.voters.swap(0, place);
+            }
         }
+    }
+
+    /// The node that now plays the part which `number` stands for.
+    pub fn in_place_of(&self, number: usize) -> usize {
+        PRIMARY.chain(FOLLOWERS).position(|part| part == number).map_or(number, |place| self.voters[place])
     }
 
     pub async fn inflict(&mut self, fault: Fault, number: usize, recorder: &Recorder) {
         println!("{:.1?}: {fault:?} at node {number}", recorder.now());
         self.weigh(number, recorder);
-        let Member { node, links, is_down, .. } = &mut self.members[number];
+        let Member { node, links, front, is_down, .. } = &mut self.members[number];
         match fault {
             Fault::Pause => return node.pause(),
             Fault::FirstLink(state) => return links.iter().take(1).for_each(|link| link.set(state)),
             Fault::AllLinks(state) => return links.iter().for_each(|link| link.set(state)),
-            Fault::Promote => {
-                let began = recorder.now();
-                (self.primary, self.has_promoted) = (number, true);
-                self.renew_promotion().await;
-                let node = among_those_with_sql(number).expect("a decoder cannot be promoted");
-                return recorder.record(Event::Promoted { node, during: began..recorder.now() });
+            Fault::VoterLink(state) => return front.set(state),
+            Fault::Isolate => {
+                let pid = node.pid();
+                self.voters.iter().for_each(|&voter| self.members[voter].front.set(State::CutFrom(pid)));
+                return self.members[number].front.set(State::Cut);
             }
+            Fault::Lead => return self.change("lead", number).await,
+            Fault::Replace => {
+                self.change("remove", number).await;
+                self.removed = Some(number);
+                return Box::pin(self.inflict(Fault::Wipe, number, recorder)).await;
+            }
+            Fault::UntilWritesReturn => unreachable!("that is for whoever has the schedule"),
+            Fault::Damage => node.damage_wal(),
             Fault::Kill => node.kill(),
             Fault::Terminate => {
                 // A process that has only just started does not handle the signal yet.
@@ -152,44 +208,37 @@ impl Cluster {
         *is_down = true;
     }
 
-    /// A promoted primary forgets its promotion with its disk.
-    pub async fn renew_promotion(&self) {
-        if !self.has_promoted {
-            return;
-        }
-        let (heir, decoders) = (&self.members[self.primary].node, peer_addresses(&self.members[DECODERS]));
-        heir.status().await;
-        let mut promote = freshet();
-        promote.args(["promote", "--replica", &heir.peer_address, "--decoders", &decoders]);
-        let mut command = promote.stdout(Stdio::null()).spawn().unwrap();
-        assert!(wait_for("the promotion", async || command.try_wait().unwrap()).await.success());
+    /// Asks until it has succeeded, since an election may get in the way.
+    async fn change(&self, verb: &str, voter: usize) {
+        let mut command = freshet();
+        command.args(["voters", verb, &self.members[voter].front.address, "--voters", &self.voter_addresses()]);
+        command.args(self.secrets.iter().flat_map(|secrets| ["--credentials", secrets.dir()]));
+        let succeeds =
+            async || tokio::task::block_in_place(|| command.output()).unwrap().status.success().then_some(());
+        wait_for(&format!("voters {verb}"), succeeds).await;
     }
 
-    /// Ends every fault, and waits for nothing.
-    pub fn mend(&mut self, recorder: &Recorder) {
-        for (number, Member { node, links, is_down, .. }) in self.members.iter_mut().enumerate() {
-            links.iter().for_each(|link| link.set(State::Open));
+    /// Ends every fault, and waits for nothing but the adding of a voter that was removed.
+    pub async fn mend(&mut self, recorder: &Recorder) {
+        let (with_sql, first) = (Vec::from_iter(self.with_sql()), usize::from(self.has_followers()));
+        for (number, Member { node, links, front, is_down, .. }) in self.members.iter_mut().enumerate() {
+            links.iter().chain([&*front]).for_each(|link| link.set(State::Open));
             if std::mem::take(is_down) {
-                if let Some(node) = among_those_with_sql(number) {
-                    recorder.record(Event::Restarted { node, at: recorder.now() });
+                if let Some(place) = with_sql.iter().position(|&it| it == number) {
+                    recorder.record(Event::Restarted { node: first + place, at: recorder.now() });
                 }
                 node.start();
             }
             node.resume();
+        }
+        if let Some(voter) = self.removed.take() {
+            self.change("add", voter).await;
         }
     }
 
     pub async fn until_ready(&self) {
         for Member { node, .. } in &self.members {
             node.wait_until("is ready", |status| status.ready).await;
-        }
-    }
-
-    /// Waits until the decoders have again whatever they had lost.
-    pub async fn until_copied(&self) {
-        self.until_ready().await;
-        for decoder in &self.members[DECODERS] {
-            decoder.node.catch_up_with(&self.members[self.primary].node).await;
         }
     }
 
@@ -208,12 +257,4 @@ impl Cluster {
             budget_bytes: memory_bytes + if node.role == Role::Replica { QUERY_MEMORY_BYTES } else { 0 },
         });
     }
-}
-
-fn among_those_with_sql(number: usize) -> Option<usize> {
-    PRIMARY.chain(REPLICAS).position(|with_sql| with_sql == number)
-}
-
-fn peer_addresses(members: &[Member]) -> String {
-    members.iter().map(|member| member.node.peer_address.as_str()).collect::<Vec<_>>().join(",")
 }

@@ -6,9 +6,6 @@ use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
-use freshet_env::Env;
-use freshet_net::peer;
-use freshet_net::peer::{Message, Request};
 use freshet_net::sql_client::Server;
 use freshet_net::status::Role;
 use freshet_types::DISK_VERSION;
@@ -16,7 +13,7 @@ use tempfile::TempDir;
 
 use super::recording::{ANSWERS, PASSWORD, SMALL_FILES, copy_directory, files, pair, record};
 use super::{DISK_VERSIONS_READ, is_recording, samples};
-use crate::harness::{DEADLINE, Node, assert_mentions, error_of, freshet, output_of, sql};
+use crate::harness::{Node, assert_mentions, error_of, freshet, output_of, sql};
 
 #[tokio::test]
 async fn every_kind_of_file_has_a_sample_that_nodes_go_on_from() {
@@ -50,9 +47,6 @@ async fn cluster_goes_on(sample: &Path) {
 
     decoder.start();
     decoder.wait_until("has opened its stream", |status| status.received.is_some()).await;
-    let mut link = peer::call(&Env::system(), &decoder.peer_address, None, Request::Fence(None)).await.unwrap();
-    let standing = link.receiver.receive(DEADLINE).await.unwrap();
-    assert!(matches!(&standing, Message::Standing(it) if it.fence.is_some()), "{standing:?}");
 
     primary.restart().await;
     replica.restart().await;

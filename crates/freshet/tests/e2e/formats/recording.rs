@@ -69,9 +69,8 @@ pub const ANSWERS: [(&str, &[&str]); 5] = [
 
 /// A primary and its decoder, not yet started.
 pub fn pair() -> (Node, Node) {
-    let mut primary = Node::new(Role::Primary, &[&["--large-transaction", "3kB"], &SMALL_FILES[..]].concat());
+    let primary = Node::new(Role::Primary, &[&["--large-transaction", "3kB"], &SMALL_FILES[..]].concat());
     let decoder = Node::new(Role::Decoder, &[&["--source", &primary.peer_address], &SMALL_FILES[..]].concat());
-    primary.flags.extend(["--decoders".into(), decoder.peer_address.clone()]);
     (primary, decoder)
 }
 

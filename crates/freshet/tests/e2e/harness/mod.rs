@@ -4,6 +4,8 @@
 //! several checkouts. It is killed when dropped, and shows its log if the test is failing.
 
 mod chain;
+mod group;
+pub mod link;
 mod node;
 mod ports;
 mod postgres;
@@ -13,6 +15,7 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 pub use chain::{Budgets, Chain};
+pub use group::{FINDING_THE_LEADER, Group, write_url};
 pub use node::Node;
 pub use ports::Ports;
 pub use postgres::Postgres;

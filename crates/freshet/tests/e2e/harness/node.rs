@@ -106,6 +106,20 @@ impl Node {
         fs::remove_dir_all(&self.data).unwrap();
     }
 
+    /// Kills a voter, and flips bytes all over its WAL.
+    pub fn damage_wal(&mut self) {
+        self.kill();
+        let entries = |directory| fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+        let is_wal = |path: &PathBuf| path.file_name().unwrap().as_encoded_bytes().starts_with(b"wal");
+        let files = entries(self.data.clone()).filter(is_wal).flat_map(entries);
+        for segment in files.filter(|path| path.extension().is_some_and(|extension| extension == "log")) {
+            let mut bytes = fs::read(&segment).unwrap();
+            let written = bytes.iter().rposition(|&byte| byte != 0).unwrap_or(0);
+            bytes[..written].iter_mut().skip(200).step_by(997).for_each(|byte| *byte ^= 0x55);
+            fs::write(segment, bytes).unwrap();
+        }
+    }
+
     /// Returns once every thread has stopped. Until one of them has its turn to take the signal, the others run on.
     pub fn pause(&self) {
         self.signal(Signal::STOP);
@@ -144,6 +158,10 @@ impl Node {
         let request = minreq::get(format!("http://{}{path}", self.http_address)).with_timeout(5);
         let response = tokio::task::spawn_blocking(|| request.send()).await.unwrap().ok()?;
         Some((response.status_code as u16, response.as_str().unwrap().to_owned()))
+    }
+
+    pub async fn is_leader(&self) -> bool {
+        self.get("/leader").await.is_some_and(|(code, _)| code == 200)
     }
 
     pub async fn status(&self) -> NodeStatus {

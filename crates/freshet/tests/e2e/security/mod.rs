@@ -101,7 +101,6 @@ impl Secured {
         let mut primary = secrets.node(Role::Primary, &[&["--init"], limits].concat());
         let mut decoder = secrets.node(Role::Decoder, &["--source", &primary.peer_address]);
         let mut replica = secrets.node(Role::Replica, &[&["--upstream", &decoder.peer_address], limits].concat());
-        primary.flags.extend(["--decoders".into(), decoder.peer_address.clone()]);
         decoder.start();
         primary.restart().await;
         replica.restart().await;

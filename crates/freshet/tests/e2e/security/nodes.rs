@@ -9,7 +9,7 @@ use serde_json::Value;
 
 use super::{Secrets, Secured};
 use crate::cluster::Site;
-use crate::harness::{DEADLINE, Node, error_of, freshet, output_of, sql, wait_for};
+use crate::harness::{DEADLINE, Node, assert_mentions, error_of, freshet, output_of, wait_for};
 
 #[tokio::test]
 async fn a_node_with_a_foreign_certificate_or_none_gets_nothing() {
@@ -19,20 +19,21 @@ async fn a_node_with_a_foreign_certificate_or_none_gets_nothing() {
     fs::copy(cluster.secrets.file("ca.crt"), forged.file("ca.crt")).unwrap();
 
     let follow = ["--upstream", &cluster.decoder.peer_address];
-    let promote = format!("promote --replica {} --decoders {},127.0.0.1:1", cluster.replica.peer_address, follow[1]);
+    let list = format!("voters list --voters {}", cluster.primary.peer_address);
     let mut bare = freshet();
-    bare.args(promote.split(' '));
+    bare.args(list.split(' '));
     let intruders = [
-        (foreign.node(Role::Replica, &follow), foreign.command(&promote), "a certificate was refused"),
-        (forged.node(Role::Replica, &follow), forged.command(&promote), "a certificate was refused"),
+        (foreign.node(Role::Replica, &follow), foreign.command(&list), "a certificate was refused"),
+        (forged.node(Role::Replica, &follow), forged.command(&list), "a certificate was refused"),
         (Node::new(Role::Replica, &follow), bare, "speaks only TLS"),
     ];
-    for (mut node, mut promotion, why) in intruders {
+    for (mut node, mut listing, why) in intruders {
         node.start();
         let status = node.wait_until("is refused", |it| it.cause.as_ref().is_some_and(|it| it.contains(why))).await;
         assert_eq!((status.ready, status.totals.received_bytes, status.totals.base_backups), (false, 0, 0));
-        assert!(!error_of(&mut promotion).contains("127.0.0.1:1"), "the replica has acted on the request");
+        assert_mentions(&error_of(&mut listing), &["cannot list the voters"]);
     }
+    cluster.secrets.run(&list);
     cluster.replicates(1).await;
 }
 
@@ -86,20 +87,7 @@ async fn every_command_works_on_a_secured_cluster_and_no_secret_shows() {
     assert!(verdict.passes(), "{verdict}");
 
     shown += &output_of(&mut site.freshet("verify"));
-    secrets.run(&format!(
-        "promote --replica {} --decoders {},{}",
-        field("r1", "peer"),
-        field("d1", "peer"),
-        field("d2", "peer")
-    ));
-    let connect =
-        async |url: &str| Some(url.parse::<freshet_net::sql_client::Server>().unwrap().connect().await.ok()?.0);
-    sql(&connect(&urls[1]).await.unwrap(), "CREATE TABLE later (id int)").await;
-    wait_for("the new primary's table", async || {
-        connect(&urls[2]).await?.simple_query("SELECT * FROM later").await.ok()
-    })
-    .await;
-
+    shown += &output_of(&mut site.freshet("voters list"));
     shown += &output_of(&mut site.freshet("status --json"));
     shown += &fs::read_to_string(site.manifest_path()).unwrap();
     for name in ["primary", "d1", "r1"] {

@@ -1,7 +1,9 @@
 //! A link between two nodes that a test can cut.
 
-use std::io;
+use std::sync::Mutex;
+use std::{fs, io};
 
+use rustix::process::Pid;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
@@ -15,6 +17,8 @@ pub enum State {
     /// The upstream hears its follower, but not the other way round.
     CutDownwards,
     CutUpwards,
+    /// Only for the connections that this process makes.
+    CutFrom(Pid),
     /// Connections break, and so do new ones.
     Reset,
 }
@@ -49,25 +53,46 @@ impl Link {
 async fn carry(mut follower: TcpStream, upstream: String, mut state: watch::Receiver<State>) -> io::Result<()> {
     let mut upstream = TcpStream::connect(upstream).await?;
     follower.set_nodelay(true).and(upstream.set_nodelay(true))?;
+    let (ports, known) = ((follower.peer_addr()?.port(), follower.local_addr()?.port()), Mutex::new(None));
+    let is_cut = |state: State, direction: State| match state {
+        State::CutFrom(pid) => {
+            let mut known = known.lock().unwrap();
+            let answer = known.filter(|&(asked, _)| asked == pid).unwrap_or_else(|| (pid, has_socket(pid, ports)));
+            known.insert(answer).1
+        }
+        _ => state == State::Cut || state == direction,
+    };
     let ((from_follower, to_follower), (from_upstream, to_upstream)) = (follower.split(), upstream.split());
-    let up = one_way(from_follower, to_upstream, state.clone(), State::CutUpwards);
-    let down = one_way(from_upstream, to_follower, state.clone(), State::CutDownwards);
+    let up = one_way(from_follower, to_upstream, state.clone(), |state| is_cut(state, State::CutUpwards));
+    let down = one_way(from_upstream, to_follower, state.clone(), |state| is_cut(state, State::CutDownwards));
     tokio::select! {
         ended = async { tokio::try_join!(up, down) } => ended.map(drop),
         _ = state.wait_for(|&state| state == State::Reset) => Ok(()),
     }
 }
 
+/// Whether the process has the connection from the one local port to the other.
+fn has_socket(pid: Pid, (from, to): (u16, u16)) -> bool {
+    let (sockets, ends) = (fs::read_to_string("/proc/net/tcp").unwrap(), format!(":{from:04X} 0100007F:{to:04X} "));
+    // Nobody has one that is closed already, and what is left of it is best held back.
+    let line = sockets.lines().find(|line| line.contains(&ends));
+    let Some(inode) = line.and_then(|line| line.split_whitespace().nth(9)).filter(|&inode| inode != "0") else {
+        return true;
+    };
+    let mut files = fs::read_dir(format!("/proc/{}/fd", pid.as_raw_nonzero())).into_iter().flatten().flatten();
+    files.any(|file| fs::read_link(file.path()).is_ok_and(|target| target.as_os_str() == &*format!("socket:[{inode}]")))
+}
+
 async fn one_way(
     mut from: impl AsyncRead + Unpin,
     mut to: impl AsyncWrite + Unpin,
     mut state: watch::Receiver<State>,
-    cut: State,
+    is_cut: impl Fn(State) -> bool,
 ) -> io::Result<()> {
     let mut buffer = [0; 4096];
     loop {
         let length = from.read(&mut buffer).await?;
-        state.wait_for(|&state| state != State::Cut && state != cut).await.map_err(io::Error::other)?;
+        state.wait_for(|&state| !is_cut(state)).await.map_err(io::Error::other)?;
         match length {
             0 => return to.shutdown().await,
             _ => to.write_all(&buffer[..length]).await?,

@@ -1,0 +1,137 @@
+//! `freshet restore`, and the runbook of docs/running.md for losing the home region.
+
+use std::path::Path;
+use std::process::Command;
+
+use freshet_net::status::Role;
+use tokio_postgres::error::SqlState;
+
+use super::orders::{Orders, Taken, execute, shown_by};
+use super::{Cluster, OPEN_JOB, run};
+use crate::harness::{Node, assert_mentions, connect, error_of, freshet, sql, wait_for};
+
+const BILLING: &str = "DROP TABLE IF EXISTS invoices; CREATE TABLE invoices (id int PRIMARY KEY, note text);
+    INSERT INTO invoices SELECT g, 'billed' FROM generate_series(1, 30000) g;
+    DELETE FROM invoices WHERE id > 20000; UPDATE invoices SET note = repeat('w', 300000) WHERE id = 7;
+    DROP TABLE IF EXISTS keyless; CREATE TABLE keyless (id int); INSERT INTO keyless VALUES (1), (1)";
+const BILLED: &str = "SELECT count(*), sum(length(note)) FROM invoices; SELECT count(*) FROM keyless";
+
+fn restore(from: &Path, data: &Path) -> Command {
+    let mut command = freshet();
+    command.arg("restore").arg("--from").arg(from).arg("--data").arg(data);
+    command
+}
+
+async fn until_it_has_stopped_at_the_fork(replica: &Node) {
+    let has_stopped = |cause: &String| cause.contains("history");
+    replica.wait_until("says why it has stopped", |status| !status.ready && status.cause.iter().any(has_stopped)).await;
+    assert_eq!(connect(&replica.url()).await.unwrap_err().code(), Some(&SqlState::CANNOT_CONNECT_NOW));
+}
+
+#[tokio::test]
+async fn a_voters_directory_gives_every_commit_in_its_wal_and_the_old_group_cannot_take_it_back() {
+    let mut cluster = Cluster::start(3).await;
+    let url = cluster.group.write_url();
+    execute(&url, BILLING).await;
+    let _job = execute(&url, OPEN_JOB).await;
+    // With the third voter gone, the survivor has each acknowledged commit, though it may not know that they are.
+    let [leader, survivor, third] = cluster.group.roles().await;
+    cluster.group.voters[third].kill();
+    let taken = Orders::start(&url).await.finish().await;
+    cluster.group.voters[leader].kill();
+
+    let voter = &mut cluster.group.voters[survivor];
+    let restored = voter.data.with_extension("restored");
+    assert_mentions(&error_of(&mut restore(&voter.data, &restored)), &["is in use", "stop that node"]);
+    voter.kill();
+    assert_mentions(&run(restore(&voter.data, &restored)).await, &["a voter's", "orders", "invoices", "20000"]);
+    assert_mentions(&error_of(&mut restore(&voter.data, &restored)), &["is not empty"]);
+
+    // It even keeps its address and its flags.
+    voter.data = restored;
+    voter.restart().await;
+    assert_eq!(sql(&voter.connect().await, BILLED).await, ["20000|419994", "2"]);
+    let (alone, orders) = (voter.url(), Orders::start(&voter.url()).await);
+    taken.are_all_on(voter).await;
+    Taken::one(&alone).await.are_all_on(&cluster.replica).await;
+    assert_eq!(cluster.replica.status().await.totals.refills, 0, "it was not ahead, so it just goes on");
+
+    for old in [leader, third] {
+        cluster.group.voters[old].flags.push("--trust-disk".into());
+        cluster.group.voters[old].start();
+    }
+    cluster.group.leader_among([leader, third]).await;
+    orders.go_on().await;
+    cluster.holds_all(orders, [survivor]).await;
+}
+
+#[tokio::test]
+async fn the_home_region_is_lost_and_a_far_replica_becomes_the_primary() {
+    let Cluster { group, decoder, replica: mut chosen } = Cluster::start(3).await;
+    let url = group.write_url();
+    let mut behind = Node::replica(&[&decoder], &[]).await;
+    let mut ahead = Node::replica(&[&decoder], &[]).await;
+    assert!(behind.terminate().await.success());
+    execute(&url, BILLING).await;
+    let _job = execute(&url, OPEN_JOB).await;
+    let kept = Orders::start(&url).await.finish().await;
+    kept.are_all_on(&chosen).await;
+    // Its store's files are seconds behind what it has shown; only its stream has the rest.
+    chosen.kill();
+    let unseen = Taken::one(&url).await;
+    unseen.are_all_on(&ahead).await;
+    drop((group, decoder));
+
+    let mut primary = Node::new(Role::Primary, &[]);
+    assert_mentions(&run(restore(&chosen.data, &primary.data)).await, &["a replica's", "invoices", "20000"]);
+    primary.restart().await;
+    kept.are_all_on(&primary).await;
+    let client = primary.connect().await;
+    assert_eq!(sql(&client, BILLED).await, ["20000|419994", "2"]);
+    sql(&client, "UPDATE invoices SET note = 'paid' WHERE id <= 7; INSERT INTO keyless VALUES (1)").await;
+    assert_eq!(sql(&client, BILLED).await, ["20000|119986", "3"]);
+
+    let decoder = Node::decoder(&primary, &[]).await;
+    let later = Orders::start(&primary.url()).await.finish().await;
+    for replica in [&mut chosen, &mut behind, &mut ahead] {
+        replica.kill();
+        replica.flags = vec!["--upstream".into(), decoder.peer_address.clone()];
+        replica.start();
+    }
+    for replica in [&chosen, &behind] {
+        later.are_all_on(replica).await;
+        kept.are_all_on(replica).await;
+    }
+    let mut verify = freshet();
+    verify.args(["verify", &primary.http_address, &chosen.http_address, &behind.http_address]);
+    run(verify).await;
+
+    // It has a commit that the new history lacks. It neither shows that beside the new ones, nor throws it away.
+    until_it_has_stopped_at_the_fork(&ahead).await;
+    ahead.kill();
+    let mut rescued = Node::new(Role::Primary, &[]);
+    run(restore(&ahead.data, &rescued.data)).await;
+    rescued.restart().await;
+    unseen.are_all_on(&rescued).await;
+
+    ahead.wipe();
+    ahead.start();
+    later.are_all_on(&ahead).await;
+    assert!(!wait_for("its rows", async || shown_by(&ahead).await).await.contains(&unseen.last));
+}
+
+#[tokio::test]
+async fn what_cannot_be_restored_is_refused_with_the_reason() {
+    let (primary, target) = (Node::primary(&[]).await, Node::new(Role::Primary, &["--init"]));
+    let mut decoder = Node::decoder(&primary, &[]).await;
+    decoder.kill();
+    assert_mentions(&error_of(&mut restore(&decoder.data, &target.data)), &["a decoder's", "no tables"]);
+    assert_mentions(&error_of(&mut restore(&target.data, &target.data)), &["is no node's data directory"]);
+
+    let mut empty = Node::new(Role::Replica, &["--upstream", "127.0.0.1:1"]);
+    empty.start();
+    empty.status().await;
+    empty.kill();
+    assert_mentions(&error_of(&mut restore(&empty.data, &target.data)), &["no whole store"]);
+    assert_mentions(&error_of(&mut target.command()), &["`freshet restore` did not finish"]);
+}
