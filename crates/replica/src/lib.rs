@@ -15,6 +15,7 @@
 mod applier;
 mod directory;
 mod node;
+pub mod offline;
 mod peers;
 mod reads;
 mod staging;

@@ -19,7 +19,8 @@ const NIGHT: &str = "The night";
 
 #[derive(Args, Clone, Debug, Serialize)]
 pub struct BenchArgs {
-    /// The primary: a postgres:// URL, or host:port for user and database `freshet`
+    /// The primary: a postgres:// URL, or host:port for user and database `freshet`. With several voters, the URL
+    /// that finds the leader; a failover ends the night
     #[arg(long, value_name = "URL", default_value = "127.0.0.1:7400")]
     pub(crate) primary: Node,
     /// The replicas, separated by commas; with none, only the primary is measured

@@ -20,7 +20,7 @@ pub struct Node(Server);
 
 impl Node {
     pub async fn connect(&self) -> Result<Client> {
-        let connecting = async { anyhow::Ok(timeout(CONNECT_TIMEOUT, self.0.connect()).await??.0) };
+        let connecting = async { anyhow::Ok(timeout(CONNECT_TIMEOUT, self.0.connect_to_any()).await??.0) };
         connecting.await.with_context(|| self.unreachable())
     }
 

@@ -1,7 +1,7 @@
 //! From a cluster's settings to each node's command line.
 //!
-//! The ports are one unbroken run from `--port`: every SQL port, then a peer port and an HTTP port
-//! for each node.
+//! The ports are one unbroken run from `--port`: the first voter's SQL port, the replicas', the other voters', and
+//! then a peer port and an HTTP port for each node.
 
 use std::net::TcpListener;
 use std::path::{self, Path};
@@ -18,6 +18,14 @@ use super::tree::{self, Feeder, HOME, Place};
 /// The decoder's settings for a PostgreSQL source. They may hold a password, so they are in no command line.
 pub const SOURCE_FILE: &str = "source.toml";
 const HOST: &str = "127.0.0.1";
+/// Without the timeouts, a client waits minutes for a voter whose machine has gone. docs/running.md explains each.
+const FINDING_THE_LEADER: [&str; 5] = [
+    "target_session_attrs=read-write",
+    "connect_timeout=2",
+    "tcp_user_timeout=2000",
+    "keepalives_idle=1",
+    "keepalives_interval=1",
+];
 
 /// Where `--port 0` looks. Linux takes ports for outgoing connections from above here, and one of
 /// those could take a node's port while it restarts.
@@ -25,11 +33,15 @@ const FREE_PORTS: std::ops::Range<usize> = 15_000..20_000;
 
 #[derive(clap::Args)]
 pub struct Layout {
+    /// How many voters the primary has. With three, it loses nothing with any one of them, and fails over by itself
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=7))]
+    pub voters: u8,
+
     /// How many replicas
     #[arg(long, value_name = "N", default_value_t = 3)]
     pub replicas: usize,
 
-    /// How many regions to spread the replicas over. The first has the primary; each other is fed through one replica
+    /// How many regions to spread the replicas over. The first has the voters; each other is fed through one replica
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
     pub regions: u16,
 
@@ -41,7 +53,7 @@ pub struct Layout {
     #[arg(long, value_name = "URL")]
     pub source: Option<String>,
 
-    /// The primary's SQL port, or 0 to find one. Replica i has this plus i; the nodes' other ports follow
+    /// The first voter's SQL port, or 0 to find one. Replica i has this plus i; the nodes' other ports follow
     #[arg(long, default_value_t = 7400)]
     pub port: u16,
 
@@ -54,13 +66,16 @@ impl Layout {
     pub fn plan(&self, dir: &Path) -> anyhow::Result<Manifest> {
         let has_primary = self.source.is_none();
         ensure!(has_primary || self.decoders() == 1, "a PostgreSQL server has one decoder; leave --decoders out");
+        ensure!(has_primary || self.voters == 1, "PostgreSQL is the primary here; leave --voters out");
         ensure!(self.decoders() > 0 || self.replicas == 0, "replicas follow a decoder; pass --decoders 1 or more");
         let program = std::env::current_exe()?.display().to_string();
         let credentials = self.passed_on.credentials.as_ref().map(path::absolute).transpose()?;
         let first_port = self.first_port()?;
         let address = |offset: usize| format!("{HOST}:{}", first_port + offset);
-        let peer = |node: usize| address(1 + self.replicas + 2 * node);
-        let http = |node: usize| address(2 + self.replicas + 2 * node);
+        let voters = usize::from(self.voters);
+        let peer = |node: usize| address(voters + self.replicas + 2 * node);
+        let http = |node: usize| address(voters + self.replicas + 2 * node + 1);
+        let voter_sql = |voter: usize| address(if voter == 0 { 0 } else { self.replicas + voter });
 
         let mut nodes = Vec::new();
         let mut add = |role: Role, name: String, region: u16, sql: Option<String>, own_flags: &[&str]| {
@@ -72,30 +87,34 @@ impl Layout {
             argv.extend(["--peer-listen", &peer, "--http", &http].iter().chain(own_flags).map(|word| word.to_string()));
             argv.extend(self.passed_on.flags(role));
             argv.extend(credentials.iter().flat_map(|dir| ["--credentials".into(), dir.display().to_string()]));
-            let sql = sql.map(|sql| url(&sql, credentials.as_deref()));
+            let sql = sql.map(|sql| url(&sql, &[], credentials.as_deref()));
             nodes.push(LocalNode { name, role, region, pid: 0, data, sql, peer, http, argv });
         };
 
-        let decoders = (1..=self.decoders()).map(peer).collect::<Vec<_>>().join(",");
-        let flags: &[&str] = if self.decoders() == 0 { &["--init"] } else { &["--init", "--decoders", &decoders] };
         let mut source = ["--config", &dir.join(SOURCE_FILE).display().to_string()].map(String::from);
         if has_primary {
-            add(Role::Primary, "primary".into(), HOME, Some(address(0)), flags);
-            source = ["--source".into(), peer(0)];
+            let group = (0..voters).map(peer).collect::<Vec<_>>().join(",");
+            for voter in 0..voters {
+                let name = if voters == 1 { "primary".into() } else { format!("v{}", voter + 1) };
+                add(Role::Primary, name, HOME, Some(voter_sql(voter)), &["--init", "--voters", &group]);
+            }
+            source = ["--source".into(), group];
         }
         for number in 1..=self.decoders() {
             add(Role::Decoder, format!("d{number}"), HOME, None, &[&source[0], &source[1]]);
         }
         let feeder = |feeder: Feeder| match feeder {
-            Feeder::Decoder(index) => peer(1 + index),
-            Feeder::Replica(index) => peer(1 + self.decoders() + index),
+            Feeder::Decoder(index) => peer(voters + index),
+            Feeder::Replica(index) => peer(voters + self.decoders() + index),
         };
         for (number, Place { region, upstreams }) in (1..).zip(tree::plan(self.replicas, self.regions, self.decoders()))
         {
             let upstreams = upstreams.into_iter().map(feeder).collect::<Vec<_>>().join(",");
             add(Role::Replica, format!("r{number}"), region, Some(address(number)), &["--upstream", &upstreams]);
         }
-        Ok(Manifest { nodes, credentials })
+        let hosts = (0..voters).map(voter_sql).collect::<Vec<_>>().join(",");
+        let write_url = has_primary.then(|| url(&hosts, &FINDING_THE_LEADER, credentials.as_deref()));
+        Ok(Manifest { write_url, nodes, credentials })
     }
 
     fn decoders(&self) -> usize {
@@ -103,7 +122,7 @@ impl Layout {
     }
 
     fn first_port(&self) -> anyhow::Result<usize> {
-        let count = 3 * (1 + self.replicas) + 2 * self.decoders();
+        let count = 3 * (usize::from(self.voters) + self.replicas) + 2 * self.decoders();
         if self.port != 0 {
             let first = usize::from(self.port);
             ensure!(first + count <= 1 << 16, "this cluster needs {count} ports in a row; pass a lower --port");
@@ -126,11 +145,12 @@ impl Layout {
 }
 
 /// Never with a password: a client takes that from `PGPASSWORD`.
-fn url(address: &str, credentials: Option<&Path>) -> String {
+fn url(hosts: &str, parameters: &[&str], credentials: Option<&Path>) -> String {
     const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'.').remove(b'-').remove(b'_');
     let tls = credentials.map(|dir| {
         let authority = dir.join(AUTHORITY_CERTIFICATE).display().to_string();
-        format!("?sslmode=verify-full&sslrootcert={}", utf8_percent_encode(&authority, ESCAPED))
+        format!("sslmode=verify-full&sslrootcert={}", utf8_percent_encode(&authority, ESCAPED))
     });
-    format!("postgres://freshet@{address}/freshet{}", tls.unwrap_or_default())
+    let query = parameters.iter().copied().chain(tls.as_deref()).collect::<Vec<_>>().join("&");
+    format!("postgres://freshet@{hosts}/freshet{}{query}", if query.is_empty() { "" } else { "?" })
 }

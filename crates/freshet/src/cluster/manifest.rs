@@ -12,7 +12,10 @@ const FILE: &str = "cluster.json";
 
 #[derive(Serialize, Deserialize)]
 pub struct Manifest {
-    /// The primary, unless that is PostgreSQL, then the decoders, then the replicas.
+    /// One URL that finds the leader. There is none behind PostgreSQL.
+    #[serde(default)]
+    pub write_url: Option<String>,
+    /// The voters, then the decoders, then the replicas.
     pub nodes: Vec<LocalNode>,
     /// The directory that every node has as its `--credentials`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -55,6 +58,10 @@ impl Manifest {
         fs::write(&draft, serde_json::to_string_pretty(self)? + "\n")
             .and_then(|()| fs::rename(&draft, &path))
             .with_context(|| format!("cannot write {}; check the disk and its free space", path.display()))
+    }
+
+    pub fn voters(&self) -> impl Iterator<Item = &LocalNode> {
+        self.nodes.iter().filter(|node| node.role == Role::Primary)
     }
 
     pub fn overview(&self) -> Overview {

@@ -17,7 +17,7 @@ use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use freshet_monitor::overview::Observation;
 pub use last::{last_started, remember};
 pub use layout::Layout;
@@ -49,7 +49,9 @@ impl Cluster {
         })?;
         let mut cluster = Cluster { manifest: layout.plan(&dir)?, children: Vec::new() };
 
-        for old in Manifest::read(&dir).map_or(Vec::new(), |manifest| manifest.nodes) {
+        let old = Manifest::read(&dir).ok();
+        old.iter().try_for_each(|old| check_same_voters(old, &cluster.manifest))?;
+        for old in old.map_or(Vec::new(), |manifest| manifest.nodes) {
             if directory::holder(&old.data).is_some() && !cluster.manifest.nodes.iter().any(|new| new.argv == old.argv)
             {
                 let (name, dir) = (old.name, dir.display());
@@ -140,6 +142,18 @@ impl Drop for Cluster {
             let _ = child.wait();
         }
     }
+}
+
+/// Who belongs to a group, and at which address, is in its log. Only a lone voter may move.
+fn check_same_voters(old: &Manifest, new: &Manifest) -> anyhow::Result<()> {
+    let peers = |manifest: &Manifest| Vec::from_iter(manifest.voters().map(|voter| voter.peer.clone()));
+    let (had, has) = (peers(old), peers(new));
+    ensure!(
+        had == has || had.len().max(has.len()) == 1 || !old.voters().any(|voter| voter.data.exists()),
+        "this directory's voters are {}; pass the --voters, --replicas and --port that it was made with, or another --dir",
+        had.join(", ")
+    );
+    Ok(())
 }
 
 /// The node's command line is all of its settings, so it inherits no variable but the log filter.

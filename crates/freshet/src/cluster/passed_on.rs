@@ -21,11 +21,11 @@ pub struct PassedOn {
     #[arg(long, value_name = "SIZE")]
     pub retain: Option<ByteSize>,
 
-    /// The primary's --commit-copies [default: 2, if there is a decoder]
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=2))]
-    pub commit_copies: Option<u8>,
+    /// Each voter's --election-timeout
+    #[arg(long, value_name = "TIME")]
+    pub election_timeout: Option<humantime::Duration>,
 
-    /// The primary's --memory
+    /// Each voter's --memory
     #[arg(long, value_name = "SIZE")]
     pub primary_memory: Option<ByteSize>,
 
@@ -41,7 +41,7 @@ pub struct PassedOn {
     #[arg(long, value_name = "SIZE")]
     pub query_memory: Option<ByteSize>,
 
-    /// The primary's --large-transaction
+    /// Each voter's --large-transaction
     #[arg(long, value_name = "SIZE")]
     pub large_transaction: Option<ByteSize>,
 
@@ -66,7 +66,7 @@ impl PassedOn {
             Role::Primary => vec![
                 ("--memory", bytes(self.primary_memory)),
                 ("--large-transaction", bytes(self.large_transaction)),
-                ("--commit-copies", self.commit_copies.map(|copies| copies.to_string())),
+                ("--election-timeout", self.election_timeout.map(|timeout| timeout.to_string())),
             ],
             Role::Decoder => vec![
                 ("--memory", bytes(self.decoder_memory)),

@@ -19,7 +19,7 @@ command that starts each. On a directory that has been used, `up` keeps the data
 
 Examples:
   freshet cluster up --dir /tmp/freshet
-  freshet cluster up --dir /tmp/freshet --replicas 12 --regions 3 --retain 10GB --detach
+  freshet cluster up --dir /tmp/freshet --voters 3 --replicas 12 --regions 3 --retain 10GB --detach
   freshet cluster up --dir /tmp/freshet --source postgres://app@db.example/orders";
 
 const DOWN_EXAMPLES: &str = "\
@@ -29,7 +29,7 @@ Examples:
 #[derive(clap::Subcommand)]
 #[command(after_help = EXAMPLES)]
 pub enum Command {
-    /// Starts a primary, decoders and replicas, each a process of its own
+    /// Starts voters, decoders and replicas, each a process of its own
     #[command(after_help = UP_EXAMPLES)]
     Up(Box<UpArgs>),
     /// Stops them, and keeps their data
@@ -90,6 +90,9 @@ async fn up(args: UpArgs) -> anyhow::Result<()> {
             vec![node.name.clone(), node.sql.clone().unwrap_or("-".into()), format!("http://{}/", node.http)]
         });
     println!("{}", table(&["NODE", "SQL", "HTTP"], rows));
+    if let Some(url) = cluster.manifest.write_url.as_ref().filter(|_| args.layout.voters > 1) {
+        println!("This finds the leader: psql '{url}'");
+    }
     if args.detach {
         println!("Stop it with: freshet cluster down --dir {}", args.dir.display());
         cluster.detach();

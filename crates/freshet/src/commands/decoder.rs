@@ -10,7 +10,7 @@ use crate::postgres::{self, PostgresArgs};
 const EXAMPLES: &str = "\
 Examples:
   freshet decoder --data d1 --source 127.0.0.1:7500 --peer-listen 127.0.0.1:7511 --http 127.0.0.1:7611
-  freshet decoder --config decoder.toml --retain 50GB
+  freshet decoder --config decoder.toml --source v1:7500,v2:7500,v3:7500 --retain 50GB
   PGPASSWORD=... freshet decoder --data d1 --source postgres://app@db.example/orders --tables orders,billing.invoices \\
       --peer-listen 127.0.0.1:7511 --http 127.0.0.1:7611";
 
@@ -20,19 +20,14 @@ pub struct Args {
     #[command(flatten)]
     node: NodeArgs,
 
-    /// The primary's --peer-listen address, or a PostgreSQL server's URL. After a promotion, the decoder follows
-    /// the new primary by itself
-    #[arg(long, value_name = "ADDR|URL", value_parser = source_address)]
+    /// The --peer-listen addresses of the voters, or a PostgreSQL server's URL. Of the voters it reads the leader,
+    /// or else whichever is furthest
+    #[arg(long, value_name = "ADDR,ADDR|URL", value_parser = source_address)]
     source: String,
 
     /// The most that the whole process keeps resident, however many transactions are open
     #[arg(long, value_name = "SIZE", default_value = "256MB", value_parser = at_least::<64>)]
     memory: ByteSize,
-
-    /// Exceed --retain even while every replica is down, by up to half of the disk's room, so that commits keep their
-    /// second copy. A decoder that is given no --retain does so anyway
-    #[arg(long)]
-    keep_for_absent: bool,
 
     /// Stream an open transaction's changes once this much is buffered
     #[arg(long, value_name = "SIZE", help_heading = "Tuning")]
@@ -48,17 +43,22 @@ pub struct Args {
 
 /// A URL is parsed later, since a complaint from here would repeat its password.
 fn source_address(text: &str) -> Result<String, &'static str> {
-    if postgres::is_url(text) { Ok(text.to_owned()) } else { peer_address(text) }
+    if !postgres::is_url(text) {
+        text.split(',').try_for_each(|address| peer_address(address).map(drop))?;
+    }
+    Ok(text.to_owned())
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let source = postgres::is_url(&args.source).then(|| args.postgres.source(&args.source)).transpose()?;
-    let name = source.as_ref().map_or(args.source, |source| format!("postgres://{}", source.server));
-    let defaults = DecoderOptions::new(args.node.data.clone(), name);
+    let sources = match &source {
+        Some(source) => vec![format!("postgres://{}", source.server)],
+        None => args.source.split(',').map(String::from).collect(),
+    };
+    let defaults = DecoderOptions::new(args.node.data.clone(), sources);
     let options = DecoderOptions {
         memory_bytes: args.memory.as_u64(),
         retain_bytes: args.node.retain_bytes(),
-        is_cap_strict: args.node.retain.is_some() && !args.keep_for_absent,
         chunk_bytes: args.chunk_size.map_or(defaults.chunk_bytes, |size| size.as_u64()),
         chunk_age: args.chunk_age.map_or(defaults.chunk_age, Into::into),
         log: args.node.log_options(),

@@ -99,7 +99,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         directory.path().display()
     );
     let passed_on = PassedOn { apply: args.apply, retain: Some(RETAIN), ..PassedOn::default() };
-    let layout = Layout { replicas, regions: 1, decoders: Some(decoders), source: None, port: 0, passed_on };
+    let layout = Layout { voters: 1, replicas, regions: 1, decoders: Some(decoders), source: None, port: 0, passed_on };
     let mut cluster = Cluster::start(directory.path(), &layout)?;
 
     let report = tokio::select! {

@@ -7,25 +7,28 @@ mod decoder;
 mod demo;
 mod inspect;
 mod primary;
-mod promote;
 mod replica;
+mod restore;
 mod source;
 mod status;
 mod user;
 mod verify;
+mod voters;
 
 use std::process::ExitCode;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Runs the primary, which takes the writes
+    /// Runs a voter of the primary, which takes the writes while it leads
     Primary(primary::Args),
     /// Runs a decoder, which turns the primary's log into a stream for replicas
     Decoder(decoder::Args),
     /// Runs a replica, which follows the stream and answers queries
     Replica(replica::Args),
-    /// Makes a replica the primary, and deposes the old one
-    Promote(promote::Args),
+    /// Lists, adds and removes voters, and hands the lead over
+    Voters(voters::Args),
+    /// Makes a new primary from a stopped voter or replica, once most voters are lost for good
+    Restore(restore::Args),
     /// Starts or stops a whole cluster on this machine
     #[command(subcommand)]
     Cluster(cluster::Command),
@@ -55,7 +58,8 @@ impl Command {
             Command::Primary(args) => run_node(primary::run(args))?,
             Command::Decoder(args) => run_node(decoder::run(args))?,
             Command::Replica(args) => run_node(replica::run(args))?,
-            Command::Promote(args) => block_on(promote::run(args))?,
+            Command::Voters(args) => block_on(voters::run(args))?,
+            Command::Restore(args) => run_node(restore::run(args))?,
             Command::Cluster(command) => block_on(cluster::run(command))?,
             Command::Source(command) => block_on(source::run(command))?,
             Command::Demo(args) => block_on(demo::run(args))?,

@@ -1,22 +1,26 @@
 //! `freshet primary`
 
-use anyhow::ensure;
-use bytesize::ByteSize;
-use sysinfo::System;
+use std::time::Duration;
 
-use crate::node::{LimitArgs, NodeArgs, at_least, member, peer_address};
+use bytesize::ByteSize;
+use freshet_net::status::Role;
+use freshet_primary::{PrimaryOptions, Voter};
+use sysinfo::System;
+use tracing::warn;
+
+use crate::node::{LimitArgs, Node, NodeArgs, SqlPort, at_least, peer_address};
 
 /// Reports and sessions get one part in this many of `--memory`.
 const REPORT_MEMORY_DIVISOR: u64 = 4;
 
 const EXAMPLES: &str = "\
-With --decoders, a primary answers only once every one of them has. If one holds more than this directory does, it
-first catches up as a replica. If another node has been promoted, it stays a replica.
+Without --voters it is the only voter. Three voters elect a leader, which takes the writes, and lose nothing with
+any one machine. A voter whose directory is empty, old or damaged catches up from the others by itself.
 
 Examples:
   freshet primary --init --data p --listen 127.0.0.1:7400 --peer-listen 127.0.0.1:7500 --http 127.0.0.1:7600
-  freshet primary --init --data p --decoders 127.0.0.1:7511,127.0.0.1:7512 \\
-      --listen 127.0.0.1:7400 --peer-listen 127.0.0.1:7500 --http 127.0.0.1:7600
+  freshet primary --init --data v1 --voters v1:7500,v2:7500,v3:7500 --credentials secrets \\
+      --listen v1:7400 --peer-listen v1:7500 --http v1:7600
   freshet primary --config primary.toml --memory 16GB";
 
 #[derive(clap::Args)]
@@ -29,7 +33,7 @@ pub struct Args {
     #[arg(long, value_name = "ADDR")]
     listen: String,
 
-    /// Make a new database if the directory and every decoder are empty
+    /// Make a new database if every voter's directory is empty; otherwise this changes nothing
     #[arg(long)]
     init: bool,
 
@@ -37,17 +41,19 @@ pub struct Args {
     #[arg(long, value_name = "SIZE", value_parser = at_least::<256>)]
     memory: Option<ByteSize>,
 
-    /// The --peer-listen addresses of the decoders, any one of which holds the second copy of a commit
+    /// The --peer-listen addresses of all the voters, this one too. They say only where to find the group:
+    /// `freshet voters` changes who belongs to it
     #[arg(long, value_name = "ADDR,ADDR", value_delimiter = ',', value_parser = peer_address)]
-    decoders: Vec<String>,
+    voters: Vec<String>,
 
-    /// How many disks hold a commit before it is acknowledged [default: 2 with --decoders, else 1]
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=2))]
-    commit_copies: Option<u8>,
+    /// Vote without first hearing from the other voters. It is your word, for this one start, that the directory is
+    /// just as this voter left it; if it is an older copy, commits may be lost
+    #[arg(long)]
+    trust_disk: bool,
 
-    /// One of --decoders that is gone for good, and is not to be waited for
-    #[arg(long, value_name = "ADDR", value_delimiter = ',', value_parser = peer_address)]
-    lost: Vec<String>,
+    /// How long followers wait for a silent leader before they elect another; the same on every voter [default: 1s]
+    #[arg(long, value_name = "TIME", help_heading = "Tuning", value_parser = election_timeout)]
+    election_timeout: Option<Duration>,
 
     /// The size from which a transaction is streamed while it is open
     #[arg(long, value_name = "SIZE", help_heading = "Tuning")]
@@ -58,21 +64,40 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    ensure!(
-        args.commit_copies != Some(2) || !args.decoders.is_empty(),
-        "the second copy of a commit is a decoder's; name them with --decoders, or pass --commit-copies 1"
-    );
     let memory = args.memory.unwrap_or_else(default_memory);
-    let report_memory = ByteSize(memory.as_u64() / REPORT_MEMORY_DIVISOR);
-    let mut options = member::options(&args.node, memory - report_memory);
-    options.is_founder = true;
-    options.decoders = member::remaining_decoders(args.decoders, &args.lost)?;
-    options.primary.init = args.init;
-    options.primary.two_copies = args.commit_copies != Some(1);
-    if let Some(size) = args.large_transaction {
-        options.primary.large_bytes = size.as_u64();
+    let query_memory = ByteSize(memory.as_u64() / REPORT_MEMORY_DIVISOR);
+    let node = Node::open(Role::Primary, &args.node, memory, Voter::status)?;
+    let sql = SqlPort::bind(&node, &args.node, &args.listen, &args.limits, query_memory)?;
+    let peers = node.listen_for_peers(&args.node.peer_listen)?;
+    if args.trust_disk {
+        warn!("taking this directory on trust; leave --trust-disk out of the next start");
     }
-    member::run(&args.node, &args.listen, &args.limits, report_memory, options).await
+    let defaults = PrimaryOptions::new(&args.node.data);
+    let options = PrimaryOptions {
+        init: args.init,
+        voters: args.voters,
+        trust_disk: args.trust_disk,
+        election_timeout: args.election_timeout.unwrap_or(defaults.election_timeout),
+        memory_bytes: (memory - query_memory).as_u64(),
+        retain_bytes: args.node.retain_bytes(),
+        large_bytes: args.large_transaction.map_or(defaults.large_bytes, |size| size.as_u64()),
+        log: args.node.log_options(),
+        gossip: Some(node.monitor.clone()),
+        ..defaults
+    };
+    let voter = Voter::start(&node.env, options, peers)?;
+    let sessions = sql.serve(voter.sessions())?;
+
+    // A leader hands over first, so that the commits under way still get their replies.
+    node.run_until_signal(voter).await.stop().await;
+    sessions.stop().await;
+    Ok(())
+}
+
+fn election_timeout(text: &str) -> Result<Duration, String> {
+    let timeout = humantime::parse_duration(text).map_err(|error| error.to_string())?;
+    let is_sane = (Duration::from_millis(100)..=Duration::from_secs(600)).contains(&timeout);
+    if is_sane { Ok(timeout) } else { Err("give between 100ms and 10min".into()) }
 }
 
 /// Unlike a follower, a primary reads a row before it writes it, so its speed on a large store depends on its cache.

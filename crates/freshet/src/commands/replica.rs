@@ -1,13 +1,14 @@
 //! `freshet replica`
 
-use bytesize::ByteSize;
-use freshet_replica::Apply;
+use std::sync::Arc;
 
-use crate::node::{LimitArgs, NodeArgs, at_least, member, peer_address};
+use bytesize::ByteSize;
+use freshet_net::status::Role;
+use freshet_replica::{Apply, Replica, ReplicaOptions};
+
+use crate::node::{LimitArgs, Node, NodeArgs, SqlPort, at_least, peer_address};
 
 const EXAMPLES: &str = "\
-A replica that has been promoted is the primary from then on, also when this command starts it again.
-
 Examples:
   freshet replica --data r1 --upstream 127.0.0.1:7511,127.0.0.1:7512 \\
       --listen 127.0.0.1:7401 --peer-listen 127.0.0.1:7501 --http 127.0.0.1:7601
@@ -45,8 +46,22 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let mut options = member::options(&args.node, args.memory);
-    options.replica.upstreams = args.upstream;
-    options.replica.apply = args.apply;
-    member::run(&args.node, &args.listen, &args.limits, args.query_memory, options).await
+    let node = Node::open(Role::Replica, &args.node, args.memory + args.query_memory, Replica::status)?;
+    let sql = SqlPort::bind(&node, &args.node, &args.listen, &args.limits, args.query_memory)?;
+    let peers = node.listen_for_peers(&args.node.peer_listen)?;
+    let options = ReplicaOptions {
+        memory_bytes: args.memory.as_u64(),
+        retain_bytes: args.node.retain_bytes(),
+        apply: args.apply,
+        log: args.node.log_options(),
+        gossip: Some(node.monitor.clone()),
+        ..ReplicaOptions::new(args.node.data.clone(), args.upstream)
+    };
+    let replica = Replica::start(&node.env, options, peers)?;
+    let sessions = sql.serve(Arc::new(replica.database()))?;
+
+    let replica = node.run_until_signal(replica).await;
+    sessions.stop().await;
+    replica.stop().await;
+    Ok(())
 }

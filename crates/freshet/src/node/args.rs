@@ -29,8 +29,7 @@ pub struct NodeArgs {
     #[arg(long, value_name = "NAME")]
     pub region: Option<String>,
 
-    /// How much log, and how much of finished spools, to keep for followers that are behind. A decoder keeps more
-    /// while no replica has it; if this is given, only for replicas that are running [default: 1GB]
+    /// How much log, and how much of finished spools, to keep for followers that are behind [default: 1GB]
     #[arg(long, value_name = "SIZE")]
     pub retain: Option<ByteSize>,
 

@@ -1,4 +1,4 @@
-//! A data directory belongs to one process at a time, and is for good either a decoder's or not.
+//! A data directory belongs to one process at a time, and to one role for good.
 //! It is closed to other users, and so is all that the process makes in it.
 //!
 //! The lock is the kernel's, so it goes with its process however that ends, and the kernel can say
@@ -20,6 +20,8 @@ use rustix::process::{FlockType, Pid, fcntl_getlk, umask};
 
 const LOCK: &str = "lock";
 const ROLE: &str = "role";
+/// In place of a role, while `freshet restore` fills the directory.
+const RESTORING: &str = "restoring";
 const OWNER_ONLY: u32 = 0o700;
 
 /// A killed process keeps its lock until its memory has been freed.
@@ -28,6 +30,47 @@ const LOCK_POLL: Duration = Duration::from_millis(20);
 
 /// Makes the directory this process's until it exits.
 pub fn claim(data: &Path, role: Role) -> anyhow::Result<()> {
+    claim_as(data, &role.to_string())
+}
+
+/// Claims a new or empty directory. No node starts on it until [`finish_restoring`].
+pub fn begin_restoring(data: &Path) -> anyhow::Result<()> {
+    let mut entries = fs::read_dir(data).into_iter().flatten().flatten();
+    let is_empty = entries.all(|entry| entry.file_name().to_str().is_some_and(is_of_the_file_system));
+    ensure!(is_empty, "{} is not empty; give --data a directory that is new or empty", data.display());
+    claim_as(data, RESTORING)
+}
+
+pub fn finish_restoring(data: &Path) -> io::Result<()> {
+    record(data, &Role::Primary.to_string())
+}
+
+/// Keeps any node from starting on the directory until this process exits, and returns whose it is. It changes nothing
+/// there, so the directory may be read-only.
+pub fn hold_stopped(data: &Path) -> anyhow::Result<Role> {
+    let directory = data.display();
+    let recorded = fs::read_to_string(data.join(ROLE)).unwrap_or_default();
+    let role =
+        [Role::Primary, Role::Decoder, Role::Replica].into_iter().find(|role| role.to_string() == recorded.trim());
+    let role =
+        role.with_context(|| format!("{directory} is no node's data directory; give the --data of a stopped node"))?;
+    if let Ok(lock) = File::open(data.join(LOCK)) {
+        ensure!(acquire(&lock, FlockOperation::NonBlockingLockShared)?, "{directory} is in use; stop that node first");
+        std::mem::forget(lock);
+    }
+    Ok(role)
+}
+
+/// Whether the entry of a data directory is this module's, or the file system's, and not the role's.
+pub fn is_bookkeeping(name: &str) -> bool {
+    [LOCK, ROLE].contains(&name) || is_of_the_file_system(name)
+}
+
+fn is_of_the_file_system(name: &str) -> bool {
+    name == "lost+found" || name.starts_with('.')
+}
+
+fn claim_as(data: &Path, role: &str) -> anyhow::Result<()> {
     let directory = data.display();
     let unwritable = || format!("cannot write in {directory}; give --data a directory that this user may write");
     umask(Mode::RWXG | Mode::RWXO);
@@ -39,7 +82,7 @@ pub fn claim(data: &Path, role: Role) -> anyhow::Result<()> {
         "{directory} holds other directories, and no node has used it; give --data a directory that is new or empty"
     );
     let lock = once_there_is_room(data, || File::create(data.join(LOCK))).with_context(unwritable)?;
-    if !acquire(&lock).with_context(unwritable)? {
+    if !acquire(&lock, FlockOperation::NonBlockingLockExclusive).with_context(unwritable)? {
         let holder = holder(data).map_or("another process".into(), |pid| format!("process {pid}"));
         bail!("{directory} is in use by {holder}; stop that node, or give --data another directory");
     }
@@ -48,8 +91,9 @@ pub fn claim(data: &Path, role: Role) -> anyhow::Result<()> {
     let recorded = fs::read_to_string(data.join(ROLE)).unwrap_or_default();
     match recorded.trim() {
         "" => once_there_is_room(data, || record(data, role)).with_context(unwritable)?,
+        RESTORING => bail!("`freshet restore` did not finish {directory}; empty it, and run that again"),
         other => ensure!(
-            (other == Role::Decoder.to_string()) == (role == Role::Decoder),
+            other == role,
             "{directory} belongs to a {other}; start `freshet {other}` on it, or give --data another directory"
         ),
     }
@@ -69,7 +113,6 @@ pub fn holder(data: &Path) -> Option<Pid> {
 
 /// A node empties `store`, `stream` and the like without a look, and closes its directory to other users.
 fn is_someone_elses(data: &Path) -> io::Result<bool> {
-    let is_of_the_file_system = |name: &str| name == "lost+found" || name.starts_with('.');
     let mut entries = fs::read_dir(data)?.flatten();
     let has_directories =
         entries.any(|it| it.path().is_dir() && !it.file_name().to_str().is_some_and(is_of_the_file_system));
@@ -89,10 +132,10 @@ fn once_there_is_room<T>(data: &Path, write: impl Fn() -> io::Result<T>) -> io::
     }
 }
 
-fn acquire(lock: &File) -> io::Result<bool> {
+fn acquire(lock: &File, how: FlockOperation) -> io::Result<bool> {
     let deadline = Instant::now() + LOCK_WAIT;
     loop {
-        match fcntl_lock(lock, FlockOperation::NonBlockingLockExclusive) {
+        match fcntl_lock(lock, how) {
             Ok(()) => return Ok(true),
             Err(Errno::AGAIN | Errno::ACCESS) if Instant::now() < deadline => std::thread::sleep(LOCK_POLL),
             Err(Errno::AGAIN | Errno::ACCESS) => return Ok(false),
@@ -102,7 +145,7 @@ fn acquire(lock: &File) -> io::Result<bool> {
 }
 
 /// The directory may be new, so its own name is made durable too.
-fn record(data: &Path, role: Role) -> io::Result<()> {
+fn record(data: &Path, role: &str) -> io::Result<()> {
     let mut file = File::create(data.join(ROLE))?;
     file.write_all(format!("{role}\n").as_bytes())?;
     file.sync_all()?;

@@ -6,8 +6,8 @@
 mod args;
 pub mod directory;
 mod limits;
-pub mod member;
 pub mod process;
+mod sql;
 
 use std::io;
 use std::net::ToSocketAddrs;
@@ -22,6 +22,7 @@ use freshet_net::credentials::Credentials;
 use freshet_net::status::{NodeStatus, Role};
 pub use limits::LimitArgs;
 use parking_lot::RwLock;
+pub use sql::SqlPort;
 use tokio::sync::oneshot;
 use tracing::info;
 

@@ -4,6 +4,7 @@
 //! is divided again, down to single rows. Only checksums and the borders of pieces cross the network,
 //! and nothing is kept of a piece that agrees, so no table is too large.
 //!
+//! The leader speaks for the primary, and the other voters are checked as replicas are.
 //! Behind PostgreSQL the decoder speaks for the primary, and each table is one piece.
 
 mod checked_node;
@@ -115,13 +116,13 @@ impl Replica {
 /// `wait` is how long a replica may take to reach the commit.
 pub async fn verify(env: &Env, overview: &Overview, wait: Duration) -> anyhow::Result<Report> {
     let role = |node: &Observation| node.status.as_ref().map(|status| status.role);
-    let absent = "no primary answers; start it, or give its --http address along with the replicas'. \
+    let absent = "no primary answers as the leader; start it, or give the voters' --http addresses along with the replicas'. \
                   Behind PostgreSQL, give the decoder's";
-    let is_source = |node: &&Observation| role(node) == Some(Role::Primary) || reads_postgres(node);
-    let source = overview.nodes.iter().find(is_source).context(absent)?;
+    let source =
+        overview.leader().or_else(|| overview.nodes.iter().find(|node| reads_postgres(node))).context(absent)?;
     let mut primary = CheckedNode::connect(env, source, None).await.context("the primary failed")?;
 
-    let others = overview.nodes.iter().filter(|node| role(node).is_none_or(|role| role == Role::Replica));
+    let others = overview.nodes.iter().filter(|node| node.http != source.http && role(node) != Some(Role::Decoder));
     let mut replicas = join_all(others.map(|node| Replica::connect(env, node, &primary))).await;
     ensure!(!replicas.is_empty(), "there is no replica to compare; give the replicas' --http addresses too");
 

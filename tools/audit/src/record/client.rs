@@ -35,7 +35,11 @@ pub struct Client {
 impl Client {
     pub async fn connect(url: &str, timeout: Duration) -> Result<Client, Failure> {
         let server: Server = url.parse().map_err(|error| Failure { state: None, message: format!("{error:#}") })?;
-        let (client, connection) = within(timeout, server.connect()).await?;
+        let (client, connection) = match tokio::time::timeout(timeout, server.connect_to_any()).await {
+            Ok(Ok(connected)) => connected,
+            Ok(Err(error)) => return Err(error.downcast().map_or_else(|error| unanswered(&error), failure)),
+            Err(_) => return Err(unanswered(&"no answer")),
+        };
         Ok(Client { protocol: Protocol::Simple, client, connection, timeout })
     }
 
@@ -110,8 +114,16 @@ async fn within<T>(
     call: impl Future<Output = Result<T, tokio_postgres::Error>>,
 ) -> Result<T, Failure> {
     let answer = tokio::time::timeout(timeout, call).await;
-    answer.map_err(|_| Failure { state: None, message: "no answer".into() })?.map_err(|error| Failure {
+    answer.map_err(|_| unanswered(&"no answer"))?.map_err(failure)
+}
+
+fn unanswered(why: &dyn std::fmt::Display) -> Failure {
+    Failure { state: None, message: why.to_string() }
+}
+
+fn failure(error: tokio_postgres::Error) -> Failure {
+    Failure {
         state: error.code().map(|state| state.code().to_owned()),
         message: error.as_db_error().map_or_else(|| error.to_string(), |said| said.message().to_owned()),
-    })
+    }
 }

@@ -1,0 +1,42 @@
+//! The SQL port of a voter or a replica.
+
+use std::sync::Arc;
+
+use bytesize::ByteSize;
+use freshet_env::{Env, Listener, Task};
+use freshet_net::credentials::Credentials;
+use freshet_server::SqlOptions;
+use freshet_types::database::Sessions;
+
+use super::{LimitArgs, Node, NodeArgs};
+
+/// It is bound, and its settings are checked, before the role touches its data.
+pub struct SqlPort {
+    env: Env,
+    listener: Box<dyn Listener>,
+    options: SqlOptions,
+}
+
+impl SqlPort {
+    pub fn bind<R: Send + Sync + 'static>(
+        node: &Node<R>,
+        args: &NodeArgs,
+        address: &str,
+        limits: &LimitArgs,
+        query_memory: ByteSize,
+    ) -> anyhow::Result<SqlPort> {
+        let options = SqlOptions {
+            query_memory_bytes: query_memory.as_u64(),
+            query_threads: std::thread::available_parallelism().map_or(1, usize::from),
+            spill_dir: args.data.join("spill"),
+            cluster: node.monitor.for_sql(),
+            limits: limits.limits(),
+            logins: node.credentials.as_ref().map(Credentials::logins).transpose()?,
+        };
+        Ok(SqlPort { env: node.env.clone(), listener: node.listen_for_clients(address)?, options })
+    }
+
+    pub fn serve(self, sessions: Arc<dyn Sessions>) -> anyhow::Result<Task> {
+        Ok(freshet_server::serve(&self.env, self.listener, sessions, self.options)?)
+    }
+}
