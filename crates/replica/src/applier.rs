@@ -4,6 +4,9 @@
 //! store. Small commits are written and published in batches. At a large one the applier waits until
 //! the stagers have staged its spool, compares the checksum with the primary's, and changes one
 //! entry in the transaction table.
+//!
+//! The exception is one table's [copy](freshet_types::copy), which no other table should wait for. If that is not yet
+//! staged, the applier goes on, and commits it after whichever frame finds it staged.
 
 use std::mem::take;
 use std::sync::Arc;
@@ -12,7 +15,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use freshet_env::WorkerPool;
 use freshet_log::Next;
-use freshet_store::Store;
+use freshet_store::{DeferredCommit, Store};
 use freshet_stream::Stream;
 use freshet_types::{Fault, Frame, Located, Lsn, Progress, Record, Timestamp, Xid};
 use tokio::time::Instant;
@@ -35,8 +38,17 @@ pub(crate) async fn apply(
     let lost = || Fault::Inconsistent("the commit log does not go back to the store".into());
     let mut reader = stream.read_commits(store.applied())?.ok_or_else(lost)?;
     let mut released = stream.watch_released();
-    let mut applier =
-        Applier { node, end: store.applied(), store, staging, pool, batch: vec![], bytes: 0, heartbeat: None };
+    let mut applier = Applier {
+        node,
+        end: store.applied(),
+        deferred: store.overdue_commits(),
+        store,
+        staging,
+        pool,
+        batch: vec![],
+        bytes: 0,
+        heartbeat: None,
+    };
     loop {
         let through = *released.borrow_and_update();
         match reader.next(through)? {
@@ -61,6 +73,7 @@ struct Applier {
     batch: Vec<(Lsn, Bytes)>,
     bytes: usize,
     heartbeat: Option<Timestamp>,
+    deferred: Vec<DeferredCommit>,
 }
 
 impl Applier {
@@ -76,10 +89,7 @@ impl Applier {
                     self.batch.push((start, changes));
                 }
                 Record::Begin => self.store.begin(Xid(start))?,
-                Record::StreamCommit { xid, last } => {
-                    self.await_staged(xid, last).await?;
-                    self.store.commit(xid, end)?;
-                }
+                Record::StreamCommit { xid, last } => self.commit(DeferredCommit { xid, at: end, last }).await?,
                 Record::StreamAbort { xid } => self.store.abort(xid, end)?,
                 Record::Heartbeat { time } => self.heartbeat = Some(time),
                 Record::Changes { .. } | Record::Cut { .. } => {}
@@ -87,6 +97,7 @@ impl Applier {
             self.end = end;
         }
         self.end = frame.end;
+        self.commit_staged_copies()?;
         let read = |unapplied: u64| Some(unapplied.saturating_sub(frame.payload.len() as u64));
         let _ = self.node.unapplied_bytes.fetch_update(Relaxed, Relaxed, read);
         if self.bytes >= BATCH_BYTES {
@@ -101,23 +112,44 @@ impl Applier {
         by.check_follows(self.end)?;
         self.publish().await?;
         let unfinished = self.store.recovery_point().unfinished.into_iter().map(|(xid, _)| xid);
-        unfinished.filter(|&xid| by.rules_out(xid)).try_for_each(|xid| self.store.abort(xid, by.end()))
+        unfinished
+            .filter(|&xid| by.rules_out(xid) && !self.store.is_deferred(xid))
+            .try_for_each(|xid| self.store.abort(xid, by.end()))
     }
 
-    async fn await_staged(&mut self, xid: Xid, last: Progress) -> Result<(), Fault> {
+    async fn commit(&mut self, commit: DeferredCommit) -> Result<(), Fault> {
+        let DeferredCommit { xid, at, last } = commit;
         let mut progress = self.staging.watch();
-        loop {
-            match self.store.staged(xid) {
-                Some(staged) if staged == last => break,
-                Some(staged) if staged.through < last.through => {}
-                _ => return Err(Fault::Inconsistent(format!("the rows of transaction {xid} do not match its commit"))),
-            }
+        while !self.is_staged(xid, last)? {
             self.publish().await?;
+            if self.store.defer_commit(commit)? {
+                self.deferred.push(commit);
+                return Ok(());
+            }
             self.node.activity.lock().awaited = Some((xid, last.through));
             progress.changed().await.map_err(|_| Fault::Stopping)?;
         }
         self.node.activity.lock().awaited = None;
+        self.store.commit(xid, at)
+    }
+
+    /// A copy commits here only after its record is published, so that no replay meets it committed elsewhere.
+    fn commit_staged_copies(&mut self) -> Result<(), Fault> {
+        for commit @ DeferredCommit { xid, at, last } in take(&mut self.deferred) {
+            match (at..self.end).contains(&self.store.applied()) && self.is_staged(xid, last)? {
+                true => self.store.commit(xid, self.end)?,
+                false => self.deferred.push(commit),
+            }
+        }
         Ok(())
+    }
+
+    fn is_staged(&self, xid: Xid, last: Progress) -> Result<bool, Fault> {
+        match self.store.staged(xid) {
+            Some(staged) if staged == last => Ok(true),
+            Some(staged) if staged.through < last.through => Ok(false),
+            _ => Err(Fault::Inconsistent(format!("the rows of transaction {xid} do not match its commit"))),
+        }
     }
 
     /// Applying is a blind write, so a backlog can be divided anywhere, and its shares written in any order.

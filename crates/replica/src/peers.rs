@@ -73,7 +73,8 @@ impl Node {
     /// continue, and two replicas could then fill each other from it for ever.
     fn current_store(&self) -> Option<Store> {
         let parts = self.parts.read();
-        parts.store.clone().filter(|_| parts.is_ready && self.moved_at.lock().elapsed() < STALE_AFTER)
+        let is_fresh = parts.is_ready && self.moved_at.lock().elapsed() < STALE_AFTER;
+        parts.store.clone().filter(|store| is_fresh && store.overdue_commits().is_empty())
     }
 
     /// Keeps a follower that asks for a base backup waiting while we copy our own. It would else ask the next on

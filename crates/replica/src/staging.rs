@@ -40,7 +40,9 @@ impl Staging {
             Apply::Eager => FeedScope::All,
             Apply::AtCommit => FeedScope::Committed,
         };
-        let feed = Mutex::new(Feed::new(stream, Holdings::from(&store.recovery_point()), scope));
+        let mut holdings = Holdings::from(&store.recovery_point());
+        holdings.whole = store.overdue_commits().iter().fold(holdings.whole, |whole, it| whole.min(Lsn(it.at.0 - 1)));
+        let feed = Mutex::new(Feed::new(stream, holdings, scope));
         let staging =
             Arc::new(Staging { store: store.clone(), feed, chunks: Mutex::default(), moved: Default::default() });
         let stager = |_| {

@@ -167,7 +167,7 @@ impl Attempt {
         self.node.parts.write().stream = Some(stream.clone());
         let node = self.node.clone();
         self.tasks.extend(stream.maintain(move || {
-            let needed = node.parts.read().store.as_ref().map_or(start, |store| store.flushed().applied);
+            let needed = node.parts.read().store.as_ref().map_or(start, Store::needs_commits_after);
             RestartPositions { needed, resume: needed }
         }));
         self.spawn("upstreams", stream, upstreams::follow(self.node.clone(), stream.clone(), donor));

@@ -1,14 +1,18 @@
 //! Decoded table definitions, shared by all snapshots between one DDL commit and the next.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
-use freshet_types::{Fault, Table};
+use freshet_types::{Fault, Table, TableId, Xid};
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 
 /// Holds only tables that exist, so it is no larger than the catalog.
 #[derive(Default)]
-pub struct Definitions(RwLock<FxHashMap<String, Arc<Table>>>);
+pub struct Definitions {
+    tables: RwLock<FxHashMap<String, Arc<Table>>>,
+    /// The tables that are being copied, each with the transaction that does it.
+    pub copies: OnceLock<Vec<(TableId, Xid)>>,
+}
 
 impl Definitions {
     pub fn get_or_read(
@@ -16,9 +20,9 @@ impl Definitions {
         name: &str,
         read: impl FnOnce() -> Result<Option<Arc<Table>>, Fault>,
     ) -> Result<Option<Arc<Table>>, Fault> {
-        if let Some(table) = self.0.read().get(name) {
+        if let Some(table) = self.tables.read().get(name) {
             return Ok(Some(table.clone()));
         }
-        Ok(read()?.map(|table| self.0.write().entry(name.to_owned()).or_insert(table).clone()))
+        Ok(read()?.map(|table| self.tables.write().entry(name.to_owned()).or_insert(table).clone()))
     }
 }

@@ -32,9 +32,9 @@ impl GarbageEstimate {
         let bytes = (change.key.len() + change.row.len()) as u64 + VERSION_BYTES;
         self.written_bytes += bytes;
         self.replaced_bytes += match change.op {
-            Op::Insert => 0,
-            Op::Update | Op::Lock => bytes,
-            Op::Delete => bytes + DELETED_ROW_BYTES,
+            Op::Insert | Op::Copied | Op::Moved | Op::Increment => 0,
+            Op::Update | Op::Partial | Op::Lock => bytes,
+            Op::Delete | Op::Decrement | Op::Total => bytes + DELETED_ROW_BYTES,
         };
     }
 

@@ -4,9 +4,18 @@
 //! no reader is in between, so an hour-old reader pins one version of each row, and not an hour's.
 //! A version of an open transaction neither shadows nor is shadowed.
 //! A delete that names the row's new key is kept for every older reader, who may have to follow the row.
+//!
+//! Versions that are [combined](crate::combine) hide less. Beneath a partial one that someone may see, the highest
+//! version that has each of its unchanged columns is kept, so a row with one long value settles at two versions.
+//! Increments and decrements hide nothing. What a move needs lies in another row, which a compaction may not see
+//! beside it, so its whole table's horizon is held back until it has been filled in.
 
-use freshet_types::{Lsn, Op, Xid};
+use std::collections::{BTreeMap, BTreeSet};
 
+use freshet_types::partial::PartialRow;
+use freshet_types::{Lsn, Op, TableId, Xid};
+
+use crate::combine::Count;
 use crate::engine::Filter;
 use crate::layout::{self, Origin, SYSTEM, Stored};
 use crate::readers::Bounds;
@@ -32,12 +41,15 @@ pub enum Disposition {
     Shadowed,
     /// A delete marker that every reader is past. It can go only after all that lies beneath it.
     SpentMarker,
-    /// A delete marker that will be spent once every reader is past this commit.
+    /// A delete marker or a decrement, which will be spent once every reader is past this commit.
     Marker(Lsn),
 }
 
 pub struct Collector {
     statuses: StatusLookup,
+    store_bounds: Bounds,
+    moves_filled: BTreeMap<TableId, Lsn>,
+    /// Those of this row's table.
     bounds: Bounds,
     seen: VersionsSeen,
     prefix: Vec<u8>,
@@ -45,18 +57,34 @@ pub struct Collector {
     above: Option<Lsn>,
     /// The position of the last of them.
     position: Lsn,
+    /// The unchanged columns of those that someone may see, for which no value has been met.
+    lacking: BTreeSet<usize>,
 }
 
 impl Collector {
-    pub fn new(statuses: StatusLookup, bounds: Bounds, seen: VersionsSeen) -> Collector {
-        Collector { statuses, bounds, seen, prefix: Vec::new(), above: None, position: Lsn::MAX }
+    pub fn new(
+        statuses: StatusLookup,
+        bounds: Bounds,
+        moves_filled: BTreeMap<TableId, Lsn>,
+        seen: VersionsSeen,
+    ) -> Collector {
+        Collector {
+            statuses,
+            store_bounds: bounds.clone(),
+            moves_filled,
+            bounds,
+            seen,
+            lacking: BTreeSet::new(),
+            prefix: Vec::new(),
+            above: None,
+            position: Lsn::MAX,
+        }
     }
 
     /// Versions must come in the engine's order.
     pub fn disposition(&mut self, version: &Stored) -> Disposition {
         if version.prefix != self.prefix {
-            version.prefix.clone_into(&mut self.prefix);
-            (self.above, self.position) = (None, Lsn::MAX);
+            self.begin_row(version.prefix);
         }
         assert!(version.position <= self.position, "a row's versions come newest first");
         self.position = version.position;
@@ -73,21 +101,54 @@ impl Collector {
         }
     }
 
-    fn committed(&mut self, &Stored { op, row, .. }: &Stored, at: Lsn, shadows: bool) -> Disposition {
+    fn begin_row(&mut self, prefix: &[u8]) {
+        let table = layout::table_of(prefix);
+        if table != layout::table_of(&self.prefix) {
+            let filled = table.and_then(|table| self.moves_filled.get(&table));
+            self.bounds = self.store_bounds.held_at(filled.copied().unwrap_or(Lsn::MAX));
+        }
+        prefix.clone_into(&mut self.prefix);
+        (self.above, self.position) = (None, Lsn::MAX);
+        self.lacking.clear();
+    }
+
+    fn committed(&mut self, version: &Stored, at: Lsn, shadows: bool) -> Disposition {
+        let &Stored { op, row, .. } = version;
         if op == Op::Lock {
             return if at <= self.bounds.horizon { Disposition::Void } else { Disposition::Keep };
         }
-        let is_shadowed = self.above.is_some_and(|above| !self.bounds.may_read_in(at..above));
-        if shadows {
+        let is_hidden = self.above.is_some_and(|above| !self.bounds.may_read_in(at..above));
+        let is_shadowed = !self.supplies_column(version, is_hidden, shadows) && is_hidden;
+        if shadows && !matches!(op, Op::Increment | Op::Decrement) {
             self.above = Some(self.above.map_or(at, |above| above.min(at)));
         }
+        let is_marker = op == Op::Delete || op == Op::Total && matches!(Count::decode(version), Ok((0, _)));
         match op {
             Op::Delete if !row.is_empty() && at > self.bounds.oldest() => Disposition::Marker(at),
             _ if is_shadowed => Disposition::Shadowed,
-            Op::Delete if at <= self.bounds.oldest() => Disposition::SpentMarker,
-            Op::Delete => Disposition::Marker(at),
+            _ if is_marker && at <= self.bounds.oldest() => Disposition::SpentMarker,
+            _ if is_marker || op == Op::Decrement => Disposition::Marker(at),
             _ => Disposition::Keep,
         }
+    }
+
+    /// Whether the version has a value that one above it lacks. Those that it lacks itself are then sought beneath.
+    fn supplies_column(&mut self, &Stored { op, row, .. }: &Stored, is_hidden: bool, shadows: bool) -> bool {
+        if op != Op::Partial && self.lacking.is_empty() {
+            return false;
+        }
+        let unchanged = match op {
+            Op::Partial => PartialRow::decode(op, row).unwrap_or_default().unchanged,
+            _ => Vec::new(),
+        };
+        let supplies = op != Op::Delete && self.lacking.iter().any(|place| !unchanged.contains(place));
+        if shadows {
+            self.lacking.retain(|place| unchanged.contains(place));
+        }
+        if !is_hidden {
+            self.lacking.extend(unchanged);
+        }
+        supplies
     }
 
     /// A compaction keeps delete markers, since an older version may lie in a file that it does not
@@ -134,7 +195,8 @@ mod tests {
         versions: &[(Op, Origin, u64)],
     ) -> Vec<Disposition> {
         let bounds = Bounds { horizon: Lsn(100), readers: readers.iter().copied().map(Lsn).collect() };
-        let mut collector = Collector::new(StatusLookup::new(Arc::new(transactions.clone())), bounds, seen);
+        let mut collector =
+            Collector::new(StatusLookup::new(Arc::new(transactions.clone())), bounds, BTreeMap::new(), seen);
         let stored = |&(op, origin, position)| Stored { prefix: b"row", position: Lsn(position), origin, op, row: &[] };
         versions.iter().map(|version| collector.disposition(&stored(version))).collect()
     }

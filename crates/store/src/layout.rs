@@ -19,6 +19,9 @@ const STAGED: u8 = 0x80;
 /// Holds the store's own rows, which are not versions.
 pub const SYSTEM: TableId = TableId(0);
 
+/// Where an [`Op::Copied`] is stored: beneath every position in any log.
+pub const COPIED_POSITION: Lsn = Lsn(1);
+
 /// A range of engine keys.
 pub type Span = Range<Vec<u8>>;
 

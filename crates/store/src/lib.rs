@@ -12,6 +12,9 @@
 //! orders, 7, position 110   committed at 130   garbage once no reader is in 130..640
 //! ```
 //!
+//! Behind PostgreSQL a version may not be a whole row: it may lack unchanged columns, or count the equal rows of a
+//! table that has no key. `combine` says how those are read.
+//!
 //! The engine has no log of its own. A crash loses the writes since some instant, and the rows that
 //! describe the store (`system`) are ordered so that what is left is truthful at every such instant.
 
@@ -19,6 +22,7 @@
 
 mod background;
 mod catalog;
+mod combine;
 mod cuts;
 mod engine;
 mod estimate;
@@ -48,4 +52,4 @@ pub use maintenance::StoreStatus;
 pub use newest::{Head, Newest, Version};
 pub use snapshot::Snapshot;
 pub use store::{Handover, Store, StoreOptions};
-pub use system::Flushed;
+pub use system::{DeferredCommit, Flushed};

@@ -10,13 +10,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use freshet_types::{Change, Fault, Lsn, Progress, RecoveryPoint, TableId, Xid};
+use freshet_types::{Fault, Lsn, Progress, RecoveryPoint, TableId, Xid};
 use parking_lot::MutexGuard;
 
 use crate::engine::{Batch, Engine};
 use crate::estimate::GarbageEstimate;
 use crate::readers::Bounds;
-use crate::system::{self, Key, WriteSummary};
+use crate::system::{self, DeferredCommit, Key, WriteSummary};
 use crate::transactions::{Transaction, TransactionPin, TransactionStatus, TransactionTable};
 use crate::visibility::Visibility;
 
@@ -89,7 +89,7 @@ impl<'a> MetadataWriter<'a> {
     ) -> Result<Option<TransactionPin>, Fault> {
         let Some(transaction) = self.transactions.open(xid) else { return Ok(None) };
         let hold = transaction.hold();
-        if !transaction.writes_catalog && estimates.contains_key(&TableId::CATALOG) {
+        if !transaction.writes_catalog && estimates.keys().any(|table| table.is_catalog()) {
             self.change_transactions(|transactions| transactions.entry(xid).writes_catalog = true);
         }
         self.metadata.staged_below = self.metadata.staged_below.max(end);
@@ -139,6 +139,27 @@ impl<'a> MetadataWriter<'a> {
         }
     }
 
+    pub fn defer_commit(&mut self, commit: DeferredCommit) -> Result<(), Fault> {
+        if self.transactions.open(commit.xid).is_none() {
+            return Err(Fault::Inconsistent(format!("transaction {} commits but is not open", commit.xid)));
+        }
+        self.engine.write(Key::Deferred(commit.xid).set(&commit))?;
+        self.summary(commit.xid).deferred = Some(commit);
+        Ok(())
+    }
+
+    /// Each with its transaction's status here.
+    pub fn deferred_commits(&self) -> Vec<(DeferredCommit, TransactionStatus)> {
+        let deferred = self.metadata.summaries.values().filter_map(|summary| summary.deferred);
+        deferred.map(|commit| (commit, self.transactions.entries[&commit.xid].status)).collect()
+    }
+
+    /// Below this position, every version is there, and every reader agrees on whether it counts.
+    pub fn settled_below(&self, bounds: &Bounds) -> Lsn {
+        let unsettled = self.transactions(bounds).filter(|(.., is_settled)| !is_settled);
+        unsettled.fold(bounds.oldest(), |below, (xid, ..)| below.min(xid.0))
+    }
+
     pub fn abort(&mut self, xid: Xid, at: Lsn) -> Result<(), Fault> {
         self.begin(xid)?;
         match self.transactions.get(xid).map(|transaction| transaction.status) {
@@ -157,11 +178,11 @@ impl<'a> MetadataWriter<'a> {
     }
 
     /// Comes before the row is written.
-    pub fn note_wide(&mut self, Change { table, key, row, .. }: &Change) -> Result<(), Fault> {
+    pub fn note_wide(&mut self, table: TableId, key: &[u8], row_bytes: usize) -> Result<(), Fault> {
         let known = self.visibility.wide_rows().unwrap_or_default();
-        if known.at(*table, key) < row.len() {
+        if known.at(table, key) < row_bytes {
             let mut rows = Arc::unwrap_or_clone(known);
-            rows.add(*table, key, row.len());
+            rows.add(table, key, row_bytes);
             self.engine.write(Key::WideRows.set(&rows))?;
             self.visibility.set_wide_rows(rows);
         }

@@ -88,6 +88,12 @@ impl Bounds {
         self.readers.first().copied().unwrap_or(self.horizon)
     }
 
+    /// The same, with a horizon no later than `limit`.
+    pub fn held_at(&self, limit: Lsn) -> Bounds {
+        let readers = self.readers.iter().copied().filter(|&reader| reader < limit).collect();
+        Bounds { horizon: self.horizon.min(limit), readers }
+    }
+
     pub fn may_read_in(&self, commits: Range<Lsn>) -> bool {
         let first = self.readers.partition_point(|&reader| reader < commits.start);
         commits.end > self.horizon || self.readers.get(first).is_some_and(|&reader| reader < commits.end)

@@ -22,7 +22,7 @@ use crate::garbage::VersionsSeen;
 use crate::layout::{self, Origin, Stored};
 use crate::metadata::Metadata;
 use crate::shared::Shared;
-use crate::system::{self, Flushed, Key, Recovered};
+use crate::system::{self, DeferredCommit, Flushed, Key, Recovered};
 use crate::transactions::TransactionStatus;
 use crate::visibility::Visibility;
 use crate::writer::VersionWriter;
@@ -78,7 +78,7 @@ impl Store {
     }
 
     fn recover(env: &Env, engine: Box<dyn Engine>, visibility: Arc<Visibility>) -> Result<Store, Fault> {
-        let Recovered { mark, staged_below, wide_rows, transactions, summaries, markers } =
+        let Recovered { mark, tables_with_moves, staged_below, wide_rows, transactions, summaries, markers } =
             Recovered::read(engine.cursor(Access::Bulk(&system::span().end)))?;
         for transaction in transactions.entries.values().filter(|transaction| transaction.writes_catalog) {
             if let TransactionStatus::Committed(at) = transaction.status {
@@ -90,6 +90,8 @@ impl Store {
         visibility.flush_boundary.before_flush();
         wide_rows.into_iter().for_each(|rows| visibility.set_wide_rows(rows));
         visibility.transactions.store(Arc::new(transactions));
+        // Before anything is published, so that these are held from the very beginning.
+        tables_with_moves.into_iter().for_each(|table| visibility.hold_for_move(table));
         visibility.publish(mark.applied);
         let metadata = Mutex::new(Metadata { staged_below, summaries, markers, ..Metadata::default() });
         let shared = Arc::new(Shared { engine, visibility, metadata, splitting: Mutex::default() });
@@ -119,10 +121,10 @@ impl Store {
             }
             for change in positioned(*start, changes) {
                 let (position, change) = change?;
-                if change.table == TableId::CATALOG {
+                if change.table.is_catalog() {
                     shared.visibility.note_catalog_commit(at);
                 }
-                if change.op == Op::Delete {
+                if matches!(change.op, Op::Delete | Op::Decrement) {
                     add_to_estimate(&mut markers, &change, at);
                 }
                 stamper.stamp_key(change.table, change.key, at);
@@ -190,6 +192,37 @@ impl Store {
     /// Shows the transaction to snapshots at or after `at`. It must be staged whole.
     pub fn commit(&self, xid: Xid, at: Lsn) -> Result<(), Fault> {
         self.0.shared.metadata_writer().commit(xid, at)
+    }
+
+    /// If the transaction is a table's [copy](freshet_types::copy), notes that the log has committed it, and leaves it
+    /// open. The caller may publish past it, and [commits](Store::commit) it at any later record, once it is staged.
+    pub fn defer_commit(&self, commit: DeferredCommit) -> Result<bool, Fault> {
+        let is_copy = self.snapshot().copies()?.iter().any(|&(_, xid)| xid == commit.xid);
+        if is_copy {
+            self.0.shared.metadata_writer().defer_commit(commit)?;
+        }
+        Ok(is_copy)
+    }
+
+    /// The deferred commits that have been passed, and are still to be made. While there is one, the store can go on
+    /// only from the stream that it has, which holds that transaction's spool.
+    pub fn overdue_commits(&self) -> Vec<DeferredCommit> {
+        let (applied, deferred) = (self.applied(), self.0.shared.metadata_writer().deferred_commits());
+        let overdue =
+            deferred.into_iter().filter(|(commit, status)| *status == TransactionStatus::Open && commit.at <= applied);
+        overdue.map(|(commit, _)| commit).collect()
+    }
+
+    /// Whether the transaction outlives its commit record here.
+    pub fn is_deferred(&self, xid: Xid) -> bool {
+        self.0.shared.metadata_writer().deferred_commits().iter().any(|(commit, _)| commit.xid == xid)
+    }
+
+    /// After a crash, the store would need every transaction that the log commits after this.
+    pub fn needs_commits_after(&self) -> Lsn {
+        let (flushed, deferred) = (self.flushed().applied, self.0.shared.metadata_writer().deferred_commits());
+        let unfinished = deferred.iter().filter(|(_, status)| !status.has_ended_by(flushed));
+        unfinished.fold(flushed, |after, (commit, _)| after.min(Lsn(commit.at.0 - 1)))
     }
 
     pub fn abort(&self, xid: Xid, at: Lsn) -> Result<(), Fault> {

@@ -3,7 +3,7 @@
 //! A row that claims something is *there* (the mark, progress, a commit) is written after it. A row
 //! that *accounts* for versions (an entry, its garbage estimates) is written before them, and deleted after.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use freshet_types::wire::Cursor as Bytes;
@@ -23,6 +23,14 @@ pub struct Flushed {
     pub replay_from: Lsn,
 }
 
+/// The commit of a [copy](freshet_types::copy) that was not yet staged, as the log has it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeferredCommit {
+    pub xid: Xid,
+    pub at: Lsn,
+    pub last: Progress,
+}
+
 /// Names a row. Each comment gives the row's value.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Key {
@@ -38,12 +46,16 @@ pub enum Key {
     WideRows,
     /// The [`GarbageEstimate`] of small transactions' deletes.
     Markers(TableId),
+    /// The new key of the [`Op::Moved`](freshet_types::Op::Moved) at this position, until it is filled in.
+    Move(TableId, Lsn),
     /// Nothing.
     Cut(Xid, Range<Lsn>),
     /// [`GarbageEstimate`] that spans all of the transaction's versions in the table.
     Estimate(Xid, TableId),
     /// [`Progress`].
     Progress(Xid),
+    /// [`DeferredCommit`].
+    Deferred(Xid),
     /// [`TransactionStatus`]. It sorts last among its transaction's rows, so it is the last to be deleted.
     Status(Xid),
 }
@@ -59,6 +71,8 @@ impl Key {
             Key::StagedBelow => words(&[5]),
             Key::WideRows => words(&[6]),
             Key::Markers(table) => words(&[3, table.0]),
+            Key::Move(table, position) => words(&[7, table.0, position.0]),
+            Key::Deferred(xid) => words(&[TRANSACTION, xid.0.0, 2, 1]),
             Key::Cut(xid, range) => words(&[TRANSACTION, xid.0.0, 0, range.start.0, range.end.0]),
             Key::Estimate(xid, table) => words(&[TRANSACTION, xid.0.0, 1, table.0]),
             Key::Progress(xid) => words(&[TRANSACTION, xid.0.0, 2]),
@@ -66,7 +80,7 @@ impl Key {
         }
     }
 
-    fn decode(key: &[u8]) -> Result<Key, Malformed> {
+    pub fn decode(key: &[u8]) -> Result<Key, Malformed> {
         let (mut key, mut words) = (Bytes(key), Vec::new());
         while !key.is_empty() {
             words.push(u64::from_be_bytes(key.array()?));
@@ -77,6 +91,8 @@ impl Key {
             [_, 2] => Key::Retired,
             [_, 5] => Key::StagedBelow,
             [_, 6] => Key::WideRows,
+            [_, 7, table, position] => Key::Move(TableId(table), Lsn(position)),
+            [_, TRANSACTION, xid, 2, 1] => Key::Deferred(Xid(Lsn(xid))),
             [_, 3, table] => Key::Markers(TableId(table)),
             [_, TRANSACTION, xid, 0, start, end] => Key::Cut(Xid(Lsn(xid)), Lsn(start)..Lsn(end)),
             [_, TRANSACTION, xid, 1, table] => Key::Estimate(Xid(Lsn(xid)), TableId(table)),
@@ -118,6 +134,7 @@ pub fn transaction_span(xid: Xid) -> Span {
 #[derive(Default)]
 pub struct WriteSummary {
     pub progress: Option<Progress>,
+    pub deferred: Option<DeferredCommit>,
     /// For each table that it wrote, and that has not been vacuumed since it ended.
     pub estimates: BTreeMap<TableId, GarbageEstimate>,
 }
@@ -128,6 +145,7 @@ pub struct Recovered {
     pub mark: Flushed,
     pub staged_below: Lsn,
     pub wide_rows: Option<WideRows>,
+    pub tables_with_moves: BTreeSet<TableId>,
     pub transactions: TransactionTable,
     pub summaries: BTreeMap<Xid, WriteSummary>,
     pub markers: BTreeMap<TableId, GarbageEstimate>,
@@ -153,9 +171,11 @@ impl Recovered {
                 Key::StagedBelow => all.staged_below = value(bytes)?,
                 Key::WideRows => all.wide_rows = Some(value(bytes)?),
                 Key::Markers(table) => drop(all.markers.insert(table, value(bytes)?)),
+                Key::Move(table, _) => drop(all.tables_with_moves.insert(table)),
+                Key::Deferred(xid) => all.summaries.entry(xid).or_default().deferred = Some(value(bytes)?),
                 Key::Cut(xid, range) => all.transactions.entry(xid).cuts.insert(range),
                 Key::Estimate(xid, table) => {
-                    all.transactions.entry(xid).writes_catalog |= table == TableId::CATALOG;
+                    all.transactions.entry(xid).writes_catalog |= table.is_catalog();
                     all.summaries.entry(xid).or_default().estimates.insert(table, value(bytes)?);
                 }
                 Key::Progress(xid) => all.summaries.entry(xid).or_default().progress = Some(value(bytes)?),

@@ -1,10 +1,11 @@
 //! Everything that decides who sees a version. The engine's filters hold it too. As first made it
 //! condemns nothing, which covers compactions that start before recovery has ended.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
-use freshet_types::{Lsn, WideRows};
+use freshet_types::{Lsn, TableId, WideRows};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -27,6 +28,9 @@ pub struct Visibility {
     /// The first damage that the engine has found.
     pub damage: watch::Sender<Option<String>>,
     flushed: Mutex<Flushed>,
+    /// For each table that has had a move, a commit through which all have been filled in, durably. The table's horizon
+    /// does not pass it, since a later move may still need what lies under its old key.
+    moves_filled: Mutex<BTreeMap<TableId, Lsn>>,
     /// The last commit known to write the catalog.
     catalog_commit: AtomicU64,
 }
@@ -46,7 +50,22 @@ impl Visibility {
     }
 
     pub fn collector(&self, seen: VersionsSeen) -> Collector {
-        Collector::new(StatusLookup::new(self.transactions.load()), self.bounds(), seen)
+        let (statuses, bounds) = (StatusLookup::new(self.transactions.load()), self.bounds());
+        // After the bounds: a move that has committed by their horizon is then listed.
+        Collector::new(statuses, bounds, self.moves_filled(), seen)
+    }
+
+    pub fn moves_filled(&self) -> BTreeMap<TableId, Lsn> {
+        self.moves_filled.lock().clone()
+    }
+
+    /// Comes before the move is written, and so before its commit is published.
+    pub fn hold_for_move(&self, table: TableId) {
+        self.moves_filled.lock().entry(table).or_insert_with(|| self.readers.applied());
+    }
+
+    pub fn note_moves_filled(&self, table: TableId, through: Lsn) {
+        self.moves_filled.lock().entry(table).and_modify(|filled| *filled = through.max(*filled));
     }
 
     pub fn wide_rows(&self) -> Option<Arc<WideRows>> {

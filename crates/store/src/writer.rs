@@ -2,12 +2,14 @@
 
 use std::mem::replace;
 
+use freshet_types::partial::PartialRow;
 use freshet_types::wide::ORDINARY_ROW_BYTES_MAX;
-use freshet_types::{Change, Fault, Lsn, Malformed};
+use freshet_types::{Change, Fault, Lsn, Malformed, Op};
 
 use crate::engine::Batch;
-use crate::layout::{Origin, SYSTEM, Stored};
+use crate::layout::{COPIED_POSITION, Origin, SYSTEM, Stored};
 use crate::shared::Shared;
+use crate::system::Key;
 
 /// A full memtable is switched only between batches, and every writer waits for that.
 const BATCH_BYTES: usize = 256 << 10;
@@ -15,12 +17,19 @@ const BATCH_BYTES: usize = 256 << 10;
 pub struct VersionWriter<'a> {
     shared: &'a Shared,
     batch: Batch,
+    /// The rows that tell the vacuum of the moves in `batch`. They are written after it.
+    moves: Batch,
     highest: Lsn,
 }
 
 impl VersionWriter<'_> {
     pub fn new(shared: &Shared, change_bytes: usize) -> VersionWriter<'_> {
-        VersionWriter { shared, batch: Batch::with_capacity(2 * change_bytes.min(BATCH_BYTES)), highest: Lsn::ZERO }
+        VersionWriter {
+            shared,
+            batch: Batch::with_capacity(2 * change_bytes.min(BATCH_BYTES)),
+            moves: Batch::default(),
+            highest: Lsn::ZERO,
+        }
     }
 
     pub fn put(&mut self, position: Lsn, origin: Origin, change: &Change) -> Result<(), Fault> {
@@ -28,18 +37,33 @@ impl VersionWriter<'_> {
             return Err(Malformed("a change names a reserved table").into());
         }
         if change.row.len() > ORDINARY_ROW_BYTES_MAX {
-            self.shared.metadata_writer().note_wide(change)?;
+            self.shared.metadata_writer().note_wide(change.table, change.key, change.row.len())?;
         }
         if self.batch.bytes() >= BATCH_BYTES {
             replace(self, VersionWriter::new(self.shared, BATCH_BYTES)).finish()?;
         }
+        if change.op == Op::Moved {
+            self.note_move(position, change)?;
+        }
+        let position = if change.op == Op::Copied { COPIED_POSITION } else { position };
         self.highest = self.highest.max(position);
         Stored::encode(position, origin, change, |key, value| self.batch.put(key, value));
         Ok(())
     }
 
+    fn note_move(&mut self, position: Lsn, &Change { op, table, key, row }: &Change) -> Result<(), Fault> {
+        let old_key = PartialRow::decode(op, row)?.old_key.expect("a move has an old key");
+        if let Some(bytes) = self.shared.visibility.wide_rows().map(|rows| rows.at(table, old_key)) {
+            self.shared.metadata_writer().note_wide(table, key, bytes)?;
+        }
+        self.shared.visibility.hold_for_move(table);
+        Key::Move(table, position).put(&mut self.moves, &key);
+        Ok(())
+    }
+
     pub fn finish(self) -> Result<(), Fault> {
         self.shared.visibility.flush_boundary.before_write(self.highest);
-        if self.batch.is_empty() { Ok(()) } else { self.shared.engine.write(self.batch) }
+        let mut batches = [self.batch, self.moves].into_iter().filter(|batch| !batch.is_empty());
+        batches.try_for_each(|batch| self.shared.engine.write(batch))
     }
 }

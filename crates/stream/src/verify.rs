@@ -57,14 +57,16 @@ pub async fn answer<V: View + 'static, F: Future<Output = Result<V, Fault>>>(
 
 fn sum(view: &dyn View, table: &Table, Sum { start, end, rows_max, .. }: Sum) -> SqlResult<Summed> {
     let (mut scan, mut summed) = (view.scan(table.id, &KeyRange { start, end })?, Summed::default());
-    let mut encoded = Vec::new();
+    let (mut encoded, mut last_key) = (Vec::new(), Vec::new());
     while let Some((key, row)) = scan.next()? {
-        if summed.rows == rows_max {
+        // A border cannot fall between equal rows of a table that has no key.
+        if summed.rows >= rows_max && key != last_key {
             let values = table.decode_row(row)?;
             let values = table.primary_key.iter().map(|&column| values[column].clone()).collect();
             summed.next = Some(Border { key: key.to_vec(), values });
             break;
         }
+        key.clone_into(&mut last_key);
         encoded.clear();
         Change { op: Op::Insert, table: table.id, key, row }.encode(&mut encoded);
         summed.checksum += Checksum::of(&encoded)?;

@@ -25,6 +25,25 @@ pub enum Op {
     Delete = 3,
     /// Changes nothing: a large transaction's hold on a row that it has not written.
     Lock = 4,
+    /// A row as a [copy](crate::copy) of its table found it. It ranks below every other version, whatever its position.
+    Copied = 5,
+    /// An update that leaves some columns [as they were](crate::partial).
+    Partial = 6,
+    /// An insert that takes some columns [from the row at another key](crate::partial), which the next change deletes.
+    Moved = 7,
+    /// One more row like this, in a table that has no key. What stands for the key is a digest of the row.
+    Increment = 8,
+    /// One fewer. Equal rows share no lock, so increments and decrements come in any order, and are summed.
+    Decrement = 9,
+    /// A count and a row: the sum of the increments and decrements up to here. Only a store's vacuum writes it.
+    Total = 10,
+}
+
+impl Op {
+    /// Whether it belongs to a table that has no key.
+    pub fn is_counted(self) -> bool {
+        matches!(self, Op::Increment | Op::Decrement | Op::Total)
+    }
 }
 
 impl TryFrom<u8> for Op {
@@ -37,6 +56,12 @@ impl TryFrom<u8> for Op {
             2 => Ok(Op::Update),
             3 => Ok(Op::Delete),
             4 => Ok(Op::Lock),
+            5 => Ok(Op::Copied),
+            6 => Ok(Op::Partial),
+            7 => Ok(Op::Moved),
+            8 => Ok(Op::Increment),
+            9 => Ok(Op::Decrement),
+            10 => Ok(Op::Total),
             _ => Err(Malformed("unknown kind of change")),
         }
     }

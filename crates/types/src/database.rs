@@ -58,6 +58,11 @@ pub trait View: Send + Sync {
         Ok(tables)
     }
 
+    /// Whether this view lacks the rows of the table's [copy](crate::copy). If so, it must not be read.
+    fn is_being_copied(&self, _table: TableId) -> SqlResult<bool> {
+        Ok(false)
+    }
+
     fn get(&self, table: TableId, key: &[u8]) -> SqlResult<Option<Vec<u8>>>;
 
     /// Does what [`View::get`] does, and is cheaper over many keys. It must not be kept across a wait.
@@ -113,7 +118,7 @@ pub type Finder<'a> = Box<dyn FnMut(&[u8]) -> SqlResult<Option<Vec<u8>>> + 'a>;
 /// Is given a row, and says whether it wants another. It must not wait.
 pub type Take<'a> = &'a mut dyn FnMut(&[u8]) -> Result<bool, Malformed>;
 
-/// Rows in key order.
+/// Rows in key order. Equal rows of a table that has no key may come with the same one.
 pub trait Scan: Send {
     /// The next key and row.
     fn next(&mut self) -> SqlResult<Option<(&[u8], &[u8])>>;

@@ -4,12 +4,14 @@
 //! on the wire alike, so changing one means raising both [`DISK_VERSION`] and [`WIRE_VERSION`].
 
 pub mod change;
+pub mod copy;
 mod crc;
 pub mod database;
 pub mod fault;
 pub mod frame;
 pub mod key;
 pub mod name;
+pub mod partial;
 pub mod position;
 pub mod record;
 pub mod row;

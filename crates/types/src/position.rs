@@ -108,6 +108,13 @@ pub struct TableId(pub u64);
 impl TableId {
     /// The table of tables: the key is a table's name, the row its encoded [`Table`](crate::Table).
     pub const CATALOG: TableId = TableId(1);
+    /// The tables that are [being copied](crate::copy).
+    pub const COPIES: TableId = TableId(4);
+
+    /// Whether its rows describe other tables.
+    pub fn is_catalog(self) -> bool {
+        self == TableId::CATALOG || self == TableId::COPIES
+    }
 }
 
 /// Drawn at random when a database is made, so that nodes of different databases refuse each other.

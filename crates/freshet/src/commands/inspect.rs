@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use freshet_env::Env;
 use freshet_monitor::text::size;
+use freshet_types::partial::PartialRow;
 use freshet_types::{
     Change, Fault, Frame, Located, Lsn, Op, Record, SourcePosition, Table, TableId, Value, change, row,
 };
@@ -145,7 +146,18 @@ fn describe_change(Change { op, table, key, row }: Change) -> anyhow::Result<Str
             let columns: Vec<_> = columns.into_iter().map(|column| column.name).collect();
             format!("Define table {} as {name} ({})", id.0, columns.join(", "))
         }
-        Op::Insert | Op::Update => {
+        _ if table == TableId::COPIES => {
+            format!("{} copying table {}", if op == Op::Delete { "End" } else { "Begin" }, hex(key))
+        }
+        Op::Partial | Op::Moved => {
+            let PartialRow { old_key, unchanged, row } = PartialRow::decode(op, row)?;
+            let mut values: Vec<_> = row::decode(row)?.iter().map(describe_value).collect();
+            let marked = values.iter_mut().enumerate().filter(|(place, _)| unchanged.contains(place));
+            marked.for_each(|(_, value)| *value = "as before".into());
+            let origin = old_key.map(|key| format!(", from key {}", hex(key))).unwrap_or_default();
+            format!("Update in table {}: ({}){origin}", table.0, values.join(", "))
+        }
+        Op::Insert | Op::Update | Op::Copied | Op::Increment => {
             let values: Vec<_> = row::decode(row)?.iter().map(describe_value).collect();
             format!("{op:?} in table {}: ({})", table.0, values.join(", "))
         }
@@ -155,7 +167,7 @@ fn describe_change(Change { op, table, key, row }: Change) -> anyhow::Result<Str
         Op::Delete if !row.is_empty() => {
             format!("Delete in table {}: key {}, moved to {}", table.0, hex(key), hex(row))
         }
-        Op::Delete | Op::Lock => format!("{op:?} in table {}: key {}", table.0, hex(key)),
+        Op::Delete | Op::Lock | Op::Decrement | Op::Total => format!("{op:?} in table {}: key {}", table.0, hex(key)),
     })
 }
 

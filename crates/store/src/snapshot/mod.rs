@@ -5,9 +5,10 @@ mod scan;
 use std::sync::Arc;
 
 use freshet_types::database::{Finder, Scan, View, Zone};
-use freshet_types::{Fault, KeyRange, Lsn, Op, SqlResult, Table, TableId, WideRows, Xid};
+use freshet_types::{Fault, KeyRange, Lsn, Op, SqlResult, Table, TableId, WideRows, Xid, copy};
 
 use self::scan::RowScan;
+use crate::combine::{self, Count};
 use crate::engine::Access;
 use crate::layout::{self, Origin, Stored, TABLE_BYTES, Target};
 use crate::readers::SnapshotPin;
@@ -98,15 +99,16 @@ impl Snapshot {
         Ok(false)
     }
 
-    /// Walks down the target's row from the cursor, and hands over the version that shows, which
-    /// may be a delete marker. The cursor is left within the row, or just after it.
-    fn find<T>(
+    /// Walks down the target's row from the cursor, and stops at the version that shows, which may be a delete marker.
+    /// Returns its position. If there is none, the cursor is left just after the row.
+    fn find(
         &self,
         VersionCursor { statuses, cursor }: &mut VersionCursor,
         target: &mut Target,
-        found: impl FnOnce(&Stored) -> T,
-    ) -> Result<Option<T>, Fault> {
+    ) -> Result<Option<Lsn>, Fault> {
         let mut ceiling = self.ceiling();
+        target.move_to_position(ceiling);
+        cursor.seek(target.bytes());
         while let Some(entry) = cursor.entry()? {
             let version = Stored::decode(entry)?;
             if version.prefix != target.prefix() {
@@ -118,27 +120,61 @@ impl Snapshot {
                 continue;
             }
             if self.shows(statuses, &version, &mut ceiling)? {
-                return Ok(Some(found(&version)));
+                return Ok(Some(version.position));
             }
             cursor.step();
         }
         Ok(None)
     }
 
-    fn row(&self, table: TableId, key: &[u8]) -> Result<Option<Vec<u8>>, Fault> {
-        let mut target = Target::new(table, key, self.ceiling());
-        let mut look = |mut reading: VersionCursor| {
-            target.move_to_position(self.ceiling());
-            reading.cursor.seek(target.bytes());
-            self.find(&mut reading, &mut target, |version| {
-                (version.position, (version.op != Op::Delete).then(|| version.row.to_vec()))
-            })
-        };
-        let (recent, flush_boundary) = self.shared.read_recent();
-        match look(recent)? {
-            Some((position, row)) if position > flush_boundary => Ok(row),
-            _ => Ok(look(self.read(Access::Row))?.and_then(|(_, row)| row)),
+    /// The row whose newest visible version the cursor is at, and how many times it occurs. The cursor is left in
+    /// that row, or just after it.
+    fn combine(&self, versions: &mut VersionCursor) -> Result<(Vec<u8>, u64), Fault> {
+        let version = Stored::decode(versions.cursor.entry()?.expect("the cursor is at a version"))?;
+        match version.op {
+            Op::Insert | Op::Update | Op::Copied => Ok((version.row.to_vec(), 1)),
+            Op::Delete | Op::Lock => Ok((Vec::new(), 0)),
+            Op::Partial | Op::Moved => Ok((combine::whole_row(&self.shared, versions, self.pin.lsn)?, 1)),
+            Op::Increment | Op::Decrement | Op::Total => {
+                let prefix = version.prefix.to_vec();
+                let Count { rows, row, .. } = Count::read(versions, &prefix, self.pin.lsn)?;
+                let negative = |_| Fault::Inconsistent("a row was deleted more often than it was inserted".into());
+                Ok((row, rows.try_into().map_err(negative)?))
+            }
         }
+    }
+
+    fn row_through(&self, versions: &mut VersionCursor, target: &mut Target) -> Result<Option<Vec<u8>>, Fault> {
+        let found = self.find(versions, target)?.map(|_| self.combine(versions)).transpose()?;
+        Ok(found.filter(|&(_, times)| times > 0).map(|(row, _)| row))
+    }
+
+    fn row(&self, table: TableId, key: &[u8]) -> Result<Option<Vec<u8>>, Fault> {
+        let mut target = Target::new(table, key, Lsn::MAX);
+        let (mut recent, flush_boundary) = self.shared.read_recent();
+        if self.find(&mut recent, &mut target)?.is_some_and(|position| position > flush_boundary) {
+            let version = Stored::decode(recent.cursor.entry()?.expect("the cursor is at a version"))?;
+            match version.op {
+                Op::Insert | Op::Update => return Ok(Some(version.row.to_vec())),
+                Op::Delete => return Ok(None),
+                _ => {}
+            }
+        }
+        self.row_through(&mut self.read(Access::Row), &mut target)
+    }
+
+    /// The tables that are being copied, each with the transaction that does it.
+    pub(crate) fn copies(&self) -> Result<&[(TableId, Xid)], Fault> {
+        let known = &self.pin.definitions.copies;
+        if let Some(copies) = known.get() {
+            return Ok(copies);
+        }
+        let span = layout::table_span(TableId::COPIES);
+        let (mut scan, mut copies) = (RowScan::new(self.clone(), TableId::COPIES, span), Vec::new());
+        while let Some((key, row)) = scan.next_row()? {
+            copies.push(copy::decode(key, row)?);
+        }
+        Ok(known.get_or_init(|| copies))
     }
 }
 
@@ -156,6 +192,10 @@ impl View for Snapshot {
         Ok(if has_own_catalog { read()? } else { self.pin.definitions.get_or_read(name, read)? })
     }
 
+    fn is_being_copied(&self, table: TableId) -> SqlResult<bool> {
+        Ok(self.copies()?.iter().any(|&(copied, _)| copied == table))
+    }
+
     fn get(&self, table: TableId, key: &[u8]) -> SqlResult<Option<Vec<u8>>> {
         Ok(self.row(table, key)?)
     }
@@ -168,10 +208,7 @@ impl View for Snapshot {
                 0 => caching.get_or_insert_with(|| self.read(Access::Row)),
                 _ => passing.get_or_insert_with(|| self.read(Access::PassingRow)),
             };
-            let mut target = Target::new(table, key, self.ceiling());
-            reading.cursor.seek(target.bytes());
-            let row = |version: &Stored| (version.op != Op::Delete).then(|| version.row.to_vec());
-            Ok(self.find(reading, &mut target, row)?.flatten())
+            Ok(self.row_through(reading, &mut Target::new(table, key, Lsn::MAX))?)
         })
     }
 

@@ -10,9 +10,8 @@ use freshet_types::database::{Scan, Take};
 use freshet_types::{Fault, Lsn, Malformed, Op, SqlResult, TableId};
 
 use super::Snapshot;
-use crate::engine::{Access, STEPS_BEFORE_SEEK};
+use crate::engine::{Access, Entry, STEPS_BEFORE_SEEK};
 use crate::layout::{Span, Stored, Target};
-use crate::shared::VersionCursor;
 
 const PAGE_BYTES_MIN: usize = 8 << 10;
 const PAGE_BYTES_MAX: usize = 512 << 10;
@@ -30,6 +29,30 @@ pub struct RowScan {
     /// Where each key starts, where its row starts, and where that ends.
     rows: Vec<[usize; 3]>,
     returned: usize,
+    /// What comes between the page and the rest.
+    repeats: Repeats,
+    /// The page may have a key more than once, so a key does not say where to resume.
+    has_equal_keys: bool,
+}
+
+/// A row of a table that has no key, and how many more times it is to be returned.
+#[derive(Default)]
+struct Repeats {
+    key: Vec<u8>,
+    row: Vec<u8>,
+    times: u64,
+}
+
+impl Repeats {
+    fn show(&mut self, show: &mut impl FnMut(&[u8], &[u8]) -> Result<bool, Malformed>) -> Result<bool, Malformed> {
+        while self.times > 0 {
+            self.times -= 1;
+            if !show(&self.key, &self.row)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
 }
 
 impl RowScan {
@@ -42,7 +65,25 @@ impl RowScan {
             page: Vec::new(),
             rows: Vec::new(),
             returned: 0,
+            repeats: Repeats::default(),
+            has_equal_keys: false,
         }
+    }
+
+    pub fn next_row(&mut self) -> Result<Option<Entry<'_>>, Fault> {
+        while self.returned == self.rows.len() {
+            if self.is_all_read() {
+                return Ok(None);
+            }
+            self.read_page()?;
+        }
+        let [key, row, end] = self.rows[self.returned];
+        self.returned += 1;
+        Ok(Some((&self.page[key..row], &self.page[row..end])))
+    }
+
+    fn is_all_read(&self) -> bool {
+        self.rest.is_empty() && self.repeats.times == 0
     }
 
     fn read_page(&mut self) -> Result<(), Fault> {
@@ -50,11 +91,11 @@ impl RowScan {
         page.clear();
         rows.clear();
         self.returned = 0;
-        self.walk(|version| {
-            let (key, row) = (page.len(), page.len() + version.key().len());
-            page.extend_from_slice(version.key());
-            page.extend_from_slice(version.row);
-            rows.push([key, row, page.len()]);
+        self.walk(|key, row| {
+            let start = page.len();
+            page.extend_from_slice(key);
+            page.extend_from_slice(row);
+            rows.push([start, start + key.len(), page.len()]);
             Ok(page.len() < page_bytes)
         })?;
         (self.page, self.rows) = (page, rows);
@@ -64,15 +105,18 @@ impl RowScan {
     /// Takes rows off the rest, through one cursor, and returns whether `show` still wants more. Each version is
     /// fetched from the cursor once, since that is most of what a scan costs.
     #[inline]
-    fn walk(&mut self, mut show: impl FnMut(&Stored) -> Result<bool, Malformed>) -> Result<bool, Fault> {
+    fn walk(&mut self, mut show: impl FnMut(&[u8], &[u8]) -> Result<bool, Malformed>) -> Result<bool, Fault> {
+        if self.repeats.times > 0 {
+            return Ok(self.repeats.show(&mut show)?);
+        }
         let access = if self.page_bytes < PAGE_BYTES_MAX { Access::Until } else { Access::Bulk };
         self.page_bytes = (4 * self.page_bytes).min(PAGE_BYTES_MAX);
-        let VersionCursor { statuses, cursor } = &mut self.snapshot.read(access(&self.rest.end));
-        cursor.seek(&self.rest.start);
+        let versions = &mut self.snapshot.read(access(&self.rest.end));
+        versions.cursor.seek(&self.rest.start);
         let (mut target, mut visited, mut wants_more) = (Target::default(), 0, true);
         // Versions of the row above the ceiling are passed over, and so are all once one has shown.
         let (mut ceiling, mut passed) = (Lsn::ZERO, 0);
-        while let Some(entry) = cursor.entry()? {
+        while let Some(entry) = versions.cursor.entry()? {
             let version = Stored::decode(entry)?;
             if version.prefix != target.prefix() {
                 if !wants_more || visited == PAGE_ROWS_MAX {
@@ -86,14 +130,24 @@ impl RowScan {
                 passed += 1;
                 if passed % STEPS_BEFORE_SEEK == 0 {
                     target.move_to_position(ceiling);
-                    cursor.seek(target.bytes());
+                    versions.cursor.seek(target.bytes());
                     continue;
                 }
-            } else if self.snapshot.shows(statuses, &version, &mut ceiling)? {
-                wants_more = version.op == Op::Delete || show(&version)?;
+            } else if self.snapshot.shows(&mut versions.statuses, &version, &mut ceiling)? {
                 ceiling = Lsn::ZERO;
+                match version.op {
+                    Op::Insert | Op::Update | Op::Copied => wants_more = show(version.key(), version.row)?,
+                    Op::Delete => {}
+                    _ => {
+                        let (key, (row, times)) = (version.key().to_vec(), self.snapshot.combine(versions)?);
+                        self.has_equal_keys |= times > 1;
+                        self.repeats = Repeats { key, row, times };
+                        wants_more = self.repeats.show(&mut show)?;
+                        continue;
+                    }
+                }
             }
-            cursor.step();
+            versions.cursor.step();
         }
         self.rest.start.clone_from(&self.rest.end);
         Ok(wants_more)
@@ -102,15 +156,7 @@ impl RowScan {
 
 impl Scan for RowScan {
     fn next(&mut self) -> SqlResult<Option<(&[u8], &[u8])>> {
-        while self.returned == self.rows.len() {
-            if self.rest.is_empty() {
-                return Ok(None);
-            }
-            self.read_page()?;
-        }
-        let [key, row, end] = self.rows[self.returned];
-        self.returned += 1;
-        Ok(Some((&self.page[key..row], &self.page[row..end])))
+        Ok(self.next_row()?)
     }
 
     fn feed(&mut self, take: Take<'_>) -> SqlResult<bool> {
@@ -119,8 +165,8 @@ impl Scan for RowScan {
             self.returned += 1;
             wants_more = take(&self.page[row..end])?;
         }
-        while wants_more && !self.rest.is_empty() {
-            wants_more = self.walk(|version| take(version.row))?;
+        while wants_more && !self.is_all_read() {
+            wants_more = self.walk(|_, row| take(row))?;
         }
         Ok(wants_more)
     }
@@ -130,7 +176,7 @@ impl Scan for RowScan {
     }
 
     fn rest(&mut self) {
-        if self.page.capacity() <= 2 * PAGE_BYTES_MIN {
+        if self.page.capacity() <= 2 * PAGE_BYTES_MIN || self.has_equal_keys {
             self.page_bytes = PAGE_BYTES_MIN;
             return;
         }

@@ -4,12 +4,17 @@
 //! A table is vacuumed when its garbage is worth the reading. If there is much, each slice is compacted
 //! first. Either way the slice is then *read*, and whatever garbage is left is deleted by name. That
 //! reading is the proof on which a transaction's entry is retired; no compaction is taken on trust.
+//!
+//! A table that is being copied is left alone: a delete marker must outlast the copied row that is yet to come beneath.
+
+mod moves;
+mod totals;
 
 use std::collections::BTreeSet;
 use std::mem::take;
 use std::time::Duration;
 
-use freshet_types::{Change, Fault, Lsn, Op, Table, TableId, Xid};
+use freshet_types::{Change, Fault, Lsn, Op, Table, TableId, Xid, copy};
 use tokio::task::yield_now;
 use tokio::time::sleep;
 
@@ -18,8 +23,7 @@ use crate::estimate::GarbageEstimate;
 use crate::garbage::{Disposition, VersionsSeen};
 use crate::layout::{self, Origin, Span, Stored};
 use crate::metadata::VacuumWork;
-use crate::shared::Shared;
-use crate::shared::TaskAccess;
+use crate::shared::{Shared, TaskAccess};
 use crate::transactions::VersionStatus;
 use crate::{split, system};
 
@@ -46,8 +50,12 @@ pub async fn vacuum(access: &TaskAccess) -> Result<(), Fault> {
         remove_table(access, table).await?;
     }
     retire(access).await?;
+    let copying = access.with(|shared| tables_being_copied(shared, bounds.horizon))?;
+    moves::fill_in(access, bounds.horizon, &copying).await?;
     for (table, work) in access.with(|shared| Ok(shared.metadata_writer().vacuum_work(&bounds)))? {
-        vacuum_table(access, table, work).await?;
+        if !copying.contains(&table) {
+            vacuum_table(access, table, work).await?;
+        }
     }
     retire(access).await
 }
@@ -71,11 +79,21 @@ async fn vacuum_table(access: &TaskAccess, table: TableId, mut work: VacuumWork)
     if span_bytes > CHEAP_SPAN_BYTES.max(weight * EFFORT_MAX) {
         return Ok(());
     }
+    let is_counted = access.with(|shared| totals::is_counted(shared, &span_of(&work.estimates)))?;
+    let settled_below =
+        access.with(|shared| Ok(shared.metadata_writer().settled_below(&shared.visibility.bounds())))?;
+    if is_counted && work.transactions.is_empty() && work.estimates.iter().all(|it| it.since > settled_below) {
+        return Ok(());
+    }
     let compacts = work.garbage_bytes >= COMPACTED_BYTES_MIN.max(span_bytes / EFFORT_MAX);
 
     work.estimates.extend(access.with(|shared| Ok(shared.metadata_writer().start_vacuum(table)))?);
     let mut left = Left::default();
     for slice in access.with(|shared| split::slices(&*shared.engine, &span_of(&work.estimates), SLICE_BYTES))? {
+        let mut rest = slice.clone();
+        while is_counted && !rest.is_empty() {
+            step(access, |shared| totals::write(shared, table, &mut rest)).await?;
+        }
         if compacts {
             step(access, |shared| shared.engine.compact(&slice)).await?;
         }
@@ -127,7 +145,7 @@ fn delete_garbage(shared: &Shared, table: TableId, rest: &mut Span, left: &mut L
             version.prefix.clone_into(&mut row.prefix);
             row.needs_vacuum = false;
         }
-        row.needs_vacuum |= version.op == Op::Delete || matches!(version.origin, Origin::Staged(_));
+        row.needs_vacuum |= matches!(version.op, Op::Delete | Op::Total) || matches!(version.origin, Origin::Staged(_));
         match collector.disposition(&version) {
             Disposition::Void | Disposition::Shadowed if row.needs_vacuum => versions.delete(entry.0),
             Disposition::SpentMarker => row.spent_marker = Some(entry.0.to_vec()),
@@ -178,6 +196,23 @@ fn delete_rows(shared: &Shared, rest: &mut Span) -> Result<(), Fault> {
     }
     rest.start = cursor.entry()?.map_or(&*rest.end, |(key, _)| key).to_vec();
     shared.engine.write(batch)
+}
+
+/// Those whose copy has not ended by the horizon, and so may still be written.
+fn tables_being_copied(shared: &Shared, horizon: Lsn) -> Result<BTreeSet<TableId>, Fault> {
+    let (span, mut copying) = (layout::table_span(TableId::COPIES), BTreeSet::new());
+    let (transactions, mut cursor) =
+        (shared.visibility.transactions.load(), shared.engine.cursor(Access::Until(&span.end)));
+    cursor.seek(&span.start);
+    while let Some(entry) = cursor.entry()? {
+        let version = Stored::decode(entry)?;
+        if version.op == Op::Insert {
+            let (table, xid) = copy::decode(version.key(), version.row)?;
+            copying.extend(transactions.get(xid).filter(|copy| !copy.status.has_ended_by(horizon)).map(|_| table));
+        }
+        cursor.step();
+    }
+    Ok(copying)
 }
 
 /// The tables that hold versions which nobody can reach again.

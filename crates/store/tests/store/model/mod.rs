@@ -4,6 +4,8 @@
 //! ahead or at the last moment, writing things twice and out of order, committing before it publishes,
 //! and crashing. Meanwhile readers come and go, and garbage is collected in every way there is.
 
+mod postgres;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -18,6 +20,7 @@ use crate::rig::{self, Rig, key};
 const TABLES: [TableId; 2] = [TableId(2), TableId(3)];
 const KEYS: u64 = 12;
 
+/// The second and later of equal rows have a suffix after their eight bytes of key.
 type Place = (TableId, Vec<u8>);
 type Rows = BTreeMap<Place, Vec<u8>>;
 type Scanned = Vec<(Vec<u8>, Vec<u8>)>;
@@ -44,6 +47,7 @@ struct State {
     committed: BTreeMap<Place, (Lsn, Version)>,
     /// Each open transaction's uncut writes.
     open: BTreeMap<Xid, Vec<Write>>,
+    being_copied: Vec<TableId>,
 }
 
 impl State {
@@ -146,6 +150,7 @@ struct Follower<'a> {
     written: usize,
     /// Nothing later than `written` is in the store, so lockers must see exactly that state.
     is_exact_from: usize,
+    has_lockers: bool,
     readers: Vec<(Snapshot, Rows)>,
     zone_versions: Vec<(ZoneVersion, Scanned)>,
 }
@@ -240,10 +245,17 @@ impl Follower<'_> {
     fn check_readers(&mut self) {
         for (snapshot, rows) in &self.readers {
             for table in TABLES {
+                let being_copied =
+                    &self.log[..self.steps_through(snapshot.lsn())].last().map(|it| &it.state.being_copied);
+                let is_being_copied = being_copied.is_some_and(|tables| tables.contains(&table));
+                assert_eq!(snapshot.is_being_copied(table).unwrap(), is_being_copied);
+                if is_being_copied {
+                    continue;
+                }
                 let [start, end] = [0; 2].map(|_| key(self.random.random_range(0..=KEYS)));
                 for range in [KeyRange::default(), KeyRange { start, end: Some(end) }] {
                     let within = rows.iter().filter(|((id, key), _)| *id == table && range.contains(key));
-                    let expected: Vec<_> = within.map(|((_, key), row)| (key.clone(), row.clone())).collect();
+                    let expected: Vec<_> = within.map(|((_, key), row)| (key[..8].to_vec(), row.clone())).collect();
                     assert_eq!(rig::scan(snapshot, table, &range), expected, "at {}", snapshot.lsn());
                 }
                 for zone in snapshot.zones(table, &KeyRange::default()) {
@@ -284,7 +296,7 @@ impl Follower<'_> {
                 self.check_readers();
                 self.readers.swap_remove(self.random.random_range(0..self.readers.len()));
             }
-            17..22 if self.written > self.is_exact_from => self.check_as_primary(),
+            17..22 if self.has_lockers && self.written > self.is_exact_from => self.check_as_primary(),
             22..24 => {
                 if let Some(&xid) = self.state_after(self.written).open.keys().choose(&mut self.random) {
                     let ahead = (self.written + self.random.random_range(0..10)).min(self.log.len());
@@ -312,16 +324,26 @@ impl Follower<'_> {
     }
 }
 
-async fn follow(rig: &Rig, seed: u64) {
+#[derive(Clone, Copy, PartialEq)]
+enum Source {
+    Primary,
+    Postgres,
+}
+
+async fn follow(rig: &Rig, seed: u64, source: Source) {
     println!("seed {seed}");
     let mut random = StdRng::seed_from_u64(seed);
-    let log = draw_log(&mut random, 300);
+    let log = match source {
+        Source::Primary => draw_log(&mut random, 300),
+        Source::Postgres => postgres::draw_log(&mut random, 300),
+    };
     let mut follower = Follower {
         log: &log,
         random,
         store: rig.create(),
         written: 0,
         is_exact_from: 0,
+        has_lockers: source == Source::Primary,
         readers: vec![],
         zone_versions: vec![],
     };
@@ -347,18 +369,35 @@ async fn follow(rig: &Rig, seed: u64) {
         let markers = (0..KEYS).filter_map(|number| newest.find(&key(number)).unwrap().committed);
         assert_eq!(markers.filter(|(_, version)| version.op == Op::Delete).count(), 0);
     }
+    if source == Source::Postgres {
+        postgres::check_settled(&store, &last.state.rows(None));
+    }
 }
 
 #[test]
 fn random_histories_on_the_simulated_engine() {
     for seed in 0..300 {
-        rig::simulated(seed, async |rig| follow(rig, seed).await);
+        rig::simulated(seed, async |rig| follow(rig, seed, Source::Primary).await);
     }
 }
 
 #[test]
 fn random_histories_on_rocksdb() {
     for seed in 1000..1010 {
-        rig::on_rocks(async |rig| follow(rig, seed).await);
+        rig::on_rocks(async |rig| follow(rig, seed, Source::Primary).await);
+    }
+}
+
+#[test]
+fn random_histories_from_postgres_on_the_simulated_engine() {
+    for seed in 2000..2300 {
+        rig::simulated(seed, async |rig| follow(rig, seed, Source::Postgres).await);
+    }
+}
+
+#[test]
+fn random_histories_from_postgres_on_rocksdb() {
+    for seed in 3000..3010 {
+        rig::on_rocks(async |rig| follow(rig, seed, Source::Postgres).await);
     }
 }

@@ -1,0 +1,149 @@
+//! Makes a row of several versions, where the newest alone does not say what it is.
+//!
+//! ```text
+//! notes, 7, position 950   Partial   (7, 'seen', as before)        visits, #a1, position 950   Decrement
+//! notes, 7, position 610   Partial   (7, 'new', as before)         visits, #a1, position 610   Increment
+//! notes, 7, position 420   Moved     (7, 'new', as before) from 3  visits, #a1, position 420   Total 5
+//! notes, 3, position 110   Insert    (3, 'new', 'a long text')     visits, #a1, position 110   garbage
+//! ```
+//!
+//! On the left, the long text comes from the highest visible version that has it. On the right, five rows are equal.
+//! Applying stays a blind write. The cost falls on readers, until compactions drop the versions in between, and the
+//! vacuum fills in moved rows and writes totals.
+
+use freshet_types::partial::{PartialRow, RowAssembler};
+use freshet_types::wire::{Cursor, put_varint};
+use freshet_types::{Fault, Lsn, Malformed, Op};
+
+use crate::engine::Access;
+use crate::layout::{Stored, TABLE_BYTES, Target};
+use crate::shared::{Shared, VersionCursor};
+use crate::transactions::VersionStatus;
+
+pub enum Assembled {
+    Whole(Vec<u8>),
+    /// The rest is under another key, where this cursor was not to go.
+    Elsewhere,
+    /// No earlier version has the value.
+    Lost,
+}
+
+/// The row whose newest visible version the cursor is at, for a snapshot at `lsn`. The cursor is left in that row,
+/// or just after it.
+pub fn whole_row(shared: &Shared, versions: &mut VersionCursor, lsn: Lsn) -> Result<Vec<u8>, Fault> {
+    let newest = versions.cursor.entry()?.expect("the cursor is at a version").0.to_vec();
+    let mut assembled = assemble(versions, lsn, false)?;
+    if let Assembled::Elsewhere = assembled {
+        // One cursor must see both keys: the old key's versions may go as soon as the vacuum has filled in the new.
+        let mut versions = shared.read(Access::Row);
+        versions.cursor.seek(&newest);
+        assembled = assemble(&mut versions, lsn, true)?;
+    }
+    match assembled {
+        Assembled::Whole(row) => Ok(row),
+        _ => Err(Fault::Inconsistent("no earlier version of a row has the value that an update left unchanged".into())),
+    }
+}
+
+/// Goes down from the version that the cursor is at, through those committed by `lsn`.
+pub fn assemble(versions: &mut VersionCursor, lsn: Lsn, follows_moves: bool) -> Result<Assembled, Fault> {
+    let VersionCursor { statuses, cursor } = versions;
+    let (mut target, mut assembler) = (Target::default(), None::<RowAssembler>);
+    cursor.entry()?.map(Stored::decode).transpose()?.inspect(|newest| target.move_to_row(newest.prefix));
+    while let Some(entry) = cursor.entry()? {
+        let version = Stored::decode(entry)?;
+        if version.prefix != target.prefix() {
+            break;
+        }
+        if !is_committed_by(statuses.of(&version), lsn) || version.op == Op::Lock {
+            cursor.step();
+            continue;
+        }
+        if version.op == Op::Delete {
+            break;
+        }
+        let partial = PartialRow::decode(version.op, version.row)?;
+        let old_key = partial.old_key;
+        match &mut assembler {
+            Some(assembler) => assembler.fill_from(&partial)?,
+            None => assembler = Some(RowAssembler::new(partial)),
+        }
+        if let Some(whole) = assembler.take_if(|assembler| assembler.is_whole()) {
+            return Ok(Assembled::Whole(whole.finish()));
+        }
+        match old_key {
+            None => cursor.step(),
+            Some(_) if !follows_moves => return Ok(Assembled::Elsewhere),
+            Some(old_key) => {
+                target.move_to_row(&[&version.prefix[..TABLE_BYTES], old_key].concat());
+                target.move_to_position(Lsn(version.position.0.saturating_sub(1)));
+                cursor.seek(target.bytes());
+            }
+        }
+    }
+    Ok(Assembled::Lost)
+}
+
+/// The sum of some versions of one row of a table that has no key.
+#[derive(Default)]
+pub struct Count {
+    pub rows: i64,
+    /// How many versions were summed.
+    pub versions: u64,
+    /// Empty if they were all decrements.
+    pub row: Vec<u8>,
+}
+
+impl Count {
+    /// Sums the versions committed by `lsn`, from the one that the cursor is at, down to a total. The cursor is left
+    /// in that row, or just after it.
+    pub fn read(
+        VersionCursor { statuses, cursor }: &mut VersionCursor,
+        prefix: &[u8],
+        lsn: Lsn,
+    ) -> Result<Count, Fault> {
+        let mut count = Count::default();
+        while let Some(entry) = cursor.entry()? {
+            let version = Stored::decode(entry)?;
+            if version.prefix != prefix {
+                break;
+            }
+            if is_committed_by(statuses.of(&version), lsn) {
+                let (rows, row) = Count::decode(&version)?;
+                (count.rows, count.versions) = (count.rows.saturating_add(rows), count.versions + 1);
+                if count.row.is_empty() {
+                    count.row.extend_from_slice(row);
+                }
+                if version.op == Op::Total {
+                    break;
+                }
+            }
+            cursor.step();
+        }
+        Ok(count)
+    }
+
+    /// What one version adds, and its row.
+    pub fn decode<'a>(version: &Stored<'a>) -> Result<(i64, &'a [u8]), Malformed> {
+        let mut row = Cursor(version.row);
+        let rows = match version.op {
+            Op::Increment => 1,
+            Op::Decrement => -1,
+            Op::Total => row.varint()?.try_into().map_err(|_| Malformed("a total is out of range"))?,
+            _ => return Err(Malformed("a table with no key has a version with one")),
+        };
+        Ok((rows, row.0))
+    }
+
+    /// The row of an [`Op::Total`]. A negative sum has none.
+    pub fn to_total(&self) -> Option<Vec<u8>> {
+        let mut total = Vec::new();
+        put_varint(&mut total, self.rows.try_into().ok()?);
+        total.extend_from_slice(if self.rows == 0 { &[] } else { &self.row });
+        Some(total)
+    }
+}
+
+pub fn is_committed_by(status: VersionStatus, lsn: Lsn) -> bool {
+    matches!(status, VersionStatus::Committed(at) | VersionStatus::Retired(at) if at <= lsn)
+}

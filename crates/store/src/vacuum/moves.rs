@@ -1,0 +1,100 @@
+//! Fills in the rows that changed their key and left a column unchanged, so that what lies under the old key can go.
+//!
+//! The whole row takes the moved version's place in the engine. That is done only for commits behind the horizon, which
+//! no replay writes again. The table's own horizon moves on only once the rows are in files, since a compaction that
+//! drops the old key's versions is not undone by a crash.
+
+use std::collections::BTreeSet;
+
+use freshet_types::{Change, Fault, Lsn, Op, TableId};
+
+use super::step;
+use crate::combine::{self, Assembled};
+use crate::engine::{Access, Batch};
+use crate::layout::{Origin, Span, Stored, Target};
+use crate::shared::{Shared, TaskAccess};
+use crate::system::{self, Key};
+use crate::transactions::VersionStatus;
+
+/// One step ends after so many moves, or once it has read about so much.
+const STEP_MOVES: usize = 1 << 10;
+const STEP_BYTES: usize = 1 << 20;
+
+enum Outcome {
+    /// It is filled in, or void.
+    Done,
+    /// It has not committed by the horizon.
+    Later,
+    /// It has, and cannot be filled in yet.
+    Blocked,
+}
+
+pub async fn fill_in(access: &TaskAccess, horizon: Lsn, copying: &BTreeSet<TableId>) -> Result<(), Fault> {
+    let tables = access.with(|shared| Ok(shared.visibility.moves_filled()))?.into_keys();
+    let mut filled = Vec::new();
+    for table in tables.filter(|table| !copying.contains(table)) {
+        let (mut rest, mut is_blocked) =
+            (Key::Move(table, Lsn::ZERO).encode()..Key::Move(table, horizon).encode(), false);
+        while !rest.is_empty() {
+            is_blocked |= step(access, |shared| fill_some(shared, horizon, &mut rest)).await?;
+        }
+        if !is_blocked {
+            filled.push(table);
+        }
+    }
+    if filled.is_empty() {
+        return Ok(());
+    }
+    access.with(|shared| {
+        let note = |()| filled.iter().for_each(|&table| shared.visibility.note_moves_filled(table, horizon));
+        shared.flush().map(note).or_else(Fault::unless_full_disk)
+    })
+}
+
+/// Takes the first moves of `rest`, and moves it on. Returns whether one of them was blocked.
+fn fill_some(shared: &Shared, horizon: Lsn, rest: &mut Span) -> Result<bool, Fault> {
+    let mut is_blocked = false;
+    let (mut moves, mut rows, mut done) =
+        (shared.engine.cursor(Access::Bulk(&rest.end)), Batch::default(), Batch::default());
+    moves.seek(&rest.start);
+    for _ in 0..STEP_MOVES {
+        let Some((name, key)) = moves.entry()?.filter(|_| rows.bytes() < STEP_BYTES) else { break };
+        let Key::Move(table, position) = Key::decode(name)? else { unreachable!("the span holds only moves") };
+        match fill(shared, horizon, (table, &system::value::<Vec<u8>>(key)?, position), &mut rows)? {
+            Outcome::Done => done.delete(name),
+            Outcome::Later => {}
+            Outcome::Blocked => is_blocked = true,
+        }
+        moves.step();
+    }
+    rest.start = moves.entry()?.map_or(&*rest.end, |(name, _)| name).to_vec();
+    [rows, done].into_iter().filter(|batch| !batch.is_empty()).try_for_each(|batch| shared.engine.write(batch))?;
+    Ok(is_blocked)
+}
+
+fn fill(
+    shared: &Shared,
+    horizon: Lsn,
+    (table, key, position): (TableId, &[u8], Lsn),
+    rows: &mut Batch,
+) -> Result<Outcome, Fault> {
+    let (target, mut versions) = (Target::new(table, key, position), shared.read(Access::Row));
+    versions.cursor.seek(target.bytes());
+    let found =
+        versions.cursor.entry()?.filter(|(found, _)| *found == target.bytes()).map(Stored::decode).transpose()?;
+    let Some(version) = found.filter(|version| version.op == Op::Moved) else { return Ok(Outcome::Done) };
+    let origin = version.origin;
+    match versions.statuses.of(&version) {
+        VersionStatus::Void => return Ok(Outcome::Done),
+        status if !combine::is_committed_by(status, horizon) => return Ok(Outcome::Later),
+        // A write of it that is still in flight would undo ours.
+        _ if matches!(origin, Origin::Staged(xid) if versions.statuses.is_held(xid)) => return Ok(Outcome::Blocked),
+        _ => {}
+    }
+    // Only a table whose copy was given up lacks the old row. Nobody reads it, and it is about to be dropped.
+    let Assembled::Whole(row) = combine::assemble(&mut versions, horizon, true)? else { return Ok(Outcome::Blocked) };
+    Stored::encode(position, origin, &Change { op: Op::Insert, table, key, row: &row }, |key, value| {
+        rows.put(key, value)
+    });
+    Ok(Outcome::Done)
+}
