@@ -92,6 +92,11 @@ impl ReadOnly for Reading {
         Ok(view)
     }
 
+    fn forget_snapshot(&mut self, is_used: bool) -> bool {
+        self.view.take_if(|_| !is_used);
+        self.view.is_none()
+    }
+
     fn refusal(&self) -> SqlError {
         SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, "cannot write on a replica")
             .with_hint("Send this statement to the primary.")

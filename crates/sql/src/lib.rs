@@ -20,5 +20,6 @@ pub mod setting;
 pub mod statement;
 pub mod syntax;
 pub mod system;
+pub mod table_wait;
 pub mod threads;
 pub mod wait;

@@ -98,6 +98,7 @@ impl<'a> Reference<'a> {
             if name.schema != PG_CATALOG
                 && let Some(table) = view.table(&name.spelled())?
             {
+                view.check_available(&table)?;
                 return Ok(Some(Found::Stored(table)));
             }
         }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 
-use crate::{Checksum, KeyRange, Lsn, Malformed, SqlError, SqlResult, Table, TableId, WideRows};
+use crate::{Checksum, KeyRange, Lsn, Malformed, SqlError, SqlResult, Table, TableId, TableState, WideRows};
 
 #[async_trait]
 pub trait Database: Send + Sync {
@@ -49,6 +49,16 @@ pub trait View: Send + Sync {
     fn lsn(&self) -> Lsn;
 
     fn table(&self, name: &str) -> SqlResult<Option<Arc<Table>>>;
+
+    /// Fails unless this view has the table's rows. Every statement asks it of each table that it reads.
+    fn check_available(&self, table: &Table) -> SqlResult<()> {
+        table.state.check_streaming(&table.name)?;
+        match self.is_being_copied(table.id)? {
+            true => TableState::Copying { reason: "this replica lacks some of its rows".into() }
+                .check_streaming(&table.name),
+            false => Ok(()),
+        }
+    }
 
     fn tables(&self) -> SqlResult<Vec<Arc<Table>>> {
         let (mut scan, mut tables) = (self.scan(TableId::CATALOG, &KeyRange::default())?, Vec::new());
@@ -183,6 +193,12 @@ pub trait Transaction: Send {
         self.view(after).await
     }
 
+    /// Lets the next view be a later one, for a statement that starts again. Under REPEATABLE READ that is
+    /// refused if `is_used`: an earlier statement has seen the snapshot.
+    fn forget_view(&mut self, _is_used: bool) -> bool {
+        false
+    }
+
     /// Fails with `25006` on a replica.
     fn writer(&mut self) -> SqlResult<&mut dyn Writer>;
 
@@ -202,6 +218,11 @@ pub trait Transaction: Send {
 pub trait ReadOnly: Send {
     fn snapshot(&mut self) -> SqlResult<Arc<dyn View>>;
 
+    /// See [`Transaction::forget_view`].
+    fn forget_snapshot(&mut self, _is_used: bool) -> bool {
+        true
+    }
+
     /// What a write is told.
     fn refusal(&self) -> SqlError;
 }
@@ -210,6 +231,10 @@ pub trait ReadOnly: Send {
 impl<T: ReadOnly> Transaction for T {
     async fn view(&mut self, _: Lsn) -> SqlResult<Arc<dyn View>> {
         self.snapshot()
+    }
+
+    fn forget_view(&mut self, is_used: bool) -> bool {
+        self.forget_snapshot(is_used)
     }
 
     fn writer(&mut self) -> SqlResult<&mut dyn Writer> {

@@ -20,6 +20,7 @@ pub mod schema;
 pub mod source_position;
 pub mod sql_error;
 pub mod sql_type;
+pub mod table_state;
 pub mod value;
 pub mod wide;
 pub mod wire;
@@ -37,6 +38,7 @@ pub use schema::{Column, Table};
 pub use source_position::{CommitRecord, SourcePosition};
 pub use sql_error::{SqlError, SqlResult, SqlState};
 pub use sql_type::Type;
+pub use table_state::TableState;
 pub use value::{Numeric, Value};
 pub use wide::WideRows;
 

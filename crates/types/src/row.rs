@@ -1,7 +1,7 @@
 //! A row's bytes: each column's value in order, behind a tag, key columns included.
 //!
-//! Columns are only ever added, so the number of values is the row's schema version. A row that is
-//! shorter than its table reads [`Column::missing`](crate::Column::missing) for the rest.
+//! A column keeps its place in the row for good, so neither adding nor dropping one rewrites a row.
+//! [`Column::read`](crate::Column::read) skips the places of dropped columns, and fills in a row that ends early.
 
 use crate::wire::{Cursor, put_counted, put_signed};
 use crate::{Malformed, Numeric, Value};

@@ -3,7 +3,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Malformed, TableId, TableName, Type, Value, key, row};
+use crate::row::Field;
+use crate::wire::Cursor;
+use crate::{Malformed, TableId, TableName, TableState, Type, Value, key};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Column {
@@ -14,6 +16,26 @@ pub struct Column {
     pub default: Option<String>,
     /// The column's value in rows that were written before it was added.
     pub missing: Value,
+    /// In a stored row, how many values of no column lie just before this one's. Dropping a column rewrites no row.
+    pub gap: u16,
+}
+
+impl Column {
+    /// Nullable, and with no default.
+    pub fn new(name: impl Into<String>, ty: Type) -> Column {
+        Column { name: name.into(), ty, not_null: false, default: None, missing: Value::Null, gap: 0 }
+    }
+
+    /// This column's value in a stored row, from which those of the earlier columns have been read.
+    #[inline(always)]
+    pub fn read<'a>(&'a self, row: &mut Cursor<'a>) -> Result<Field<'a>, Malformed> {
+        for _ in 0..self.gap {
+            if !row.is_empty() {
+                Field::decode(row)?;
+            }
+        }
+        if row.is_empty() { Ok(Field::from(&self.missing)) } else { Field::decode(row) }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -24,9 +46,18 @@ pub struct Table {
     pub columns: Vec<Column>,
     /// Indexes into `columns`. If there are none, each row has a hidden key.
     pub primary_key: Vec<usize>,
+    /// Its partitions, or the tables that inherit from it. A query of it reads them too, and finds their columns by name.
+    pub children: Vec<String>,
+    pub state: TableState,
 }
 
 impl Table {
+    /// With no columns yet.
+    pub fn new(id: TableId, name: impl Into<String>) -> Table {
+        let (columns, primary_key, children, state) = Default::default();
+        Table { id, name: name.into(), columns, primary_key, children, state }
+    }
+
     /// The key of the named table's row in [`TableId::CATALOG`].
     pub fn catalog_key(name: &str) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(name.len() + 2);
@@ -59,10 +90,8 @@ impl Table {
 
     /// One value for each column, whenever the row was written.
     pub fn decode_row(&self, bytes: &[u8]) -> Result<Vec<Value>, Malformed> {
-        let mut values = row::decode(bytes)?;
-        let later = self.columns.get(values.len()..).ok_or(Malformed("a row has more columns than its table"))?;
-        values.extend(later.iter().map(|column| column.missing.clone()));
-        Ok(values)
+        let mut row = Cursor(bytes);
+        self.columns.iter().map(|column| column.read(&mut row)?.to_value()).collect()
     }
 
     /// The primary key of a row of this table, which must have one.

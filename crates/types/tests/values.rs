@@ -102,10 +102,23 @@ proptest! {
 
 #[test]
 fn a_row_from_before_add_column_reads_the_missing_value() {
-    let column =
-        |name: &str, missing| Column { name: name.into(), ty: Type::Int8, not_null: false, default: None, missing };
+    let column = |name: &str, missing| Column {
+        name: name.into(),
+        ty: Type::Int8,
+        not_null: false,
+        default: None,
+        missing,
+        gap: 0,
+    };
     let columns = vec![column("id", Value::Null), column("added", Value::Int(7))];
-    let table = Table { id: TableId(9), name: "orders".into(), columns, primary_key: vec![0] };
+    let table = Table {
+        id: TableId(9),
+        name: "orders".into(),
+        columns,
+        primary_key: vec![0],
+        children: Vec::new(),
+        state: Default::default(),
+    };
     assert_eq!(Table::from_catalog_row(&table.to_catalog_row()).as_ref(), Ok(&table));
 
     let mut bytes = Vec::new();

@@ -91,10 +91,23 @@ fn sample_row() -> Vec<u8> {
 }
 
 fn sample_table() -> Table {
-    let column =
-        |ty| Column { name: "c".into(), ty, not_null: false, default: Some("1".into()), missing: Value::Int(1) };
+    let column = |ty| Column {
+        name: "c".into(),
+        ty,
+        not_null: false,
+        default: Some("1".into()),
+        missing: Value::Int(1),
+        gap: 0,
+    };
     let columns = [Type::Int8, Type::Numeric(Some((9, 2))), Type::Varchar(Some(5))].map(column).to_vec();
-    Table { id: TableId(2), name: "t".into(), columns, primary_key: vec![0] }
+    Table {
+        id: TableId(2),
+        name: "t".into(),
+        columns,
+        primary_key: vec![0],
+        children: Vec::new(),
+        state: Default::default(),
+    }
 }
 
 /// The large transaction of [`story`] that commits.

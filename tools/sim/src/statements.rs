@@ -98,6 +98,7 @@ impl Session {
                     not_null: false,
                     default: None,
                     missing: Value::Null,
+                    gap: 0,
                 };
                 table.columns.push(column);
                 self.define(name, Some(table)).await
@@ -109,7 +110,7 @@ impl Session {
     /// CREATE TABLE, or TRUNCATE.
     async fn replace(&mut self, name: &'static str) -> SqlResult<TableId> {
         let id = self.writer().new_table_id()?;
-        self.define(name, Some(Table { id, name: name.into(), columns: Vec::new(), primary_key: Vec::new() })).await?;
+        self.define(name, Some(Table::new(id, name))).await?;
         Ok(id)
     }
 

@@ -61,10 +61,17 @@ impl Replicated {
         let TableSchema { columns, key, .. } = &self.definition;
         let column = |index: usize| {
             let (name, is_key) = (columns[index].name.clone(), key.contains(&index));
-            Column { name, ty: columns[index].ty(is_key), not_null: is_key, default: None, missing: Value::Null }
+            Column {
+                name,
+                ty: columns[index].ty(is_key),
+                not_null: is_key,
+                default: None,
+                missing: Value::Null,
+                gap: 0,
+            }
         };
         let columns = (0..self.width).map(column).collect();
-        Table { id: self.id, name: self.definition.name(), columns, primary_key: key.clone() }
+        Table { columns, primary_key: key.clone(), ..Table::new(self.id, self.definition.name()) }
     }
 
     /// The change that gives replicas this definition.

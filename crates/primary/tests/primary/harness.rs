@@ -120,7 +120,7 @@ impl Txn {
     pub async fn create(&mut self, name: &str) -> SqlResult<()> {
         let writer = self.writer();
         writer.lock_table(name, TableLock::Exclusive).await?;
-        let table = Table { id: writer.new_table_id()?, name: name.into(), columns: vec![], primary_key: vec![] };
+        let table = Table::new(writer.new_table_id()?, name);
         writer.define_table(name, Some(table)).await
     }
 

@@ -20,7 +20,6 @@ use datafusion::prelude::SessionConfig;
 use freshet_sql::memory::{Claim, RowReservation};
 use freshet_types::SqlResult;
 use freshet_types::database::{Scan, Zone};
-use freshet_types::row::Field;
 use freshet_types::wide::ORDINARY_ROW_BYTES_MAX;
 use freshet_types::wire::Cursor;
 use futures::stream;
@@ -220,7 +219,7 @@ impl Reader {
         let mut take = |row: &[u8]| {
             let mut cursor = Cursor(row);
             for (column, output) in table.columns.iter().zip(&self.outputs) {
-                let field = if cursor.is_empty() { Field::from(&column.missing) } else { Field::decode(&mut cursor)? };
+                let field = column.read(&mut cursor)?;
                 if let Some(output) = output {
                     bytes += builders[*output].push(field)?;
                 }

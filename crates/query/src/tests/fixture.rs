@@ -70,12 +70,15 @@ impl Fixture {
             not_null: index < key_columns,
             default: None,
             missing: Value::Null,
+            gap: 0,
         };
         let table = Table {
             id: TableId(self.store.applied().0),
             name: name.to_owned(),
             columns: columns.iter().enumerate().map(column).collect(),
             primary_key: (0..key_columns).collect(),
+            children: Vec::new(),
+            state: Default::default(),
         };
         self.define(&table);
         table

@@ -13,6 +13,7 @@ use async_trait::async_trait;
 use freshet_sql::memory::{Claim, footprint};
 use freshet_sql::plan::{Plan, Tag};
 use freshet_sql::statement::{Context, RowSink};
+use freshet_sql::table_wait::TableWait;
 use freshet_types::database::{ReadOnly, Transaction, View};
 use freshet_types::{Lsn, SqlError, SqlResult, SqlState, Value};
 use futures::future::BoxFuture;
@@ -69,18 +70,27 @@ impl Session<'_> {
         let mut sink = RowWriter::described(replies, statement.columns(), formats, self.settings.now().wants_notices());
         let has_rows = statement.signature().columns.is_some();
         let work = pin!(async {
-            if matches!(state, State::Bound) && limit.is_some() && has_rows {
-                let open = Cursor::open(plan.clone(), std::mem::take(parameters), transaction, context);
-                (*state, *mark) = (State::Open(Box::new(Box::pin(open).await?)), self.last_mark);
-            }
-            let tag = match state {
-                State::Open(cursor) => Box::pin(cursor.fetch(limit.unwrap_or(u64::MAX), &mut sink)).await?,
-                State::Done(Some(tag)) => Some(tag.with_rows(0)),
-                _ => {
-                    state.start_once()?;
-                    Some(plan.execute(&std::mem::take(parameters), transaction, context, &mut sink).await?)
+            let (is_new, mut wait) = (matches!(state, State::Bound), TableWait::default());
+            let tag = loop {
+                if is_new && limit.is_some() && has_rows {
+                    let open = Cursor::open(plan.clone(), parameters.clone(), transaction, context);
+                    (*state, *mark) = (State::Open(Box::new(Box::pin(open).await?)), self.last_mark);
                 }
+                let attempt = match state {
+                    State::Open(cursor) => Box::pin(cursor.fetch(limit.unwrap_or(u64::MAX), &mut sink)).await,
+                    State::Done(Some(tag)) => Ok(Some(tag.with_rows(0))),
+                    _ => {
+                        state.start_once()?;
+                        plan.execute(parameters, transaction, context, &mut sink).await.map(Some)
+                    }
+                };
+                match attempt {
+                    Err(error) if is_new => wait.after(error, transaction, context).await?,
+                    attempt => break attempt?,
+                }
+                *state = State::Bound;
             };
+            *parameters = Vec::new();
             if tag.is_some() {
                 *state = State::Done(tag.filter(|_| has_rows));
             }

@@ -59,6 +59,7 @@ pub use self::templated::Templated;
 use crate::error::no_parameter;
 use crate::statement::{Context, RowSink, Signature};
 use crate::syntax::{self, Wording};
+use crate::table_wait::TableWait;
 
 /// A prepared statement.
 pub struct Plan {
@@ -78,6 +79,21 @@ impl Plan {
 
     /// Takes no locks. `statement` is what `wording` says.
     pub async fn prepare(
+        wording: &Wording,
+        statement: Arc<Statement>,
+        txn: &mut dyn Transaction,
+        context: &Context,
+    ) -> SqlResult<Arc<Plan>> {
+        let mut wait = TableWait::default();
+        loop {
+            match Plan::prepare_once(wording, statement.clone(), txn, context).await {
+                Err(error) => wait.after(error, txn, context).await?,
+                prepared => return prepared,
+            }
+        }
+    }
+
+    async fn prepare_once(
         wording: &Wording,
         statement: Arc<Statement>,
         txn: &mut dyn Transaction,
@@ -106,7 +122,7 @@ impl Plan {
         &self.signature
     }
 
-    /// The parameters must be those of the signature.
+    /// The parameters must be those of the signature. Waiting for a table is left to the caller: see [`TableWait`].
     pub async fn execute(
         &self,
         parameters: &[Value],
@@ -139,6 +155,21 @@ impl Plan {
 
 /// Plans and runs a statement that was not prepared. If it returns rows, `sink` is first told their columns.
 pub async fn run(
+    statement: &Statement,
+    txn: &mut dyn Transaction,
+    context: &Context,
+    sink: &mut dyn RowSink,
+) -> SqlResult<Tag> {
+    let mut wait = TableWait::default();
+    loop {
+        match run_once(statement, txn, context, sink).await {
+            Err(error) => wait.after(error, txn, context).await?,
+            done => return done,
+        }
+    }
+}
+
+async fn run_once(
     statement: &Statement,
     txn: &mut dyn Transaction,
     context: &Context,

@@ -17,7 +17,7 @@ pub const BATCH_BYTES_MAX: usize = 1 << 20;
 pub fn fields<'a>(columns: &'a [Column], row: &'a [u8]) -> SqlResult<Vec<Field<'a>>> {
     let (mut cursor, mut fields) = (Cursor(row), Vec::with_capacity(columns.len()));
     for column in columns {
-        fields.push(if cursor.is_empty() { Field::from(&column.missing) } else { Field::decode(&mut cursor)? });
+        fields.push(column.read(&mut cursor)?);
     }
     Ok(fields)
 }

@@ -12,6 +12,7 @@ use super::target::Subject;
 use super::{Plan, Tag};
 use crate::statement::{Context, RowSink};
 use crate::syntax::{self, Command, Template, Wording};
+use crate::table_wait::TableWait;
 
 /// A longer statement is seldom sent twice.
 const TEMPLATE_BYTES_MAX: usize = 512;
@@ -43,15 +44,9 @@ impl<'t> Templated<'t> {
     pub async fn run(self, txn: &mut dyn Transaction, context: &Context, sink: &mut dyn RowSink) -> SqlResult<Tag> {
         let Templated { text, template, known } = self;
         let mut execution = Execution::new(txn, context);
-        let plan = match known {
-            Known::Plan(plan) => match plan.subject.open(&mut execution).await? {
-                table if plan.first.is_current(&table) => Some(plan),
-                table => plan_template(&template.wording, plan.statement.clone(), table, context),
-            },
-            Known::Tree(tree) => {
-                let table = Subject::of(&tree)?.open(&mut execution).await?;
-                plan_template(&template.wording, tree, table, context)
-            }
+        let plan = match known.plan(&template.wording, &mut execution).await {
+            Err(error) if TableWait::may_help(&error) => None,
+            plan => plan?,
         };
         if let Some(plan) = plan
             && let Some(parameters) = template.into_parameters(&plan.signature.parameters)
@@ -62,6 +57,21 @@ impl<'t> Templated<'t> {
         }
         drop(execution);
         Box::pin(super::run(&*tree(text)?, txn, context, sink)).await
+    }
+}
+
+impl Known {
+    async fn plan(self, wording: &Wording, execution: &mut Execution<'_>) -> SqlResult<Option<Arc<Plan>>> {
+        Ok(match self {
+            Known::Plan(plan) => match plan.subject.open(execution).await? {
+                table if plan.first.is_current(&table) => Some(plan),
+                table => plan_template(wording, plan.statement.clone(), table, execution.context),
+            },
+            Known::Tree(tree) => {
+                let table = Subject::of(&tree)?.open(execution).await?;
+                plan_template(wording, tree, table, execution.context)
+            }
+        })
     }
 }
 

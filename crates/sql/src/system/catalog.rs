@@ -187,7 +187,15 @@ fn definition(table: &SystemTable) -> Table {
         not_null: false,
         default: None,
         missing: Value::Null,
+        gap: 0,
     };
     let (name, columns) = (TableName::new(table.schema, table.name), table.columns.iter().map(column));
-    Table { id: TableId::CATALOG, name: name.to_string(), columns: columns.collect(), primary_key: Vec::new() }
+    Table {
+        id: TableId::CATALOG,
+        name: name.to_string(),
+        columns: columns.collect(),
+        primary_key: Vec::new(),
+        children: Vec::new(),
+        state: Default::default(),
+    }
 }

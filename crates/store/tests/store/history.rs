@@ -30,8 +30,19 @@ pub fn delete(keys: Range<u64>) -> Vec<u8> {
 
 /// Gives the name to a table, or drops it.
 pub fn define(name: &str, id: Option<TableId>) -> Vec<u8> {
-    let column = Column { name: "note".into(), ty: Type::Text, not_null: false, default: None, missing: Value::Null };
-    let row = id.map(|id| Table { id, name: name.into(), columns: vec![column], primary_key: vec![] }.to_catalog_row());
+    let column =
+        Column { name: "note".into(), ty: Type::Text, not_null: false, default: None, missing: Value::Null, gap: 0 };
+    let row = id.map(|id| {
+        Table {
+            id,
+            name: name.into(),
+            columns: vec![column],
+            primary_key: vec![],
+            children: Vec::new(),
+            state: Default::default(),
+        }
+        .to_catalog_row()
+    });
     let (op, mut changes) = (if id.is_some() { Op::Update } else { Op::Delete }, Vec::new());
     Change { op, table: TableId::CATALOG, key: &Table::catalog_key(name), row: &row.unwrap_or_default() }
         .encode(&mut changes);

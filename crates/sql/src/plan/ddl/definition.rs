@@ -26,7 +26,7 @@ pub fn add_column(table: &mut Table, definition: &ast::ColumnDef) -> SqlResult<(
         return Err(SqlError::unsupported("a numeric column with no precision")
             .with_hint("Give it a precision of up to 38 and a scale, as in numeric(18,2)."));
     }
-    let mut column = Column { name, ty, not_null: false, default: None, missing: Value::Null };
+    let mut column = Column { name, ty, not_null: false, default: None, missing: Value::Null, gap: 0 };
     let (mut nullable, mut is_key) = (false, false);
     for option in &definition.options {
         match &option.option {

@@ -52,7 +52,7 @@ async fn create_table(
         return skip_if(create.if_not_exists, error, sink);
     }
     let id = execution.txn.writer()?.new_table_id()?;
-    let mut table = Table { id, name: name.clone(), columns: Vec::new(), primary_key: Vec::new() };
+    let mut table = Table::new(id, name.clone());
     create.columns.iter().try_for_each(|column| definition::add_column(&mut table, column))?;
     create.constraints.iter().try_for_each(|constraint| definition::add_constraint(&mut table, constraint))?;
     execution.txn.writer()?.define_table(&name, Some(table)).await

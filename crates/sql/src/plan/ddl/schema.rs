@@ -40,7 +40,7 @@ pub async fn create(statement: &Statement, execution: &mut Execution<'_>, sink: 
         return skip_if(*if_not_exists, error, sink);
     }
     let writer = execution.txn.writer()?;
-    let table = Table { id: writer.new_table_id()?, name: name.clone(), columns: Vec::new(), primary_key: Vec::new() };
+    let table = Table::new(writer.new_table_id()?, name.clone());
     writer.define_table(&name, Some(table)).await
 }
 
