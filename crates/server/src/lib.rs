@@ -34,6 +34,7 @@ use freshet_sql::plan::{Helpers, Plans};
 use freshet_sql::statement::{Cluster, Context, User};
 use freshet_types::database::Database;
 use freshet_types::{Fault, Lsn, SqlResult, SqlState, Timestamp};
+use freshet_value::locale::Locale;
 use futures::FutureExt;
 pub use limits::Limits;
 use login::Login;
@@ -148,6 +149,7 @@ impl Server {
             after: Lsn::ZERO,
             max_staleness: None,
             search_path: Arc::default(),
+            locale: Locale::default(),
             catalog: None,
         }
     }

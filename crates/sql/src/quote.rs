@@ -2,6 +2,7 @@
 
 use freshet_types::{TableName, Type, Value};
 use freshet_value::format::write_text;
+use freshet_value::locale::Locale;
 use sqlparser::keywords::{RESERVED_FOR_COLUMN_ALIAS, RESERVED_FOR_TABLE_ALIAS};
 
 pub fn quote_name(name: &str) -> String {
@@ -23,7 +24,7 @@ pub fn quote_table(name: &TableName<'_>) -> String {
 /// For a place where the type is known, such as beside a column. The value must not be NULL.
 pub fn quote_value(value: &Value, ty: Type) -> String {
     let mut text = Vec::new();
-    write_text(value, ty, &mut text);
+    write_text(value, ty, &mut text, Locale::c());
     let text = String::from_utf8_lossy(&text);
     match value {
         Value::Int(_) => text.into_owned(),

@@ -4,13 +4,16 @@ use std::time::Duration;
 
 use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::format::parse_text;
+use freshet_value::locale::Locale;
 
 pub fn invalid(value: &str, expected: &str) -> SqlError {
     SqlError::new(SqlState::INVALID_PARAMETER_VALUE, format!("invalid value \"{value}\" for {expected}"))
 }
 
 pub fn switch(value: &str) -> SqlResult<bool> {
-    parse_text(value, Type::Bool).map(|on| on == Value::Bool(true)).map_err(|_| invalid(value, "a Boolean parameter"))
+    parse_text(value, Type::Bool, Locale::c())
+        .map(|on| on == Value::Bool(true))
+        .map_err(|_| invalid(value, "a Boolean parameter"))
 }
 
 const UNIT_MILLIS: [(&str, u64); 5] = [("d", 86_400_000), ("h", 3_600_000), ("min", 60_000), ("s", 1000), ("ms", 1)];

@@ -9,6 +9,7 @@ use freshet_net::credentials::Logins;
 use freshet_net::status_report::ReceivedReport;
 use freshet_types::database::{Database, Transaction, View};
 use freshet_types::{Lsn, SqlError, SqlResult, SqlState, Timestamp, Type, Value};
+use freshet_value::locale::Locale;
 use sqlparser::ast::Statement;
 
 use crate::interrupt::Interrupt;
@@ -72,6 +73,7 @@ pub struct Context {
     pub after: Lsn,
     pub max_staleness: Option<Duration>,
     pub search_path: Arc<SearchPath>,
+    pub locale: Locale,
     /// Only an analytical query has one.
     pub catalog: Option<Arc<LazyCatalog>>,
 }

@@ -17,6 +17,7 @@ pub mod record;
 pub mod row;
 pub mod run;
 pub mod schema;
+pub mod settings;
 pub mod source_position;
 pub mod sql_error;
 pub mod sql_type;

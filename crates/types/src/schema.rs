@@ -18,12 +18,14 @@ pub struct Column {
     pub missing: Value,
     /// In a stored row, how many values of no column lie just before this one's. Dropping a column rewrites no row.
     pub gap: u16,
+    /// The [name](crate::settings::CollationDefinition::name) of its collation, unless that is the database's.
+    pub collation: Option<String>,
 }
 
 impl Column {
     /// Nullable, and with no default.
     pub fn new(name: impl Into<String>, ty: Type) -> Column {
-        Column { name: name.into(), ty, not_null: false, default: None, missing: Value::Null, gap: 0 }
+        Column { name: name.into(), ty, not_null: false, default: None, missing: Value::Null, gap: 0, collation: None }
     }
 
     /// This column's value in a stored row, from which those of the earlier columns have been read.

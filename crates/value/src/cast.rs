@@ -5,6 +5,7 @@ use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
 use crate::arithmetic::{check_float, fit_integer};
 use crate::error::mistyped;
 use crate::format::{date_of, midnight_of, parse_text, type_name, write_text};
+use crate::locale::Locale;
 use crate::numeric::{self, Rounding};
 use crate::typing::{is_integer, is_string, rank, unbounded};
 
@@ -40,7 +41,6 @@ pub fn changes_nothing(from: Type, to: Type) -> bool {
         || unbounded(from) == to
         || matches!((from, to), (Int2, Int4 | Int8) | (Int4, Int8) | (Float4, Float8))
         || matches!((from, to), (Varchar(_), Text) | (Text, Varchar(None)))
-        || matches!((from, to), (Timestamp, TimestampTz) | (TimestampTz, Timestamp))
 }
 
 pub fn cannot_cast(from: Type, to: Type) -> SqlError {
@@ -49,11 +49,11 @@ pub fn cannot_cast(from: Type, to: Type) -> SqlError {
 }
 
 /// Converts `value`, and fits it to the length, or the precision and scale, of `to`.
-pub fn cast(value: Value, from: Type, to: Type, coercion: Coercion) -> SqlResult<Value> {
+pub fn cast(value: Value, from: Type, to: Type, coercion: Coercion, locale: &Locale) -> SqlResult<Value> {
     if !can_cast(from, to, coercion) {
         return Err(cannot_cast(from, to));
     }
-    match (convert(value, from, to)?, to) {
+    match (convert(value, from, to, locale)?, to) {
         (Value::Numeric(number), Type::Numeric(Some((precision, scale)))) => {
             numeric::fit(number, precision, scale).map(Value::Numeric)
         }
@@ -64,7 +64,7 @@ pub fn cast(value: Value, from: Type, to: Type, coercion: Coercion) -> SqlResult
     }
 }
 
-fn convert(value: Value, from: Type, to: Type) -> SqlResult<Value> {
+fn convert(value: Value, from: Type, to: Type, locale: &Locale) -> SqlResult<Value> {
     Ok(match (value, to) {
         (Value::Null, _) => Value::Null,
         (value, _) if unbounded(from) == unbounded(to) => value,
@@ -74,9 +74,9 @@ fn convert(value: Value, from: Type, to: Type) -> SqlResult<Value> {
             }
             Value::Text(text)
         }
-        (Value::Text(text), _) => parse_text(&text, to)?,
+        (Value::Text(text), _) => parse_text(&text, to, locale)?,
         (Value::Bool(value), _) if is_string(to) => Value::Text(value.to_string()),
-        (value, _) if is_string(to) => Value::Text(output(&value, from)?),
+        (value, _) if is_string(to) => Value::Text(output(&value, from, locale)?),
 
         (Value::Bool(value), Type::Int4) => Value::Int(value.into()),
         (Value::Int(value), Type::Bool) => Value::Bool(value != 0),
@@ -97,17 +97,28 @@ fn convert(value: Value, from: Type, to: Type) -> SqlResult<Value> {
             Value::Numeric(numeric::from_float(value, significant as usize, bounds.is_some())?)
         }
 
-        (Value::Date(days), _) => Value::Timestamp(midnight_of(days)?),
-        (Value::Timestamp(micros), Type::Date) => Value::Date(date_of(micros)),
-        (value @ Value::Timestamp(_), _) => value,
+        (Value::Date(days), _) => from_local(midnight_of(days)?, to, locale)?,
+        (Value::Timestamp(instant), _) if from == Type::TimestampTz => {
+            from_local(locale.zone.to_local(instant)?, to, locale)?
+        }
+        (Value::Timestamp(local), _) => from_local(local, to, locale)?,
         _ => return Err(mistyped()),
     })
 }
 
+/// A date and time on the session's clock, as a value of the type `to`.
+fn from_local(local: i64, to: Type, locale: &Locale) -> SqlResult<Value> {
+    Ok(match to {
+        Type::Date => Value::Date(date_of(local)),
+        Type::TimestampTz => Value::Timestamp(locale.zone.to_utc(local)?),
+        _ => Value::Timestamp(local),
+    })
+}
+
 /// What a client would be sent for `value`, which is not NULL.
-pub fn output(value: &Value, ty: Type) -> SqlResult<String> {
+pub fn output(value: &Value, ty: Type, locale: &Locale) -> SqlResult<String> {
     let mut bytes = Vec::new();
-    write_text(value, ty, &mut bytes);
+    write_text(value, ty, &mut bytes, locale);
     crate::error::check_length(bytes.len())?;
     String::from_utf8(bytes).map_err(|_| mistyped())
 }

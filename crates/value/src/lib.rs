@@ -4,10 +4,12 @@
 //! never another answer.
 
 pub mod arithmetic;
+mod calendar;
 pub mod cast;
 pub mod compare;
 pub mod error;
 pub mod format;
 pub mod interval;
+pub mod locale;
 pub mod numeric;
 pub mod typing;

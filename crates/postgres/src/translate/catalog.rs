@@ -68,6 +68,7 @@ impl Replicated {
                 default: None,
                 missing: Value::Null,
                 gap: 0,
+                collation: None,
             }
         };
         let columns = (0..self.width).map(column).collect();

@@ -4,6 +4,7 @@ use freshet_types::change::{KEY_BYTES_MAX, ROW_BYTES_MAX};
 use freshet_types::row::Field;
 use freshet_types::{Change, Malformed, Op, TableId, Type, Value, key};
 use freshet_value::format::parse_text;
+use freshet_value::locale::Locale;
 
 use super::pgoutput::{Datum, Row};
 use super::schema::{Attribute, TableSchema};
@@ -118,7 +119,7 @@ impl Codec {
 
     fn value(&self, index: usize, text: &[u8]) -> Result<Value> {
         let ((column, ty), table) = (&self.columns[index], &self.table);
-        parse_text(str::from_utf8(text).map_err(|_| Malformed("text is not UTF-8"))?, *ty).map_err(|why| {
+        parse_text(str::from_utf8(text).map_err(|_| Malformed("text is not UTF-8"))?, *ty, Locale::c()).map_err(|why| {
             Interruption::Recopy(format!(
                 "column {column} of {table} has a value that a replica cannot hold ({}); \
                  change that value, or leave the table out with --tables",

@@ -120,7 +120,7 @@ impl Binder<'_> {
             let feed = Feed { distinct, filter, order: order.collect::<SqlResult<_>>()?, window };
             let args = match &list.args[..] {
                 [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)] if name == "count" && !distinct => {
-                    vec![Typed { expr: lit(1_i64), ty: Type::Int8 }]
+                    vec![Typed::new(lit(1_i64), Type::Int8)]
                 }
                 args => positional(args)?.into_iter().map(|arg| binder.expr(arg)).collect::<SqlResult<_>>()?,
             };
@@ -148,7 +148,7 @@ impl Binder<'_> {
             ("sum", Int8 | Numeric(_), []) => native(Fold::Sum.function(), NUMERIC),
             ("sum", Float4 | Float8, []) => {
                 let total = native(sum::sum_udaf(), Float8)?;
-                Ok(Typed { expr: self.cast(total, ty)?, ty })
+                Ok(Typed::new(self.cast(total, ty)?, ty))
             }
             ("avg", Float4 | Float8, []) => native(average::avg_udaf(), Float8),
             ("avg", Int2 | Int4 | Int8 | Numeric(_), []) => {
@@ -161,7 +161,7 @@ impl Binder<'_> {
             ("min" | "max", Int2 | Int4 | Int8 | Date | Timestamp | TimestampTz | Bytea, []) => native(extreme(), ty),
             ("min" | "max", Float4 | Float8, []) => {
                 let ordinal = self.fold(extreme(), vec![to_ordinal(expr)], Int8, &feed);
-                Ok(Typed { expr: from_ordinal(ordinal.expr), ty })
+                Ok(Typed::new(from_ordinal(ordinal.expr), ty))
             }
             ("min" | "max", Char(_), []) if value.ty == Char(None) => {
                 let both = self.trimmed_and_padded(value.clone())?;
@@ -170,7 +170,7 @@ impl Binder<'_> {
             }
             ("min" | "max", Char(_), []) => {
                 let trimmed = self.fold(extreme(), vec![comparable(expr, ty)], Text, &feed);
-                Ok(Typed { expr: self.cast(trimmed, value.ty)?, ty })
+                Ok(Typed::new(self.cast(trimmed, value.ty)?, ty))
             }
             ("bool_and" | "every", Bool, []) => native(bool_and_or::bool_and_udaf(), Bool),
             ("bool_or", Bool, []) => native(bool_and_or::bool_or_udaf(), Bool),
@@ -191,7 +191,7 @@ impl Binder<'_> {
                 let args = vec![self.cast(value.clone(), Text)?, separator.expr.clone()];
                 self.scope().follows_input_order |= feed.order.is_empty() && feed.window.is_none();
                 let joined = self.fold(string_agg::string_agg_udaf(), args, Text, &feed).expr;
-                Ok(Typed { expr: cast(joined, data_type(Text)), ty: Text })
+                Ok(Typed::new(cast(joined, data_type(Text)), Text))
             }
             _ => Err(no_such_function(name, args)),
         }
@@ -222,7 +222,7 @@ impl Binder<'_> {
         let n = self.fold(count::count_udaf(), vec![value.expr.clone()], Type::Int8, feed);
         let total = self.fold(Fold::Sum.function(), vec![value.expr.clone()], NUMERIC, feed);
         let squares = self.fold(Fold::Sum.function(), vec![square.expr], NUMERIC, feed);
-        let int = |value: i64| Typed { expr: lit(value), ty: Type::Int8 };
+        let int = |value: i64| Typed::new(lit(value), Type::Int8);
         let lost = int(if population { 0 } else { 1 });
         let (scaled, squared) =
             (self.arithmetic(n.clone(), Multiply, squares)?, self.arithmetic(total.clone(), Multiply, total)?);
@@ -232,7 +232,7 @@ impl Binder<'_> {
         let (spread, none) = self.comparables(above.clone(), int(0))?;
         let (zero, variance) = (self.cast(int(0), NUMERIC)?, self.arithmetic(above, Divide, below)?.expr);
         let variance = when(spread.eq(none), zero).otherwise(variance).explained()?;
-        Ok(Typed { expr: when(n.expr.gt(lost.expr), variance).end().explained()?, ty: NUMERIC })
+        Ok(Typed::new(when(n.expr.gt(lost.expr), variance).end().explained()?, NUMERIC))
     }
 
     fn fold(&mut self, function: Arc<AggregateUDF>, args: Vec<Expr>, ty: Type, feed: &Feed) -> Typed {
@@ -261,7 +261,7 @@ impl Binder<'_> {
             calls.push((fresh, call));
             calls.len() - 1
         });
-        Typed { expr: calls[index].0.expr(), ty }
+        Typed::new(calls[index].0.expr(), ty)
     }
 }
 

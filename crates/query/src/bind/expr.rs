@@ -116,7 +116,7 @@ impl Binder<'_> {
         bind: impl FnOnce(&mut scalar::Binder) -> SqlResult<Bound<N>>,
         lower: impl Fn(&Lowering, &scalar::Expr, Type) -> SqlResult<Expr>,
     ) -> SqlResult<[SqlResult<Typed>; N]> {
-        let mut binder = scalar::Binder::new(&self.parameter_types, &[]);
+        let mut binder = scalar::Binder::new(&self.parameter_types, &[], &self.context.locale);
         binder.resolver = Some(Box::new(|expr| {
             let Some(value) = self.resolve(expr)? else { return Ok(None) };
             let column = operand(columns.len(), value.ty);
@@ -137,7 +137,7 @@ impl Binder<'_> {
             conditions,
             depth: 0.into(),
         };
-        Ok(bound.map(|(node, ty)| Ok(Typed { expr: lower(&lowering, &node, ty)?, ty })))
+        Ok(bound.map(|(node, ty)| Ok(Typed::new(lower(&lowering, &node, ty)?, ty))))
     }
 
     fn learn_parameters(&mut self, inferred: Vec<Option<Type>>) -> SqlResult<()> {
@@ -167,9 +167,9 @@ impl Binder<'_> {
     pub fn is_untyped(&self, expr: &ast::Expr) -> bool {
         match expr {
             ast::Expr::Nested(inner) => self.is_untyped(inner),
-            ast::Expr::Value(_) => {
-                scalar::Binder::new(&self.parameter_types, &[]).bind(expr).is_ok_and(|it| it.ty.is_none())
-            }
+            ast::Expr::Value(_) => scalar::Binder::new(&self.parameter_types, &[], &self.context.locale)
+                .bind(expr)
+                .is_ok_and(|it| it.ty.is_none()),
             _ => false,
         }
     }

@@ -122,7 +122,7 @@ impl Binder<'_> {
         plan: LogicalPlan,
         columns: impl Iterator<Item = (String, Type)>,
     ) -> SqlResult<Relation> {
-        let typed = |((name, ty), column): (_, Column)| (name, Typed { expr: Expr::Column(column), ty });
+        let typed = |((name, ty), column): (_, Column)| (name, Typed::new(Expr::Column(column), ty));
         let values = columns.zip(plan.schema().columns()).map(typed);
         self.project(plan, values)
     }

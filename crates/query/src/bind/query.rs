@@ -203,7 +203,13 @@ impl Binder<'_> {
     ) -> SqlResult<Option<usize>> {
         let Some(expr) = expr else { return Ok(None) };
         let (value, ty) = self.constant(expr, Type::Int8, clause)?;
-        match freshet_value::cast::cast(value, ty, Type::Int8, freshet_value::cast::Coercion::Assignment)? {
+        match freshet_value::cast::cast(
+            value,
+            ty,
+            Type::Int8,
+            freshet_value::cast::Coercion::Assignment,
+            &self.context.locale,
+        )? {
             Value::Int(count) if count < 0 => Err(SqlError::new(state, format!("{clause} must not be negative"))),
             Value::Int(count) => Ok(Some(ROWS_MAX.min(count as usize))),
             _ => Ok(None),

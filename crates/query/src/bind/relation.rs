@@ -8,6 +8,7 @@ use std::sync::Arc;
 use datafusion::common::Column;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
 use freshet_types::{SqlError, SqlResult, SqlState, Type};
+use freshet_value::locale::Derivation;
 use sqlparser::ast;
 
 use super::{Binder, identifier};
@@ -17,6 +18,13 @@ use crate::error::Explained;
 pub struct Typed {
     pub expr: Expr,
     pub ty: Type,
+    pub collation: Derivation,
+}
+
+impl Typed {
+    pub fn new(expr: Expr, ty: Type) -> Typed {
+        Typed { expr, ty, collation: Derivation::Default }
+    }
 }
 
 #[derive(Clone)]
@@ -27,6 +35,7 @@ pub struct Attribute {
     pub name: String,
     pub id: Column,
     pub ty: Type,
+    pub collation: Derivation,
     /// A quoted literal or NULL: text, unless a UNION finds it another type.
     pub untyped: bool,
     /// Merged by USING, and so reached only through its table's name.
@@ -41,7 +50,7 @@ impl Attribute {
     }
 
     pub fn typed(&self) -> Typed {
-        Typed { expr: self.expr(), ty: self.ty }
+        Typed { expr: self.expr(), ty: self.ty, collation: self.collation.clone() }
     }
 
     pub fn defined_as(&self, expr: Expr) -> Expr {
@@ -87,7 +96,17 @@ impl Binder<'_> {
     pub fn attribute(&mut self, name: &str, ty: Type) -> Attribute {
         self.ids += 1;
         let id = Column::new_unqualified(format!("{name}#{}", self.ids));
-        Attribute { schema: None, table: None, name: name.to_owned(), id, ty, untyped: false, merged: false, key: None }
+        Attribute {
+            schema: None,
+            table: None,
+            name: name.to_owned(),
+            id,
+            ty,
+            collation: Derivation::Default,
+            untyped: false,
+            merged: false,
+            key: None,
+        }
     }
 
     /// Computes named values from `plan`, as columns with new ids.

@@ -26,13 +26,13 @@ impl Binder<'_> {
             }
             _ => return Ok(None),
         };
-        Ok(Some(Typed { expr: if negated { Expr::Not(Box::new(test)) } else { test }, ty: Type::Bool }))
+        Ok(Some(Typed::new(if negated { Expr::Not(Box::new(test)) } else { test }, Type::Bool)))
     }
 
     fn scalar_subquery(&mut self, query: &ast::Query) -> SqlResult<Typed> {
         let rows = self.query(query)?;
         let ty = only_column(&rows)?.ty;
-        Ok(Typed { expr: scalar_subquery(Arc::new(rows.plan)), ty })
+        Ok(Typed::new(scalar_subquery(Arc::new(rows.plan)), ty))
     }
 
     fn any(&mut self, value: &ast::Expr, operator: Operator, query: &ast::Query) -> SqlResult<Expr> {

@@ -48,7 +48,7 @@ impl Binder<'_> {
             bound => return bound,
         }
         let column = self.scope().attributes[0].typed();
-        Ok(Some(Typed { expr: self.cast(column, Type::Text)?, ty: Type::Text }))
+        Ok(Some(Typed::new(self.cast(column, Type::Text)?, Type::Text)))
     }
 }
 
@@ -70,8 +70,7 @@ pub fn empty_array(expr: &ast::Expr) -> Option<Typed> {
     let is_plain = select.having.is_none()
         && select.group_by == ast::GroupByExpr::Expressions(Vec::new(), Vec::new())
         && ast::visit_expressions(query, find_call).is_continue();
-    (is_plain && (is_vacant(&select.from) || lists_options(&select.from)))
-        .then(|| Typed { expr: lit("{}"), ty: Type::Text })
+    (is_plain && (is_vacant(&select.from) || lists_options(&select.from))).then(|| Typed::new(lit("{}"), Type::Text))
 }
 
 /// Whether FROM is `unnest(….reloptions)`. No relation has options.

@@ -15,6 +15,7 @@ use freshet_types::{
     Change, Column, KeyRange, Lsn, Op, SqlError, SqlResult, Table, TableId, Timestamp, Type, Value, WideRows, row,
 };
 use freshet_value::format::write_text;
+use freshet_value::locale::Locale;
 use sqlparser::ast::Statement;
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::Parser;
@@ -57,6 +58,7 @@ impl Fixture {
             after: Lsn::FIRST,
             max_staleness: None,
             search_path: Arc::default(),
+            locale: Locale::default(),
             catalog: None,
         };
         Fixture { store, context, reports, read: Arc::default(), has_zones: false, directory }
@@ -71,6 +73,7 @@ impl Fixture {
             default: None,
             missing: Value::Null,
             gap: 0,
+            collation: None,
         };
         let table = Table {
             id: TableId(self.store.applied().0),
@@ -153,7 +156,7 @@ pub fn parse(sql: &str) -> Statement {
 fn text(value: &Value, ty: Type) -> String {
     let mut text = Vec::new();
     if !value.is_null() {
-        write_text(value, ty, &mut text);
+        write_text(value, ty, &mut text, Locale::c());
     }
     String::from_utf8(text).unwrap()
 }

@@ -13,6 +13,7 @@ use freshet_sql::statement::QueryEngine;
 use freshet_types::{SqlState, Type, Value};
 use freshet_value::cast::{Coercion, cast};
 use freshet_value::format::parse_text;
+use freshet_value::locale::Locale;
 
 use self::fixture::{Fixture, POISON, parse};
 
@@ -74,7 +75,14 @@ async fn a_key_range_never_loses_a_row_of_any_type() {
     for (index, (ty, keys, others)) in cases.into_iter().enumerate() {
         let table = fixture.table(&format!("t{index}"), &[("k", ty), ("copy", ty)], 1);
         let value = |text: &&str| {
-            cast(parse_text(text, ty).unwrap(), freshet_value::typing::unbounded(ty), ty, Coercion::Assignment).unwrap()
+            cast(
+                parse_text(text, ty, Locale::c()).unwrap(),
+                freshet_value::typing::unbounded(ty),
+                ty,
+                Coercion::Assignment,
+                Locale::c(),
+            )
+            .unwrap()
         };
         fixture.insert(&table, keys.iter().map(|text| vec![value(text); 2]));
         for bound in keys.iter().map(|key| format!("'{key}'")).chain(others.iter().map(ToString::to_string)) {

@@ -6,6 +6,7 @@ use freshet_sql::statement::OutputColumn;
 use freshet_sql::syntax::copy_options::{Header, Layout, Options};
 use freshet_types::{SqlError, SqlResult, SqlState, Value};
 use freshet_value::format::{Format, parse_binary};
+use freshet_value::locale::Locale;
 
 use super::fields::{Field, fields};
 use super::{BINARY_SIGNATURE, bad_format};
@@ -16,6 +17,7 @@ const LINE_BYTES_MAX: usize = MESSAGE_BYTES_MAX;
 
 pub struct Decoder<'a> {
     options: &'a Options,
+    locale: &'a Locale,
     columns: Vec<OutputColumn>,
     force_not_null: Vec<bool>,
     force_null: Vec<bool>,
@@ -40,10 +42,11 @@ enum Stage {
 }
 
 impl<'a> Decoder<'a> {
-    pub fn new(options: &'a Options, columns: &[OutputColumn]) -> SqlResult<Decoder<'a>> {
+    pub fn new(options: &'a Options, columns: &[OutputColumn], locale: &'a Locale) -> SqlResult<Decoder<'a>> {
         let has_header = options.layout == Layout::Binary || options.header != Header::Absent;
         Ok(Decoder {
             options,
+            locale,
             columns: columns.to_vec(),
             force_not_null: options.force_not_null.among(columns)?,
             force_null: options.force_null.among(columns)?,
@@ -150,7 +153,7 @@ impl<'a> Decoder<'a> {
                 true => !self.force_not_null[index],
                 false => self.force_null[index] && *text == *self.options.null.as_bytes(),
             };
-            row.push(if null { Value::Null } else { Format::Text.parse(&text, *ty)? });
+            row.push(if null { Value::Null } else { Format::Text.parse(&text, *ty, self.locale)? });
         }
         if fields.next().is_some() && !(row.is_empty() && line.is_empty()) {
             return Err(bad_format("extra data after last expected column"));

@@ -4,12 +4,14 @@ use freshet_sql::statement::OutputColumn;
 use freshet_sql::syntax::copy_options::{Header, Layout, Options};
 use freshet_types::{SqlResult, Value};
 use freshet_value::format::{Format, write_text};
+use freshet_value::locale::Locale;
 
 use super::BINARY_SIGNATURE;
 use super::fields::ESCAPES;
 
 pub struct Encoder<'a> {
     options: &'a Options,
+    locale: &'a Locale,
     columns: Vec<OutputColumn>,
     force_quote: Vec<bool>,
     /// One value, before it is escaped.
@@ -17,9 +19,9 @@ pub struct Encoder<'a> {
 }
 
 impl<'a> Encoder<'a> {
-    pub fn new(options: &'a Options, columns: &[OutputColumn]) -> SqlResult<Encoder<'a>> {
+    pub fn new(options: &'a Options, columns: &[OutputColumn], locale: &'a Locale) -> SqlResult<Encoder<'a>> {
         let force_quote = options.force_quote.among(columns)?;
-        Ok(Encoder { options, columns: columns.to_vec(), force_quote, text: Vec::new() })
+        Ok(Encoder { options, locale, columns: columns.to_vec(), force_quote, text: Vec::new() })
     }
 
     pub fn has_header(&self) -> bool {
@@ -42,7 +44,7 @@ impl<'a> Encoder<'a> {
         if self.options.layout == Layout::Binary {
             out.extend((row.len() as u16).to_be_bytes());
             let values = row.iter().zip(&self.columns);
-            return values.for_each(|(value, column)| Format::Binary.write_counted(value, column.ty, out));
+            return values.for_each(|(value, column)| Format::Binary.write_counted(value, column.ty, out, self.locale));
         }
         for (index, value) in row.iter().enumerate() {
             out.extend((index > 0).then_some(self.options.delimiter));
@@ -51,7 +53,7 @@ impl<'a> Encoder<'a> {
                 continue;
             }
             self.text.clear();
-            write_text(value, self.columns[index].ty, &mut self.text);
+            write_text(value, self.columns[index].ty, &mut self.text, self.locale);
             self.field(&self.text, self.force_quote[index], out);
         }
         out.push(b'\n');

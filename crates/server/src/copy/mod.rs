@@ -16,6 +16,7 @@ use freshet_sql::syntax::copy_options::{Layout, Options};
 use freshet_sql::syntax::{CopyFrom, CopyTo};
 use freshet_types::database::Transaction;
 use freshet_types::{Lsn, SqlError, SqlResult, SqlState, Value};
+use freshet_value::locale::Locale;
 use pgwire::messages::PgWireFrontendMessage as Frontend;
 use pgwire::messages::copy::{CopyDone, CopyInResponse, CopyOutResponse};
 
@@ -36,7 +37,7 @@ pub async fn copy_from(
 ) -> SqlResult<u64> {
     let open = Loader::open(&copy.table, &copy.columns, transaction, context);
     let mut loader = attend(&mut client.requests, &client.replies, &context.interrupt, pin!(open)).await?;
-    let mut decoder = Decoder::new(&copy.options, loader.columns())?;
+    let mut decoder = Decoder::new(&copy.options, loader.columns(), &context.locale)?;
     let (format, formats) = format_codes(&copy.options, loader.columns());
     client.replies.rest_on(transaction.rests_on());
     client.replies.send(CopyInResponse::new(format, formats.len() as i16, formats));
@@ -115,7 +116,7 @@ pub async fn copy_to(
 ) -> SqlResult<u64> {
     let Client { requests, replies } = client;
     let encoder = Err(SqlError::unsupported("COPY of a statement that returns no rows"));
-    let mut writer = CopyWriter { replies, options: &copy.options, encoder };
+    let mut writer = CopyWriter { replies, options: &copy.options, locale: &context.locale, encoder };
     let work = plan::run(&copy.query, transaction, context, &mut writer);
     let tag = attend(requests, replies, &context.interrupt, pin!(work)).await?;
     writer.encoder?;
@@ -130,6 +131,7 @@ pub async fn copy_to(
 struct CopyWriter<'a> {
     replies: &'a Replies,
     options: &'a Options,
+    locale: &'a Locale,
     /// An error until the columns are known to suit the options.
     encoder: SqlResult<Encoder<'a>>,
 }
@@ -137,7 +139,7 @@ struct CopyWriter<'a> {
 #[async_trait]
 impl RowSink for CopyWriter<'_> {
     fn describe(&mut self, columns: &[OutputColumn]) {
-        self.encoder = Encoder::new(self.options, columns);
+        self.encoder = Encoder::new(self.options, columns, self.locale);
         let Ok(encoder) = &mut self.encoder else { return };
         let (format, formats) = format_codes(self.options, columns);
         self.replies.withhold();

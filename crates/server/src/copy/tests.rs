@@ -1,5 +1,6 @@
 use freshet_sql::syntax::{Command, commands};
 use freshet_types::Type;
+use freshet_value::locale::Locale;
 use proptest::prelude::*;
 
 use super::*;
@@ -17,7 +18,7 @@ fn columns() -> [OutputColumn; 2] {
 
 fn decode(clause: &str, data: &[u8], message_bytes: usize) -> SqlResult<Vec<Vec<Value>>> {
     let options = options(clause)?;
-    let (mut decoder, mut rows) = (Decoder::new(&options, &columns())?, Vec::new());
+    let (mut decoder, mut rows) = (Decoder::new(&options, &columns(), Locale::c())?, Vec::new());
     for message in data.chunks(message_bytes).map(Some).chain([None]) {
         match message {
             Some(data) => decoder.push(data),
@@ -77,7 +78,7 @@ proptest! {
     ) {
         let rows: Vec<_> = rows.into_iter().map(|row| row.map(|text| text.map_or(Value::Null, Value::Text)).to_vec()).collect();
         let (options, mut data) = (options(clause).unwrap(), Vec::new());
-        let mut encoder = Encoder::new(&options, &columns()).unwrap();
+        let mut encoder = Encoder::new(&options, &columns(), Locale::c()).unwrap();
         if encoder.has_header() {
             encoder.header(&mut data);
         }

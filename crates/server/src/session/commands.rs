@@ -53,7 +53,7 @@ impl Session<'_> {
         Ok(match command {
             Command::Transaction(control) => Outcome::Done(self.control(control, alone).await?),
             Command::Data(statement) => {
-                let mut sink = RowWriter::announcing(replies, notices);
+                let mut sink = RowWriter::announcing(replies, notices, &self.context.locale);
                 let mut work = Box::pin(plan::run(statement, Block::query(&mut self.block), context, &mut sink));
                 Outcome::Data(attend(requests, replies, &context.interrupt, work.as_mut()).await?)
             }
@@ -138,8 +138,10 @@ impl Session<'_> {
 
     async fn send_rows(&mut self, columns: &[OutputColumn], rows: &[Vec<Value>], call: Call<'_>) -> SqlResult<()> {
         let mut sink = match call {
-            Call::Simple { .. } => RowWriter::announcing(&self.client.replies, false),
-            Call::Extended { formats } => RowWriter::described(&self.client.replies, columns, formats, false),
+            Call::Simple { .. } => RowWriter::announcing(&self.client.replies, false, &self.context.locale),
+            Call::Extended { formats } => {
+                RowWriter::described(&self.client.replies, columns, formats, false, &self.context.locale)
+            }
         };
         sink.describe(columns);
         sink.rows(rows, Lsn::ZERO).await

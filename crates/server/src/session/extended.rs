@@ -95,7 +95,11 @@ impl Session<'_> {
         check_room(self.portals.len(), PORTALS_MAX, "portals")?;
         let mut parameters = Vec::with_capacity(types.len());
         for (index, (bytes, &ty)) in bind.parameters.zip(types).enumerate() {
-            parameters.push(bytes.map_or(Ok(Value::Null), |bytes| parameter_formats.of(index).parse(bytes, ty))?);
+            parameters.push(
+                bytes.map_or(Ok(Value::Null), |bytes| {
+                    parameter_formats.of(index).parse(bytes, ty, &self.context.locale)
+                })?,
+            );
         }
         let codes = if columns.is_some() { bind.result_formats } else { &[] };
         let formats = Formats::new(codes, statement.columns().len(), "result")?;

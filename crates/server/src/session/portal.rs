@@ -67,7 +67,13 @@ impl Session<'_> {
         let Body::Planned(plan) = &statement.body else { unreachable!("the caller has checked") };
         let Client { requests, replies } = &mut *self.client;
         let (transaction, context) = (Block::query(&mut self.block), &self.context);
-        let mut sink = RowWriter::described(replies, statement.columns(), formats, self.settings.now().wants_notices());
+        let mut sink = RowWriter::described(
+            replies,
+            statement.columns(),
+            formats,
+            self.settings.now().wants_notices(),
+            &self.context.locale,
+        );
         let has_rows = statement.signature().columns.is_some();
         let work = pin!(async {
             let (is_new, mut wait) = (matches!(state, State::Bound), TableWait::default());

@@ -6,6 +6,7 @@ use async_trait::async_trait;
 use freshet_sql::statement::{OutputColumn, RowSink};
 use freshet_types::{Lsn, SqlError, SqlResult, SqlState, Value};
 use freshet_value::format::{Format, type_modifier, type_oid, type_size};
+use freshet_value::locale::Locale;
 use pgwire::messages::data::{FieldDescription, RowDescription};
 
 use crate::client::{Replies, Severity, protocol_violation, put_message};
@@ -54,12 +55,12 @@ pub fn description(columns: &[OutputColumn], formats: &Formats) -> RowDescriptio
     RowDescription::new(columns.iter().enumerate().map(field).collect())
 }
 
-fn put_row(out: &mut Vec<u8>, row: &[Value], columns: &[OutputColumn], formats: &Formats) {
+fn put_row(out: &mut Vec<u8>, row: &[Value], columns: &[OutputColumn], formats: &Formats, locale: &Locale) {
     assert_eq!(row.len(), columns.len(), "a row has the columns that were described");
     put_message(out, b'D', |out| {
         out.extend((row.len() as u16).to_be_bytes());
         for (index, (value, column)) in row.iter().zip(columns).enumerate() {
-            formats.of(index).write_counted(value, column.ty, out);
+            formats.of(index).write_counted(value, column.ty, out, locale);
         }
     });
 }
@@ -68,18 +69,25 @@ pub struct RowWriter<'a> {
     replies: &'a Replies,
     columns: Cow<'a, [OutputColumn]>,
     formats: &'a Formats,
+    locale: &'a Locale,
     announces: bool,
     notices: bool,
 }
 
 impl<'a> RowWriter<'a> {
     /// For a client that learns the columns along with the rows.
-    pub fn announcing(replies: &'a Replies, notices: bool) -> RowWriter<'a> {
-        RowWriter { replies, columns: Cow::default(), formats: Formats::text(), announces: true, notices }
+    pub fn announcing(replies: &'a Replies, notices: bool, locale: &'a Locale) -> RowWriter<'a> {
+        RowWriter { replies, columns: Cow::default(), formats: Formats::text(), announces: true, notices, locale }
     }
 
-    pub fn described(replies: &'a Replies, columns: &'a [OutputColumn], formats: &'a Formats, notices: bool) -> Self {
-        RowWriter { replies, columns: columns.into(), formats, announces: false, notices }
+    pub fn described(
+        replies: &'a Replies,
+        columns: &'a [OutputColumn],
+        formats: &'a Formats,
+        notices: bool,
+        locale: &'a Locale,
+    ) -> Self {
+        RowWriter { replies, columns: columns.into(), formats, announces: false, notices, locale }
     }
 }
 
@@ -96,7 +104,7 @@ impl RowSink for RowWriter<'_> {
     async fn rows(&mut self, rows: &[Vec<Value>], rests_on: Lsn) -> SqlResult<()> {
         self.replies.rest_on(rests_on);
         for row in rows {
-            if self.replies.append(|out| put_row(out, row, &self.columns, self.formats)) {
+            if self.replies.append(|out| put_row(out, row, &self.columns, self.formats, self.locale)) {
                 self.replies.flush().await?;
             }
         }

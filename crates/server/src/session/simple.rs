@@ -66,7 +66,7 @@ impl Session<'_> {
     async fn run_templated(&mut self, templated: Templated<'_>) -> SqlResult<Outcome> {
         self.enter(false)?;
         let Client { requests, replies } = &mut *self.client;
-        let mut sink = RowWriter::announcing(replies, self.settings.now().wants_notices());
+        let mut sink = RowWriter::announcing(replies, self.settings.now().wants_notices(), &self.context.locale);
         let work = pin!(templated.run(Block::query(&mut self.block), &self.context, &mut sink));
         attend(requests, replies, &self.context.interrupt, work).await.map(Outcome::Data)
     }

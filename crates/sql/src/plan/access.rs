@@ -8,6 +8,7 @@
 use freshet_types::{KeyRange, SqlResult, Table, Type, Value, key};
 use freshet_value::cast::{Coercion, cast};
 use freshet_value::compare::Comparison;
+use freshet_value::locale::Locale;
 
 use crate::scalar::{Expr, Scope};
 
@@ -157,7 +158,7 @@ fn append(value: &Value, column: Type, key: &mut Vec<u8>) -> Option<Fit> {
             return Some(Fit::Exact);
         }
     };
-    key::encode(&cast(value.clone(), compared_as, column, Coercion::Assignment).ok()?, column, key);
+    key::encode(&cast(value.clone(), compared_as, column, Coercion::Assignment, Locale::c()).ok()?, column, key);
     Some(Fit::Nearby)
 }
 
@@ -178,7 +179,7 @@ fn is_column(expr: &Expr, column: usize) -> bool {
                     (from, to),
                     (Type::Int2 | Type::Int4 | Type::Int8, Type::Numeric(None))
                         | (Type::Char(_), Type::Text)
-                        | (Type::Date, Type::Timestamp | Type::TimestampTz)
+                        | (Type::Date, Type::Timestamp)
                 )
         }
         _ => false,

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use freshet_types::{SqlError, SqlResult, SqlState, Table, Type};
+use freshet_value::locale::Locale;
 use sqlparser::ast::Statement;
 
 use super::execution::Execution;
@@ -16,6 +17,8 @@ use crate::statement::{OutputColumn, RowSink, Signature};
 
 pub struct Bound {
     pub table: Option<Arc<Table>>,
+    /// Its literals were read, and its comparisons chosen, in this one.
+    locale: Locale,
     pub parameters: Vec<Option<Type>>,
     /// An analytical query's are known only once it is described, or started.
     pub columns: Option<Vec<OutputColumn>>,
@@ -46,14 +49,23 @@ impl Bound {
     ) -> SqlResult<Bound> {
         let is_read = matches!(statement, Statement::Query(query) if query.locks.is_empty());
         let (mut parameters, mut subqueries, mut by_engine) = (declared.to_vec(), Vec::new(), false);
+        let locale = &execution.context.locale;
         loop {
-            let mut binder = Binder::new(&parameters, &subqueries);
+            let mut binder = Binder::new(&parameters, &subqueries, locale);
             let planned = plan(statement, table.as_ref(), by_engine, &mut binder);
             let (inferred, sets, undescribed) = binder.finish();
             match (planned, undescribed) {
                 (Ok((action, columns)), _) => {
                     let has_subqueries = !subqueries.is_empty();
-                    return Ok(Bound { table, parameters: inferred, columns, sets, has_subqueries, action });
+                    return Ok(Bound {
+                        table,
+                        locale: locale.clone(),
+                        parameters: inferred,
+                        columns,
+                        sets,
+                        has_subqueries,
+                        action,
+                    });
                 }
                 (Err(_), Some(query)) if !is_read => {
                     parameters = inferred;
@@ -80,14 +92,16 @@ impl Bound {
         statement: &Statement,
         table: Option<Arc<Table>>,
         declared: &[Option<Type>],
+        locale: &Locale,
     ) -> Option<Bound> {
-        let mut binder = Binder::new(declared, &[]);
+        let mut binder = Binder::new(declared, &[], locale);
         let (action, columns) = plan(statement, table.as_ref(), false, &mut binder).ok()?;
         let (parameters, sets, _) = binder.finish();
-        Some(Bound { table, parameters, columns, sets, has_subqueries: false, action }).filter(Bound::is_self_contained)
+        Some(Bound { table, locale: locale.clone(), parameters, columns, sets, has_subqueries: false, action })
+            .filter(Bound::is_self_contained)
     }
 
-    /// Whether it rests on nothing but its statement and its table's definition.
+    /// Whether it rests on nothing but its statement, its table's definition and its locale.
     pub fn is_self_contained(&self) -> bool {
         !self.has_subqueries && !matches!(self.action, Action::Analytical | Action::Ddl)
     }
@@ -113,9 +127,11 @@ impl Bound {
         Ok(Signature { parameters: parameters.collect::<SqlResult<_>>()?, columns: self.columns.clone() })
     }
 
-    pub fn is_current(&self, table: &Option<Arc<Table>>) -> bool {
+    pub fn is_current(&self, table: &Option<Arc<Table>>, locale: &Locale) -> bool {
         let same = |(ours, theirs): (&Arc<Table>, &Arc<Table>)| Arc::ptr_eq(ours, theirs);
-        !self.has_subqueries && (self.table.as_ref().zip(table.as_ref()).is_some_and(same) || self.table == *table)
+        !self.has_subqueries
+            && self.locale == *locale
+            && (self.table.as_ref().zip(table.as_ref()).is_some_and(same) || self.table == *table)
     }
 
     pub async fn execute(

@@ -36,7 +36,7 @@ impl Loader {
         let table = execution.lock_existing("COPY FROM", &Reference::of(table)?, TableLock::Shared).await?;
         let targets =
             if columns.is_empty() { (0..table.columns.len()).collect() } else { column_list(&table, columns)? };
-        let (mut binder, mut given, mut columns) = (Binder::default(), Vec::new(), Vec::new());
+        let (mut binder, mut given, mut columns) = (Binder::new(&[], &[], &context.locale), Vec::new(), Vec::new());
         for (position, index) in targets.into_iter().enumerate() {
             let column = &table.columns[index];
             given.push((index, binder.assign(Typed::new(Expr::Column(position), unbounded(column.ty)), column)?));

@@ -101,7 +101,7 @@ impl Plan {
     ) -> SqlResult<Arc<Plan>> {
         let mut execution = Execution::new(txn, context);
         let table = Subject::of(&statement)?.look_up(&mut execution).await?;
-        if let Some(plan) = context.plans.get(wording).filter(|plan| plan.first.is_current(&table)) {
+        if let Some(plan) = context.plans.get(wording).filter(|plan| plan.first.is_current(&table, &context.locale)) {
             return Ok(plan);
         }
         let mut bound = Box::pin(Bound::new(&statement, table, &wording.declared, &mut execution)).await?;
@@ -133,7 +133,7 @@ impl Plan {
         assert_eq!(parameters.len(), self.signature.parameters.len(), "the session checks what is bound");
         let mut execution = Execution::new(txn, context).with_parameters(&self.signature.parameters, parameters);
         let table = self.subject.open(&mut execution).await?;
-        let latest = match self.first.is_current(&table) {
+        let latest = match self.first.is_current(&table, &context.locale) {
             true => None,
             false => Some(Box::pin(self.bind_again(table, &mut execution)).await?),
         };
@@ -141,7 +141,8 @@ impl Plan {
     }
 
     async fn bind_again(&self, table: Option<Arc<Table>>, execution: &mut Execution<'_>) -> SqlResult<Arc<Bound>> {
-        if let Some(latest) = self.latest.lock().clone().filter(|latest| latest.is_current(&table)) {
+        let context = execution.context;
+        if let Some(latest) = self.latest.lock().clone().filter(|latest| latest.is_current(&table, &context.locale)) {
             return Ok(latest);
         }
         let declared: Vec<_> = self.signature.parameters.iter().copied().map(Some).collect();

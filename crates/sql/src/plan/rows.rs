@@ -6,6 +6,7 @@ use freshet_types::row::Field;
 use freshet_types::wire::Cursor;
 use freshet_types::{Column, SqlError, SqlResult, SqlState, Table, key};
 use freshet_value::format::write_text;
+use freshet_value::locale::Locale;
 
 use crate::scalar::{Expr, Scope};
 
@@ -99,7 +100,7 @@ pub fn duplicate_key(table: &Table, row: &[u8]) -> SqlError {
     let (mut names, mut texts) = (Vec::new(), Vec::new());
     for &index in &table.primary_key {
         let mut text = Vec::new();
-        write_text(&values[index], table.columns[index].ty, &mut text);
+        write_text(&values[index], table.columns[index].ty, &mut text, Locale::c());
         names.push(table.columns[index].name.as_str());
         texts.push(String::from_utf8_lossy(&text).into_owned());
     }

@@ -3,8 +3,8 @@
 //! Sharing spares a client that prepares nothing, or prepares every time, both parsing and planning. It serves the
 //! others too: one plan that every thread reads stays in the processors' caches, where hundreds of copies would not.
 //!
-//! Only a plan that rests on nothing but its table's definition is kept. Whoever takes one checks that definition, and
-//! replaces the plan if it differs, so DDL and search paths need not know of this.
+//! Only a plan that rests on nothing but its table's definition and its locale is kept. Whoever takes one checks both, and
+//! replaces the plan if either differs, so DDL, search paths and time zones need not know of this.
 
 use std::sync::Arc;
 

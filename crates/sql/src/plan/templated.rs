@@ -49,7 +49,7 @@ impl<'t> Templated<'t> {
             plan => plan?,
         };
         if let Some(plan) = plan
-            && let Some(parameters) = template.into_parameters(&plan.signature.parameters)
+            && let Some(parameters) = template.into_parameters(&plan.signature.parameters, &context.locale)
         {
             plan.signature.columns.iter().for_each(|columns| sink.describe(columns));
             let mut execution = execution.with_parameters(&plan.signature.parameters, &parameters);
@@ -64,7 +64,7 @@ impl Known {
     async fn plan(self, wording: &Wording, execution: &mut Execution<'_>) -> SqlResult<Option<Arc<Plan>>> {
         Ok(match self {
             Known::Plan(plan) => match plan.subject.open(execution).await? {
-                table if plan.first.is_current(&table) => Some(plan),
+                table if plan.first.is_current(&table, &execution.context.locale) => Some(plan),
                 table => plan_template(wording, plan.statement.clone(), table, execution.context),
             },
             Known::Tree(tree) => {
@@ -81,7 +81,7 @@ fn plan_template(
     table: Option<Arc<Table>>,
     context: &Context,
 ) -> Option<Arc<Plan>> {
-    let bound = Bound::self_contained(&statement, table, &wording.declared)?;
+    let bound = Bound::self_contained(&statement, table, &wording.declared, &context.locale)?;
     let signature = bound.signature().ok()?;
     Some(context.plans.keep(wording, Plan::new(statement, signature, bound).ok()?))
 }

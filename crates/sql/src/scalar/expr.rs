@@ -107,7 +107,9 @@ impl Expr {
             Expr::Parameter(index) => scope.parameters[*index].clone(),
             Expr::Column(index) => scope.row[*index].to_value()?,
             Expr::Subquery(set) => scope.sets[*set].values().first().cloned().unwrap_or(Value::Null),
-            Expr::Cast { value, from, to, coercion } => cast(value.value(scope)?, *from, *to, *coercion)?,
+            Expr::Cast { value, from, to, coercion } => {
+                cast(value.value(scope)?, *from, *to, *coercion, &scope.context.locale)?
+            }
             Expr::Arithmetic { ty, .. } if is_integer(*ty) => self.integer(scope)?.map_or(Value::Null, Value::Int),
             Expr::Arithmetic { operator, operands, ty } => {
                 operator.apply(&operands[0].value(scope)?, &operands[1].value(scope)?, *ty)?
@@ -145,7 +147,7 @@ impl Expr {
             }
             Expr::Output(value, ty) => match value.value(scope)? {
                 Value::Null => Value::Null,
-                value => Value::Text(output(&value, *ty)?),
+                value => Value::Text(output(&value, *ty, &scope.context.locale)?),
             },
             Expr::Call(function, arguments) => {
                 let arguments: Vec<_> = arguments.iter().map(|value| value.value(scope)).collect::<SqlResult<_>>()?;

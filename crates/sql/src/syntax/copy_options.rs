@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::format::parse_text;
+use freshet_value::locale::Locale;
 
 use crate::error::syntax_error;
 use crate::statement::OutputColumn;
@@ -157,7 +158,7 @@ impl Given {
         if matches!(self.0.get(name), Some(Argument::None)) {
             return Ok(self.0.remove(name).is_some());
         }
-        let value = self.text(name)?.map(|text| parse_text(&text, Type::Bool)).transpose();
+        let value = self.text(name)?.map(|text| parse_text(&text, Type::Bool, Locale::c())).transpose();
         let value = value.map_err(|_| syntax_error(format!("{name} requires a Boolean value")))?;
         Ok(value == Some(Value::Bool(true)))
     }

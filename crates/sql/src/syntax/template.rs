@@ -8,6 +8,7 @@ use std::fmt::Write;
 
 use freshet_types::{Type, Value};
 use freshet_value::format::parse_text;
+use freshet_value::locale::Locale;
 
 use super::split::{Lexeme, lexeme};
 
@@ -75,12 +76,12 @@ impl Template {
     }
 
     /// The literals, in the types that a plan has settled on. `None` if a string may be no value of its type.
-    pub fn into_parameters(mut self, types: &[Type]) -> Option<Vec<Value>> {
+    pub fn into_parameters(mut self, types: &[Type], locale: &Locale) -> Option<Vec<Value>> {
         for (literal, &ty) in self.literals.iter_mut().zip(types) {
             match (&*literal, ty) {
                 // As a literal it would be held to its column's precision, even if no row is written.
                 (Value::Text(_), Type::Numeric(_)) => return None,
-                (Value::Text(text), _) if ty != Type::Text => *literal = parse_text(text, ty).ok()?,
+                (Value::Text(text), _) if ty != Type::Text => *literal = parse_text(text, ty, locale).ok()?,
                 _ => {}
             }
         }
@@ -116,7 +117,7 @@ fn number(digits: &str) -> Option<(Value, Option<Type>)> {
     let (value, ty) = match digits.parse::<i64>() {
         _ if AT_THE_EDGE.contains(&digits.trim_start_matches('0')) => return None,
         Ok(value) => (Value::Int(value), if i32::try_from(value).is_ok() { Type::Int4 } else { Type::Int8 }),
-        Err(_) => (parse_text(digits, Type::Numeric(None)).ok()?, Type::Numeric(None)),
+        Err(_) => (parse_text(digits, Type::Numeric(None), Locale::c()).ok()?, Type::Numeric(None)),
     };
     Some((value, Some(ty)))
 }

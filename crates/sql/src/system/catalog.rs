@@ -11,6 +11,7 @@ use freshet_types::database::View;
 use freshet_types::name::PUBLIC;
 use freshet_types::{Column, KeyRange, SqlResult, Table, TableId, TableName, Type, Value};
 use freshet_value::format::type_name;
+use freshet_value::typing::is_string;
 use freshet_value::typing::unbounded;
 
 use super::{PG_CATALOG, SystemTable};
@@ -188,6 +189,7 @@ fn definition(table: &SystemTable) -> Table {
         default: None,
         missing: Value::Null,
         gap: 0,
+        collation: is_string(ty).then(|| "C".to_owned()),
     };
     let (name, columns) = (TableName::new(table.schema, table.name), table.columns.iter().map(column));
     Table {

@@ -30,8 +30,15 @@ pub fn delete(keys: Range<u64>) -> Vec<u8> {
 
 /// Gives the name to a table, or drops it.
 pub fn define(name: &str, id: Option<TableId>) -> Vec<u8> {
-    let column =
-        Column { name: "note".into(), ty: Type::Text, not_null: false, default: None, missing: Value::Null, gap: 0 };
+    let column = Column {
+        name: "note".into(),
+        ty: Type::Text,
+        not_null: false,
+        default: None,
+        missing: Value::Null,
+        gap: 0,
+        collation: None,
+    };
     let row = id.map(|id| {
         Table {
             id,

@@ -2,10 +2,12 @@
 
 use freshet_types::{SqlResult, Type, Value};
 
-use super::{invalid_binary, numeric, parse_text, time, utf8};
+use super::{invalid_binary, numeric, parse_text, utf8};
+use crate::calendar;
+use crate::locale::Locale;
 
 const DAYS_TO_2000: i64 = 10_957;
-const MICROS_TO_2000: i64 = DAYS_TO_2000 * time::MICROS_PER_DAY;
+const MICROS_TO_2000: i64 = DAYS_TO_2000 * calendar::MICROS_PER_DAY;
 const JSONB_VERSION: u8 = 1;
 
 pub fn parse_binary(bytes: &[u8], ty: Type) -> SqlResult<Value> {
@@ -20,16 +22,18 @@ pub fn parse_binary(bytes: &[u8], ty: Type) -> SqlResult<Value> {
         Type::Float4 => Value::Float(f32::from_be_bytes(exactly(bytes, ty)?).into()),
         Type::Float8 => Value::Float(f64::from_be_bytes(exactly(bytes, ty)?)),
         Type::Numeric(declared) => Value::Numeric(numeric::parse_binary(bytes, declared)?),
-        Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Json => parse_text(utf8(bytes)?, ty)?,
-        Type::Jsonb => parse_text(utf8(bytes.strip_prefix(&[JSONB_VERSION]).ok_or_else(|| invalid_binary(ty))?)?, ty)?,
+        Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Json => parse_text(utf8(bytes)?, ty, Locale::c())?,
+        Type::Jsonb => {
+            parse_text(utf8(bytes.strip_prefix(&[JSONB_VERSION]).ok_or_else(|| invalid_binary(ty))?)?, ty, Locale::c())?
+        }
         Type::Bytea => Value::Bytes(bytes.to_vec()),
         Type::Date => Value::Date(match i32::from_be_bytes(exactly(bytes, ty)?) {
-            days if time::is_infinite_date(days) => days,
-            days => time::checked_date(i64::from(days) + DAYS_TO_2000)?,
+            days if calendar::is_infinite_date(days) => days,
+            days => calendar::checked_date(i64::from(days) + DAYS_TO_2000)?,
         }),
         Type::Timestamp | Type::TimestampTz => Value::Timestamp(match i64::from_be_bytes(exactly(bytes, ty)?) {
-            micros if time::is_infinite_timestamp(micros) => micros,
-            micros => time::checked_timestamp(i128::from(micros) + i128::from(MICROS_TO_2000))?,
+            micros if calendar::is_infinite_timestamp(micros) => micros,
+            micros => calendar::checked_timestamp(i128::from(micros) + i128::from(MICROS_TO_2000))?,
         }),
         Type::Uuid => Value::Uuid(exactly(bytes, ty)?),
     })
@@ -51,8 +55,8 @@ pub fn write_binary(value: &Value, ty: Type, out: &mut Vec<u8>) {
             out.extend_from_slice(text.as_bytes());
         }
         (Value::Bytes(bytes), _) => out.extend_from_slice(bytes),
-        (&Value::Date(days), _) if time::is_infinite_date(days) => out.extend(days.to_be_bytes()),
-        (&Value::Timestamp(micros), _) if time::is_infinite_timestamp(micros) => out.extend(micros.to_be_bytes()),
+        (&Value::Date(days), _) if calendar::is_infinite_date(days) => out.extend(days.to_be_bytes()),
+        (&Value::Timestamp(micros), _) if calendar::is_infinite_timestamp(micros) => out.extend(micros.to_be_bytes()),
         (Value::Date(days), _) => out.extend(days.saturating_sub(DAYS_TO_2000 as i32).to_be_bytes()),
         (Value::Timestamp(micros), _) => out.extend(micros.saturating_sub(MICROS_TO_2000).to_be_bytes()),
         (Value::Uuid(uuid), _) => out.extend(uuid),

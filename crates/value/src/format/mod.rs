@@ -1,6 +1,6 @@
 //! Values as clients see them: PostgreSQL's text and binary forms, and its names for types.
 //!
-//! The time zone is always UTC and the date style ISO. Parsing checks a value's range, but applies
+//! A time with a zone is read and written in the locale's. The date style is always ISO. Parsing checks a value's range, but applies
 //! no declared length or scale: that is a cast's work.
 
 mod binary;
@@ -10,13 +10,15 @@ mod numeric;
 mod text;
 mod time;
 
+pub use crate::calendar::{
+    MICROS_PER_DAY, checked_date, checked_timestamp, date_of, is_infinite_date, is_infinite_timestamp, midnight_of,
+};
 pub use binary::{parse_binary, write_binary};
 use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
 pub use identity::{catalog_name, type_modifier, type_name, type_of_oid, type_oid, type_size, types, with_modifier};
 pub use text::{parse_text, utf8, write_text};
-pub use time::{
-    MICROS_PER_DAY, checked_date, checked_timestamp, date_of, is_infinite_date, is_infinite_timestamp, midnight_of,
-};
+
+use crate::locale::Locale;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Format {
@@ -26,22 +28,22 @@ pub enum Format {
 }
 
 impl Format {
-    pub fn parse(self, bytes: &[u8], ty: Type) -> SqlResult<Value> {
+    pub fn parse(self, bytes: &[u8], ty: Type, locale: &Locale) -> SqlResult<Value> {
         match self {
-            Format::Text => parse_text(utf8(bytes)?, ty),
+            Format::Text => parse_text(utf8(bytes)?, ty, locale),
             Format::Binary => parse_binary(bytes, ty),
         }
     }
 
     /// Writes a value behind its length, as rows and binary COPY have it. NULL is a length of -1.
-    pub fn write_counted(self, value: &Value, ty: Type, out: &mut Vec<u8>) {
+    pub fn write_counted(self, value: &Value, ty: Type, out: &mut Vec<u8>, locale: &Locale) {
         out.extend((-1i32).to_be_bytes());
         if value.is_null() {
             return;
         }
         let start = out.len();
         match self {
-            Format::Text => write_text(value, ty, out),
+            Format::Text => write_text(value, ty, out, locale),
             Format::Binary => write_binary(value, ty, out),
         }
         let length = (out.len() - start) as i32;

@@ -7,7 +7,7 @@ const NUMERIC: Type = Type::Numeric(None);
 
 fn text_of(value: &Value, ty: Type) -> String {
     let mut out = Vec::new();
-    write_text(value, ty, &mut out);
+    write_text(value, ty, &mut out, Locale::c());
     String::from_utf8(out).unwrap()
 }
 
@@ -21,7 +21,8 @@ fn binary_of(value: &Value, ty: Type) -> Vec<u8> {
 #[track_caller]
 fn reads(ty: Type, cases: &[(&str, &str)]) {
     for (input, expected) in cases {
-        let outcome = parse_text(input, ty).map_or_else(|error| error.state.to_string(), |value| text_of(&value, ty));
+        let outcome = parse_text(input, ty, Locale::c())
+            .map_or_else(|error| error.state.to_string(), |value| text_of(&value, ty));
         assert_eq!(outcome, *expected, "{input:?} as {ty:?}");
     }
 }
@@ -57,7 +58,7 @@ fn numerics_keep_their_scale_and_never_lose_a_digit_in_silence() {
     let third = format!("0.{}", "3".repeat(50));
     reads(NUMERIC, &[(&third, "22003")]);
     reads(Type::Numeric(Some((10, 2))), &[(&third, &third[..40])]);
-    let number = parse_text("-12345.6", NUMERIC).unwrap();
+    let number = parse_text("-12345.6", NUMERIC, Locale::c()).unwrap();
     assert_eq!(binary_of(&number, NUMERIC), [0, 3, 0, 1, 0x40, 0, 0, 1, 0, 1, 0x09, 0x29, 0x17, 0x70]);
 }
 
@@ -70,8 +71,11 @@ fn dates_and_timestamps() {
     reads(Type::Timestamp, &[("1969-12-31 23:59:59.9999996", "1970-01-01 00:00:00")]);
     reads(Type::TimestampTz, &[("2027-01-01 01:00 +05:30", "2026-12-31 19:30:00+00"), ("2027-01-01 Mars", "22007")]);
     reads(Type::TimestampTz, &[(" Infinity", "infinity"), ("-infinity", "-infinity")]);
-    assert_eq!(binary_of(&parse_text("infinity", Type::Date).unwrap(), Type::Date), i32::MAX.to_be_bytes());
-    assert_eq!(binary_of(&parse_text("2000-01-02", Type::Date).unwrap(), Type::Date), [0, 0, 0, 1]);
+    assert_eq!(
+        binary_of(&parse_text("infinity", Type::Date, Locale::c()).unwrap(), Type::Date),
+        i32::MAX.to_be_bytes()
+    );
+    assert_eq!(binary_of(&parse_text("2000-01-02", Type::Date, Locale::c()).unwrap(), Type::Date), [0, 0, 0, 1]);
 }
 
 #[test]
@@ -106,12 +110,12 @@ fn typed_values() -> impl Strategy<Value = (Type, Value)> {
 proptest! {
     #[test]
     fn both_forms_read_back((ty, value) in typed_values()) {
-        prop_assert_eq!(&parse_text(&text_of(&value, ty), ty).unwrap(), &value);
+        prop_assert_eq!(&parse_text(&text_of(&value, ty), ty, Locale::c()).unwrap(), &value);
         prop_assert_eq!(&parse_binary(&binary_of(&value, ty), ty).unwrap(), &value);
     }
 
     #[test]
     fn no_input_panics((ty, _) in typed_values(), text in "[-+0-9.:eT\\\\x é]{0,30}", bytes: Vec<u8>) {
-        let _ = (parse_text(&text, ty), parse_binary(&bytes, ty));
+        let _ = (parse_text(&text, ty, Locale::c()), parse_binary(&bytes, ty));
     }
 }

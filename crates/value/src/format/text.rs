@@ -6,6 +6,7 @@ use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
 use serde::de::IgnoredAny;
 
 use super::{float, invalid_text, numeric, time, type_name};
+use crate::locale::Locale;
 
 /// Bytes from a client as text, which holds no zero byte.
 pub fn utf8(bytes: &[u8]) -> SqlResult<&str> {
@@ -18,7 +19,7 @@ pub fn utf8(bytes: &[u8]) -> SqlResult<&str> {
     Err(SqlError::new(SqlState::CHARACTER_NOT_IN_REPERTOIRE, message))
 }
 
-pub fn parse_text(text: &str, ty: Type) -> SqlResult<Value> {
+pub fn parse_text(text: &str, ty: Type, locale: &Locale) -> SqlResult<Value> {
     Ok(match ty {
         Type::Bool => Value::Bool(parse_bool(text).ok_or_else(|| invalid_text(text, ty))?),
         Type::Int2 | Type::Int4 | Type::Int8 => Value::Int(parse_integer(text, ty)?),
@@ -27,14 +28,14 @@ pub fn parse_text(text: &str, ty: Type) -> SqlResult<Value> {
         Type::Text | Type::Varchar(_) | Type::Char(_) => Value::Text(text.to_owned()),
         Type::Bytea => Value::Bytes(parse_bytea(text)?),
         Type::Date => Value::Date(time::parse_date(text)?),
-        Type::Timestamp | Type::TimestampTz => Value::Timestamp(time::parse_timestamp(text, ty)?),
+        Type::Timestamp | Type::TimestampTz => Value::Timestamp(time::parse_timestamp(text, ty, &locale.zone)?),
         Type::Uuid => Value::Uuid(parse_uuid(text).ok_or_else(|| invalid_text(text, ty))?),
         Type::Json | Type::Jsonb => Value::Text(checked_json(text)?.to_owned()),
     })
 }
 
 /// The value must not be NULL.
-pub fn write_text(value: &Value, ty: Type, out: &mut Vec<u8>) {
+pub fn write_text(value: &Value, ty: Type, out: &mut Vec<u8>, locale: &Locale) {
     match value {
         Value::Null => panic!("NULL has no text form"),
         Value::Bool(value) => out.push(if *value { b't' } else { b'f' }),
@@ -47,7 +48,9 @@ pub fn write_text(value: &Value, ty: Type, out: &mut Vec<u8>) {
             write_hex(bytes, out);
         }
         Value::Date(days) => time::write_date(*days, out),
-        Value::Timestamp(micros) => time::write_timestamp(*micros, ty, out),
+        Value::Timestamp(micros) => {
+            time::write_timestamp(*micros, (ty == Type::TimestampTz).then_some(&locale.zone), out)
+        }
         Value::Uuid(uuid) => {
             for group in [0..4, 4..6, 6..8, 8..10, 10..16] {
                 out.extend((group.start > 0).then_some(b'-'));

@@ -1,54 +1,17 @@
-//! Dates and timestamps as ISO 8601 text, in the proleptic Gregorian calendar. As in PostgreSQL, the two
-//! ends of each integer's range stand for the infinities, which therefore sort where they should.
-
-use std::ops::RangeInclusive;
+//! Dates and timestamps as ISO 8601 text, in the proleptic Gregorian calendar.
 
 use chrono::{Datelike, NaiveDate};
 use freshet_types::{SqlError, SqlResult, SqlState, Type};
 
 use super::identity::base_name;
 use super::put;
+use crate::calendar::{
+    MICROS_PER_DAY, MICROS_PER_SECOND, checked_date, checked_timestamp, date_of, is_infinite_timestamp, midnight_of,
+};
+use crate::locale::TimeZone;
 
-const MICROS_PER_SECOND: i64 = 1_000_000;
-pub const MICROS_PER_DAY: i64 = 86_400 * MICROS_PER_SECOND;
 /// The calendar repeats every 400 years, which takes us past the years that chrono knows.
 const DAYS_PER_CYCLE: i64 = 146_097;
-/// 4714-11-24 BC to 5874897-12-31, as in PostgreSQL.
-const DAYS: RangeInclusive<i64> = -2_440_588..=2_145_042_905;
-
-pub fn checked_date(days: i64) -> SqlResult<i32> {
-    let days = DAYS.contains(&days).then_some(days as i32);
-    days.ok_or_else(|| SqlError::new(SqlState::DATETIME_FIELD_OVERFLOW, "date out of range"))
-}
-
-pub fn checked_timestamp(micros: i128) -> SqlResult<i64> {
-    let micros = i64::try_from(micros).ok().filter(|micros| (DAYS.start() * MICROS_PER_DAY..i64::MAX).contains(micros));
-    micros.ok_or_else(|| SqlError::new(SqlState::DATETIME_FIELD_OVERFLOW, "timestamp out of range"))
-}
-
-pub fn is_infinite_date(days: i32) -> bool {
-    matches!(days, i32::MIN | i32::MAX)
-}
-
-pub fn is_infinite_timestamp(micros: i64) -> bool {
-    matches!(micros, i64::MIN | i64::MAX)
-}
-
-pub fn midnight_of(days: i32) -> SqlResult<i64> {
-    match days {
-        i32::MIN => Ok(i64::MIN),
-        i32::MAX => Ok(i64::MAX),
-        _ => checked_timestamp(i128::from(days) * i128::from(MICROS_PER_DAY)),
-    }
-}
-
-pub fn date_of(micros: i64) -> i32 {
-    match micros {
-        i64::MIN => i32::MIN,
-        i64::MAX => i32::MAX,
-        _ => micros.div_euclid(MICROS_PER_DAY) as i32,
-    }
-}
 
 /// As a date.
 fn parse_infinity(text: &str) -> Option<i32> {
@@ -57,40 +20,53 @@ fn parse_infinity(text: &str) -> Option<i32> {
 }
 
 pub fn parse_date(text: &str) -> SqlResult<i32> {
-    parse_infinity(text).map_or_else(|| checked_date(Moment::parse(text, Type::Date)?.days), Ok)
+    parse_infinity(text).map_or_else(|| checked_date(Moment::parse(text, Type::Date, &TimeZone::default())?.days), Ok)
 }
 
-/// A timestamp without time zone ignores the text's zone.
-pub fn parse_timestamp(text: &str, ty: Type) -> SqlResult<i64> {
+/// A timestamp without time zone ignores the text's zone. One with a zone is in the session's if the text names none.
+pub fn parse_timestamp(text: &str, ty: Type, session: &TimeZone) -> SqlResult<i64> {
     if let Some(days) = parse_infinity(text) {
         return midnight_of(days);
     }
-    let Moment { days, micros, zone_seconds } = Moment::parse(text, ty)?;
-    let zone = if ty == Type::TimestampTz { zone_seconds * MICROS_PER_SECOND } else { 0 };
-    checked_timestamp(i128::from(days) * i128::from(MICROS_PER_DAY) + i128::from(micros - zone))
+    let Moment { days, micros, zone } = Moment::parse(text, ty, session)?;
+    let second = days * 86_400 + micros / MICROS_PER_SECOND;
+    let offset = match zone {
+        _ if ty != Type::TimestampTz => 0,
+        Some(Zone::Offset(seconds)) => seconds,
+        Some(Zone::Named(zone)) => zone.offset_of_local(second).into(),
+        None => session.offset_of_local(second).into(),
+    };
+    checked_timestamp(i128::from(days) * i128::from(MICROS_PER_DAY) + i128::from(micros - offset * MICROS_PER_SECOND))
 }
 
-#[derive(Default)]
 struct Moment {
     days: i64,
     micros: i64,
-    zone_seconds: i64,
+    zone: Option<Zone>,
+}
+
+enum Zone {
+    /// Seconds east of UTC.
+    Offset(i64),
+    Named(TimeZone),
 }
 
 enum Flaw {
     Syntax,
     Range,
+    Zone(SqlError),
 }
 
 impl Moment {
-    fn parse(text: &str, ty: Type) -> SqlResult<Moment> {
+    fn parse(text: &str, ty: Type, session: &TimeZone) -> SqlResult<Moment> {
         let lowercase = text.trim_ascii().to_ascii_lowercase();
         match lowercase.as_str() {
-            "epoch" => Ok(Moment::default()),
+            "epoch" => Ok(Moment { days: 0, micros: 0, zone: Some(Zone::Offset(0)) }),
             "now" | "today" | "tomorrow" | "yesterday" => {
                 Err(SqlError::unsupported(format_args!("the {} \"{text}\"", base_name(ty))))
             }
-            iso => Scanner(iso).moment().map_err(|flaw| match flaw {
+            iso => Scanner(iso).moment(session).map_err(|flaw| match flaw {
+                Flaw::Zone(error) => error,
                 Flaw::Syntax => {
                     let message = format!("invalid input syntax for type {}: \"{text}\"", base_name(ty));
                     SqlError::new(SqlState::INVALID_DATETIME_FORMAT, message)
@@ -108,18 +84,18 @@ impl Moment {
 struct Scanner<'a>(&'a str);
 
 impl<'a> Scanner<'a> {
-    fn moment(mut self) -> Result<Moment, Flaw> {
+    fn moment(mut self, session: &TimeZone) -> Result<Moment, Flaw> {
         let (year, month, day) = self.date()?;
         let timed = self.word("t") || self.0.starts_with(|next: char| next.is_ascii_digit());
         let micros = if timed { self.time()? } else { 0 };
         let era_first = self.word("bc");
-        let zone_seconds = self.zone()?;
+        let zone = self.zone(session)?;
         let before_christ = era_first || (!self.word("ad") && self.word("bc"));
         if !self.0.is_empty() {
             return Err(Flaw::Syntax);
         }
         let days = days_from_civil(if before_christ { 1 - year } else { year }, month, day).filter(|_| year > 0);
-        Ok(Moment { days: days.ok_or(Flaw::Range)?, micros, zone_seconds })
+        Ok(Moment { days: days.ok_or(Flaw::Range)?, micros, zone })
     }
 
     fn date(&mut self) -> Result<(i64, i64, i64), Flaw> {
@@ -155,14 +131,20 @@ impl<'a> Scanner<'a> {
         if micros > MICROS_PER_DAY { Err(Flaw::Range) } else { Ok(micros) }
     }
 
-    /// Seconds east of UTC.
-    fn zone(&mut self) -> Result<i64, Flaw> {
-        let named = ["z", "utc", "gmt"].into_iter().any(|name| self.word(name));
+    fn zone(&mut self, session: &TimeZone) -> Result<Option<Zone>, Flaw> {
+        let name = self.0.split_ascii_whitespace().next().unwrap_or_default();
+        if name.starts_with(|first: char| first.is_ascii_alphabetic()) && !matches!(name, "ad" | "bc") {
+            self.word(name);
+            return match session.named(name) {
+                Ok(zone) => Ok(Some(Zone::Named(zone))),
+                Err(error) if name.contains('/') => Err(Flaw::Zone(error)),
+                Err(_) => Err(Flaw::Syntax),
+            };
+        }
         let sign = match () {
-            () if named => return Ok(0),
             () if self.word("+") => 1,
             () if self.word("-") => -1,
-            () => return Ok(0),
+            () => return Ok(None),
         };
         let first = self.digits();
         let number = i64::from(first.parse::<u16>().map_err(|_| Flaw::Syntax)?);
@@ -173,7 +155,9 @@ impl<'a> Scanner<'a> {
             }
         }
         match parts {
-            [hours @ ..=15, minutes @ ..=59, seconds @ ..=59] => Ok(sign * ((hours * 60 + minutes) * 60 + seconds)),
+            [hours @ ..=15, minutes @ ..=59, seconds @ ..=59] => {
+                Ok(Some(Zone::Offset(sign * ((hours * 60 + minutes) * 60 + seconds))))
+            }
             _ => Err(Flaw::Range),
         }
     }
@@ -222,20 +206,33 @@ pub fn write_date(days: i32, out: &mut Vec<u8>) {
     }
 }
 
-pub fn write_timestamp(micros: i64, ty: Type, out: &mut Vec<u8>) {
+/// With a zone, `micros` is an instant.
+pub fn write_timestamp(micros: i64, zone: Option<&TimeZone>, out: &mut Vec<u8>) {
     if is_infinite_timestamp(micros) {
         return write_date(date_of(micros), out);
     }
-    let of_day = micros.rem_euclid(MICROS_PER_DAY);
+    let offset = zone.map(|zone| zone.offset_at(micros));
+    let of_day = micros.rem_euclid(MICROS_PER_DAY) + i64::from(offset.unwrap_or(0)) * MICROS_PER_SECOND;
+    let (days, of_day) =
+        (micros.div_euclid(MICROS_PER_DAY) + of_day.div_euclid(MICROS_PER_DAY), of_day.rem_euclid(MICROS_PER_DAY));
     let (seconds, fraction) = (of_day / MICROS_PER_SECOND, of_day % MICROS_PER_SECOND);
-    write_around(micros.div_euclid(MICROS_PER_DAY), out, |out| {
+    write_around(days, out, |out| {
         put(out, format_args!(" {:02}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60));
         if fraction > 0 {
             put(out, format_args!(".{fraction:06}"));
             while out.pop_if(|digit| *digit == b'0').is_some() {}
         }
-        if ty == Type::TimestampTz {
-            out.extend(b"+00");
-        }
+        offset.into_iter().for_each(|offset| write_offset(offset, out));
     });
+}
+
+fn write_offset(offset: i32, out: &mut Vec<u8>) {
+    let (sign, size) = (if offset < 0 { '-' } else { '+' }, offset.abs());
+    put(out, format_args!("{sign}{:02}", size / 3600));
+    if size % 3600 != 0 {
+        put(out, format_args!(":{:02}", size / 60 % 60));
+    }
+    if size % 60 != 0 {
+        put(out, format_args!(":{:02}", size % 60));
+    }
 }

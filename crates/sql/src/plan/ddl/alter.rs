@@ -32,7 +32,7 @@ pub async fn alter_table(
     let mut new = Table::clone(&old);
     alter.operations.iter().try_for_each(|operation| apply(operation, &mut new, sink))?;
 
-    let mut binder = Binder::default();
+    let mut binder = Binder::new(&[], &[], &execution.context.locale);
     let mut values: Vec<_> = (0..old.columns.len()).map(Expr::Column).collect();
     for column in &new.columns[old.columns.len()..] {
         values.push(assignment::default(column, &mut binder)?);

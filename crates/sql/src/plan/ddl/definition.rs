@@ -1,6 +1,7 @@
 //! Columns and constraints, from their syntax into a table's definition.
 
 use freshet_types::{Column, SqlError, SqlResult, SqlState, Table, Type, Value};
+use freshet_value::locale::Locale;
 use sqlparser::ast::{self, ColumnOption, OrderByOptions, PrimaryKeyConstraint, TableConstraint};
 
 use crate::error::syntax_error;
@@ -26,7 +27,7 @@ pub fn add_column(table: &mut Table, definition: &ast::ColumnDef) -> SqlResult<(
         return Err(SqlError::unsupported("a numeric column with no precision")
             .with_hint("Give it a precision of up to 38 and a scale, as in numeric(18,2)."));
     }
-    let mut column = Column { name, ty, not_null: false, default: None, missing: Value::Null, gap: 0 };
+    let mut column = Column { name, ty, not_null: false, default: None, missing: Value::Null, gap: 0, collation: None };
     let (mut nullable, mut is_key) = (false, false);
     for option in &definition.options {
         match &option.option {
@@ -57,7 +58,7 @@ pub fn duplicate_column(table: &Table, name: &str) -> SqlError {
 
 /// Checks a default, and gives the text that the catalog keeps. That text must parse back to the same tree.
 fn default_sql(expr: &ast::Expr, column: &Column) -> SqlResult<String> {
-    let mut binder = Binder::default();
+    let mut binder = Binder::new(&[], &[], Locale::c());
     let value = binder.bind(expr).map_err(|error| match error.state {
         SqlState::UNDEFINED_COLUMN | SqlState::UNDEFINED_TABLE => SqlError::unsupported("a column in a default"),
         _ => error,

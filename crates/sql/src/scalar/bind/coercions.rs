@@ -31,26 +31,29 @@ impl Binder<'_> {
                 if matches!(to, Type::Float4 | Type::Float8)
                     && let Expr::Constant(Value::Text(wide)) = &**value =>
             {
-                (Expr::Constant(parse_text(wide, to)?), to)
+                (Expr::Constant(parse_text(wide, to, self.locale)?), to)
             }
-            Typed { expr, ty: Some(ty) } => (expr, ty),
+            Typed { expr, ty: Some(ty), .. } => (expr, ty),
             Typed { expr: Expr::Parameter(index), .. } => {
                 (Expr::Parameter(index), *self.parameters[index].get_or_insert(unbounded(to)))
             }
             Typed { expr: Expr::Constant(Value::Text(text)), .. } if to != Type::Text => {
-                (Expr::Constant(parse_text(&text, to)?), unbounded(to))
+                (Expr::Constant(parse_text(&text, to, self.locale)?), unbounded(to))
             }
             Typed { expr, .. } => (expr, to),
         };
         if !can_cast(from, to, coercion) {
             return Err(cannot_cast(from, to));
         }
-        if changes_nothing(from, to) {
+        // In UTC the two kinds of timestamp are one, which lets a key of either serve a search by the other.
+        let as_stored = |ty| if ty == Type::TimestampTz && self.locale.zone.is_utc() { Type::Timestamp } else { ty };
+        let to = if from == Type::Date { as_stored(to) } else { to };
+        if changes_nothing(as_stored(from), as_stored(to)) {
             return Ok(expr);
         }
         // A cast that fails is left for later, since its branch may never be taken.
         if let Expr::Constant(value) = &expr
-            && let Ok(value) = cast(value.clone(), from, to, coercion)
+            && let Ok(value) = cast(value.clone(), from, to, coercion, self.locale)
         {
             return Ok(Expr::Constant(value));
         }

@@ -19,6 +19,8 @@ use std::borrow::Cow;
 use freshet_types::{Column, SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::cast::Coercion;
 use freshet_value::format::{parse_text, type_name};
+use freshet_value::locale::Derivation;
+use freshet_value::locale::Locale;
 use freshet_value::typing::{is_string, unbounded};
 pub use predicates::comparison_type;
 pub use sets::{SetSource, Subquery, SubqueryUse};
@@ -40,11 +42,12 @@ pub struct Typed {
     pub expr: Expr,
     /// `None` while the type is open.
     pub ty: Option<Type>,
+    pub collation: Derivation,
 }
 
 impl Typed {
     pub fn new(expr: Expr, ty: Type) -> Typed {
-        Typed { expr, ty: Some(ty) }
+        Typed { expr, ty: Some(ty), collation: Derivation::Default }
     }
 
     fn constant(value: Value, ty: Type) -> Typed {
@@ -52,7 +55,7 @@ impl Typed {
     }
 
     fn open(expr: Expr) -> Typed {
-        Typed { expr, ty: None }
+        Typed { expr, ty: None, collation: Derivation::Default }
     }
 
     fn type_name(&self) -> String {
@@ -78,8 +81,9 @@ impl Relation<'_> {
 pub type Resolver<'a> = Box<dyn FnMut(&ast::Expr) -> SqlResult<Option<Typed>> + Send + 'a>;
 
 /// Binds all the expressions of one statement.
-#[derive(Default)]
 pub struct Binder<'a> {
+    /// What is bound holds only for sessions that have this one.
+    pub locale: &'a Locale,
     pub relations: Vec<Relation<'a>>,
     /// Asked first about every node, by a caller that works some of them out itself.
     pub resolver: Option<Resolver<'a>>,
@@ -98,8 +102,20 @@ pub struct Binder<'a> {
 }
 
 impl<'a> Binder<'a> {
-    pub fn new(parameters: &[Option<Type>], described: &'a [Subquery]) -> Binder<'a> {
-        Binder { parameters: parameters.to_vec(), described, ..Binder::default() }
+    pub fn new(parameters: &[Option<Type>], described: &'a [Subquery], locale: &'a Locale) -> Binder<'a> {
+        Binder {
+            parameters: parameters.to_vec(),
+            described,
+            locale,
+            relations: Vec::new(),
+            resolver: None,
+            sets: Vec::new(),
+            undescribed: None,
+            subqueries_met: 0,
+            depth: 0,
+            nodes: 0,
+            copied_nodes: 0,
+        }
     }
 
     /// The parameters' types, the sets, and the subquery that stopped the binding, if one did.
@@ -233,7 +249,7 @@ impl<'a> Binder<'a> {
                 if self.parameters.len() < number {
                     self.parameters.resize(number, None);
                 }
-                Ok(Typed { expr: Expr::Parameter(number - 1), ty: self.parameters[number - 1] })
+                Ok(Typed { ty: self.parameters[number - 1], ..Typed::open(Expr::Parameter(number - 1)) })
             }
             other => Err(SqlError::unsupported(format_args!("the literal {other}"))),
         }
@@ -260,7 +276,7 @@ fn number(digits: &str) -> Typed {
     match digits.parse::<i64>() {
         Ok(value) if i32::try_from(value).is_ok() => Typed::constant(Value::Int(value), Type::Int4),
         Ok(value) => Typed::constant(Value::Int(value), Type::Int8),
-        Err(_) if let Ok(value) = parse_text(digits, NUMERIC) => Typed::constant(value, NUMERIC),
+        Err(_) if let Ok(value) = parse_text(digits, NUMERIC, Locale::c()) => Typed::constant(value, NUMERIC),
         Err(_) => {
             let value = Box::new(Expr::Constant(Value::Text(digits.to_owned())));
             Typed::new(Expr::Cast { value, from: Type::Text, to: NUMERIC, coercion: Coercion::Explicit }, NUMERIC)

@@ -1,0 +1,32 @@
+//! What the meaning of text and of times depends on, apart from the values themselves.
+//!
+//! ```text
+//! zone         a session's time zone            collation    the order and the case of text
+//! zone_names   how a statement names a zone     derivation   which collation an expression has
+//! ```
+
+mod collation;
+mod derivation;
+mod zone;
+mod zone_names;
+
+use std::sync::{Arc, LazyLock};
+
+pub use self::collation::{CharacterClass, Collation, Collations, probe};
+pub use self::derivation::Derivation;
+pub use self::zone::TimeZone;
+
+/// A session's. Two that are equal give every statement the same meaning.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Locale {
+    pub zone: TimeZone,
+    pub collations: Arc<Collations>,
+}
+
+impl Locale {
+    /// UTC, with text in the order of its bytes. Values travel between nodes in this one.
+    pub fn c() -> &'static Locale {
+        static C: LazyLock<Locale> = LazyLock::new(Locale::default);
+        &C
+    }
+}
