@@ -84,3 +84,16 @@ tests:
         eval_time: 30m
         exp_samples:
           - { value: 1, labels: '{alertname="FreshetSourceRetainsWal", instance="d1"}' }
+
+  - name: a table that is set aside is told of once, and a short copy not at all
+    interval: 1m
+    input_series:
+      - { series: 'freshet_source_retained_bytes{instance="d1"}', values: 0x40 }
+      - { series: 'freshet_tables_set_aside{instance="d1"}', values: 0x4 1x35 }
+      - { series: 'freshet_tables_set_aside{instance="r1"}', values: 0x4 1x35 }
+      - { series: 'freshet_tables_copying{instance="r1"}', values: 0x19 1x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples:
+          - { value: 1, labels: '{alertname="FreshetTableSetAside"}' }

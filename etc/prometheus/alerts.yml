@@ -89,6 +89,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} keeps fetching everything again. Check its disk, and its upstream's --retain."
 
+      - alert: FreshetTableSetAside
+        expr: max(freshet_tables_set_aside) > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "Replicas refuse queries of {{ $value }} of the source's tables. `freshet status` gives the remedy."
+
+      - alert: FreshetTableCopying
+        expr: max(freshet_tables_copying) > 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "Tables have been waiting for a copy for half an hour. `freshet status` says which, and why."
+
       - alert: FreshetSourceRetainsWal
         expr: freshet_source_retained_bytes > 10e9
         for: 10m

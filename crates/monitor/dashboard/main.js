@@ -3,6 +3,7 @@
 import { drawLag } from "./chart.js";
 import { arrange, nodeTable } from "./nodes.js";
 import { count, duration, h, health, sentence, size } from "./parts.js";
+import { tableList, tablesSetAside } from "./tables.js";
 import { transactionList } from "./transactions.js";
 
 const POLL_MS = 1000;
@@ -63,7 +64,9 @@ function draw(unsorted) {
   const rows = arrange(unsorted);
   const nodes = rows.map((row) => row.node);
   const troubled = nodes.filter((node) => health(node) !== "well");
-  if (troubled.length === 0)
+  if (troubled.length === 0 && tablesSetAside(nodes) > 0)
+    showVerdict("behind", `${count(tablesSetAside(nodes), "table")} set aside`);
+  else if (troubled.length === 0)
     showVerdict("well", nodes.length > 1 ? `All ${nodes.length} nodes are well` : "All is well");
   else {
     const state = troubled.some((node) => health(node) === "down") ? "down" : "behind";
@@ -74,7 +77,7 @@ function draw(unsorted) {
   }
   fill("seen-from", `as seen from ${unsorted[0].name}`);
   fill("figures", ...figures(nodes));
-  fill("causes", ...causes(troubled, nodes));
+  fill("causes", ...causes(troubled, nodes), ...tableList(nodes));
   fill("nodes", nodeTable(rows));
   fill("transactions", ...transactionList(nodes));
   drawLag(document.getElementById("chart"), nodes);

@@ -28,9 +28,14 @@ pub fn serve(listener: TcpListener, monitor: Arc<Monitor>) -> io::Result<()> {
     Ok(())
 }
 
+/// A table that is not streaming is named, and does not fail the check: every replica lacks it alike, and would be
+/// taken out of service together.
 async fn health(State(monitor): State<Arc<Monitor>>) -> impl IntoResponse {
     match monitor.status() {
-        NodeStatus { ready: true, .. } => (StatusCode::OK, "ready\n".to_owned()),
+        NodeStatus { ready: true, tables, .. } => {
+            let tables: String = tables.not_streaming.iter().map(|table| format!("{table}\n")).collect();
+            (StatusCode::OK, format!("ready\n{tables}"))
+        }
         NodeStatus { cause, .. } => (StatusCode::SERVICE_UNAVAILABLE, cause.unwrap_or("not ready".into()) + "\n"),
     }
 }

@@ -42,6 +42,8 @@ use self::warnings::LagWarnings;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
 /// A status report names the oldest open transactions, and counts the rest.
 const TRANSACTIONS_LISTED_MAX: usize = 8;
+/// The same for tables that are not streaming. A node's own status lists them all.
+const TABLES_LISTED_MAX: usize = 8;
 
 /// Which node a monitor speaks for, as its flags say.
 pub struct Identity {
@@ -132,6 +134,7 @@ impl Monitor {
         let open_count = status.open_transactions.len();
         status.open_transactions.sort_by_key(|open| open.xid);
         status.open_transactions.truncate(TRANSACTIONS_LISTED_MAX);
+        status.tables.not_streaming.truncate(TABLES_LISTED_MAX);
         let follows = status.upstream.as_ref().and_then(|_| self.known_nodes.lock().follows());
         let commits_per_second = self.commit_rate.lock().per_second();
         let lag_ms = self.history.lock().worst_ms();

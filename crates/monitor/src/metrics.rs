@@ -63,6 +63,8 @@ fn gauges(status: &NodeStatus) -> impl Iterator<Item = Figure> {
         ("store_bytes", "The size of the store", disk.store_bytes),
         ("disk_free_bytes", "What is free on the disk that holds them", disk.free_bytes),
         ("lock_waits", "Transactions that are waiting for another's lock", status.lock_waits),
+        ("tables_copying", "Tables that are being copied from a PostgreSQL source", status.tables.copying),
+        ("tables_set_aside", "Tables that are not replicated until a person acts", status.tables.set_aside),
         ("open_transactions", "Large transactions that are open", status.open_transactions.len() as u64),
         ("open_received_bytes", "Their changes that have arrived", open(|transaction| transaction.received_bytes)),
         ("open_staged_bytes", "Their changes that are in the store", open(|transaction| transaction.staged_bytes)),

@@ -3,7 +3,7 @@
 
 use std::fmt;
 
-use freshet_types::{Lsn, Xid};
+use freshet_types::{Lsn, TableState, Xid};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,7 +61,64 @@ pub struct NodeStatus {
     /// Transactions on a primary that another's lock has held up for more than a moment.
     pub lock_waits: u64,
     pub open_transactions: Vec<TransactionStatus>,
+    /// Behind PostgreSQL.
+    #[serde(skip_serializing_if = "TablesStatus::is_empty")]
+    pub tables: TablesStatus,
     pub totals: Totals,
+}
+
+/// The tables that a replica does not answer for. One that is being altered, which takes a moment, is not counted.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct TablesStatus {
+    pub copying: u64,
+    pub set_aside: u64,
+    /// Those that are set aside come first. A status that is passed from node to node lists only some.
+    pub not_streaming: Vec<TableStatus>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableStatus {
+    pub name: String,
+    /// `copying` or `set aside`.
+    pub state: String,
+    pub reason: String,
+    /// What a person must do, if it is set aside.
+    pub remedy: Option<String>,
+}
+
+impl TablesStatus {
+    pub fn is_empty(&self) -> bool {
+        self.not_streaming.is_empty()
+    }
+
+    /// How many are counted, and not listed.
+    pub fn unlisted(&self) -> u64 {
+        (self.copying + self.set_aside).saturating_sub(self.not_streaming.len() as u64)
+    }
+}
+
+impl FromIterator<(String, TableState)> for TablesStatus {
+    fn from_iter<Tables: IntoIterator<Item = (String, TableState)>>(tables: Tables) -> TablesStatus {
+        let describe = |(name, state): (String, TableState)| {
+            let (reason, remedy) = (state.reason()?.to_owned(), state.remedy().map(str::to_owned));
+            Some(TableStatus { name, state: state.name().to_owned(), reason, remedy })
+        };
+        let mut not_streaming: Vec<_> = tables.into_iter().filter_map(describe).collect();
+        not_streaming.sort_by_key(|table| table.remedy.is_none());
+        let set_aside = not_streaming.partition_point(|table| table.remedy.is_some()) as u64;
+        TablesStatus { copying: not_streaming.len() as u64 - set_aside, set_aside, not_streaming }
+    }
+}
+
+impl fmt::Display for TableStatus {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let TableStatus { name, reason, .. } = self;
+        match &self.remedy {
+            Some(remedy) => write!(f, "table {name} is set aside, because {reason}; {remedy}"),
+            None => write!(f, "table {name} is being copied, because {reason}"),
+        }
+    }
 }
 
 /// Beyond this, a node counts as behind.

@@ -44,6 +44,8 @@ impl Node {
         (status.role, status.ready, status.position) = (Role::Replica, is_ready, applied);
         (status.upstream, status.base_backup, status.totals.base_backups) =
             (activity.upstream, activity.base_backup, activity.base_backups);
+        let snapshot = store.as_ref().map(Store::snapshot);
+        status.tables = snapshot.iter().flat_map(|it| it.tables_not_streaming().unwrap_or_default()).cloned().collect();
         status.totals.refills = activity.refills;
         status.memory.budget_bytes = self.options.memory_bytes;
         status.memory.memtable_bytes = store_status.memtable_bytes;

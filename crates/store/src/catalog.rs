@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
-use freshet_types::{Fault, Table, TableId, Xid};
+use freshet_types::{Fault, Table, TableId, TableState, Xid};
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 
@@ -12,6 +12,8 @@ pub struct Definitions {
     tables: RwLock<FxHashMap<String, Arc<Table>>>,
     /// The tables that are being copied, each with the transaction that does it.
     pub copies: OnceLock<Vec<(TableId, Xid)>>,
+    /// By name.
+    pub not_streaming: OnceLock<Vec<(String, TableState)>>,
 }
 
 impl Definitions {

@@ -52,12 +52,7 @@ pub trait View: Send + Sync {
 
     /// Fails unless this view has the table's rows. Every statement asks it of each table that it reads.
     fn check_available(&self, table: &Table) -> SqlResult<()> {
-        table.state.check_streaming(&table.name)?;
-        match self.is_being_copied(table.id)? {
-            true => TableState::Copying { reason: "this replica lacks some of its rows".into() }
-                .check_streaming(&table.name),
-            false => Ok(()),
-        }
+        self.state_of(table)?.check_streaming(&table.name)
     }
 
     fn tables(&self) -> SqlResult<Vec<Arc<Table>>> {
@@ -71,6 +66,13 @@ pub trait View: Send + Sync {
     /// Whether this view lacks the rows of the table's [copy](crate::copy). If so, it must not be read.
     fn is_being_copied(&self, _table: TableId) -> SqlResult<bool> {
         Ok(false)
+    }
+
+    /// What its catalog row says, unless this node has yet to stage the table's copy.
+    fn state_of(&self, table: &Table) -> SqlResult<TableState> {
+        let is_late = table.state == TableState::Streaming && self.is_being_copied(table.id)?;
+        let late = || TableState::Copying { reason: "this replica is still storing its rows".into() };
+        Ok(if is_late { late() } else { table.state.clone() })
     }
 
     fn get(&self, table: TableId, key: &[u8]) -> SqlResult<Option<Vec<u8>>>;

@@ -20,6 +20,26 @@ pub enum TableState {
 }
 
 impl TableState {
+    pub fn name(&self) -> &'static str {
+        match self {
+            TableState::Streaming => "streaming",
+            TableState::Altering => "altering",
+            TableState::Copying { .. } => "copying",
+            TableState::SetAside { .. } => "set aside",
+        }
+    }
+
+    pub fn reason(&self) -> Option<&str> {
+        match self {
+            TableState::Copying { reason } | TableState::SetAside { reason, .. } => Some(reason),
+            TableState::Streaming | TableState::Altering => None,
+        }
+    }
+
+    pub fn remedy(&self) -> Option<&str> {
+        if let TableState::SetAside { remedy, .. } = self { Some(remedy) } else { None }
+    }
+
     /// The error is `55006` if waiting will help, and `55000` if it will not.
     pub fn check_streaming(&self, table: &str) -> SqlResult<()> {
         let passing = |what| SqlError::new(SqlState::OBJECT_IN_USE, format!("table {table} is being {what}"));

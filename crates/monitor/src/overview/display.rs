@@ -1,5 +1,7 @@
-//! An overview for a person: a row for each node, then the open transactions, then whatever is wrong.
+//! An overview for a person: a row for each node, then the open transactions, then whatever is wrong with
+//! a node or a table.
 
+use std::collections::BTreeSet;
 use std::fmt::{self, Display};
 
 use super::{Observation, Overview};
@@ -12,7 +14,25 @@ impl Display for Overview {
         let header = ["NODE", "ROLE", "STATE", "POSITION", "LAG", "MEMORY", "DISK", "OPEN", "UPSTREAM"];
         f.write_str(&table(&header, self.nodes.iter().map(Observation::cells)))?;
         self.nodes.iter().try_for_each(|node| node.write_transactions(f))?;
-        self.nodes.iter().try_for_each(|node| node.write_trouble(f))
+        self.nodes.iter().try_for_each(|node| node.write_trouble(f))?;
+        self.write_tables(f)
+    }
+}
+
+impl Overview {
+    /// Nodes mostly agree, so each table is told of once, as the first node that lists it has it.
+    fn write_tables(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let statuses = || self.nodes.iter().filter_map(|node| Some((node, &node.status.as_ref()?.tables)));
+        let mut told = BTreeSet::new();
+        for table in statuses().flat_map(|(_, tables)| &tables.not_streaming) {
+            if told.insert(&table.name) {
+                write!(f, "\n{table}")?;
+            }
+        }
+        match statuses().find(|(_, tables)| tables.unlisted() > 0) {
+            Some((node, tables)) => write!(f, "\nand {} more: see http://{}/health", tables.unlisted(), node.http),
+            None => Ok(()),
+        }
     }
 }
 
@@ -22,7 +42,11 @@ impl Observation {
         let (memory, disk) = (status.memory, status.disk);
         let state = match status.base_backup {
             Some(copy) => format!("base backup {}%", copy.copied_bytes * 100 / copy.total_bytes.max(1)),
-            None if status.ready => "ready".into(),
+            None if status.ready => match status.tables.copying + status.tables.set_aside {
+                0 => "ready".into(),
+                1 => "ready, but for 1 table".into(),
+                tables => format!("ready, but for {tables} tables"),
+            },
             None => "not ready".into(),
         };
         vec![

@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 
 use freshet_types::database::View;
 use freshet_types::name::PUBLIC;
-use freshet_types::{Column, KeyRange, SqlResult, Table, TableId, TableName, Type, Value};
+use freshet_types::{Column, KeyRange, SqlResult, Table, TableId, TableName, TableState, Type, Value};
 use freshet_value::format::type_name;
 use freshet_value::typing::is_string;
 use freshet_value::typing::unbounded;
@@ -134,6 +134,10 @@ impl Catalog {
         let TableName { schema, table } = &relation.name;
         let schema = if self.is_visible(relation, path) { String::new() } else { quote_name(schema) + "." };
         schema + &quote_name(table)
+    }
+
+    pub fn state_of(&self, relation: &Relation) -> SqlResult<TableState> {
+        self.view.state_of(&relation.definition)
     }
 
     pub fn estimate_bytes(&self, relation: &Relation) -> i64 {

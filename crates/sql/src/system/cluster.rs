@@ -1,10 +1,11 @@
-//! What `freshet status` shows, as views. They are outside any transaction's snapshot, as PostgreSQL's statistics are.
+//! What `freshet status` shows, as views. Those about nodes are outside any transaction's snapshot, as PostgreSQL's
+//! statistics are. `freshet_tables` is as of the statement's own.
 
 use freshet_net::status::TransactionStatus;
 use freshet_net::status_report::ReceivedReport;
-use freshet_types::SqlResult;
+use freshet_types::{SqlResult, TableState};
 
-use super::SystemTable;
+use super::{Kind, Relation, SystemTable};
 use crate::statement::Context;
 
 pub const TABLES: &[SystemTable] = &[
@@ -39,7 +40,19 @@ pub const TABLES: &[SystemTable] = &[
         staged_bytes: Int8 = open.staged_bytes as i64,
         cut_bytes: Int8 = open.cut_bytes as i64,
     }),
+    table!(pg_catalog.freshet_tables with table_states, |tables| for (table, state) in tables => {
+        schema_name: Text = table.schema(),
+        table_name: Text = table.name(),
+        state: Text = state.name(),
+        reason: Text = state.reason(),
+        remedy: Text = state.remedy(),
+    }),
 ];
+
+fn table_states(context: &Context) -> SqlResult<Vec<(&Relation, TableState)>> {
+    let catalog = context.catalog()?;
+    catalog.of_kind(Kind::Table).map(|table| Ok((table, catalog.state_of(table)?))).collect()
+}
 
 fn ask(context: &Context) -> SqlResult<Vec<ReceivedReport>> {
     Ok((context.cluster)())

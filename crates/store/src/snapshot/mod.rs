@@ -5,7 +5,7 @@ mod scan;
 use std::sync::Arc;
 
 use freshet_types::database::{Finder, Scan, View, Zone};
-use freshet_types::{Fault, KeyRange, Lsn, Op, SqlResult, Table, TableId, WideRows, Xid, copy};
+use freshet_types::{Fault, KeyRange, Lsn, Op, SqlResult, Table, TableId, TableState, WideRows, Xid, copy};
 
 use self::scan::RowScan;
 use crate::combine::{self, Count};
@@ -71,6 +71,18 @@ impl Snapshot {
     /// Reads all the store's files, to check their checksums. Blocks.
     pub fn scrub(&self) -> Result<(), Fault> {
         self.shared.engine.scrub()
+    }
+
+    /// Each with its state. The catalog is read only once between one change of it and the next.
+    pub fn tables_not_streaming(&self) -> SqlResult<&[(String, TableState)]> {
+        let known = &self.pin.definitions.not_streaming;
+        if let Some(tables) = known.get() {
+            return Ok(tables);
+        }
+        let with_state = |table: Arc<Table>| Ok((table.name.clone(), self.state_of(&table)?));
+        let mut tables = self.tables()?.into_iter().map(with_state).collect::<SqlResult<Vec<_>>>()?;
+        tables.retain(|(_, state)| *state != TableState::Streaming);
+        Ok(known.get_or_init(|| tables))
     }
 
     fn read(&self, access: Access) -> VersionCursor {
