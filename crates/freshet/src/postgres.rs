@@ -32,9 +32,14 @@ impl PostgresArgs {
         Ok(Source { server, slot: self.slot.clone(), selection })
     }
 
+    /// At the host that a decoder would follow now.
+    pub async fn chosen_source(&self, url: &str) -> anyhow::Result<Source> {
+        Ok(freshet_postgres::choose_host(&self.source(url)?).await?)
+    }
+
     /// The tables that would be replicated, or an error that says what to change.
     pub async fn check(&self, url: &str) -> anyhow::Result<Vec<String>> {
-        let source = self.source(url)?;
+        let source = self.chosen_source(url).await?;
         freshet_postgres::check(&source).await.map_err(|problems| {
             let listed = problems.to_string().replace('\n', "\n  - ");
             anyhow!("Freshet cannot follow {} as it is:\n  - {listed}", source.server)

@@ -2,7 +2,7 @@
 //!
 //! The password may come from `PGPASSWORD`, which keeps it out of the process's arguments. An authority
 //! named by `sslrootcert=` or `PGSSLROOTCERT` turns TLS on, and the server's certificate and name are then
-//! always checked: there is no TLS that trusts anyone.
+//! always checked. Without one, `sslmode=require` encrypts and checks nothing, as it does in psql.
 
 use std::str::FromStr;
 use std::sync::Arc;
@@ -19,11 +19,13 @@ use tokio_postgres::config::{Host, SslMode, TargetSessionAttrs};
 use tokio_postgres::{Client, Config, Error, NoTls, SimpleQueryMessage};
 use tokio_postgres_rustls::MakeRustlsConnect;
 use tokio_rustls::TlsConnector;
-use tokio_rustls::rustls::crypto::aws_lc_rs;
+use tokio_rustls::rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use tokio_rustls::rustls::crypto::{self, WebPkiSupportedAlgorithms, aws_lc_rs};
 use tokio_rustls::rustls::pki_types::pem::PemObject;
-use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName};
-use tokio_rustls::rustls::{ClientConfig, RootCertStore};
+use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use tokio_rustls::rustls::{self, ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme};
 
+const DEFAULT_PORT: u16 = 5432;
 /// A packet's length, and the code that asks for TLS.
 const TLS_REQUEST: u64 = 8 << 32 | 80_877_103;
 /// A machine that loses power closes nothing, so a reply from it would be awaited for ever. Instead the kernel probes
@@ -49,6 +51,26 @@ impl Server {
         &self.config
     }
 
+    /// The same server at each host of its URL, in their order.
+    pub fn hosts(&self) -> Vec<Server> {
+        let ports = self.config.get_ports();
+        let at = |(index, host): (usize, &Host)| {
+            let Host::Tcp(host) = host else { return None };
+            let port = ports.get(index).or(ports.first()).copied().unwrap_or(DEFAULT_PORT);
+            Some(Server { host: host.clone(), port, ..self.clone() })
+        };
+        self.config.get_hosts().iter().enumerate().filter_map(at).collect()
+    }
+
+    pub fn is_same_host(&self, other: &Server) -> bool {
+        (&self.host, self.port) == (&other.host, other.port)
+    }
+
+    /// Whether `target_session_attrs` is `standby` or `read-only`.
+    pub fn wants_standby(&self) -> bool {
+        self.config.get_target_session_attrs() == TargetSessionAttrs::ReadOnly
+    }
+
     /// The client, and the task that carries its connection.
     pub async fn connect(&self) -> Result<(Client, JoinHandle<Result<(), Error>>), Error> {
         let (client, connection) = self.config.connect(MakeRustlsConnect::new((*self.tls).clone())).await?;
@@ -58,10 +80,9 @@ impl Server {
     /// A socket that has logged in and is ready for a query, to the first host that suits `target_session_attrs`.
     pub async fn connect_socket(&self) -> Result<Box<dyn Socket>> {
         let mut outcome = self.log_in().await;
-        for (index, host) in self.config.get_hosts().iter().enumerate().skip(1) {
-            if let (Err(_), Host::Tcp(host)) = (&outcome, host) {
-                let port = self.config.get_ports().get(index).copied().unwrap_or(self.port);
-                outcome = Server { host: host.clone(), port, ..self.clone() }.log_in().await;
+        for other in self.hosts().iter().skip(1) {
+            if outcome.is_err() {
+                outcome = other.log_in().await;
             }
         }
         outcome
@@ -89,7 +110,7 @@ impl Server {
         Ok(socket)
     }
 
-    /// A socket to the first host, ready for a startup packet.
+    /// A socket to this host, ready for a startup packet.
     pub async fn dial(&self) -> Result<Box<dyn Socket>> {
         let mut socket = TcpStream::connect((self.host.as_str(), self.port)).await?;
         socket.set_nodelay(true)?;
@@ -122,12 +143,20 @@ impl FromStr for Server {
         let (mode, roots) =
             match (setting("sslmode=", "PGSSLMODE").as_deref(), setting("sslrootcert=", "PGSSLROOTCERT")) {
                 (Some("disable"), _) | (None | Some("allow" | "prefer"), None) => {
-                    (SslMode::Disable, RootCertStore::empty())
+                    (SslMode::Disable, Some(RootCertStore::empty()))
                 }
-                (_, Some(authority)) => (SslMode::Require, roots(&authority)?),
+                (_, Some(authority)) => (SslMode::Require, Some(roots(&authority)?)),
+                (Some("require"), None) => (SslMode::Require, None),
                 (Some(mode), None) => bail!("sslmode={mode} needs the server's authority; add sslrootcert=FILE"),
             };
 
+        // The library knows only the older of libpq's names.
+        let older = |pair| match pair {
+            "target_session_attrs=primary" => "target_session_attrs=read-write",
+            "target_session_attrs=standby" => "target_session_attrs=read-only",
+            other => other,
+        };
+        let others: Vec<&str> = others.into_iter().map(older).collect();
         let mut config: Config = format!("{base}?{}", others.join("&")).parse()?;
         config
             .ssl_mode(mode)
@@ -140,11 +169,55 @@ impl FromStr for Server {
         let [Host::Tcp(host), ..] = config.get_hosts() else {
             bail!("name a host, as in postgres://user@host:port/db")
         };
-        let (host, port) = (host.clone(), config.get_ports().first().copied().unwrap_or(5432));
-        let tls = ClientConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()));
-        let tls =
-            Arc::new(tls.with_safe_default_protocol_versions()?.with_root_certificates(roots).with_no_client_auth());
+        let (host, port) = (host.clone(), config.get_ports().first().copied().unwrap_or(DEFAULT_PORT));
+        let provider = Arc::new(aws_lc_rs::default_provider());
+        let any_certificate = Arc::new(AnyCertificate(provider.signature_verification_algorithms));
+        let tls = ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions()?;
+        let tls = match roots {
+            Some(roots) => tls.with_root_certificates(roots),
+            None => tls.dangerous().with_custom_certificate_verifier(any_certificate),
+        };
+        let tls = Arc::new(tls.with_no_client_auth());
         Ok(Server { config: Box::new(config), host, port, tls })
+    }
+}
+
+/// Takes any certificate, and checks only that the server has its key.
+#[derive(Debug)]
+struct AnyCertificate(WebPkiSupportedAlgorithms);
+
+impl ServerCertVerifier for AnyCertificate {
+    fn verify_server_cert(
+        &self,
+        _: &CertificateDer,
+        _: &[CertificateDer],
+        _: &ServerName,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        Ok(ServerCertVerified::assertion())
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        crypto::verify_tls12_signature(message, certificate, signature, &self.0)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        crypto::verify_tls13_signature(message, certificate, signature, &self.0)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.0.supported_schemes()
     }
 }
 

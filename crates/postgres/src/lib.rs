@@ -22,7 +22,7 @@ pub mod translate;
 use freshet_net::sql_client::Server;
 use freshet_types::Malformed;
 pub use node::start_decoder;
-pub use source::{check, remove};
+pub use source::{check, choose_host, failover_risks, remove};
 
 /// What to follow.
 #[derive(Clone)]

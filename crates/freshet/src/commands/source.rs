@@ -47,9 +47,13 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
             let tables = postgres.check(&source).await?;
             println!("Nothing needs to change. Tables that Freshet would replicate: {}", tables.len());
             tables.iter().for_each(|table| println!("  {table}"));
+            let risks = freshet_postgres::failover_risks(&postgres.chosen_source(&source).await?).await?;
+            if !risks.is_empty() {
+                println!("A failover of the source may cost a fresh copy:\n  - {}", risks.join("\n  - "));
+            }
         }
         Command::Remove(Args { source, postgres }) => {
-            let source = postgres.source(&source)?;
+            let source = postgres.chosen_source(&source).await?;
             let dropped = freshet_postgres::remove(&source).await;
             match dropped.with_context(|| format!("cannot clean up {}", source.server))?.as_slice() {
                 [] => println!("Freshet has nothing named {} there.", source.slot),

@@ -29,7 +29,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep};
 
 use crate::session::{self, DELIVERIES_QUEUED_MAX, Delivery, Phase, Session, SessionStatus};
-use crate::source::prober;
+use crate::source::{choose_host, prober};
 use crate::{Interruption, Source};
 
 /// A copy is kept this long whatever `--retain` says, for replicas that are between two requests for a base backup.
@@ -94,7 +94,7 @@ impl FrontEnd for Node {
             }
             Phase::Streaming => None,
         };
-        status.upstream = Some(self.shell.options.source.clone());
+        status.upstream = Some(self.source_name());
         status.disk.source_retained_bytes = Some(self.status.retained_bytes.load(Relaxed));
         status.totals.base_backups = self.copies.load(Relaxed);
     }
@@ -148,8 +148,10 @@ impl Node {
     async fn wait_for_room(&self) {
         let measure = async {
             loop {
-                let Err(_) =
-                    prober::run(&self.shell.env, &self.source, mpsc::channel(1).0, &self.status.retained_bytes).await;
+                if let Ok(source) = choose_host(&self.source).await {
+                    let Err(_) =
+                        prober::run(&self.shell.env, &source, mpsc::channel(1).0, &self.status.retained_bytes).await;
+                }
                 sleep(SETUP_PAUSE_MIN).await;
             }
         };
@@ -210,9 +212,14 @@ impl Node {
         Ok(())
     }
 
+    fn source_name(&self) -> String {
+        let host = self.status.host.lock();
+        host.as_ref().map_or_else(|| self.shell.options.source.clone(), |host| format!("postgres://{host}"))
+    }
+
     /// Says why a session ended, and waits as long as is fitting before the next.
     async fn endure(&self, interruption: Interruption, attempt: Duration) {
-        let (source, mut pause) = (&self.shell.options.source, RETRY_PAUSE);
+        let (source, mut pause) = (self.source_name(), RETRY_PAUSE);
         match interruption {
             Interruption::Reconnect(why) => self.shell.trouble.report(format!("reconnecting to {source}: {why}")),
             Interruption::Recopy(why) => self.shell.trouble.alarm(format!("copying {source} afresh, because {why}")),

@@ -49,12 +49,12 @@ impl Node {
         Ok((slot_snapshot, at, released.catalog.tables.values().cloned().collect()))
     }
 
-    async fn sum(&self, SlotSnapshot { snapshot, .. }: &SlotSnapshot, table: &Replicated) -> Result<Summed> {
-        let mut sql = connect_at(&self.source, snapshot).await?;
-        let definition = catalog::schemas(&mut sql, &self.source, &[table.definition.oid]).await?.pop();
+    async fn sum(&self, SlotSnapshot { snapshot, source, .. }: &SlotSnapshot, table: &Replicated) -> Result<Summed> {
+        let mut sql = connect_at(source, snapshot).await?;
+        let definition = catalog::schemas(&mut sql, source, &[table.definition.oid]).await?.pop();
         let tables: Vec<_> = definition.map(|definition| Replicated::new(table.id, definition)).into_iter().collect();
         let (mut copy, mut summed) =
-            (Copier::start(&self.shell.env, &self.source, snapshot, &tables).await?, Summed::default());
+            (Copier::start(&self.shell.env, source, snapshot, &tables).await?, Summed::default());
         while let Some(copied) = copy.next().await? {
             if let Copied::Rows(run) = copied {
                 summed.rows += positioned(Lsn::ZERO, &run.unpack()?).count() as u64;

@@ -25,7 +25,7 @@ use crate::source::position_limit::PositionLimit;
 use crate::source::prober::Probe;
 use crate::source::schema_check::SchemaCheck;
 use crate::source::slot::Slot;
-use crate::source::{Connection, in_time, preflight, prober, walsender};
+use crate::source::{Connection, hosts, in_time, preflight, prober, walsender};
 use crate::translate::{Catalog, Sequencer, Translator};
 use crate::{Interruption, Result, Source};
 
@@ -36,6 +36,8 @@ const PROBES_QUEUED_MAX: usize = 1024;
 #[derive(Default)]
 pub(crate) struct SessionStatus {
     pub phase: Mutex<Phase>,
+    /// The one that was last chosen, of those in the source's URL.
+    pub host: Mutex<Option<String>>,
     /// Of the source's WAL, by our slot.
     pub retained_bytes: AtomicU64,
     /// A replica needs a store, and only a fresh copy can give it one.
@@ -66,7 +68,8 @@ pub(crate) struct Session {
 
 /// Which database the source is, and a position for a new stream of it to start at.
 pub(crate) async fn identify(source: &Source) -> Result<(DatabaseId, Lsn)> {
-    let (_, slot, position_limit) = connect(source).await?;
+    let source = hosts::choose_host(source).await?;
+    let (_, slot, position_limit) = connect(&source).await?;
     Ok((slot.database, position_limit.limit()))
 }
 
@@ -74,12 +77,14 @@ async fn connect(source: &Source) -> Result<(Connection, Slot<'_>, PositionLimit
     let mut sql = Connection::for_sql(&source.server).await?;
     preflight::check_server(&mut sql, source).await?;
     let slot = in_time(Slot::claim(source)).await?;
-    let position_limit = PositionLimit::take(&mut sql).await?;
+    let position_limit = PositionLimit::take(&mut sql, &source.server, &slot).await?;
     Ok((sql, slot, position_limit))
 }
 
 impl Session {
-    pub async fn run(self) -> Result<Infallible> {
+    pub async fn run(mut self) -> Result<Infallible> {
+        self.source = hosts::choose_host(&self.source).await?;
+        *self.status.host.lock() = Some(self.source.server.to_string());
         let (sql, slot, position_limit) = connect(&self.source).await?;
         if slot.database != self.database {
             return Err(Interruption::Setup(
@@ -88,10 +93,12 @@ impl Session {
                     .into(),
             ));
         }
+        slot.check_is_not_replaced(self.catalog.timeline)?;
         let first = position_limit.limit().max(self.received);
         let log = Sequencer::new(self.received, first, *self.durable.borrow(), self.catalog.clone());
         let (probes, probed) = mpsc::channel(PROBES_QUEUED_MAX);
         tokio::select! {
+            ended = hosts::watch_for_promotion(&self.source.server, slot.timeline) => ended,
             ended = prober::run(&self.env, &self.source, probes.clone(), &self.status.retained_bytes) => ended,
             ended = self.follow(slot, log, Outlet::new(sql, position_limit, self.deliveries.clone()), (probes, probed)) => ended,
         }
@@ -106,8 +113,11 @@ impl Session {
     ) -> Result<Infallible> {
         let confirmed = match log.catalog().timeline.filter(|_| !self.must_copy) {
             None => copying::copy(self, &mut slot, &mut log, &mut outlet).await?,
-            Some(timeline) if timeline == slot.timeline => slot.check_reaches(log.source_position().passed).await?,
-            Some(_) => return Err(Interruption::Recopy("the source has failed over, or been restored".into())),
+            Some(timeline) => {
+                let confirmed = slot.check_reaches(timeline, log.source_position().passed).await?;
+                log.catalog_mut().timeline = Some(slot.timeline);
+                confirmed
+            }
         };
         let poller = CatalogPoller::start(&self.source, log.catalog()).await?;
         let guarding = outlet.guard(SchemaCheck::start(&self.source, log.catalog()).await?);

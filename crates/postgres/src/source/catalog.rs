@@ -13,7 +13,7 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 
 use super::prober::{Finding, Probe};
-use super::{Connection, array, position_limit};
+use super::{Connection, array, wal};
 use crate::translate::Catalog;
 use crate::translate::pgoutput::Oid;
 use crate::translate::schema::TableSchema;
@@ -92,7 +92,7 @@ impl CatalogPoller<'_> {
             let pause = (began.elapsed() * PAUSE_FACTOR).clamp(PAUSE_MIN, PAUSE_MAX);
             for definition in std::mem::take(&mut self.news).into_values() {
                 let probe = Probe {
-                    lsn: position_limit::flushed(&mut self.sql).await?,
+                    lsn: wal::inserted(&mut self.sql).await?,
                     finding: Finding::TableSchema(definition.into()),
                 };
                 let _ = probes.send(probe).await;

@@ -3,17 +3,22 @@
 
 pub(crate) mod catalog;
 pub(crate) mod copy;
+mod failover;
 pub(crate) mod gatherer;
+pub(crate) mod hosts;
 mod login;
 pub(crate) mod position_limit;
 pub(crate) mod preflight;
 pub(crate) mod prober;
 pub(crate) mod schema_check;
 pub(crate) mod slot;
+pub(crate) mod wal;
 pub(crate) mod walsender;
 mod wire;
 pub(crate) mod xact_status;
 
+pub use failover::failover_risks;
+pub use hosts::choose_host;
 pub use preflight::check;
 pub use slot::remove;
 pub(crate) use wire::{Connection, array, in_time};

@@ -43,7 +43,7 @@ fn verdict(problems: Vec<String>) -> Result<()> {
 
 async fn server_problems(sql: &mut Connection, source: &Source) -> Result<Vec<String>> {
     let query = include_str!("server-problems.sql").replace("$SLOT", &escape_literal(&source.slot));
-    sql.ask(&query).await
+    sql.ask(&query.replace("$IS_OURS", &(!matches!(source.selection, Selection::Publication(_))).to_string())).await
 }
 
 async fn table_problems(sql: &mut Connection, source: &Source, tables: &[TableSchema]) -> Result<Vec<String>> {

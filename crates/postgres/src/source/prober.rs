@@ -1,6 +1,9 @@
 //! Asks the source, many times a second, how far its WAL goes. Once the stream has passed an answer,
 //! replicas have all that was committed before the question. That makes the heartbeats, by our own clock,
 //! and the position that a starting replica must reach.
+//!
+//! With `synchronous_commit = off` a commit is acknowledged before it is flushed, so the answer counts all the WAL
+//! that has been inserted. The sender reads only what is flushed, so we flush what has been left for a while.
 
 use std::convert::Infallible;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -13,12 +16,11 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 use tracing::warn;
 
-use super::{Connection, position_limit};
+use super::{Connection, wal};
 use crate::translate::schema::TableSchema;
 use crate::{Result, Source};
 
 pub(crate) const PERIOD: Duration = Duration::from_millis(50);
-const WAL_PAGE_BYTES: u64 = 8192;
 /// The first warning is at this much, and each further one at twice the last.
 const RETAINED_BYTES_NOTABLE: u64 = 10_000_000_000;
 
@@ -42,23 +44,28 @@ pub(crate) async fn run(
 ) -> Result<Infallible> {
     let mut sql = Connection::for_sql(&source.server).await?;
     let query = format!(
-        "SELECT json_build_array(lsn, (SELECT greatest(lsn - restart_lsn, 0) FROM pg_replication_slots
-                                       WHERE slot_name = {}))
-         FROM pg_current_wal_flush_lsn() AS lsn",
-        escape_literal(&source.slot)
+        "SELECT json_build_array({}, lsn, (SELECT greatest(lsn - restart_lsn, 0) FROM pg_replication_slots
+                                           WHERE slot_name = {}))
+         FROM (SELECT {} AS lsn OFFSET 0) AS flushed",
+        wal::INSERTED,
+        escape_literal(&source.slot),
+        wal::FLUSHED
     );
-    let (mut last, mut alarm) = (Lsn::ZERO, Alarm::default());
+    let (mut last_inserted, mut last_flushed, mut alarm) = (Lsn::ZERO, Lsn::ZERO, Alarm::default());
     loop {
         let finding = Finding::Time(Instant::now(), env.clock.now());
-        let (lsn, retained): (String, Option<u64>) = sql.ask(&query).await?;
-        let (lsn, retained): (Lsn, _) = (lsn.parse()?, retained.unwrap_or(0));
+        let (inserted, flushed, retained): (String, String, Option<u64>) = sql.ask(&query).await?;
+        let (inserted, flushed, retained): (_, Lsn, _) =
+            (wal::end_of_last_record(inserted.parse()?), flushed.parse()?, retained.unwrap_or(0));
         // With this many waiting, the stream is so far behind that one fewer tells nobody less.
-        let _ = probes.try_send(Probe { lsn, finding });
+        let _ = probes.try_send(Probe { lsn: inserted, finding });
 
         // The WAL writer stops at the end of a page, within a record that the sender then cannot pass.
-        if lsn == std::mem::replace(&mut last, lsn) && lsn.0 % WAL_PAGE_BYTES == 0 {
-            position_limit::push_wal(&mut sql, 0).await?;
+        let is_stopped_at_a_page = flushed == last_flushed && flushed.0 % wal::PAGE_BYTES == 0;
+        if flushed < last_inserted || is_stopped_at_a_page {
+            wal::push(&mut sql, 0).await?;
         }
+        (last_inserted, last_flushed) = (inserted, flushed);
         retained_bytes.store(retained, Relaxed);
         if alarm.rings_at(retained) {
             warn!(

@@ -1,14 +1,25 @@
--- What keeps the server from giving this user the slot $SLOT.
+-- What keeps the server from giving this user the slot $SLOT. $IS_OURS says whether we are to make the publication.
 SELECT to_json(ARRAY(SELECT advice FROM (VALUES
     (
         current_setting('server_version_num')::int < 140000,
         format('it runs PostgreSQL %s: upgrade it to 14 or later', current_setting('server_version'))
     ), (
-        pg_is_in_recovery(),
-        'it is a standby: give --source the primary'
+        pg_is_in_recovery() AND current_setting('server_version_num')::int < 160000,
+        'it is a standby, which can be followed only from PostgreSQL 16: give --source the primary'
     ), (
-        current_setting('wal_level') <> 'logical',
+        pg_is_in_recovery() AND $IS_OURS,
+        'it is a standby, where Freshet can make no publication: make one on the primary, and give --publication'
+    ), (
+        pg_is_in_recovery() AND NOT current_setting('hot_standby_feedback')::bool,
+        'its primary''s vacuum would ruin our slot: run ALTER SYSTEM SET hot_standby_feedback = on, and reload'
+    ), (
+        -- From 19, a primary at the level `replica` logs what decoding needs for as long as it has a logical slot.
+        CASE WHEN current_setting('effective_wal_level', true) IS NULL THEN current_setting('wal_level') <> 'logical'
+             ELSE current_setting('wal_level') = 'minimal' END,
         'wal_level is not logical: run ALTER SYSTEM SET wal_level = logical, and restart the server'
+    ), (
+        pg_is_in_recovery() AND current_setting('effective_wal_level', true) <> 'logical',
+        'its primary logs too little: run ALTER SYSTEM SET wal_level = logical there, and restart it'
     ), (
         current_setting('max_wal_senders')::int = 0,
         'max_wal_senders is 0: run ALTER SYSTEM SET max_wal_senders = 10, and restart the server'

@@ -1,10 +1,13 @@
 //! The slot and the publication: all that the decoder keeps on the source.
 
+use std::convert::Infallible;
+use std::time::Duration;
+
 use freshet_types::{DatabaseId, Lsn, Malformed};
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::Connection;
+use super::{Connection, hosts, wal};
 use crate::translate::schema::TableSchema;
 use crate::{Interruption, Result, Selection, Source};
 
@@ -18,37 +21,71 @@ pub(crate) struct Slot<'a> {
     pub connection: Connection,
     pub database: DatabaseId,
     pub timeline: u32,
+    /// The server's process for that connection.
+    pub holder: u32,
 }
 
 impl<'a> Slot<'a> {
     pub async fn claim(source: &'a Source) -> Result<Slot<'a>> {
         let mut connection = Connection::for_replication(&source.server).await?;
         let lock = xxh3_64(format!("freshet {}", source.slot).as_bytes()) >> 1;
-        if !connection.ask::<bool>(&format!("SELECT to_json(pg_try_advisory_lock({lock}))")).await? {
+        let take = format!("SELECT to_json(pg_backend_pid()) WHERE pg_try_advisory_lock({lock})");
+        let Some(holder) = connection.ask(&take).await? else {
             return Err(Interruption::Reconnect(format!(
                 "a decoder is using the slot {}; stop it, or choose another name with --slot",
                 source.slot
             )));
-        }
+        };
         let [system, timeline, _, name] = fields(connection.execute("IDENTIFY_SYSTEM").await?)?;
         // Two slots give the same commits different positions, so their followers must refuse each other.
         let database = DatabaseId(xxh3_64(format!("{system} {} {name}", source.slot).as_bytes()));
         let timeline = timeline.parse().map_err(|_| Malformed("a timeline is not a number"))?;
-        Ok(Slot { source, connection, database, timeline })
+        Ok(Slot { source, connection, database, timeline, holder })
     }
 
-    /// Fails unless the slot can still send every commit after `passed`. If it had been confirmed further, it
-    /// would go on from there without a word. Returns how far it has been.
-    pub async fn check_reaches(&mut self, passed: Lsn) -> Result<Lsn> {
+    /// Fails if this server is on an earlier timeline than the one that we have followed. It must not be copied
+    /// either: it is most likely an old primary, which does not know that it has been replaced.
+    pub fn check_is_not_replaced(&self, followed: Option<u32>) -> Result<()> {
+        match followed.filter(|&followed| followed > self.timeline) {
+            None => Ok(()),
+            Some(followed) => Err(Interruption::Reconnect(format!(
+                "it is on timeline {}, and we have followed timeline {followed}; give --source the server that \
+                 replaced it, or to follow this one, empty the directories of the decoders and every replica",
+                self.timeline
+            ))),
+        }
+    }
+
+    /// Fails unless the slot can still send every commit after `passed`, which we came to on the timeline `followed`.
+    /// If it had been confirmed further, it would go on from there without a word. Returns how far it has been.
+    pub async fn check_reaches(&mut self, followed: u32, passed: Lsn) -> Result<Lsn> {
+        let confirmed = self.check_holds(passed).await?;
+        if followed == self.timeline {
+            return Ok(confirmed);
+        }
+        let history = self.connection.execute(&format!("TIMELINE_HISTORY {}", self.timeline)).await?;
+        match wal::switch_point(history.last().map_or("", String::as_str), followed) {
+            // A slot that is confirmed past the switch has been read since: a standby changes timeline under its reader.
+            Some(switch) if passed <= switch || confirmed > switch => Ok(confirmed),
+            _ => Err(Interruption::Recopy(
+                "the source has failed over, or been restored, and has lost commits that it had sent; \
+                 see synchronized_standby_slots"
+                    .into(),
+            )),
+        }
+    }
+
+    async fn check_holds(&mut self, passed: Lsn) -> Result<Lsn> {
         let query = format!(
             "SELECT json_build_array(confirmed_flush_lsn, CASE
                  WHEN wal_status = 'lost' OR to_json(slot) ->> 'invalidation_reason' IS NOT NULL
                      THEN 'the source has given up the WAL that our slot held'
                  WHEN coalesce(confirmed_flush_lsn > '{passed}', true)
                      THEN 'the slot has gone past what this decoder holds'
-                 WHEN pg_current_wal_flush_lsn() < '{passed}' THEN 'the source has lost commits that it had sent'
+                 WHEN {} < '{passed}' THEN 'the source has lost commits that it had sent'
                  ELSE '' END)
              FROM pg_replication_slots AS slot WHERE slot_name = {}",
+            wal::FLUSHED,
             escape_literal(&self.source.slot)
         );
         match self.connection.ask::<Option<(Option<String>, String)>>(&query).await? {
@@ -97,7 +134,7 @@ impl<'a> Slot<'a> {
             );
             self.connection.execute(&publish).await?;
         }
-        create_slot(&mut self.connection, &name).await
+        create_slot(&mut self.connection, self.source, &name, Lifetime::Lasting).await
     }
 
     /// The connection goes on to carry every transaction that commits at `from` or later, unless the slot
@@ -117,23 +154,64 @@ impl<'a> Slot<'a> {
 pub(crate) struct SlotSnapshot {
     pub lsn: Lsn,
     pub snapshot: String,
+    /// At the host that has the snapshot.
+    pub source: Source,
     _connection: Connection,
 }
 
 impl SlotSnapshot {
     /// Waits for every transaction that is open on the source. The slot that it needs goes with the connection.
     pub async fn take(source: &Source) -> Result<SlotSnapshot> {
+        let source = hosts::choose_host(source).await?;
         let mut connection = Connection::for_replication(&source.server).await?;
         let process: u32 = connection.ask("SELECT to_json(pg_backend_pid())").await?;
-        let (lsn, snapshot) = create_slot(&mut connection, &format!("freshet_verify_{process} TEMPORARY")).await?;
-        Ok(SlotSnapshot { lsn, snapshot, _connection: connection })
+        let (lsn, snapshot) =
+            create_slot(&mut connection, &source, &format!("freshet_verify_{process}"), Lifetime::Temporary).await?;
+        Ok(SlotSnapshot { lsn, snapshot, source, _connection: connection })
     }
 }
 
-async fn create_slot(connection: &mut Connection, slot: &str) -> Result<(Lsn, String)> {
-    let create = format!("CREATE_REPLICATION_SLOT {slot} LOGICAL pgoutput EXPORT_SNAPSHOT");
-    let [_, start, snapshot, _] = fields(connection.execute(&create).await?)?;
+enum Lifetime {
+    Lasting,
+    Temporary,
+}
+
+/// Where the server can, it keeps a copy of a lasting slot on its standbys, for a failover.
+async fn create_slot(
+    connection: &mut Connection,
+    source: &Source,
+    name: &str,
+    lifetime: Lifetime,
+) -> Result<(Lsn, String)> {
+    let (is_standby, version): (bool, u32) = connection
+        .ask("SELECT json_build_array(pg_is_in_recovery(), current_setting('server_version_num')::int)")
+        .await?;
+    let kind = match lifetime {
+        Lifetime::Temporary => "TEMPORARY LOGICAL pgoutput EXPORT_SNAPSHOT",
+        Lifetime::Lasting if version >= 170_000 && !is_standby => "LOGICAL pgoutput (SNAPSHOT 'export', FAILOVER)",
+        Lifetime::Lasting => "LOGICAL pgoutput EXPORT_SNAPSHOT",
+    };
+    let create = format!("CREATE_REPLICATION_SLOT {name} {kind}");
+    let created = tokio::select! {
+        created = connection.execute(&create) => created?,
+        never = ask_primary_for_running_transactions(source), if is_standby => match never {},
+    };
+    let [_, start, snapshot, _] = fields(created)?;
     Ok((start.parse()?, snapshot))
+}
+
+/// A standby can make a slot only once its primary logs which transactions are running. A busy primary does so every
+/// 15 seconds, so it is no failure if we cannot reach it, or lack the privilege.
+async fn ask_primary_for_running_transactions(source: &Source) -> Infallible {
+    let _ = async {
+        let mut primary = hosts::connect_to_primary(&source.server).await?;
+        while primary.execute("SELECT pg_log_standby_snapshot()").await.is_ok() && wal::push(&mut primary, 0).await? {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+        Result::Ok(())
+    }
+    .await;
+    std::future::pending().await
 }
 
 /// Takes from the source all that a decoder has left there, and says what that was.

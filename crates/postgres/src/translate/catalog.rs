@@ -13,7 +13,7 @@ use super::schema::TableSchema;
 pub struct Catalog {
     /// Where the last copy began. An empty store that follows the stream from here ends up like any other.
     pub origin: Option<Lsn>,
-    /// The source's, when that copy was taken. `None` until it is whole.
+    /// The source's, as of our last connection. `None` until that copy is whole.
     pub timeline: Option<u32>,
     pub tables: BTreeMap<Oid, Replicated>,
 }

@@ -12,6 +12,9 @@ use tokio_postgres::Client;
 
 use super::{Ports, connect, output_of, sql, wait_for};
 
+/// Where `scripts/install-dependencies` puts a recent server, for what the system's is too old for.
+const RECENT: &str = "/opt/freshet-test-postgres/bin";
+
 const SETTINGS: [&str; 7] = [
     "listen_addresses=127.0.0.1",
     "unix_socket_directories=",
@@ -26,6 +29,7 @@ const SETTINGS: [&str; 7] = [
 pub struct Postgres {
     pub address: String,
     pub data: PathBuf,
+    programs: PathBuf,
     settings: Vec<String>,
     process: Option<Child>,
     directory: TempDir,
@@ -39,23 +43,59 @@ impl Postgres {
 
     /// Each setting is `name=value`.
     pub async fn start_with(settings: &[&str]) -> Postgres {
+        Postgres::start_from(programs(), settings).await
+    }
+
+    /// The usual server if it is of this major version or later, and else the one that `make test` installs for that.
+    pub async fn start_at_least(version: u32, settings: &[&str]) -> Postgres {
+        let found = [programs(), RECENT.into()].into_iter().find(|place| major_version(place) >= Some(version));
+        let missing = || panic!("this test needs PostgreSQL {version}: run scripts/install-dependencies test");
+        Postgres::start_from(found.unwrap_or_else(missing), settings).await
+    }
+
+    async fn start_from(programs: PathBuf, settings: &[&str]) -> Postgres {
         let (directory, ports) = (TempDir::with_prefix("freshet-postgres-").unwrap(), Ports::claim());
         let data = directory.path().join("data");
         let locale = ["--locale=C", "--encoding=UTF8"];
         let access = ["--username=freshet", "--auth=trust"];
-        output_of(program("initdb", directory.path()).arg(&data).args(locale).args(access).arg("--no-sync"));
+        output_of(
+            program(&programs.join("initdb"), directory.path()).arg(&data).args(locale).args(access).arg("--no-sync"),
+        );
 
         let settings = SETTINGS.iter().chain(settings).map(|setting| setting.to_string()).collect();
-        let mut postgres = Postgres { address: ports.address(0), data, settings, process: None, directory, ports };
+        let mut postgres =
+            Postgres { address: ports.address(0), data, programs, settings, process: None, directory, ports };
         postgres.restart().await;
         postgres
+    }
+
+    /// A physical standby of this server, which restarts for the copy. It streams through the slot `standby`, and
+    /// from PostgreSQL 17 keeps copies of failover slots.
+    pub async fn standby(&mut self) -> Postgres {
+        sql(&self.connect().await, "SELECT pg_create_physical_replication_slot('standby', true)").await;
+        self.crash();
+        let (directory, ports) = (TempDir::with_prefix("freshet-postgres-").unwrap(), Ports::claim());
+        let data = directory.path().join("data");
+        output_of(Command::new("cp").arg("-a").args([&self.data, &data]));
+        self.restart().await;
+
+        let mut settings = self.settings.clone();
+        settings.push(format!("primary_conninfo={}", self.url()));
+        let following = ["primary_slot_name=standby", "hot_standby_feedback=on", "wal_retrieve_retry_interval=100"];
+        settings.extend(following.map(String::from));
+        settings.extend((major_version(&self.programs) >= Some(17)).then(|| "sync_replication_slots=on".into()));
+        let (address, programs) = (ports.address(0), self.programs.clone());
+        let mut standby = Postgres { address, data, programs, settings, process: None, directory, ports };
+        standby.install("standby.signal", b"");
+        standby.restart().await;
+        standby
     }
 
     /// Crashes the server if it is running, starts it, and waits until it answers.
     pub async fn restart(&mut self) {
         self.crash();
         let log = self.directory.path().join("stderr");
-        let mut server = program("postgres", self.directory.path());
+        let mut server = program(&self.programs.join("postgres"), self.directory.path());
         server.arg("-D").arg(&self.data).args(["-p", &self.ports.port(0).to_string()]);
         server.args(self.settings.iter().flat_map(|setting| ["-c", setting])).stderr(File::create(&log).unwrap());
         let (url, process) = (self.url(), self.process.insert(server.spawn().unwrap()));
@@ -102,8 +142,8 @@ impl Drop for Postgres {
 }
 
 /// PostgreSQL will not run as root, so root hands `directory` and the program to the user `postgres`.
-fn program(name: &str, directory: &Path) -> Command {
-    let mut command = Command::new(programs().join(name));
+fn program(path: &Path, directory: &Path) -> Command {
+    let mut command = Command::new(path);
     command.current_dir(directory);
     if geteuid().is_root() {
         let id = |flag| output_of(Command::new("id").args([flag, "postgres"])).trim().parse().unwrap();
@@ -112,6 +152,11 @@ fn program(name: &str, directory: &Path) -> Command {
         command.uid(user).gid(group);
     }
     command
+}
+
+fn major_version(programs: &Path) -> Option<u32> {
+    let printed = Command::new(programs.join("postgres")).arg("--version").output().ok()?.stdout;
+    String::from_utf8_lossy(&printed).split(|it: char| !it.is_ascii_digit()).find_map(|digits| digits.parse().ok())
 }
 
 fn programs() -> PathBuf {

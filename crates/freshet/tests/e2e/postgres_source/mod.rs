@@ -1,7 +1,10 @@
 //! A real PostgreSQL as the source. Whatever happens, a replica's rows must be the source's.
 
 mod copies;
+mod failover;
+mod hosts;
 mod keys;
+mod load;
 mod random;
 mod restores;
 mod rollbacks;
@@ -112,8 +115,9 @@ impl Trio {
         self.catch_up(&self.replica).await;
         // The slot must be confirmed past the open transactions' rows, or they would not be spilled.
         let written = &self.run("SELECT pg_current_wal_lsn()").await[0];
-        self.wait_on_source(&format!("confirmed_flush_lsn >= '{written}' FROM pg_replication_slots")).await;
-        self.run("SELECT pg_terminate_backend(active_pid, 60000) FROM pg_replication_slots").await;
+        let slot = "FROM pg_replication_slots WHERE slot_type = 'logical'";
+        self.wait_on_source(&format!("confirmed_flush_lsn >= '{written}' {slot}")).await;
+        self.run(&format!("SELECT pg_terminate_backend(active_pid, 60000) {slot}")).await;
         self.catch_up(&self.replica).await;
     }
 

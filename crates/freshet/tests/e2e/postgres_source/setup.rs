@@ -9,7 +9,7 @@ use crate::harness::{Postgres, assert_mentions, connect, error_of, freshet, outp
 
 #[tokio::test]
 async fn the_check_lists_all_that_must_change_and_changes_nothing() {
-    let postgres = Postgres::start().await;
+    let postgres = Postgres::start_with(&["wal_level=minimal", "max_wal_senders=0"]).await;
     let source = postgres.connect().await;
     let tables = "
         CREATE ROLE ann LOGIN; CREATE TABLE keyless (n int); CREATE TABLE deferred (n int PRIMARY KEY DEFERRABLE);
@@ -82,6 +82,8 @@ async fn a_cluster_follows_over_tls_with_a_password_that_it_shows_nobody() {
 
     let url = |password| format!("postgres://ann:{password}@{}/postgres?sslrootcert=secrets/ca.crt", postgres.address);
     assert_mentions(&error_of(&mut site.up(&format!("--source {}", url("guess")))), &["authentication failed"]);
+    let unchecked = format!("postgres://ann:{PASSWORD}@{}/postgres?sslmode=require", postgres.address);
+    output_of(&mut site.freshet(&format!("source check --source {unchecked}")));
     let mut shown = output_of(&mut site.up(&format!("--replicas 2 --detach --source {}", url(PASSWORD))));
     for replica in 1..=2 {
         assert_eq!(sql(&connect(&site.url(replica)).await.unwrap(), "SELECT * FROM orders").await, ["1|first"]);

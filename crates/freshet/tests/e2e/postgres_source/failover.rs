@@ -1,0 +1,144 @@
+//! The source has a physical standby, which takes its place, or is followed instead of it.
+
+use std::mem::swap;
+
+use freshet_net::status::Role;
+
+use super::load::{ACCOUNTS, Load};
+use super::{ORDERS, Trio, decoder_at, many_orders};
+use crate::harness::{Node, Postgres, assert_mentions, error_of, freshet, output_of, sql, wait_for};
+
+/// A primary, and its standby.
+async fn servers(version: u32) -> (Postgres, Postgres) {
+    let mut primary = Postgres::start_at_least(version, &["wal_level=logical"]).await;
+    sql(&primary.connect().await, &format!("{ORDERS} {ACCOUNTS} CREATE PUBLICATION reports FOR ALL TABLES")).await;
+    let standby = primary.standby().await;
+    (primary, standby)
+}
+
+/// The standby comes first, so that the order says nothing.
+fn hosts(primary: &Postgres, standby: &Postgres) -> String {
+    format!("{},{}", standby.address, primary.address)
+}
+
+async fn follow(postgres: Postgres, mut decoder: Node) -> Trio {
+    decoder.restart().await;
+    Trio { replica: Node::replica(&[&decoder], &[]).await, decoder, postgres }
+}
+
+/// Returns once the standby has a copy of the slot that would outlast its promotion.
+async fn with_failover_slot() -> (Trio, Postgres) {
+    let (primary, standby) = servers(17).await;
+    let decoder = decoder_at(&hosts(&primary, &standby), &[]);
+    let trio = follow(primary, decoder).await;
+    let (on_standby, synced) =
+        (standby.connect().await, "SELECT FROM pg_replication_slots WHERE synced AND NOT temporary");
+    wait_for("the slot to be synced", async || {
+        trio.run("SELECT pg_log_standby_snapshot(), pg_logical_emit_message(true, 'test', '')").await;
+        sql(&on_standby, synced).await.pop()
+    })
+    .await;
+    (trio, standby)
+}
+
+impl Trio {
+    async fn hold_back_what_the_standby_lacks(&self) {
+        self.run("ALTER SYSTEM SET synchronized_standby_slots = 'standby'").await;
+        self.run("SELECT pg_reload_conf()").await;
+        self.wait_on_source("current_setting('synchronized_standby_slots') = 'standby'").await;
+        self.reconnect().await;
+    }
+
+    /// Afterwards `other` is the old primary.
+    async fn promote(&mut self, other: &mut Postgres) {
+        assert_eq!(sql(&other.connect().await, "SELECT pg_promote(wait_seconds => 120)").await, ["t"]);
+        swap(&mut self.postgres, other);
+    }
+}
+
+#[tokio::test]
+async fn a_failover_under_load_and_in_mid_job_costs_no_copy() {
+    let (mut trio, mut other) = with_failover_slot().await;
+    let url = format!("postgres://freshet@{}/postgres", hosts(&trio.postgres, &other));
+    let check = || output_of(freshet().args(["source", "check", "--source", &url]));
+    assert_mentions(&check(), &["may cost a fresh copy", "synchronized_standby_slots"]);
+    trio.hold_back_what_the_standby_lacks().await;
+    assert!(!check().contains("may cost"));
+
+    let _job = trio.begin(&many_orders(0)).await;
+    trio.wait_for_staging().await;
+    let mut load = Load::start(&hosts(&trio.postgres, &other), &trio.replica, 20_000);
+    load.flows().await;
+    trio.postgres.crash();
+    trio.promote(&mut other).await;
+    trio.run(&many_orders(50_000)).await;
+    load.stop().await;
+
+    trio.assert_same("orders").await;
+    trio.assert_same("accounts").await;
+    assert_eq!((trio.copies().await, trio.replica.status().await.totals.base_backups), (1, 1));
+    // The next session finds the timeline that this one left.
+    trio.decoder.restart().await;
+    trio.assert_same("accounts").await;
+    assert_eq!(trio.copies().await, 0);
+}
+
+#[tokio::test]
+async fn commits_that_the_standby_never_got_leave_the_replicas_too() {
+    let (mut trio, mut other) = with_failover_slot().await;
+    other.crash();
+    trio.run("INSERT INTO orders VALUES (1, 'lost')").await;
+    assert_eq!(trio.read("SELECT note FROM orders").await, ["lost"]);
+    trio.decoder.kill();
+    trio.postgres.crash();
+
+    other.restart().await;
+    trio.promote(&mut other).await;
+    trio.run("INSERT INTO orders VALUES (2, 'in its place')").await;
+    trio.run(&many_orders(100)).await;
+    trio.decoder.restart().await;
+    trio.assert_same("orders").await;
+    assert_mentions(&trio.decoder.log(), &["has lost commits that it had sent"]);
+}
+
+#[tokio::test]
+async fn an_old_primary_that_goes_on_is_left_and_never_returned_to() {
+    let (mut trio, mut other) = with_failover_slot().await;
+    trio.hold_back_what_the_standby_lacks().await;
+    trio.promote(&mut other).await;
+    sql(&other.connect().await, "INSERT INTO orders VALUES (1, 'on the old primary')").await;
+    trio.run("INSERT INTO orders VALUES (2, 'on the new one')").await;
+    trio.assert_same("orders").await;
+
+    trio.postgres.crash();
+    trio.decoder.wait_until("refuses", |it| it.cause.iter().any(|cause| cause.contains("is on timeline 1"))).await;
+    trio.postgres.restart().await;
+    trio.assert_same("orders").await;
+    assert_eq!(trio.copies().await, 1);
+}
+
+#[tokio::test]
+async fn a_standby_is_followed_while_its_primary_is_idle_or_busy_and_once_it_is_promoted() {
+    let (primary, mut other) = servers(16).await;
+    assert_mentions(&error_of(freshet().args(["source", "check", "--source", &other.url()])), &["--publication"]);
+    let both = format!("{},{}", primary.address, other.address);
+    let url = format!("postgres://freshet@{both}/postgres?target_session_attrs=standby");
+    let mut trio = follow(primary, Node::new(Role::Decoder, &["--source", &url, "--publication", "reports"])).await;
+    assert!(trio.run("SELECT FROM pg_replication_slots WHERE slot_type = 'logical'").await.is_empty());
+
+    let job = trio.begin(&format!("SAVEPOINT a; {} ROLLBACK TO a; {}", many_orders(0), many_orders(50_000))).await;
+    trio.wait_for_staging().await;
+    let mut load = Load::start(&both, &trio.replica, 20_000);
+    load.flows().await;
+    other.restart().await;
+    load.flows().await;
+    sql(&job, "COMMIT").await;
+    trio.assert_same("orders").await;
+
+    trio.postgres.crash();
+    trio.promote(&mut other).await;
+    load.stop().await;
+    trio.reconnect().await;
+    trio.assert_same("accounts").await;
+    assert_eq!(trio.copies().await, 1);
+}

@@ -1,0 +1,34 @@
+//! Says what would make the source's failover to a standby cost a fresh copy. None of it keeps Freshet from starting.
+
+use super::Connection;
+use crate::{Result, Source};
+
+const OF_THE_PRIMARY: &str = "
+    SELECT to_json(ARRAY(SELECT CASE
+        WHEN current_setting('server_version_num')::int < 170000
+            THEN 'a standby keeps a copy of a logical slot only from PostgreSQL 17'
+        ELSE 'Freshet may be sent commits that no standby has: '
+             'name the standby''s slot in synchronized_standby_slots, on the primary' END
+    WHERE NOT pg_is_in_recovery() AND coalesce(current_setting('synchronized_standby_slots', true), '') = ''
+        AND ($HAS_OTHER_HOSTS OR EXISTS (SELECT FROM pg_replication_slots WHERE slot_type = 'physical'))))";
+
+const OF_A_STANDBY: &str = "
+    SELECT to_json(ARRAY(SELECT format('it keeps no copy of the slot: set %s there', name)
+        FROM pg_settings
+        WHERE pg_is_in_recovery() AND current_setting('server_version_num')::int >= 170000 AND setting IN ('off', '')
+            AND name IN ('sync_replication_slots', 'hot_standby_feedback', 'primary_slot_name')))";
+
+/// `source` is at the host that has been chosen.
+pub async fn failover_risks(source: &Source) -> Result<Vec<String>> {
+    let server = &source.server;
+    let others = server.hosts().into_iter().filter(|other| !server.wants_standby() && !other.is_same_host(server));
+    let others: Vec<_> = others.collect();
+    let query = OF_THE_PRIMARY.replace("$HAS_OTHER_HOSTS", &(!others.is_empty()).to_string());
+    let mut risks: Vec<String> = Connection::for_sql(server).await?.ask(&query).await?;
+    for other in others {
+        let asked = async { Connection::for_sql(&other).await?.ask::<Vec<String>>(OF_A_STANDBY).await };
+        let found = asked.await.unwrap_or_else(|why| vec![why.to_string()]);
+        risks.extend(found.into_iter().map(|risk| format!("{other}: {risk}")));
+    }
+    Ok(risks)
+}

@@ -1,0 +1,138 @@
+//! Chooses among the hosts of the source's URL. All of a session's connections go to the one that is chosen.
+//!
+//! That is the primary, unless the URL asks for a standby. An old primary may not know that it has been replaced,
+//! so of two primaries the one on the later timeline is taken, and the others are watched for a promotion.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use freshet_net::sql_client::Server;
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use postgres_protocol::escape::escape_literal;
+use serde::Deserialize;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use super::Connection;
+use crate::{Interruption, Result, Source};
+
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
+/// Once a primary has answered, the other hosts have this long to show that they have replaced it.
+const GRACE: Duration = Duration::from_millis(300);
+const WATCH_PERIOD: Duration = Duration::from_millis(250);
+
+#[derive(Deserialize)]
+struct Host {
+    /// `None` on a standby.
+    timeline: Option<u32>,
+    /// A copy that is synced from the primary does not count, since it cannot be read.
+    has_slot: bool,
+}
+
+impl Host {
+    async fn ask(sql: &mut Connection, slot: &str) -> Result<Host> {
+        let query = format!(
+            "SELECT json_build_object(
+                 'timeline', CASE WHEN NOT pg_is_in_recovery()
+                                  THEN ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int8 END,
+                 'has_slot', EXISTS (SELECT FROM pg_replication_slots AS slot
+                                     WHERE slot_name = {} AND to_json(slot) ->> 'synced' IS DISTINCT FROM 'true'))",
+            escape_literal(slot)
+        );
+        in_time(sql.ask(&query)).await
+    }
+
+    async fn visit(server: &Server, slot: &str) -> Result<(Host, Connection)> {
+        let mut sql = in_time(Connection::for_sql(server)).await?;
+        Ok((Host::ask(&mut sql, slot).await?, sql))
+    }
+}
+
+async fn in_time<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    timeout(ANSWER_TIMEOUT, work).await.unwrap_or_else(|_| Err(Interruption::Reconnect("it does not answer".into())))
+}
+
+/// The same source, at the host to follow. A URL's only host is taken for whatever it is.
+pub async fn choose_host(source: &Source) -> Result<Source> {
+    let server = match source.server.hosts().as_slice() {
+        [only] => only.clone(),
+        hosts if source.server.wants_standby() => find_standby(hosts, &source.slot).await?,
+        hosts => find_primary(hosts).await?.0,
+    };
+    Ok(Source { server, ..source.clone() })
+}
+
+/// For the few things that must be written, when a standby is followed.
+pub(crate) async fn connect_to_primary(server: &Server) -> Result<Connection> {
+    Ok(find_primary(&server.hosts()).await?.1)
+}
+
+async fn find_primary(hosts: &[Server]) -> Result<(Server, Connection)> {
+    let visit = async |server| (server, Host::visit(server, "").await);
+    let mut answers: FuturesUnordered<_> = hosts.iter().map(visit).collect();
+    let (mut primaries, mut unfit, mut deadline) = (Vec::new(), Vec::new(), Instant::now() + 3 * ANSWER_TIMEOUT);
+    while let Ok(Some((server, answer))) = timeout_at(deadline, answers.next()).await {
+        match answer {
+            Ok((Host { timeline: Some(timeline), .. }, sql)) => {
+                primaries.push((timeline, server.clone(), sql));
+                deadline = deadline.min(Instant::now() + GRACE);
+            }
+            Ok(_) => unfit.push(format!("{server}: it is a standby")),
+            Err(why) => unfit.push(format!("{server}: {why}")),
+        }
+    }
+    let latest = primaries.into_iter().max_by_key(|&(timeline, ..)| timeline);
+    latest.map(|(_, server, sql)| (server, sql)).ok_or_else(|| none_fits("no host is the primary", unfit))
+}
+
+/// A slot on a standby is that server's alone. So we stay with it, even if it is promoted, and do not go to another
+/// while a host that may have the slot is away.
+async fn find_standby(hosts: &[Server], slot: &str) -> Result<Server> {
+    let answers = join_all(hosts.iter().map(|server| Host::visit(server, slot))).await;
+    let (mut answered, mut away) = (Vec::new(), Vec::new());
+    for (server, answer) in hosts.iter().zip(answers) {
+        match answer {
+            Ok((host, _)) => answered.push((server, host)),
+            Err(why) => away.push(format!("{server}: {why}")),
+        }
+    }
+    let first = |fits: fn(&Host) -> bool| answered.iter().find(|(_, host)| fits(host)).map(|&(it, _)| it.clone());
+    match first(|host| host.has_slot) {
+        Some(server) => Ok(server),
+        None if away.is_empty() => first(|host| host.timeline.is_none()).ok_or_else(|| {
+            Interruption::Setup("no host is a standby; remove target_session_attrs from the URL".into())
+        }),
+        None => Err(none_fits("the slot may be on a host that is away; if that is gone, take it out of the URL", away)),
+    }
+}
+
+fn none_fits(summary: &str, mut reasons: Vec<String>) -> Interruption {
+    reasons.sort();
+    Interruption::Reconnect(format!("{summary} ({})", reasons.join("; ")))
+}
+
+/// Ends once another host is the primary of a later timeline. Our own host may have vanished without closing its
+/// connections, or may go on as if nothing had happened.
+pub(crate) async fn watch_for_promotion(server: &Server, ours: u32) -> Result<Infallible> {
+    let watch = async |other: Server| {
+        let mut kept = None;
+        loop {
+            let answer = match kept.take() {
+                Some(mut sql) => Host::ask(&mut sql, "").await.map(|host| (host, sql)),
+                None => Host::visit(&other, "").await,
+            };
+            match answer {
+                Ok((host, _)) if host.timeline > Some(ours) => return other,
+                Ok((_, sql)) => kept = Some(sql),
+                Err(_) => {}
+            }
+            sleep(WATCH_PERIOD).await;
+        }
+    };
+    let others = server.hosts().into_iter().filter(|other| !server.wants_standby() && !other.is_same_host(server));
+    match others.map(watch).collect::<FuturesUnordered<_>>().next().await {
+        Some(promoted) => Err(Interruption::Reconnect(format!("{promoted} has been promoted"))),
+        None => std::future::pending().await,
+    }
+}

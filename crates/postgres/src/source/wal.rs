@@ -1,0 +1,67 @@
+//! Where the source's WAL ends, and a way to move that on. On a standby it ends where replay has come to.
+
+use freshet_types::Lsn;
+
+use super::Connection;
+use crate::Result;
+
+pub(super) const PAGE_BYTES: u64 = 8192;
+/// The longest header of a page. No record both begins and ends within this much of a page's start.
+const PAGE_HEADER_BYTES_MAX: u64 = 40;
+
+/// SQL for the end of what a crash cannot take back, which is as far as the sender reads.
+pub(super) const FLUSHED: &str =
+    "CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END";
+/// SQL for the place of the next record. Pass its value through [`end_of_last_record`].
+pub(super) const INSERTED: &str =
+    "CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_insert_lsn() END";
+
+pub(crate) async fn flushed(sql: &mut Connection) -> Result<Lsn> {
+    Ok(sql.ask::<String>(&format!("SELECT to_json({FLUSHED})")).await?.parse()?)
+}
+
+/// Beyond every commit that any session can see, even one made with `synchronous_commit = off`. The prober sees to
+/// it that the stream gets there soon.
+pub(crate) async fn inserted(sql: &mut Connection) -> Result<Lsn> {
+    Ok(end_of_last_record(sql.ask::<String>(&format!("SELECT to_json({INSERTED})")).await?.parse()?))
+}
+
+/// After a record that fills its page, the next one's place is past a header that the sender will not read yet.
+pub(super) fn end_of_last_record(next: Lsn) -> Lsn {
+    let offset = next.0 % PAGE_BYTES;
+    if offset <= PAGE_HEADER_BYTES_MAX { Lsn(next.0 - offset) } else { next }
+}
+
+/// Commits a logical message, which flushes all the WAL before it. That takes no privilege. Returns false on a
+/// standby, which can write nothing.
+pub(crate) async fn push(sql: &mut Connection, bytes: u64) -> Result<bool> {
+    let emit = format!("pg_logical_emit_message(true, 'freshet', repeat(' ', {bytes}))");
+    Ok(!sql.execute(&format!("SELECT {emit} WHERE NOT pg_is_in_recovery()")).await?.is_empty())
+}
+
+/// The last LSN that a timeline shares with a later one, from the later one's history file. `None` if it is no
+/// ancestor of that.
+pub(super) fn switch_point(history: &str, ancestor: u32) -> Option<Lsn> {
+    history.lines().find_map(|line| {
+        let mut fields = line.split_whitespace();
+        (fields.next()?.parse() == Ok(ancestor)).then(|| fields.next()?.parse().ok())?
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_page_with_nothing_but_its_header_is_not_waited_for() {
+        let ends = [24, 40, 48, 8184].map(|offset| end_of_last_record(Lsn(PAGE_BYTES + offset)).0 - PAGE_BYTES);
+        assert_eq!(ends, [0, 0, 48, 8184]);
+    }
+
+    #[test]
+    fn a_history_names_only_its_own_ancestors() {
+        let history = "1\t0/3000158\tno recovery target specified\n\n# by hand\n3\t1/A0\tbefore 2026-01-01\n";
+        let points = [1, 2, 3].map(|timeline| switch_point(history, timeline));
+        assert_eq!(points, [Some(Lsn(0x300_0158)), None, Some(Lsn(0x1_0000_00A0))]);
+    }
+}
