@@ -48,6 +48,11 @@ pub fn is_string(ty: Type) -> bool {
     category(ty) == Some(Category::String)
 }
 
+/// Whether its values have a collation.
+pub fn is_collatable(ty: Type) -> bool {
+    is_string(ty)
+}
+
 pub fn is_integer(ty: Type) -> bool {
     matches!(ty, Type::Int2 | Type::Int4 | Type::Int8)
 }

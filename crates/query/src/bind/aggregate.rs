@@ -11,22 +11,24 @@ use datafusion::functions_aggregate::{
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{AggregateUDF, Expr, SortExpr, cast, lit, when};
 use freshet_sql::scalar;
+use freshet_sql::scalar::Purpose;
 use freshet_sql::system::PG_CATALOG;
 use freshet_types::{SqlError, SqlResult, SqlState, Type};
 use freshet_value::arithmetic::Arithmetic;
 use freshet_value::format::type_name;
+use freshet_value::locale::Derivation;
+use freshet_value::typing::is_collatable;
 use freshet_value::typing::unbounded;
 use sqlparser::ast::{self, DuplicateTreatment, FunctionArg, FunctionArgExpr, FunctionArgumentClause};
 
 use super::arguments::{no_such_function, positional};
-use super::order::sort;
 use super::relation::{Attribute, Typed};
 use super::scope::Clause;
 use super::window::{self, Window};
 use super::{Binder, refuse};
 use crate::columns::data_type;
 use crate::error::Explained;
-use crate::functions::comparable::{comparable, sort_key};
+use crate::functions::comparable::comparable;
 use crate::functions::exact::Fold;
 use crate::functions::ordinal::{from_ordinal, to_ordinal};
 use crate::functions::sliding::sliding;
@@ -116,7 +118,7 @@ impl Binder<'_> {
                 return binder.window_function(&name, &positional(&list.args)?, &window).map(Some);
             }
             let filter = call.filter.as_ref().map(|filter| binder.condition(filter, "FILTER")).transpose()?;
-            let order = order.iter().map(|item| sort(binder.expr(&item.expr)?, item));
+            let order = order.iter().map(|item| binder.expr(&item.expr).and_then(|value| binder.sort(value, item)));
             let feed = Feed { distinct, filter, order: order.collect::<SqlResult<_>>()?, window };
             let args = match &list.args[..] {
                 [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)] if name == "count" && !distinct => {
@@ -125,7 +127,11 @@ impl Binder<'_> {
                 args => positional(args)?.into_iter().map(|arg| binder.expr(arg)).collect::<SqlResult<_>>()?,
             };
             refuse(feed.belongs_to_outer_query(&args), "aggregating an outer query's column")?;
-            binder.aggregate(&name, &args, feed).map(Some)
+            let mut result = binder.aggregate(&name, &args, feed)?;
+            if is_collatable(result.ty) {
+                result.collation = Derivation::of_all(args.iter().map(|arg| &arg.collation))?;
+            }
+            Ok(Some(result))
         })
     }
 
@@ -134,14 +140,20 @@ impl Binder<'_> {
         let [value, rest @ ..] = args else { return Err(no_such_function(name, args)) };
         let (ty, expr) = (unbounded(value.ty), value.expr.clone());
         if feed.distinct {
-            let key = sort_key(expr.clone(), value.ty)?;
+            let key = self.key(if name == "count" { Purpose::Equality } else { Purpose::Order }, value.clone())?;
             if name == "count" && rest.is_empty() {
                 return Ok(self.fold(count::count_udaf(), vec![key], Int8, &feed));
             }
             self.skip_repeats(key, &mut feed)?;
         }
-        let mut native = |function, ty| Ok(self.fold(function, vec![expr.clone()], ty, &feed));
         let extreme = || if name == "min" { min_max::min_udaf() } else { min_max::max_udaf() };
+        if matches!((name, rest), ("min" | "max", []))
+            && let Some(collation) = self.collation_for(Purpose::Order, value)?
+        {
+            return self
+                .collated_extreme(value.clone(), collation, |it, key| it.fold(extreme(), vec![key], Bytea, &feed));
+        }
+        let mut native = |function, ty| Ok(self.fold(function, vec![expr.clone()], ty, &feed));
         match (name, ty, rest) {
             ("count", _, []) => native(count::count_udaf(), Int8),
             ("sum", Int2 | Int4, []) => native(sum::sum_udaf(), Int8),
@@ -229,7 +241,7 @@ impl Binder<'_> {
         let freedom = self.arithmetic(n.clone(), Subtract, lost.clone())?;
         let (above, below) =
             (self.arithmetic(scaled, Subtract, squared)?, self.arithmetic(n.clone(), Multiply, freedom)?);
-        let (spread, none) = self.comparables(above.clone(), int(0))?;
+        let (spread, none) = self.comparables(Purpose::Equality, above.clone(), int(0))?;
         let (zero, variance) = (self.cast(int(0), NUMERIC)?, self.arithmetic(above, Divide, below)?.expr);
         let variance = when(spread.eq(none), zero).otherwise(variance).explained()?;
         Ok(Typed::new(when(n.expr.gt(lost.expr), variance).end().explained()?, NUMERIC))

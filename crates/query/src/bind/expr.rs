@@ -2,10 +2,11 @@
 //! have: columns, aggregates, window functions and subqueries. To it, each of those is just a column.
 
 use datafusion::logical_expr::Expr;
-use freshet_sql::scalar::{self, comparison_type};
+use freshet_sql::scalar::{self, Purpose, comparison_type};
 use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::arithmetic::Arithmetic;
 use freshet_value::cast::Coercion;
+use freshet_value::locale::Derivation;
 use freshet_value::typing::unbounded;
 use sqlparser::ast;
 
@@ -20,21 +21,17 @@ type Bound<const N: usize> = [(scalar::Expr, Type); N];
 
 impl Binder<'_> {
     pub fn expr(&mut self, expr: &ast::Expr) -> SqlResult<Typed> {
-        self.lowered(Vec::new(), |binder| binder.bind(expr).and_then(|value| binder.settle(value)))
+        self.derived(expr, |binder, value| binder.settle(value))
     }
 
     /// An item of a select list.
     pub fn output(&mut self, expr: &ast::Expr) -> SqlResult<Typed> {
-        self.lowered(Vec::new(), |binder| {
-            let value = binder.bind(expr)?;
-            binder.oid_as_name(value).and_then(|value| binder.settle(value))
-        })
+        self.derived(expr, |binder, value| binder.oid_as_name(value).and_then(|value| binder.settle(value)))
     }
 
     /// An expression that has the type `ty` unless it has one of its own.
     pub fn expr_or(&mut self, expr: &ast::Expr, ty: Type) -> SqlResult<Typed> {
-        self.lowered(Vec::new(), |binder| {
-            let value = binder.bind(expr)?;
+        self.derived(expr, |binder, value| {
             let ty = value.ty.unwrap_or(unbounded(ty));
             Ok((binder.coerce(value, ty, Coercion::Implicit)?, ty))
         })
@@ -89,17 +86,33 @@ impl Binder<'_> {
     }
 
     /// Two values in the form in which they are compared.
-    pub fn comparables(&mut self, left: Typed, right: Typed) -> SqlResult<(Expr, Expr)> {
-        let (first, second) = (operand(0, left.ty), operand(1, right.ty));
+    pub fn comparables(&mut self, purpose: Purpose, left: Typed, right: Typed) -> SqlResult<(Expr, Expr)> {
+        let (first, second) = (operand_of(0, &left), operand_of(1, &right));
         let ty = comparison_type([&first, &second])?;
         let bind = |binder: &mut scalar::Binder| {
-            Ok([(binder.comparable(first, ty)?, ty), (binder.comparable(second, ty)?, ty)])
+            let collation = binder.collation_for(purpose, ty, [&first, &second])?;
+            Ok([(binder.comparable(first, ty, collation)?, ty), (binder.comparable(second, ty, collation)?, ty)])
         };
         let [left, right] = self.scalar(vec![left, right], bind, |lowering, node, ty| lowering.key(node, ty))?;
         Ok((left?.expr, right?.expr))
     }
 
-    fn lowered(
+    /// Binds an expression, leaves its type to `settle`, and keeps its collation.
+    fn derived(
+        &mut self,
+        expr: &ast::Expr,
+        settle: impl FnOnce(&mut scalar::Binder, scalar::Typed) -> SqlResult<(scalar::Expr, Type)>,
+    ) -> SqlResult<Typed> {
+        let mut collation = Derivation::Default;
+        let value = self.lowered(Vec::new(), |binder| {
+            let value = binder.bind(expr)?;
+            collation = value.collation.clone();
+            settle(binder, value)
+        })?;
+        Ok(Typed { collation, ..value })
+    }
+
+    pub fn lowered(
         &mut self,
         operands: Vec<Typed>,
         bind: impl FnOnce(&mut scalar::Binder) -> SqlResult<(scalar::Expr, Type)>,
@@ -119,7 +132,7 @@ impl Binder<'_> {
         let mut binder = scalar::Binder::new(&self.parameter_types, &[], &self.context.locale);
         binder.resolver = Some(Box::new(|expr| {
             let Some(value) = self.resolve(expr)? else { return Ok(None) };
-            let column = operand(columns.len(), value.ty);
+            let column = operand_of(columns.len(), &value);
             columns.push(value);
             Ok(Some(column))
         }));
@@ -173,6 +186,10 @@ impl Binder<'_> {
             _ => false,
         }
     }
+}
+
+pub fn operand_of(index: usize, value: &Typed) -> scalar::Typed {
+    scalar::Typed { collation: value.collation.clone(), ..operand(index, value.ty) }
 }
 
 fn operand(index: usize, ty: Type) -> scalar::Typed {

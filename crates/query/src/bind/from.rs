@@ -11,6 +11,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
 use freshet_sql::namespace::{Found, Reference};
 use freshet_sql::system::PG_CATALOG;
 use freshet_types::{SqlError, SqlResult, SqlState, Table, Type, Value};
+use freshet_value::locale::Derivation;
 use sqlparser::ast::{self, JoinConstraint, JoinOperator, TableFactor};
 
 use super::relation::{Relation, Typed};
@@ -97,7 +98,9 @@ impl Binder<'_> {
         let provider = Arc::new(StoredTable { view: self.view.clone(), table: table.clone() });
         let columns = table.columns.iter().map(|column| (column.name.clone(), column.ty));
         let name = table.names();
-        let mut relation = self.scan(&table.name, provider, columns)?.named(Some(&name.schema), &name.table);
+        let collations = table.columns.iter().map(Derivation::of_column);
+        let mut relation =
+            self.scan(&table.name, provider, columns)?.collated(collations).named(Some(&name.schema), &name.table);
         let key: Arc<[_]> = table.primary_key.iter().map(|&index| relation.attributes[index].id.clone()).collect();
         for attribute in &mut relation.attributes {
             attribute.key = (!key.is_empty()).then(|| key.clone());

@@ -6,6 +6,7 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::functions_aggregate::count::count;
 use datafusion::functions_aggregate::first_last::first_value;
 use datafusion::logical_expr::{Expr, LogicalPlan, lit};
+use freshet_sql::scalar::Purpose;
 use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
 
 use super::keys::GroupKeys;
@@ -15,7 +16,7 @@ use super::window::row_number;
 use super::{Binder, refuse};
 use crate::columns;
 use crate::error::{Explained, external};
-use crate::functions::comparable::{sort_key, sorts_as_stored};
+use crate::functions::comparable::sorts_as_stored;
 
 /// How to ask of a group what was asked of a row.
 pub struct Grouping {
@@ -28,7 +29,7 @@ impl Binder<'_> {
     pub fn group(&mut self, plan: LogicalPlan, by: GroupKeys) -> SqlResult<(LogicalPlan, Grouping)> {
         let (mut keys, mut computed) = (Vec::new(), Vec::new());
         for value in by.values {
-            let mut column = self.attribute("key", value.ty);
+            let mut column = Attribute { collation: value.collation.clone(), ..self.attribute("key", value.ty) };
             match &value.expr {
                 Expr::Column(id) => column.id = id.clone(),
                 expr => computed.push(column.defined_as(expr.clone())),
@@ -140,11 +141,11 @@ impl Binder<'_> {
     fn keyed(&mut self, plan: LogicalPlan, columns: &[Attribute]) -> SqlResult<(LogicalPlan, Vec<Expr>, Vec<Expr>)> {
         let (mut computed, mut group_by, mut aggregates) = (Vec::new(), Vec::new(), Vec::new());
         for column in columns {
-            if sorts_as_stored(column.ty) {
+            if sorts_as_stored(column.ty) && self.collation_for(Purpose::Equality, &column.typed())?.is_none() {
                 group_by.push(column.expr());
             } else {
                 let key = self.attribute("key", Type::Bytea);
-                computed.push(key.defined_as(sort_key(column.expr(), column.ty)?));
+                computed.push(key.defined_as(self.key(Purpose::Equality, column.typed())?));
                 group_by.push(key.expr());
                 aggregates.push(any_value(column));
             }

@@ -3,6 +3,7 @@
 use datafusion::common::JoinType;
 use datafusion::logical_expr::{Expr, Operator, binary_expr, lit, when};
 use freshet_sql::error::{ambiguous_column, syntax_error};
+use freshet_sql::scalar::Purpose;
 use freshet_types::{SqlError, SqlResult, SqlState};
 use freshet_value::typing::common_type;
 use sqlparser::ast::{self, JoinConstraint, TableFactor};
@@ -80,7 +81,7 @@ impl Binder<'_> {
         let (mut on, mut attributes, mut merged) = (Vec::new(), Vec::new(), Vec::new());
         for name in names {
             let (ours, theirs) = (merge(&mut left, &name, "left")?, merge(&mut right, &name, "right")?);
-            let keys = self.comparables(ours.typed(), theirs.typed())?;
+            let keys = self.comparables(Purpose::Equality, ours.typed(), theirs.typed())?;
             on.push(binary_expr(keys.0, Operator::Eq, keys.1));
             let ty = common_type([ours.ty, theirs.ty], "JOIN/USING")?;
             let (first, second) = (self.cast(ours.typed(), ty)?, self.cast(theirs.typed(), ty)?);
@@ -89,6 +90,7 @@ impl Binder<'_> {
                 JoinType::Full => when(first.clone().is_null(), second).otherwise(first).explained()?,
                 _ => first,
             };
+            let collation = ours.collation.merge(&theirs.collation)?;
             // Where the merged column is one side's own, grouping by either name allows both.
             let attribute = match value.try_as_col() {
                 Some(id) => Attribute { table: None, ty, ..if *id == ours.id { ours } else { theirs } },
@@ -98,7 +100,7 @@ impl Binder<'_> {
                     attribute
                 }
             };
-            attributes.push(attribute);
+            attributes.push(Attribute { collation, ..attribute });
         }
         attributes.extend(left.attributes.into_iter().chain(right.attributes));
         on.push(lit(true));

@@ -5,6 +5,7 @@
 
 mod aggregate;
 mod arguments;
+mod collations;
 mod domain;
 mod expr;
 mod from;

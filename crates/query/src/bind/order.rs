@@ -1,23 +1,26 @@
 //! The order of rows: what ORDER BY sorts by, and keeping a subquery's order.
 
 use datafusion::logical_expr::{LogicalPlan, SortExpr};
+use freshet_sql::scalar::Purpose;
 use freshet_types::{SqlError, SqlResult};
 use sqlparser::ast;
 
+use super::Binder;
 use super::relation::{Typed, build};
 use crate::error::Explained;
-use crate::functions::comparable::sort_key;
 
 /// As good as no limit, with room left for adding an offset.
 pub const ROWS_MAX: usize = 1 << 48;
 
-pub fn sort(value: Typed, item: &ast::OrderByExpr) -> SqlResult<SortExpr> {
-    let descending = match &item.options.sort {
-        None | Some(ast::OrderBySort::Asc) => false,
-        Some(ast::OrderBySort::Desc) => true,
-        Some(ast::OrderBySort::Using(_)) => return Err(SqlError::unsupported("ORDER BY … USING")),
-    };
-    Ok(sort_key(value.expr, value.ty)?.sort(!descending, item.options.nulls_first.unwrap_or(descending)))
+impl Binder<'_> {
+    pub fn sort(&mut self, value: Typed, item: &ast::OrderByExpr) -> SqlResult<SortExpr> {
+        let descending = match &item.options.sort {
+            None | Some(ast::OrderBySort::Asc) => false,
+            Some(ast::OrderBySort::Desc) => true,
+            Some(ast::OrderBySort::Using(_)) => return Err(SqlError::unsupported("ORDER BY … USING")),
+        };
+        Ok(self.key(Purpose::Order, value)?.sort(!descending, item.options.nulls_first.unwrap_or(descending)))
+    }
 }
 
 /// DataFusion drops a subquery's ORDER BY unless it has a limit. SQL allows that, but PostgreSQL's

@@ -8,11 +8,12 @@ use datafusion::catalog::cte_worktable::CteWorkTable;
 use datafusion::logical_expr::Expr;
 use freshet_sql::error::syntax_error;
 use freshet_sql::namespace::Reference;
+use freshet_sql::scalar::{Purpose, refuse_nondeterministic};
 use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::format::type_name;
 use sqlparser::ast::{self, LimitClause, SetExpr, SetOperator, SetQuantifier};
 
-use super::order::{ROWS_MAX, sort};
+use super::order::ROWS_MAX;
 use super::relation::{Attribute, Relation, Typed, build};
 use super::scope::Clause;
 use super::shared::share;
@@ -110,6 +111,7 @@ impl Binder<'_> {
         let schema = Arc::new(Schema::new(start.attributes.iter().map(field).collect::<Vec<_>>()));
         let columns = start.attributes.iter().map(|column| (column.name.clone(), column.ty));
         let relation = self.scan(&work_name, Arc::new(CteWorkTable::new(&work_name, schema)), columns)?;
+        let relation = relation.collated(start.attributes.iter().map(|column| column.collation.weakened()));
         self.common_tables.push(CommonTable { name: name.clone(), relation, uses: 0 });
         let step = self.body(right)?;
         match self.common_tables.pop().map_or(0, |table| table.uses) {
@@ -134,6 +136,13 @@ impl Binder<'_> {
             }
         }
         let distinct = !keeps_duplicates(*set_quantifier)?;
+        for (first, next) in start.attributes.iter().zip(&step.attributes) {
+            let is_kept = first.collation.merge(&next.collation)?.weakened() == first.collation.weakened();
+            refuse(!is_kept, "a recursive query whose terms have different collations")?;
+            if distinct && let Some(collation) = self.collation_for(Purpose::Equality, &first.typed())? {
+                refuse_nondeterministic(collation, "a recursive UNION")?;
+            }
+        }
         let inexact = types.iter().find(|ty| distinct && !sorts_as_stored(**ty));
         inexact.map_or(Ok(()), |ty| Err(SqlError::unsupported(format!("a recursive UNION of {}", type_name(*ty)))))?;
         let step = self.convert(step, &start.attributes)?;
@@ -160,7 +169,7 @@ impl Binder<'_> {
             let key = |item: &ast::OrderByExpr| {
                 let value = binder.output_or_expr(&item.expr, &outputs, "ORDER BY")?;
                 refuse(names_only && !matches!(value.expr, Expr::Column(_)), "an expression in a UNION's ORDER BY")?;
-                sort(value, item)
+                binder.sort(value, item)
             };
             order.iter().map(key).collect::<SqlResult<Vec<_>>>()
         })?;

@@ -25,6 +25,10 @@ impl Typed {
     pub fn new(expr: Expr, ty: Type) -> Typed {
         Typed { expr, ty, collation: Derivation::Default }
     }
+
+    pub fn seen_from_outside(self) -> Typed {
+        Typed { collation: self.collation.weakened(), ..self }
+    }
 }
 
 #[derive(Clone)]
@@ -84,6 +88,11 @@ impl Relation {
         Ok(self.named(None, &table))
     }
 
+    pub fn collated(mut self, collations: impl IntoIterator<Item = Derivation>) -> Relation {
+        self.attributes.iter_mut().zip(collations).for_each(|(attribute, collation)| attribute.collation = collation);
+        self
+    }
+
     pub fn named(mut self, schema: Option<&str>, table: &str) -> Relation {
         for attribute in &mut self.attributes {
             (attribute.schema, attribute.table) = (schema.map(str::to_owned), Some(table.to_owned()));
@@ -117,16 +126,19 @@ impl Binder<'_> {
     ) -> SqlResult<Relation> {
         let (mut attributes, mut exprs) = (Vec::new(), Vec::new());
         for (name, value) in values {
-            let attribute = self.attribute(&name, value.ty);
+            let attribute = Attribute { collation: value.collation, ..self.attribute(&name, value.ty) };
             exprs.push(attribute.defined_as(value.expr));
             attributes.push(attribute);
         }
         Ok(Relation { plan: build(plan, |plan| plan.project(exprs))?, attributes })
     }
 
-    /// The same columns under new ids.
+    /// The same columns under new ids, as an outer query sees them.
     pub fn renumber(&mut self, relation: Relation) -> SqlResult<Relation> {
-        self.project(relation.plan, relation.attributes.iter().map(|column| (column.name.clone(), column.typed())))
+        self.project(
+            relation.plan,
+            relation.attributes.iter().map(|column| (column.name.clone(), column.typed().seen_from_outside())),
+        )
     }
 }
 

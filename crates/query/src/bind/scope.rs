@@ -84,7 +84,7 @@ impl Binder<'_> {
                 (Some(_), Some(_)) => return Err(ambiguous_column(&name)),
                 (Some(found), None) if depth == 0 => return Ok(found.typed()),
                 (Some(found), None) => {
-                    return Ok(Typed::new(out_ref_col(data_type(found.ty), found.id.clone()), found.ty));
+                    return Ok(Typed { expr: out_ref_col(data_type(found.ty), found.id.clone()), ..found.typed() });
                 }
                 _ if let Some(table) = table.as_ref().filter(|_| !visible.is_empty()) => {
                     let message = format!("column {}.{name} does not exist", table.table);

@@ -4,18 +4,18 @@
 use datafusion::logical_expr::{SortExpr, lit};
 use freshet_sql::error::syntax_error;
 use freshet_sql::namespace::Reference;
+use freshet_sql::scalar::Purpose;
 use freshet_sql::scalar::output_name;
 use freshet_sql::statement::check_width;
 use freshet_types::{SqlError, SqlResult, SqlState, Type};
 use sqlparser::ast::{self, Distinct, SelectItem, SelectItemQualifiedWildcardKind};
 
 use super::keys::GroupKeys;
-use super::order::{keep_order, sort};
+use super::order::keep_order;
 use super::relation::{Attribute, Relation, Typed, build};
 use super::scope::{Clause, columns_of};
 use super::window::row_number;
 use super::{Binder, identifier, refuse};
-use crate::functions::comparable::sort_key;
 
 /// What a SELECT computes. The first `shown` values are its answer; the rest only order it.
 struct Outputs {
@@ -78,7 +78,8 @@ impl Binder<'_> {
             }
 
             let mut relation = binder.project(plan, outputs.values)?;
-            let sorts = sorted.iter().zip(order).map(|(&index, item)| sort(relation.attributes[index].typed(), item));
+            let sorts =
+                sorted.iter().zip(order).map(|(&index, item)| binder.sort(relation.attributes[index].typed(), item));
             let sorts = sorts.collect::<SqlResult<Vec<_>>>()?;
             match &select.distinct {
                 Some(Distinct::Distinct) if relation.attributes.len() > outputs.shown => {
@@ -192,9 +193,10 @@ impl Binder<'_> {
         if leading < sorted.len() && !on.iter().all(|index| sorted[..leading].contains(index)) {
             return Err(bad_reference("SELECT DISTINCT ON expressions must match initial ORDER BY expressions"));
         }
-        let keys = on.iter().map(|&index| sort_key(rows.attributes[index].expr(), rows.attributes[index].ty));
+        let keys = on.iter().map(|&index| self.key(Purpose::Equality, rows.attributes[index].typed()));
+        let keys = keys.collect::<SqlResult<_>>()?;
         let rank = self.attribute("rank", Type::Int8);
-        let ranked = rank.defined_as(row_number(keys.collect::<SqlResult<_>>()?, sorts[leading..].to_vec()));
+        let ranked = rank.defined_as(row_number(keys, sorts[leading..].to_vec()));
         let plan = build(rows.plan, |plan| plan.window([ranked])?.filter(rank.expr().eq(lit(1_u64))))?;
         Ok(Relation { plan, ..rows })
     }

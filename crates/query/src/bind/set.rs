@@ -3,8 +3,10 @@
 use datafusion::common::JoinType;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
 use freshet_sql::error::syntax_error;
+use freshet_sql::scalar::Purpose;
 use freshet_sql::statement::check_width;
 use freshet_types::{SqlError, SqlResult, Type};
+use freshet_value::locale::Derivation;
 use freshet_value::typing::{common_type, unbounded};
 use sqlparser::ast::{self, SetOperator};
 
@@ -13,7 +15,6 @@ use super::relation::{Attribute, Relation, build};
 use super::scope::Clause;
 use super::window::row_number;
 use crate::error::Explained;
-use crate::functions::comparable::sort_key;
 use crate::functions::same::same;
 
 impl Binder<'_> {
@@ -24,32 +25,35 @@ impl Binder<'_> {
         }
         check_width(width)?;
         let (mut rows, mut columns) = (vec![Vec::new(); values.rows.len()], Vec::new());
+        let mut collations = Vec::new();
         self.in_scope(Vec::new(), Clause::Rows("VALUES"), |binder| {
             for index in 0..width {
                 let cells: Vec<_> = values.rows.iter().map(|row| &row[index]).collect();
-                let (cells, ty) = binder.alike(&cells, "VALUES")?;
+                let (cells, ty, collation) = binder.alike(&cells, "VALUES")?;
                 rows.iter_mut().zip(cells).for_each(|(row, cell)| row.push(cell));
+                collations.push(collation.weakened());
                 columns.push((format!("column{}", index + 1), ty));
             }
             Ok(())
         })?;
         let plan = LogicalPlanBuilder::values(rows).and_then(LogicalPlanBuilder::build).explained()?;
-        self.name_columns(plan, columns.into_iter())
+        Ok(self.name_columns(plan, columns.into_iter())?.collated(collations))
     }
 
-    /// Binds expressions that must have one type.
-    pub fn alike(&mut self, exprs: &[&ast::Expr], construct: &str) -> SqlResult<(Vec<Expr>, Type)> {
+    /// Binds expressions that must have one type, and one collation.
+    pub fn alike(&mut self, exprs: &[&ast::Expr], construct: &str) -> SqlResult<(Vec<Expr>, Type, Derivation)> {
         let typed = exprs.iter().map(|expr| (!self.is_untyped(expr)).then(|| self.expr(expr)).transpose());
         let typed = typed.collect::<SqlResult<Vec<_>>>()?;
         let mut ty = common_type(typed.iter().flatten().map(|value| value.ty), construct)?;
         if typed.contains(&None) {
             ty = unbounded(ty);
         }
+        let collation = Derivation::of_all(typed.iter().flatten().map(|value| &value.collation))?;
         let convert = |(expr, value): (&&ast::Expr, Option<_>)| {
             let value = value.map_or_else(|| self.expr_or(expr, ty), Ok)?;
             self.cast(value, ty)
         };
-        Ok((exprs.iter().zip(typed).map(convert).collect::<SqlResult<_>>()?, ty))
+        Ok((exprs.iter().zip(typed).map(convert).collect::<SqlResult<_>>()?, ty, collation))
     }
 
     pub fn set_operation(
@@ -62,7 +66,11 @@ impl Binder<'_> {
         let types = common_types(&left, &right, &op.to_string())?;
         let names: Vec<_> = left.attributes.iter().map(|column| column.name.clone()).collect();
         let mut columns = || names.iter().zip(&types).map(|(name, ty)| self.attribute(name, *ty)).collect::<Vec<_>>();
-        let (attributes, others) = (columns(), columns());
+        let (mut attributes, mut others) = (columns(), columns());
+        for (index, (ours, theirs)) in attributes.iter_mut().zip(&mut others).enumerate() {
+            ours.collation = left.attributes[index].collation.merge(&right.attributes[index].collation)?.weakened();
+            theirs.collation = ours.collation.clone();
+        }
         let left = self.convert(left, &attributes)?;
         let plan = match op {
             SetOperator::Union => {
@@ -92,7 +100,7 @@ impl Binder<'_> {
         all: bool,
     ) -> SqlResult<(LogicalPlan, Vec<Expr>)> {
         let mut keys =
-            columns.iter().map(|column| sort_key(column.expr(), column.ty)).collect::<SqlResult<Vec<_>>>()?;
+            columns.iter().map(|column| self.key(Purpose::Equality, column.typed())).collect::<SqlResult<Vec<_>>>()?;
         if !all {
             return Ok((plan, keys));
         }

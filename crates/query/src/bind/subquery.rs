@@ -5,6 +5,7 @@ use std::sync::Arc;
 use datafusion::logical_expr::expr::{SetComparison, SetQuantifier};
 use datafusion::logical_expr::{Expr, Operator, Subquery, exists, scalar_subquery};
 use freshet_sql::error::syntax_error;
+use freshet_sql::scalar::Purpose;
 use freshet_types::{SqlError, SqlResult, Type};
 use sqlparser::ast::{self, BinaryOperator};
 
@@ -31,16 +32,18 @@ impl Binder<'_> {
 
     fn scalar_subquery(&mut self, query: &ast::Query) -> SqlResult<Typed> {
         let rows = self.query(query)?;
-        let ty = only_column(&rows)?.ty;
-        Ok(Typed::new(scalar_subquery(Arc::new(rows.plan)), ty))
+        let column = only_column(&rows)?.typed().seen_from_outside();
+        Ok(Typed { expr: scalar_subquery(Arc::new(rows.plan)), ..column })
     }
 
     fn any(&mut self, value: &ast::Expr, operator: Operator, query: &ast::Query) -> SqlResult<Expr> {
         refuse(matches!(value, ast::Expr::Tuple(_)), "comparing a row with a subquery")?;
         let rows = self.query(query)?;
-        let member = only_column(&rows)?.typed();
+        let member = only_column(&rows)?.typed().seen_from_outside();
         let value = self.expr_or(value, member.ty)?;
-        let (value, member) = self.comparables(value, member)?;
+        let purpose =
+            if matches!(operator, Operator::Eq | Operator::NotEq) { Purpose::Equality } else { Purpose::Order };
+        let (value, member) = self.comparables(purpose, value, member)?;
         let member = self.attribute("member", Type::Bool).defined_as(member);
         let plan = Arc::new(build(rows.plan, |plan| plan.project([member]))?);
         let subquery =

@@ -16,6 +16,8 @@ use freshet_sql::namespace::Reference;
 use freshet_sql::scalar::{identifier, name_in_schema};
 use freshet_sql::system::{self, PG_CATALOG, SystemTable};
 use freshet_types::{SqlResult, SqlState, Type};
+use freshet_value::locale::Derivation;
+use freshet_value::typing::is_string;
 use sqlparser::ast::{self, JoinOperator, TableFactor};
 
 use super::Binder;
@@ -36,7 +38,11 @@ impl Binder<'_> {
         }
         let batch = RecordBatch::try_new(Arc::new(Schema::new(fields)), arrays).map_err(DataFusionError::from);
         let provider = batch.and_then(|batch| MemTable::try_new(batch.schema(), vec![vec![batch]])).explained()?;
-        self.scan(table.name, Arc::new(provider), table.columns.iter().map(|&(name, ty)| (name.to_owned(), ty)))
+        // Most are of the type `name` in PostgreSQL, which has this collation.
+        let collation =
+            |&(_, ty): &(_, Type)| if is_string(ty) { Derivation::implicit("C") } else { Derivation::Default };
+        let columns = table.columns.iter().map(|&(name, ty)| (name.to_owned(), ty));
+        Ok(self.scan(table.name, Arc::new(provider), columns)?.collated(table.columns.iter().map(collation)))
     }
 
     /// [`Binder::subquery`] over no rows. A column stands in for one that we cannot bind, so that the query

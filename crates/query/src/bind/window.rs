@@ -7,16 +7,16 @@ use datafusion::logical_expr::expr::{WindowFunction, WindowFunctionParams};
 use datafusion::logical_expr::{
     Expr, SortExpr, WindowFrame, WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition, cast, lit,
 };
+use freshet_sql::scalar::Purpose;
 use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
+use freshet_value::locale::Derivation;
 use freshet_value::typing::unbounded;
 use sqlparser::ast::{self, NamedWindowExpr, WindowSpec, WindowType};
 
 use super::arguments::no_such_function;
-use super::order::sort;
 use super::relation::Typed;
 use super::{Binder, identifier, refuse};
 use crate::error::Explained;
-use crate::functions::comparable::sort_key;
 
 pub const FUNCTIONS: [&str; 11] = [
     "row_number",
@@ -78,12 +78,12 @@ impl Binder<'_> {
         let (mut partition_by, mut order_by, mut order_types) = (Vec::new(), Vec::new(), Vec::new());
         for expr in &spec.partition_by {
             let value = self.expr(expr)?;
-            partition_by.push(sort_key(value.expr, value.ty)?);
+            partition_by.push(self.key(Purpose::Equality, value)?);
         }
         for item in &spec.order_by {
             let value = self.expr(&item.expr)?;
             order_types.push(value.ty);
-            order_by.push(sort(value, item)?);
+            order_by.push(self.sort(value, item)?);
         }
         self.scope().follows_input_order |= order_by.is_empty();
         let start = ast::WindowFrameBound::Preceding(None);
@@ -151,6 +151,7 @@ impl Binder<'_> {
             count @ 1.. => Ok(lit(count)),
             _ => Err(SqlError::new(state, format!("argument of {name} must be greater than zero"))),
         };
+        let mut collation = Derivation::Default;
         let (function, args, ty) = match (name, args) {
             ("row_number", []) => (row_number::row_number_udwf(), Vec::new(), Type::Int8),
             ("rank", []) => (rank::rank_udwf(), Vec::new(), Type::Int8),
@@ -162,18 +163,22 @@ impl Binder<'_> {
             }
             ("nth_value", [value, nth]) => {
                 let (nth, value) = (positive(nth, SqlState::INVALID_ARGUMENT_FOR_NTH_VALUE)?, self.expr(value)?);
+                collation = value.collation;
                 (nth_value::nth_value_udwf(), vec![value.expr, nth], value.ty)
             }
             ("first_value" | "last_value", [value]) => {
                 let value = self.expr(value)?;
+                collation = value.collation;
                 let function =
                     if name == "first_value" { nth_value::first_value_udwf } else { nth_value::last_value_udwf };
                 (function(), vec![value.expr], value.ty)
             }
             ("lag" | "lead", [value, rest @ ..]) if rest.len() <= 2 => {
-                let (mut args, ty) = self.alike(&[&[*value], rest.get(1..).unwrap_or_default()].concat(), name)?;
+                let (mut args, ty, common) =
+                    self.alike(&[&[*value], rest.get(1..).unwrap_or_default()].concat(), name)?;
                 refuse(args[1..].iter().any(|default| default.as_literal().is_none()), "a default that varies")?;
                 let offset = rest.first().map_or(Ok(1), |expr| self.integer(expr, Type::Int4, "an offset"))?;
+                collation = common;
                 args.insert(1, lit(offset));
                 (if name == "lag" { lead_lag::lag_udwf() } else { lead_lag::lead_udwf() }, args, ty)
             }
@@ -186,7 +191,7 @@ impl Binder<'_> {
         if matches!(name, "row_number" | "rank" | "dense_rank" | "ntile") {
             result.expr = cast(result.expr, DataType::Int64);
         }
-        Ok(result)
+        Ok(Typed { collation, ..result })
     }
 
     fn integer(&mut self, expr: &ast::Expr, ty: Type, clause: &'static str) -> SqlResult<i64> {

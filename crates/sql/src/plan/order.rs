@@ -15,7 +15,7 @@ use super::output::Item;
 use super::refuse;
 use super::rows::{BATCH_ROWS_MAX, fields};
 use crate::memory::footprint;
-use crate::scalar::{Binder, Expr, Scope, comparison_type, identifier, unparenthesized};
+use crate::scalar::{Binder, Expr, Purpose, Scope, comparison_type, identifier, unparenthesized};
 
 /// For the rows that SELECT FOR UPDATE sorts before it locks any.
 const SORT_BYTES_MAX: usize = 64 << 20;
@@ -45,7 +45,8 @@ impl SortKey {
         };
         let ty = comparison_type([&value])?;
         let nulls_first = key.options.nulls_first.unwrap_or(descending);
-        Ok(SortKey { value: binder.comparable(value, ty)?, descending, nulls_first })
+        let collation = binder.collation_for(Purpose::Order, ty, [&value])?;
+        Ok(SortKey { value: binder.comparable(value, ty, collation)?, descending, nulls_first })
     }
 
     fn compare(&self, left: &Value, right: &Value) -> Ordering {

@@ -20,7 +20,7 @@ use super::simple_query::{Origin, SimpleQuery};
 use super::source::{self, Source};
 use super::target::relation;
 use super::{Tag, refuse};
-use crate::scalar::{Binder, Expr, Scope};
+use crate::scalar::{Binder, Expr, Purpose, Scope};
 use crate::statement::{OutputColumn, RowSink};
 use crate::wait;
 
@@ -129,9 +129,10 @@ impl Selection {
         let (mut selection, _) = Selection::bind(&SimpleQuery { items: &[], ..*query }, table, binder)?;
         let value = binder.bind(argument)?;
         let keeps_type = matches!(value.ty, Some(Int2 | Int4 | Int8 | Text | Date | Timestamp | TimestampTz));
+        let is_in_key_order = binder.collation_for(Purpose::Order, value.ty.unwrap_or(Text), [&value])?.is_none();
         match (&mut selection.source, &value.expr) {
             (Source::Table { table, access, .. }, Expr::Column(index))
-                if keeps_type && table.primary_key.get(access.constant_columns()) == Some(index) =>
+                if keeps_type && is_in_key_order && table.primary_key.get(access.constant_columns()) == Some(index) =>
             {
                 access.descending = function == "max";
             }

@@ -13,7 +13,10 @@ mod names;
 mod output_names;
 mod types;
 
-pub use bind::{Binder, Relation, SetSource, Subquery, SubqueryUse, Typed, comparison_type};
+pub use bind::{
+    Binder, Purpose, Relation, SetSource, Subquery, SubqueryUse, Typed, comparison_type, refuse_nondeterministic,
+    text_of_key,
+};
 pub use expr::{Expr, OwnedScope, Scope};
 pub use functions::{Function, Volatility};
 pub use names::{identifier, is_current_schema, name_in_schema, truncated, unparenthesized};

@@ -33,6 +33,7 @@ fn own_name(mut expr: &ast::Expr) -> Option<Cow<'_, str>> {
             _ => return None,
         },
         Exists { negated: false, .. } => "exists",
+        AtTimeZone { .. } => "timezone",
         Extract { .. } => "extract",
         Ceil { .. } => "ceil",
         Floor { .. } => "floor",

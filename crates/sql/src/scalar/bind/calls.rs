@@ -4,10 +4,11 @@ use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::cast::Coercion;
 use freshet_value::compare::Comparison;
 use freshet_value::format::type_name;
+use freshet_value::locale::Derivation;
 use freshet_value::typing::{common_type, is_integer, unbounded};
 use sqlparser::ast::{self, CeilFloorKind, DateTimeField, FunctionArg, FunctionArgExpr, FunctionArguments};
 
-use super::{Binder, Typed, comparison_type, unsupported};
+use super::{Binder, Purpose, Typed, comparison_type, refuse_nondeterministic, text_of_key, unsupported};
 use crate::scalar::names::trim_function;
 use crate::scalar::{Expr, Function, name_in_schema};
 use crate::system::PG_CATALOG;
@@ -81,11 +82,15 @@ impl Binder<'_> {
         if self.resolver.is_none() && function.reads_catalog() {
             return Err(SqlError::unsupported(format_args!("{name} outside a query")));
         }
+        let collations: Vec<_> = arguments.iter().map(|argument| argument.collation.clone()).collect();
         let pairs = arguments.into_iter().zip(function.arguments);
         let mut arguments =
             pairs.map(|(value, &ty)| self.coerce(value, ty, Coercion::Implicit)).collect::<SqlResult<Vec<_>>>()?;
-        let expr =
-            if name == "md5" { Expr::Md5(Box::new(arguments.remove(0))) } else { Expr::Call(function, arguments) };
+        let expr = if name == "md5" {
+            Expr::Md5(Box::new(arguments.remove(0)))
+        } else {
+            self.collated_call(function, &collations, arguments)?
+        };
         Ok(Typed::new(expr, function.returns))
     }
 
@@ -106,16 +111,25 @@ impl Binder<'_> {
     }
 
     fn extreme(&mut self, name: &str, beats: Comparison, arguments: Vec<Typed>) -> SqlResult<Typed> {
+        let operands = arguments.clone();
         let (values, ty) = self.unify(name, arguments)?;
         if matches!(ty, Type::Json | Type::Jsonb | Type::Char(None)) {
             return Err(SqlError::unsupported(format_args!("{name} of {}", type_name(ty))));
         }
-        Ok(Typed::new(Expr::Extreme { beats, values }, ty))
+        let Some(collation) = self.collation_for(Purpose::Order, ty, &operands)? else {
+            return Ok(Typed::new(Expr::Extreme { beats, values }, ty));
+        };
+        refuse_nondeterministic(collation, name)?;
+        let keys = values.into_iter().map(|value| self.key_holding_text(Typed::new(value, ty), collation));
+        Ok(Typed::new(text_of_key(Expr::Extreme { beats, values: keys.collect::<SqlResult<_>>()? }), ty))
     }
 
     /// The result has the first argument's type, if the comparison can leave that as it is.
     fn null_if(&mut self, mut arguments: Vec<Typed>) -> SqlResult<Typed> {
         let ty = comparison_type(&arguments)?;
+        if let Some(collation) = self.collation_for(Purpose::Equality, ty, &arguments)? {
+            refuse_nondeterministic(collation, "NULLIF")?;
+        }
         let (other, value) = (arguments.remove(1), arguments.remove(0));
         let returns = match (value.ty, ty) {
             (Some(own @ (Type::Int2 | Type::Int4)), Type::Int4 | Type::Int8)
@@ -125,7 +139,7 @@ impl Binder<'_> {
             (_, Type::Char(_)) => return Err(SqlError::unsupported("NULLIF of a character of no fixed length")),
             _ => ty,
         };
-        let expr = Expr::NullIf(Box::new([self.comparable(value, ty)?, self.comparable(other, ty)?]));
+        let expr = Expr::NullIf(Box::new([self.comparable(value, ty, None)?, self.comparable(other, ty, None)?]));
         let compared_as = if matches!(ty, Type::Char(_)) { Type::Text } else { ty };
         Ok(Typed::new(self.coerce(Typed::new(expr, compared_as), returns, Coercion::Assignment)?, returns))
     }
@@ -138,14 +152,23 @@ impl Binder<'_> {
     ) -> SqlResult<Typed> {
         let (subject, conditions) = match subject {
             Some(subject) => {
-                let subject = self.bind(subject).and_then(|subject| self.settle(subject))?;
-                let subject = Typed::new(subject.0, subject.1);
+                let subject = self.bind(subject)?;
+                let (collation, (expr, ty)) = (subject.collation.clone(), self.settle(subject)?);
+                let subject = Typed { collation, ..Typed::new(expr, ty) };
                 let labels =
                     branches.iter().map(|branch| self.bind(&branch.condition)).collect::<SqlResult<Vec<_>>>()?;
                 let ty = label_type(&subject, &labels)?;
-                let labels =
-                    labels.into_iter().map(|label| self.comparable(label, ty)).collect::<SqlResult<Vec<_>>>()?;
-                (Some(Box::new(self.comparable(subject, ty)?)), labels)
+                let collation = self.collation_for(Purpose::Equality, ty, [&subject].into_iter().chain(&labels))?;
+                if let Some(collation) =
+                    collation.filter(|_| labels.iter().any(|it| it.collation != Derivation::Default))
+                {
+                    refuse_nondeterministic(collation, "a CASE whose labels have collations")?;
+                }
+                let labels = labels
+                    .into_iter()
+                    .map(|label| self.comparable(label, ty, collation))
+                    .collect::<SqlResult<Vec<_>>>()?;
+                (Some(Box::new(self.comparable(subject, ty, collation)?)), labels)
             }
             None => {
                 let conditions =
@@ -153,7 +176,8 @@ impl Binder<'_> {
                 (None, conditions.collect::<SqlResult<_>>()?)
             }
         };
-        // ELSE has the first say in the result's type.
+        // Only the results have a say in the result's collation, and ELSE has the first in its type.
+        self.operand_collations = Derivation::Default;
         let mut results = vec![otherwise.map_or(Ok(Typed::open(Expr::Constant(Value::Null))), |expr| self.bind(expr))?];
         for branch in branches {
             results.push(self.bind(&branch.result)?);

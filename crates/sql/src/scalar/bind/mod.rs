@@ -5,6 +5,7 @@
 
 mod calls;
 mod coercions;
+mod collations;
 mod errors;
 mod intervals;
 mod oids;
@@ -16,20 +17,20 @@ mod sets;
 
 use std::borrow::Cow;
 
+pub use collations::{Purpose, refuse_nondeterministic, text_of_key};
 use freshet_types::{Column, SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::cast::Coercion;
 use freshet_value::format::{parse_text, type_name};
 use freshet_value::locale::Derivation;
 use freshet_value::locale::Locale;
-use freshet_value::typing::{is_string, unbounded};
+use freshet_value::typing::{is_collatable, unbounded};
 pub use predicates::comparison_type;
 pub use sets::{SetSource, Subquery, SubqueryUse};
 use sqlparser::ast::{self, CastKind, Ident};
 
-use super::{Expr, identifier, is_current_schema, name_in_schema};
+use super::{Expr, identifier, is_current_schema};
 use crate::error::{ambiguous_column, expression_too_deep, no_parameter};
 use crate::namespace::Reference;
-use crate::system::PG_CATALOG;
 
 /// Binding and evaluation recurse, and must fit a thread's stack. Chains of AND, OR and `||` count as one level.
 const DEPTH_MAX: usize = 500;
@@ -96,6 +97,8 @@ pub struct Binder<'a> {
     described: &'a [Subquery],
     pub undescribed: Option<ast::Query>,
     subqueries_met: usize,
+    /// Of the operands so far of the node that is being bound, merged. The node has that too, if its type has any.
+    operand_collations: Derivation,
     depth: usize,
     nodes: usize,
     copied_nodes: usize,
@@ -112,6 +115,7 @@ impl<'a> Binder<'a> {
             sets: Vec::new(),
             undescribed: None,
             subqueries_met: 0,
+            operand_collations: Derivation::Default,
             depth: 0,
             nodes: 0,
             copied_nodes: 0,
@@ -127,14 +131,26 @@ impl<'a> Binder<'a> {
         if self.depth >= DEPTH_MAX {
             return Err(expression_too_deep(DEPTH_MAX));
         }
-        if let Some(value) = self.resolver.as_mut().map_or(Ok(None), |resolve| resolve(expr))? {
-            return Ok(value);
+        let value = match self.resolver.as_mut().map_or(Ok(None), |resolve| resolve(expr))? {
+            Some(value) => value,
+            None => {
+                self.nodes += 1;
+                self.depth += 1;
+                let siblings = std::mem::take(&mut self.operand_collations);
+                let bound = self.bind_node(expr);
+                let derived = std::mem::replace(&mut self.operand_collations, siblings);
+                self.depth -= 1;
+                let value = bound?;
+                Typed {
+                    collation: if value.ty.is_none_or(is_collatable) { derived } else { Derivation::Default },
+                    ..value
+                }
+            }
+        };
+        if self.depth > 0 {
+            self.operand_collations = self.operand_collations.merge(&value.collation)?;
         }
-        self.nodes += 1;
-        self.depth += 1;
-        let bound = self.bind_node(expr);
-        self.depth -= 1;
-        bound
+        Ok(value)
     }
 
     /// Accounts for `copies` more of an operand that took `nodes` to bind.
@@ -198,6 +214,10 @@ impl<'a> Binder<'a> {
                     vec![Typed::constant(freshet_types::Value::Text(field.to_string()), Type::Text), self.bind(expr)?];
                 self.call("extract", arguments)
             }
+            AtTimeZone { timestamp, time_zone } => {
+                let arguments = vec![self.bind(time_zone)?, self.bind(timestamp)?];
+                self.call("timezone", arguments)
+            }
             Ceil { .. } | Floor { .. } | Position { .. } | Substring { .. } | Trim { .. } => self.keyword_call(expr),
             _ => self.predicate(expr),
         }
@@ -209,7 +229,7 @@ impl<'a> Binder<'a> {
         for relation in &self.relations {
             if qualifier.as_ref().is_none_or(|qualifier| relation.is_named(qualifier))
                 && let Some(index) = relation.columns.iter().position(|column| column.name == name)
-                && found.replace(Typed::new(Expr::Column(offset + index), relation.columns[index].ty)).is_some()
+                && found.replace((offset + index, &relation.columns[index])).is_some()
             {
                 return Err(ambiguous_column(&name));
             }
@@ -219,7 +239,10 @@ impl<'a> Binder<'a> {
         let undefined =
             |name: String| SqlError::new(SqlState::UNDEFINED_COLUMN, format!("column {name} does not exist"));
         match (found, qualifier) {
-            (Some(column), _) => Ok(column),
+            (Some((index, column)), _) => {
+                self.operand_collations = Derivation::of_column(column);
+                Ok(Typed::new(Expr::Column(index), column.ty))
+            }
             (None, Some(qualifier)) if self.relations.iter().any(|relation| relation.is_named(&qualifier)) => {
                 Err(undefined(format!("{}.{name}", qualifier.table)))
             }
@@ -253,19 +276,6 @@ impl<'a> Binder<'a> {
             }
             other => Err(SqlError::unsupported(format_args!("the literal {other}"))),
         }
-    }
-
-    /// Text always sorts bytewise, so naming that order changes nothing.
-    fn collate(&mut self, value: &ast::Expr, collation: &ast::ObjectName) -> SqlResult<Typed> {
-        if !name_in_schema(collation, PG_CATALOG).is_some_and(|name| ["C", "POSIX", "default"].contains(&&*name)) {
-            return Err(SqlError::unsupported(format_args!("the collation {collation}")));
-        }
-        let value = self.bind(value)?;
-        if value.ty.is_some_and(|ty| !is_string(ty)) {
-            let message = format!("collations are not supported by type {}", value.type_name());
-            return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message));
-        }
-        Ok(value)
     }
 }
 

@@ -3,9 +3,11 @@
 use freshet_types::{SqlError, SqlResult, Type, Value};
 use freshet_value::cast::Coercion;
 use freshet_value::compare::Comparison;
+use freshet_value::locale::Collation;
 use freshet_value::typing::{is_string, operand, unbounded};
 use sqlparser::ast;
 
+use super::collations::{self, Purpose, sort_key};
 use super::errors::{describe, no_such_operator};
 use super::positions::is_position;
 use super::{Binder, Typed, condition, number, unsupported};
@@ -24,7 +26,7 @@ impl Binder<'_> {
             IsUnknown(value) | IsNotUnknown(value) => self.is(value, None, matches!(expr, IsNotUnknown(_))),
             IsDistinctFrom(left, right) | IsNotDistinctFrom(left, right) => {
                 let (left, right) = (self.bind(left)?, self.bind(right)?);
-                let distinct = Expr::IsDistinct(self.comparable_pair(left, right)?);
+                let distinct = Expr::IsDistinct(self.comparable_pair(Purpose::Equality, left, right)?);
                 Ok(condition(distinct, matches!(expr, IsNotDistinctFrom(..))))
             }
             Between { expr, negated, low, high } => {
@@ -83,21 +85,35 @@ impl Binder<'_> {
             let distance = self.distance(left, right)?;
             return self.compare(distance, comparison, number("0"));
         }
-        Ok(Expr::Compare { comparison, operands: self.comparable_pair(left, right)? })
-    }
-
-    pub(super) fn comparable_pair(&mut self, left: Typed, right: Typed) -> SqlResult<Box<[Expr; 2]>> {
         let ty = comparison_type([&left, &right])?;
-        Ok(Box::new([self.comparable(left, ty)?, self.comparable(right, ty)?]))
+        match self.collation_for(comparison.into(), ty, [&left, &right])? {
+            // An equality of keys can serve a join.
+            Some(collation) if Purpose::from(comparison) == Purpose::Order => {
+                let operands = [self.comparable(left, ty, None)?, self.comparable(right, ty, None)?];
+                Ok(collations::compare(operands, comparison, collation))
+            }
+            _ => Ok(Expr::Compare { comparison, operands: self.comparable_pair(comparison.into(), left, right)? }),
+        }
     }
 
-    /// An operand of a comparison in the type `ty`. A char is compared without its padding.
-    pub fn comparable(&mut self, value: Typed, ty: Type) -> SqlResult<Expr> {
+    pub(super) fn comparable_pair(&mut self, purpose: Purpose, left: Typed, right: Typed) -> SqlResult<Box<[Expr; 2]>> {
+        let ty = comparison_type([&left, &right])?;
+        let collation = self.collation_for(purpose, ty, [&left, &right])?;
+        Ok(Box::new([self.comparable(left, ty, collation)?, self.comparable(right, ty, collation)?]))
+    }
+
+    /// An operand of a comparison in the type `ty`, and in what [`Binder::collation_for`] gave. A char is compared
+    /// without its padding.
+    pub fn comparable(&mut self, value: Typed, ty: Type, collation: Option<&Collation>) -> SqlResult<Expr> {
         let expr = self.coerce(value, ty, Coercion::Implicit)?;
-        match ty {
-            Type::Char(_) => self.coerce(Typed::new(expr, ty), Type::Text, Coercion::Implicit),
-            _ => Ok(expr),
-        }
+        let expr = match ty {
+            Type::Char(_) => self.coerce(Typed::new(expr, ty), Type::Text, Coercion::Implicit)?,
+            _ => expr,
+        };
+        Ok(match collation {
+            Some(collation) => sort_key(expr, collation),
+            None => expr,
+        })
     }
 }
 

@@ -2,6 +2,7 @@
 
 use freshet_types::{SqlError, SqlResult};
 use freshet_value::compare::Comparison;
+use freshet_value::locale::Derivation;
 use sqlparser::ast;
 
 use super::Binder;
@@ -27,8 +28,10 @@ impl Binder<'_> {
         let (before, mut pairs) = (self.nodes, Vec::new());
         self.depth += left.len();
         for (left, right) in left.iter().zip(right) {
+            // Each pair has a collation of its own.
+            self.operand_collations = Derivation::Default;
             let (left, right) = (self.bind(left)?, self.bind(right)?);
-            pairs.push(self.comparable_pair(left, right)?);
+            pairs.push(self.comparable_pair(comparison.into(), left, right)?);
         }
         self.depth -= left.len();
         self.allow_copies(self.nodes - before, 1)?;

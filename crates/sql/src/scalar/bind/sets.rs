@@ -6,10 +6,11 @@ use std::sync::Arc;
 use freshet_types::{SqlError, SqlResult, Type};
 use freshet_value::cast::Coercion;
 use freshet_value::compare::Comparison;
+use freshet_value::locale::Derivation;
 use freshet_value::typing::{common, unbounded};
 use sqlparser::ast;
 
-use super::{Binder, Typed, comparison_type};
+use super::{Binder, Purpose, Typed, comparison_type};
 use crate::error::syntax_error;
 use crate::scalar::Expr;
 use crate::statement::OutputColumn;
@@ -61,21 +62,26 @@ impl Binder<'_> {
         }
         self.allow_copies(value_nodes, (tests.len() + members.len()).saturating_sub(1))?;
         for member in members {
-            let operands = self.comparable_pair(value.clone(), member)?;
+            let operands = self.comparable_pair(Purpose::Equality, value.clone(), member)?;
             tests.push(Expr::Compare { comparison: Comparison::Equal, operands });
         }
         Ok(if tests.len() == 1 { tests.remove(0) } else { Expr::Or(tests) })
     }
 
     fn among_constants(&mut self, value: Typed, mut members: Vec<Typed>) -> SqlResult<Expr> {
+        let collation = Derivation::of_all(members.iter().map(|member| &member.collation))?;
         let mut known = std::iter::once(&value).chain(&members).filter_map(|member| member.ty);
         if let Some(ty) = known.next().and_then(|first| known.try_fold(first, common)).map(unbounded) {
             let converted = members.into_iter().map(|member| self.coerce(member, ty, Coercion::Implicit));
-            members = converted.map(|member| Ok(Typed::new(member?, ty))).collect::<SqlResult<_>>()?;
+            members = converted
+                .map(|member| Ok(Typed { collation: collation.clone(), ..Typed::new(member?, ty) }))
+                .collect::<SqlResult<_>>()?;
         }
         let ty = comparison_type([&value].into_iter().chain(&members))?;
-        let value = Box::new(self.comparable(value, ty)?);
-        let members = members.into_iter().map(|member| self.comparable(member, ty)).collect::<SqlResult<_>>()?;
+        let collation = self.collation_for(Purpose::Equality, ty, [&value].into_iter().chain(&members))?;
+        let value = Box::new(self.comparable(value, ty, collation)?);
+        let members =
+            members.into_iter().map(|member| self.comparable(member, ty, collation)).collect::<SqlResult<_>>()?;
         Ok(Expr::In { value, set: self.add_set(SetSource::List(members)) })
     }
 
@@ -83,7 +89,8 @@ impl Binder<'_> {
         let (value, subquery) = (self.bind(value)?, self.subquery(query)?);
         let member = Typed::new(Expr::Column(0), only_column(&subquery)?);
         let ty = comparison_type([&value, &member])?;
-        let (value, member) = (self.comparable(value, ty)?, self.comparable(member, ty)?);
+        let collation = self.collation_for(Purpose::Equality, ty, [&value, &member])?;
+        let (value, member) = (self.comparable(value, ty, collation)?, self.comparable(member, ty, collation)?);
         Ok(Expr::In {
             value: Box::new(value),
             set: self.add_set(SetSource::Query(subquery, SubqueryUse::Members(member))),

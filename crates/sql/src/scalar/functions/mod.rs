@@ -2,6 +2,7 @@
 //! is a function here too, under its symbol.
 
 mod catalog;
+mod collated;
 mod math;
 mod pattern;
 mod system;
@@ -15,6 +16,7 @@ use freshet_types::{Numeric, SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::cast::{Coercion, can_cast};
 use freshet_value::error::mistyped;
 use freshet_value::format::type_name;
+use freshet_value::locale::Collation;
 use freshet_value::typing::unbounded;
 pub(super) use text::md5;
 
@@ -65,6 +67,7 @@ fn named(name: &str) -> impl Iterator<Item = &'static Function> {
         time::FUNCTIONS,
         system::FUNCTIONS,
         pattern::FUNCTIONS,
+        collated::FUNCTIONS,
         catalog::FUNCTIONS,
         catalog::READERS,
     ];
@@ -155,6 +158,12 @@ impl<'a> Arguments<'a> {
 
     fn text(self, index: usize) -> SqlResult<&'a str> {
         if let Value::Text(text) = &self.values[index] { Ok(text) } else { Err(mistyped()) }
+    }
+
+    /// The one whose number is the last argument.
+    fn collation(self) -> SqlResult<&'a Collation> {
+        let number = self.integer(self.values.len() - 1)?;
+        self.context.locale.collations.numbered(number as usize).ok_or_else(mistyped)
     }
 
     fn text_or(self, index: usize, default: &'a str) -> SqlResult<&'a str> {

@@ -1,4 +1,5 @@
-//! Functions of text and bytea. Positions count characters from 1. Case is ASCII's, as under `COLLATE "C"`.
+//! Functions of text and bytea. Positions count characters from 1. Case is ASCII's, as under `COLLATE "C"`;
+//! [`collated`](super::collated) has the functions for other collations.
 
 use freshet_types::Type::{Bool, Bytea, Char, Int4, Int8, Text};
 use freshet_types::{SqlError, SqlResult, SqlState, Value};
@@ -168,18 +169,20 @@ fn character(a: Arguments<'_>) -> SqlResult<Value> {
 }
 
 fn like(a: Arguments<'_>, ignore_case: bool) -> SqlResult<Value> {
-    let mut escapes = a.text(2)?.chars();
-    let (escape, None) = (escapes.next(), escapes.next()) else {
-        return Err(SqlError::new(
-            SqlState::INVALID_ESCAPE_SEQUENCE,
-            "an escape string must be empty or one character",
-        ));
-    };
+    let escape = escape_character(a.text(2)?)?;
     matches_pattern(a.text(0)?, a.text(1)?, escape, ignore_case, &a.context.interrupt).map(Value::Bool)
 }
 
+pub(super) fn escape_character(text: &str) -> SqlResult<Option<char>> {
+    let mut characters = text.chars();
+    match (characters.next(), characters.next()) {
+        (escape, None) => Ok(escape),
+        _ => Err(SqlError::new(SqlState::INVALID_ESCAPE_SEQUENCE, "an escape string must be empty or one character")),
+    }
+}
+
 /// On a mismatch the latest `%` takes one more character. No earlier one need ever take more.
-fn matches_pattern(
+pub(super) fn matches_pattern(
     subject: &str,
     pattern: &str,
     escape: Option<char>,

@@ -1,12 +1,16 @@
-//! Functions of dates and timestamps. The session's time zone is always UTC.
+//! Functions of dates and timestamps. One with a time zone is taken apart on the session's clock.
 
+use std::cell::RefCell;
 use std::time::SystemTime;
 
 use chrono::{DateTime, Datelike, Days, NaiveTime};
 use freshet_types::Type::{Date, Float8, Int4, Int8, Text, Timestamp, TimestampTz};
 use freshet_types::{Numeric, SqlError, SqlResult, SqlState, Value};
-use freshet_value::format::{MICROS_PER_DAY, checked_date, is_infinite_date, is_infinite_timestamp};
+use freshet_value::format::{
+    MICROS_PER_DAY, checked_date, checked_timestamp, date_of, is_infinite_date, is_infinite_timestamp,
+};
 use freshet_value::interval::Interval;
+use freshet_value::locale::TimeZone;
 
 use super::{Arguments, Function, NUMERIC, immutable, lacking, stable, volatile};
 
@@ -14,19 +18,26 @@ pub(super) static FUNCTIONS: &[Function] = &[
     stable("now", TimestampTz, transaction_time),
     stable("current_timestamp", TimestampTz, transaction_time),
     stable("transaction_timestamp", TimestampTz, transaction_time),
-    stable("localtimestamp", Timestamp, transaction_time),
+    stable("localtimestamp", Timestamp, |a| local_time(a).map(Value::Timestamp)),
     stable("statement_timestamp", TimestampTz, |a| Ok(Value::Timestamp(a.context.statement_time.0 as i64))),
-    stable("current_date", Date, |a| Ok(Value::Date((a.context.transaction_time.0 as i64 / MICROS_PER_DAY) as i32))),
+    stable("current_date", Date, |a| Ok(Value::Date(date_of(local_time(a)?)))),
     volatile("clock_timestamp", TimestampTz, clock_time),
     lacking("current_timestamp", &[Int4]),
     lacking("localtimestamp", &[Int4]),
-    immutable("date_trunc", &[Text, TimestampTz], TimestampTz, truncate),
-    immutable("date_trunc", &[Text, Timestamp], Timestamp, truncate),
-    immutable("extract", &[Text, TimestampTz], NUMERIC, |a| time_field(a).map(Value::Numeric)),
-    immutable("extract", &[Text, Timestamp], NUMERIC, |a| time_field(a).map(Value::Numeric)),
+    immutable("date_trunc", &[Text, TimestampTz], TimestampTz, |a| truncate_in(a, &a.context.locale.zone)),
+    immutable("date_trunc", &[Text, TimestampTz, Text], TimestampTz, |a| truncate_in(a, &zone(a, 2)?)),
+    immutable("date_trunc", &[Text, Timestamp], Timestamp, |a| {
+        truncate(a.text(0)?, a.integer(1)?).map(Value::Timestamp)
+    }),
+    immutable("timezone", &[Text, TimestampTz], Timestamp, |a| {
+        zone(a, 0)?.to_local(a.integer(1)?).map(Value::Timestamp)
+    }),
+    immutable("timezone", &[Text, Timestamp], TimestampTz, |a| zone(a, 0)?.to_utc(a.integer(1)?).map(Value::Timestamp)),
+    immutable("extract", &[Text, TimestampTz], NUMERIC, |a| zoned_field(a).map(Value::Numeric)),
+    immutable("extract", &[Text, Timestamp], NUMERIC, |a| time_field(a.text(0)?, a.integer(1)?).map(Value::Numeric)),
     immutable("extract", &[Text, Date], NUMERIC, |a| date_field(a.text(0)?, a.date(1)?.into()).map(Value::Numeric)),
-    immutable("date_part", &[Text, TimestampTz], Float8, date_part),
-    immutable("date_part", &[Text, Timestamp], Float8, date_part),
+    immutable("date_part", &[Text, TimestampTz], Float8, |a| zoned_field(a).map(to_float)),
+    immutable("date_part", &[Text, Timestamp], Float8, |a| time_field(a.text(0)?, a.integer(1)?).map(to_float)),
     immutable("+", &[Date, Int4], Date, |a| add_days(a.date(0)?, a.integer(1)?)),
     immutable("+", &[Int4, Date], Date, |a| add_days(a.date(1)?, a.integer(0)?)),
     immutable("-", &[Date, Date], Int4, |a| days_between(a.date(1)?, a.date(0)?)),
@@ -38,6 +49,23 @@ pub(super) static FUNCTIONS: &[Function] = &[
 
 fn transaction_time(a: Arguments<'_>) -> SqlResult<Value> {
     Ok(Value::Timestamp(a.context.transaction_time.0 as i64))
+}
+
+fn local_time(a: Arguments<'_>) -> SqlResult<i64> {
+    a.context.locale.zone.to_local(a.context.transaction_time.0 as i64)
+}
+
+/// The zone that an argument names.
+fn zone(a: Arguments<'_>, index: usize) -> SqlResult<TimeZone> {
+    thread_local! {
+        /// A name, the session's zone, and what the name means there. Most statements use one name on many rows.
+        static LAST: RefCell<Option<(String, TimeZone, TimeZone)>> = const { RefCell::new(None) };
+    }
+    let (name, session) = (a.text(index)?, &a.context.locale.zone);
+    LAST.with_borrow_mut(|last| match last {
+        Some(last) if last.0 == name && last.1 == *session => Ok(last.2.clone()),
+        _ => Ok(last.insert((name.to_owned(), session.clone(), session.named(name)?)).2.clone()),
+    })
 }
 
 fn clock_time(_: Arguments<'_>) -> SqlResult<Value> {
@@ -64,10 +92,22 @@ fn shift(a: Arguments<'_>) -> SqlResult<Value> {
     }
 }
 
-fn truncate(a: Arguments<'_>) -> SqlResult<Value> {
-    let (unit, micros) = (a.text(0)?.to_ascii_lowercase(), a.integer(1)?);
+/// An hour or less keeps its offset, so that an hour which the clocks show twice stays two hours.
+fn truncate_in(a: Arguments<'_>, zone: &TimeZone) -> SqlResult<Value> {
+    let (unit, instant) = (a.text(0)?, a.integer(1)?);
+    let local = zone.to_local(instant)?;
+    let truncated = truncate(unit, local)?;
+    let is_short = ["milliseconds", "second", "minute", "hour"].iter().any(|short| short.eq_ignore_ascii_case(unit));
+    Ok(Value::Timestamp(match is_short && !is_infinite_timestamp(instant) {
+        true => checked_timestamp(i128::from(instant) - i128::from(local - truncated))?,
+        false => zone.to_utc(truncated)?,
+    }))
+}
+
+fn truncate(unit: &str, micros: i64) -> SqlResult<i64> {
+    let unit = unit.to_ascii_lowercase();
     if is_infinite_timestamp(micros) {
-        return Ok(Value::Timestamp(micros));
+        return Ok(micros);
     }
     let floor = |unit_micros: i64| Some(micros - micros.rem_euclid(unit_micros));
     let date = DateTime::from_timestamp_micros(micros).map(|time| time.date_naive());
@@ -85,15 +125,24 @@ fn truncate(a: Arguments<'_>) -> SqlResult<Value> {
         "year" => months(12),
         _ => None,
     };
-    truncated.map(Value::Timestamp).ok_or_else(|| SqlError::unsupported(format_args!("date_trunc to \"{unit}\"")))
+    truncated.ok_or_else(|| SqlError::unsupported(format_args!("date_trunc to \"{unit}\"")))
 }
 
-fn date_part(a: Arguments<'_>) -> SqlResult<Value> {
-    time_field(a).map(|field| Value::Float(field.digits as f64 / 10_f64.powi(field.scale.into())))
+fn to_float(field: Numeric) -> Value {
+    Value::Float(field.digits as f64 / 10_f64.powi(field.scale.into()))
 }
 
-fn time_field(a: Arguments<'_>) -> SqlResult<Numeric> {
-    let (field, micros) = (a.text(0)?, a.integer(1)?);
+fn zoned_field(a: Arguments<'_>) -> SqlResult<Numeric> {
+    let (field, instant, zone) = (a.text(0)?, a.integer(1)?, &a.context.locale.zone);
+    let units = [("timezone", 1, i32::MAX), ("timezone_hour", 3600, i32::MAX), ("timezone_minute", 60, 60)];
+    match units.into_iter().find(|(name, ..)| name.eq_ignore_ascii_case(field)) {
+        _ if field.eq_ignore_ascii_case("epoch") || is_infinite_timestamp(instant) => time_field(field, instant),
+        Some((_, seconds, span)) => Ok(Numeric { digits: (zone.offset_at(instant) / seconds % span).into(), scale: 0 }),
+        None => time_field(field, zone.to_local(instant)?),
+    }
+}
+
+fn time_field(field: &str, micros: i64) -> SqlResult<Numeric> {
     if is_infinite_timestamp(micros) {
         return Err(SqlError::unsupported("a field of an infinite timestamp"));
     }

@@ -19,6 +19,8 @@ use std::collections::HashMap;
 use std::fmt;
 use std::ops::RangeInclusive;
 use std::sync::OnceLock;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use freshet_types::settings::{CollationDefinition, CollationProvider};
 use freshet_types::{SqlError, SqlResult};
@@ -38,10 +40,12 @@ pub struct Collations {
 
 impl Collations {
     pub fn of_source(definitions: &[CollationDefinition]) -> Collations {
+        static IDS: AtomicU64 = AtomicU64::new(0);
         let numbers: HashMap<_, _> =
             definitions.iter().enumerate().map(|(number, it)| (it.name.clone(), number)).collect();
         let collation = |(number, definition): (usize, &CollationDefinition)| Collation {
             number,
+            id: IDS.fetch_add(1, Relaxed),
             stand_in: definition.stand_in.as_ref().and_then(|name| Some(definitions[*numbers.get(name)?].clone())),
             definition: definition.clone(),
             order: OnceLock::new(),
@@ -59,9 +63,8 @@ impl Collations {
         self.find(name).ok_or_else(|| SqlError::unsupported(format_args!("the collation \"{name}\"")))
     }
 
-    /// `number` must be that of one of these.
-    pub fn numbered(&self, number: usize) -> &Collation {
-        &self.all[number]
+    pub fn numbered(&self, number: usize) -> Option<&Collation> {
+        self.all.get(number)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Collation> {
@@ -100,6 +103,7 @@ impl fmt::Debug for Collations {
 
 pub struct Collation {
     number: usize,
+    id: u64,
     definition: CollationDefinition,
     stand_in: Option<CollationDefinition>,
     order: OnceLock<Result<Order, Unmatched>>,
@@ -141,6 +145,11 @@ impl Collation {
     /// Stands for it in a plan.
     pub fn number(&self) -> usize {
         self.number
+    }
+
+    /// No other in this process has had the same.
+    pub fn id(&self) -> u64 {
+        self.id
     }
 
     pub fn definition(&self) -> &CollationDefinition {

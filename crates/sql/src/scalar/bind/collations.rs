@@ -1,0 +1,143 @@
+//! COLLATE, and the operations whose result depends on a collation.
+//!
+//! Under a collation that sorts by bytes and knows only ASCII, nothing here changes an expression. Under any other,
+//! the operation becomes a [function](crate::scalar::functions) that is given the collation's number. So no planner can
+//! take it for an order of bytes, and use a key for it.
+
+use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
+use freshet_value::cast::Coercion;
+use freshet_value::compare::Comparison;
+use freshet_value::locale::{Collation, Derivation};
+use freshet_value::typing::{is_collatable, is_string};
+use sqlparser::ast;
+
+use super::{Binder, Typed};
+use crate::scalar::{Expr, Function, identifier};
+use crate::system::PG_CATALOG;
+
+/// What values are compared for. Most collations have a say only in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    Equality,
+    Order,
+}
+
+impl From<Comparison> for Purpose {
+    fn from(comparison: Comparison) -> Purpose {
+        if matches!(comparison, Comparison::Equal | Comparison::NotEqual) { Purpose::Equality } else { Purpose::Order }
+    }
+}
+
+impl<'a> Binder<'a> {
+    pub(super) fn collate(&mut self, value: &ast::Expr, name: &ast::ObjectName) -> SqlResult<Typed> {
+        let value = self.bind(value)?;
+        if value.ty.is_some_and(|ty| !is_collatable(ty)) {
+            let message = format!("collations are not supported by type {}", value.type_name());
+            return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message));
+        }
+        let named =
+            self.named_collation(name).ok_or_else(|| SqlError::unsupported(format_args!("the collation {name}")))?;
+        self.operand_collations = Derivation::Explicit(named.definition().name.as_str().into());
+        Ok(value)
+    }
+
+    /// A plan does not depend on the search path, so outside `pg_catalog` a bare name must be the only one of its kind.
+    fn named_collation(&self, name: &ast::ObjectName) -> Option<&'a Collation> {
+        let parts = name.0.iter().map(|part| part.as_ident().map(identifier)).collect::<Option<Vec<_>>>()?;
+        let collations = &self.locale.collations;
+        match &parts[..] {
+            [schema, name] if schema == PG_CATALOG => collations.find(name),
+            [schema, name] => collations.find(&format!("{schema}.{name}")),
+            [name] => collations.find(name).or_else(|| {
+                let suffix = format!(".{name}");
+                let mut named = collations.iter().filter(|collation| collation.definition().name.ends_with(&suffix));
+                named.next().filter(|_| named.next().is_none())
+            }),
+            _ => None,
+        }
+    }
+
+    /// The collation in which `operands` meet as values of `ty`, unless their bytes will do for the purpose.
+    pub fn collation_for<'v>(
+        &self,
+        purpose: Purpose,
+        ty: Type,
+        operands: impl IntoIterator<Item = &'v Typed>,
+    ) -> SqlResult<Option<&'a Collation>> {
+        if !is_string(ty) {
+            return Ok(None);
+        }
+        let collation = self.collation_of(operands)?;
+        let matters = match purpose {
+            Purpose::Equality if !collation.is_nondeterministic() => false,
+            Purpose::Equality | Purpose::Order => !collation.sorts_by_bytes()?,
+        };
+        Ok(matters.then_some(collation))
+    }
+
+    fn collation_of<'v>(&self, operands: impl IntoIterator<Item = &'v Typed>) -> SqlResult<&'a Collation> {
+        self.locale.collations.get(&Derivation::of_all(operands.into_iter().map(|operand| &operand.collation))?)
+    }
+
+    /// Bytes that sort as the string does, and from which [`text_of_key`] gets it back, padding and all.
+    pub fn key_holding_text(&mut self, value: Typed, collation: &Collation) -> SqlResult<Expr> {
+        let ty = if matches!(value.ty, Some(Type::Char(_))) { Type::Char(None) } else { Type::Text };
+        let text = self.coerce(value, ty, Coercion::Implicit)?;
+        Ok(collated("collated key and text", &[ty], vec![text], collation))
+    }
+
+    /// Gives a call its collation, if the function uses one. `operands` have not been converted yet, and `arguments` have.
+    pub(super) fn collated_call(
+        &self,
+        function: &'static Function,
+        operands: &[Derivation],
+        arguments: Vec<Expr>,
+    ) -> SqlResult<Expr> {
+        let name = match function.name {
+            "lower" => Some("collated lower"),
+            "upper" => Some("collated upper"),
+            "~~*" => Some("collated ~~*"),
+            "~" => Some("collated ~"),
+            "~~" | "replace" | "split_part" | "starts_with" | "strpos" => None,
+            _ => return Ok(Expr::Call(function, arguments)),
+        };
+        let collation = self.locale.collations.get(&Derivation::of_all(operands)?)?;
+        if !matches!(function.name, "lower" | "upper") {
+            refuse_nondeterministic(collation, "searching text")?;
+        }
+        Ok(match name.filter(|_| !collation.knows_only_ascii()) {
+            Some(name) => collated(name, function.arguments, arguments, collation),
+            None => Expr::Call(function, arguments),
+        })
+    }
+}
+
+/// Bytes that compare as the text does.
+pub(super) fn sort_key(text: Expr, collation: &Collation) -> Expr {
+    collated("collated key", &[Type::Text], vec![text], collation)
+}
+
+/// Comparing two texts is cheaper than making their keys.
+pub(super) fn compare(operands: [Expr; 2], comparison: Comparison, collation: &Collation) -> Expr {
+    let order = collated("collated order", &[Type::Text; 2], operands.into(), collation);
+    Expr::Compare { comparison, operands: Box::new([order, Expr::Constant(Value::Int(0))]) }
+}
+
+pub fn text_of_key(key: Expr) -> Expr {
+    Expr::Call(Function::resolve("text of key", &[Some(Type::Bytea)]).expect("it is in the table"), vec![key])
+}
+
+pub fn refuse_nondeterministic(collation: &Collation, what: &str) -> SqlResult<()> {
+    if !collation.is_nondeterministic() {
+        return Ok(());
+    }
+    let name = &collation.definition().name;
+    Err(SqlError::unsupported(format_args!("{what} under the nondeterministic collation \"{name}\""))
+        .with_hint("Ask for another collation with COLLATE."))
+}
+
+fn collated(name: &str, types: &[Type], mut arguments: Vec<Expr>, collation: &Collation) -> Expr {
+    let types: Vec<_> = types.iter().copied().chain([Type::Int4]).map(Some).collect();
+    arguments.push(Expr::Constant(Value::Int(collation.number() as i64)));
+    Expr::Call(Function::resolve(name, &types).expect("it is in the table"), arguments)
+}
