@@ -18,6 +18,8 @@ pub struct Column {
     pub missing: Value,
     /// In a stored row, how many values of no column lie just before this one's. Dropping a column rewrites no row.
     pub gap: u16,
+    /// The expression, as SQL, of a generated column that the source does not send. Its stored value means nothing.
+    pub computed: Option<String>,
     /// The [name](crate::settings::CollationDefinition::name) of its collation, unless that is the database's.
     pub collation: Option<String>,
 }
@@ -25,7 +27,16 @@ pub struct Column {
 impl Column {
     /// Nullable, and with no default.
     pub fn new(name: impl Into<String>, ty: Type) -> Column {
-        Column { name: name.into(), ty, not_null: false, default: None, missing: Value::Null, gap: 0, collation: None }
+        Column {
+            name: name.into(),
+            ty,
+            not_null: false,
+            default: None,
+            missing: Value::Null,
+            gap: 0,
+            computed: None,
+            collation: None,
+        }
     }
 
     /// This column's value in a stored row, from which those of the earlier columns have been read.
@@ -74,6 +85,10 @@ impl Table {
     /// Whether this is the entry that CREATE SCHEMA makes, which has no rows.
     pub fn is_schema(&self) -> bool {
         self.names().table.is_empty()
+    }
+
+    pub fn has_computed_columns(&self) -> bool {
+        self.columns.iter().any(|column| column.computed.is_some())
     }
 
     pub fn to_catalog_row(&self) -> Vec<u8> {

@@ -109,6 +109,7 @@ fn a_row_from_before_add_column_reads_the_missing_value() {
         default: None,
         missing,
         gap: 0,
+        computed: None,
         collation: None,
     };
     let columns = vec![column("id", Value::Null), column("added", Value::Int(7))];

@@ -98,6 +98,7 @@ fn sample_table() -> Table {
         default: Some("1".into()),
         missing: Value::Int(1),
         gap: 0,
+        computed: None,
         collation: None,
     };
     let columns = [Type::Int8, Type::Numeric(Some((9, 2))), Type::Varchar(Some(5))].map(column).to_vec();

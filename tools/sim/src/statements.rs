@@ -99,6 +99,7 @@ impl Session {
                     default: None,
                     missing: Value::Null,
                     gap: 0,
+                    computed: None,
                     collation: None,
                 };
                 table.columns.push(column);

@@ -68,6 +68,7 @@ impl Replicated {
                 default: None,
                 missing: Value::Null,
                 gap: 0,
+                computed: None,
                 collation: None,
             }
         };

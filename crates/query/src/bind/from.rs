@@ -98,9 +98,9 @@ impl Binder<'_> {
         let provider = Arc::new(StoredTable { view: self.view.clone(), table: table.clone() });
         let columns = table.columns.iter().map(|column| (column.name.clone(), column.ty));
         let name = table.names();
-        let collations = table.columns.iter().map(Derivation::of_column);
-        let mut relation =
-            self.scan(&table.name, provider, columns)?.collated(collations).named(Some(&name.schema), &name.table);
+        let scanned =
+            self.scan(&table.name, provider, columns)?.collated(table.columns.iter().map(Derivation::of_column));
+        let mut relation = self.with_computed_columns(scanned, &table)?.named(Some(&name.schema), &name.table);
         let key: Arc<[_]> = table.primary_key.iter().map(|&index| relation.attributes[index].id.clone()).collect();
         for attribute in &mut relation.attributes {
             attribute.key = (!key.is_empty()).then(|| key.clone());

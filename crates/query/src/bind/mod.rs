@@ -9,6 +9,7 @@ mod collations;
 mod domain;
 mod expr;
 mod from;
+mod generated;
 mod group;
 mod join;
 mod keys;

@@ -18,13 +18,14 @@ use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr, PhysicalSor
 use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType, SchedulingType};
 use datafusion::physical_plan::statistics::StatisticsArgs;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties};
-use freshet_types::KeyRange;
 use freshet_types::database::Zone;
+use freshet_types::{KeyRange, SqlError, SqlResult};
 
 use super::StoredTable;
 use super::ranges;
 use super::reader::{ScanPlan, batches};
 use crate::columns;
+use crate::error::external;
 use crate::functions::comparable::sorts_as_stored;
 use crate::pool::Pool;
 
@@ -35,6 +36,15 @@ pub const PARTITION_BYTES_MIN: u64 = 2 << 20;
 const COLUMN_BYTES_GUESS: u64 = 12;
 
 impl StoredTable {
+    /// A generated column is read from a scan only if the binder could not compute it.
+    fn check_stored(&self, index: usize) -> SqlResult<()> {
+        let (table, column) = (&self.table.name, &self.table.columns[index]);
+        let Some(sql) = &column.computed else { return Ok(()) };
+        Err(SqlError::unsupported(format_args!("computing the generated column {} of {table}", column.name))
+            .with_detail(format!("The source does not send it, and its expression is {sql}."))
+            .with_hint("Leave the column out of the query. PostgreSQL 18 and later send stored generated columns."))
+    }
+
     fn partition(&self, ranges: Vec<KeyRange>, parts: usize) -> Vec<Vec<Zone>> {
         let zones = |ranges: &[KeyRange]| ranges.iter().cloned().map(Zone::from).collect();
         match &ranges[..] {
@@ -89,6 +99,7 @@ impl TableProvider for StoredTable {
         limit: Option<usize>,
     ) -> Result<Arc<dyn ExecutionPlan>> {
         let projection = projection.map_or_else(|| (0..self.table.columns.len()).collect(), <[_]>::to_vec);
+        projection.iter().try_for_each(|&index| self.check_stored(index)).map_err(external)?;
         let schema = Arc::new(self.schema().project(&projection)?);
         let ranges = ranges::key_ranges(&self.table, filters);
         let bytes = self.estimate_bytes(&ranges);

@@ -73,6 +73,7 @@ impl Fixture {
             default: None,
             missing: Value::Null,
             gap: 0,
+            computed: None,
             collation: None,
         };
         let table = Table {

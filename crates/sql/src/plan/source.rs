@@ -114,5 +114,5 @@ fn series(arguments: &[FunctionArg], name: &str, binder: &mut Binder<'_>) -> Sql
 }
 
 fn column(name: &str, ty: Type) -> Column {
-    Column { name: name.to_owned(), ty, not_null: true, default: None, missing: Value::Null, gap: 0, collation: None }
+    Column { not_null: true, ..Column::new(name, ty) }
 }

@@ -69,6 +69,8 @@ impl<'a> Subject<'a> {
             Subject::Read(None) => execution.view().await.map(|_| None),
             Subject::Read(Some(table)) | Subject::Write { table, .. } => {
                 match (table.find(&execution.context.search_path, &*execution.view().await?)?, self) {
+                    // Only the engine for analytical queries computes generated columns.
+                    (Some(Found::Stored(table)), Subject::Read(_)) if table.has_computed_columns() => Ok(None),
                     (Some(Found::Stored(table)), _) => Ok(Some(table)),
                     (_, Subject::Read(_)) => Ok(None),
                     (Some(Found::System(_)), _) => Err(changes_system_table()),

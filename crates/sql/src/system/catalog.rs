@@ -193,6 +193,7 @@ fn definition(table: &SystemTable) -> Table {
         default: None,
         missing: Value::Null,
         gap: 0,
+        computed: None,
         collation: is_string(ty).then(|| "C".to_owned()),
     };
     let (name, columns) = (TableName::new(table.schema, table.name), table.columns.iter().map(column));

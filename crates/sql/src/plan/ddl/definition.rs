@@ -1,6 +1,6 @@
 //! Columns and constraints, from their syntax into a table's definition.
 
-use freshet_types::{Column, SqlError, SqlResult, SqlState, Table, Type, Value};
+use freshet_types::{Column, SqlError, SqlResult, SqlState, Table, Type};
 use freshet_value::locale::Locale;
 use sqlparser::ast::{self, ColumnOption, OrderByOptions, PrimaryKeyConstraint, TableConstraint};
 
@@ -27,7 +27,7 @@ pub fn add_column(table: &mut Table, definition: &ast::ColumnDef) -> SqlResult<(
         return Err(SqlError::unsupported("a numeric column with no precision")
             .with_hint("Give it a precision of up to 38 and a scale, as in numeric(18,2)."));
     }
-    let mut column = Column { name, ty, not_null: false, default: None, missing: Value::Null, gap: 0, collation: None };
+    let mut column = Column::new(name, ty);
     let (mut nullable, mut is_key) = (false, false);
     for option in &definition.options {
         match &option.option {
