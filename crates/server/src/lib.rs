@@ -6,6 +6,7 @@
 //! scheduler, pool, migration   which thread a session runs on
 //! client                       a socket as messages; holds replies until they are durable
 //! session                      the simple and extended protocols, transaction blocks, settings
+//! source_defaults              what a session behind PostgreSQL starts with
 //! copy                         COPY in both directions
 //! ```
 
@@ -19,6 +20,7 @@ mod pool;
 mod registry;
 mod scheduler;
 mod session;
+mod source_defaults;
 
 use std::panic::AssertUnwindSafe;
 use std::path::PathBuf;
@@ -44,6 +46,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::client::{Client, Severity};
 use crate::session::Session;
+use crate::source_defaults::SourceDefaultsCache;
 
 /// Connections beyond `connections_max`, so that a full node can still hear a cancel or say why it refuses.
 const SPARE_CONNECTIONS: usize = 64;
@@ -76,7 +79,19 @@ pub fn serve(
     let (helpers, plans) = (Arc::new(Helpers::new(options.query_threads)), Arc::default());
     let SqlOptions { cluster, limits, logins, .. } = options;
     let (registry, logins) = (Registry::new(limits.connections_max), logins.map(Arc::new));
-    let server = Server { env: sessions, memory, database, cluster, reports, helpers, plans, registry, limits, logins };
+    let server = Server {
+        env: sessions,
+        memory,
+        database,
+        cluster,
+        reports,
+        helpers,
+        plans,
+        source_defaults: SourceDefaultsCache::default(),
+        registry,
+        limits,
+        logins,
+    };
     Ok(env.spawn("session-logins", Priority::Normal, Arc::new(server).accept(listener)))
 }
 
@@ -88,6 +103,7 @@ struct Server {
     reports: Arc<Reports>,
     helpers: Arc<Helpers>,
     plans: Arc<Plans>,
+    source_defaults: SourceDefaultsCache,
     registry: Registry,
     limits: Limits,
     logins: Option<Arc<Logins>>,
@@ -125,9 +141,17 @@ impl Server {
     }
 
     async fn run_session(&self, client: &mut Client, login: Login) -> SqlResult<()> {
-        let (settings, slot) = login.admit(client, self)?;
+        let (settings, slot) = login.admit(client, self).await?;
         let _claim = self.memory.for_connection()?;
-        Session::new(client, settings, self.context(login.user, slot.interrupt()), self.env.clock.clone()).run().await
+        Session::new(
+            client,
+            settings,
+            self.context(login.user, slot.interrupt()),
+            self.env.clock.clone(),
+            &self.source_defaults,
+        )
+        .run()
+        .await
     }
 
     fn context(&self, user: User, interrupt: Interrupt) -> Context {
@@ -150,6 +174,7 @@ impl Server {
             max_staleness: None,
             search_path: Arc::default(),
             locale: Locale::default(),
+            unfollowed_setting: None,
             catalog: None,
         }
     }

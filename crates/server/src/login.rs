@@ -1,10 +1,11 @@
 //! The start of a connection. A node with credentials asks for [proof](super::authentication) of who the client is.
 //! One without declines encryption, and lets any user in to the one database.
 
+use std::time::Duration;
+
 use freshet_net::credentials::Access;
 use freshet_sql::error::syntax_error;
 use freshet_sql::statement::User;
-use freshet_types::database::Isolation;
 use freshet_types::{SqlError, SqlResult, SqlState};
 use pgwire::messages::startup::{Authentication, BackendKeyData, NegotiateProtocolVersion, SecretKey, Startup};
 use pgwire::messages::{PgWireFrontendMessage, ProtocolVersion};
@@ -31,11 +32,11 @@ pub async fn identify(client: &mut Client, server: &Server, is_encrypted: bool) 
 }
 
 impl Login {
-    pub fn admit<'a>(&self, client: &Client, server: &'a Server) -> SqlResult<(Settings, Slot<'a>)> {
+    pub async fn admit<'a>(&self, client: &mut Client, server: &'a Server) -> SqlResult<(Settings, Slot<'a>)> {
         // Fails while the node is not ready.
-        drop(server.database.begin(Isolation::default())?);
+        let source = server.source_defaults.get(&*server.database, Duration::ZERO).await?;
         let requested = [server.limits.settings(), requested_settings(&self.startup)?].concat();
-        let settings = Settings::at_login(&self.user, server.database.is_replica(), &requested)?;
+        let settings = Settings::at_login(&self.user, server.database.is_replica(), source, &requested)?;
         let slot = server.registry.admit(&*server.env.random)?;
         settings.reported().for_each(|status| client.replies.send(status));
         client.replies.send(BackendKeyData::new(slot.key.process, SecretKey::I32(slot.key.secret)));

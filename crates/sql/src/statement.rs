@@ -74,6 +74,8 @@ pub struct Context {
     pub max_staleness: Option<Duration>,
     pub search_path: Arc<SearchPath>,
     pub locale: Locale,
+    /// Why the session's queries are refused: it has a setting of the source's that we would not act on.
+    pub unfollowed_setting: Option<Arc<SqlError>>,
     /// Only an analytical query has one.
     pub catalog: Option<Arc<LazyCatalog>>,
 }
@@ -89,6 +91,7 @@ impl Context {
 
     /// A view for one statement, no staler than the session allows.
     pub async fn view(&self, transaction: &mut dyn Transaction) -> SqlResult<Arc<dyn View>> {
+        self.unfollowed_setting.as_deref().map_or(Ok(()), |refusal| Err(refusal.clone()))?;
         self.await_fresh().await?;
         transaction.view(self.after).await
     }

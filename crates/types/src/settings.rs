@@ -1,11 +1,13 @@
 //! What a PostgreSQL source's answers depend on besides its tables: the settings that its sessions start with, its time
-//! zone and its collations. This is one row of the catalog, so it reaches every replica in the stream.
+//! zone and its collations. They are one reserved row, so they reach every replica in the stream.
 //!
 //! A database of Freshet's own has no such row. It is in UTC, and its text is in the order of its bytes.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+
+use crate::{Change, Malformed, Op, TableId};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DatabaseSettings {
@@ -15,6 +17,34 @@ pub struct DatabaseSettings {
     pub zone_history: ZoneHistory,
     /// The database's own is among them, as [`CollationDefinition::DEFAULT`].
     pub collations: Vec<CollationDefinition>,
+}
+
+impl DatabaseSettings {
+    pub const TABLE: TableId = TableId(3);
+    pub const KEY: &[u8] = &[0];
+    /// The settings that change what a query means, or how its answer is written.
+    pub const FOLLOWED: [&str; 10] = [
+        "DateStyle",
+        "IntervalStyle",
+        "TimeZone",
+        "array_nulls",
+        "bytea_output",
+        "extra_float_digits",
+        "search_path",
+        "standard_conforming_strings",
+        "timezone_abbreviations",
+        "transform_null_equals",
+    ];
+
+    pub fn to_changes(&self) -> Vec<u8> {
+        let (mut changes, row) = (Vec::new(), &postcard::to_stdvec(self).expect("settings are plain data"));
+        Change { op: Op::Update, table: DatabaseSettings::TABLE, key: DatabaseSettings::KEY, row }.encode(&mut changes);
+        changes
+    }
+
+    pub fn from_row(row: &[u8]) -> Result<DatabaseSettings, Malformed> {
+        postcard::from_bytes(row).map_err(|_| Malformed("the source's settings do not decode"))
+    }
 }
 
 /// Times are seconds since 1970, and offsets are seconds east of UTC.

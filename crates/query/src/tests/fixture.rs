@@ -59,6 +59,7 @@ impl Fixture {
             max_staleness: None,
             search_path: Arc::default(),
             locale: Locale::default(),
+            unfollowed_setting: None,
             catalog: None,
         };
         Fixture { store, context, reports, read: Arc::default(), has_zones: false, directory }

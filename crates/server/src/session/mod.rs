@@ -32,12 +32,16 @@ use tokio::time::Instant;
 use transaction::Block;
 
 use crate::client::{Bind, Client, Request, Severity, attend};
+use crate::source_defaults::{REFRESH_PERIOD, SourceDefaultsCache};
 
 pub struct Session<'a> {
     client: &'a mut Client,
     clock: Arc<dyn Clock>,
     context: Context,
     settings: Scoped,
+    source_defaults: &'a SourceDefaultsCache,
+    /// When to look for new collations, if the database has a source.
+    next_refresh: Option<Instant>,
     /// The settings as the client last heard of them.
     reported: Settings,
     block: Option<Block>,
@@ -50,11 +54,20 @@ pub struct Session<'a> {
 }
 
 impl<'a> Session<'a> {
-    pub fn new(client: &'a mut Client, settings: Settings, context: Context, clock: Arc<dyn Clock>) -> Session<'a> {
+    pub fn new(
+        client: &'a mut Client,
+        settings: Settings,
+        mut context: Context,
+        clock: Arc<dyn Clock>,
+        source_defaults: &'a SourceDefaultsCache,
+    ) -> Session<'a> {
+        settings.source().inspect(|source| context.locale.collations = source.collations.clone());
         Session {
             client,
             clock,
             context,
+            source_defaults,
+            next_refresh: settings.source().map(|_| Instant::now() + REFRESH_PERIOD),
             reported: settings.clone(),
             settings: Scoped::new(settings),
             block: None,
@@ -110,6 +123,9 @@ impl<'a> Session<'a> {
             Request::Message(Frontend::Query(_)) | Request::Refused { kind: b'Q', .. } => true,
             _ => false,
         };
+        if self.block.is_none() && self.next_refresh.is_some_and(|due| due <= Instant::now()) {
+            Box::pin(self.refresh_collations()).await;
+        }
         let outcome = match request {
             Request::Bind(body) => Bind::read(&body).and_then(|bind| self.bind(bind)),
             Request::Message(Frontend::Execute(execute)) => self.execute(execute).await,
@@ -132,6 +148,14 @@ impl<'a> Session<'a> {
             self.ready();
         }
         self.client.replies.flush_if_full().await
+    }
+
+    /// If the node is not ready, the statement that follows will say so.
+    async fn refresh_collations(&mut self) {
+        if let Ok(Some(source)) = self.source_defaults.get(&*self.context.database, REFRESH_PERIOD).await {
+            self.context.locale.collations = source.collations.clone();
+            self.next_refresh = Some(Instant::now() + REFRESH_PERIOD);
+        }
     }
 
     /// Waits until there is memory for the text's trees.
@@ -167,6 +191,8 @@ impl<'a> Session<'a> {
     fn start_statement(&mut self) {
         self.context.statement_time = self.clock.now();
         self.context.search_path = self.settings.now().search_path().clone();
+        self.context.locale.zone = self.settings.now().zone().clone();
+        self.context.unfollowed_setting = self.settings.now().unfollowed().cloned();
         self.context.in_transaction = self.has_queried();
         self.context.max_staleness = self.settings.now().max_staleness();
         let timeout = self.settings.now().statement_timeout();

@@ -135,11 +135,28 @@ fn set(words: &mut Words) -> SqlResult<Command> {
             name
         }
     };
+    if name == "timezone" && words.take("interval") {
+        return Ok(Command::Set { name, value: Some(hours_of_interval(words)?), local });
+    }
     let to_default = words.take("default") || (name == "timezone" && words.take("local"));
     let item =
         |words: &mut Words| words.value().map(|it| if name == "search_path" { quoted(&it).into_owned() } else { it });
     let value = if to_default { None } else { Some(words.list(item)?.join(", ")) };
     Ok(Command::Set { name, value, local })
+}
+
+/// `'-08:00' HOUR TO MINUTE`, as a number of hours.
+fn hours_of_interval(words: &mut Words) -> SqlResult<String> {
+    let text = words.value()?;
+    words.take("hour to minute");
+    let (sign, size) = text.strip_prefix('-').map_or(("", text.trim_start_matches('+')), |size| ("-", size));
+    match size.split_once(':').map(|(hours, minutes)| (hours.parse::<u8>(), minutes.parse::<u8>())) {
+        Some((Ok(hours), Ok(minutes @ (0 | 15 | 30 | 45)))) => {
+            Ok(format!("{sign}{}", f64::from(hours) + f64::from(minutes) / 60.0))
+        }
+        _ => Err(SqlError::unsupported(format_args!("the interval '{text}' as a time zone"))
+            .with_hint("Write it as '-08:00'.")),
+    }
 }
 
 fn setting_name(words: &mut Words) -> SqlResult<String> {

@@ -3,8 +3,9 @@
 use freshet_sql::setting::{duration, duration_text, switch};
 use freshet_sql::system::SERVER_VERSION;
 use freshet_types::{SqlError, SqlResult, SqlState};
+use freshet_value::locale::TimeZone;
 
-use super::values::{encoding, float_digits, isolation_level, message_level, on_or_off, search_path};
+use super::values::{date_style, encoding, float_digits, isolation_level, message_level, on_or_off, search_path};
 
 enum Accepts {
     Nothing,
@@ -12,9 +13,11 @@ enum Accepts {
     Only(&'static [&'static str]),
     /// Gives the value as SHOW prints it.
     Checked(fn(&str) -> SqlResult<String>),
+    /// The same for a value that may change only a part of the present one, which is the second argument.
+    Amended(fn(&str, &str) -> SqlResult<String>),
 }
 
-use Accepts::{Checked, Nothing, Only};
+use Accepts::{Amended, Checked, Nothing, Only};
 
 pub struct Setting {
     pub name: &'static str,
@@ -39,10 +42,11 @@ const ANY_SWITCH: Accepts = Checked(|value| Ok(on_or_off(switch(value)?).to_owne
 
 pub static SETTINGS: &[Setting] = &[
     reported("application_name", "", Checked(|value| Ok(value.chars().take(63).collect()))),
+    setting("array_nulls", "on", ON),
     setting("bytea_output", "hex", Only(&["hex"])),
     reported("client_encoding", "UTF8", Checked(encoding)),
     setting("client_min_messages", "notice", Checked(|value| message_level(value).map(|_| value.to_ascii_lowercase()))),
-    reported("DateStyle", "ISO, MDY", Only(&["iso", "iso,mdy", "iso,us"])),
+    reported("DateStyle", "ISO, MDY", Amended(date_style)),
     setting(
         "default_transaction_isolation",
         "read committed",
@@ -68,10 +72,12 @@ pub static SETTINGS: &[Setting] = &[
     reported("standard_conforming_strings", "on", ON),
     setting("statement_timeout", "0", ANY_DURATION),
     setting("synchronous_commit", "on", ON),
-    reported("TimeZone", "UTC", Only(&["utc", "etc/utc", "gmt", "etc/gmt", "zulu", "0", "+00", "+00:00"])),
+    reported("TimeZone", "UTC", Checked(|value| Ok(TimeZone::for_session(value)?.name().to_owned()))),
+    setting("timezone_abbreviations", "Default", Only(&["default"])),
     // These two belong to the transaction, which answers for them.
     setting("transaction_isolation", "", Nothing),
     setting("transaction_read_only", "", Nothing),
+    setting("transform_null_equals", "off", Only(&["off", "false", "no", "0"])),
 ];
 
 pub fn find(name: &str) -> SqlResult<&'static Setting> {
@@ -82,10 +88,11 @@ pub fn find(name: &str) -> SqlResult<&'static Setting> {
 }
 
 impl Setting {
-    pub fn check(&self, value: &str) -> SqlResult<String> {
+    pub fn check(&self, value: &str, present: &str) -> SqlResult<String> {
         let Setting { name, default, .. } = *self;
         match self.accepts {
             Checked(check) => check(value),
+            Amended(amend) => amend(value, present),
             Only(spellings) if spellings.contains(&&*value.to_ascii_lowercase().replace(' ', "")) => Ok(default.into()),
             Only(_) => Err(SqlError::unsupported(format_args!("setting {name} to \"{value}\""))
                 .with_hint(format!("It is always \"{default}\"."))),

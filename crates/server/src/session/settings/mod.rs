@@ -1,4 +1,5 @@
-//! What SET and SHOW reach. A value that we would not act on is refused, never ignored.
+//! What SET and SHOW reach. A value that we would not act on is refused, never ignored. Behind PostgreSQL the source
+//! gives some defaults. If one of those is such a value, queries are refused until the session has set another.
 
 mod known;
 mod values;
@@ -10,13 +11,19 @@ use std::time::Duration;
 use freshet_sql::namespace::SearchPath;
 use freshet_sql::setting::{duration, switch};
 use freshet_sql::statement::User;
-use freshet_types::SqlResult;
+use freshet_types::settings::{CollationDefinition, DatabaseSettings};
+use freshet_types::{SqlError, SqlResult};
+use freshet_value::locale::TimeZone;
 use pgwire::messages::startup::ParameterStatus;
 
 use self::known::{SETTINGS, find};
 pub use self::values::{isolation_level, isolation_of, on_or_off};
 use self::values::{message_level, search_path};
 use crate::client::Severity;
+use crate::source_defaults::SourceDefaults;
+
+/// Stands for a default that the source would not say.
+const UNKNOWN: &str = "unknown";
 
 /// A value for every setting. Cheap to clone, as each savepoint does.
 #[derive(Clone, Default)]
@@ -27,6 +34,7 @@ struct Values {
     changed: BTreeMap<&'static str, String>,
     /// What RESET goes back to, where that is not the default.
     at_login: BTreeMap<&'static str, String>,
+    source: Option<Arc<SourceDefaults>>,
     // What every statement asks for, read out of `changed`.
     statement_timeout: Duration,
     max_staleness: Duration,
@@ -35,25 +43,53 @@ struct Values {
     default_read_only: bool,
     least_message: Option<Severity>,
     search_path: Arc<SearchPath>,
+    zone: TimeZone,
+    unfollowed: Option<Arc<SqlError>>,
 }
 
 impl Settings {
-    pub fn at_login(user: &User, is_replica: bool, requested: &[(String, String)]) -> SqlResult<Settings> {
+    pub fn at_login(
+        user: &User,
+        is_replica: bool,
+        source: Option<Arc<SourceDefaults>>,
+        requested: &[(String, String)],
+    ) -> SqlResult<Settings> {
         let mut changed = BTreeMap::new();
         changed.insert("session_authorization", user.name.to_string());
         changed.insert("is_superuser", on_or_off(user.may_write).to_owned());
         changed.insert("default_transaction_read_only", on_or_off(!user.may_write).to_owned());
         changed.insert("in_hot_standby", on_or_off(is_replica).to_owned());
-        for (name, value) in requested {
-            let setting = find(name)?;
-            changed.insert(setting.name, setting.check(value)?);
+        if let Some(source) = &source {
+            for (name, value) in &source.settings {
+                changed.insert(find(name)?.name, value.clone().unwrap_or_else(|| UNKNOWN.to_owned()));
+            }
+            let default = source.collations.find(CollationDefinition::DEFAULT);
+            changed.extend(default.map(|collation| ("lc_collate", collation.definition().locale.clone())));
         }
-        Ok(Settings::new(changed.clone(), changed))
+        let mut settings = Settings::new(changed, BTreeMap::new(), source.clone());
+        for (name, value) in requested {
+            settings = settings.with(name, Some(value))?;
+        }
+        Ok(Settings::new(settings.0.changed.clone(), settings.0.changed.clone(), source))
     }
 
-    fn new(changed: BTreeMap<&'static str, String>, at_login: BTreeMap<&'static str, String>) -> Settings {
+    fn new(
+        changed: BTreeMap<&'static str, String>,
+        at_login: BTreeMap<&'static str, String>,
+        source: Option<Arc<SourceDefaults>>,
+    ) -> Settings {
         const CHECKED: &str = "a setting was checked when it was set";
-        let texts = Settings(Arc::new(Values { changed, at_login, ..Values::default() }));
+        let texts = Settings(Arc::new(Values { changed, at_login, source, ..Values::default() }));
+        let zone = match texts.source().and_then(|source| source.zone.as_ref()) {
+            Some(zone) if zone.name() == texts.get("TimeZone") => Ok(zone.clone()),
+            _ => TimeZone::for_session(texts.get("TimeZone")),
+        };
+        let is_followed = |name: &str| match name {
+            "TimeZone" => zone.is_ok(),
+            _ => find(name).is_ok_and(|setting| setting.check(texts.get(name), texts.get(name)).is_ok()),
+        };
+        let unfollowed =
+            DatabaseSettings::FOLLOWED.into_iter().find(|name| texts.source().is_some() && !is_followed(name));
         Settings(Arc::new(Values {
             statement_timeout: duration(texts.get("statement_timeout")).expect(CHECKED),
             idle_timeout: duration(texts.get("idle_in_transaction_session_timeout")).expect(CHECKED),
@@ -62,8 +98,10 @@ impl Settings {
             default_read_only: switch(texts.get("default_transaction_read_only")).expect(CHECKED),
             least_message: Some(message_level(texts.get("client_min_messages")).expect(CHECKED)),
             search_path: search_path(texts.get("search_path"), texts.get("session_authorization"))
-                .expect(CHECKED)
+                .unwrap_or_default()
                 .into(),
+            unfollowed: unfollowed.map(|name| Arc::new(not_followed(name, texts.get(name)))),
+            zone: zone.unwrap_or_default(),
             ..Arc::unwrap_or_clone(texts.0)
         }))
     }
@@ -71,11 +109,15 @@ impl Settings {
     /// With no value, the setting is as it was at login.
     fn with(&self, name: &str, value: Option<&str>) -> SqlResult<Settings> {
         let setting = find(name)?;
-        let value =
-            setting.check(value.unwrap_or(self.0.at_login.get(setting.name).map_or(setting.default, |value| value)))?;
+        let value = match (value, self.0.at_login.get(setting.name)) {
+            (None, Some(at_login)) if DatabaseSettings::FOLLOWED.contains(&setting.name) => at_login.clone(),
+            (value, at_login) => {
+                setting.check(value.or(at_login.map(String::as_str)).unwrap_or(setting.default), self.get(name))?
+            }
+        };
         let mut changed = self.0.changed.clone();
         changed.insert(setting.name, value);
-        Ok(Settings::new(changed, self.0.at_login.clone()))
+        Ok(Settings::new(changed, self.0.at_login.clone(), self.0.source.clone()))
     }
 
     pub fn names() -> impl Iterator<Item = &'static str> {
@@ -126,6 +168,19 @@ impl Settings {
         &self.0.search_path
     }
 
+    pub fn zone(&self) -> &TimeZone {
+        &self.0.zone
+    }
+
+    pub fn source(&self) -> Option<&Arc<SourceDefaults>> {
+        self.0.source.as_ref()
+    }
+
+    /// Why queries must be refused, if they must.
+    pub fn unfollowed(&self) -> Option<&Arc<SqlError>> {
+        self.0.unfollowed.as_ref()
+    }
+
     pub fn wants(&self, severity: Severity) -> bool {
         Some(severity) >= self.0.least_message
     }
@@ -133,6 +188,15 @@ impl Settings {
     pub fn wants_notices(&self) -> bool {
         self.wants(Severity::Notice)
     }
+}
+
+fn not_followed(name: &str, value: &str) -> SqlError {
+    let default = find(name).map_or("", |setting| setting.default);
+    let error = SqlError::unsupported(format_args!("the source's default for {name}, \"{value}\","));
+    error.with_hint(match value {
+        UNKNOWN => format!("SET {name} in this session. Or, on the source, set it with ALTER DATABASE: the decoder's own user overrules it."),
+        _ => format!("To accept answers that may differ from the source's, run SET {name} = '{default}'."),
+    })
 }
 
 /// The session's settings, and over them those that last until the transaction ends.
@@ -163,7 +227,7 @@ impl Scoped {
 
     pub fn reset_all(&mut self) {
         let at_login = &self.session.0.at_login;
-        *self = Scoped::new(Settings::new(at_login.clone(), at_login.clone()));
+        *self = Scoped::new(Settings::new(at_login.clone(), at_login.clone(), self.session.0.source.clone()));
     }
 
     pub fn end_local(&mut self) {

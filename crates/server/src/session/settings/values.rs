@@ -48,6 +48,25 @@ pub fn encoding(value: &str) -> SqlResult<String> {
     }
 }
 
+/// The order of day and month does not matter to us, who read only dates that begin with the year.
+pub fn date_style(value: &str, present: &str) -> SqlResult<String> {
+    let (mut style, mut order) = present.split_once(", ").unwrap_or(("ISO", "MDY"));
+    for word in value.to_ascii_lowercase().split(',').map(str::trim) {
+        match word {
+            "iso" => style = "ISO",
+            "sql" | "postgres" | "german" => style = "",
+            "mdy" | "us" | "noneuro" | "noneuropean" => order = "MDY",
+            "dmy" | "euro" | "european" => order = "DMY",
+            "ymd" => order = "YMD",
+            _ => return Err(invalid(value, "parameter \"DateStyle\"")),
+        }
+    }
+    match style {
+        "ISO" => Ok(format!("{style}, {order}")),
+        _ => Err(SqlError::unsupported(format_args!("setting DateStyle to \"{value}\"")).with_hint("Use ISO.")),
+    }
+}
+
 /// Any positive value asks for the shortest exact digits.
 pub fn float_digits(value: &str) -> SqlResult<String> {
     match value {

@@ -1,0 +1,55 @@
+//! What a session behind PostgreSQL starts with: the source's settings, its time zone and its collations.
+//!
+//! They are one row of the store, which the node decodes once for all its sessions, and again only when it has changed.
+//! As on the source, a changed setting reaches only sessions that log in afterwards. A new collation reaches all.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_types::database::{Database, Isolation};
+use freshet_types::settings::DatabaseSettings;
+use freshet_types::{Lsn, SqlResult};
+use freshet_value::locale::{Collations, TimeZone};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+/// Between two looks at the row, for sessions that have logged in already.
+pub const REFRESH_PERIOD: Duration = Duration::from_secs(1);
+
+pub struct SourceDefaults {
+    /// A value is `None` if the source would not say.
+    pub settings: BTreeMap<String, Option<String>>,
+    pub zone: Option<TimeZone>,
+    pub collations: Arc<Collations>,
+    row: Vec<u8>,
+}
+
+#[derive(Default)]
+pub struct SourceDefaultsCache(Mutex<Option<(Arc<SourceDefaults>, Instant)>>);
+
+impl SourceDefaultsCache {
+    /// As they were `age_max` ago, or later. `None` if the database has no source.
+    pub async fn get(&self, database: &dyn Database, age_max: Duration) -> SqlResult<Option<Arc<SourceDefaults>>> {
+        let known = self.0.lock().clone();
+        if let Some((defaults, _)) = known.as_ref().filter(|(_, read_at)| read_at.elapsed() < age_max) {
+            return Ok(Some(defaults.clone()));
+        }
+        let view = database.begin(Isolation::default())?.view(Lsn::ZERO).await?;
+        let Some(row) = view.get(DatabaseSettings::TABLE, DatabaseSettings::KEY)? else { return Ok(None) };
+        let mut cached = self.0.lock();
+        let defaults = match cached.take() {
+            Some((defaults, _)) if defaults.row == row => defaults,
+            _ => Arc::new(SourceDefaults::decode(row)?),
+        };
+        Ok(Some(cached.insert((defaults, Instant::now())).0.clone()))
+    }
+}
+
+impl SourceDefaults {
+    fn decode(row: Vec<u8>) -> SqlResult<SourceDefaults> {
+        let DatabaseSettings { defaults: settings, zone_history, collations } = DatabaseSettings::from_row(&row)?;
+        let zone = settings.get("TimeZone").and_then(|name| TimeZone::of_source(name.as_ref()?, &zone_history));
+        Ok(SourceDefaults { settings, zone, collations: Collations::of_source(&collations).into(), row })
+    }
+}
