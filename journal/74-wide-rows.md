@@ -32,7 +32,7 @@ The first two crowds took 3 and 4 s where they had taken 2 and 1.
 
 **What the first version missed.** An INSERT reads the row that is in its way: the last line was still 2,569. And most of the sorts
 failed for lack of memory (31 of 100 had before), since a sort that is only waiting still takes a share of the pool. Reports that may
-meet wide rows now start from [a line of their own](../crates/query/src/starts.rs), fewer at a time, and none failed. Short rows
+meet wide rows now start from [a line of their own](../crates/query/src/engine/admission.rs), fewer at a time, and none failed. Short rows
 also shared blocks with the wide ones after them, so a wide row now begins a block.
 
 **Brief queries.** A read by key never was a report. But `count` or `sum` over a hundred keys is one, and waited for one of the twenty

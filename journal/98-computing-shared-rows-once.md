@@ -25,7 +25,7 @@ Marked rows that depend on an outer row are marked again once the outer values a
 ## What went wrong
 
 We expected DataFusion's part just to work. But it runs all of a query's scalar subqueries at once, and one that read shared rows
-which needed another's value failed with an internal error. They now [run in order](../crates/query/src/sequence.rs).
+which needed another's value failed with an internal error. They now [run in order](../crates/query/src/engine/subquery_order.rs).
 
 ## Result
 
@@ -49,6 +49,6 @@ of `char` that showed the other of two equal values, `'a'` and `'a '`.
 
 | | Now |
 |---|---|
-| `min`, `max` and correlated subqueries took `-0` for `0` | They work on [integers](../crates/query/src/ordinal.rs) that keep the sign |
+| `min`, `max` and correlated subqueries took `-0` for `0` | They work on [integers](../crates/query/src/functions/ordinal.rs) that keep the sign |
 | A `RANGE` bound that overflowed a `bigint` took in the NULLs | The frame is found in 38 digits |
 | `a IS NOT NULL` became NULL with the key `a IS NULL` | `0A000` |
