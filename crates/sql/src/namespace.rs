@@ -53,12 +53,19 @@ pub enum Found {
     System(&'static SystemTable),
 }
 
+/// Whether the name came after ONLY, and so leaves out its table's descendants. The parser is given `ONLY t` as `ONLY.t`,
+/// which can mean nothing else, since the word is reserved.
+pub fn is_only(name: &ObjectName) -> bool {
+    let is_keyword = |word: &Ident| word.quote_style.is_none() && word.value.eq_ignore_ascii_case("only");
+    name.0.len() > 1 && name.0[0].as_ident().is_some_and(is_keyword)
+}
+
 impl<'a> Reference<'a> {
     pub fn of(name: &'a ObjectName) -> SqlResult<Reference<'a>> {
         if name.0.iter().any(|part| part.as_ident().is_none()) {
             return Err(SqlError::unsupported(format_args!("the name {name}")));
         }
-        Reference::of_parts(name.0.iter().filter_map(|part| part.as_ident().map(identifier)))
+        Reference::of_parts(name.0.iter().skip(is_only(name).into()).filter_map(|part| part.as_ident().map(identifier)))
     }
 
     pub fn of_path(path: &'a [Ident]) -> SqlResult<Reference<'a>> {

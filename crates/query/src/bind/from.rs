@@ -8,7 +8,7 @@ use datafusion::common::{Column, JoinType, TableReference};
 use datafusion::datasource::provider_as_source;
 use datafusion::functions_table::generate_series::{GenSeriesArgs, GenerateSeriesTable};
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
-use freshet_sql::namespace::{Found, Reference};
+use freshet_sql::namespace::{Found, Reference, is_only};
 use freshet_sql::system::PG_CATALOG;
 use freshet_types::{SqlError, SqlResult, SqlState, Table, Type, Value};
 use freshet_value::locale::Derivation;
@@ -18,6 +18,7 @@ use super::relation::{Relation, Typed};
 use super::{Binder, identifier, refuse};
 use crate::error::Explained;
 use crate::scan::StoredTable;
+use crate::scan::hierarchy::Hierarchy;
 
 impl Binder<'_> {
     pub fn from(&mut self, items: &[ast::TableWithJoins]) -> SqlResult<Relation> {
@@ -76,7 +77,7 @@ impl Binder<'_> {
                     }
                     None => {
                         match table.find(&self.context.search_path, &*self.view)?.ok_or_else(|| table.undefined())? {
-                            Found::Stored(table) => self.stored(table)?,
+                            Found::Stored(table) => self.stored(table, is_only(name))?,
                             Found::System(table) => self.system_table(table)?.named(Some(table.schema), table.name),
                         }
                     }
@@ -94,8 +95,10 @@ impl Binder<'_> {
         }
     }
 
-    fn stored(&mut self, table: Arc<Table>) -> SqlResult<Relation> {
-        let provider = Arc::new(StoredTable { view: self.view.clone(), table: table.clone() });
+    fn stored(&mut self, table: Arc<Table>, is_only: bool) -> SqlResult<Relation> {
+        let stored = StoredTable { view: self.view.clone(), table: table.clone() };
+        let provider: Arc<dyn TableProvider> =
+            if is_only || table.children.is_empty() { Arc::new(stored) } else { Arc::new(Hierarchy::of(stored)?) };
         let columns = table.columns.iter().map(|column| (column.name.clone(), column.ty));
         let name = table.names();
         let scanned =

@@ -2,11 +2,12 @@
 
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::datasource::source_as_provider;
-use datafusion::logical_expr::LogicalPlan;
+use datafusion::logical_expr::{Expr, LogicalPlan};
 use freshet_types::SqlResult;
 
 use crate::error::Explained;
 use crate::scan::StoredTable;
+use crate::scan::hierarchy::Hierarchy;
 use crate::scan::ranges::key_ranges;
 
 const BRIEF_BYTES_MAX: u64 = 1 << 20;
@@ -25,14 +26,14 @@ impl Estimate {
         let mut estimate = Estimate::default();
         let visited = plan.apply_with_subqueries(|node| {
             match node {
-                LogicalPlan::TableScan(scan) => match source_as_provider(&scan.source)?.downcast_ref::<StoredTable>() {
-                    Some(stored) => {
-                        let ranges = key_ranges(&stored.table, &scan.filters);
-                        estimate.largest_scan_bytes = estimate.largest_scan_bytes.max(stored.estimate_bytes(&ranges));
-                        estimate.row_bytes_max = estimate.row_bytes_max.max(stored.row_bytes_max(&ranges));
+                LogicalPlan::TableScan(scan) => {
+                    let source = source_as_provider(&scan.source)?;
+                    match (source.downcast_ref::<StoredTable>(), source.downcast_ref::<Hierarchy>()) {
+                        (Some(stored), _) => estimate.add_scan(std::slice::from_ref(stored), &scan.filters),
+                        (_, Some(hierarchy)) => estimate.add_scan(&hierarchy.members, &scan.filters),
+                        _ => estimate.multiplies = true,
                     }
-                    None => estimate.multiplies = true,
-                },
+                }
                 LogicalPlan::Join(join) => estimate.multiplies |= join.on.is_empty(),
                 LogicalPlan::Unnest(_) | LogicalPlan::RecursiveQuery(_) => estimate.multiplies = true,
                 _ => {}
@@ -40,6 +41,16 @@ impl Estimate {
             Ok(TreeNodeRecursion::Continue)
         });
         visited.explained().map(|_| estimate)
+    }
+
+    fn add_scan(&mut self, tables: &[StoredTable], filters: &[Expr]) {
+        let mut bytes = 0;
+        for stored in tables {
+            let ranges = key_ranges(&stored.table, filters);
+            bytes += stored.estimate_bytes(&ranges);
+            self.row_bytes_max = self.row_bytes_max.max(stored.row_bytes_max(&ranges));
+        }
+        self.largest_scan_bytes = self.largest_scan_bytes.max(bytes);
     }
 
     pub fn is_brief(self) -> bool {

@@ -1,11 +1,13 @@
 //! The leaves of a plan: tables, read from a [`View`] into Arrow batches.
 //!
 //! ```text
-//! table    what DataFusion plans with        ranges   the keys that a scan's filters leave
-//! reader   decodes one partition's rows      cached   a zone's way through the cache
+//! table       what DataFusion plans with        ranges   the keys that a scan's filters leave
+//! reader      decodes one partition's rows      cached   a zone's way through the cache
+//! hierarchy   a table with its descendants
 //! ```
 
 mod cached;
+pub mod hierarchy;
 pub mod ranges;
 pub mod reader;
 pub mod table;

@@ -36,6 +36,37 @@ pub const PARTITION_BYTES_MIN: u64 = 2 << 20;
 const COLUMN_BYTES_GUESS: u64 = 12;
 
 impl StoredTable {
+    pub fn plan_scan(
+        &self,
+        session: &dyn Session,
+        projection: Vec<usize>,
+        filters: &[Expr],
+        limit: Option<usize>,
+    ) -> Result<TableScan> {
+        projection.iter().try_for_each(|&index| self.check_stored(index)).map_err(external)?;
+        let schema = Arc::new(self.schema().project(&projection)?);
+        let ranges = ranges::key_ranges(&self.table, filters);
+        let bytes = self.estimate_bytes(&ranges);
+        let parts_max = if limit.is_some() { 1 } else { session.config().target_partitions() };
+        let parts = ((bytes / PARTITION_BYTES_MIN) as usize).clamp(1, parts_max);
+        let keys = if ranges == [KeyRange::default()] { "all".to_owned() } else { format!("{} ranges", ranges.len()) };
+        let pool = session.config().get_extension::<Pool>().filter(|_| limit.is_none() && bytes >= PARTITION_BYTES_MIN);
+        let dealt = pool.inspect(|pool| pool.cache.count_scan()).and_then(|_| self.deal_zones(&ranges, parts));
+        let (is_zoned, partitions) = (dealt.is_some(), dealt.unwrap_or_else(|| self.partition(ranges, parts)));
+        let properties = PlanProperties::new(
+            EquivalenceProperties::new_with_orderings(schema.clone(), [self.key_order(&projection)]),
+            Partitioning::UnknownPartitioning(partitions.len()),
+            EmissionType::Incremental,
+            Boundedness::Bounded,
+        );
+        Ok(TableScan {
+            plan: ScanPlan { source: self.clone(), schema, projection, partitions, is_zoned, limit },
+            keys,
+            rows: (1 + bytes / (COLUMN_BYTES_GUESS * self.table.columns.len().max(1) as u64)) as usize,
+            properties: Arc::new(properties.with_scheduling_type(SchedulingType::Cooperative)),
+        })
+    }
+
     /// A generated column is read from a scan only if the binder could not compute it.
     fn check_stored(&self, index: usize) -> SqlResult<()> {
         let (table, column) = (&self.table.name, &self.table.columns[index]);
@@ -99,37 +130,16 @@ impl TableProvider for StoredTable {
         limit: Option<usize>,
     ) -> Result<Arc<dyn ExecutionPlan>> {
         let projection = projection.map_or_else(|| (0..self.table.columns.len()).collect(), <[_]>::to_vec);
-        projection.iter().try_for_each(|&index| self.check_stored(index)).map_err(external)?;
-        let schema = Arc::new(self.schema().project(&projection)?);
-        let ranges = ranges::key_ranges(&self.table, filters);
-        let bytes = self.estimate_bytes(&ranges);
-        let parts_max = if limit.is_some() { 1 } else { session.config().target_partitions() };
-        let parts = ((bytes / PARTITION_BYTES_MIN) as usize).clamp(1, parts_max);
-        let keys = if ranges == [KeyRange::default()] { "all".to_owned() } else { format!("{} ranges", ranges.len()) };
-        let pool = session.config().get_extension::<Pool>().filter(|_| limit.is_none() && bytes >= PARTITION_BYTES_MIN);
-        let dealt = pool.inspect(|pool| pool.cache.count_scan()).and_then(|_| self.deal_zones(&ranges, parts));
-        let (is_zoned, partitions) = (dealt.is_some(), dealt.unwrap_or_else(|| self.partition(ranges, parts)));
-        let properties = PlanProperties::new(
-            EquivalenceProperties::new_with_orderings(schema.clone(), [self.key_order(&projection)]),
-            Partitioning::UnknownPartitioning(partitions.len()),
-            EmissionType::Incremental,
-            Boundedness::Bounded,
-        );
-        Ok(Arc::new(TableScan {
-            plan: ScanPlan { source: self.clone(), schema, projection, partitions, is_zoned, limit },
-            keys,
-            rows: (1 + bytes / (COLUMN_BYTES_GUESS * self.table.columns.len().max(1) as u64)) as usize,
-            properties: Arc::new(properties.with_scheduling_type(SchedulingType::Cooperative)),
-        }))
+        Ok(Arc::new(self.plan_scan(session, projection, filters, limit)?))
     }
 }
 
 #[derive(Debug)]
-struct TableScan {
+pub struct TableScan {
     plan: ScanPlan,
     /// For EXPLAIN.
     keys: String,
-    rows: usize,
+    pub rows: usize,
     properties: Arc<PlanProperties>,
 }
 
@@ -168,12 +178,17 @@ impl ExecutionPlan for TableScan {
 
     fn statistics_from_inputs(&self, _: &[Arc<Statistics>], of: &StatisticsArgs) -> Result<Arc<Statistics>> {
         let rows = if of.partition().is_some() { self.rows / self.plan.partitions.len() } else { self.rows };
-        let bytes = rows * self.plan.projection.len() * COLUMN_BYTES_GUESS as usize;
-        let unknown = Statistics::new_unknown(&self.schema());
-        Ok(Arc::new(unknown.with_num_rows(Precision::Inexact(rows)).with_total_byte_size(Precision::Inexact(bytes))))
+        Ok(Arc::new(guess_statistics(&self.schema(), rows)))
     }
 
     fn execute(&self, partition: usize, task: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
         Ok(batches(&self.plan, partition, task.session_config()))
     }
+}
+
+pub fn guess_statistics(schema: &Schema, rows: usize) -> Statistics {
+    let bytes = rows * schema.fields().len() * COLUMN_BYTES_GUESS as usize;
+    Statistics::new_unknown(schema)
+        .with_num_rows(Precision::Inexact(rows))
+        .with_total_byte_size(Precision::Inexact(bytes))
 }

@@ -117,7 +117,12 @@ pub async fn copy_to(
     let Client { requests, replies } = client;
     let encoder = Err(SqlError::unsupported("COPY of a statement that returns no rows"));
     let mut writer = CopyWriter { replies, options: &copy.options, locale: &context.locale, encoder };
-    let work = plan::run(&copy.query, transaction, context, &mut writer);
+    let work = async {
+        if let Some(table) = &copy.table {
+            plan::refuse_copy_of_parent(table, transaction, context).await?;
+        }
+        plan::run(&copy.query, transaction, context, &mut writer).await
+    };
     let tag = attend(requests, replies, &context.interrupt, pin!(work)).await?;
     writer.encoder?;
     replies.rest_on(transaction.rests_on());

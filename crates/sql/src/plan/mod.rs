@@ -44,6 +44,7 @@ mod templated;
 use std::fmt;
 use std::sync::Arc;
 
+pub use self::target::refuse_copy_of_parent;
 use freshet_types::database::Transaction;
 use freshet_types::{SqlError, SqlResult, SqlState, Table, Value};
 pub use load::Loader;

@@ -20,6 +20,7 @@ use super::simple_query::{Origin, SimpleQuery};
 use super::source::{self, Source};
 use super::target::relation;
 use super::{Tag, refuse};
+use crate::namespace::is_only;
 use crate::scalar::{Binder, Expr, Purpose, Scope};
 use crate::statement::{OutputColumn, RowSink};
 use crate::wait;
@@ -88,6 +89,7 @@ impl Selection {
                 (source::in_from(named, arguments, binder)?, output::bind_items(query.items, binder)?)
             }
             (Origin::Table(named), Some(table)) => {
+                refuse(&[(!table.children.is_empty() && !is_only(named.name), "a table with descendants here")])?;
                 binder.relations.push(relation(table, named.alias.map(|alias| &alias.name)));
                 let (table, access, locking) = (table.clone(), Access::default(), query.locking);
                 (Source::Table { table, access, locking, sort: Vec::new() }, output::bind_items(query.items, binder)?)

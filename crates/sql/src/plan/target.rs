@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use freshet_types::database::TableLock;
+use freshet_types::database::Transaction;
 use freshet_types::{SqlError, SqlResult, SqlState, Table, TableName};
 use sqlparser::ast::{self, Ident, ObjectName, Statement};
 
@@ -11,6 +12,7 @@ use super::execution::{Execution, changes_system_table};
 use super::simple_query::{Named, Origin, SimpleQuery};
 use crate::namespace::{Found, Reference};
 use crate::scalar::{Relation, identifier};
+use crate::statement::Context;
 
 /// What must be found in the catalog before a statement can be planned or run.
 pub enum Subject<'a> {
@@ -89,6 +91,26 @@ impl<'a> Subject<'a> {
             _ => self.look_up(execution).await,
         }
     }
+}
+
+/// PostgreSQL's COPY leaves out the tables that inherit from this one but not its partitions, and we do not tell them apart.
+pub async fn refuse_copy_of_parent(
+    name: &ObjectName,
+    transaction: &mut dyn Transaction,
+    context: &Context,
+) -> SqlResult<()> {
+    let view = Execution::new(transaction, context).view().await?;
+    for candidate in Reference::of(name)?.candidates(&context.search_path) {
+        match view.table(&candidate.spelled())? {
+            Some(table) if table.children.is_empty() => break,
+            Some(_) => {
+                let hint = format!("Write COPY (SELECT * FROM {name}), or COPY (SELECT * FROM ONLY {name}).");
+                return Err(SqlError::unsupported("COPY of a table with partitions or children").with_hint(hint));
+            }
+            None => {}
+        }
+    }
+    Ok(())
 }
 
 pub fn relation<'a>(table: &'a Table, alias: Option<&'a Ident>) -> Relation<'a> {

@@ -35,13 +35,18 @@ const OTHER_OBJECTS: [&str; 24] = [
 
 /// - `FOR NO KEY UPDATE` becomes `FOR UPDATE`, and `FOR KEY SHARE` becomes `FOR SHARE`. The weaker locks
 ///   exist for the sake of foreign keys.
-/// - `FROM ONLY t` becomes `FROM t`, since no table inherits.
+/// - `ONLY t`, where a table is read or updated, becomes [`ONLY.t`](crate::namespace::is_only).
 /// - `x ISNULL` becomes `x IS NULL`.
 pub fn respell(tokens: &mut Vec<TokenWithSpan>) -> SqlResult<()> {
     refuse_other_bases(tokens)?;
     let (mut last_keyword, mut after_string, mut null_tests) = (Keyword::NoKeyword, false, Vec::new());
+    let (mut has_from, mut awaits_table, mut after_only) = (false, false, false);
     for (index, TokenWithSpan { token, .. }) in tokens.iter_mut().enumerate() {
         let keyword = match token {
+            Token::Whitespace(_) if std::mem::take(&mut after_only) => {
+                (*token, last_keyword) = (Token::Period, Keyword::AS);
+                continue;
+            }
             Token::Whitespace(_) => continue,
             Token::SingleQuotedString(_) if after_string => {
                 return Err(SqlError::unsupported("a string in several parts").with_hint("Join the parts with ||."));
@@ -58,11 +63,12 @@ pub fn respell(tokens: &mut Vec<TokenWithSpan>) -> SqlResult<()> {
             _ => Keyword::NoKeyword,
         };
         after_string = matches!(token, Token::SingleQuotedString(_) | Token::EscapedStringLiteral(_));
+        has_from |= keyword == Keyword::FROM;
+        after_only = awaits_table && keyword == Keyword::ONLY;
+        awaits_table = matches!(keyword, Keyword::FROM | Keyword::JOIN | Keyword::UPDATE)
+            || has_from && matches!(token, Token::Comma | Token::LParen);
         match (last_keyword, keyword) {
-            (Keyword::FOR, Keyword::NO | Keyword::KEY)
-            | (Keyword::FROM | Keyword::JOIN | Keyword::UPDATE, Keyword::ONLY) => {
-                *token = Token::Whitespace(Whitespace::Space);
-            }
+            (Keyword::FOR, Keyword::NO | Keyword::KEY) => *token = Token::Whitespace(Whitespace::Space),
             _ => last_keyword = keyword,
         }
     }

@@ -78,6 +78,8 @@ pub struct CopyFrom {
 #[derive(Debug)]
 pub struct CopyTo {
     pub query: Arc<ast::Statement>,
+    /// If the statement names a table, and so `query` is ours.
+    pub table: Option<ast::ObjectName>,
     pub options: Options,
 }
 
