@@ -1,10 +1,11 @@
 //! How many queries may be working towards their first row. Others wait to start, in one of four lines, so that
 //! none waits behind those that are much slower by nature.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_sql::memory::ROW_COPIES;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::estimate::Estimate;
 
@@ -18,40 +19,40 @@ const WIDE_WAIT_IN_TRANSACTION_MAX: Duration = Duration::from_secs(10);
 
 pub struct Admission {
     places: usize,
-    ordinary: Semaphore,
+    ordinary: Arc<Semaphore>,
     /// A brief query takes a place here if the ordinary ones are full.
-    brief: Semaphore,
+    brief: Arc<Semaphore>,
     /// A query that may meet wide rows takes as many places as they are worth. While it waits for memory to read
     /// them, its sorts would shrink the share of everyone else's.
-    wide: Semaphore,
+    wide: Arc<Semaphore>,
     /// Queries that have run out of memory once take turns, lest they do so together again.
-    second_tries: Semaphore,
+    second_tries: Arc<Semaphore>,
 }
 
 impl Admission {
     pub fn new(memory_bytes: usize) -> Admission {
         let places = QUERIES_MIN.max(memory_bytes / QUERY_MEMORY_BYTES);
         let [ordinary, brief, wide, second_tries] =
-            [places, BRIEF_QUERIES_MAX, places, SECOND_TRIES_MAX].map(Semaphore::new);
+            [places, BRIEF_QUERIES_MAX, places, SECOND_TRIES_MAX].map(Semaphore::new).map(Arc::new);
         Admission { places, ordinary, brief, wide, second_tries }
     }
 
-    pub async fn first_attempt(&self, estimate: Estimate, in_transaction: bool) -> SemaphorePermit<'_> {
+    pub async fn first_attempt(&self, estimate: Estimate, in_transaction: bool) -> OwnedSemaphorePermit {
         let wide_places = (estimate.row_bytes_max * ROW_COPIES).div_ceil(QUERY_MEMORY_BYTES).min(self.places);
         if wide_places > 0 {
             tokio::select! {
-                Ok(places) = self.wide.acquire_many(wide_places as u32) => return places,
+                Ok(places) = self.wide.clone().acquire_many_owned(wide_places as u32) => return places,
                 () = tokio::time::sleep(WIDE_WAIT_IN_TRANSACTION_MAX), if in_transaction => {}
             }
         }
         tokio::select! {
             biased;
-            Ok(place) = self.ordinary.acquire() => place,
-            Ok(place) = self.brief.acquire(), if estimate.is_brief() => place,
+            Ok(place) = self.ordinary.clone().acquire_owned() => place,
+            Ok(place) = self.brief.clone().acquire_owned(), if estimate.is_brief() => place,
         }
     }
 
-    pub async fn second_attempt(&self) -> SemaphorePermit<'_> {
-        self.second_tries.acquire().await.expect("the semaphore is never closed")
+    pub async fn second_attempt(&self) -> OwnedSemaphorePermit {
+        self.second_tries.clone().acquire_owned().await.expect("the semaphore is never closed")
     }
 }

@@ -1,5 +1,7 @@
 //! Optimises and runs logical plans, on niced threads and within one pool of memory.
 //!
+//! All queries are optimised, and wait to be admitted, on one set of threads. Then each runs on [others](runtimes).
+//!
 //! A query is as wide as its input is worth, and narrower when others are running, so that the
 //! batches in flight, which the pool does not see, do not grow with the number of queries.
 //!
@@ -10,6 +12,8 @@
 mod admission;
 mod cancel;
 mod estimate;
+mod runtimes;
+mod semi_joins;
 mod subquery_order;
 mod window_memory;
 
@@ -24,28 +28,24 @@ use datafusion::execution::{SendableRecordBatchStream, SessionState, SessionStat
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_plan::execute_stream;
 use datafusion::prelude::SessionConfig;
-use freshet_env::lower_priority;
 use freshet_sql::memory::{Claim, RowReservation};
 use freshet_sql::threads::Background;
-use freshet_types::{Fault, SqlResult, SqlState};
+use freshet_types::{Fault, SqlError, SqlResult, SqlState};
 use futures::{FutureExt, TryStreamExt};
-use tokio::sync::mpsc;
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::task::AbortHandle;
 
 use self::admission::Admission;
 use self::cancel::{Cancellation, yield_after_joins};
 use self::estimate::Estimate;
+use self::runtimes::Runtimes;
+use self::semi_joins::reduce_semi_joins;
 use self::subquery_order::sequence_subqueries;
 use self::window_memory::charge_windows;
 use crate::error::{Explained, panicked};
 use crate::pool::Pool;
 use crate::scan::reader::{BATCH_ROWS_MAX, BatchSizing};
 use crate::scan::table::PARTITION_BYTES_MIN;
-
-const NICENESS: i32 = 10;
-
-/// Plans and expressions are walked by recursion. Only the pages that are touched cost memory.
-const STACK_BYTES: usize = 64 << 20;
 
 /// Batches computed ahead of the client.
 const BATCHES_AHEAD_MAX: usize = 1;
@@ -56,22 +56,32 @@ const BATCH_ROWS_FRUGAL: usize = 512;
 /// The budget that pays for each partition of a query.
 const PARTITION_MEMORY_BYTES: u64 = 16 << 20;
 
+/// How many queries may have threads of their own: this many for each processor, and at least so many.
+const RUNTIMES_PER_THREAD: usize = 2;
+const RUNTIMES_MIN: usize = 8;
+
 pub struct Engine {
-    runtime: Background,
-    planners: Arc<Planners>,
+    planners: Background,
+    shared: Arc<Shared>,
 }
 
-struct Planners {
+/// The engine holds one reference to it, and each query another.
+struct Shared {
     /// It has no catalog, functions or file formats: a plan brings all that it uses.
     template: SessionState,
     width_max: usize,
+    threads: usize,
     admission: Admission,
+    runtimes: Runtimes,
+    /// Apart, so that no number of long queries leaves a brief one to share with them.
+    brief_runtimes: Runtimes,
 }
 
 struct Query {
-    plan: LogicalPlan,
+    shared: Arc<Shared>,
     cancellation: Cancellation,
     row_reservation: Arc<RowReservation>,
+    out: mpsc::Sender<SqlResult<Option<Output>>>,
 }
 
 /// With the claim for any wide values in it.
@@ -121,95 +131,121 @@ impl Engine {
         // The rest of the budget is for what the pool does not see.
         let pool_bytes = (memory_bytes / 4 * 3) as usize;
         let pool = Arc::new(Pool::new(pool_bytes));
-        let shared = RuntimeEnvBuilder::new()
+        let resources = RuntimeEnvBuilder::new()
             .with_memory_pool(pool.clone())
             .with_temp_file_path(spill_dir)
             .build_arc()
             .map_err(|cause| cannot_start(&cause))?;
-        let runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(threads.max(1))
-            .max_blocking_threads(threads.max(1))
-            .thread_name("report")
-            .thread_stack_size(STACK_BYTES)
-            .on_thread_start(|| lower_priority(NICENESS))
-            .enable_time()
-            .build()
-            .map_err(|cause| cannot_start(&cause))?;
-        let width_max = threads.min((memory_bytes / PARTITION_MEMORY_BYTES) as usize).max(1);
-        let admission = Admission::new(memory_bytes as usize);
-        let planners = Arc::new(Planners { template: template(shared, pool, pool_bytes), width_max, admission });
-        Ok(Engine { runtime: runtime.into(), planners })
+        let threads = threads.max(1);
+        let runtimes_max = RUNTIMES_MIN.max(threads * RUNTIMES_PER_THREAD);
+        let shared = Shared {
+            template: template(resources, pool, pool_bytes),
+            width_max: threads.min((memory_bytes / PARTITION_MEMORY_BYTES) as usize).max(1),
+            threads,
+            admission: Admission::new(memory_bytes as usize),
+            runtimes: Runtimes::new(runtimes_max),
+            brief_runtimes: Runtimes::new(runtimes_max),
+        };
+        Ok(Engine {
+            planners: runtimes::start(threads).map_err(|cause| cannot_start(&cause))?,
+            shared: Arc::new(shared),
+        })
     }
 
     pub fn reservation(&self, name: &str) -> MemoryReservation {
-        MemoryConsumer::new(name).register(&self.planners.template.runtime_env().memory_pool)
+        MemoryConsumer::new(name).register(&self.shared.template.runtime_env().memory_pool)
     }
 
     pub fn start(&self, plan: LogicalPlan, row_reservation: Arc<RowReservation>) -> Batches {
         let (sender, batches) = mpsc::channel(BATCHES_AHEAD_MAX);
-        let (planners, cancellation) = (self.planners.clone(), Cancellation::default());
-        let query = Query { plan, cancellation: cancellation.clone(), row_reservation };
-        let task = self.runtime.spawn(async move {
-            let outcome = AssertUnwindSafe(planners.run(&query, &sender)).catch_unwind().await;
+        let (shared, cancellation) = (self.shared.clone(), Cancellation::default());
+        let query =
+            Arc::new(Query { shared, cancellation: cancellation.clone(), row_reservation, out: sender.clone() });
+        let task = self.planners.spawn(async move {
             // The query has given up its snapshot by the time that its client hears of the end.
-            drop((query, planners));
+            let outcome = AssertUnwindSafe(query.run(plan)).catch_unwind().await;
             let _ = sender.send(outcome.unwrap_or_else(|panic| Err(panicked(panic))).map(|()| None)).await;
         });
         Batches { batches, claim: None, task: task.abort_handle(), cancellation }
     }
 }
 
-impl Planners {
-    async fn run(self: &Arc<Self>, query: &Query, out: &mpsc::Sender<SqlResult<Option<Output>>>) -> SqlResult<()> {
-        let plan =
-            self.template.optimize(&query.plan).and_then(|plan| query.cancellation.watch_joins(plan)).explained()?;
+impl Query {
+    async fn run(self: Arc<Self>, plan: LogicalPlan) -> SqlResult<()> {
+        let Shared { template, admission, .. } = &*self.shared;
+        let plan = template.optimize(&plan).and_then(reduce_semi_joins);
+        let plan = Arc::new(plan.and_then(|plan| self.cancellation.watch_joins(plan)).explained()?);
         let estimate = Estimate::of(&plan)?;
-        let mut tuning = Tuning { width: self.width(estimate), batch_rows: BATCH_ROWS_MAX, hash_joins: true };
-        let (mut batch, mut stream) = loop {
-            let _place = match tuning.hash_joins {
-                true => self.admission.first_attempt(estimate, query.row_reservation.in_transaction).await,
-                false => self.admission.second_attempt().await,
+        let mut next = Some(Tuning { width: self.width(estimate), batch_rows: BATCH_ROWS_MAX, hash_joins: true });
+        while let Some(tuning) = next {
+            let place = match tuning.hash_joins {
+                true => admission.first_attempt(estimate, self.row_reservation.in_transaction).await,
+                false => admission.second_attempt().await,
             };
-            let sizing = Arc::new(BatchSizing::default());
-            let started = self.first_batch(&plan, query, tuning, &sizing).await;
-            match (started, sizing.settle()) {
-                // One partition may have given a batch while another was failing with its request.
-                (_, Some(batch_rows)) => tuning.batch_rows = batch_rows,
-                (Err(error), None) if error.state == SqlState::OUT_OF_MEMORY && tuning.hash_joins => {
-                    // In one partition DataFusion plans only hash joins.
-                    tuning =
-                        Tuning { width: 2, batch_rows: tuning.batch_rows.min(BATCH_ROWS_FRUGAL), hash_joins: false };
-                }
-                (started, _) => break started?,
-            }
-        };
-        while let Some(rows) = batch
-            && out.send(Ok(Some((rows, query.row_reservation.claim())))).await.is_ok()
-        {
-            batch = stream.try_next().await.explained()?;
+            let runtime = self.runtime(estimate, tuning)?;
+            // Dropping `outcome` ends the attempt.
+            let (attempt, outcome) = self.clone().attempt(plan.clone(), tuning, place).remote_handle();
+            runtime.spawn(attempt);
+            next = outcome.await?;
         }
         Ok(())
     }
 
-    fn width(self: &Arc<Self>, estimate: Estimate) -> usize {
-        // The engine holds one reference, and each query another.
-        let running = Arc::strong_count(self).saturating_sub(1).max(1);
+    fn width(&self, estimate: Estimate) -> usize {
+        let running = Arc::strong_count(&self.shared).saturating_sub(1).max(1);
         let worth = (estimate.largest_scan_bytes / PARTITION_BYTES_MIN) as usize;
-        (self.width_max / running).min(worth).max(1)
+        (self.shared.width_max / running).min(worth).max(1)
+    }
+
+    fn runtime(&self, estimate: Estimate, tuning: Tuning) -> SqlResult<Arc<Background>> {
+        let runtimes = if estimate.is_brief() { &self.shared.brief_runtimes } else { &self.shared.runtimes };
+        // Partitions are read by some tasks and consumed by as many others.
+        let threads = if tuning.width == 1 { 1 } else { self.shared.threads.min(2 * tuning.width) };
+        runtimes.take(threads).map_err(|cause| {
+            SqlError::new(SqlState::OUT_OF_MEMORY, format!("cannot start threads for the query: {cause}"))
+                .with_hint("Run fewer reports at once, or raise the limit on the node's threads.")
+        })
+    }
+
+    /// Sends all the rows, or none of them and returns how to try again.
+    async fn attempt(
+        self: Arc<Self>,
+        plan: Arc<LogicalPlan>,
+        tuning: Tuning,
+        place: OwnedSemaphorePermit,
+    ) -> SqlResult<Option<Tuning>> {
+        let sizing = Arc::new(BatchSizing::default());
+        let started = self.first_batch(&plan, tuning, &sizing).await;
+        let (mut batch, mut stream) = match (started, sizing.settle()) {
+            // One partition may have given a batch while another was failing with its request.
+            (_, Some(batch_rows)) => return Ok(Some(Tuning { batch_rows, ..tuning })),
+            (Err(error), None) if error.state == SqlState::OUT_OF_MEMORY && tuning.hash_joins => {
+                // In one partition DataFusion plans only hash joins.
+                let batch_rows = tuning.batch_rows.min(BATCH_ROWS_FRUGAL);
+                return Ok(Some(Tuning { width: 2, batch_rows, hash_joins: false }));
+            }
+            (started, _) => started?,
+        };
+        drop(place);
+        while let Some(rows) = batch
+            && self.out.send(Ok(Some((rows, self.row_reservation.claim())))).await.is_ok()
+        {
+            batch = stream.try_next().await.explained()?;
+        }
+        Ok(None)
     }
 
     async fn first_batch(
         &self,
         plan: &LogicalPlan,
-        query: &Query,
         tuning: Tuning,
         sizing: &Arc<BatchSizing>,
     ) -> SqlResult<(Option<RecordBatch>, SendableRecordBatchStream)> {
-        let mut planner = self.template.clone();
+        let mut planner = self.shared.template.clone();
         let config = planner.config_mut();
         *config = config.clone().with_target_partitions(tuning.width).with_batch_size(tuning.batch_rows);
         config.set_extension(sizing.clone());
-        config.set_extension(query.row_reservation.clone());
+        config.set_extension(self.row_reservation.clone());
         config.options_mut().optimizer.prefer_hash_join = tuning.hash_joins;
         let physical = planner.query_planner().create_physical_plan(plan, &planner).await;
         let physical =
@@ -219,7 +255,7 @@ impl Planners {
     }
 }
 
-fn template(shared: Arc<RuntimeEnv>, pool: Arc<Pool>, pool_bytes: usize) -> SessionState {
+fn template(resources: Arc<RuntimeEnv>, pool: Arc<Pool>, pool_bytes: usize) -> SessionState {
     let mut config = SessionConfig::new()
         .with_extension(pool)
         .with_create_default_catalog_and_schema(false)
@@ -233,5 +269,5 @@ fn template(shared: Arc<RuntimeEnv>, pool: Arc<Pool>, pool_bytes: usize) -> Sess
     options.optimizer.enable_join_dynamic_filter_pushdown = false;
     options.optimizer.enable_topk_dynamic_filter_pushdown = false;
     options.optimizer.enable_aggregate_dynamic_filter_pushdown = false;
-    SessionStateBuilder::new().with_config(config).with_runtime_env(shared).build()
+    SessionStateBuilder::new().with_config(config).with_runtime_env(resources).build()
 }

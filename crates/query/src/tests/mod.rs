@@ -3,6 +3,7 @@
 
 mod cache;
 mod fixture;
+mod hierarchy;
 mod shared;
 
 use std::sync::Arc;
@@ -198,6 +199,43 @@ async fn a_brief_query_does_not_wait_behind_long_ones() {
     wait_until(|| fixture.read.load(Ordering::Relaxed) >= 4).await;
     let brief = fixture.query("SELECT count(*), max(kind) FROM events WHERE id BETWEEN 100 AND 199");
     assert_eq!(tokio::time::timeout(Duration::from_secs(60), brief).await.unwrap(), ["100|6"]);
+}
+
+#[tokio::test]
+async fn a_light_query_does_not_wait_for_heavy_ones_that_never_yield() {
+    let (fixture, mut heavy) = (events(256 * MB, 100_000), Vec::new());
+    // As many as the fixture has threads. Each compares a batch with the whole table, for hours, and lets no row through.
+    for started in 1..=4 {
+        let sql = "SELECT count(*) FROM events a, events b WHERE md5(repeat(a.note || b.note, 100)) = ''";
+        heavy.push(fixture.start(sql, &[]).await.unwrap());
+        wait_until(|| fixture.read.load(Ordering::Relaxed) > started * 100_000).await;
+    }
+    for (light, answer) in [("SELECT sum(kind) FROM events WHERE id < 4", "6"), ("SELECT max(kind) FROM events", "6")] {
+        assert_eq!(tokio::time::timeout(Duration::from_secs(60), fixture.query(light)).await.unwrap(), [answer]);
+    }
+}
+
+#[tokio::test]
+async fn a_search_among_repeated_values_does_not_visit_every_pair() {
+    // There are 13 billion pairs of rows of one kind.
+    let fixture = events(256 * MB, 300_000);
+    let exists = "SELECT count(*) FROM events a WHERE EXISTS (SELECT FROM events b WHERE b.kind = a.kind AND";
+    for (sql, answer) in [
+        ("SELECT count(*) FROM events WHERE kind IN (SELECT kind FROM events WHERE id > 10)", "300000"),
+        ("SELECT count(*) FROM events WHERE kind NOT IN (SELECT kind FROM events WHERE kind > 0)", "42857"),
+        ("SELECT count(*) FROM events WHERE id >= ALL (SELECT id FROM events)", "1"),
+        (&format!("{exists} b.id > a.id)"), "299993"),
+        (&format!("{exists} b.note <> a.note)"), "300000"),
+        (&format!("{exists} (b.kind = 1 OR a.id = 2))"), "42859"),
+        ("SELECT count(*) FROM (SELECT kind FROM events INTERSECT SELECT kind FROM events WHERE id > 10) t", "7"),
+        ("SELECT kind FROM events EXCEPT SELECT kind FROM events WHERE kind > 0", "0"),
+    ] {
+        let plan = fixture.query(&format!("EXPLAIN {sql}")).await.join("\n");
+        assert!(plan.contains("searched#"), "{sql} searches all the rows:\n{plan}");
+        assert_eq!(fixture.query(sql).await, [answer], "{sql}");
+    }
+    let by_key = fixture.query("EXPLAIN SELECT count(*) FROM events WHERE id IN (SELECT kind FROM events)").await;
+    assert!(!by_key.concat().contains("searched#"), "keys do not repeat: {by_key:?}");
 }
 
 async fn wait_until(condition: impl Fn() -> bool) {
