@@ -189,9 +189,9 @@ impl Binder<'_> {
             ("bit_and", Int2 | Int4 | Int8, []) => native(bit_and_or_xor::bit_and_udaf(), ty),
             ("bit_or", Int2 | Int4 | Int8, []) => native(bit_and_or_xor::bit_or_udaf(), ty),
             ("variance" | "var_samp", Float4 | Float8, []) => native(variance::var_samp_udaf(), Float8),
-            ("var_pop", Float4 | Float8, []) => native(variance::var_pop_udaf(), Float8),
+            ("var_pop", Float4 | Float8, []) => self.population(variance::var_pop_udaf(), value, &feed),
             ("stddev" | "stddev_samp", Float4 | Float8, []) => native(stddev::stddev_udaf(), Float8),
-            ("stddev_pop", Float4 | Float8, []) => native(stddev::stddev_pop_udaf(), Float8),
+            ("stddev_pop", Float4 | Float8, []) => self.population(stddev::stddev_pop_udaf(), value, &feed),
             ("variance" | "var_samp" | "var_pop", Int2 | Int4 | Int8 | Numeric(_), []) => {
                 self.exact_variance(value, name == "var_pop", &feed)
             }
@@ -225,6 +225,14 @@ impl Binder<'_> {
             feed.order.push(key.sort(true, false));
         }
         Ok(())
+    }
+
+    /// DataFusion says that one float has no spread without looking at it. But a NaN or an infinity has a spread of NaN.
+    fn population(&mut self, spread: Arc<AggregateUDF>, value: &Typed, feed: &Feed) -> SqlResult<Typed> {
+        let spread = self.fold(spread, vec![value.expr.clone()], Type::Float8, feed);
+        let zero_unless_nan =
+            self.fold(sum::sum_udaf(), vec![value.expr.clone() - value.expr.clone()], Type::Float8, feed);
+        Ok(Typed { expr: spread.expr + zero_unless_nan.expr, ..spread })
     }
 
     /// (n Σx² − (Σx)²) / n (n − 1), or over n² for a whole population.

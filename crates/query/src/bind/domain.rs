@@ -136,7 +136,7 @@ impl Binder<'_> {
                 }
                 Ok(all)
             }
-            _ => Err(SqlError::unsupported("an outer query's column in VALUES or in a recursive query")),
+            _ => Err(SqlError::unsupported("an outer query's column in a recursive query")),
         }
     }
 

@@ -9,7 +9,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan, lit};
 use freshet_sql::scalar::Purpose;
 use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
 
-use super::keys::GroupKeys;
+use super::keys::{GroupKeys, Key, ambiguous_key};
 use super::relation::{Attribute, Relation, build, extend};
 use super::shared::{share, varies_anywhere};
 use super::window::row_number;
@@ -22,13 +22,14 @@ use crate::functions::comparable::sorts_as_stored;
 pub struct Grouping {
     keys: Vec<(Expr, Attribute)>,
     ungrouped: Vec<Attribute>,
+    ambiguous: Vec<Expr>,
 }
 
 impl Binder<'_> {
     /// Groups `plan`, and computes the aggregates of the current scope.
     pub fn group(&mut self, plan: LogicalPlan, by: GroupKeys) -> SqlResult<(LogicalPlan, Grouping)> {
         let (mut keys, mut computed) = (Vec::new(), Vec::new());
-        for value in by.values {
+        for Key { value, .. } in by.keys {
             let mut column = Attribute { collation: value.collation.clone(), ..self.attribute("key", value.ty) };
             match &value.expr {
                 Expr::Column(id) => column.id = id.clone(),
@@ -37,6 +38,9 @@ impl Binder<'_> {
             keys.push((value.expr, column));
         }
         let mut plan = extend(plan, computed)?;
+        if self.scope().groupings.iter().flat_map(|(_, args)| args).any(|arg| by.ambiguous.contains(arg)) {
+            return Err(ambiguous_key());
+        }
         if by.sets.len() > 1 {
             let varies = self.scope().aggregates.iter().any(|(_, call)| has_varying_argument(call));
             refuse(varies, "aggregating random(), or a subquery whose rows can vary, under several grouping sets")?;
@@ -71,7 +75,7 @@ impl Binder<'_> {
             let next = self.group_once(plan.clone(), &keys, set, &carried)?;
             all = build(all, |plan| plan.union(next))?;
         }
-        Ok((all, Grouping { ungrouped: ungrouped.into_iter().cloned().collect(), keys }))
+        Ok((all, Grouping { ungrouped: ungrouped.into_iter().cloned().collect(), keys, ambiguous: by.ambiguous }))
     }
 
     /// Groups by the keys in `set`, and shows NULL for the others.
@@ -176,6 +180,9 @@ impl Grouping {
         let rewritten = expr.transform_down(|expr| {
             if let Some((_, column)) = self.keys.iter().find(|(key, _)| *key == expr) {
                 return Ok(Transformed::new(column.expr(), true, TreeNodeRecursion::Jump));
+            }
+            if self.ambiguous.contains(&expr) {
+                return Err(external(ambiguous_key()));
             }
             let used = match &expr {
                 Expr::ScalarSubquery(subquery) => &subquery.outer_ref_columns[..],

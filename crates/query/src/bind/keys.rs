@@ -7,41 +7,78 @@ use freshet_types::{SqlError, SqlResult, Type};
 use sqlparser::ast::{self, GroupByExpr};
 
 use super::limits::{GROUPING_SETS_MAX, at_most};
+use super::order::named_output;
 use super::relation::{Attribute, Typed};
 use super::scope::Clause;
-use super::{Binder, aggregate, identifier, refuse, window};
+use super::{Binder, aggregate, identifier, window};
+use crate::functions::numbered_copy::numbered_copy;
 
 /// `grouping` gives one bit of an int for each.
 const GROUPING_ARGUMENTS_MAX: usize = 31;
 
 pub struct GroupKeys {
-    /// No two are equal.
-    pub values: Vec<Typed>,
-    /// Indexes into `values`.
+    pub keys: Vec<Key>,
+    /// Indexes into `keys`.
     pub sets: Vec<Vec<usize>>,
-    /// Whether two keys became one, since they differ only by a cast that changes nothing.
-    has_twins: bool,
+    /// Values that are several keys. Only those keys' own outputs may use them.
+    pub ambiguous: Vec<Expr>,
+}
+
+#[derive(PartialEq)]
+pub struct Key {
+    pub value: Typed,
+    /// The output that it is, if any. In `SELECT k AS a, k AS b … GROUP BY a, ROLLUP (b)` one value is two keys.
+    output: Option<usize>,
 }
 
 impl GroupKeys {
     /// All rows are one group.
     pub fn none() -> GroupKeys {
-        GroupKeys { values: Vec::new(), sets: vec![Vec::new()], has_twins: false }
+        GroupKeys { keys: Vec::new(), sets: vec![Vec::new()], ambiguous: Vec::new() }
     }
 
-    fn index_of(&mut self, value: Typed) -> SqlResult<usize> {
-        self.has_twins |= self.values.iter().any(|known| known.expr == value.expr && known.ty != value.ty);
-        let index = self.values.iter().position(|known| known.expr == value.expr).unwrap_or_else(|| {
-            self.values.push(value);
-            self.values.len() - 1
+    fn index_of(&mut self, key: Key) -> SqlResult<usize> {
+        let index = self.keys.iter().position(|known| *known == key).unwrap_or_else(|| {
+            self.keys.push(key);
+            self.keys.len() - 1
         });
-        check_width(self.values.len()).map(|()| index)
+        check_width(self.keys.len()).map(|()| index)
     }
+
+    /// Leaves no two keys with the same expression. Under one grouping set such keys are as good as one. Under several, one
+    /// may be NULL where another is not, so each becomes a copy of its own, and so does its output.
+    fn separate(&mut self, outputs: &mut [(String, Typed)]) -> SqlResult<()> {
+        let exprs: Vec<_> = self.keys.iter().map(|key| key.value.expr.clone()).collect();
+        if let [set] = &mut self.sets[..] {
+            let mut is_first = exprs.iter().enumerate().map(|(index, expr)| !exprs[..index].contains(expr));
+            self.keys.retain(|_| is_first.next() == Some(true));
+            *set = (0..self.keys.len()).collect();
+            return Ok(());
+        }
+        for Key { value, output } in &mut self.keys {
+            if exprs.iter().filter(|expr| **expr == value.expr).count() > 1 {
+                let output = output.ok_or_else(ambiguous_key)?;
+                self.ambiguous.push(value.expr.clone());
+                value.expr = numbered_copy(value.expr.clone(), output);
+                outputs[output].1.expr = value.expr.clone();
+            }
+        }
+        Ok(())
+    }
+}
+
+pub fn ambiguous_key() -> SqlError {
+    SqlError::unsupported("another use of a value that is two keys of grouping sets")
+        .with_hint("Give each key a name of its own in a subquery.")
 }
 
 impl Binder<'_> {
     /// `None` if there is no GROUP BY.
-    pub fn group_keys(&mut self, group_by: &GroupByExpr, outputs: &[(String, Typed)]) -> SqlResult<Option<GroupKeys>> {
+    pub fn group_keys(
+        &mut self,
+        group_by: &GroupByExpr,
+        outputs: &mut [(String, Typed)],
+    ) -> SqlResult<Option<GroupKeys>> {
         let items = match group_by {
             GroupByExpr::Expressions(items, modifiers) if modifiers.is_empty() => items,
             _ => return Err(SqlError::unsupported(group_by)),
@@ -68,18 +105,20 @@ impl Binder<'_> {
             };
             keys.sets = product(&keys.sets, &choices)?;
         }
-        refuse(keys.has_twins && keys.sets.len() > 1, "one value in two types under several grouping sets")?;
+        keys.separate(outputs)?;
         Ok((!items.is_empty()).then_some(keys))
     }
 
     /// Here a bare name is a column's before it is an output's.
-    fn group_key(&mut self, expr: &ast::Expr, outputs: &[(String, Typed)]) -> SqlResult<Typed> {
+    fn group_key(&mut self, expr: &ast::Expr, outputs: &[(String, Typed)]) -> SqlResult<Key> {
         let is_column = matches!(expr, ast::Expr::Identifier(name)
             if self.scope().attributes.iter().any(|column| column.name == identifier(name)));
-        let key = self.in_clause(Clause::Rows("GROUP BY"), |binder| {
-            binder.output_or_expr(expr, if is_column { &[] } else { outputs }, "GROUP BY")
-        })?;
-        let used = key.expr.column_refs();
+        let named = if is_column { None } else { named_output(expr, outputs, "GROUP BY")? };
+        let value = match named {
+            Some(index) => outputs[index].1.clone(),
+            None => self.in_clause(Clause::Rows("GROUP BY"), |binder| binder.expr(expr))?,
+        };
+        let used = value.expr.column_refs();
         let uses = |calls: &[(Attribute, Expr)]| calls.iter().any(|(result, _)| used.contains(&result.id));
         if uses(&self.scope().aggregates) {
             return Err(aggregate::misplaced("GROUP BY"));
@@ -87,7 +126,7 @@ impl Binder<'_> {
         if uses(&self.scope().windows) {
             return Err(window::misplaced("GROUP BY"));
         }
-        Ok(key)
+        Ok(Key { output: named.or_else(|| outputs.iter().position(|output| output.1 == value)), value })
     }
 
     /// `grouping(a, b)`, which says which keys a row's set leaves out.

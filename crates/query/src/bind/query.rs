@@ -13,7 +13,7 @@ use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::format::type_name;
 use sqlparser::ast::{self, LimitClause, SetExpr, SetOperator, SetQuantifier};
 
-use super::order::ROWS_MAX;
+use super::order::{ROWS_MAX, named_output};
 use super::relation::{Attribute, Relation, Typed, build};
 use super::scope::Clause;
 use super::shared::share;
@@ -167,7 +167,10 @@ impl Binder<'_> {
             relation.attributes.iter().map(|column| (column.name.clone(), column.typed())).collect();
         let sorts = self.in_scope(relation.attributes.clone(), Clause::Rows("ORDER BY"), |binder| {
             let key = |item: &ast::OrderByExpr| {
-                let value = binder.output_or_expr(&item.expr, &outputs, "ORDER BY")?;
+                let value = match named_output(&item.expr, &outputs, "ORDER BY")? {
+                    Some(index) => outputs[index].1.clone(),
+                    None => binder.expr(&item.expr)?,
+                };
                 refuse(names_only && !matches!(value.expr, Expr::Column(_)), "an expression in a UNION's ORDER BY")?;
                 binder.sort(value, item)
             };

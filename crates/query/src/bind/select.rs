@@ -7,11 +7,11 @@ use freshet_sql::namespace::Reference;
 use freshet_sql::scalar::Purpose;
 use freshet_sql::scalar::output_name;
 use freshet_sql::statement::check_width;
-use freshet_types::{SqlError, SqlResult, SqlState, Type};
+use freshet_types::{SqlError, SqlResult, Type};
 use sqlparser::ast::{self, Distinct, SelectItem, SelectItemQualifiedWildcardKind};
 
 use super::keys::GroupKeys;
-use super::order::keep_order;
+use super::order::{bad_reference, keep_order, named_output};
 use super::relation::{Attribute, Relation, Typed, build};
 use super::scope::{Clause, columns_of};
 use super::window::row_number;
@@ -55,7 +55,7 @@ impl Binder<'_> {
                 _ => Vec::new(),
             };
 
-            let keys = binder.group_keys(&select.group_by, &outputs.values[..outputs.shown])?;
+            let keys = binder.group_keys(&select.group_by, &mut outputs.values[..outputs.shown])?;
             if binder.scope().follows_input_order {
                 plan = keep_order(plan)?;
             }
@@ -149,37 +149,13 @@ impl Binder<'_> {
         clause: &str,
     ) -> SqlResult<Vec<usize>> {
         let place = |expr| {
-            let value = self.output_or_expr(expr, &outputs.values[..outputs.shown], clause)?;
-            let index = outputs.index_of(value);
+            let index = match named_output(expr, &outputs.values[..outputs.shown], clause)? {
+                Some(index) => index,
+                None => outputs.index_of(self.expr(expr)?),
+            };
             check_width(outputs.values.len()).map(|()| index)
         };
         exprs.map(place).collect()
-    }
-
-    /// A number is an output's position, and a bare name is an output's name before it is a column's.
-    pub fn output_or_expr(&mut self, expr: &ast::Expr, outputs: &[(String, Typed)], clause: &str) -> SqlResult<Typed> {
-        match expr {
-            ast::Expr::Nested(inner) => self.output_or_expr(inner, outputs, clause),
-            ast::Expr::Value(literal) if !matches!(literal.value, ast::Value::Placeholder(_)) => {
-                let position = literal.to_string().parse::<usize>();
-                let position = position.map_err(|_| syntax_error(format!("non-integer constant in {clause}")))?;
-                let output = position.checked_sub(1).and_then(|index| outputs.get(index));
-                let missing = || bad_reference(format!("{clause} position {position} is not in select list"));
-                Ok(output.ok_or_else(missing)?.1.clone())
-            }
-            ast::Expr::Identifier(name) => {
-                let name = identifier(name);
-                let mut named = outputs.iter().filter(|output| output.0 == name).map(|output| &output.1);
-                match named.next() {
-                    None => self.expr(expr),
-                    Some(first) if named.all(|other| other == first) => Ok(first.clone()),
-                    Some(_) => {
-                        Err(SqlError::new(SqlState::AMBIGUOUS_COLUMN, format!("{clause} \"{name}\" is ambiguous")))
-                    }
-                }
-            }
-            _ => self.expr(expr),
-        }
     }
 
     fn distinct_on(
@@ -215,8 +191,4 @@ fn check_clauses(select: &ast::Select) -> SqlResult<()> {
         || !(select.lateral_views.is_empty() && select.connect_by.is_empty() && select.cluster_by.is_empty())
         || !(select.distribute_by.is_empty() && select.sort_by.is_empty());
     if foreign { Err(syntax_error("the SELECT has a clause that PostgreSQL does not have")) } else { Ok(()) }
-}
-
-fn bad_reference(message: impl Into<String>) -> SqlError {
-    SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message)
 }

@@ -1,7 +1,7 @@
 //! VALUES, UNION, INTERSECT and EXCEPT: where several sources must agree on each column's type.
 
 use datafusion::common::JoinType;
-use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
+use datafusion::logical_expr::{Case, Expr, LogicalPlan, LogicalPlanBuilder, lit};
 use freshet_sql::error::syntax_error;
 use freshet_sql::scalar::Purpose;
 use freshet_sql::statement::check_width;
@@ -11,8 +11,9 @@ use freshet_value::typing::{common_type, unbounded};
 use sqlparser::ast::{self, SetOperator};
 
 use super::Binder;
-use super::relation::{Attribute, Relation, build};
+use super::relation::{Attribute, Relation, Typed, build};
 use super::scope::Clause;
+use super::unnest::has_subquery;
 use super::window::row_number;
 use crate::error::Explained;
 use crate::functions::same::same;
@@ -36,8 +37,26 @@ impl Binder<'_> {
             }
             Ok(())
         })?;
-        let plan = LogicalPlanBuilder::values(rows).and_then(LogicalPlanBuilder::build).explained()?;
-        Ok(self.name_columns(plan, columns.into_iter())?.collated(collations))
+        let relation = match rows.iter().flatten().any(|cell| has_subquery(cell) || cell.contains_outer()) {
+            true => self.computed_values(&rows, columns)?,
+            false => self.name_columns(literal_rows(rows)?, columns.into_iter())?,
+        };
+        Ok(relation.collated(collations))
+    }
+
+    /// DataFusion works out VALUES while it plans. Cells that need rows are instead picked by their row's number.
+    fn computed_values(&mut self, rows: &[Vec<Expr>], columns: Vec<(String, Type)>) -> SqlResult<Relation> {
+        self.conditions.count(rows.len() * columns.len())?;
+        let numbers = || (0..rows.len() as i64).map(lit);
+        let numbered = literal_rows(numbers().map(|number| vec![number]).collect())?;
+        let Relation { plan, attributes } =
+            self.name_columns(numbered, [("row".to_owned(), Type::Int8)].into_iter())?;
+        let column = |(index, (name, ty)): (usize, _)| {
+            let cells = numbers().zip(rows).map(|(number, row)| (Box::new(number), Box::new(row[index].clone())));
+            let expr = Expr::Case(Case::new(Some(Box::new(attributes[0].expr())), cells.collect(), None));
+            (name, Typed::new(expr, ty))
+        };
+        self.project(plan, columns.into_iter().enumerate().map(column))
     }
 
     /// Binds expressions that must have one type, and one collation.
@@ -116,6 +135,10 @@ impl Binder<'_> {
         let exprs = relation.attributes.iter().zip(columns).map(convert).collect::<SqlResult<Vec<_>>>()?;
         build(relation.plan, |plan| plan.project(exprs))
     }
+}
+
+fn literal_rows(rows: Vec<Vec<Expr>>) -> SqlResult<LogicalPlan> {
+    LogicalPlanBuilder::values(rows).and_then(LogicalPlanBuilder::build).explained()
 }
 
 pub fn common_types(left: &Relation, right: &Relation, construct: &str) -> SqlResult<Vec<Type>> {

@@ -226,7 +226,7 @@ impl Binder<'_> {
     }
 }
 
-fn has_subquery(expr: &Expr) -> bool {
+pub fn has_subquery(expr: &Expr) -> bool {
     let is_subquery =
         |expr: &Expr| Ok(matches!(expr, Expr::ScalarSubquery(_) | Expr::Exists(_) | Expr::SetComparison(_)));
     matches!(expr.exists(is_subquery), Ok(true))
@@ -244,5 +244,5 @@ fn filtered(plan: LogicalPlan, conditions: Vec<Expr>) -> SqlResult<LogicalPlan> 
 }
 
 fn misplaced() -> SqlError {
-    SqlError::unsupported("this subquery in VALUES or in an outer join's condition")
+    SqlError::unsupported("this subquery in an outer join's condition")
 }

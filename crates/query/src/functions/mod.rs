@@ -1,14 +1,15 @@
 //! The functions and aggregates that plans call, where DataFusion has none with PostgreSQL's meaning.
 //!
 //! ```text
-//! operation    any scalar expression            comparable   what values are compared by
-//! same         IS NOT DISTINCT FROM             ordinal      a float as an integer, and back
-//! only         the one row of a subquery
-//! exact        sum, min and max of numerics     sliding      any aggregate over a moving frame
+//! operation    any scalar expression            comparable     what values are compared by
+//! same         IS NOT DISTINCT FROM             ordinal        a float as an integer, and back
+//! only         the one row of a subquery        numbered_copy  a key of grouping sets that repeats
+//! exact        sum, min and max of numerics     sliding        any aggregate over a moving frame
 //! ```
 
 pub mod comparable;
 pub mod exact;
+pub mod numbered_copy;
 pub mod only;
 pub mod operation;
 pub mod ordinal;
