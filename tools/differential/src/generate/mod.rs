@@ -1,0 +1,109 @@
+//! Random queries that have only one right answer.
+//!
+//! Nothing in them depends on the order in which rows happen to come: a LIMIT sorts by every column, and a window that
+//! counts rows ends its order with unique columns. A value that may be any of its twins (see [`crate::answers`]) is
+//! *chosen*. It is compared and shown, but never given to a function, which might tell the twins apart.
+
+mod expressions;
+mod groups;
+mod selects;
+
+use rand::Rng;
+use rand::rngs::StdRng;
+
+use crate::answers::{Expectation, Leeway};
+use crate::families::Family;
+use crate::patterns::{expand, pick};
+use crate::writes::Values;
+
+pub struct Query {
+    pub sql: String,
+    pub expectation: Expectation,
+}
+
+#[derive(Clone)]
+struct Expr {
+    sql: String,
+    family: &'static Family,
+    is_chosen: bool,
+}
+
+#[derive(Clone)]
+struct Select {
+    sql: String,
+    /// Named `x1`, `x2` and so on.
+    columns: Vec<Expr>,
+    is_ordered: bool,
+}
+
+/// What an expression may use.
+#[derive(Clone, Default)]
+struct Scope {
+    columns: Vec<Expr>,
+    /// Columns that together tell all rows apart, if there are any.
+    unique: Option<Vec<String>>,
+    /// How many levels of subqueries may still begin here.
+    subqueries: u32,
+}
+
+struct Generator<'a> {
+    dice: &'a mut StdRng,
+    values: &'a Values,
+    aliases: u32,
+    common_tables: Vec<(String, Select)>,
+}
+
+pub fn query(values: &Values, dice: &mut StdRng) -> Query {
+    let mut generator = Generator { dice, values, aliases: 0, common_tables: Vec::new() };
+    let select = match generator.dice.random_range(0..100) {
+        0..2 => return generator.statistics(),
+        2..10 => generator.constants(),
+        10..22 => generator.read_by_key(),
+        22..65 => generator.select(&Scope::default(), None),
+        65..90 => generator.select(&Scope { subqueries: 1, ..Scope::default() }, None),
+        90..94 => generator.select(&Scope { subqueries: 2, ..Scope::default() }, None),
+        _ => generator.with(),
+    };
+    let leeway =
+        |it: &Expr| if it.is_chosen { Leeway::Choice(it.family.twins) } else { Leeway::Order(it.family.twins) };
+    let expectation =
+        Expectation { columns: select.columns.iter().map(leeway).collect(), is_ordered: select.is_ordered };
+    Query { sql: select.sql, expectation }
+}
+
+impl Generator<'_> {
+    fn chance(&mut self, percent: u32) -> bool {
+        self.dice.random_ratio(percent, 100)
+    }
+
+    fn pick<T: Clone>(&mut self, choices: &[T]) -> T {
+        pick(choices, self.dice).clone()
+    }
+
+    fn expand(&mut self, pattern: &str) -> String {
+        expand(pattern, self.dice)
+    }
+
+    fn several<T>(&mut self, count_max: usize, mut make: impl FnMut(&mut Self) -> T) -> Vec<T> {
+        (0..self.dice.random_range(1..=count_max)).map(|_| make(self)).collect()
+    }
+
+    fn alias(&mut self) -> String {
+        self.aliases += 1;
+        format!("t{}", self.aliases)
+    }
+}
+
+impl Expr {
+    fn exact(sql: String, family: &'static Family) -> Expr {
+        Expr { sql, family, is_chosen: false }
+    }
+
+    fn chosen(self) -> Expr {
+        Expr { is_chosen: self.family.twins.is_some(), ..self }
+    }
+}
+
+fn list(exprs: &[Expr]) -> String {
+    exprs.iter().map(|expr| &*expr.sql).collect::<Vec<_>>().join(", ")
+}

@@ -1,0 +1,27 @@
+//! Differential testing of the promise "right or refused": a PostgreSQL source and its replica are asked the same random
+//! queries, and the replica must give the source's answer or an error. This is only a SQL client, and shares no code with
+//! what it judges.
+//!
+//! ```text
+//! families.toml ─→ tables ─→ writes ───→ run ─→ answers ─→ tally
+//!                     └────→ generate ───┘
+//! ```
+//!
+//! To have a new type or function tried, add it to `families.toml`. Apart from that, `every_type` asks a few
+//! fixed questions of each type that the source has.
+
+mod answers;
+mod every_type;
+mod families;
+mod generate;
+mod pair;
+mod patterns;
+mod run;
+mod tables;
+mod tally;
+mod writes;
+
+pub use every_type::{EVERY_TYPE_SCHEMA, Walk, walk_every_type};
+pub use run::{Options, QUERIES_PER_SEED, run};
+pub use tables::schema;
+pub use tally::Tally;

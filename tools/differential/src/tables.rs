@@ -1,0 +1,70 @@
+//! The tables, which are the same for every seed.
+//!
+//! Each column type leads two of them: `with_NAME`, keyed by `id`, and `by_NAME`, keyed by that column. Both have
+//! a few more columns of other types. In all tables `id` is unique.
+
+use std::sync::LazyLock;
+
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+
+use crate::families::{FAMILIES, Family, family};
+
+const OTHER_COLUMNS: usize = 4;
+
+pub static COLUMNS: LazyLock<Vec<Column>> = LazyLock::new(|| {
+    let of = |family: &'static Family| {
+        family.columns.iter().map(move |(name, ty)| Column { name: format!("c_{name}"), ty, family })
+    };
+    FAMILIES.iter().flat_map(of).collect()
+});
+
+pub static TABLES: LazyLock<Vec<Table>> = LazyLock::new(|| {
+    let (mut dice, mut tables) = (StdRng::seed_from_u64(0), Vec::new());
+    for (index, lead) in COLUMNS.iter().enumerate() {
+        let own_key = if index % 3 == 0 { format!("{}, id", lead.name) } else { lead.name.clone() };
+        let keys = [("with", "id".to_owned()), ("by", own_key)];
+        for (prefix, key) in keys.into_iter().take(if lead.family.keyless { 1 } else { 2 }) {
+            let weight = |column: &Column| f64::from(column.family.weight) / column.family.columns.len() as f64;
+            let others = COLUMNS.choose_multiple_weighted(&mut dice, OTHER_COLUMNS, weight).expect("weights are valid");
+            let columns = [lead].into_iter().chain(others.filter(|other| other.name != lead.name)).collect();
+            tables.push(Table { name: lead.name.replacen('c', prefix, 1), key, columns });
+        }
+    }
+    tables
+});
+
+pub struct Column {
+    pub name: String,
+    /// As it is declared, with its collation.
+    pub ty: &'static str,
+    pub family: &'static Family,
+}
+
+pub struct Table {
+    pub name: String,
+    key: String,
+    /// Those after `id`.
+    pub columns: Vec<&'static Column>,
+}
+
+impl Table {
+    pub fn is_keyed_by_id(&self) -> bool {
+        self.key == "id"
+    }
+
+    pub fn names_and_families(&self) -> impl Iterator<Item = (&str, &'static Family)> {
+        [("id", family("int"))].into_iter().chain(self.columns.iter().map(|column| (&*column.name, column.family)))
+    }
+
+    fn definition(&self) -> String {
+        let columns: String = self.columns.iter().map(|column| format!("{} {}, ", column.name, column.ty)).collect();
+        format!("CREATE TABLE {} (id int NOT NULL, {columns}PRIMARY KEY ({}));\n", self.name, self.key)
+    }
+}
+
+/// Statements that prepare an empty database on the source. Its machine needs the locale `en_US.UTF-8`.
+pub fn schema() -> String {
+    include_str!("setup.sql").to_owned() + &TABLES.iter().map(Table::definition).collect::<String>()
+}

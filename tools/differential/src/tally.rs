@@ -1,0 +1,137 @@
+//! What became of the queries.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+/// Of each kind of finding, only the shortest queries are kept: they say the most.
+const EXAMPLES_MAX: usize = 25;
+const REASONS_SHOWN: usize = 40;
+const TIMED_OUT: &str = "57014";
+
+pub struct Failure {
+    pub sqlstate: String,
+    pub message: String,
+}
+
+/// Fails if it is no error of the server's, but a lost connection.
+impl TryFrom<tokio_postgres::Error> for Failure {
+    type Error = tokio_postgres::Error;
+
+    fn try_from(error: tokio_postgres::Error) -> Result<Failure, tokio_postgres::Error> {
+        match error.as_db_error() {
+            Some(error) => Ok(Failure { sqlstate: error.code().code().into(), message: error.message().into() }),
+            None => Err(error),
+        }
+    }
+}
+
+pub enum Outcome {
+    Same {
+        has_rows: bool,
+    },
+    /// The source answered, and the replica gave an error.
+    Refused(Failure),
+    /// The source gave an error, so there is no right answer. The replica may have given one.
+    Invalid {
+        failure: Failure,
+        is_answered: bool,
+    },
+    Wrong(String),
+}
+
+#[derive(Default)]
+pub struct Tally {
+    pub same: u64,
+    /// Those of `same` whose answers were not empty.
+    pub same_with_rows: u64,
+    pub refused: u64,
+    pub invalid: u64,
+    /// Other rows than the source's, an internal error, or no answer in minutes.
+    pub wrong: u64,
+    examples: Vec<(usize, String)>,
+    refusals: Reasons,
+    /// Why the source would not even plan a query that the replica answered.
+    leniencies: Reasons,
+}
+
+/// How often each was met, and the shortest query that met it.
+#[derive(Default)]
+struct Reasons(BTreeMap<String, (u64, String)>);
+
+impl Tally {
+    /// `place` says how to get to the rows that `sql` was asked of.
+    pub fn count(&mut self, outcome: Outcome, sql: &str, place: &str) {
+        match outcome {
+            Outcome::Same { has_rows } => {
+                self.same += 1;
+                self.same_with_rows += u64::from(has_rows);
+            }
+            Outcome::Wrong(detail) => self.count_wrong(sql, place, detail),
+            Outcome::Refused(failure) if failure.sqlstate.starts_with("XX") || failure.sqlstate == TIMED_OUT => {
+                self.count_wrong(sql, place, format!("replica: {}", failure.message));
+            }
+            Outcome::Refused(failure) => {
+                self.refused += 1;
+                self.refusals.count(&failure, sql);
+            }
+            Outcome::Invalid { failure, is_answered } => {
+                self.invalid += 1;
+                if is_answered && failure.sqlstate.starts_with("42") {
+                    self.leniencies.count(&failure, sql);
+                }
+            }
+        }
+    }
+
+    fn count_wrong(&mut self, sql: &str, place: &str, detail: String) {
+        self.wrong += 1;
+        self.examples.push((sql.len(), format!("{place}\n  {sql}\n  {detail}")));
+        self.examples.sort();
+        self.examples.truncate(EXAMPLES_MAX);
+    }
+
+    /// How many queries the source answered.
+    pub fn valid(&self) -> u64 {
+        self.same + self.refused + self.wrong
+    }
+
+    pub fn refused_percent(&self) -> f64 {
+        100.0 * self.refused as f64 / self.valid().max(1) as f64
+    }
+
+    /// The commonest errors, each with an example.
+    pub fn reasons(&self) -> String {
+        format!("Refused:\n{}Answered, although the source would not:\n{}", self.refusals, self.leniencies)
+    }
+}
+
+impl Reasons {
+    fn count(&mut self, Failure { sqlstate, message }: &Failure, sql: &str) {
+        // What is quoted, and what comes late, is mostly the query's own text.
+        let gist: String = message.split('"').step_by(2).collect::<Vec<_>>().join("…").chars().take(70).collect();
+        let (count, shortest) = self.0.entry(format!("{sqlstate} {gist}")).or_insert((0, sql.to_owned()));
+        *count += 1;
+        if sql.len() < shortest.len() {
+            sql.clone_into(shortest);
+        }
+    }
+}
+
+impl fmt::Display for Reasons {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut reasons: Vec<_> = self.0.iter().collect();
+        reasons.sort_by_key(|(_, (count, _))| std::cmp::Reverse(*count));
+        let mut shown = reasons.into_iter().take(REASONS_SHOWN);
+        shown.try_for_each(|(reason, (count, sql))| writeln!(f, "{count:8}  {reason}\n            {sql}"))
+    }
+}
+
+impl fmt::Display for Tally {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.examples.iter().try_for_each(|(_, example)| writeln!(f, "{example}"))?;
+        let Tally { same, same_with_rows, refused, invalid, wrong, .. } = self;
+        write!(f, "The source answered {} queries, and failed {invalid} more. ", self.valid())?;
+        write!(f, "The replica answered {same} alike ({same_with_rows} with rows), ")?;
+        write!(f, "refused {refused} ({:.1}%), and got {wrong} wrong.", self.refused_percent())
+    }
+}
