@@ -1,7 +1,8 @@
 //! The settings that go with a PostgreSQL `--source`, for every command that takes one.
 
-use anyhow::{Context, anyhow};
-use freshet_postgres::{Selection, Source};
+use anyhow::{Context, anyhow, bail};
+use freshet_postgres::{Obstacle, Selection, Source};
+use freshet_types::TableName;
 
 const SLOT_BYTES_MAX: usize = 63;
 
@@ -16,6 +17,14 @@ pub struct PostgresArgs {
     #[arg(long, value_name = "NAME")]
     publication: Option<String>,
 
+    /// Leave these tables out, and their partitions
+    #[arg(long, value_name = "TABLE,..", value_delimiter = ',')]
+    exclude: Vec<String>,
+
+    /// Replicate tables that have row security. Replicas show every row to every user
+    #[arg(long)]
+    ignore_row_security: bool,
+
     /// The name of the replication slot, and of the publication that Freshet makes
     #[arg(long, value_name = "NAME", default_value = "freshet", value_parser = slot_name)]
     slot: String,
@@ -29,7 +38,11 @@ impl PostgresArgs {
             None => Selection::Tables(self.tables.clone()),
         };
         let server = url.parse().context("--source takes a URL such as postgres://user@host:5432/database")?;
-        Ok(Source { server, slot: self.slot.clone(), selection })
+        if let Some(name) = self.exclude.iter().find(|name| TableName::parse(name).is_none()) {
+            bail!("--exclude takes tables named as in SQL, and {name} is not one");
+        }
+        let (excluded, ignores_row_security) = (self.exclude.clone(), self.ignore_row_security);
+        Ok(Source { server, slot: self.slot.clone(), selection, excluded, ignores_row_security })
     }
 
     /// At the host that a decoder would follow now.
@@ -37,8 +50,8 @@ impl PostgresArgs {
         Ok(freshet_postgres::choose_host(&self.source(url)?).await?)
     }
 
-    /// The tables that would be replicated, or an error that says what to change.
-    pub async fn check(&self, url: &str) -> anyhow::Result<Vec<String>> {
+    /// The chosen tables, each with what would have it set aside, or an error that says what to change.
+    pub async fn check(&self, url: &str) -> anyhow::Result<Vec<(String, Option<Obstacle>)>> {
         let source = self.chosen_source(url).await?;
         freshet_postgres::check(&source).await.map_err(|problems| {
             let listed = problems.to_string().replace('\n', "\n  - ");
@@ -52,6 +65,8 @@ impl PostgresArgs {
         settings.insert("slot".into(), self.slot.clone().into());
         settings.extend(self.publication.clone().map(|name| ("publication".into(), name.into())));
         settings.extend((!self.tables.is_empty()).then(|| ("tables".into(), self.tables.clone().into())));
+        settings.extend((!self.exclude.is_empty()).then(|| ("exclude".into(), self.exclude.clone().into())));
+        settings.extend(self.ignore_row_security.then(|| ("ignore-row-security".into(), true.into())));
         settings.to_string()
     }
 }

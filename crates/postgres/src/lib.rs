@@ -2,9 +2,10 @@
 //! primary logs, so the reorder buffer, the spools, the lanes and the replicas cannot tell the two apart.
 //!
 //! ```text
-//!               ┌─ copy ───────────────────┐
-//!  PostgreSQL ──┼─ walsender ─→ translator ┼─→ sequencer ─→ the decoder's sorting ─→ stream
-//!               └─ prober, catalog poller ───────┘
+//!               ┌─ copies of tables ─┐
+//!  PostgreSQL ──┼─ walsender ────────┼─→ translator ─→ sequencer ─→ the decoder's sorting ─→ stream
+//!               ├─ catalog poller ───┤
+//!               └─ prober ───────────┘
 //! ```
 //!
 //! | Module | Its job |
@@ -23,6 +24,7 @@ use freshet_net::sql_client::Server;
 use freshet_types::Malformed;
 pub use node::start_decoder;
 pub use source::{check, choose_host, failover_risks, remove};
+pub use translate::schema::Obstacle;
 
 /// What to follow.
 #[derive(Clone)]
@@ -31,6 +33,10 @@ pub struct Source {
     /// Also the name of the publication that the decoder makes, if it makes one.
     pub slot: String,
     pub selection: Selection,
+    /// Left out of the selection, with their partitions. Named as in SQL.
+    pub excluded: Vec<String>,
+    /// Whether tables with row security are replicated, although replicas know no policies.
+    pub ignores_row_security: bool,
 }
 
 #[derive(Clone)]
@@ -44,6 +50,10 @@ pub enum Selection {
 }
 
 impl Source {
+    fn owns_publication(&self) -> bool {
+        !matches!(self.selection, Selection::Publication(_))
+    }
+
     fn publication(&self) -> &str {
         match &self.selection {
             Selection::Publication(name) => name,
@@ -78,4 +88,4 @@ impl From<std::io::Error> for Interruption {
     }
 }
 
-pub type Result<T> = std::result::Result<T, Interruption>;
+pub type Result<T, E = Interruption> = std::result::Result<T, E>;

@@ -14,7 +14,8 @@ use std::time::Duration;
 use freshet_env::{Env, Priority};
 use freshet_net::peer::{Border, Broken, Link, Message, Sum, Summed};
 use freshet_types::database::View;
-use freshet_types::{Change, Checksum, Fault, KeyRange, Lsn, Op, SqlResult, Table};
+use freshet_types::wire::Cursor;
+use freshet_types::{Change, Checksum, Fault, KeyRange, Lsn, Malformed, Op, SqlResult, Table};
 use tokio::sync::oneshot;
 
 /// The asker may be waiting for a slower node, and a node may be stepping over a mass of dead rows.
@@ -55,9 +56,29 @@ pub async fn answer<V: View + 'static, F: Future<Output = Result<V, Fault>>>(
     }
 }
 
+/// Sums the values that a query would see. Equal rows may be stored differently, if columns have come and gone.
+pub fn add_row(
+    summed: &mut Summed,
+    table: &Table,
+    (key, row): (&[u8], &[u8]),
+    [values, change]: &mut [Vec<u8>; 2],
+) -> Result<(), Malformed> {
+    let mut row = Cursor(row);
+    values.clear();
+    table.columns.iter().try_for_each(|column| column.read(&mut row).map(|field| field.encode(values)))?;
+    change.clear();
+    Change { op: Op::Insert, table: table.id, key, row: values }.encode(change);
+    summed.checksum += Checksum::of(change)?;
+    summed.rows += 1;
+    Ok(())
+}
+
 fn sum(view: &dyn View, table: &Table, Sum { start, end, rows_max, .. }: Sum) -> SqlResult<Summed> {
+    if view.is_being_copied(table.id)? {
+        view.check_available(table)?;
+    }
     let (mut scan, mut summed) = (view.scan(table.id, &KeyRange { start, end })?, Summed::default());
-    let (mut encoded, mut last_key) = (Vec::new(), Vec::new());
+    let (mut encoded, mut last_key) = (Default::default(), Vec::new());
     while let Some((key, row)) = scan.next()? {
         // A border cannot fall between equal rows of a table that has no key.
         if summed.rows >= rows_max && key != last_key {
@@ -67,10 +88,7 @@ fn sum(view: &dyn View, table: &Table, Sum { start, end, rows_max, .. }: Sum) ->
             break;
         }
         key.clone_into(&mut last_key);
-        encoded.clear();
-        Change { op: Op::Insert, table: table.id, key, row }.encode(&mut encoded);
-        summed.checksum += Checksum::of(&encoded)?;
-        summed.rows += 1;
+        add_row(&mut summed, table, (key, row), &mut encoded)?;
     }
     Ok(summed)
 }

@@ -3,7 +3,9 @@
 
 use freshet_postgres::translate::pgoutput::{Parser, data_row};
 use freshet_postgres::translate::schema::{Attribute, TableSchema};
-use freshet_postgres::translate::{Catalog, Question, Replicated, Sequencer, Translator, XactStatuses};
+use freshet_postgres::translate::{
+    Catalog, Moment, Question, Replicated, Rows, Sequencer, SourceSnapshot, Translator, XactStatuses,
+};
 use freshet_types::wire::{Cursor, put_counted};
 use freshet_types::{Lsn, SourcePosition, TableId};
 
@@ -49,12 +51,20 @@ fn samples() -> Vec<Vec<u8>> {
 }
 
 fn translate(input: &[u8]) {
-    let column = |(name, type_oid): (char, u32)| Attribute { name: name.into(), type_oid, type_modifier: -1 };
-    let columns = ('a'..).zip(TYPES).map(column).collect();
-    let schemas = [TableSchema { oid: TABLE, columns, key: vec![0], ..TableSchema::default() }];
-    let mut catalog = Catalog::default();
-    catalog.replace_tables(vec![Replicated::new(TableId(9), schemas[0].clone())], 1);
+    let column = |((number, name), type_oid): ((u16, char), u32)| Attribute {
+        number,
+        name: name.into(),
+        type_oid,
+        type_modifier: -1,
+        ..Attribute::default()
+    };
+    let (columns, file) = ((1..).zip('a'..).zip(TYPES).map(column).collect(), Some(1));
+    let schema = TableSchema { oid: TABLE, file, columns, columns_numbered: 4, key: vec![1], ..TableSchema::default() };
+    let tables = [(TABLE, Replicated::new(TableId(9), schema, Rows::Current))].into();
+    let catalog = Catalog { tables, ..Catalog::default() };
     let mut translator = Translator::new(Sequencer::new(Lsn::FIRST, Lsn::FIRST, SourcePosition::default(), catalog));
+    translator.tables.readings.latest =
+        Moment { flushed: Lsn::MAX, snapshot: SourceSnapshot { next: 1 << 30, running: Vec::new() } };
 
     let _ = data_row(input);
     let (mut input, mut parser) = (Cursor(input), Parser::default());
@@ -65,10 +75,8 @@ fn translate(input: &[u8]) {
             match translator.take(&message) {
                 Ok(None) => break,
                 Ok(Some(Question::Statuses(subxids))) => translator.learn_statuses(statuses(subxids)),
-                Ok(Some(Question::Outcome { xid, subxids, tables })) => {
-                    translator.learn_outcome(xid, statuses(subxids), &tables, &schemas).unwrap()
-                }
-                Err(_) => break 'messages,
+                Ok(Some(Question::Outcome { xid, subxids })) => translator.learn_outcome(xid, statuses(subxids)),
+                Ok(Some(Question::Catalog)) | Err(_) => break 'messages,
             }
         }
     }

@@ -45,8 +45,16 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Check(Args { source, postgres }) => {
             let tables = postgres.check(&source).await?;
-            println!("Nothing needs to change. Tables that Freshet would replicate: {}", tables.len());
-            tables.iter().for_each(|table| println!("  {table}"));
+            let (ready, set_aside): (Vec<_>, Vec<_>) = tables.iter().partition(|(_, obstacle)| obstacle.is_none());
+            let verdict = if set_aside.is_empty() { "Nothing needs to change" } else { "Freshet can start" };
+            println!("{verdict}. Tables that Freshet would replicate: {}", ready.len());
+            ready.iter().for_each(|(table, _)| println!("  {table}"));
+            if !set_aside.is_empty() {
+                println!("Tables that it would set aside, until they are mended or named in --exclude:");
+            }
+            for (table, obstacle) in set_aside.iter().filter_map(|(table, it)| Some((table, it.as_ref()?))) {
+                println!("  {table}, because {}: {}", obstacle.reason, obstacle.remedy);
+            }
             let risks = freshet_postgres::failover_risks(&postgres.chosen_source(&source).await?).await?;
             if !risks.is_empty() {
                 println!("A failover of the source may cost a fresh copy:\n  - {}", risks.join("\n  - "));

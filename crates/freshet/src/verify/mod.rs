@@ -17,7 +17,7 @@ use freshet_env::Env;
 use freshet_monitor::overview::{Observation, Overview};
 use freshet_net::peer::{Border, Summed};
 use freshet_net::status::Role;
-use freshet_types::Table;
+use freshet_types::{Table, TableState};
 use futures::future::join_all;
 pub use report::Report;
 use report::{Difference, ReplicaReport, TableReport};
@@ -143,7 +143,8 @@ pub async fn verify(env: &Env, overview: &Overview, wait: Duration) -> anyhow::R
     join_all(arrivals).await;
 
     let mut tables = Vec::new();
-    for table in primary.tables.clone().into_iter().filter(|table| !table.is_schema()) {
+    let has_rows = |table: &Table| !table.is_schema() && table.state == TableState::Streaming;
+    for table in primary.tables.clone().into_iter().filter(has_rows) {
         replicas.iter_mut().for_each(|replica| replica.divisions_left = divisions);
         tables.push(compare(&mut primary, &mut replicas, &table).await?);
     }

@@ -26,10 +26,8 @@ impl Released {
     }
 
     pub fn extend(&mut self, Batch { frame, source_position, catalog, committed }: Batch) {
-        match catalog {
-            Some(catalog) if catalog.looks_like(&self.catalog) => self.catalog = catalog,
-            Some(catalog) => return *self = Released::new(catalog, source_position.passed, frame.end),
-            None => {}
+        if let Some(catalog) = catalog {
+            return *self = Released::new(catalog, source_position.passed, frame.end);
         }
         (self.passed, self.end) = (source_position.passed, frame.end);
         self.commits.extend(committed);

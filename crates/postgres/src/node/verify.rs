@@ -7,16 +7,19 @@
 //! And it sums each table whole, since the source does not sort keys as we do.
 
 use freshet_net::peer::{Broken, Link, Message, Summed};
-use freshet_stream::verify::PATIENCE;
-use freshet_types::Lsn;
+use freshet_stream::verify::{PATIENCE, add_row};
 use freshet_types::change::positioned;
+use freshet_types::{Lsn, Table};
 
 use super::Node;
-use crate::source::catalog;
-use crate::source::copy::{Copied, Copier, connect_at};
+use crate::source::copy::{Copied, Copier, Failure, Target};
 use crate::source::slot::SlotSnapshot;
-use crate::translate::Replicated;
-use crate::{Interruption, Result};
+use crate::translate::Catalog;
+use crate::{Interruption, Obstacle, Result};
+
+const READERS: usize = 4;
+/// At finding a moment when no table is being altered.
+const ATTEMPTS_MAX: usize = 10;
 
 impl Node {
     pub(super) async fn answer_verify(&self, link: &mut Link) -> std::result::Result<(), Broken> {
@@ -26,42 +29,56 @@ impl Node {
             Message::VerifyAt(_) => {}
             other => return Err(Broken::unexpected(&other)),
         }
-        let (slot_snapshot, at, tables) = unless_hung_up(link, self.slot_snapshot()).await?;
+        let (snapshot, at, catalog) = unless_hung_up(link, self.snapshot()).await?;
+        let tables: Vec<Table> = catalog.definitions().into_values().collect();
         link.sender.send(&Message::Position(at)).await?;
-        link.sender.send(&Message::Tables(tables.iter().map(Replicated::table).collect())).await?;
+        link.sender.send(&Message::Tables(tables.clone())).await?;
         loop {
             let table = match link.receiver.receive(PATIENCE).await? {
                 Message::Sum(asked) if asked.table < tables.len() => &tables[asked.table],
                 other => return Err(Broken::unexpected(&other)),
             };
-            let summed = unless_hung_up(link, self.sum(&slot_snapshot, table)).await?;
+            let summed = unless_hung_up(link, self.sum(&snapshot, &catalog, table)).await?;
             link.sender.send(&Message::Summed(summed)).await?;
         }
     }
 
     /// A snapshot of the source, the position that matches it, and the tables that replicas have there.
-    async fn slot_snapshot(&self) -> Result<(SlotSnapshot, Lsn, Vec<Replicated>)> {
-        let slot_snapshot = SlotSnapshot::take(&self.source).await?;
-        let mut released = self.released.subscribe();
-        let released = released.wait_for(|it| it.passed >= slot_snapshot.lsn).await.expect("the node holds the sender");
-        let changing = || Interruption::Reconnect("its tables are changing; try again".into());
-        let at = released.position_of(slot_snapshot.lsn).ok_or_else(changing)?;
-        Ok((slot_snapshot, at, released.catalog.tables.values().cloned().collect()))
-    }
-
-    async fn sum(&self, SlotSnapshot { snapshot, source, .. }: &SlotSnapshot, table: &Replicated) -> Result<Summed> {
-        let mut sql = connect_at(source, snapshot).await?;
-        let definition = catalog::schemas(&mut sql, source, &[table.definition.oid]).await?.pop();
-        let tables: Vec<_> = definition.map(|definition| Replicated::new(table.id, definition)).into_iter().collect();
-        let (mut copy, mut summed) =
-            (Copier::start(&self.shell.env, source, snapshot, &tables).await?, Summed::default());
-        while let Some(copied) = copy.next().await? {
-            if let Copied::Rows(run) = copied {
-                summed.rows += positioned(Lsn::ZERO, &run.unpack()?).count() as u64;
-                summed.checksum += run.checksum;
+    async fn snapshot(&self) -> Result<(SlotSnapshot, Lsn, Catalog)> {
+        for _ in 0..ATTEMPTS_MAX {
+            let snapshot = SlotSnapshot::take(&self.source).await?;
+            let mut released = self.released.subscribe();
+            let released = released.wait_for(|it| it.passed >= snapshot.lsn).await.expect("the node holds the sender");
+            let is_settled = released.catalog.tables.values().all(|table| table.transition.is_none());
+            if let Some(at) = released.position_of(snapshot.lsn).filter(|_| is_settled) {
+                return Ok((snapshot, at, released.catalog.clone()));
             }
         }
-        Ok(summed)
+        Err(Interruption::Reconnect("its tables are changing; try again".into()))
+    }
+
+    async fn sum(
+        &self,
+        SlotSnapshot { snapshot, source, .. }: &SlotSnapshot,
+        catalog: &Catalog,
+        table: &Table,
+    ) -> Result<Summed> {
+        let with_rows = catalog.tables.values().filter(|it| it.id == table.id && it.schema.can_stream());
+        let targets = with_rows.map(|it| Target::new(it.id, it.schema.clone())).collect();
+        let mut copier = Copier::start(&self.shell.env, source, snapshot, targets, READERS);
+        let (mut summed, mut scratch) = Default::default();
+        loop {
+            match copier.next().await? {
+                Copied::Measured(_) | Copied::Piece(_) => {}
+                Copied::Rows(run) => positioned(Lsn::ZERO, &run.unpack()?).try_for_each(|change| {
+                    change.and_then(|(_, change)| add_row(&mut summed, table, (change.key, change.row), &mut scratch))
+                })?,
+                Copied::Failed(_, Failure::Altered(reason) | Failure::Unfit(Obstacle { reason, .. })) => {
+                    return Err(Interruption::Reconnect(format!("cannot read table {}: {reason}", table.name)));
+                }
+                Copied::Done => return Ok(summed),
+            }
+        }
     }
 }
 

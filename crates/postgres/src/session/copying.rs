@@ -1,18 +1,25 @@
-//! A copy travels as one large transaction, which fills new tables and swaps them for the old ones. So
-//! replicas stage it as it comes, those that had tables go on answering from them until its commit, an
-//! interrupted copy is simply aborted, and its rows lie below every change that follows.
+//! The copy of all tables, with which a slot begins. It travels as one large transaction, which fills new tables and
+//! swaps them for the old ones. So replicas stage it as it comes, those that had tables go on answering from them
+//! until its commit, an interrupted copy is simply aborted, and its rows lie below every change that follows.
+//!
+//! A table that cannot be read is left for [a copy of its own](super::table_copies), or set aside.
+
+use std::collections::BTreeMap;
 
 use freshet_net::status::CopyProgress;
-use freshet_types::{Lsn, Run};
+use freshet_types::Lsn;
 use tracing::info;
 
 use super::{Outlet, Phase, Session};
-use crate::source::copy::{Copied, Copier, connect_at};
+use crate::source::copy::{Copied, Copier, Failure, Target, connect_at};
+use crate::source::poller::{CatalogPoller, Mailbox};
 use crate::source::slot::Slot;
-use crate::source::{Connection, catalog, preflight};
+use crate::source::{Connection, catalog, preflight, publication};
 use crate::translate::schema::TableSchema;
-use crate::translate::{Replicated, Sequencer};
+use crate::translate::{Catalog, Replicated, Rows, Sequencer, report};
 use crate::{Interruption, Result};
+
+const READERS: usize = 4;
 
 /// Returns the start of a new slot, which is where the sequencer then stands.
 pub(super) async fn copy(
@@ -23,13 +30,24 @@ pub(super) async fn copy(
 ) -> Result<Lsn> {
     // First, so that the source keeps nothing for us while we wait for a person.
     slot.clear().await?;
-    let mut sql = Connection::for_sql(&session.source.server).await?;
-    let tables = preflight::check_tables(&mut sql, &session.source, log.catalog().origin.is_none()).await?;
+    let (source, is_first) = (&session.source, log.catalog().origin.is_none());
+    let mut sql = Connection::for_sql(&source.server).await?;
+    let tables = preflight::check_tables(&mut sql, source, is_first).await?;
+    let tables = tables.into_iter().map(|table| (table.oid, table)).collect();
+    outlet.meanwhile(log, publication::create(&mut sql, source, &tables)).await??;
+    let publication = publication::oid(&mut sql, source).await?;
+    drop(sql);
 
     let origin = Some(log.position());
     let catalog = log.catalog_mut();
-    (catalog.origin, catalog.timeline) = (origin, None);
-    let copied = copy_tables(session, slot, &tables, log, outlet).await;
+    (catalog.origin, catalog.timeline, catalog.publication) = (origin, None, publication);
+    // Its readings are not needed yet, but a table that loses its key must leave the publication at once.
+    let unread = Mailbox::default();
+    let poller = CatalogPoller::start(source, &Catalog { publication, ..Catalog::default() }, &unread).await?;
+    let copied = tokio::select! {
+        copied = copy_tables(session, slot, log, outlet) => copied,
+        Err(interruption) = poller.run() => Err(interruption),
+    };
     if let Err(Interruption::Setup(_)) = copied {
         slot.clear().await?;
     }
@@ -39,42 +57,50 @@ pub(super) async fn copy(
 async fn copy_tables(
     Session { env, source, status, .. }: &Session,
     slot: &mut Slot<'_>,
-    published: &[TableSchema],
     log: &mut Sequencer,
     outlet: &mut Outlet,
 ) -> Result<()> {
     *status.phase.lock() = Phase::AwaitingSnapshot;
-    let (start, snapshot) = outlet.meanwhile(log, slot.create(published)).await??;
-    let oids: Vec<_> = published.iter().map(|table| table.oid).collect();
-    let schemas = catalog::schemas(&mut connect_at(source, &snapshot).await?, source, &oids).await?;
-    if !schemas.iter().all(TableSchema::is_keyed) {
-        return Err(Interruption::Recopy("a table lost its key as the copy began".into()));
-    }
-    let tables: Vec<_> =
-        schemas.into_iter().map(|definition| Replicated::new(log.new_table_id(), definition)).collect();
+    let (start, snapshot) = outlet.meanwhile(log, slot.create()).await??;
+    let schemas = catalog::schemas(&mut connect_at(source, &snapshot).await?, source).await?;
+    let replicated = |schema: TableSchema| {
+        let rows =
+            if schema.can_stream() { Rows::Current } else { Rows::Stale("it has only now been published".into()) };
+        (schema.oid, Replicated::new(log.new_table_id(), schema, rows))
+    };
+    let mut tables: BTreeMap<_, _> = schemas.into_iter().map(replicated).collect();
+    let readable = tables.values().filter(|table| table.schema.can_stream());
+    let targets = readable.map(|table| Target::new(table.id, table.schema.clone())).collect();
 
-    let mut copy = outlet.meanwhile(log, Copier::start(env, source, &snapshot, &tables)).await??;
-    let (xid, mut progress) = (log.begin(), CopyProgress { copied_bytes: 0, total_bytes: copy.total_bytes });
-    info!(tables = tables.len(), bytes = copy.total_bytes, at = %start, "copying from the source");
-    *status.phase.lock() = Phase::Copying(progress);
-    while let Some(copied) = outlet.meanwhile(log, copy.next()).await?? {
-        match copied {
+    let mut copier = Copier::start(env, source, &snapshot, targets, READERS);
+    let (xid, mut progress) = (log.begin(), CopyProgress { copied_bytes: 0, total_bytes: 0 });
+    loop {
+        *status.phase.lock() = Phase::Copying(progress);
+        match outlet.meanwhile(log, copier.next()).await?? {
+            Copied::Measured(bytes) => {
+                info!(tables = tables.len(), bytes, at = %start, "copying from the source");
+                progress.total_bytes = bytes;
+            }
             Copied::Rows(run) => drop(log.add_run(xid, run)),
             Copied::Piece(bytes) => progress.copied_bytes += bytes,
+            Copied::Failed(oid, failure) => {
+                let table = tables.get_mut(&oid).expect("only these are read");
+                table.id = log.new_table_id();
+                table.rows = match failure {
+                    Failure::Altered(why) => Rows::Stale(format!("it changed during the last copy: {why}")),
+                    Failure::Unfit(obstacle) => Rows::Unfit(obstacle),
+                };
+            }
+            Copied::Done => break,
         }
-        *status.phase.lock() = Phase::Copying(progress);
         outlet.send_if_full(log).await?;
     }
 
-    // The readers named columns as the snapshot did, and got whatever had those names by then.
-    let now = catalog::schemas(&mut outlet.sql, source, &oids).await?;
-    for Replicated { definition, .. } in &tables {
-        definition.check_successor(now.iter().find(|now| now.oid == definition.oid))?;
-    }
-    let swap = log.catalog_mut().replace_tables(tables, slot.timeline);
-    for changes in swap {
-        log.add_run(xid, Run::pack(&changes)?);
-    }
+    tables.values().for_each(report);
+    let catalog = log.catalog_mut();
+    (catalog.tables, catalog.timeline) = (tables, Some(slot.timeline));
+    let swap = log.catalog_changes();
+    log.add_changes(xid, &swap);
     log.commit(xid);
     log.restart_at(start);
     info!("the copy is whole");

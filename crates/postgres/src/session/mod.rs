@@ -6,6 +6,7 @@
 mod copying;
 mod outlet;
 mod streaming;
+mod table_copies;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -19,15 +20,15 @@ pub(crate) use outlet::{DELIVERIES_QUEUED_MAX, Delivery};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, watch};
 
-use crate::source::catalog::CatalogPoller;
 use crate::source::gatherer::Gatherer;
+use crate::source::poller::{CatalogPoller, Mailbox};
 use crate::source::position_limit::PositionLimit;
 use crate::source::prober::Probe;
-use crate::source::schema_check::SchemaCheck;
 use crate::source::slot::Slot;
 use crate::source::{Connection, hosts, in_time, preflight, prober, walsender};
 use crate::translate::{Catalog, Sequencer, Translator};
 use crate::{Interruption, Result, Source};
+use streaming::Streaming;
 
 /// Nearly a minute's worth.
 const PROBES_QUEUED_MAX: usize = 1024;
@@ -99,8 +100,8 @@ impl Session {
         let (probes, probed) = mpsc::channel(PROBES_QUEUED_MAX);
         tokio::select! {
             ended = hosts::watch_for_promotion(&self.source.server, slot.timeline) => ended,
-            ended = prober::run(&self.env, &self.source, probes.clone(), &self.status.retained_bytes) => ended,
-            ended = self.follow(slot, log, Outlet::new(sql, position_limit, self.deliveries.clone()), (probes, probed)) => ended,
+            ended = prober::run(&self.env, &self.source, probes, &self.status.retained_bytes) => ended,
+            ended = self.follow(slot, log, Outlet::new(sql, position_limit, self.deliveries.clone()), probed) => ended,
         }
     }
 
@@ -109,7 +110,7 @@ impl Session {
         mut slot: Slot<'_>,
         mut log: Sequencer,
         mut outlet: Outlet,
-        (probes, probed): (mpsc::Sender<Probe>, mpsc::Receiver<Probe>),
+        probed: mpsc::Receiver<Probe>,
     ) -> Result<Infallible> {
         let confirmed = match log.catalog().timeline.filter(|_| !self.must_copy) {
             None => copying::copy(self, &mut slot, &mut log, &mut outlet).await?,
@@ -119,19 +120,19 @@ impl Session {
                 confirmed
             }
         };
-        let poller = CatalogPoller::start(&self.source, log.catalog()).await?;
-        let guarding = outlet.guard(SchemaCheck::start(&self.source, log.catalog()).await?);
+        let mailbox = Mailbox::default();
+        let poller = CatalogPoller::start(&self.source, log.catalog(), &mailbox).await?;
         let connection = slot.start(log.source_position().last_commit.start).await?;
         *self.status.phase.lock() = Phase::Streaming;
 
         let (gatherer, arrived) = Gatherer::new();
         let mut translator = Translator::new(log);
         translator.resume_at(confirmed);
-        let streaming = streaming::run(&self.source, translator, outlet, arrived, probed);
+        let streaming = Streaming { session: self, translator, outlet, mailbox: &mailbox };
         tokio::select! {
             ended = walsender::run(&self.env, connection, confirmed, gatherer, self.durable.clone()) => ended,
-            (guarded, ended) = async { tokio::join!(guarding, streaming) } => guarded.and(ended),
-            ended = poller.run(probes) => ended,
+            ended = streaming.run(arrived, probed) => ended,
+            ended = poller.run() => ended,
             () = self.status.copy_wanted.notified() => {
                 Err(Interruption::Recopy("a replica needs a base backup, and no other can give one".into()))
             }

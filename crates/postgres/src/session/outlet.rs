@@ -1,5 +1,4 @@
-//! Where frames leave a session. None does before the position limit covers it, and none of the stream's before the
-//! schema check has vouched for it.
+//! Where frames leave a session. None does before the position limit covers it.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -11,7 +10,6 @@ use tokio::time::{Instant, timeout_at};
 use crate::source::Connection;
 use crate::source::position_limit::PositionLimit;
 use crate::source::prober::PERIOD;
-use crate::source::schema_check::SchemaCheck;
 use crate::translate::{Batch, Sequencer};
 use crate::{Interruption, Result};
 
@@ -19,7 +17,7 @@ use crate::{Interruption, Result};
 const FRAME_BYTES: usize = 1 << 20;
 /// Of frames that have left and are not yet durable. A larger one travels alone.
 const IN_FLIGHT_BYTES_MAX: usize = 16 << 20;
-/// Those that are waiting share one look at the catalog, and one sync.
+/// Those that are waiting share one sync.
 pub(crate) const DELIVERIES_QUEUED_MAX: usize = 64;
 const RUNNING_PERIOD: Duration = Duration::from_secs(1);
 
@@ -47,25 +45,6 @@ impl Outlet {
         Outlet { sql, current_at: None, position_limit, memory, deliveries, sent_at: now, listed_at: now }
     }
 
-    /// Later frames pass the schema check, in the future that is returned. That ends once the outlet is dropped and
-    /// the last of them has passed.
-    pub fn guard<'a>(&mut self, mut schema_check: SchemaCheck<'a>) -> impl Future<Output = Result<()>> + use<'a> {
-        let (entrance, mut waiting) = mpsc::channel(DELIVERIES_QUEUED_MAX);
-        let exit = std::mem::replace(&mut self.deliveries, entrance);
-        async move {
-            let mut group = Vec::new();
-            while waiting.recv_many(&mut group, DELIVERIES_QUEUED_MAX).await > 0 {
-                let committed: Vec<_> = group.iter().flat_map(|it| &it.batch.committed).map(|it| it.xid).collect();
-                schema_check.check_after(&committed).await?;
-                for delivery in group.drain(..) {
-                    exit.send(delivery).await.map_err(|_| stopping())?;
-                }
-                schema_check.rest().await;
-            }
-            Ok(())
-        }
-    }
-
     pub async fn send(&mut self, log: &mut Sequencer) -> Result<()> {
         if self.listed_at.elapsed() >= RUNNING_PERIOD {
             self.listed_at = Instant::now();
@@ -78,6 +57,10 @@ impl Outlet {
         let sent = self.deliveries.send(Delivery { batch, current_at: self.current_at.take(), _memory }).await;
         self.sent_at = Instant::now();
         sent.map_err(|_| stopping())
+    }
+
+    pub async fn send_unless_empty(&mut self, log: &mut Sequencer) -> Result<()> {
+        if log.unsent_bytes() > 0 { self.send(log).await } else { Ok(()) }
     }
 
     pub async fn send_if_full(&mut self, log: &mut Sequencer) -> Result<()> {

@@ -1,94 +1,102 @@
-//! Drives the translator: feeds it the sender's messages, finds the answers to its questions, and tells it
-//! what the probes found once the stream has come to them.
+//! Drives the translator: feeds it the sender's messages, the readings of the catalog and the rows of copies, finds
+//! the answers to its questions, and tells it the time once the stream has come to a probe.
 
 use std::convert::Infallible;
 
 use bytes::Bytes;
 use tokio::sync::mpsc;
 
-use super::Outlet;
-use crate::source::prober::{Finding, Probe};
-use crate::source::{Connection, catalog, xact_status};
+use super::table_copies::TableCopies;
+use super::{Outlet, Session};
+use crate::Result;
+use crate::source::poller::Mailbox;
+use crate::source::prober::Probe;
+use crate::source::xact_status;
 use crate::translate::pgoutput::{Message, Parser};
 use crate::translate::{Question, Translator};
-use crate::{Result, Source};
 
-pub(super) async fn run(
-    source: &Source,
-    mut translator: Translator,
-    mut outlet: Outlet,
-    mut arrived: mpsc::Receiver<Vec<Bytes>>,
-    mut probed: mpsc::Receiver<Probe>,
-) -> Result<Infallible> {
-    let (mut parser, mut awaited) = (Parser::default(), None::<Probe>);
-    loop {
-        let input = async {
-            tokio::select! {
-                Some(batch) = arrived.recv() => batch,
-                probe = probed.recv(), if awaited.is_none() => {
-                    awaited = probe;
-                    Vec::new()
-                }
-            }
-        };
-        let batch = outlet.meanwhile(&mut translator.log, input).await?;
-        let messages = batch.iter().map(|bytes| Ok(parser.parse(bytes)?)).collect::<Result<Vec<_>>>()?;
-        translate(source, &mut translator, &mut outlet, &messages).await?;
-
-        while let Some(probe) = awaited.take_if(|probe| probe.lsn <= translator.log.source_position().passed) {
-            match probe.finding {
-                Finding::Time(instant, time) => {
-                    outlet.current_at = Some(instant);
-                    translator.log.heartbeat(time);
-                }
-                Finding::TableSchema(definition) => translator.catch_up_with(*definition),
-            }
-            awaited = probed.try_recv().ok();
-        }
-        if translator.log.unsent_bytes() > 0 {
-            outlet.send(&mut translator.log).await?;
-        }
-    }
+pub(super) struct Streaming<'a> {
+    pub session: &'a Session,
+    pub translator: Translator,
+    pub outlet: Outlet,
+    pub mailbox: &'a Mailbox,
 }
 
-async fn translate(
-    source: &Source,
-    translator: &mut Translator,
-    outlet: &mut Outlet,
-    mut messages: &[Message<'_>],
-) -> Result<()> {
-    translator.forget_statuses();
-    while let [message, rest @ ..] = messages {
-        match translator.take(message) {
-            Ok(None) => messages = rest,
-            Ok(Some(question)) => answer(source, &mut outlet.sql, translator, question, rest).await?,
-            Err(interruption) => return outlet.send(&mut translator.log).await.and(Err(interruption)),
-        }
-        outlet.send_if_full(&mut translator.log).await?;
-    }
-    Ok(())
-}
+impl Streaming<'_> {
+    pub async fn run(
+        mut self,
+        mut arrived: mpsc::Receiver<Vec<Bytes>>,
+        mut probed: mpsc::Receiver<Probe>,
+    ) -> Result<Infallible> {
+        let (mut parser, mut awaited) = (Parser::default(), None::<Probe>);
+        let mut copies = TableCopies::new(&self.session.env, &self.session.source);
+        loop {
+            let (mut batch, mut copied) = (Vec::new(), None);
+            let input = async {
+                tokio::select! {
+                    Some(messages) = arrived.recv() => batch = messages,
+                    () = self.mailbox.filled.notified() => {}
+                    next = copies.next() => copied = next,
+                    probe = probed.recv(), if awaited.is_none() => awaited = probe,
+                }
+            };
+            self.outlet.meanwhile(&mut self.translator.log, input).await?;
+            self.translator.learn_catalog(&mut self.mailbox.readings.lock());
+            let messages = batch.iter().map(|bytes| Ok(parser.parse(bytes)?)).collect::<Result<Vec<_>>>()?;
+            self.translate(&messages).await?;
+            if self.translator.lacks_reading() {
+                self.mailbox.wanted.notify_one();
+            }
 
-/// One round trip also settles the subtransactions of the messages that are still `to_come`.
-async fn answer(
-    source: &Source,
-    sql: &mut Connection,
-    translator: &mut Translator,
-    question: Question,
-    to_come: &[Message<'_>],
-) -> Result<()> {
-    match question {
-        Question::Statuses(mut subxids) => {
-            subxids.extend(
-                to_come.iter().filter_map(|it| if let Message::Change(subxid, _) = it { *subxid } else { None }),
-            );
-            subxids.dedup();
-            translator.learn_statuses(xact_status::so_far(sql, &subxids).await?);
-            Ok(())
+            let Streaming { translator, outlet, .. } = &mut self;
+            if let Some(copied) = copied {
+                copies.take(copied, translator, &mut outlet.sql).await?;
+            }
+            copies.tend(translator, &mut outlet.sql).await?;
+            while let Some(probe) = awaited.take_if(|probe| probe.lsn <= translator.log.source_position().passed) {
+                outlet.current_at = Some(probe.instant);
+                translator.log.heartbeat(probe.time);
+                awaited = probed.try_recv().ok();
+            }
+            translator.log.commit_catalog();
+            outlet.send_unless_empty(&mut translator.log).await?;
         }
-        Question::Outcome { xid, subxids, tables } => {
-            let statuses = xact_status::after_commit(sql, xid, &subxids).await?;
-            translator.learn_outcome(xid, statuses, &tables, &catalog::schemas(sql, source, &tables).await?)
+    }
+
+    async fn translate(&mut self, mut messages: &[Message<'_>]) -> Result<()> {
+        self.translator.forget_statuses();
+        while let [message, rest @ ..] = messages {
+            match self.translator.take(message) {
+                Ok(None) => messages = rest,
+                Ok(Some(question)) => self.answer(question, rest).await?,
+                Err(interruption) => return self.outlet.send(&mut self.translator.log).await.and(Err(interruption)),
+            }
+            self.outlet.send_if_full(&mut self.translator.log).await?;
         }
+        Ok(())
+    }
+
+    /// One round trip also settles the subtransactions of the messages that are still `to_come`.
+    async fn answer(&mut self, question: Question, to_come: &[Message<'_>]) -> Result<()> {
+        let Streaming { translator, outlet, mailbox, .. } = self;
+        match question {
+            Question::Statuses(mut subxids) => {
+                subxids.extend(
+                    to_come.iter().filter_map(|it| if let Message::Change(subxid, _) = it { *subxid } else { None }),
+                );
+                subxids.dedup();
+                translator.learn_statuses(xact_status::so_far(&mut outlet.sql, &subxids).await?);
+            }
+            Question::Outcome { xid, subxids } => {
+                translator.learn_outcome(xid, xact_status::after_commit(&mut outlet.sql, xid, &subxids).await?);
+            }
+            Question::Catalog => {
+                mailbox.wanted.notify_one();
+                outlet.send_unless_empty(&mut translator.log).await?;
+                outlet.meanwhile(&mut translator.log, mailbox.filled.notified()).await?;
+                translator.learn_catalog(&mut mailbox.readings.lock());
+            }
+        }
+        Ok(())
     }
 }

@@ -1,15 +1,21 @@
--- Changes with any catalog row that schemas.sql reads for $TABLES. With it go the transactions that it cannot see.
+-- Changes with any catalog row that schemas.sql reads, given that it found $TABLES. With it goes its snapshot.
 PREPARE fingerprint AS
-SELECT json_build_array(
-    concat(count(*), ' ', sum(hashint8(xmin::text::int8))),
-    pg_snapshot_xmax(pg_current_snapshot())::text::int8,
-    ARRAY(SELECT pg_snapshot_xip(pg_current_snapshot())::text::int8)
-) FROM (
-    SELECT xmin FROM pg_class WHERE oid = ANY ($TABLES::oid[] || $HEAPS::oid[])
-    UNION ALL SELECT xmin FROM pg_attribute WHERE attrelid = ANY ($TABLES::oid[]) AND attnum > 0
-    UNION ALL SELECT xmin FROM pg_constraint WHERE conrelid = ANY ($TABLES::oid[])
-    UNION ALL SELECT xmin FROM pg_inherits
-    UNION ALL SELECT xmin FROM pg_namespace
-    UNION ALL SELECT xmin FROM pg_publication WHERE pubname = $PUBLICATION
-    UNION ALL SELECT xmin FROM pg_publication_rel WHERE prrelid = ANY ($TABLES::oid[])
-) AS versions
+WITH class AS (
+    SELECT oid, xmin, relkind FROM pg_class WHERE relkind IN ('r', 'p', 'f', 'c') AND relpersistence <> 't'
+)
+SELECT json_build_array(concat(count(*), ' ', sum(hashint8extended(version::text::int8, id::int8))), $SNAPSHOT)
+FROM (
+    SELECT oid, xmin FROM class
+    UNION ALL SELECT attrelid, xmin FROM pg_attribute
+        WHERE attrelid = ANY ($TABLES::oid[] || ARRAY(SELECT oid FROM class WHERE relkind = 'c')) AND attnum > 0
+    UNION ALL SELECT indexrelid, xmin FROM pg_index WHERE indisunique AND indrelid = ANY ($TABLES::oid[])
+    UNION ALL SELECT inhrelid, xmin FROM pg_inherits
+    UNION ALL SELECT oid, xmin FROM pg_enum
+    UNION ALL SELECT oid, xmin FROM pg_namespace
+    UNION ALL SELECT oid, xmin FROM pg_publication
+    UNION ALL SELECT oid, xmin FROM pg_publication_rel
+    UNION ALL SELECT oid, xmin FROM $LISTED_SCHEMAS AS listed
+    UNION ALL SELECT roleid, xmin FROM pg_auth_members
+    UNION ALL SELECT oid, (rolsuper::int + 2 * rolbypassrls::int + 4 * rolinherit::int)::text::xid
+        FROM pg_roles WHERE rolname = current_user
+) AS versions (id, version)

@@ -9,7 +9,7 @@ use postgres_protocol::message::frontend;
 use super::Connection;
 use crate::{Interruption, Result};
 
-const SETTINGS: [(&str, &str); 17] = [
+const SETTINGS: [(&str, &str); 18] = [
     ("application_name", "freshet"),
     ("client_encoding", "UTF8"),
     ("DateStyle", "ISO"),
@@ -18,6 +18,7 @@ const SETTINGS: [(&str, &str); 17] = [
     ("bytea_output", "hex"),
     ("extra_float_digits", "3"),
     ("search_path", "pg_catalog"),
+    ("default_transaction_isolation", "read committed"),
     ("default_transaction_read_only", "off"),
     ("synchronous_commit", "local"),
     // A policy that would hide rows from the copy is then an error.

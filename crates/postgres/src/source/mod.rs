@@ -7,14 +7,16 @@ mod failover;
 pub(crate) mod gatherer;
 pub(crate) mod hosts;
 mod login;
+pub(crate) mod poller;
 pub(crate) mod position_limit;
 pub(crate) mod preflight;
 pub(crate) mod prober;
-pub(crate) mod schema_check;
+pub(crate) mod publication;
 pub(crate) mod slot;
 pub(crate) mod wal;
 pub(crate) mod walsender;
 mod wire;
+pub(crate) mod writers;
 pub(crate) mod xact_status;
 
 pub use failover::failover_risks;

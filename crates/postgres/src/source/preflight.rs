@@ -1,40 +1,40 @@
-//! Finds everything that must change on the source before it can be followed, and says how. It changes
-//! nothing itself. In particular no table is published until it has passed: PostgreSQL refuses to update
-//! a published table that has no replica identity.
+//! Finds everything that must change on the source before it can be followed, and says how. It changes nothing
+//! itself. What is wrong with one table is no such thing: that table is set aside, and the others go ahead.
 
 use freshet_types::TableName;
 use postgres_protocol::escape::escape_literal;
-use tracing::warn;
 
-use super::{Connection, array, catalog};
-use crate::translate::schema::TableSchema;
+use super::{Connection, catalog};
+use crate::translate::schema::{Obstacle, TableSchema};
 use crate::{Interruption, Result, Selection, Source};
 
-/// The tables that would be replicated, or an error that lists what to change.
-pub async fn check(source: &Source) -> Result<Vec<String>> {
+/// Each chosen table, with what would have it set aside. Or an error that lists all that should change.
+pub async fn check(source: &Source) -> Result<Vec<(String, Option<Obstacle>)>> {
     let mut sql = Connection::for_sql(&source.server).await?;
     let mut problems = server_problems(&mut sql, source).await?;
-    let tables = catalog::chosen(&mut sql, source).await?;
-    problems.extend(table_problems(&mut sql, source, &tables).await?);
+    let tables = catalog::schemas(&mut sql, source).await?;
+    problems.extend(publication_problems(&mut sql, source).await?);
+    problems.extend(misspellings(source, &tables));
+    let tables: Vec<_> = tables.into_iter().map(|table| (table.name(), table.obstacle)).collect();
+    if !problems.is_empty() {
+        for (name, Obstacle { reason, remedy }) in tables.iter().filter_map(|(name, it)| Some((name, it.as_ref()?))) {
+            problems.push(format!("table {name} would be set aside, because {reason}: {remedy}"));
+        }
+    }
     verdict(problems)?;
     Connection::for_replication(&source.server).await?;
-    Ok(tables.iter().map(TableSchema::name).collect())
+    Ok(tables)
 }
 
 pub(crate) async fn check_server(sql: &mut Connection, source: &Source) -> Result<()> {
     verdict(server_problems(sql, source).await?)
 }
 
-/// The tables to copy. Once there are replicas, a table without a key is left out unless it was asked for by
-/// name, so that somebody's scratch table does not stop them all.
+/// The chosen tables. Once there are replicas, one that was named and is missing has simply been dropped.
 pub(crate) async fn check_tables(sql: &mut Connection, source: &Source, is_first: bool) -> Result<Vec<TableSchema>> {
-    let mut tables = catalog::chosen(sql, source).await?;
-    if !is_first && !matches!(source.selection, Selection::Tables(_)) {
-        for table in tables.extract_if(.., |table| !table.is_keyed()) {
-            warn!("replicas do without {}", key_problems(&table).join("; "));
-        }
-    }
-    verdict(table_problems(sql, source, &tables).await?).map(|()| tables)
+    let (tables, mut problems) = (catalog::schemas(sql, source).await?, publication_problems(sql, source).await?);
+    problems.extend(misspellings(source, &tables).into_iter().filter(|_| is_first));
+    verdict(problems).map(|()| tables)
 }
 
 fn verdict(problems: Vec<String>) -> Result<()> {
@@ -43,39 +43,19 @@ fn verdict(problems: Vec<String>) -> Result<()> {
 
 async fn server_problems(sql: &mut Connection, source: &Source) -> Result<Vec<String>> {
     let query = include_str!("server-problems.sql").replace("$SLOT", &escape_literal(&source.slot));
-    sql.ask(&query.replace("$IS_OURS", &(!matches!(source.selection, Selection::Publication(_))).to_string())).await
+    sql.ask(&query.replace("$IS_OURS", &source.owns_publication().to_string())).await
 }
 
-async fn table_problems(sql: &mut Connection, source: &Source, tables: &[TableSchema]) -> Result<Vec<String>> {
-    let mut problems: Vec<String> = tables.iter().flat_map(key_problems).collect();
-    if let Selection::Tables(names) = &source.selection {
-        let is_found = |name: &TableName| tables.iter().any(|table| table.name() == name.to_string());
-        let missing = names.iter().filter(|name| !TableName::parse(name).as_ref().is_some_and(is_found));
-        problems.extend(missing.map(|name| format!("there is no permanent table {name}; correct --tables")));
-    }
-    let heaps = tables.iter().flat_map(|table| &table.heaps).map(|heap| heap.oid);
-    let is_ours = !matches!(source.selection, Selection::Publication(_));
-    let query = include_str!("table-problems.sql")
-        .replace("$TABLES", &array(tables.iter().map(|table| table.oid)))
-        .replace("$HEAPS", &array(heaps))
-        .replace("$IS_OURS", &is_ours.to_string())
+async fn publication_problems(sql: &mut Connection, source: &Source) -> Result<Vec<String>> {
+    let query = include_str!("publication-problems.sql")
+        .replace("$IS_OURS", &source.owns_publication().to_string())
         .replace("$PUBLICATION", &escape_literal(source.publication()));
-    problems.extend(sql.ask_patiently::<Vec<String>>(&query).await?);
-    Ok(problems)
+    sql.ask(&query).await
 }
 
-fn key_problems(table: &TableSchema) -> Vec<String> {
-    let name = table.name();
-    if table.key.is_empty() {
-        return vec![format!(
-            "table {name}, which has no primary key, or one that is deferrable or generated: \
-             run ALTER TABLE {name} ADD PRIMARY KEY (...), or leave it out with --tables"
-        )];
-    }
-    let unnamed = table.heaps.iter().filter(|heap| !heap.logs_key).map(|heap| &heap.name);
-    unnamed
-        .map(|name| {
-            format!("table {name}, which does not log its primary key: run ALTER TABLE {name} REPLICA IDENTITY DEFAULT")
-        })
-        .collect()
+fn misspellings(source: &Source, tables: &[TableSchema]) -> Vec<String> {
+    let Selection::Tables(names) = &source.selection else { return Vec::new() };
+    let is_found = |name: &TableName| tables.iter().any(|table| table.name() == name.to_string());
+    let missing = names.iter().filter(|name| !TableName::parse(name).as_ref().is_some_and(is_found));
+    missing.map(|name| format!("there is no permanent table {name}; correct --tables")).collect()
 }

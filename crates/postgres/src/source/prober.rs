@@ -17,22 +17,17 @@ use tokio::time::Instant;
 use tracing::warn;
 
 use super::{Connection, wal};
-use crate::translate::schema::TableSchema;
 use crate::{Result, Source};
 
 pub(crate) const PERIOD: Duration = Duration::from_millis(50);
 /// The first warning is at this much, and each further one at twice the last.
 const RETAINED_BYTES_NOTABLE: u64 = 10_000_000_000;
 
-/// Something that was true of the source when its WAL ended at `lsn`.
+/// The source's WAL ended at `lsn` no earlier than this moment, which is by our own clocks.
 pub(crate) struct Probe {
     pub lsn: Lsn,
-    pub finding: Finding,
-}
-
-pub(crate) enum Finding {
-    Time(Instant, Timestamp),
-    TableSchema(Box<TableSchema>),
+    pub instant: Instant,
+    pub time: Timestamp,
 }
 
 /// `retained_bytes` is kept up to date with the WAL that our slot holds on the source.
@@ -53,12 +48,12 @@ pub(crate) async fn run(
     );
     let (mut last_inserted, mut last_flushed, mut alarm) = (Lsn::ZERO, Lsn::ZERO, Alarm::default());
     loop {
-        let finding = Finding::Time(Instant::now(), env.clock.now());
+        let (instant, time) = (Instant::now(), env.clock.now());
         let (inserted, flushed, retained): (String, String, Option<u64>) = sql.ask(&query).await?;
         let (inserted, flushed, retained): (_, Lsn, _) =
             (wal::end_of_last_record(inserted.parse()?), flushed.parse()?, retained.unwrap_or(0));
         // With this many waiting, the stream is so far behind that one fewer tells nobody less.
-        let _ = probes.try_send(Probe { lsn: inserted, finding });
+        let _ = probes.try_send(Probe { lsn: inserted, instant, time });
 
         // The WAL writer stops at the end of a page, within a record that the sender then cannot pass.
         let is_stopped_at_a_page = flushed == last_flushed && flushed.0 % wal::PAGE_BYTES == 0;

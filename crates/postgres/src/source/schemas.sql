@@ -1,51 +1,123 @@
--- The schemas of the tables in $OIDS, as published by $PUBLICATION. It reads only catalogs, and so waits for no lock.
-WITH RECURSIVE parts (root, oid) AS (
-    SELECT oid, oid FROM pg_class WHERE oid = ANY ($OIDS::oid[])
+-- The schemas of the tables for which $IS_CHOSEN holds, and of those beneath them. It reads only catalogs, and so
+-- waits for no lock.
+WITH RECURSIVE publication AS (
+    SELECT oid, xmin, to_jsonb(pg_publication) AS settings, pubname, puballtables, pubviaroot,
+           pubinsert AND pubupdate AND pubdelete AND pubtruncate AS is_complete
+    FROM pg_publication WHERE pubname = $PUBLICATION
+), candidate AS (
+    SELECT class.oid, class.xmin, nspname, relname, relkind, relpersistence, relispartition, relnamespace, reltype,
+           relfilenode, relnatts, relowner, relreplident, relrowsecurity, format('%I.%I', nspname, relname) AS name
+    FROM pg_class AS class JOIN pg_namespace AS schema ON schema.oid = relnamespace
+    WHERE relkind IN ('r', 'p', 'f') AND relpersistence <> 't' AND nspname NOT IN ('pg_catalog', 'information_schema')
+), link AS (
+    SELECT inhparent AS parent, inhrelid AS child, pg_inherits.xmin, relispartition AS is_partition
+    FROM pg_inherits JOIN candidate ON oid = inhrelid WHERE NOT inhdetachpending
+), lineage (oid, ancestor, links) AS (
+    -- Each table with itself, and with the partitioned tables above it.
+    SELECT oid, oid, '' FROM candidate
     UNION ALL
-    SELECT root, inhrelid
-    FROM parts JOIN pg_class USING (oid) JOIN pg_inherits ON inhparent = parts.oid
-    WHERE relkind = 'p'
-), heaps AS (
-    SELECT root, json_agg(json_build_object(
-        'oid', oid::int8,
-        'name', oid::regclass,
-        'file', relfilenode::int8,
-        'logs_key', relreplident IN ('d', 'f')
-            OR EXISTS (SELECT FROM pg_index WHERE indrelid = parts.oid AND indisprimary AND indisreplident)
-    ) ORDER BY oid) AS heaps
-    FROM parts JOIN pg_class USING (oid)
-    WHERE relkind = 'r'
-    GROUP BY root
+    SELECT oid, parent, links || ' ' || xmin FROM lineage JOIN link ON child = ancestor AND is_partition
+), listing AS (
+    SELECT listing.oid, prrelid, to_jsonb(listing) AS settings
+    FROM pg_publication_rel AS listing JOIN publication ON prpubid = publication.oid
+), membership (oid, way, is_listed, is_filtered) AS (
+    SELECT lineage.oid, concat('table ', listing.oid, links), links = '',
+           coalesce(settings ->> 'prqual', settings ->> 'prattrs') IS NOT NULL
+    FROM lineage JOIN listing ON prrelid = ancestor WHERE settings ->> 'prexcept' IS DISTINCT FROM 'true'
+    UNION ALL
+    -- Moving a table to another schema writes the row of its type.
+    SELECT lineage.oid, concat('schema ', listed.oid, ' ', row_type.xmin, links), false, false
+    FROM lineage JOIN candidate ON candidate.oid = ancestor JOIN pg_type AS row_type ON row_type.oid = reltype
+    JOIN $LISTED_SCHEMAS AS listed ON pnnspid = relnamespace JOIN publication ON pnpubid = publication.oid
+    UNION ALL
+    SELECT candidate.oid, 'all tables', false, false FROM candidate, publication
+    WHERE puballtables AND candidate.oid NOT IN (SELECT lineage.oid FROM lineage JOIN listing ON prrelid = ancestor)
+), memberships AS (
+    SELECT membership.oid, array_agg(concat(way, ' of ', publication.xmin) ORDER BY way) AS ways,
+           bool_or(is_listed) AS is_listed, bool_or(is_filtered) AS is_filtered
+    FROM membership, publication GROUP BY membership.oid
+), excluded AS (
+    SELECT lineage.oid FROM lineage JOIN candidate ON candidate.oid = ancestor WHERE $IS_EXCLUDED
+), chosen (oid) AS (
+    SELECT oid FROM candidate LEFT JOIN memberships USING (oid)
+    WHERE relkind <> 'f' AND relpersistence = 'p' AND $IS_CHOSEN AND oid NOT IN (TABLE excluded)
+    UNION
+    SELECT child FROM chosen JOIN link ON parent = oid WHERE child NOT IN (TABLE excluded)
+), children AS (
+    SELECT parent AS oid, json_agg(json_build_array(child::int8, xmin::text::int8) ORDER BY child) AS children,
+           min(child::regclass::text) FILTER (WHERE child IN (TABLE excluded)) AS excluded_child
+    FROM link GROUP BY parent
+), type_within (type, part) AS (
+    SELECT DISTINCT atttypid, atttypid FROM chosen JOIN pg_attribute ON attrelid = oid
+    WHERE atttypid >= 16384 AND $IS_ASKED
+    UNION
+    SELECT type, inner_type FROM type_within JOIN pg_type ON pg_type.oid = part, LATERAL (
+        VALUES (typbasetype), (typelem)
+        UNION ALL SELECT rngsubtype FROM pg_range WHERE part IN (rngtypid, rngmultitypid)
+        UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid
+    ) AS within (inner_type) WHERE inner_type >= 16384
+), type_parts AS (
+    SELECT type, json_agg(json_build_array(name, written_by::text::int8) ORDER BY name) AS parts
+    FROM type_within JOIN pg_type ON pg_type.oid = part, LATERAL (
+        SELECT 'label ' || oid, xmin FROM pg_enum WHERE enumtypid = part
+        UNION ALL
+        SELECT concat('field ', attrelid, ' ', attnum, ' of ', count(*) OVER ()), xmin
+        FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0
+    ) AS parts (name, written_by) GROUP BY type
 )
-SELECT coalesce(json_agg(shape ORDER BY oid), '[]') FROM (
+SELECT coalesce(json_agg(described ORDER BY oid), '[]') FROM (
     SELECT
-        class.oid::int8,
+        oid::int8,
         nspname AS schema,
         relname AS table,
+        candidate.xmin::text::int8 AS altered_by,
+        CASE WHEN relkind <> 'p' THEN relfilenode::int8 END AS file,
         coalesce(columns, '[]') AS columns,
-        coalesce(histories, '[]') AS histories,
         relnatts AS columns_numbered,
-        ARRAY(SELECT array_position(numbers, number) - 1 FROM unnest(conkey) AS number WHERE conkey <@ numbers) AS key,
-        relkind = 'p' AS is_partitioned,
-        coalesce(heaps, '[]') AS heaps,
-        concat(key.oid, ' ', publication.xmin, to_json(publication), to_json(membership)) AS terms
-    FROM pg_class AS class
-    JOIN pg_namespace AS schema ON schema.oid = relnamespace
+        coalesce(key, '{}') AS key,
+        coalesce(key_oid::int8, 0) AS key_oid,
+        relreplident = 'f' AS logs_whole_rows,
+        coalesce(children, '[]') AS children,
+        coalesce(ways, '{}') AS memberships,
+        coalesce(is_listed, false) AS is_listed,
+        ($OBSTACLE) AS obstacle
+    FROM chosen JOIN candidate USING (oid) LEFT JOIN memberships USING (oid) LEFT JOIN children USING (oid)
     CROSS JOIN LATERAL (
         SELECT
-            array_agg(attnum ORDER BY attnum) AS numbers,
+            array_agg(attnum) FILTER (WHERE attgenerated = '') AS numbers,
+            array_agg(attnum) FILTER (WHERE attnotnull) AS not_null,
+            bool_or(attgenerated <> '') AS has_generated,
             json_agg(json_build_object(
-                'name', attname, 'type_oid', atttypid::int8, 'type_modifier', atttypmod
-            ) ORDER BY attnum) AS columns,
-            json_agg(json_build_object(
-                'number', attnum, 'altered_by', xmin::text::int8, 'has_missing_value', atthasmissing
-            ) ORDER BY attnum) AS histories
-        FROM pg_attribute
-        WHERE attrelid = class.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
+                'number', attnum,
+                'name', attname,
+                'type_oid', atttypid::int8,
+                'type_modifier', atttypmod,
+                'collation', CASE WHEN attcollation NOT IN (0, 100) THEN (
+                    SELECT concat(nullif(nspname, 'pg_catalog') || '.', collname)
+                    FROM pg_collation JOIN pg_namespace ON pg_namespace.oid = collnamespace
+                    WHERE pg_collation.oid = attcollation
+                ) END,
+                'altered_by', pg_attribute.xmin::text::int8,
+                'default_oid', CASE WHEN atthasdef THEN (
+                    SELECT pg_attrdef.oid::int8 FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum
+                ) END,
+                'missing', CASE WHEN atthasmissing THEN array_to_string(attmissingval, '') END,
+                'type_parts', coalesce(CASE WHEN atttypid >= 16384 THEN (
+                    SELECT parts FROM type_parts WHERE type = atttypid
+                ) END, '[]')
+            ) ORDER BY attnum) FILTER (WHERE attgenerated = '') AS columns
+        FROM pg_attribute WHERE attrelid = candidate.oid AND attnum > 0 AND NOT attisdropped
     ) AS attributes
-    LEFT JOIN heaps ON root = class.oid
-    LEFT JOIN pg_constraint AS key ON conrelid = class.oid AND contype = 'p' AND NOT condeferrable
-    LEFT JOIN pg_publication AS publication ON pubname = $PUBLICATION
-    LEFT JOIN pg_publication_rel AS membership ON prrelid = class.oid AND prpubid = publication.oid
-    WHERE class.oid = ANY ($OIDS::oid[])
-) AS shape
+    LEFT JOIN LATERAL (
+        -- The replica identity. Under FULL, any index will do that could have been it.
+        SELECT key, coalesce((SELECT pg_constraint.oid FROM pg_constraint
+                              WHERE conrelid = indrelid AND conindid = indexrelid AND contype IN ('p', 'u')),
+                             indexrelid) AS key_oid
+        FROM pg_index, LATERAL (SELECT (indkey::int2[])[0:indnkeyatts - 1] AS key) AS key_columns
+        WHERE indrelid = candidate.oid AND indisunique AND indimmediate AND indisvalid AND indpred IS NULL
+            AND key <@ numbers AND key <@ not_null
+            AND CASE relreplident WHEN 'd' THEN indisprimary WHEN 'i' THEN indisreplident ELSE relreplident = 'f' END
+        ORDER BY indisprimary DESC, indexrelid LIMIT 1
+    ) AS identity ON true
+    WHERE $IS_ASKED
+) AS described

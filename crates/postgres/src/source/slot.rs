@@ -1,4 +1,4 @@
-//! The slot and the publication: all that the decoder keeps on the source.
+//! The slot. With [the publication](super::publication), it is all that the decoder keeps on the source.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -7,12 +7,9 @@ use freshet_types::{DatabaseId, Lsn, Malformed};
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::publication::COMMENT;
 use super::{Connection, hosts, wal};
-use crate::translate::schema::TableSchema;
 use crate::{Interruption, Result, Selection, Source};
-
-/// Marks a publication as ours to drop.
-const COMMENT: &str = "Made by Freshet. `freshet source remove` drops it.";
 
 /// The sole right to make, use and drop the slot, for as long as its connection lasts. The server's own
 /// guard does not cover a copy, during which the slot is idle.
@@ -120,20 +117,8 @@ impl<'a> Slot<'a> {
 
     /// Waits for every transaction that is open on the source. Returns where the slot starts, and the name of a
     /// snapshot of that moment, which lasts only until the connection is next used.
-    pub async fn create(&mut self, tables: &[TableSchema]) -> Result<(Lsn, String)> {
+    pub async fn create(&mut self) -> Result<(Lsn, String)> {
         let name = escape_identifier(&self.source.slot);
-        if !matches!(self.source.selection, Selection::Publication(_)) {
-            let only =
-                |it: &TableSchema| format!("ONLY {}.{}", escape_identifier(&it.schema), escape_identifier(&it.table));
-            let listed = tables.iter().map(only).collect::<Vec<_>>().join(", ");
-            let listed = if tables.is_empty() { listed } else { format!("FOR TABLE {listed}") };
-            let publish = format!(
-                "CREATE PUBLICATION {name} {listed} WITH (publish_via_partition_root);
-                 COMMENT ON PUBLICATION {name} IS {}",
-                escape_literal(COMMENT)
-            );
-            self.connection.execute(&publish).await?;
-        }
         create_slot(&mut self.connection, self.source, &name, Lifetime::Lasting).await
     }
 
@@ -208,7 +193,7 @@ async fn ask_primary_for_running_transactions(source: &Source) -> Infallible {
         while primary.execute("SELECT pg_log_standby_snapshot()").await.is_ok() && wal::push(&mut primary, 0).await? {
             tokio::time::sleep(Duration::from_secs(1)).await;
         }
-        Result::Ok(())
+        Ok::<_, crate::Interruption>(())
     }
     .await;
     std::future::pending().await

@@ -51,14 +51,40 @@ impl Connection {
 
     /// The one value that the query returns, which is JSON.
     pub async fn ask<T: DeserializeOwned>(&mut self, query: &str) -> Result<T> {
-        in_time(self.ask_patiently(query)).await
+        let row = in_time(self.execute(query)).await?;
+        from_json(row.first().filter(|json| !json.is_empty()).map_or("null", String::as_str))
     }
 
-    /// The same for a query that may wait for a lock.
-    pub async fn ask_patiently<T: DeserializeOwned>(&mut self, query: &str) -> Result<T> {
-        let row = self.execute(query).await?;
-        let json = row.first().filter(|json| !json.is_empty()).map_or("null", String::as_str);
-        Ok(serde_json::from_str(json).map_err(|_| Malformed("a query of its catalog gives something else"))?)
+    /// The same for several queries in one message. `T` is a tuple.
+    pub async fn ask_each<T: DeserializeOwned>(&mut self, queries: &str) -> Result<T> {
+        let mut values = Vec::new();
+        in_time(async {
+            self.send_query(queries).await?;
+            while let Some(row) = self.next_row().await? {
+                values.extend(data_row(&row)?.into_iter().map(text));
+            }
+            Ok(())
+        })
+        .await?;
+        from_json(&format!("[{}]", values.join(",")))
+    }
+
+    /// For statements that may well fail. It hands each message of the answer to `take`, and leaves the connection
+    /// ready for more.
+    pub async fn attempt(
+        &mut self,
+        statements: &str,
+        mut take: impl FnMut(u8, &[u8]) -> Result<()>,
+    ) -> Result<Option<Refusal>> {
+        let mut refusal = None;
+        self.send_query(statements).await?;
+        loop {
+            match self.receive_any().await? {
+                (b'Z', _) => return Ok(refusal),
+                (b'E', fields) => refusal = Some(Refusal::from_fields(&fields)),
+                (tag, body) => take(tag, &body)?,
+            }
+        }
     }
 
     /// Returns the last row, if there is one. NULL is an empty string.
@@ -68,7 +94,6 @@ impl Connection {
         while let Some(row) = self.next_row().await? {
             last = row;
         }
-        let text = |datum| if let Datum::Text(text) = datum { String::from_utf8_lossy(text).into() } else { "".into() };
         Ok(data_row(&last)?.into_iter().map(text).collect())
     }
 
@@ -96,8 +121,12 @@ impl Connection {
 
     /// A message's tag and body. After an error from the server, the connection is of no more use.
     pub(super) async fn receive(&mut self) -> Result<(u8, Bytes)> {
+        self.receive_any().await.and_then(unless_error)
+    }
+
+    async fn receive_any(&mut self) -> Result<(u8, Bytes)> {
         loop {
-            if let Some(message) = self.buffered()? {
+            if let Some(message) = self.buffered_any()? {
                 return Ok(message);
             }
             if self.input.capacity() - self.input.len() < READ_BYTES / 4 {
@@ -111,12 +140,15 @@ impl Connection {
 
     /// The next message, if it has arrived whole.
     pub(super) fn buffered(&mut self) -> Result<Option<(u8, Bytes)>> {
+        self.buffered_any()?.map(unless_error).transpose()
+    }
+
+    fn buffered_any(&mut self) -> Result<Option<(u8, Bytes)>> {
         let Some(&[tag, length @ ..]) = self.input.first_chunk::<HEADER_BYTES>() else { return Ok(None) };
         let bytes = (u32::from_be_bytes(length) as usize + 1).max(HEADER_BYTES);
         if bytes > MESSAGE_BYTES_MAX {
             return Err(Interruption::Recopy(format!(
-                "a row takes {bytes} bytes, and a replica holds at most {ROW_BYTES_MAX}; \
-                 shorten it, or leave its table out with --tables"
+                "one row takes {bytes} bytes, and a replica holds at most {ROW_BYTES_MAX}"
             )));
         }
         if self.input.len() < bytes {
@@ -125,18 +157,43 @@ impl Connection {
             return Ok(None);
         }
         let body = self.input.split_to(bytes).freeze().slice(HEADER_BYTES..);
-        if tag == b'E' { Err(complaint(&body)) } else { Ok(Some((tag, body))) }
+        Ok(Some((tag, body)))
     }
 }
 
-fn complaint(fields: &[u8]) -> Interruption {
-    let field = |tag| fields.split(|&byte| byte == 0).find_map(|field| field.strip_prefix(&[tag]));
-    let words: Vec<_> = [b'M', b'H'].into_iter().filter_map(field).map(String::from_utf8_lossy).collect();
-    // The SQLSTATE classes of a refused login, a missing database, and a missing privilege or object.
-    match field(b'C') {
-        Some([b'2', b'8', ..] | [b'3', b'D', ..] | [b'4', b'2', ..]) => Interruption::Setup(words.join("; ")),
-        _ => Interruption::Reconnect(words.join("; ")),
+/// An error from the server.
+pub(crate) struct Refusal {
+    /// Its SQLSTATE.
+    pub code: String,
+    pub message: String,
+}
+
+impl Refusal {
+    fn from_fields(fields: &[u8]) -> Refusal {
+        let field = |tag| fields.split(|&byte| byte == 0).find_map(|field| field.strip_prefix(&[tag]));
+        let words: Vec<_> = [b'M', b'H'].into_iter().filter_map(field).map(String::from_utf8_lossy).collect();
+        Refusal { code: String::from_utf8_lossy(field(b'C').unwrap_or_default()).into(), message: words.join("; ") }
     }
+}
+
+fn unless_error((tag, body): (u8, Bytes)) -> Result<(u8, Bytes)> {
+    if tag != b'E' {
+        return Ok((tag, body));
+    }
+    let Refusal { code, message } = Refusal::from_fields(&body);
+    // The SQLSTATE classes of a refused login, a missing database, and a missing privilege or object.
+    match code.get(..2) {
+        Some("28" | "3D" | "42") => Err(Interruption::Setup(message)),
+        _ => Err(Interruption::Reconnect(message)),
+    }
+}
+
+fn text(datum: Datum<'_>) -> String {
+    if let Datum::Text(text) = datum { String::from_utf8_lossy(text).into() } else { String::new() }
+}
+
+fn from_json<T: DeserializeOwned>(json: &str) -> Result<T> {
+    Ok(serde_json::from_str(json).map_err(|_| Malformed("a query of its catalog gives something else"))?)
 }
 
 pub(crate) async fn in_time<T>(work: impl Future<Output = Result<T>>) -> Result<T> {

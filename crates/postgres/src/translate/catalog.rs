@@ -1,30 +1,58 @@
-//! The tables that the replicas hold. With a source position, this is all that a decoder must know to go on
-//! after a restart.
+//! The tables that the replicas hold, and the state of each. With a source position, this is all that a decoder
+//! must know to go on after a restart.
+//!
+//! Invariant: the replicas' catalog is [`Catalog::definitions`]. Nothing else writes it.
 
 use std::collections::BTreeMap;
 
-use freshet_types::{Change, Column, Lsn, Op, Table, TableId, Value};
+use freshet_types::{Column, Lsn, Table, TableId, TableState, Value};
 use serde::{Deserialize, Serialize};
 
 use super::pgoutput::Oid;
-use super::schema::TableSchema;
+use super::schema::{ColumnNumber, Obstacle, TableSchema};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Catalog {
-    /// Where the last copy began. An empty store that follows the stream from here ends up like any other.
+    /// Where the last copy of all tables began. An empty store that follows the stream from here ends up like any other.
     pub origin: Option<Lsn>,
     /// The source's, as of our last connection. `None` until that copy is whole.
     pub timeline: Option<u32>,
+    /// The one that the slot has been read through since then.
+    pub publication: Oid,
     pub tables: BTreeMap<Oid, Replicated>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Replicated {
+    /// A new one is taken whenever the rows are given up, so that replicas can drop them.
     pub id: TableId,
-    /// From the source's catalog, which may be ahead of the stream.
-    pub definition: TableSchema,
-    /// How many of its columns the stream has come to.
-    pub width: usize,
+    pub schema: TableSchema,
+    /// Counts the changes of `schema`.
+    pub version: u64,
+    /// For columns that are newer than some of the rows. The source forgets these when it rewrites the table.
+    pub missing: BTreeMap<ColumnNumber, Value>,
+    pub rows: Rows,
+    pub transition: Option<Transition>,
+}
+
+/// What the replicas hold of a table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Rows {
+    Current,
+    /// It needs a copy, for this reason.
+    Stale(String),
+    /// A copy has met a row that replicas cannot hold. Another is tried once the table has been written.
+    Unfit(Obstacle),
+}
+
+/// The stream is somewhere between an earlier schema and the table's latest.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Transition {
+    /// `None` if the table is new.
+    pub from: Option<TableSchema>,
+    /// In the source's WAL.
+    pub until: Lsn,
+    pub is_drop: bool,
 }
 
 impl Catalog {
@@ -33,62 +61,55 @@ impl Catalog {
         self.timeline.and(self.origin)
     }
 
-    /// Whether they are of one copy, and give replicas the same tables.
-    pub fn looks_like(&self, other: &Catalog) -> bool {
-        let outline = |table: &Replicated| (table.id, table.width);
-        self.origin == other.origin
-            && self.timeline == other.timeline
-            && self.tables.values().map(outline).eq(other.tables.values().map(outline))
+    /// The replicas' catalog rows, by name. A table in transition also holds the name that it is about to have.
+    pub fn definitions(&self) -> BTreeMap<String, Table> {
+        let coming = self.tables.values().filter(|table| table.transition.is_some());
+        let coming = coming.map(|table| (table.schema.name(), table));
+        let held = self.tables.values().filter_map(|table| Some((table.held_name()?, table)));
+        coming.chain(held).map(|(name, table)| (name.clone(), Table { name, ..self.definition(table) })).collect()
     }
 
-    /// Ends a copy. Returns the changes that do the same on replicas, a table's at a time.
-    pub fn replace_tables(&mut self, tables: Vec<Replicated>, timeline: u32) -> Vec<Vec<u8>> {
-        let changes = self.tables.values().map(Replicated::removal).chain(tables.iter().map(Replicated::definition));
-        let changes = changes.collect();
-        self.tables = tables.into_iter().map(|table| (table.definition.oid, table)).collect();
-        self.timeline = Some(timeline);
-        changes
+    pub fn definition(&self, table: &Replicated) -> Table {
+        let children = table.schema.children.iter().filter_map(|(oid, _)| self.tables.get(oid));
+        let children = children.map(|child| child.held_name().unwrap_or_else(|| child.schema.name())).collect();
+        Table { children, ..table.table() }
     }
 }
 
 impl Replicated {
-    pub fn new(id: TableId, definition: TableSchema) -> Replicated {
-        Replicated { id, width: definition.columns.len(), definition }
+    pub fn new(id: TableId, schema: TableSchema, rows: Rows) -> Replicated {
+        let rows = if schema.file.is_some() { rows } else { Rows::Current };
+        Replicated { id, schema, version: 0, missing: BTreeMap::new(), rows, transition: None }
     }
 
-    /// As replicas have it.
-    pub fn table(&self) -> Table {
-        let TableSchema { columns, key, .. } = &self.definition;
-        let column = |index: usize| {
-            let (name, is_key) = (columns[index].name.clone(), key.contains(&index));
-            Column {
-                name,
-                ty: columns[index].ty(is_key),
-                not_null: is_key,
-                default: None,
-                missing: Value::Null,
-                gap: 0,
-                computed: None,
-                collation: None,
+    /// The name under which replicas know its rows. It changes only when a transition ends.
+    pub fn held_name(&self) -> Option<String> {
+        self.transition.as_ref().map_or(Some(&self.schema), |it| it.from.as_ref()).map(TableSchema::name)
+    }
+
+    pub fn state(&self) -> TableState {
+        match (&self.schema.obstacle, &self.rows) {
+            _ if self.transition.is_some() => TableState::Altering,
+            (Some(Obstacle { reason, remedy }), _) | (None, Rows::Unfit(Obstacle { reason, remedy })) => {
+                TableState::SetAside { reason: reason.clone(), remedy: remedy.clone() }
             }
-        };
-        let columns = (0..self.width).map(column).collect();
-        Table { columns, primary_key: key.clone(), ..Table::new(self.id, self.definition.name()) }
+            (None, Rows::Stale(reason)) => TableState::Copying { reason: reason.clone() },
+            (None, Rows::Current) => TableState::Streaming,
+        }
     }
 
-    /// The change that gives replicas this definition.
-    pub fn definition(&self) -> Vec<u8> {
-        self.catalog_change(Op::Update, &self.table().to_catalog_row())
-    }
-
-    fn removal(&self) -> Vec<u8> {
-        self.catalog_change(Op::Delete, &[])
-    }
-
-    fn catalog_change(&self, op: Op, row: &[u8]) -> Vec<u8> {
-        let mut bytes = Vec::new();
-        Change { op, table: TableId::CATALOG, key: &Table::catalog_key(&self.definition.name()), row }
-            .encode(&mut bytes);
-        bytes
+    /// As replicas have it, but for its children.
+    pub fn table(&self) -> Table {
+        let (schema, mut previous) = (&self.schema, 0);
+        let columns = schema.columns.iter().map(|column| Column {
+            collation: column.collation.clone(),
+            not_null: schema.key.contains(&column.number),
+            missing: self.missing.get(&column.number).cloned().unwrap_or(Value::Null),
+            gap: column.number - std::mem::replace(&mut previous, column.number) - 1,
+            ..Column::new(&column.name, schema.type_of(column))
+        });
+        let key = schema.key.iter().filter_map(|&number| schema.columns.iter().position(|it| it.number == number));
+        let (columns, primary_key) = (columns.collect(), key.collect());
+        Table { columns, primary_key, state: self.state(), ..Table::new(self.id, schema.name()) }
     }
 }

@@ -1,19 +1,33 @@
 //! From the source's rows, whose values are text, to changes.
+//!
+//! | The source sends | Table with a key | Table with none, under `REPLICA IDENTITY FULL` |
+//! |---|---|---|
+//! | a row of a copy | `Copied` | `Increment` |
+//! | an insert | `Insert` | `Increment` |
+//! | a delete | `Delete` | `Decrement` |
+//! | an update | `Update`, or `Partial` if it lacks a TOASTed value | `Decrement`, `Increment` |
+//! | an update of the key | `Insert`, or `Moved` if it lacks one; then `Delete` | |
+//!
+//! Nothing is written to the output unless all of it can be. Every error is about this one table.
 
 use freshet_types::change::{KEY_BYTES_MAX, ROW_BYTES_MAX};
+use freshet_types::partial::PartialRow;
 use freshet_types::row::Field;
-use freshet_types::{Change, Malformed, Op, TableId, Type, Value, key};
+use freshet_types::{Change, Op, TableId, Type, Value, key};
 use freshet_value::format::parse_text;
 use freshet_value::locale::Locale;
 
+use super::layout::{Layout, SentColumn};
 use super::pgoutput::{Datum, Row};
-use super::schema::{Attribute, TableSchema};
 use crate::{Interruption, Result};
+
+/// Of the digest that stands for a key. Rows that differ must never share one, whoever chooses them.
+const DIGEST_BYTES: usize = 24;
 
 /// For the rows of one table, with some number of its columns.
 pub struct Codec {
-    table: String,
-    columns: Vec<(String, Type)>,
+    columns: Vec<SentColumn>,
+    /// Indexes into `columns`. Empty if the table has no key.
     key: Vec<usize>,
 }
 
@@ -23,34 +37,38 @@ pub struct Scratch {
     key: Vec<u8>,
     old_key: Vec<u8>,
     row: Vec<u8>,
+    partial_row: Vec<u8>,
 }
 
 impl Codec {
-    /// `columns` must include the schema's key.
-    pub fn new(definition: &TableSchema, columns: &[Attribute]) -> Codec {
-        let typed =
-            |(index, column): (usize, &Attribute)| (column.name.clone(), column.ty(definition.key.contains(&index)));
-        Codec {
-            table: definition.name(),
-            columns: columns.iter().enumerate().map(typed).collect(),
-            key: definition.key.clone(),
-        }
+    pub fn new(layout: &Layout) -> Codec {
+        Codec { columns: layout.columns.clone(), key: layout.key.clone() }
+    }
+
+    pub fn copied(&self, table: TableId, row: &Row, scratch: &mut Scratch, out: &mut Vec<u8>) -> Result<()> {
+        self.add(Op::Copied, table, row, scratch, out)
     }
 
     pub fn insert(&self, table: TableId, new: &Row, scratch: &mut Scratch, out: &mut Vec<u8>) -> Result<()> {
-        self.encode_key(new, &mut scratch.key)?;
-        self.encode_row(new, &mut scratch.row)?;
-        Change { op: Op::Insert, table, key: &scratch.key, row: &scratch.row }.encode(out);
+        self.add(Op::Insert, table, new, scratch, out)
+    }
+
+    fn add(&self, op: Op, table: TableId, new: &Row, scratch: &mut Scratch, out: &mut Vec<u8>) -> Result<()> {
+        let Scratch { key, row, .. } = scratch;
+        if !self.encode(new, key, row)?.is_empty() {
+            return Err(unfit("a new row came without one of its values".into()));
+        }
+        Change { op: if self.key.is_empty() { Op::Increment } else { op }, table, key, row }.encode(out);
         Ok(())
     }
 
     pub fn delete(&self, table: TableId, old: &Row, scratch: &mut Scratch, out: &mut Vec<u8>) -> Result<()> {
-        self.encode_key(old, &mut scratch.old_key)?;
-        Change { op: Op::Delete, table, key: &scratch.old_key, row: &[] }.encode(out);
+        self.encode_old_key(old, scratch)?;
+        let op = if self.key.is_empty() { Op::Decrement } else { Op::Delete };
+        Change { op, table, key: &scratch.old_key, row: &[] }.encode(out);
         Ok(())
     }
 
-    /// A row whose key changes is deleted and inserted.
     pub fn update<'a>(
         &self,
         table: TableId,
@@ -64,80 +82,101 @@ impl Codec {
                 *new = old;
             }
         }
-        self.encode_key(&new, &mut scratch.key)?;
-        self.encode_row(&new, &mut scratch.row)?;
-        let mut op = Op::Update;
-        if let Some(old) = &old {
-            self.encode_key(old, &mut scratch.old_key)?;
-            if scratch.old_key != scratch.key {
-                Change { op: Op::Delete, table, key: &scratch.old_key, row: &[] }.encode(out);
-                op = Op::Insert;
+        old.iter().try_for_each(|old| self.encode_old_key(old, scratch))?;
+        let Scratch { key, old_key, row, partial_row } = scratch;
+        let unchanged = self.encode(&new, key, row)?;
+        if self.key.is_empty() {
+            if old.is_none() {
+                return Err(unfit("an update came without the row that it replaces".into()));
             }
+            Change { op: Op::Decrement, table, key: old_key, row: &[] }.encode(out);
+            Change { op: Op::Increment, table, key, row }.encode(out);
+            return Ok(());
         }
-        Change { op, table, key: &scratch.key, row: &scratch.row }.encode(out);
+        let old_key = (old.is_some() && old_key != key).then_some(&old_key[..]);
+        if unchanged.is_empty() {
+            Change { op: if old_key.is_some() { Op::Insert } else { Op::Update }, table, key, row }.encode(out);
+        } else {
+            partial_row.clear();
+            let op = PartialRow { old_key, unchanged, row }.encode(partial_row);
+            Change { op, table, key, row: partial_row }.encode(out);
+        }
+        // After the new row, which takes its unchanged values from what lies beneath its own position.
+        old_key.inspect(|key| Change { op: Op::Delete, table, key, row: &[] }.encode(out));
         Ok(())
     }
 
-    fn encode_key(&self, row: &Row, out: &mut Vec<u8>) -> Result<()> {
-        if row.len() != self.columns.len() {
-            return Err(Malformed("a row does not have its table's columns").into());
-        }
-        out.clear();
-        for &index in &self.key {
-            let text = self.text(index, row[index])?.ok_or(Malformed("a primary key is NULL"))?;
-            key::encode(&self.value(index, text)?, self.columns[index].1, out);
-        }
-        self.check_size("key", out, KEY_BYTES_MAX)
+    fn encode_old_key(&self, old: &Row, Scratch { old_key, row, .. }: &mut Scratch) -> Result<()> {
+        if self.key.is_empty() { self.encode(old, old_key, row).map(drop) } else { self.encode_key(old, old_key) }
     }
 
-    /// NULLs at the end are left out, so a row has the same bytes before and after its table gains a column.
-    fn encode_row(&self, row: &Row, out: &mut Vec<u8>) -> Result<()> {
-        out.clear();
-        let width = row.iter().rposition(|&datum| datum != Datum::Null).map_or(0, |last| last + 1);
-        for (index, &datum) in row[..width].iter().enumerate() {
-            match self.text(index, datum)? {
-                None => Field::Null.encode(out),
-                Some(text) if is_text(self.columns[index].1) => Field::Text(text).encode(out),
-                Some(text) => Field::from(&self.value(index, text)?).encode(out),
+    /// Returns the places of the columns that are as before.
+    fn encode(&self, values: &Row, key: &mut Vec<u8>, row: &mut Vec<u8>) -> Result<Vec<usize>> {
+        self.check_width(values)?;
+        row.clear();
+        let (mut place, mut unchanged, mut significant_bytes) = (0, Vec::new(), 0);
+        for (column, &datum) in self.columns.iter().zip(values) {
+            (place + 1..column.number).for_each(|_| Field::Null.encode(row));
+            place = column.number;
+            let Datum::Text(text) = datum else {
+                unchanged.extend((datum == Datum::Unchanged).then_some(usize::from(place) - 1));
+                Field::Null.encode(row);
+                continue;
+            };
+            if is_text(column.ty) {
+                Field::Text(utf8(column, text)?.as_bytes()).encode(row);
+            } else {
+                Field::from(&parse(column, text)?).encode(row);
             }
+            significant_bytes = row.len();
         }
-        self.check_size("row", out, ROW_BYTES_MAX)
+        check_size("row", row, ROW_BYTES_MAX)?;
+        if !self.key.is_empty() {
+            self.encode_key(values, key)?;
+        } else if unchanged.is_empty() {
+            // Without the NULLs at the end, so that a row keeps its digest when its table gains a column.
+            blake3::hash(&row[..significant_bytes]).as_bytes()[..DIGEST_BYTES].clone_into(key);
+        } else {
+            return Err(unfit("a row came without one of its values".into()));
+        }
+        Ok(unchanged)
     }
 
-    fn text<'a>(&self, index: usize, datum: Datum<'a>) -> Result<Option<&'a [u8]>> {
-        match datum {
-            Datum::Null => Ok(None),
-            Datum::Text(text) => Ok(Some(text)),
-            Datum::Unchanged => Err(Interruption::Recopy(format!(
-                "an update of {table} came without the TOASTed value of its column {}; \
-                 run ALTER TABLE {table} REPLICA IDENTITY FULL",
-                self.columns[index].0,
-                table = self.table
-            ))),
+    fn encode_key(&self, values: &Row, key: &mut Vec<u8>) -> Result<()> {
+        self.check_width(values)?;
+        key.clear();
+        for &index in &self.key {
+            let (column, Datum::Text(text)) = (&self.columns[index], values[index]) else {
+                return Err(unfit("a row came without its key".into()));
+            };
+            key::encode(&parse(column, text)?, column.ty, key);
         }
+        check_size("key", key, KEY_BYTES_MAX)
     }
 
-    fn value(&self, index: usize, text: &[u8]) -> Result<Value> {
-        let ((column, ty), table) = (&self.columns[index], &self.table);
-        parse_text(str::from_utf8(text).map_err(|_| Malformed("text is not UTF-8"))?, *ty, Locale::c()).map_err(|why| {
-            Interruption::Recopy(format!(
-                "column {column} of {table} has a value that a replica cannot hold ({}); \
-                 change that value, or leave the table out with --tables",
-                why.message
-            ))
-        })
+    fn check_width(&self, values: &Row) -> Result<()> {
+        if values.len() == self.columns.len() { Ok(()) } else { Err(unfit("a row came with other columns".into())) }
     }
+}
 
-    fn check_size(&self, what: &str, bytes: &[u8], limit: usize) -> Result<()> {
-        match bytes.len() <= limit {
-            true => Ok(()),
-            false => Err(Interruption::Recopy(format!(
-                "a {what} of {} takes {} bytes, and a replica holds at most {limit}; \
-                 shorten it, or leave the table out with --tables",
-                self.table,
-                bytes.len()
-            ))),
-        }
+fn unfit(reason: String) -> Interruption {
+    Interruption::Recopy(reason)
+}
+
+fn utf8<'a>(column: &SentColumn, text: &'a [u8]) -> Result<&'a str> {
+    str::from_utf8(text).map_err(|_| unfit(format!("its column {} has a byte that is no character", column.name)))
+}
+
+/// The reason leaves the value out, since it is shown where rows are not.
+fn parse(column: &SentColumn, text: &[u8]) -> Result<Value> {
+    parse_text(utf8(column, text)?, column.ty, Locale::c())
+        .map_err(|_| unfit(format!("its column {} has a value that a replica cannot hold", column.name)))
+}
+
+fn check_size(what: &str, bytes: &[u8], limit: usize) -> Result<()> {
+    match bytes.len() {
+        length if length <= limit => Ok(()),
+        length => Err(unfit(format!("one {what} takes {length} bytes, and a replica holds at most {limit}"))),
     }
 }
 

@@ -2,32 +2,39 @@
 //! the [`Translator`] returns a [`Question`] for the source, and takes the same message again once it has
 //! the answer.
 //!
-//! Nothing commits here until the source has confirmed what the stream leaves in doubt: that none of the
-//! transaction's surviving savepoints was rolled back, and that each table described since the last
-//! commit still has the rows that replicas hold of it.
+//! Nothing commits here until the source has settled what the stream leaves in doubt: that none of the
+//! transaction's surviving savepoints was rolled back, and what had become of the [tables](Tables) by then.
 
 mod catalog;
 mod codec;
+mod layout;
 mod overtaking;
 pub mod pgoutput;
+mod proof;
+mod readings;
+mod relation;
 pub mod schema;
 mod sequencer;
+mod tables;
 #[cfg(test)]
 mod tests;
 mod transaction;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-pub use catalog::{Catalog, Replicated};
+pub use catalog::{Catalog, Replicated, Rows};
 pub(crate) use codec::{Codec, Scratch};
-use freshet_types::{CommitRecord, Lsn, Malformed};
+use freshet_types::{CommitRecord, Lsn, Malformed, TableId};
+pub(crate) use layout::Layout;
 use overtaking::Races;
 use pgoutput::{Description, Edit, Message, Oid, SourceXid};
+pub use readings::{CopySnapshot, Moment, Readings, SchemaChange, SourceSnapshot};
+use relation::Relation;
 use rustc_hash::FxHashMap;
 use schema::TableSchema;
 pub use sequencer::{Batch, Committed, Sequencer};
+pub use tables::Tables;
+pub(crate) use tables::report;
 pub use transaction::XactStatuses;
 use transaction::{TableEvent, Transaction};
 
@@ -47,22 +54,19 @@ const OUT_OF_TURN: Malformed = Malformed("a message comes out of turn");
 pub enum Question {
     /// Which of these subtransactions have aborted? For [`Translator::learn_statuses`].
     Statuses(Vec<SourceXid>),
-    /// Once this transaction's commit shows on the source, have any of these subtransactions aborted, and
-    /// what are the schemas of these tables? For [`Translator::learn_outcome`].
-    Outcome { xid: SourceXid, subxids: Vec<SourceXid>, tables: Vec<Oid> },
-}
-
-/// A table's columns, as the stream last described them.
-struct Relation {
-    description: Description,
-    /// `None` if the table is not replicated, or the description does not fit it.
-    codec: Option<Codec>,
-    is_confirmed: AtomicBool,
+    /// Now that this transaction has committed, have any of these subtransactions aborted? For
+    /// [`Translator::learn_outcome`].
+    Outcome { xid: SourceXid, subxids: Vec<SourceXid> },
+    /// What does the catalog say now? For [`Translator::learn_catalog`].
+    Catalog,
 }
 
 pub struct Translator {
     pub log: Sequencer,
-    relations: FxHashMap<Oid, Arc<Relation>>,
+    pub tables: Tables,
+    relations: FxHashMap<Oid, Relation>,
+    /// The sender has sent every commit up to here in the source's WAL.
+    sent: Lsn,
     /// The transaction whose changes are arriving, and whether it is streamed.
     current: Option<(Transaction, bool)>,
     /// The other streamed ones.
@@ -78,8 +82,9 @@ pub struct Translator {
 
 impl Translator {
     pub fn new(log: Sequencer) -> Translator {
-        let (relations, streams, races, statuses, scratch) = Default::default();
-        Translator { log, relations, current: None, streams, races, statuses, vetted: None, awaited: None, scratch }
+        let (tables, relations, streams, races, statuses, scratch) = Default::default();
+        let (sent, current, vetted, awaited) = (Lsn::ZERO, None, None, None);
+        Translator { log, tables, relations, sent, current, streams, races, statuses, vetted, awaited, scratch }
     }
 
     /// The sender starts at the source position's last commit, or at the slot's `confirmed` position if that is later.
@@ -96,48 +101,61 @@ impl Translator {
         self.statuses.extend(statuses);
     }
 
-    pub fn learn_outcome(
-        &mut self,
-        xid: SourceXid,
-        statuses: XactStatuses,
-        asked: &[Oid],
-        schemas: &[TableSchema],
-    ) -> Result<()> {
+    pub fn learn_outcome(&mut self, xid: SourceXid, statuses: XactStatuses) {
         self.learn_statuses(statuses);
-        for oid in asked {
-            let now = schemas.iter().find(|definition| definition.oid == *oid);
-            let known = &self.log.catalog().tables[oid].definition;
-            known.check_successor(now)?;
-            if let Some(now) = now.filter(|&now| now != known) {
-                self.table_mut(*oid).definition = now.clone();
-            }
-        }
         self.vetted = Some(xid);
-        Ok(())
     }
 
-    /// The stream has passed the moment at which a table had this schema, which succeeds its earlier ones.
-    pub fn catch_up_with(&mut self, definition: TableSchema) {
-        let (known, width) = (self.table_mut(definition.oid), definition.columns.len());
-        if width >= known.definition.columns.len() {
-            known.definition = definition;
+    pub fn learn_catalog(&mut self, readings: &mut Readings) {
+        self.tables.readings.take_from(readings);
+        self.pass();
+    }
+
+    /// Whether a later reading of the catalog would move the source position on.
+    pub fn lacks_reading(&self) -> bool {
+        self.sent > self.tables.readings.latest.flushed
+    }
+
+    /// Starts a copy of the table from a snapshot that was taken since the last message, and shows this schema.
+    /// `None` if the snapshot will not do: it must see every transaction of which we have let changes go by.
+    pub fn begin_copy(&mut self, schema: &TableSchema, snapshot: CopySnapshot) -> Option<TableId> {
+        let mut open = self.streams.values().chain(self.current.iter().map(|(transaction, _)| transaction));
+        let is_missed = open.any(|it| it.written.contains(&schema.oid) && !snapshot.sees(it.id, it.commit_start));
+        let is_awaited = self.tables.awaiting_copy(&self.log).any(|awaited| awaited.schema == *schema);
+        (is_awaited && !is_missed).then(|| self.tables.begin_copy(&mut self.log, schema.oid, snapshot))
+    }
+
+    /// Moves the source position as far as both the sender and the readings of the catalog have gone.
+    fn pass(&mut self) {
+        let lsn = self.sent.min(self.tables.readings.latest.flushed);
+        self.tables.advance(&mut self.log, lsn, |moment| lsn <= moment.flushed);
+        self.log.pass(lsn);
+    }
+
+    /// Brings the tables to where they stand at this commit. False if the catalog must first be read again.
+    fn approach_commit(&mut self, xid: SourceXid, commit_start: Lsn) -> bool {
+        let is_read = self.tables.readings.latest.follows(xid, commit_start);
+        if is_read {
+            self.tables.advance(&mut self.log, commit_start, |moment| moment.follows(xid, commit_start));
         }
-        if width > known.width {
-            known.width = width;
-            let changes = known.definition();
-            self.log.commit_small(changes);
-        }
+        is_read
     }
 
     /// After an error, what is in [`Translator::log`] is still right, but no more messages may be taken.
     pub fn take(&mut self, message: &Message) -> Result<Option<Question>> {
         match (message, &self.current) {
             (&Message::Keepalive(sent), None) if self.awaited.is_some_and(|it| it.end <= sent) => return Err(forked()),
-            (&Message::Keepalive(sent), None) => self.log.pass(sent),
+            (&Message::Keepalive(sent), None) => {
+                self.sent = self.sent.max(sent);
+                self.pass();
+            }
             (Message::Keepalive(_) | Message::Remark, _) => {}
-            (&Message::Begin(xid), None) => self.current = Some((Transaction::new(xid), false)),
+            (&Message::Begin(xid, commit_start), None) => match self.approach_commit(xid, commit_start) {
+                true => self.current = Some((Transaction::new(xid, Some(commit_start)), false)),
+                false => return Ok(Some(Question::Catalog)),
+            },
             (&Message::StreamStart(xid), None) => {
-                self.current = Some((self.streams.remove(&xid).unwrap_or_else(|| Transaction::new(xid)), true));
+                self.current = Some((self.streams.remove(&xid).unwrap_or_else(|| Transaction::new(xid, None)), true));
             }
             (Message::StreamStop, Some((_, true))) => {
                 self.streams.extend(self.current.take().map(|(transaction, _)| (transaction.id, transaction)));
@@ -154,22 +172,16 @@ impl Translator {
 
     fn describe(&mut self, description: &Description) {
         let (transaction, is_streamed) = self.current.as_mut().expect("a description comes within a transaction");
-        let Description { oid, columns, identity } = description;
-        let codec = self.log.catalog().tables.get(oid).map(|table| &table.definition).and_then(|definition| {
-            let has_key = definition.key.iter().all(|column| identity.contains(column));
-            has_key.then(|| Codec::new(definition, columns))
-        });
         // The sender repeats itself after every rollback, and a job may have thousands.
-        let relation = transaction.used().rfind(|used| used.description == *description).cloned();
-        let relation = relation.unwrap_or_else(|| {
-            Arc::new(Relation { description: description.clone(), codec, is_confirmed: false.into() })
-        });
-        if *is_streamed { &mut transaction.relations } else { &mut self.relations }.insert(*oid, relation);
+        let reader = transaction.used().rfind(|used| used.description.oid == description.oid);
+        let reader = reader.filter(|used| used.description == *description && !used.is_confirmed()).cloned();
+        let relation = Relation { description: description.clone(), reader };
+        if *is_streamed { &mut transaction.relations } else { &mut self.relations }.insert(description.oid, relation);
     }
 
     fn change(&mut self, subxid: Option<SourceXid>, edit: &Edit) -> Result<Option<Question>> {
-        let Translator { log, statuses, races, scratch, .. } = self;
-        let (transaction, _) = self.current.as_mut().expect("a change comes within a transaction");
+        let Translator { log, tables, statuses, races, scratch, .. } = self;
+        let (transaction, is_streamed) = self.current.as_mut().expect("a change comes within a transaction");
         if let Some(subxid) = subxid.filter(|&subxid| subxid != transaction.writer()) {
             match statuses.get(&subxid) {
                 Some(true) => return Ok(None),
@@ -183,25 +195,51 @@ impl Translator {
             transaction.place(log, races);
         }
 
-        let oid = match edit {
-            Edit::Insert(oid, _) | Edit::Update(oid, ..) | Edit::Delete(oid, _) => oid,
-            Edit::Truncate(oids) => {
-                oids.iter().for_each(|&oid| transaction.note(TableEvent::Truncated(oid, log.new_table_id())));
-                return Ok(None);
-            }
+        let oids = match edit {
+            Edit::Insert(oid, _) | Edit::Update(oid, ..) | Edit::Delete(oid, _) => std::slice::from_ref(oid),
+            Edit::Truncate(oids) => oids,
         };
-        let Some(known) = log.catalog().tables.get(oid) else { return Ok(None) };
-        let table = transaction.truncated().rfind(|(truncated, _)| truncated == oid).map_or(known.id, |(_, id)| id);
-        let relation = transaction.relations.get(oid).or(self.relations.get(oid)).ok_or(OUT_OF_TURN)?.clone();
-        if !relation.is_confirmed.load(Relaxed) && !transaction.used().rev().any(|used| Arc::ptr_eq(used, &relation)) {
-            transaction.note(TableEvent::Used(relation.clone()));
+        if *is_streamed {
+            transaction.written.extend(oids);
         }
-        let (Some(codec), out) = (&relation.codec, &mut transaction.pending) else { return Ok(None) };
-        match edit {
-            Edit::Insert(_, new) => codec.insert(table, &new.row(), scratch, out)?,
-            Edit::Update(_, old, new) => codec.update(table, (old.map(|old| old.row()), new.row()), scratch, out)?,
-            Edit::Delete(_, old) => codec.delete(table, &old.row(), scratch, out)?,
+        if let Edit::Truncate(_) = edit {
+            oids.iter().for_each(|&oid| transaction.note(TableEvent::Truncated(oid, log.new_table_id())));
+            return Ok(None);
+        }
+        let oid = oids[0];
+        let Some(table) = tables.receiving(log, oid, transaction) else {
+            if transaction.events().next().is_none() {
+                transaction.note(TableEvent::Skipped);
+            }
+            return Ok(None);
+        };
+        if !matches!(table.rows, Rows::Current) {
+            transaction.written.insert(oid);
+        }
+        let Some(id) = transaction.destination(oid, table.id) else { return Ok(None) };
+        let described = transaction.relations.get(&oid).or(self.relations.get(&oid)).ok_or(OUT_OF_TURN)?;
+        let reader = described.reader.clone().filter(|reader| reader.version == table.version).or_else(|| {
+            let earlier = transaction.used().rfind(|used| used.description.oid == oid).cloned();
+            let described = transaction.relations.get_mut(&oid).or(self.relations.get_mut(&oid))?;
+            described.renew_reader(table.version, &tables.schemas(table), earlier.as_deref());
+            described.reader.clone()
+        });
+        let Some(reader) = reader else {
+            transaction.note(TableEvent::Spoiled(oid, "some of its changes came without its key".into()));
+            return Ok(None);
+        };
+        if !reader.is_confirmed() && !transaction.used().rev().any(|used| Arc::ptr_eq(used, &reader)) {
+            transaction.note(TableEvent::Used(reader.clone()));
+        }
+        let (codec, out) = (&reader.codec, &mut transaction.pending);
+        let encoded = match edit {
+            Edit::Insert(_, new) => codec.insert(id, &new.row(), scratch, out),
+            Edit::Update(_, old, new) => codec.update(id, (old.map(|old| old.row()), new.row()), scratch, out),
+            Edit::Delete(_, old) => codec.delete(id, &old.row(), scratch, out),
             Edit::Truncate(_) => unreachable!("it has no rows"),
+        };
+        if let Err(why) = encoded {
+            transaction.note(TableEvent::Spoiled(oid, why.to_string()));
         }
         Ok(None)
     }
@@ -229,19 +267,20 @@ impl Translator {
             self.races.end(xid);
             return if record == awaited { Ok(None) } else { Err(forked()) };
         }
-        if self.vetted.take() != Some(xid) {
-            let tables: BTreeSet<Oid> = transaction.used().map(|relation| relation.description.oid).collect();
-            let subxids: Vec<SourceXid> = transaction.subtransactions().collect();
-            if !tables.is_empty() || !subxids.is_empty() {
-                return Ok(Some(Question::Outcome { xid, subxids, tables: tables.into_iter().collect() }));
-            }
+        let subxids: Vec<SourceXid> = transaction.subtransactions().collect();
+        if streamed.is_some() && !self.approach_commit(xid, record.start) {
+            return Ok(Some(Question::Catalog));
+        }
+        if self.vetted.take() != Some(xid) && !subxids.is_empty() {
+            return Ok(Some(Question::Outcome { xid, subxids }));
         }
         let mut transaction = self.end(xid);
         transaction.cut_aborted(&self.statuses, &mut self.log, &mut self.races);
         if transaction.subtransactions().any(|subxid| self.statuses.get(&subxid) != Some(&false)) {
             return Err(Interruption::Recopy(format!("transaction {xid} has rolled back changes that were kept")));
         }
-        self.redefine_tables(&mut transaction)?;
+        self.tables.check_copies(&mut self.log, &transaction, record.start);
+        self.redefine_tables(&mut transaction);
         if transaction.has_changes(&self.log) {
             self.log.note_commit(xid, record);
         }
@@ -261,42 +300,32 @@ impl Translator {
         transaction
     }
 
-    /// Adds the changes to the catalog that the transaction's new columns and truncations amount to.
-    fn redefine_tables(&mut self, transaction: &mut Transaction) -> Result<()> {
-        for Relation { description, codec, .. } in transaction.used().map(Arc::as_ref) {
-            let definition = &self.log.catalog().tables[&description.oid].definition;
-            if codec.is_none() || !definition.columns.starts_with(&description.columns) {
-                let table = definition.name();
-                return Err(Interruption::Recopy(format!("table {table} has had its columns or its key changed")));
+    /// Adds to a committing transaction what it does to the replicas' catalog. A table that it has truncated gets
+    /// a new id, and one whose rows it has put in doubt needs a copy.
+    fn redefine_tables(&mut self, transaction: &mut Transaction) {
+        let Translator { log, tables, races, .. } = self;
+        for event in transaction.events() {
+            let oid = match event {
+                TableEvent::Used(reader) => reader.description.oid,
+                TableEvent::Truncated(oid, _) | TableEvent::Spoiled(oid, _) => *oid,
+                TableEvent::Skipped => continue,
+            };
+            let Some(table) = tables.receiving(log, oid, transaction) else { continue };
+            match event {
+                TableEvent::Skipped => {}
+                TableEvent::Used(reader) if reader.prove(table) => {}
+                TableEvent::Used(_) => tables.recopy(log, oid, "its columns changed between its rows".into()),
+                TableEvent::Truncated(_, id) if table.rows == Rows::Current => tables::table_mut(log, oid).id = *id,
+                TableEvent::Truncated(..) => tables.recopy(log, oid, "it was truncated during a copy".into()),
+                TableEvent::Spoiled(_, reason) => tables.recopy(log, oid, reason.clone()),
             }
         }
-        let mut redefined = BTreeSet::new();
-        for Relation { description: Description { oid, columns, .. }, is_confirmed, .. } in
-            transaction.used().map(Arc::as_ref)
-        {
-            is_confirmed.store(true, Relaxed);
-            if columns.len() > self.log.catalog().tables[oid].width {
-                self.table_mut(*oid).width = columns.len();
-                redefined.insert(*oid);
-            }
-        }
-        for (oid, id) in transaction.truncated() {
-            if let Some(table) = self.log.catalog_mut().tables.get_mut(&oid) {
-                table.id = id;
-                redefined.insert(oid);
-            }
-        }
-        for oid in redefined {
+        for change in log.catalog_changes() {
             if transaction.pending.len() >= RUN_BYTES {
-                transaction.place(&mut self.log, &mut self.races);
+                transaction.place(log, races);
             }
-            transaction.pending.extend(self.log.catalog().tables[&oid].definition());
+            transaction.pending.extend(change);
         }
-        Ok(())
-    }
-
-    fn table_mut(&mut self, oid: Oid) -> &mut Replicated {
-        self.log.catalog_mut().tables.get_mut(&oid).expect("tables come and go only with a copy")
     }
 }
 

@@ -11,8 +11,6 @@ use freshet_types::wire::Cursor;
 use freshet_types::{CommitRecord, Lsn, Malformed};
 use smallvec::SmallVec;
 
-use super::schema::Attribute;
-
 /// A transaction or a subtransaction, as the source numbers them.
 pub type SourceXid = u32;
 pub type Oid = u32;
@@ -21,7 +19,8 @@ pub type Oid = u32;
 pub enum Message<'a> {
     /// Every commit up to here in the source's WAL has been sent.
     Keepalive(Lsn),
-    Begin(SourceXid),
+    /// With the start of its commit record.
+    Begin(SourceXid, Lsn),
     Commit(CommitRecord),
     StreamStart(SourceXid),
     StreamStop,
@@ -37,9 +36,16 @@ pub enum Message<'a> {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Description {
     pub oid: Oid,
-    pub columns: Vec<Attribute>,
+    pub columns: Vec<DescribedColumn>,
     /// The columns whose old values are sent when they change.
     pub identity: Vec<usize>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct DescribedColumn {
+    pub name: String,
+    pub type_oid: Oid,
+    pub type_modifier: i32,
 }
 
 #[derive(Debug)]
@@ -89,7 +95,10 @@ impl Parser {
             _ => return Err(Malformed("unknown kind of replication message")),
         };
         Ok(match reader.0.byte()? {
-            b'B' => Message::Begin(reader.skip::<16>()?.u32()?),
+            b'B' => {
+                let commit_start = reader.lsn()?;
+                Message::Begin(reader.skip::<8>()?.u32()?, commit_start)
+            }
             b'C' => Message::Commit(reader.commit()?),
             b'S' => {
                 self.is_in_stream = true;
@@ -136,7 +145,7 @@ impl<'a> Reader<'a> {
         for index in 0..usize::from(self.u16()?) {
             description.identity.extend((self.0.byte()? & 1 == 1).then_some(index));
             let (name, type_oid, type_modifier) = (self.name()?.to_owned(), self.u32()?, self.u32()? as i32);
-            description.columns.push(Attribute { name, type_oid, type_modifier });
+            description.columns.push(DescribedColumn { name, type_oid, type_modifier });
         }
         Ok(description)
     }

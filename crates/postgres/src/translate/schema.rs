@@ -1,61 +1,66 @@
-//! A table as the source's catalog describes it, and which changes to it the stream can carry.
+//! A table as the source's catalog describes it at one moment. `schemas.sql` fills these in.
 //!
-//! `pgoutput` sends no DDL. It describes a table's columns before its rows, but cannot say what the rows
-//! that are already there hold in a new column, or that they were rewritten. The catalog can.
+//! Two schemas of a table are equal only if nothing was done to it in between, not even something that was
+//! undone again: they hold the ids of the transactions that wrote its catalog rows.
 
 use freshet_types::{Numeric, TableName, Type};
 use freshet_value::format::type_of_oid;
 use serde::{Deserialize, Serialize};
 
-use super::pgoutput::Oid;
-use crate::{Interruption, Result};
+use super::pgoutput::{Oid, SourceXid};
+
+/// PostgreSQL's `attnum`. A column keeps it through every rename, and no other column of the table ever gets it.
+pub type ColumnNumber = u16;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableSchema {
     pub oid: Oid,
     pub schema: String,
     pub table: String,
-    /// All but the generated ones, which the stream leaves out.
+    pub altered_by: SourceXid,
+    /// Changes when the rows are rewritten or truncated. A partitioned table has no rows of its own, and no file.
+    pub file: Option<u32>,
+    /// Those that the stream sends, in order.
     pub columns: Vec<Attribute>,
-    /// One for each column.
-    pub histories: Vec<History>,
-    /// How many it has ever had, generated and dropped ones too.
-    pub columns_numbered: i16,
-    /// Indexes into `columns`. Empty unless there is a primary key among them that cannot be deferred.
-    pub key: Vec<usize>,
-    pub is_partitioned: bool,
-    /// Where the rows are: in the table itself, or in its partitions.
-    pub heaps: Vec<Heap>,
-    /// Names the primary key's constraint, and the catalog rows by which the table is published.
-    pub terms: String,
+    /// How many it has ever had.
+    pub columns_numbered: ColumnNumber,
+    pub key: Vec<ColumnNumber>,
+    /// The constraint or index that keeps the key unique.
+    pub key_oid: Oid,
+    /// Its replica identity is `FULL`.
+    pub logs_whole_rows: bool,
+    /// Its partitions, or the tables that inherit from it, each with the transaction that attached it.
+    pub children: Vec<(Oid, SourceXid)>,
+    /// Each way in which the publication includes it. One that is in two schemas held all the time between them.
+    pub memberships: Vec<String>,
+    /// The publication names it, which keeps it from being made unlogged.
+    pub is_listed: bool,
+    pub obstacle: Option<Obstacle>,
 }
 
+/// What keeps a table from being followed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Attribute {
-    pub name: String,
-    pub type_oid: Oid,
-    pub type_modifier: i32,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct History {
-    /// Never used twice, so it tells a column from an earlier one of the same name.
-    pub number: i16,
-    /// The transaction that last altered it.
-    pub altered_by: u32,
-    /// Rows from before it was added read a default, which is in no row.
-    pub has_missing_value: bool,
+pub struct Obstacle {
+    pub reason: String,
+    pub remedy: String,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Heap {
-    pub oid: Oid,
-    /// As SQL spells it.
+pub struct Attribute {
+    pub number: ColumnNumber,
     pub name: String,
-    /// Changes when the rows are rewritten or truncated.
-    pub file: u32,
-    /// Its replica identity is the primary key, or the whole row.
-    pub logs_key: bool,
+    pub type_oid: Oid,
+    pub type_modifier: i32,
+    /// `None` for the database's own.
+    pub collation: Option<String>,
+    pub altered_by: SourceXid,
+    /// Of its DEFAULT, which `ALTER COLUMN TYPE` always replaces.
+    pub default_oid: Option<Oid>,
+    /// What the rows from before it was added hold, as text.
+    pub missing: Option<String>,
+    /// The catalog rows that say how its values print: the labels of enums and the fields of composite types
+    /// within its type. Each is a name, and the transaction that last wrote the row.
+    pub type_parts: Vec<(String, SourceXid)>,
 }
 
 impl TableSchema {
@@ -64,40 +69,22 @@ impl TableSchema {
         TableName::new(&self.schema, &self.table).to_string()
     }
 
-    /// Whether every change to it says which row it is about.
-    pub fn is_keyed(&self) -> bool {
-        !self.key.is_empty() && self.heaps.iter().all(|heap| heap.logs_key)
+    pub fn column(&self, number: ColumnNumber) -> Option<&Attribute> {
+        self.columns.binary_search_by_key(&number, |column| column.number).ok().map(|index| &self.columns[index])
     }
 
-    /// Fails unless the rows that were right for this schema are still right for the one that it has `now`.
-    pub fn check_successor(&self, now: Option<&TableSchema>) -> Result<()> {
-        match now.map_or(Some("has been dropped"), |now| self.breach(now)) {
-            Some(breach) => Err(Interruption::Recopy(format!("table {} {breach}", self.name()))),
-            None => Ok(()),
-        }
+    pub fn type_of(&self, column: &Attribute) -> Type {
+        column.ty(self.key.contains(&column.number))
     }
 
-    fn breach(&self, now: &TableSchema) -> Option<&'static str> {
-        let files = |definition: &TableSchema| definition.heaps.iter().map(|heap| heap.file).collect::<Vec<_>>();
-        let (is_rewritten, pairs) = (files(self) != files(now), || self.histories.iter().zip(&now.histories));
-        let added = now.histories.get(self.histories.len()..).unwrap_or_default();
-        Some(if (&self.schema, &self.table) != (&now.schema, &now.table) {
-            "has been renamed"
-        } else if !now.columns.starts_with(&self.columns) || pairs().any(|(old, new)| old.number != new.number) {
-            "has had a column dropped, renamed or given another type"
-        } else if self.terms != now.terms || !now.is_keyed() {
-            "has had its primary key, its replica identity or its publication changed"
-        } else if self.is_partitioned && (is_rewritten || !added.is_empty()) {
-            "has had its partitions changed"
-        } else if added.iter().any(|column| column.number <= self.columns_numbered) {
-            "has a column that is no longer generated"
-        } else if added.iter().any(|column| column.has_missing_value || is_rewritten) {
-            "has a new column with values for the rows that were there"
-        } else if is_rewritten && pairs().any(|(old, new)| old.altered_by != new.altered_by) {
-            "has had a column rewritten"
-        } else {
-            return None;
-        })
+    /// Whether the publication should include it.
+    pub fn is_publishable(&self) -> bool {
+        self.file.is_some() && self.obstacle.is_none()
+    }
+
+    /// Whether the stream carries its changes, so that a copy of it would stay right.
+    pub fn can_stream(&self) -> bool {
+        self.is_publishable() && !self.memberships.is_empty()
     }
 }
 

@@ -12,11 +12,14 @@ use std::collections::BTreeMap;
 use std::mem::{replace, take};
 
 use freshet_types::{
-    CommitRecord, Frame, FrameBuilder, Located, Lsn, Progress, Record, Run, SourcePosition, TableId, Timestamp, Xid,
+    Change, CommitRecord, Frame, FrameBuilder, Located, Lsn, Op, Progress, Record, Run, SourcePosition, Table, TableId,
+    Timestamp, Xid,
 };
 
-use super::Catalog;
+use super::catalog::Catalog;
 use super::pgoutput::SourceXid;
+
+const SMALL_COMMIT_BYTES_MAX: usize = 1 << 20;
 
 /// A frame, and what is true once it is durable.
 pub struct Batch {
@@ -43,7 +46,10 @@ pub struct Sequencer {
     open: BTreeMap<Xid, Progress>,
     source_position: SourcePosition,
     catalog: Catalog,
+    /// Since the last frame.
     is_catalog_changed: bool,
+    /// The replicas' catalog before the changes that they have yet to be told of, if there are any.
+    told: Option<BTreeMap<String, Table>>,
     committed: Vec<Committed>,
 }
 
@@ -51,8 +57,16 @@ impl Sequencer {
     /// The stream ends at `after`. `first` is beyond every position that any follower may have seen.
     pub fn new(after: Lsn, first: Lsn, source_position: SourcePosition, catalog: Catalog) -> Sequencer {
         let (frame, open, committed) = (FrameBuilder::new(after), BTreeMap::new(), Vec::new());
-        let mut sequencer =
-            Sequencer { frame, next: first, open, source_position, catalog, is_catalog_changed: false, committed };
+        let mut sequencer = Sequencer {
+            frame,
+            next: first,
+            open,
+            source_position,
+            catalog,
+            is_catalog_changed: false,
+            told: None,
+            committed,
+        };
         sequencer.append(Record::Epoch { after });
         sequencer
     }
@@ -88,7 +102,37 @@ impl Sequencer {
 
     pub fn catalog_mut(&mut self) -> &mut Catalog {
         self.is_catalog_changed = true;
+        self.told.get_or_insert_with(|| self.catalog.definitions());
         &mut self.catalog
+    }
+
+    /// The changes that bring the replicas' catalog up to ours. They must be committed together, in this frame.
+    pub fn catalog_changes(&mut self) -> Vec<Vec<u8>> {
+        let Some(told) = self.told.take() else { return Vec::new() };
+        let change = |op, name: &str, row: &[u8]| {
+            let mut bytes = Vec::new();
+            Change { op, table: TableId::CATALOG, key: &Table::catalog_key(name), row }.encode(&mut bytes);
+            bytes
+        };
+        let now = self.catalog.definitions();
+        let gone = told.keys().filter(|&name| !now.contains_key(name)).map(|name| change(Op::Delete, name, &[]));
+        let changed = now.values().filter(|&table| told.get(&table.name) != Some(table));
+        gone.chain(changed.map(|table| change(Op::Update, &table.name, &table.to_catalog_row()))).collect()
+    }
+
+    #[inline]
+    pub fn commit_catalog(&mut self) {
+        if self.told.is_none() {
+            return;
+        }
+        let changes = self.catalog_changes();
+        if changes.iter().map(Vec::len).sum::<usize>() > SMALL_COMMIT_BYTES_MAX {
+            let xid = self.begin();
+            self.add_changes(xid, &changes);
+            self.commit(xid);
+        } else if !changes.is_empty() {
+            self.commit_small(changes.concat());
+        }
     }
 
     pub fn new_table_id(&mut self) -> TableId {
@@ -118,6 +162,13 @@ impl Sequencer {
         let start = self.append(Record::Changes { xid, run });
         self.open.insert(xid, Progress { through: self.next, checksum });
         Progress { through: start, checksum: before }
+    }
+
+    /// Each of `changes` becomes a run.
+    pub fn add_changes(&mut self, xid: Xid, changes: &[Vec<u8>]) {
+        for changes in changes {
+            self.add_run(xid, Run::pack(changes).expect("the changes were encoded here"));
+        }
     }
 
     pub fn cut(&mut self, xid: Xid, Progress { through: from, checksum }: Progress) {
@@ -151,6 +202,7 @@ impl Sequencer {
 
     /// Must not come between a commit and the [`Sequencer::pass`] that covers it.
     pub fn finish_frame(&mut self) -> Batch {
+        self.commit_catalog();
         self.commit_small(self.source_position.to_changes());
         let frame = replace(&mut self.frame, FrameBuilder::new(self.next)).finish();
         let catalog = take(&mut self.is_catalog_changed).then(|| self.catalog.clone());

@@ -29,7 +29,6 @@ fn new_row(key: u32) -> Vec<u8> {
 struct Story {
     parser: Parser,
     translator: Translator,
-    definition: TableSchema,
     /// What the source would say of its subtransactions.
     aborted: Vec<SourceXid>,
     questions: usize,
@@ -37,13 +36,23 @@ struct Story {
 
 impl Story {
     fn new() -> Story {
-        let column = |name: &str, type_oid| Attribute { name: name.into(), type_oid, type_modifier: -1 };
-        let columns = vec![column("id", 23), column("note", 25)];
-        let (definition, mut catalog) =
-            (TableSchema { oid: TABLE, columns, key: vec![0], ..TableSchema::default() }, Catalog::default());
-        catalog.replace_tables(vec![Replicated::new(TableId(9), definition.clone())], 1);
-        let translator = Translator::new(Sequencer::new(Lsn::FIRST, Lsn::FIRST, SourcePosition::default(), catalog));
-        Story { parser: Parser::default(), translator, definition, aborted: Vec::new(), questions: 0 }
+        let column = |number, name: &str, type_oid| Attribute {
+            number,
+            name: name.into(),
+            type_oid,
+            type_modifier: -1,
+            ..Attribute::default()
+        };
+        let (columns, file) = (vec![column(1, "id", 23), column(2, "note", 25)], Some(1));
+        let schema = TableSchema { oid: TABLE, file, columns, columns_numbered: 2, key: vec![1], ..Default::default() };
+        let tables = [(TABLE, Replicated::new(TableId(9), schema, Rows::Current))].into();
+        let catalog = Catalog { tables, ..Catalog::default() };
+        let mut translator =
+            Translator::new(Sequencer::new(Lsn::FIRST, Lsn::FIRST, SourcePosition::default(), catalog));
+        // The catalog has been read after all that the stories tell.
+        translator.tables.readings.latest =
+            Moment { flushed: Lsn::MAX, snapshot: SourceSnapshot { next: 1000, running: Vec::new() } };
+        Story { parser: Parser::default(), translator, aborted: Vec::new(), questions: 0 }
     }
 
     fn hear(&mut self, bytes: &[u8]) {
@@ -55,10 +64,8 @@ impl Story {
             self.questions += 1;
             match question {
                 Question::Statuses(subxids) => self.translator.learn_statuses(statuses(subxids)),
-                Question::Outcome { xid, subxids, tables } => {
-                    let schemas = std::slice::from_ref(&self.definition);
-                    self.translator.learn_outcome(xid, statuses(subxids), &tables, schemas).unwrap()
-                }
+                Question::Outcome { xid, subxids } => self.translator.learn_outcome(xid, statuses(subxids)),
+                Question::Catalog => unreachable!("it has been read"),
             }
         }
     }

@@ -11,18 +11,21 @@
 
 use std::sync::Arc;
 
-use freshet_types::{Checksum, Progress, Run, TableId, Xid};
-use rustc_hash::FxHashMap;
+use freshet_types::{Checksum, Lsn, Progress, Run, TableId, Xid};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::overtaking::Races;
 use super::pgoutput::{Oid, SourceXid};
-use super::{Relation, Sequencer};
+use super::relation::{Relation, RowReader};
+use super::sequencer::Sequencer;
 
 /// Whether each subtransaction had aborted, at some moment after the messages in hand were sent.
 pub type XactStatuses = FxHashMap<SourceXid, bool>;
 
 pub(super) struct Transaction {
     pub id: SourceXid,
+    /// In the source's WAL. It is not known while the transaction is streamed.
+    pub commit_start: Option<Lsn>,
     /// Ours, once it is large.
     xid: Option<Xid>,
     /// The changes that have no position yet.
@@ -31,7 +34,9 @@ pub(super) struct Transaction {
     /// What it has done to tables, each with the height of the stack at the time.
     events: Vec<(usize, TableEvent)>,
     /// Described within its stream, and so for nobody else until it commits.
-    pub relations: FxHashMap<Oid, Arc<Relation>>,
+    pub relations: FxHashMap<Oid, Relation>,
+    /// The tables that it has changed so far. Unless it is streamed, only those that are being copied.
+    pub written: FxHashSet<Oid>,
 }
 
 struct SubtransactionRange {
@@ -47,15 +52,19 @@ enum Start {
 }
 
 pub(super) enum TableEvent {
-    /// It has written rows by a description that has not been compared with the source's catalog.
-    Used(Arc<Relation>),
+    /// It has written rows whose layout is a guess.
+    Used(Arc<RowReader>),
     Truncated(Oid, TableId),
+    /// It has written a row that could not be translated, for this reason.
+    Spoiled(Oid, String),
+    /// It has written a row that replicas do not need, of any table.
+    Skipped,
 }
 
 impl Transaction {
-    pub fn new(id: SourceXid) -> Transaction {
-        let relations = FxHashMap::default();
-        Transaction { id, xid: None, pending: Vec::new(), ranges: Vec::new(), events: Vec::new(), relations }
+    pub fn new(id: SourceXid, commit_start: Option<Lsn>) -> Transaction {
+        let (pending, ranges, events, relations, written) = Default::default();
+        Transaction { id, commit_start, xid: None, pending, ranges, events, relations, written }
     }
 
     /// The subtransaction that made the last change that may survive.
@@ -103,17 +112,22 @@ impl Transaction {
         self.events.push((self.ranges.len(), event));
     }
 
-    pub fn used(&self) -> impl DoubleEndedIterator<Item = &Arc<Relation>> {
-        self.events
-            .iter()
-            .filter_map(|(_, event)| if let TableEvent::Used(relation) = event { Some(relation) } else { None })
+    pub fn events(&self) -> impl DoubleEndedIterator<Item = &TableEvent> {
+        self.events.iter().map(|(_, event)| event)
     }
 
-    /// Each with the id that it gave the table, in order.
-    pub fn truncated(&self) -> impl DoubleEndedIterator<Item = (Oid, TableId)> {
-        self.events
-            .iter()
-            .filter_map(|(_, event)| if let TableEvent::Truncated(oid, id) = *event { Some((oid, id)) } else { None })
+    pub fn used(&self) -> impl DoubleEndedIterator<Item = &Arc<RowReader>> {
+        self.events().filter_map(|event| if let TableEvent::Used(reader) = event { Some(reader) } else { None })
+    }
+
+    /// The id that its rows for this table go to, or `None` if they are of no more use.
+    pub fn destination(&self, oid: Oid, id: TableId) -> Option<TableId> {
+        let latest = self.events().rev().find_map(|event| match *event {
+            TableEvent::Truncated(truncated, id) if truncated == oid => Some(Some(id)),
+            TableEvent::Spoiled(spoiled, _) if spoiled == oid => Some(None),
+            _ => None,
+        });
+        latest.unwrap_or(Some(id))
     }
 
     /// Gives the pending changes their positions. There must be some.
@@ -134,8 +148,9 @@ impl Transaction {
         self.pending = Vec::new();
     }
 
+    /// If so, the sender would send it again if it were asked for its part of the WAL.
     pub fn has_changes(&self, log: &Sequencer) -> bool {
-        !self.pending.is_empty() || self.xid.is_some_and(|xid| log.has_changes(xid))
+        !self.events.is_empty() || !self.pending.is_empty() || self.xid.is_some_and(|xid| log.has_changes(xid))
     }
 
     pub fn commit(mut self, log: &mut Sequencer, races: &mut Races) {

@@ -20,29 +20,22 @@ async fn a_toasted_value_stays_with_its_row_through_updates_and_changes_of_key()
 }
 
 #[tokio::test]
-async fn a_value_that_cannot_be_filled_in_or_held_stops_the_stream_until_a_person_has_acted() {
-    let trio = Trio::start("CREATE TABLE papers (id int PRIMARY KEY, body text, price numeric)").await;
-    let stop = async |advice: &str| {
-        let advises = |cause: &String| cause.starts_with("cannot follow") && cause.contains(advice);
-        trio.decoder.wait_until(advice, |status| status.cause.as_ref().is_some_and(advises)).await;
-        trio.wait_on_source("NOT EXISTS (SELECT FROM pg_replication_slots)").await;
-        sql(&trio.replica.connect().await, "SELECT length(body), price FROM papers").await
-    };
+async fn a_row_that_cannot_be_held_sets_its_table_aside_until_it_is_gone() {
+    let trio = Trio::start(&format!("{ORDERS} CREATE TABLE papers (id int PRIMARY KEY, body text, n int)")).await;
     trio.run(&format!("INSERT INTO papers VALUES (1, {TOASTED}, 1)")).await;
-    trio.run("UPDATE papers SET price = 2").await;
-    assert_eq!(stop("ALTER TABLE public.papers REPLICA IDENTITY FULL").await, ["320000|1"]);
-    trio.run("ALTER TABLE papers REPLICA IDENTITY FULL").await;
+    trio.run("UPDATE papers SET n = 2").await;
     trio.assert_same("papers").await;
+    trio.run("UPDATE papers SET n = 3, body = repeat('x', 15000000)").await;
+    trio.run("UPDATE papers SET n = 4").await;
+    trio.assert_same("papers").await;
+    assert_eq!(trio.copies_of("papers"), 0);
 
-    trio.run("UPDATE papers SET price = 1e40").await;
-    assert_eq!(stop("column price of papers").await, ["320000|2"]);
-    trio.run("UPDATE papers SET price = 3, body = repeat('x', 15000000)").await;
-    trio.assert_same("papers").await;
-    trio.run("UPDATE papers SET price = 4").await;
-    trio.assert_same("papers").await;
-
-    trio.run("UPDATE papers SET body = repeat('x', 17000000)").await;
-    assert_eq!(stop("a row of papers takes").await, ["15000000|4"]);
+    trio.run("UPDATE papers SET body = repeat('x', 17000000); INSERT INTO orders VALUES (1)").await;
+    assert_mentions(&trio.wait_until_set_aside("papers").await, &["one row takes", "change or delete that row"]);
+    trio.assert_same("orders").await;
+    trio.run("UPDATE papers SET body = 'short'").await;
+    trio.assert_returns("papers").await;
+    assert_eq!(trio.copies().await, 1);
 }
 
 #[tokio::test]

@@ -16,6 +16,7 @@ mod verify;
 use freshet_net::status::Role;
 use freshet_types::Lsn;
 use tokio_postgres::Client;
+use tokio_postgres::error::SqlState;
 
 use crate::harness::{Node, Postgres, connect, sql, wait_for};
 
@@ -126,7 +127,26 @@ impl Trio {
         self.decoder.status().await.totals.base_backups
     }
 
-    async fn wait_for_copies(&self, copies: u64) {
-        self.decoder.wait_until("has copied", |status| status.ready && status.totals.base_backups >= copies).await;
+    /// Of one table by itself, by the decoder's log.
+    fn copies_of(&self, table: &str) -> usize {
+        self.decoder.log().matches(&format!("table {table} has been copied")).count()
+    }
+
+    /// Waits until the replica refuses to read the table for good, and returns why and what to do.
+    async fn wait_until_set_aside(&self, table: &str) -> String {
+        let (replica, query) = (self.catch_up(&self.replica).await, format!("SELECT count(*) FROM {table}"));
+        wait_for(&format!("{table} to be set aside"), async || {
+            let error = replica.simple_query(&query).await.err()?;
+            let error = error.as_db_error().filter(|it| *it.code() == SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE)?;
+            Some(format!("{}. {}", error.message(), error.hint()?))
+        })
+        .await
+    }
+
+    /// Waits until the replica answers for the table, and then compares.
+    async fn assert_returns(&self, table: &str) {
+        let (replica, query) = (self.catch_up(&self.replica).await, format!("SELECT count(*) FROM {table}"));
+        wait_for(&format!("{table} to stream"), async || replica.simple_query(&query).await.ok()).await;
+        self.assert_same(table).await;
     }
 }

@@ -70,22 +70,23 @@ async fn a_table_that_was_described_only_in_a_stream_is_known_to_all_once_that_c
 
 /// Each change comes with a write, whose commit must not show beside rows of the old shape.
 #[tokio::test]
-async fn any_other_change_to_a_table_brings_a_fresh_copy_before_its_next_write_shows() {
+async fn a_change_that_the_catalog_cannot_prove_has_its_table_copied_before_its_next_write_shows() {
     let trio = Trio::start("CREATE TABLE orders (id int PRIMARY KEY, n int); INSERT INTO orders VALUES (1, 1)").await;
     let changes = [
-        "ADD flag bool DEFAULT true",
-        "ADD luck float8 DEFAULT random(), ALTER luck SET DEFAULT NULL",
-        "DROP luck, ADD luck float8",
-        "ALTER n TYPE int USING n * 100",
-        "ALTER n TYPE text",
-        "RENAME n TO m",
-        "DROP flag",
+        ("ADD flag bool DEFAULT true", 0),
+        ("ADD luck float8 DEFAULT random(), ALTER luck SET DEFAULT NULL", 1),
+        ("DROP luck, ADD luck float8", 2),
+        ("ALTER n TYPE int USING n * 100", 3),
+        ("ALTER n TYPE text", 4),
+        ("RENAME n TO m", 4),
+        ("DROP flag", 4),
     ];
-    for (copies, change) in (2..).zip(changes) {
-        trio.run(&format!("ALTER TABLE orders {change}; INSERT INTO orders VALUES ({copies})")).await;
-        trio.assert_same("orders").await;
-        assert_eq!(trio.copies().await, copies, "after {change}");
+    for (id, (change, copies)) in (2..).zip(changes) {
+        trio.run(&format!("ALTER TABLE orders {change}; INSERT INTO orders VALUES ({id})")).await;
+        trio.assert_returns("orders").await;
+        assert_eq!(trio.copies_of("orders"), copies, "after {change}");
     }
+    assert_eq!(trio.copies().await, 1);
     assert_eq!(trio.replica.status().await.totals.base_backups, 1, "the replica went on from what it had");
 }
 
@@ -94,12 +95,16 @@ async fn tables_come_and_go_and_one_without_a_key_stops_nothing() {
     let trio = Trio::start(ORDERS).await;
     trio.run("CREATE TABLE scratch (n int); CREATE TABLE lines (id int PRIMARY KEY); INSERT INTO lines VALUES (1)")
         .await;
-    trio.wait_for_copies(2).await;
-    trio.assert_same("lines").await;
-    assert_mentions(&trio.decoder.log(), &["table lines is new", "replicas do without table scratch"]);
+    trio.assert_returns("lines").await;
+    assert_mentions(
+        &trio.wait_until_set_aside("scratch").await,
+        &["no replica identity", "ALTER TABLE public.scratch"],
+    );
     trio.run("INSERT INTO scratch VALUES (1); UPDATE scratch SET n = 2; DROP TABLE orders").await;
-    trio.wait_for_copies(3).await;
     assert!(trio.catch_up(&trio.replica).await.simple_query("SELECT * FROM orders").await.is_err());
+    trio.run("ALTER TABLE scratch ADD PRIMARY KEY (n)").await;
+    trio.assert_returns("scratch").await;
+    assert_eq!(trio.copies().await, 1);
 }
 
 /// None of these writes a row to the table that it changes, so the stream has only the entry in the diary.

@@ -14,8 +14,8 @@ async fn the_check_lists_all_that_must_change_and_changes_nothing() {
     let tables = "
         CREATE ROLE ann LOGIN; CREATE TABLE keyless (n int); CREATE TABLE deferred (n int PRIMARY KEY DEFERRABLE);
         CREATE TABLE nameless (n int PRIMARY KEY); ALTER TABLE nameless REPLICA IDENTITY NOTHING;
+        CREATE TABLE indexed (n int NOT NULL UNIQUE);
         CREATE TABLE papers (n int PRIMARY KEY, body text); ALTER TABLE papers ENABLE ROW LEVEL SECURITY;
-        INSERT INTO papers SELECT 1, string_agg(md5(g::text), '') FROM generate_series(1, 1000) g;
         CREATE TABLE whole (n int PRIMARY KEY) PARTITION BY LIST (n);
         CREATE UNLOGGED TABLE fleeting PARTITION OF whole DEFAULT;
         CREATE TABLE part PARTITION OF whole FOR VALUES IN (1);
@@ -25,19 +25,21 @@ async fn the_check_lists_all_that_must_change_and_changes_nothing() {
     let advice = [
         "ALTER SYSTEM SET wal_level = logical",
         "ALTER ROLE ann REPLICATION",
-        "ALTER TABLE keyless ADD PRIMARY KEY",
-        "ALTER TABLE deferred ADD PRIMARY KEY",
+        "ALTER TABLE public.keyless ADD PRIMARY KEY",
+        "ALTER TABLE public.deferred ADD PRIMARY KEY",
         "ALTER TABLE public.nameless REPLICA IDENTITY DEFAULT",
-        "ALTER TABLE public.papers REPLICA IDENTITY FULL",
-        "GRANT SELECT ON public.papers TO ann",
-        "ALTER ROLE ann BYPASSRLS",
+        "ALTER TABLE public.indexed REPLICA IDENTITY USING INDEX indexed_n_key",
+        "--ignore-row-security",
+        "ALTER TABLE public.fleeting SET LOGGED",
+        "GRANT SELECT ON public.part TO ann",
         "GRANT CREATE ON DATABASE postgres TO ann",
-        "GRANT freshet TO ann",
     ];
     assert_mentions(&error_of(&mut site.up(&format!("--source {url}"))), &advice);
+    sql(&source, "GRANT SELECT ON papers, part TO ann").await;
     let check = |flags: &str| error_of(&mut site.freshet(&format!("source check --source {url} {flags}")));
+    assert_mentions(&check("--ignore-row-security"), &["ALTER ROLE ann BYPASSRLS", "GRANT freshet TO ann"]);
     assert_mentions(&check("--tables papers,typo"), &["no permanent table typo"]);
-    assert_mentions(&check("--tables whole,part"), &["public.part is chosen twice", "public.fleeting SET LOGGED"]);
+    assert_mentions(&check("--exclude fleeting"), &["whole would be set aside", "fleeting, which is excluded"]);
     assert_mentions(&check("--publication inserts"), &["publication inserts leaves changes out"]);
     assert_mentions(&check("--publication typo"), &["CREATE PUBLICATION typo"]);
     assert_eq!(sql(&source, "SELECT pubname FROM pg_publication").await, ["inserts"]);
@@ -45,8 +47,11 @@ async fn the_check_lists_all_that_must_change_and_changes_nothing() {
     // A filter would turn updates into inserts and deletes. Version 14 has none.
     if sql(&source, "SELECT current_setting('server_version_num')::int >= 150000").await == ["t"] {
         for part in ["WHERE (n > 0)", "(n)"] {
-            sql(&source, &format!("ALTER PUBLICATION inserts SET TABLE papers {part}")).await;
-            assert_mentions(&check("--publication inserts"), &["filters the rows or columns of table public.papers"]);
+            sql(&source, &format!("ALTER PUBLICATION inserts SET TABLE part {part}")).await;
+            assert_mentions(
+                &check("--publication inserts"),
+                &["part would be set aside", "filters its rows or columns"],
+            );
         }
     }
 }
@@ -56,7 +61,7 @@ async fn the_check_lists_all_that_must_change_and_changes_nothing() {
 async fn a_table_passes_the_check_only_if_publishing_it_leaves_it_writable() {
     let table = "CREATE TABLE sums (id int PRIMARY KEY, n int, twice int GENERATED ALWAYS AS (2 * n) STORED)";
     let postgres = source_with(&format!("{table}; ALTER TABLE sums REPLICA IDENTITY FULL")).await;
-    let passes = freshet().args(["source", "check", "--source", &postgres.url()]).output().unwrap().status.success();
+    let passes = !output_of(freshet().args(["source", "check", "--source", &postgres.url()])).contains("set aside");
     let source = postgres.connect().await;
     sql(&source, "CREATE PUBLICATION trial FOR TABLE sums").await;
     assert_eq!(passes, source.simple_query("UPDATE sums SET n = 1").await.is_ok());
@@ -118,8 +123,7 @@ async fn an_existing_publication_says_what_to_replicate_and_is_left_as_it_was() 
     trio.assert_same("orders").await;
     assert!(trio.replica.connect().await.simple_query("SELECT * FROM lines").await.is_err());
     trio.run("ALTER PUBLICATION \"Reports\" ADD TABLE lines").await;
-    trio.wait_for_copies(2).await;
-    trio.assert_same("lines").await;
+    trio.assert_returns("lines").await;
 
     // Nobody sees the publication as it is while the row is deleted.
     let publish = |what| format!("ALTER PUBLICATION \"Reports\" SET (publish = '{what}');");

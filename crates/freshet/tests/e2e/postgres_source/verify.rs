@@ -36,11 +36,11 @@ async fn a_replica_agrees_with_the_source_while_commits_go_on() {
 
 #[tokio::test]
 async fn a_change_that_the_stream_cannot_reveal_is_found() {
-    let moods = "CREATE TYPE mood AS ENUM ('calm'); CREATE TABLE seas (id int PRIMARY KEY, mood mood);";
-    let trio = Trio::start(&format!("{ORDERS} {moods} INSERT INTO seas VALUES (1, 'calm')")).await;
+    let seas = "CREATE TABLE seas (id int PRIMARY KEY, charted_in regclass); CREATE VIEW atlas AS SELECT;";
+    let trio = Trio::start(&format!("{ORDERS} {seas} INSERT INTO seas VALUES (1, 'atlas')")).await;
     let job = trio.begin("INSERT INTO orders VALUES (1)").await;
     assert_mentions(&verify(&trio, &["--wait", "200ms"]).await.1, &["once its open transactions have ended"]);
-    sql(&job, "ALTER TYPE mood RENAME VALUE 'calm' TO 'still'; COMMIT").await;
+    sql(&job, "ALTER VIEW atlas RENAME TO chart; COMMIT").await;
 
     let (agree, report) = verify(&trio, &[]).await;
     let differing: Vec<_> = report.lines().filter_map(|line| line.strip_prefix("  ")?.split(' ').next()).collect();

@@ -1,0 +1,184 @@
+//! Reads tables as of one snapshot. Several connections share it, and take turns at a list of page ranges, so one
+//! huge table is read in parallel too. Each waits for its rows to be taken, which bounds the memory.
+//!
+//! A table that cannot be read fails by itself, and the others go on.
+
+mod reader;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::{Context, Poll, ready};
+
+use freshet_env::{Env, Priority, Task};
+use freshet_types::{Run, TableId};
+use parking_lot::Mutex;
+use postgres_protocol::escape::escape_literal;
+use reader::Reader;
+use tokio::sync::mpsc;
+
+use super::{Connection, catalog, wal};
+use crate::translate::pgoutput::Oid;
+use crate::translate::schema::{Obstacle, TableSchema};
+use crate::translate::{Codec, CopySnapshot, Layout, SourceSnapshot};
+use crate::{Interruption, Result, Source};
+
+const PIECE_PAGES: u64 = 1024;
+const RUNS_QUEUED_MAX: usize = 2;
+
+pub(crate) enum Copied {
+    /// Comes before any rows, with the size of the tables' files.
+    Measured(u64),
+    Rows(Run),
+    /// A piece of the source's files, of this many bytes, has been read to its end.
+    Piece(u64),
+    /// The table's rows so far are of no use, and some more may follow.
+    Failed(Oid, Failure),
+    Done,
+}
+
+pub(crate) enum Failure {
+    /// The table is not what the snapshot shows. Another copy may succeed.
+    Altered(String),
+    Unfit(Obstacle),
+}
+
+/// A table to copy, with its schema as the snapshot shows it.
+pub(crate) struct Target {
+    id: TableId,
+    schema: TableSchema,
+    codec: Codec,
+    has_failed: AtomicBool,
+}
+
+struct Piece {
+    target: Arc<Target>,
+    pages: std::ops::Range<u64>,
+}
+
+/// What the readers of one copy share.
+struct Work {
+    source: Source,
+    snapshot: String,
+    pieces: Mutex<VecDeque<Piece>>,
+    copied: mpsc::Sender<Result<Copied>>,
+}
+
+/// Dropping it stops the copy.
+pub(crate) struct Copier {
+    copied: mpsc::Receiver<Result<Copied>>,
+    _task: Task,
+}
+
+impl Target {
+    pub fn new(id: TableId, schema: TableSchema) -> Target {
+        Target { id, codec: Codec::new(&Layout::of(&schema)), schema, has_failed: false.into() }
+    }
+}
+
+/// A connection that sees the source as the snapshot does.
+pub(crate) async fn connect_at(source: &Source, snapshot: &str) -> Result<Connection> {
+    let mut sql = Connection::for_sql(&source.server).await?;
+    let begin = format!(
+        "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT {}",
+        escape_literal(snapshot)
+    );
+    sql.execute(&begin).await.map(|_| sql)
+}
+
+/// Begins a transaction, and returns its snapshot and a name by which others can share that while it lasts.
+pub(crate) async fn export_snapshot(sql: &mut Connection) -> Result<(CopySnapshot, String)> {
+    let before = wal::flushed(sql).await?;
+    let begin = format!(
+        "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY;
+         SELECT json_build_array(pg_export_snapshot(), {}, pg_last_wal_replay_lsn(), pg_is_in_recovery())",
+        catalog::SNAPSHOT
+    );
+    Ok(match sql.ask::<(String, SourceSnapshot, Option<String>, bool)>(&begin).await? {
+        (name, _, Some(after), true) => (CopySnapshot::OnStandby { before, after: after.parse()? }, name),
+        (name, snapshot, ..) => (CopySnapshot::OnPrimary(snapshot), name),
+    })
+}
+
+impl Copier {
+    pub fn start(env: &Env, source: &Source, snapshot: &str, targets: Vec<Target>, readers_max: usize) -> Copier {
+        let (sender, copied) = mpsc::channel(RUNS_QUEUED_MAX);
+        let work = Work { source: source.clone(), snapshot: snapshot.into(), pieces: Mutex::default(), copied: sender };
+        let (spawner, work) = (env.clone(), Arc::new(work));
+        let _task = env.spawn("copy", Priority::Bulk, async move {
+            let outcome = copy(&spawner, &work, targets, readers_max).await;
+            let _ = work.copied.send(outcome.map(|()| Copied::Done)).await;
+            Ok(())
+        });
+        Copier { copied, _task }
+    }
+
+    pub fn poll_next(&mut self, context: &mut Context<'_>) -> Poll<Result<Copied>> {
+        let stopped = || Err(Interruption::Reconnect("the copy's readers could not start".into()));
+        Poll::Ready(ready!(self.copied.poll_recv(context)).unwrap_or_else(stopped))
+    }
+
+    pub async fn next(&mut self) -> Result<Copied> {
+        std::future::poll_fn(|context| self.poll_next(context)).await
+    }
+}
+
+async fn copy(env: &Env, work: &Arc<Work>, targets: Vec<Target>, readers_max: usize) -> Result<()> {
+    let (mut reader, mut measured) = (Reader::connect(work).await?, Vec::new());
+    for target in targets {
+        match reader.measure(&target).await? {
+            Ok(pages) => measured.push((pages, Arc::new(target))),
+            Err(failure) => work.fail(&target, failure).await,
+        }
+    }
+    // Small tables go first, since they are the likeliest to be truncated meanwhile. A file may shrink after the
+    // snapshot, but only by pages that hold nothing for it.
+    measured.sort_by_key(|&(pages, _)| pages);
+    for (pages, target) in &measured {
+        let piece = |first: u64| Piece { target: target.clone(), pages: first..(first + PIECE_PAGES).min(*pages) };
+        work.pieces.lock().extend((0..*pages).step_by(PIECE_PAGES as usize).map(piece));
+    }
+    work.send(Copied::Measured(measured.iter().map(|(pages, _)| pages * reader.page_bytes).sum())).await;
+
+    let helper = |_| {
+        let work = work.clone();
+        env.spawn("copy", Priority::Bulk, async move {
+            if let Err(interruption) = async { work.read_pieces(Reader::connect(&work).await?).await }.await {
+                let _ = work.copied.send(Err(interruption)).await;
+            }
+            Ok(())
+        })
+    };
+    let readers = readers_max.min(work.pieces.lock().len());
+    let helpers: Vec<Task> = (1..readers).map(helper).collect();
+    work.read_pieces(reader).await?;
+    for mut helper in helpers {
+        helper.join().await;
+    }
+    Ok(())
+}
+
+impl Work {
+    async fn read_pieces(&self, mut reader: Reader<'_>) -> Result<()> {
+        let next_piece = || self.pieces.lock().pop_front();
+        while let Some(piece) = next_piece() {
+            if !piece.target.has_failed.load(Relaxed)
+                && let Err(failure) = reader.read(&piece).await?
+            {
+                self.fail(&piece.target, failure).await;
+            }
+            self.send(Copied::Piece((piece.pages.end - piece.pages.start) * reader.page_bytes)).await;
+        }
+        Ok(())
+    }
+
+    async fn fail(&self, target: &Target, failure: Failure) {
+        if !target.has_failed.swap(true, Relaxed) {
+            self.send(Copied::Failed(target.schema.oid, failure)).await;
+        }
+    }
+
+    async fn send(&self, copied: Copied) {
+        let _ = self.copied.send(Ok(copied)).await;
+    }
+}

@@ -1,0 +1,193 @@
+//! One connection of a copy. It never keeps a migration waiting.
+//!
+//! Whoever waits for a table's lock makes all the application's statements queue behind it. So the reader takes
+//! a table in short queries, and ends each with `ROLLBACK TO SAVEPOINT`, which frees the lock and keeps the
+//! snapshot. The server runs the query and the rollback as one message, and the answer is small enough for the
+//! socket's buffers, so the lock is freed even if we are slow to read it.
+//!
+//! Between two queries anything may happen to the table. A snapshot sees no rows in one that has been rewritten,
+//! and names are looked up as they are now. So each query checks the table's file, and the columns that it got.
+
+use freshet_types::wire::Cursor;
+use freshet_types::{Malformed, Run};
+use postgres_protocol::escape::{escape_identifier, escape_literal};
+
+use super::{Copied, Failure, Piece, Target, Work, connect_at};
+use crate::source::Connection;
+use crate::source::catalog::sql_name;
+use crate::source::wire::Refusal;
+use crate::translate::pgoutput::{Datum, data_row};
+use crate::translate::schema::{Obstacle, TableSchema};
+use crate::translate::{RUN_BYTES, Scratch};
+use crate::{Interruption, Result};
+
+/// What a query should return. Its number of rows follows from those of the last.
+const ANSWER_BYTES: usize = 512 << 10;
+const ROWS_FIRST: usize = 16;
+/// If rows suddenly grow wide, those beyond this much are dropped, and asked for again.
+const KEPT_BYTES_MAX: usize = 4 * ANSWER_BYTES;
+/// Ends a query that is slower than expected. One for a single row has no limit, so that each row is read at last.
+const STATEMENT_TIMEOUT: &str = "SET LOCAL statement_timeout = '100ms'";
+const UNLOCK: &str = "ROLLBACK TO SAVEPOINT unlocked";
+const QUERY_CANCELED: &str = "57014";
+
+pub(super) struct Reader<'a> {
+    work: &'a Work,
+    sql: Connection,
+    pub page_bytes: u64,
+    /// The table that was read last, and how many of its rows to ask for.
+    limit: (u32, usize),
+    scratch: Scratch,
+}
+
+/// What one query has returned.
+#[derive(Default)]
+struct Answer {
+    /// The table's file, and its size in bytes.
+    file: Option<(u32, u64)>,
+    rows: usize,
+    bytes: usize,
+    /// The `ctid` of the last row that was kept.
+    last: Vec<u8>,
+    /// Each is enough for one run.
+    changes: Vec<Vec<u8>>,
+    is_cut_short: bool,
+    failure: Option<Failure>,
+}
+
+impl<'a> Reader<'a> {
+    pub async fn connect(work: &'a Work) -> Result<Reader<'a>> {
+        let mut sql = connect_at(&work.source, &work.snapshot).await?;
+        let start = "SET enable_seqscan = off; SET max_parallel_workers_per_gather = 0; SAVEPOINT unlocked;
+                     SELECT current_setting('block_size')";
+        Ok(Reader { work, page_bytes: sql.ask(start).await?, sql, limit: (0, 0), scratch: Scratch::default() })
+    }
+
+    /// The table's size in pages.
+    pub async fn measure(&mut self, target: &Target) -> Result<Result<u64, Failure>> {
+        let answer = self.ask(target, "").await?;
+        Ok(answer.map(|answer| answer.file.map_or(0, |(_, bytes)| bytes / self.page_bytes)))
+    }
+
+    pub async fn read(&mut self, Piece { target, pages }: &Piece) -> Result<Result<(), Failure>> {
+        let columns = target.schema.columns.iter().map(|column| format!(", {}", escape_identifier(&column.name)));
+        let select = format!("SELECT ctid{} FROM ONLY {}", columns.collect::<String>(), sql_name(&target.schema));
+        let mut last = format!("({},0)", pages.start);
+        loop {
+            let limit = if self.limit.0 == target.schema.oid { self.limit.1 } else { ROWS_FIRST };
+            let (after, timeout) = (escape_literal(&last), if limit > 1 { STATEMENT_TIMEOUT } else { "" });
+            let query =
+                format!("{timeout}; {select} WHERE ctid > {after} AND ctid < '({},0)' LIMIT {limit}", pages.end);
+            let answer = match self.ask(target, &query).await? {
+                Ok(answer) => answer,
+                Err(failure) => return Ok(Err(failure)),
+            };
+            for changes in answer.changes.iter().filter(|changes| !changes.is_empty()) {
+                self.work.send(Copied::Rows(Run::pack(changes)?)).await;
+            }
+            if answer.rows < limit && !answer.is_cut_short {
+                return Ok(Ok(()));
+            }
+            let fitting = answer.rows * ANSWER_BYTES / answer.bytes.max(1);
+            let most = if answer.is_cut_short { limit / 2 } else { limit * 4 };
+            self.limit = (target.schema.oid, if answer.rows == 0 { most } else { fitting.min(most) }.max(1));
+            if answer.rows > 0 {
+                last = String::from_utf8_lossy(&answer.last).into();
+            }
+        }
+    }
+
+    /// Runs the query with the table locked. It may wait long for the lock, but holds no other meanwhile.
+    async fn ask(&mut self, target: &Target, query: &str) -> Result<Result<Answer, Failure>> {
+        let name = escape_literal(&sql_name(&target.schema));
+        let statements = format!(
+            "LOCK TABLE ONLY {} IN ACCESS SHARE MODE; \
+             SELECT json_build_array(pg_relation_filenode({name})::int8, pg_relation_size({name})); {query}; {UNLOCK}",
+            sql_name(&target.schema)
+        );
+        let mut answer = Answer::default();
+        let refusal =
+            self.sql.attempt(&statements, |tag, body| answer.take(target, tag, body, &mut self.scratch)).await;
+        let refusal = match refusal {
+            // The row is too large to be read at all, and so the connection is of no more use.
+            Err(Interruption::Recopy(reason)) => {
+                *self = Reader::connect(self.work).await?;
+                return Ok(Err(unfit(reason)));
+            }
+            refusal => refusal?,
+        };
+        if let Some(Refusal { code, message }) = refusal {
+            self.sql.execute(UNLOCK).await?;
+            match code.as_bytes() {
+                _ if code == QUERY_CANCELED => answer.is_cut_short = true,
+                // The classes of a missing object or privilege, and then of bad data and of a limit.
+                [b'4', b'2', ..] | [b'3', b'F', ..] => answer.fail(Failure::Altered(message)),
+                [b'2', b'2', ..] | [b'X', b'X', ..] | [b'5', b'4', ..] => answer.fail(unfit(message)),
+                _ => return Err(Interruption::Reconnect(message)),
+            }
+        }
+        if answer.file.is_none() && answer.failure.is_none() {
+            return Err(Interruption::Reconnect("a query of the copy was cancelled".into()));
+        }
+        Ok(answer.failure.take().map_or(Ok(answer), Err))
+    }
+}
+
+impl Answer {
+    fn take(&mut self, target: &Target, tag: u8, body: &[u8], scratch: &mut Scratch) -> Result<()> {
+        match (tag, self.file) {
+            _ if self.failure.is_some() => {}
+            (b'D', None) => {
+                let json =
+                    data_row(body)?.first().and_then(|it| if let Datum::Text(json) = it { Some(*json) } else { None });
+                self.file = json.and_then(|json| serde_json::from_slice(json).ok());
+                if self.file.map(|(file, _)| file) != target.schema.file {
+                    self.fail(Failure::Altered("it was rewritten or truncated".into()));
+                }
+            }
+            (b'T', Some(_)) if !has_columns(body, &target.schema)? => {
+                self.fail(Failure::Altered("its columns were changed".into()));
+            }
+            (b'D', Some(_)) if self.bytes >= KEPT_BYTES_MAX => self.is_cut_short = true,
+            (b'D', Some(_)) => self.keep(target, body, scratch)?,
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn keep(&mut self, target: &Target, body: &[u8], scratch: &mut Scratch) -> Result<()> {
+        let mut row = data_row(body)?;
+        let Some(Datum::Text(place)) = row.drain(..row.len().min(1)).next() else {
+            return Err(Malformed("a row has no ctid").into());
+        };
+        place.clone_into(&mut self.last);
+        (self.rows, self.bytes) = (self.rows + 1, self.bytes + body.len());
+        if self.changes.last().is_none_or(|changes| changes.len() >= RUN_BYTES) {
+            self.changes.push(Vec::new());
+        }
+        let changes = self.changes.last_mut().expect("there is one now");
+        if let Err(why) = target.codec.copied(target.id, &row, scratch, changes) {
+            self.fail(unfit(why.to_string()));
+        }
+        Ok(())
+    }
+
+    fn fail(&mut self, failure: Failure) {
+        self.failure.get_or_insert(failure);
+    }
+}
+
+fn unfit(reason: String) -> Failure {
+    Failure::Unfit(Obstacle { reason, remedy: "change or delete that row".into() })
+}
+
+/// Whether a RowDescription has the table's columns, after the `ctid`.
+fn has_columns(description: &[u8], schema: &TableSchema) -> Result<bool, Malformed> {
+    let (mut fields, mut numbers) = (Cursor(description), Vec::new());
+    for _ in 0..u16::from_be_bytes(fields.array()?) {
+        while fields.byte()? != 0 {}
+        let (_table, number, _type) = (fields.array::<4>()?, fields.array()?, fields.array::<12>()?);
+        numbers.push(u16::from_be_bytes(number));
+    }
+    Ok(numbers.into_iter().skip(1).eq(schema.columns.iter().map(|column| column.number)))
+}

@@ -1,0 +1,79 @@
+-- A part of schemas.sql: the first thing that keeps a table from being followed, and what mends it. $IS_OURS says
+-- whether the publication is the decoder's own.
+SELECT json_build_object('reason', reason, 'remedy', remedy)
+FROM (SELECT) AS one LEFT JOIN publication ON true, LATERAL (VALUES (
+    1, excluded_child IS NOT NULL,
+    format('it includes the rows of %s, which is excluded', excluded_child),
+    'exclude both or neither'
+), (
+    2, relrowsecurity AND NOT $ALLOWS_ROW_SECURITY,
+    'it has row security, and replicas would show every row to every user',
+    'start the decoder with --ignore-row-security, if that is what you want'
+), (
+    3, relkind = 'f',
+    'it is a foreign table',
+    'move its rows to an ordinary table'
+), (
+    4, relkind = 'r' AND relpersistence <> 'p',
+    'it is unlogged',
+    format('run ALTER TABLE %s SET LOGGED', name)
+), (
+    5, relkind = 'r' AND key IS NULL AND EXISTS (
+        SELECT FROM pg_index WHERE indrelid = candidate.oid AND indisprimary AND indimmediate
+            AND indkey::int2[] <@ numbers
+    ),
+    'it does not log its primary key',
+    format('run ALTER TABLE %s REPLICA IDENTITY DEFAULT', name)
+), (
+    6, relkind = 'r' AND key IS NULL,
+    'it has no replica identity, and publishing it would make its updates fail',
+    coalesce(
+        (SELECT format('run ALTER TABLE %s REPLICA IDENTITY USING INDEX %I', name, index.relname)
+         FROM pg_index JOIN pg_class AS index ON index.oid = indexrelid
+         WHERE indrelid = candidate.oid AND indisunique AND indimmediate AND indisvalid AND indpred IS NULL
+             AND indkey::int2[] <@ numbers AND indkey::int2[] <@ not_null
+         ORDER BY indexrelid LIMIT 1),
+        format('run ALTER TABLE %s ADD PRIMARY KEY (...)', name)
+    )
+), (
+    7, relkind = 'r' AND relreplident = 'f' AND has_generated AND current_setting('server_version_num')::int >= 180000,
+    'it has a generated column and REPLICA IDENTITY FULL, and publishing it would make its updates fail',
+    format('run ALTER TABLE %s REPLICA IDENTITY DEFAULT', name)
+), (
+    8, relkind = 'r' AND NOT has_schema_privilege(relnamespace, 'USAGE'),
+    'the user may not use its schema',
+    format('run GRANT USAGE ON SCHEMA %I TO %I', nspname, current_user)
+), (
+    9, relkind = 'r' AND NOT has_table_privilege(candidate.oid, 'SELECT'),
+    'the user may not read it',
+    format('run GRANT SELECT ON %s TO %I', name, current_user)
+), (
+    10, relkind = 'r' AND relrowsecurity AND row_security_active(candidate.oid),
+    'a policy hides some of its rows from the user',
+    format('run ALTER ROLE %I BYPASSRLS', current_user)
+), (
+    11, relkind = 'r' AND ways IS NULL AND $IS_OURS AND NOT pg_has_role(relowner, 'USAGE'),
+    'only its owner may publish it',
+    format('run GRANT %s TO %I', relowner::regrole, current_user)
+), (
+    12, relkind = 'r' AND ways IS NULL AND NOT $IS_OURS,
+    'it is not in the publication',
+    format('run ALTER PUBLICATION %I ADD TABLE %s', $PUBLICATION, name)
+), (
+    13, relkind = 'r' AND is_filtered,
+    'the publication filters its rows or columns',
+    format('run ALTER PUBLICATION %I DROP TABLE %s; ALTER PUBLICATION %1$I ADD TABLE %2$s', $PUBLICATION, name)
+), (
+    14, relkind = 'r' AND relispartition AND pubviaroot,
+    'the publication does not say which partition a change belongs to',
+    format('run ALTER PUBLICATION %I SET (publish_via_partition_root = false)', $PUBLICATION)
+), (
+    15, relkind = 'r' AND NOT is_complete,
+    'the publication leaves changes out',
+    format('run ALTER PUBLICATION %I SET (publish = ''insert, update, delete, truncate'')', $PUBLICATION)
+), (
+    16, relkind = 'r' AND has_generated AND settings ->> 'pubgencols' <> 'n',
+    'the publication sends its generated columns',
+    format('run ALTER PUBLICATION %I SET (publish_generated_columns = none)', $PUBLICATION)
+)) AS checks (rank, has_failed, reason, remedy)
+WHERE has_failed ORDER BY rank LIMIT 1

@@ -1,0 +1,126 @@
+//! Reads the source's catalog again and again, since the stream says nothing of DDL.
+//!
+//! No commit is translated until there is a reading from after it, so a reading must be cheap. It asks only for
+//! a fingerprint of the catalog's rows, and for the schemas when that has changed. Readings go on however far
+//! the stream lags, which keeps short the stretch of WAL in which a change is known to lie.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use freshet_types::Lsn;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+use super::{Connection, catalog, publication, wal};
+use crate::translate::pgoutput::Oid;
+use crate::translate::schema::TableSchema;
+use crate::translate::{Catalog, Moment, Readings, SchemaChange, SourceSnapshot};
+use crate::{Interruption, Result, Source};
+
+/// Between two readings that are waited for. The pause is some times as long as a fingerprint takes, so that a
+/// large catalog costs lag here and not a core of the source's.
+const PAUSE_MIN: Duration = Duration::from_millis(4);
+const PAUSE_MAX: Duration = Duration::from_millis(250);
+const PAUSE_FACTOR: u32 = 3;
+/// The pause is this many times as long if nobody is waiting.
+const IDLE_FACTOR: u32 = 8;
+
+/// Where the poller leaves its readings.
+#[derive(Default)]
+pub(crate) struct Mailbox {
+    pub readings: Mutex<Readings>,
+    pub filled: Notify,
+    /// Asks for a reading as soon as may be.
+    pub wanted: Notify,
+}
+
+pub(crate) struct CatalogPoller<'a> {
+    source: &'a Source,
+    sql: Connection,
+    mailbox: &'a Mailbox,
+    publication: Oid,
+    /// As of the last reading.
+    schemas: watch::Sender<BTreeMap<Oid, TableSchema>>,
+    fingerprint: String,
+    moment: Moment,
+}
+
+impl<'a> CatalogPoller<'a> {
+    /// Takes the first reading, which has all that differs from what the decoder knows.
+    pub async fn start(source: &'a Source, known: &Catalog, mailbox: &'a Mailbox) -> Result<CatalogPoller<'a>> {
+        let kept = known.tables.iter().filter(|(_, table)| table.transition.as_ref().is_none_or(|it| !it.is_drop));
+        let schemas = watch::Sender::new(kept.map(|(&oid, table)| (oid, table.schema.clone())).collect());
+        let (sql, (fingerprint, moment)) = (Connection::for_sql(&source.server).await?, Default::default());
+        let mut poller =
+            CatalogPoller { source, sql, mailbox, publication: known.publication, schemas, fingerprint, moment };
+        let flushed = wal::flushed(&mut poller.sql).await?;
+        poller.read_schemas(flushed).await?;
+        Ok(poller)
+    }
+
+    /// Also keeps the decoder's own publication in step with the tables.
+    pub async fn run(self) -> Result<Infallible> {
+        tokio::select! {
+            ended = publication::maintain(self.source, self.schemas.subscribe()) => ended,
+            ended = self.poll() => ended,
+        }
+    }
+
+    async fn poll(mut self) -> Result<Infallible> {
+        let statements = format!("SELECT to_json({}); EXECUTE fingerprint", wal::FLUSHED);
+        loop {
+            let began = Instant::now();
+            let (flushed, (fingerprint, snapshot)): (String, (String, _)) = self.sql.ask_each(&statements).await?;
+            let (flushed, pause) = (flushed.parse()?, (began.elapsed() * PAUSE_FACTOR).clamp(PAUSE_MIN, PAUSE_MAX));
+            if fingerprint == self.fingerprint {
+                self.deliver(Moment { flushed, snapshot }, None);
+            } else {
+                self.read_schemas(flushed).await?;
+            }
+            sleep_until(began + pause).await;
+            let _ = timeout_at(began + pause * IDLE_FACTOR, self.mailbox.wanted.notified()).await;
+        }
+    }
+
+    async fn read_schemas(&mut self, flushed: Lsn) -> Result<()> {
+        let (sql, source) = (&mut self.sql, self.source);
+        sql.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY").await?;
+        if publication::oid(sql, source).await? != self.publication {
+            return Err(Interruption::Recopy("the publication has been dropped".into()));
+        }
+        let schemas = catalog::schemas(sql, source).await?;
+        catalog::prepare_fingerprint(sql, schemas.iter().map(|schema| schema.oid)).await?;
+        let (fingerprint, snapshot): (String, SourceSnapshot) = sql.ask("EXECUTE fingerprint; COMMIT").await?;
+        self.fingerprint = fingerprint;
+
+        let schemas: BTreeMap<Oid, TableSchema> = schemas.into_iter().map(|schema| (schema.oid, schema)).collect();
+        let changed = differences(&self.schemas.borrow(), &schemas);
+        let mut change = None;
+        if !changed.is_empty() {
+            self.schemas.send_replace(schemas);
+            let until = wal::inserted(sql).await?;
+            wal::push(sql, 0).await?;
+            change = Some(SchemaChange { since: self.moment.clone(), until, schemas: changed });
+        }
+        self.deliver(Moment { flushed, snapshot }, change);
+        Ok(())
+    }
+
+    fn deliver(&mut self, moment: Moment, change: Option<SchemaChange>) {
+        let mut readings = self.mailbox.readings.lock();
+        change.into_iter().for_each(|change| readings.push(change));
+        readings.latest.clone_from(&moment);
+        self.moment = moment;
+        self.mailbox.filled.notify_one();
+    }
+}
+
+fn differences(
+    old: &BTreeMap<Oid, TableSchema>,
+    new: &BTreeMap<Oid, TableSchema>,
+) -> BTreeMap<Oid, Option<TableSchema>> {
+    let changed = old.keys().chain(new.keys()).filter(|oid| old.get(oid) != new.get(oid));
+    changed.map(|oid| (*oid, new.get(oid).cloned())).collect()
+}

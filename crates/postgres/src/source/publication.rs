@@ -1,0 +1,113 @@
+//! The publication that the decoder makes, unless it is given one.
+//!
+//! It lists each table that has rows, partitions included, and never a parent. So a partition's changes are sent
+//! whether or not it is attached, and no table is published before we have seen that it has a replica identity:
+//! PostgreSQL refuses to update a published table without one.
+//!
+//! Invariant: we hold a lock on one table at a time, and wait for it only briefly. So we are never part of a
+//! deadlock, and nobody queues behind us for long.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use postgres_protocol::escape::{escape_identifier, escape_literal};
+use tokio::sync::watch;
+use tracing::{debug, warn};
+
+use super::Connection;
+use super::catalog::sql_name;
+use crate::translate::pgoutput::Oid;
+use crate::translate::schema::TableSchema;
+use crate::{Result, Source};
+
+/// Marks a publication as ours to drop.
+pub(super) const COMMENT: &str = "Made by Freshet. `freshet source remove` drops it.";
+const LOCK_TIMEOUT: &str = "SET LOCAL lock_timeout = '20ms'";
+/// Between two tries at a table that somebody has locked. It doubles.
+const PAUSE_MIN: Duration = Duration::from_millis(20);
+const PAUSE_MAX: Duration = Duration::from_secs(2);
+/// The SQLSTATEs of a table that is locked, has just gone, or has just lost its replica identity.
+const PASSING: [&str; 4] = ["55P03", "42P01", "42704", "22012"];
+
+/// Zero if there is no such publication.
+pub(crate) async fn oid(sql: &mut Connection, source: &Source) -> Result<Oid> {
+    let name = escape_literal(source.publication());
+    let oid = sql.ask::<Option<Oid>>(&format!("SELECT oid FROM pg_publication WHERE pubname = {name}")).await?;
+    Ok(oid.unwrap_or(0))
+}
+
+/// Any table that is locked just now is left for [`maintain`] to add.
+pub(crate) async fn create(sql: &mut Connection, source: &Source, tables: &BTreeMap<Oid, TableSchema>) -> Result<()> {
+    if source.owns_publication() {
+        let (name, comment) = (escape_identifier(source.publication()), escape_literal(COMMENT));
+        sql.execute(&format!("CREATE PUBLICATION {name}; COMMENT ON PUBLICATION {name} IS {comment}")).await?;
+        for statements in alterations(sql, source, tables).await? {
+            alter(sql, &statements).await?;
+        }
+    }
+    Ok(())
+}
+
+/// Publishes each table that can be followed, and withdraws each that no longer can.
+pub(super) async fn maintain(
+    source: &Source,
+    mut tables: watch::Receiver<BTreeMap<Oid, TableSchema>>,
+) -> Result<Infallible> {
+    if !source.owns_publication() {
+        return std::future::pending().await;
+    }
+    let (mut sql, mut pause) = (Connection::for_sql(&source.server).await?, PAUSE_MIN);
+    loop {
+        let wanted = tables.borrow_and_update().clone();
+        let mut is_done = true;
+        for statements in alterations(&mut sql, source, &wanted).await? {
+            is_done &= alter(&mut sql, &statements).await?;
+        }
+        tokio::select! {
+            Ok(()) = tables.changed() => pause = PAUSE_MIN,
+            () = tokio::time::sleep(pause), if !is_done => pause = (pause * 3 / 2).min(PAUSE_MAX),
+            else => std::future::pending().await,
+        }
+    }
+}
+
+/// Withdrawals come first, since the source may be refusing updates until they are done.
+async fn alterations(
+    sql: &mut Connection,
+    source: &Source,
+    tables: &BTreeMap<Oid, TableSchema>,
+) -> Result<Vec<String>> {
+    let listed: BTreeMap<Oid, String> = sql
+        .ask(&format!(
+            "SELECT coalesce(json_object_agg(prrelid, prrelid::regclass), '{{}}')
+             FROM pg_publication_rel JOIN pg_publication ON pg_publication.oid = prpubid WHERE pubname = {}",
+            escape_literal(source.publication())
+        ))
+        .await?;
+    let alter = format!("{LOCK_TIMEOUT}; ALTER PUBLICATION {}", escape_identifier(source.publication()));
+    // Once the table is locked, this undoes the change if the table is not what it was when it was read.
+    let provided = |oid: Oid, name: &str, condition: &str| {
+        let is_same = format!("oid = {}::regclass AND {condition}", escape_literal(name));
+        format!("SELECT 1 / count(*) FROM pg_class WHERE oid = {oid} AND {is_same}")
+    };
+    let withdrawals = (listed.iter())
+        .filter(|(oid, _)| !tables.get(oid).is_some_and(TableSchema::is_publishable))
+        .map(|(&oid, name)| format!("{alter} DROP TABLE ONLY {name}; {}", provided(oid, name, "true")));
+    let additions = tables.values().filter(|table| table.is_publishable() && !listed.contains_key(&table.oid));
+    let additions = additions.map(|table| {
+        let (name, has_identity) = (sql_name(table), "(relreplident = 'f' OR pg_get_replica_identity_index(oid) > 0)");
+        format!("{alter} ADD TABLE ONLY {name}; {}", provided(table.oid, &name, has_identity))
+    });
+    Ok(withdrawals.chain(additions).collect())
+}
+
+/// Returns whether it was done.
+async fn alter(sql: &mut Connection, statements: &str) -> Result<bool> {
+    let Some(refusal) = sql.attempt(statements, |_, _| Ok(())).await? else { return Ok(true) };
+    match PASSING.contains(&refusal.code.as_str()) {
+        true => debug!("the publication must wait: {}", refusal.message),
+        false => warn!("cannot alter the publication: {}", refusal.message),
+    }
+    Ok(false)
+}

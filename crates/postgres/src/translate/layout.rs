@@ -1,0 +1,132 @@
+//! Which column each value of a row in the stream belongs to.
+//!
+//! The sender describes a table by its columns' names and types, as they were when the row was written. Replicas
+//! know columns by number, and only the catalog has those. But the catalog does not show what an open transaction
+//! has done, and a job that adds a column and fills it must stream like any other. So the numbers are a
+//! [guess](Layout::guess), which is [proved](Layout::is_proved) when the transaction commits.
+
+use freshet_types::Type;
+
+use super::pgoutput::{DescribedColumn, Description};
+use super::proof::{is_stored_alike, prints_alike};
+use super::schema::{Attribute, ColumnNumber, TableSchema};
+
+#[derive(Clone, Debug)]
+pub struct Layout {
+    /// One for each value that is sent. Their numbers rise.
+    pub columns: Vec<SentColumn>,
+    /// Indexes into `columns`.
+    pub key: Vec<usize>,
+}
+
+#[derive(Clone, Debug)]
+pub struct SentColumn {
+    pub name: String,
+    /// Its value's place in a stored row, counted from 1.
+    pub number: ColumnNumber,
+    pub ty: Type,
+}
+
+impl Layout {
+    /// For rows that are read from the table itself.
+    pub fn of(schema: &TableSchema) -> Layout {
+        let sent = |it: &Attribute| SentColumn { name: it.name.clone(), number: it.number, ty: schema.type_of(it) };
+        Layout::keyed(schema, schema.columns.iter().map(sent).collect()).expect("a table's key is among its columns")
+    }
+
+    /// `schemas` are those of the table that are known, the likeliest first. `None` if the key is not sent.
+    pub fn new(description: &Description, numbers: &[ColumnNumber], schemas: &[&TableSchema]) -> Option<Layout> {
+        let sent = |(described, &number): (&DescribedColumn, _)| {
+            let DescribedColumn { name, type_oid, type_modifier } = described.clone();
+            let mut known = schemas.iter().flat_map(|schema| &schema.columns);
+            let alike = known.find(|column| column.type_oid == type_oid).cloned().unwrap_or_default();
+            let ty = schemas[0].type_of(&Attribute { number, type_oid, type_modifier, ..alike });
+            SentColumn { name, number, ty }
+        };
+        let layout = Layout::keyed(schemas[0], description.columns.iter().zip(numbers).map(sent).collect())?;
+        layout.key.iter().all(|index| description.identity.contains(index)).then_some(layout)
+    }
+
+    fn keyed(schema: &TableSchema, columns: Vec<SentColumn>) -> Option<Layout> {
+        let key = schema.key.iter().map(|&number| columns.iter().position(|column| column.number == number));
+        Some(Layout { key: key.collect::<Option<_>>()?, columns })
+    }
+
+    pub fn numbers(&self) -> Vec<ColumnNumber> {
+        self.columns.iter().map(|column| column.number).collect()
+    }
+
+    /// The likeliest numbers for the columns. `earlier` is how the same transaction last saw the table.
+    pub fn guess(description: &Description, schemas: &[&TableSchema], earlier: Option<&Layout>) -> Vec<ColumnNumber> {
+        let described = || description.columns.iter().map(|it| (&it.name, it.type_oid));
+        let fitting = schemas.iter().find(|it| it.columns.iter().map(|it| (&it.name, it.type_oid)).eq(described()));
+        if let Some(schema) = fitting {
+            return Layout::of(schema).numbers();
+        }
+        let base = earlier.cloned().unwrap_or_else(|| Layout::of(schemas[0])).columns;
+        let mut highest = base.last().map_or(0, |last| last.number).max(schemas[0].columns_numbered);
+        let (mut unmatched, mut numbers) = (&base[..], Vec::new());
+        for (index, column) in description.columns.iter().enumerate() {
+            let is_renamed = |old: &SentColumn| {
+                description.columns.len() - index >= unmatched.len() && described().all(|(name, _)| *name != old.name)
+            };
+            let same_name = unmatched.iter().position(|old| old.name == column.name);
+            match same_name.or_else(|| unmatched.first().is_some_and(is_renamed).then_some(0)) {
+                Some(place) => {
+                    numbers.push(unmatched[place].number);
+                    unmatched = &unmatched[place + 1..];
+                }
+                None => {
+                    highest = highest.saturating_add(1);
+                    numbers.push(highest);
+                    unmatched = &[];
+                }
+            }
+        }
+        numbers
+    }
+
+    /// Whether this is the right layout for the description, given that the table had it at some time between
+    /// these two schemas.
+    pub fn is_proved(&self, description: &Description, before: &TableSchema, after: &TableSchema) -> bool {
+        let has_kept_type = |(sent, described): (&SentColumn, &DescribedColumn)| {
+            after.column(sent.number).is_none_or(|now| {
+                prints_alike(described.type_oid, now.type_oid)
+                    && is_stored_alike(sent.ty, after.type_of(now), after.key.contains(&now.number))
+            })
+        };
+        // Between one key and the next, whole rows may have been logged for a key that was not unique.
+        let has_kept_key = before.key_oid == after.key_oid || description.identity.len() == self.key.len();
+        has_kept_key
+            && self.columns.iter().zip(&description.columns).all(has_kept_type)
+            && self.has_only_possible_numbers(before, after)
+    }
+
+    /// Goes through every list of columns that the table may have had between the two schemas. It had all those
+    /// that are in both, any of those that are gone, and the new ones up to some point. Names count only for
+    /// columns that nobody has touched, since any other may have had any name.
+    fn has_only_possible_numbers(&self, before: &TableSchema, after: &TableSchema) -> bool {
+        let count = self.columns.len();
+        let is_old_and_gone = |number| number <= before.columns_numbered && after.column(number).is_none();
+        // For each count of values, whether they can be numbered so far as guessed, and whether otherwise.
+        let mut ways = vec![(false, false); count + 1];
+        ways[0].0 = true;
+        let added = before.columns_numbered + 1..=after.columns_numbered;
+        for number in before.columns.iter().map(|column| column.number).chain(added) {
+            let (old, new) = (before.column(number), after.column(number));
+            let untouched = old.filter(|old| new.is_some_and(|new| new.altered_by == old.altered_by));
+            for taken in (0..=count).rev() {
+                let may_be_absent = new.is_none() || old.is_none() && taken == count;
+                let (mut as_guessed, mut otherwise) = if may_be_absent { ways[taken] } else { (false, false) };
+                let sent = taken.checked_sub(1).map(|index| &self.columns[index]);
+                if let Some(sent) = sent.filter(|sent| untouched.is_none_or(|column| column.name == sent.name)) {
+                    let is_guess = sent.number == number || is_old_and_gone(sent.number) && is_old_and_gone(number);
+                    as_guessed |= ways[taken - 1].0 && is_guess;
+                    otherwise |= ways[taken - 1].1 || ways[taken - 1].0 && !is_guess;
+                }
+                ways[taken] = (as_guessed, otherwise);
+            }
+        }
+        ways[count] == (true, false)
+    }
+}

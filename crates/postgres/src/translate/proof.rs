@@ -1,0 +1,65 @@
+//! Which changes of schema leave a replica's rows right.
+//!
+//! `pgoutput` sends no DDL, and the catalog shows only a table's schema before and after, never the statements
+//! in between. So the question is whether *every* way from one to the other keeps the rows. A rename, a dropped
+//! column, a wider `varchar` and a new column with a constant default do. Whatever is in doubt, a copy settles.
+
+use freshet_types::Type;
+
+use super::schema::{Attribute, TableSchema};
+
+/// Why rows that were right for the table `before` may be wrong `after`, if they may.
+pub fn doubt(before: &TableSchema, after: &TableSchema) -> Option<String> {
+    let is_rewritten = before.file != after.file;
+    let doubt = if !after.can_stream() || !before.memberships.iter().any(|it| after.memberships.contains(it)) {
+        "some of its changes may not have been published"
+    } else if is_rewritten && !(before.is_listed && after.is_listed) {
+        // SET UNLOGGED and SET LOGGED around a load leave the same trace as VACUUM FULL.
+        "it has been rewritten, and may have been unlogged meanwhile"
+    } else if before.key != after.key || before.key_oid != after.key_oid && before.logs_whole_rows {
+        "its key has changed"
+    } else {
+        let doubt = |column| column_doubt(before, after, column).map(|why| format!("its column {} {why}", column.name));
+        return after.columns.iter().find_map(doubt);
+    };
+    Some(doubt.into())
+}
+
+fn column_doubt(before: &TableSchema, after: &TableSchema, column: &Attribute) -> Option<&'static str> {
+    let is_rewritten = before.file != after.file;
+    let Some(old) = before.column(column.number) else {
+        return match column.number <= before.columns_numbered {
+            true => Some("was not sent before"),
+            false => is_rewritten.then_some("is new, and the table has been rewritten"),
+        };
+    };
+    let may_be_retyped =
+        old.altered_by != column.altered_by && (old.default_oid.is_none() || old.default_oid != column.default_oid);
+    if is_rewritten && may_be_retyped {
+        Some("may have been rewritten")
+    } else if !prints_alike(old.type_oid, column.type_oid)
+        || !is_stored_alike(before.type_of(old), after.type_of(column), after.key.contains(&column.number))
+    {
+        Some("has another type")
+    } else if !old.type_parts.iter().all(|part| column.type_parts.contains(part)) {
+        Some("has a type that has been altered")
+    } else {
+        None
+    }
+}
+
+/// Some types share their bytes on the source, so that no rewrite is needed, and yet print differently.
+pub fn prints_alike(old_type_oid: u32, new_type_oid: u32) -> bool {
+    const TEXT_AND_VARCHAR: [u32; 2] = [25, 1043];
+    old_type_oid == new_type_oid || [old_type_oid, new_type_oid].iter().all(|oid| TEXT_AND_VARCHAR.contains(oid))
+}
+
+/// Whether a value that was encoded for one type is what the other would have made of it.
+pub fn is_stored_alike(old: Type, new: Type, is_key: bool) -> bool {
+    match (old, new) {
+        (Type::Text | Type::Varchar(_), Type::Text | Type::Varchar(_)) => true,
+        (Type::Numeric(Some((_, old_scale))), Type::Numeric(Some((_, new_scale)))) => old_scale == new_scale,
+        (Type::Numeric(_), Type::Numeric(None)) => !is_key,
+        _ => old == new,
+    }
+}

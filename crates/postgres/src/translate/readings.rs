@@ -1,0 +1,107 @@
+//! What has been read of the source's catalog, and where that lies in the stream.
+//!
+//! The catalog can be read only as it is now, and the stream is always behind. So each reading is kept with the
+//! moment at which it was taken. When two readings differ, the DDL lies somewhere between their moments.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use freshet_types::Lsn;
+use serde::Deserialize;
+
+use super::pgoutput::{Oid, SourceXid};
+use super::schema::TableSchema;
+
+/// Beyond this many, further changes are merged into the last, which proves less.
+const CHANGES_QUEUED_MAX: usize = 256;
+
+/// Which of the source's transactions a query could see.
+#[derive(Clone, Debug, Default, Deserialize)]
+pub struct SourceSnapshot {
+    /// No transaction with this id or a later one had ended.
+    pub next: u64,
+    pub running: Vec<u64>,
+}
+
+impl SourceSnapshot {
+    /// The stream has only the low half of an id.
+    pub fn has_ended(&self, xid: SourceXid) -> bool {
+        let is_earlier = (xid.wrapping_sub(self.next as SourceXid) as i32) < 0;
+        is_earlier && self.running.iter().all(|&running| running as SourceXid != xid)
+    }
+}
+
+/// Which transactions a copy sees.
+pub enum CopySnapshot {
+    OnPrimary(SourceSnapshot),
+    /// A standby does not list those that are running. But it shows commits in the order of the WAL, and its replay
+    /// was between these two places.
+    OnStandby {
+        before: Lsn,
+        after: Lsn,
+    },
+}
+
+impl CopySnapshot {
+    /// The start of a transaction's commit record is known beforehand unless the transaction is streamed.
+    pub fn sees(&self, xid: SourceXid, commit_start: Option<Lsn>) -> bool {
+        match self {
+            CopySnapshot::OnPrimary(snapshot) => snapshot.has_ended(xid),
+            CopySnapshot::OnStandby { before, .. } => commit_start.is_some_and(|start| start < *before),
+        }
+    }
+
+    /// Whether it may see a transaction that committed here, although [`CopySnapshot::sees`] said no.
+    pub fn may_see(&self, commit_start: Lsn) -> bool {
+        matches!(self, CopySnapshot::OnStandby { after, .. } if commit_start <= *after)
+    }
+}
+
+/// When a reading was taken. The default is before everything.
+#[derive(Clone, Debug, Default)]
+pub struct Moment {
+    /// The end of the source's WAL, just before the snapshot.
+    pub flushed: Lsn,
+    pub snapshot: SourceSnapshot,
+}
+
+impl Moment {
+    /// Whether the reading shows all that came before this commit, and what the transaction did itself. A commit
+    /// is sent a little before other sessions can see it.
+    pub fn follows(&self, xid: SourceXid, commit_start: Lsn) -> bool {
+        commit_start < self.flushed && self.snapshot.has_ended(xid)
+    }
+}
+
+pub struct SchemaChange {
+    /// The last reading that lacked it.
+    pub since: Moment,
+    /// Every transaction that had a part in it has committed by this place in the source's WAL.
+    pub until: Lsn,
+    /// `None` for a table that has been dropped, or is no longer chosen.
+    pub schemas: BTreeMap<Oid, Option<TableSchema>>,
+}
+
+#[derive(Default)]
+pub struct Readings {
+    /// Those that the stream has yet to come to, in order.
+    pub changes: VecDeque<SchemaChange>,
+    pub latest: Moment,
+}
+
+impl Readings {
+    pub fn push(&mut self, change: SchemaChange) {
+        let is_full = self.changes.len() >= CHANGES_QUEUED_MAX;
+        match self.changes.back_mut().filter(|_| is_full) {
+            Some(last) => {
+                last.until = change.until;
+                last.schemas.extend(change.schemas);
+            }
+            None => self.changes.push_back(change),
+        }
+    }
+
+    pub fn take_from(&mut self, newer: &mut Readings) {
+        newer.changes.drain(..).for_each(|change| self.push(change));
+        self.latest.clone_from(&newer.latest);
+    }
+}

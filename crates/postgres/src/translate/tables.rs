@@ -1,0 +1,263 @@
+//! Moves each table from state to state as the stream goes on. One table's trouble never touches another.
+//!
+//! ```text
+//!  the source's WAL ───────┬─────────── DDL ───────────┬───────────────┬─── copy ───┬──────────→
+//!                   last reading without it     first reading with it   snapshot     has passed it
+//!  proved           Streaming │        Altering        │ Streaming
+//!  in doubt         Streaming │        Altering        │ Copying                    │ Streaming
+//! ```
+//!
+//! Invariant: no commit is appended until the catalog has been read after it, and every table that has changed by
+//! that reading is in transition or past it. So replicas never show a commit beside rows that the source had
+//! lost by then.
+//!
+//! A copy fills a new table id. Of the transactions that write the table, those that its snapshot sees are
+//! left out and all others go to that id, so the two add up exactly. Copied rows rank below streamed ones.
+
+use std::collections::BTreeSet;
+
+use freshet_types::{Lsn, Run, TableId, Xid, copy};
+use freshet_value::format::parse_text;
+use freshet_value::locale::Locale;
+use rustc_hash::{FxHashMap, FxHashSet};
+use tracing::{info, warn};
+
+use super::catalog::{Replicated, Rows, Transition};
+use super::pgoutput::Oid;
+use super::proof;
+use super::readings::{CopySnapshot, Moment, Readings, SchemaChange};
+use super::schema::{Obstacle, TableSchema};
+use super::sequencer::Sequencer;
+use super::transaction::Transaction;
+
+pub struct Tables {
+    pub readings: Readings,
+    copies: FxHashMap<Oid, TableCopy>,
+    /// The unfit tables that nobody has written since their last copy began, which would fail again.
+    unwritten: FxHashSet<Oid>,
+    /// No transition ends before this place in the source's WAL.
+    next_end: Lsn,
+    has_news: bool,
+}
+
+struct TableCopy {
+    xid: Xid,
+    snapshot: CopySnapshot,
+}
+
+impl Default for Tables {
+    fn default() -> Tables {
+        let (readings, copies, unwritten) = Default::default();
+        Tables { readings, copies, unwritten, next_end: Lsn::ZERO, has_news: true }
+    }
+}
+
+impl Tables {
+    /// The stream is at `lsn` in the source's WAL, and is about to show something that only some readings cover.
+    pub fn advance(&mut self, log: &mut Sequencer, lsn: Lsn, is_covered_by: impl Fn(&Moment) -> bool) {
+        while self.readings.changes.front().is_some_and(|change| !is_covered_by(&change.since)) {
+            let SchemaChange { until, schemas, .. } = self.readings.changes.pop_front().expect("it was just seen");
+            self.next_end = self.next_end.min(until);
+            schemas.into_iter().for_each(|(oid, schema)| self.begin_transition(log, oid, schema, until));
+        }
+        if lsn >= self.next_end {
+            self.end_transitions(log, lsn);
+        }
+        log.commit_catalog();
+    }
+
+    fn begin_transition(&mut self, log: &mut Sequencer, oid: Oid, schema: Option<TableSchema>, until: Lsn) {
+        let id = log.new_table_id();
+        let tables = &mut log.catalog_mut().tables;
+        let Some(table) = tables.get_mut(&oid) else {
+            let transition = Some(Transition { from: None, until, is_drop: false });
+            let new =
+                |schema| Replicated { transition, ..Replicated::new(id, schema, Rows::Stale("it is new".into())) };
+            return tables.extend(schema.map(|schema| (oid, new(schema))));
+        };
+        let earlier = table.transition.take();
+        let was_dropped = earlier.as_ref().is_some_and(|earlier| earlier.is_drop);
+        let from = earlier.map_or_else(|| Some(table.schema.clone()), |earlier| earlier.from);
+        table.transition = Some(Transition { from, until, is_drop: schema.is_none() });
+        let doubt = match schema {
+            Some(schema) if !was_dropped => adopt(table, schema),
+            unchosen_meanwhile => {
+                unchosen_meanwhile.map(|schema| adopt(table, schema));
+                Some("it was not among the chosen tables for a while".into())
+            }
+        };
+        self.unwritten.remove(&oid);
+        if let Some(reason) = doubt {
+            self.give_up_rows(log, oid, Rows::Stale(reason));
+        }
+    }
+
+    fn end_transitions(&mut self, log: &mut Sequencer, lsn: Lsn) {
+        let in_transition = log.catalog().tables.values().filter_map(|table| Some((table, table.transition.as_ref()?)));
+        let (mut ending, mut lasting): (Vec<_>, Vec<_>) = in_transition.partition(|(_, it)| it.until <= lsn);
+        self.next_end = lasting.iter().map(|(_, transition)| transition.until).min().unwrap_or(Lsn::MAX);
+        // A table cannot take its new name while another still holds that.
+        while !lasting.is_empty() {
+            let held: BTreeSet<String> = lasting.iter().filter_map(|(table, _)| table.held_name()).collect();
+            lasting = ending.extract_if(.., |(table, it)| !it.is_drop && held.contains(&table.schema.name())).collect();
+        }
+        let ending: Vec<_> = ending.iter().map(|(table, transition)| (table.schema.oid, transition.is_drop)).collect();
+        for (oid, is_drop) in ending {
+            self.has_news = true;
+            if is_drop {
+                log.catalog_mut().tables.remove(&oid);
+            } else {
+                table_mut(log, oid).transition = None;
+                report(&log.catalog().tables[&oid]);
+            }
+        }
+    }
+
+    /// The table, if this transaction's changes to it belong on the replicas.
+    #[inline]
+    pub(super) fn receiving<'a>(&mut self, log: &'a Sequencer, oid: Oid, by: &Transaction) -> Option<&'a Replicated> {
+        let table = log.catalog().tables.get(&oid)?;
+        if matches!(table.rows, Rows::Current) {
+            return Some(table);
+        }
+        self.has_news |= self.unwritten.remove(&oid);
+        self.copies.get(&oid).is_some_and(|copy| !copy.snapshot.sees(by.id, by.commit_start)).then_some(table)
+    }
+
+    /// Starts again each copy of a table that the transaction has written, if that may have its rows twice.
+    pub(super) fn check_copies(&mut self, log: &mut Sequencer, committing: &Transaction, commit_start: Lsn) {
+        for &oid in &committing.written {
+            let may_see = self.copies.get(&oid).is_some_and(|copy| copy.snapshot.may_see(commit_start));
+            if may_see && self.receiving(log, oid, committing).is_some() {
+                self.recopy(log, oid, "it was written just as the last copy began".into());
+            }
+        }
+    }
+
+    /// Whether a table may have come to await a copy since the last call.
+    pub fn take_news(&mut self) -> bool {
+        std::mem::take(&mut self.has_news)
+    }
+
+    pub fn is_copying(&self, log: &Sequencer, oid: Oid, id: TableId) -> bool {
+        self.copies.contains_key(&oid) && log.catalog().tables[&oid].id == id
+    }
+
+    /// Every schema of the table that is known, the likeliest for the stream's next row first.
+    pub fn schemas<'a>(&'a self, table: &'a Replicated) -> Vec<&'a TableSchema> {
+        let earlier = table.transition.as_ref().and_then(|transition| transition.from.as_ref());
+        let later = self.readings.changes.iter().filter_map(|change| change.schemas.get(&table.schema.oid)?.as_ref());
+        [&table.schema].into_iter().chain(earlier).chain(later).collect()
+    }
+
+    /// Replicas drop what they hold of the table, and any copy of it that is under way is abandoned.
+    pub fn give_up_rows(&mut self, log: &mut Sequencer, oid: Oid, rows: Rows) {
+        if log.catalog().tables.get(&oid).is_none_or(|table| table.schema.file.is_none()) {
+            return;
+        }
+        self.renew(log, oid);
+        self.has_news = true;
+        let table = table_mut(log, oid);
+        let is_news = std::mem::replace(&mut table.rows, rows) != table.rows;
+        if is_news && table.transition.is_none() {
+            report(table);
+        }
+    }
+
+    fn renew(&mut self, log: &mut Sequencer, oid: Oid) -> TableId {
+        if let Some(TableCopy { xid, .. }) = self.copies.remove(&oid) {
+            log.abort(xid);
+            log.commit_small(copy::end(log.catalog().tables[&oid].id));
+        }
+        let (id, table) = (log.new_table_id(), table_mut(log, oid));
+        table.id = id;
+        table.missing.clear();
+        id
+    }
+
+    /// Those whose copy could begin now.
+    pub fn awaiting_copy<'a>(&'a self, log: &'a Sequencer) -> impl Iterator<Item = &'a Replicated> {
+        let is_due = |table: &&Replicated| {
+            let oid = &table.schema.oid;
+            table.rows != Rows::Current && !self.copies.contains_key(oid) && !self.unwritten.contains(oid)
+        };
+        let settled = log.catalog().tables.values().filter(is_due).filter(|table| table.transition.is_none());
+        settled.filter(|table| table.schema.can_stream())
+    }
+
+    /// Returns the id that the rows go to. It also names this copy, which lasts while the table has that id.
+    pub(super) fn begin_copy(&mut self, log: &mut Sequencer, oid: Oid, snapshot: CopySnapshot) -> TableId {
+        let (id, xid) = (self.renew(log, oid), log.begin());
+        self.copies.insert(oid, TableCopy { xid, snapshot });
+        self.unwritten.insert(oid);
+        let changes = [log.catalog_changes().concat(), copy::begin(id, xid)].concat();
+        log.commit_small(changes);
+        id
+    }
+
+    pub fn add_copied(&mut self, log: &mut Sequencer, oid: Oid, run: Run) {
+        log.add_run(self.copies[&oid].xid, run);
+    }
+
+    /// All its rows have been added, and the stream has passed the moment at which the last was read.
+    pub fn finish_copy(&mut self, log: &mut Sequencer, oid: Oid) {
+        let TableCopy { xid, .. } = self.copies.remove(&oid).expect("only a copy that is under way is finished");
+        let table = table_mut(log, oid);
+        table.rows = Rows::Current;
+        info!("table {} has been copied", table.schema.name());
+        let end = Run::pack(&copy::end(table.id)).expect("the change was encoded here");
+        log.add_run(xid, end);
+        log.commit(xid);
+        log.commit_catalog();
+    }
+
+    /// Gives up a copy that has met a row which replicas cannot hold.
+    pub fn set_aside(&mut self, log: &mut Sequencer, oid: Oid, obstacle: Obstacle) {
+        self.give_up_rows(log, oid, Rows::Unfit(obstacle));
+        log.commit_catalog();
+    }
+
+    /// Has the table copied again, whatever its state.
+    pub fn recopy(&mut self, log: &mut Sequencer, oid: Oid, reason: String) {
+        self.unwritten.remove(&oid);
+        self.give_up_rows(log, oid, Rows::Stale(reason));
+    }
+}
+
+/// Gives the table its next schema. Returns why its rows cannot be kept, if they cannot.
+fn adopt(table: &mut Replicated, schema: TableSchema) -> Option<String> {
+    let before = std::mem::replace(&mut table.schema, schema);
+    let after = &table.schema;
+    table.version += 1;
+    if before.obstacle.is_some() {
+        return Some("it has been set aside".into());
+    }
+    if !before.can_stream() {
+        // The reason for which it is waiting already is the better one.
+        return None;
+    }
+    for column in after.columns.iter().filter(|column| column.number > before.columns_numbered) {
+        match column.missing.as_ref().map(|text| parse_text(text, after.type_of(column), Locale::c())).transpose() {
+            Ok(missing) => table.missing.extend(missing.map(|value| (column.number, value))),
+            Err(_) => return Some(format!("its new column {} has a default that replicas cannot read", column.name)),
+        }
+    }
+    table.missing.retain(|&number, _| after.column(number).is_some());
+    proof::doubt(&before, after)
+}
+
+pub(super) fn table_mut(log: &mut Sequencer, oid: Oid) -> &mut Replicated {
+    log.catalog_mut().tables.get_mut(&oid).expect("the table was found before")
+}
+
+/// Logs a table's state, unless that is the ordinary one.
+pub fn report(table: &Replicated) {
+    let name = table.schema.name();
+    match (&table.schema.obstacle, &table.rows) {
+        (Some(Obstacle { reason, remedy }), _) | (None, Rows::Unfit(Obstacle { reason, remedy })) => {
+            warn!("table {name} is set aside, because {reason}; {remedy}");
+        }
+        (None, Rows::Stale(reason)) => info!("table {name} will be copied, because {reason}"),
+        (None, Rows::Current) => {}
+    }
+}
