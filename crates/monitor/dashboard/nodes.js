@@ -31,6 +31,8 @@ function state(node) {
   if (node.seed) return `base backup ${Math.floor((100 * node.seed.copied_bytes) / (node.seed.total_bytes || 1))}%`;
   if (node.disk.is_full) return "disk full";
   if (!node.ready) return "not ready";
+  if (node.duty === "standby") return "standby";
+  if (node.duty === "alone") return "no standby";
   return node.holdup && node.role !== "primary" ? "behind" : health(node) === "well" ? "ready" : "waiting";
 }
 

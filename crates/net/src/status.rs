@@ -51,6 +51,8 @@ pub struct NodeStatus {
     /// The age of the newest heartbeat that has been passed, by this machine's clock.
     pub lag_seconds: Option<f64>,
     pub upstream: Option<String>,
+    /// Of one of two decoders behind PostgreSQL.
+    pub duty: Option<Duty>,
     /// Whether it leaves a large transaction's rows unstaged until the commit.
     pub applies_at_commit: bool,
     pub followers: u64,
@@ -119,6 +121,16 @@ impl fmt::Display for TableStatus {
             None => write!(f, "table {name} is being copied, because {reason}"),
         }
     }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Duty {
+    /// It reads the slot, and its standby has all that replicas have.
+    Active,
+    /// It reads the slot, and its standby is away or behind.
+    Alone,
+    Standby,
 }
 
 /// Beyond this, a node counts as behind.

@@ -157,7 +157,8 @@ impl Service for Primary {
             | Request::Promote { .. }
             | Request::StatusReports
             | Request::Salvage
-            | Request::Vouch(_) => Err(Broken::Peer("it is the primary".into())),
+            | Request::Vouch(_)
+            | Request::Partner(_) => Err(Broken::Peer("it is the primary".into())),
             Request::Commits { .. } | Request::Spools(_) | Request::Watch { .. } => {
                 Err(Broken::Peer("it is the primary; --upstream must name a decoder or a replica".into()))
             }

@@ -61,7 +61,7 @@ impl Service for Node {
             Request::Wal(_) | Request::Admission(_) => {
                 Err(Broken::Peer("it is a replica; --source must name the primary".into()))
             }
-            Request::Fence(_) | Request::Promote { .. } | Request::StatusReports => {
+            Request::Fence(_) | Request::Promote { .. } | Request::StatusReports | Request::Partner(_) => {
                 Err(Broken::Peer("it is a replica".into()))
             }
         }

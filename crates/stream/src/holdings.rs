@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use freshet_net::peer::Holdings;
-use freshet_types::{Fault, Lsn, Xid};
+use freshet_types::{Fault, Lsn, RecoveryPoint, Xid};
 
 use crate::Stream;
 
@@ -26,6 +26,16 @@ impl Stream {
     pub fn holds_all_after(&self, position: Lsn) -> bool {
         let is_whole = self.late_origins().keys().all(|xid| xid.0 < position);
         is_whole && self.oldest_served() <= position
+    }
+
+    /// Where another node's stream may start, so as to hold all that this one does.
+    pub fn oldest_point(&self) -> RecoveryPoint {
+        let (log_start, table) = (self.0.log.start(), self.spool_table());
+        let applied = log_start.max(table.floor);
+        let begun = table.unfinished(applied).filter(|spool| spool.xid().0 < applied);
+        let mut unfinished: Vec<_> = begun.map(|spool| (spool.xid(), spool.origin())).collect();
+        unfinished.sort_by_key(|&(xid, _)| xid);
+        RecoveryPoint { applied, unfinished }
     }
 
     /// A follower that stands before here needs a base backup.

@@ -151,6 +151,11 @@ impl Stream {
         });
     }
 
+    /// Gives readers nothing until the next [`Stream::release`]. For a stream that has had no reader yet.
+    pub fn withhold(&self) {
+        self.0.released.send_replace(Lsn::ZERO);
+    }
+
     pub fn watch_released(&self) -> watch::Receiver<Lsn> {
         self.0.released.subscribe()
     }

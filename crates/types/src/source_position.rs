@@ -25,9 +25,11 @@ impl SourcePosition {
     pub const TABLE: TableId = TableId(2);
     pub const KEY: &[u8] = &[0];
 
-    pub fn to_changes(self) -> Vec<u8> {
+    /// The note is for other decoders, and means nothing to a replica.
+    pub fn to_changes(self, note: &[u8]) -> Vec<u8> {
         let SourcePosition { passed, last_commit: CommitRecord { start, end, time } } = self;
-        let (mut changes, row) = (Vec::new(), &[passed.0, start.0, end.0, time].map(u64::to_le_bytes).concat());
+        let (mut changes, row) =
+            (Vec::new(), &[[passed.0, start.0, end.0, time].map(u64::to_le_bytes).as_flattened(), note].concat());
         Change { op: Op::Update, table: SourcePosition::TABLE, key: SourcePosition::KEY, row }.encode(&mut changes);
         changes
     }
@@ -35,12 +37,21 @@ impl SourcePosition {
     /// `None` for any other commit.
     #[inline]
     pub fn from_changes(changes: &[u8]) -> Option<SourcePosition> {
+        SourcePosition::from_row(SourcePosition::row_in(changes)?)
+    }
+
+    pub fn note_in(changes: &[u8]) -> Option<&[u8]> {
+        SourcePosition::row_in(changes)?.get(4 * size_of::<u64>()..)
+    }
+
+    #[inline]
+    fn row_in(changes: &[u8]) -> Option<&[u8]> {
         changes.get(1).filter(|&&table| u64::from(table) == SourcePosition::TABLE.0)?;
-        SourcePosition::from_row(Change::decode(&mut Cursor(changes)).ok()?.row)
+        Some(Change::decode(&mut Cursor(changes)).ok()?.row)
     }
 
     pub fn from_row(row: &[u8]) -> Option<SourcePosition> {
-        let [passed, start, end, time] = <[_; 4]>::try_from(row.as_chunks().0).ok()?.map(u64::from_le_bytes);
+        let [passed, start, end, time] = row.as_chunks().0.first_chunk()?.map(u64::from_le_bytes);
         Some(SourcePosition {
             passed: Lsn(passed),
             last_commit: CommitRecord { start: Lsn(start), end: Lsn(end), time },

@@ -53,7 +53,10 @@ impl Layout {
     /// The nodes, none of them started. `dir` is absolute, so their commands work from anywhere.
     pub fn plan(&self, dir: &Path) -> anyhow::Result<Manifest> {
         let has_primary = self.source.is_none();
-        ensure!(has_primary || self.decoders() == 1, "a PostgreSQL server has one decoder; leave --decoders out");
+        ensure!(
+            has_primary || (1..=2).contains(&self.decoders()),
+            "a PostgreSQL server has one decoder, or two; pass --decoders 2"
+        );
         ensure!(self.decoders() > 0 || self.replicas == 0, "replicas follow a decoder; pass --decoders 1 or more");
         let program = std::env::current_exe()?.display().to_string();
         let credentials = self.passed_on.credentials.as_ref().map(path::absolute).transpose()?;
@@ -84,7 +87,8 @@ impl Layout {
             source = ["--source".into(), peer(0)];
         }
         for number in 1..=self.decoders() {
-            add(Role::Decoder, format!("d{number}"), HOME, None, &[&source[0], &source[1]]);
+            let partners: &[&str] = if has_primary { &[] } else { &["--decoders", &decoders] };
+            add(Role::Decoder, format!("d{number}"), HOME, None, &[&[&*source[0], &source[1]], partners].concat());
         }
         let feeder = |feeder: Feeder| match feeder {
             Feeder::Decoder(index) => peer(1 + index),

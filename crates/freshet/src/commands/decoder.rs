@@ -1,5 +1,6 @@
 //! `freshet decoder`
 
+use anyhow::ensure;
 use bytesize::ByteSize;
 use freshet_decoder::{Decoder, DecoderOptions};
 use freshet_net::status::Role;
@@ -24,6 +25,11 @@ pub struct Args {
     /// the new primary by itself
     #[arg(long, value_name = "ADDR|URL", value_parser = source_address)]
     source: String,
+
+    /// Behind PostgreSQL, the --peer-listen addresses of two decoders with the same settings, this one among them. One
+    /// reads the slot, and the other stands by and takes over by itself
+    #[arg(long, value_name = "ADDR,ADDR", value_delimiter = ',', value_parser = peer_address)]
+    decoders: Vec<String>,
 
     /// The most that the whole process keeps resident, however many transactions are open
     #[arg(long, value_name = "SIZE", default_value = "256MB", value_parser = at_least::<64>)]
@@ -53,6 +59,9 @@ fn source_address(text: &str) -> Result<String, &'static str> {
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let source = postgres::is_url(&args.source).then(|| args.postgres.source(&args.source)).transpose()?;
+    ensure!(source.is_some() || args.decoders.is_empty(), "--decoders is for a PostgreSQL source; leave it out");
+    ensure!(args.decoders.len() <= 2, "a slot has at most two decoders; name two in --decoders");
+    let others = args.decoders.into_iter().filter(|address| *address != args.node.peer_listen).collect();
     let name = source.as_ref().map_or(args.source, |source| format!("postgres://{}", source.server));
     let defaults = DecoderOptions::new(args.node.data.clone(), name);
     let options = DecoderOptions {
@@ -69,7 +78,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let peers = node.listen_for_peers(&args.node.peer_listen)?;
     let options = DecoderOptions { gossip: Some(node.monitor.clone()), ..options };
     let decoder = match source {
-        Some(source) => freshet_postgres::start_decoder(&node.env, options, source, peers),
+        Some(source) => freshet_postgres::start_decoder(&node.env, options, source, others, peers),
         None => Decoder::start(&node.env, options, peers)?,
     };
     node.run_until_signal(decoder).await.stop().await;

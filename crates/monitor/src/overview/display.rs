@@ -1,6 +1,7 @@
 //! An overview for a person: a row for each node, then the open transactions, then whatever is wrong with
 //! a node or a table.
 
+use freshet_net::status::Duty;
 use std::collections::BTreeSet;
 use std::fmt::{self, Display};
 
@@ -42,6 +43,8 @@ impl Observation {
         let (memory, disk) = (status.memory, status.disk);
         let state = match status.base_backup {
             Some(copy) => format!("base backup {}%", copy.copied_bytes * 100 / copy.total_bytes.max(1)),
+            None if status.ready && status.duty == Some(Duty::Standby) => "standby".into(),
+            None if status.ready && status.duty == Some(Duty::Alone) => "ready, no standby".into(),
             None if status.ready => match status.tables.copying + status.tables.set_aside {
                 0 => "ready".into(),
                 1 => "ready, but for 1 table".into(),

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use freshet_types::{DatabaseId, Frame, Lsn, Table, Xid};
 use serde::{Deserialize, Serialize};
 
+use super::partner::{PartnerReply, PartnerRequest};
 use super::payload::{Holdings, Manifest, ProgressReport, Sum, Summed};
 use super::{Fence, Incarnation, Standing};
 
@@ -16,11 +17,16 @@ pub enum Request {
     /// The primary's log, from where a decoder needs it, or else from the oldest that it keeps.
     Wal(Option<WalReader>),
     /// The commit lane. `follower` is the peer address of the replica that asks.
-    Commits { after: Lsn, follower: String },
+    Commits {
+        after: Lsn,
+        follower: String,
+    },
     /// The bulk lane.
     Spools(Holdings),
     /// The primary's durable position, now.
-    Position { hops: u8 },
+    Position {
+        hops: u8,
+    },
     /// A copy of the nearest store.
     BaseBackup,
     /// Checksums of the node's own store, for `freshet verify`.
@@ -30,21 +36,34 @@ pub enum Request {
     /// A decoder's [`Standing`], once it has been offered the fence, if there is one.
     Fence(Option<Fence>),
     /// The node that others reach at `address` is to be the primary.
-    Promote { address: String, decoders: Vec<String> },
+    Promote {
+        address: String,
+        decoders: Vec<String>,
+    },
     /// An upstream's [`ProgressReport`], again and again. `received` is the end of the follower's commit log.
-    Watch { received: Lsn, follower: String },
+    Watch {
+        received: Lsn,
+        follower: String,
+    },
     /// A replica answers with a ping once its disk holds each of these transactions through that position.
     Vouch(BTreeMap<Xid, Lsn>),
     /// One [`Message::StatusReports`] each way. No role answers this: it is for the process around them.
     StatusReports,
     /// The primary's durable position, once it knows whether this decoder's confirmations count.
     Admission(Incarnation),
+    Partner(PartnerRequest),
 }
 
 impl Request {
     /// These may be put to a node that belongs to no database yet, and are answered with no welcome.
     pub(super) fn is_call(&self) -> bool {
-        matches!(self, Request::Fence(_) | Request::Promote { .. } | Request::StatusReports)
+        matches!(
+            self,
+            Request::Fence(_)
+                | Request::Promote { .. }
+                | Request::StatusReports
+                | Request::Partner(PartnerRequest::State)
+        )
     }
 
     /// The answers to these may need more of a long link than one connection can use.
@@ -121,6 +140,7 @@ pub enum Message {
     ProgressReport(ProgressReport),
     /// Comes first on each connection of a bundle. The hello follows, on the stream that they make.
     Stripe(Stripe),
+    Partner(PartnerReply),
 }
 
 impl Message {
@@ -146,6 +166,7 @@ impl Message {
             Message::Progress(_) => "a report of progress",
             Message::ProgressReport(_) => "a progress report",
             Message::Stripe(_) => "a stripe",
+            Message::Partner(_) => "a decoder's answer to its partner",
         }
     }
 }

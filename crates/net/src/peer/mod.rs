@@ -4,6 +4,7 @@
 mod fence;
 mod link;
 mod message;
+mod partner;
 mod payload;
 mod server;
 mod stripes;
@@ -15,6 +16,7 @@ use freshet_env::{Connection, Env};
 use freshet_types::{DatabaseId, Fault, Lsn};
 pub use link::{Link, Receiver, Sender};
 pub use message::{Message, Refusal, Request, WalReader};
+pub use partner::{PartnerReply, PartnerRequest};
 pub use payload::{Border, Holdings, Manifest, ProgressReport, RouteId, Sum, Summed};
 pub use server::{Service, refer, serve};
 

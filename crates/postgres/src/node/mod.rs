@@ -1,39 +1,49 @@
-//! The decoder as a node: its files, its followers, and one session with the source after another.
+//! The decoder as a node. It reads the slot, one session after another, unless a partner does: then it stands by,
+//! follows that one's stream, and takes the slot once the source has let go of it.
 //!
-//! Invariant: the slot is confirmed only up to a source position that is synced here, with every commit before it.
+//! ```text
+//!   PostgreSQL ──slot──→ active decoder ──synced frames──→ standby decoder
+//!                              └───── released frames ─────┴─→ replicas
+//! ```
+//!
+//! Invariant: the slot is confirmed only up to a source position that has been released. That is synced here, with
+//! every commit before it, and on the standby unless the [gate](release_gate) has given up waiting for it.
 //!
 //! The stream is the only copy of the commits that the slot has let go of, but it can be replaced: once the
-//! [`Shell`] has emptied it, the decoder copies the source afresh.
+//! [`Shell`] has emptied it, the decoder takes its partner's, or copies the source afresh.
 
-mod durable;
+mod active;
+mod files;
+mod following;
+mod partner;
+mod release_gate;
 mod released;
 mod serving;
+mod takeover;
 mod verify;
 
-use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use durable::{Catalogs, last_source_position};
-use freshet_decoder::{Decoder, DecoderOptions, FrontEnd, Shell, Sorter, StreamEnd};
-use freshet_env::{Env, Listener, Priority};
-use freshet_net::peer::RETRY_PAUSE;
-use freshet_net::status::NodeStatus;
-use freshet_stream::Stream;
-use freshet_types::{Fault, Lsn, RecoveryPoint, SourcePosition};
+use files::{CatalogVersion, Files};
+use freshet_decoder::{Decoder, DecoderOptions, FrontEnd, Shell, StreamEnd};
+use freshet_env::{Env, Listener};
+use freshet_net::peer::{Broken, PartnerRequest, RETRY_PAUSE, Request};
+use freshet_net::status::{Duty, NodeStatus};
+use freshet_types::{DatabaseId, Fault, Frame, Lsn, RecoveryPoint, SourcePosition};
 use parking_lot::Mutex;
+use partner::Partner;
+use release_gate::ReleaseGate;
 use released::Released;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep};
 
-use crate::session::{self, DELIVERIES_QUEUED_MAX, Delivery, Phase, Session, SessionStatus};
+use crate::session::{self, Phase, SessionStatus};
 use crate::source::{choose_host, prober};
 use crate::{Interruption, Source};
 
-/// A copy is kept this long whatever `--retain` says, for replicas that are between two requests for a base backup.
-const COPY_HOLD: Duration = Duration::from_secs(5);
 /// While it waits for a person, the decoder tries again after a pause some times as long as the attempt.
 const SETUP_PAUSE_FACTOR: u32 = 5;
 const SETUP_PAUSE_MIN: Duration = Duration::from_secs(1);
@@ -42,7 +52,21 @@ const SETUP_PAUSE_MAX: Duration = Duration::from_secs(600);
 struct Node {
     shell: Shell,
     source: Source,
+    /// Peer addresses, among which is the partner's. Empty if there is none.
+    decoders: Vec<String>,
+    /// By which we know ourselves among them. It is drawn at each start.
+    id: u64,
+    started_at: Instant,
     status: Arc<SessionStatus>,
+    /// The end of the commit log, which is synced.
+    synced: watch::Sender<Lsn>,
+    /// The same with the catalog that holds there, if the stream is usable.
+    usable: Mutex<Option<CatalogVersion>>,
+    /// The partner's address, while we stand by.
+    followed: Mutex<Option<String>>,
+    /// How far the partner has synced, while it stands by.
+    acknowledged: watch::Sender<Option<Lsn>>,
+    gate: Mutex<ReleaseGate>,
     released: watch::Sender<Released>,
     /// Every commit that the source had made by this moment has been released.
     current_at: watch::Sender<Option<Instant>>,
@@ -50,20 +74,33 @@ struct Node {
     copies: AtomicU64,
 }
 
-/// The stream's files, open.
-struct Files {
-    stream: Stream,
-    sorter: Sorter,
-    catalogs: Catalogs,
-    durable: watch::Sender<SourcePosition>,
-    copy_hold: Option<(Instant, Arc<dyn Send + Sync>)>,
-}
-
-/// `options.source` only names the source to people.
-pub fn start_decoder(env: &Env, options: DecoderOptions, source: Source, peers: Box<dyn Listener>) -> Decoder {
-    let (status, released, current_at, unmet, copies) = Default::default();
-    let shell = Shell::new(env, options);
-    Decoder::start_with(Node { shell, source, status, released, current_at, unmet, copies }, peers)
+/// `options.source` only names the source to people. `decoders` has the peer address of a partner that is given the
+/// same source, or is empty. It may have this decoder's own too.
+pub fn start_decoder(
+    env: &Env,
+    options: DecoderOptions,
+    source: Source,
+    decoders: Vec<String>,
+    peers: Box<dyn Listener>,
+) -> Decoder {
+    let node = Node {
+        shell: Shell::new(env, options),
+        source,
+        decoders,
+        id: env.random.next_u64(),
+        started_at: Instant::now(),
+        status: Arc::default(),
+        synced: watch::Sender::default(),
+        usable: Mutex::default(),
+        followed: Mutex::default(),
+        acknowledged: watch::Sender::default(),
+        gate: Mutex::default(),
+        released: watch::Sender::default(),
+        current_at: watch::Sender::default(),
+        unmet: Mutex::default(),
+        copies: AtomicU64::default(),
+    };
+    Decoder::start_with(node, peers)
 }
 
 #[async_trait]
@@ -73,18 +110,30 @@ impl FrontEnd for Node {
     }
 
     async fn run_stream(&self) -> StreamEnd {
-        let mut files = match self.shell.unless_stopping(self.open()).await.flatten() {
-            Ok(files) => files,
-            Err(fault) => return fault.into(),
-        };
-        let None = self.shell.while_good(&files.stream.clone(), self.run_sessions(&mut files)).await;
-        *self.status.phase.lock() = Phase::Connecting;
-        self.shell.close(files.sorter).await.unwrap_or(Fault::Stopping).into()
+        loop {
+            let mut files = match self.shell.unless_stopping(self.open()).await.flatten() {
+                Ok(files) => files,
+                Err(fault) => return fault.into(),
+            };
+            self.note_synced(&files);
+            let is_to_begin_again = self.shell.while_good(&files.stream.clone(), self.run(&mut files)).await.is_some();
+            (*self.status.phase.lock(), *self.usable.lock(), *self.followed.lock()) = Default::default();
+            self.status.slot.note_lost();
+            match self.shell.close(files.sorter).await {
+                Some(Fault::Diverged(why) | Fault::TooFarBehind(why)) => return StreamEnd::Refill(why),
+                None if is_to_begin_again => {}
+                fault => return fault.unwrap_or(Fault::Stopping).into(),
+            }
+        }
     }
 
     fn describe(&self, status: &mut NodeStatus) {
-        let phase = *self.status.phase.lock();
+        let (phase, followed) = (*self.status.phase.lock(), self.followed.lock().clone());
         status.cause = match phase {
+            Phase::Connecting if followed.is_some() => {
+                let filling = self.usable.lock().is_none().then(|| "taking the stream from its partner".into());
+                self.shell.trouble.latest().or(filling)
+            }
             Phase::Connecting => self.shell.trouble.latest().or(Some("connecting to the source".into())),
             Phase::AwaitingSnapshot => Some("a copy must wait for the source's open transactions to end".into()),
             Phase::Copying(progress) => {
@@ -94,54 +143,119 @@ impl FrontEnd for Node {
             }
             Phase::Streaming => None,
         };
-        status.upstream = Some(self.source_name());
-        status.disk.source_retained_bytes = Some(self.status.retained_bytes.load(Relaxed));
+        status.duty = match &followed {
+            Some(_) => Some(Duty::Standby),
+            None if self.decoders.is_empty() || !self.status.slot.is_held() => None,
+            None if self.gate.lock().is_in_sync => Some(Duty::Active),
+            None => Some(Duty::Alone),
+        };
+        status.disk.source_retained_bytes = followed.is_none().then(|| self.status.slot.retained_bytes.load(Relaxed));
+        status.upstream = followed.or_else(|| Some(self.source_name()));
         status.totals.base_backups = self.copies.load(Relaxed);
     }
 }
 
 impl Node {
     async fn open(&self) -> Result<Files, Fault> {
-        let (env, dir, options) = (&self.shell.env, &self.shell.dir(), self.shell.stream_options());
-        let (catalogs, stream) = match Stream::open(env, dir, options)? {
-            Some((stream, _)) => (Catalogs::open(env, dir, &stream)?, stream),
-            None => {
-                let (database, applied) = loop {
-                    match session::identify(&self.source).await {
-                        Ok(identity) => break identity,
-                        Err(interruption) => self.endure(interruption, Duration::ZERO).await,
-                    }
-                };
-                let stream =
-                    Stream::create(env, dir, options, database, &RecoveryPoint { applied, unfinished: vec![] })?;
-                (Catalogs::create(env, dir)?, stream)
+        if let Some(files) = Files::open(&self.shell)? {
+            // With no partner, nobody can have gone on without it.
+            if self.decoders.is_empty() {
+                files.stream.release();
             }
-        };
-        if stream.holdings().whole < stream.received() {
-            return Err(Fault::Inconsistent("a committed transaction's spool has lost its end".into()));
+            let passed = files.source_position.unwrap_or_default().passed;
+            self.released.send_replace(Released::new((*files.catalog.1).clone(), passed, files.stream.received()));
+            return Ok(files);
         }
-        let durable = watch::Sender::new(last_source_position(&stream)?);
-        self.released.send_replace(Released::new(
-            catalogs.latest().clone(),
-            durable.borrow().passed,
-            stream.received(),
-        ));
-        let sorter = self.shell.offer(&stream, stream.received(), || Lsn::MAX);
-        Ok(Files { stream, sorter, catalogs, durable, copy_hold: None })
+        self.released.send_replace(Released::default());
+        loop {
+            if let Some(partner) = self.ask_partner().await.filter(|partner| partner.received.is_some()) {
+                match self.begin_from(&partner).await {
+                    Ok(files) => return Ok(files),
+                    Err(Broken::Local(fault)) => return Err(fault),
+                    Err(broken) => self.shell.trouble.report(format!("cannot follow {}: {broken}", partner.address)),
+                }
+                sleep(RETRY_PAUSE).await;
+                continue;
+            }
+            match session::identify(&self.source).await {
+                Ok((database, applied)) => {
+                    let start = RecoveryPoint { applied, unfinished: vec![] };
+                    return Files::create(&self.shell, database, &start, CatalogVersion::default());
+                }
+                Err(interruption) => self.endure(interruption, Duration::ZERO).await,
+            }
+        }
     }
 
-    async fn run_sessions(&self, files: &mut Files) -> Result<Infallible, Fault> {
-        let mut must_copy = false;
+    /// Stands by or reads the slot, as the partner's state calls for. Returns if the stream is not usable yet, and had
+    /// better be begun again.
+    async fn run(&self, files: &mut Files) -> Result<(), Fault> {
+        // The origin of a copy that must be replaced. Either decoder may be the one to do that.
+        let mut condemned = None;
         loop {
             self.wait_for_room().await;
-            let (began, copies) = (Instant::now(), self.copies.load(Relaxed));
-            let interruption = self.run_session(files, must_copy).await?;
-            files.sorter.note_source_away();
-            must_copy &= self.copies.load(Relaxed) == copies;
-            must_copy |= matches!(interruption, Interruption::Recopy(_));
-            let was_streaming = matches!(std::mem::take(&mut *self.status.phase.lock()), Phase::Streaming);
-            self.endure(interruption, if was_streaming { Duration::ZERO } else { began.elapsed() }).await;
+            let (partner, began) = (self.ask_partner().await, Instant::now());
+            let has_begun = files.is_usable() || files.is_behind_its_catalog();
+            match partner {
+                Some(Partner { received: Some(_), .. }) if !has_begun => return Ok(()),
+                Some(Partner { address, is_active, received: Some(end) }) if is_active || !files.is_usable() => {
+                    self.stand_by(files, address, if is_active { Lsn::MAX } else { end }).await?;
+                }
+                _ if files.is_behind_its_catalog() => return Ok(()),
+                _ => {
+                    let must_copy = |files: &Files| condemned == Some(files.catalog.1.origin);
+                    let Some(interruption) = self.run_session(files, must_copy, partner.is_none()).await? else {
+                        return Ok(());
+                    };
+                    if let Interruption::Recopy(_) = interruption {
+                        condemned = Some(files.catalog.1.origin);
+                    }
+                    let was_streaming = matches!(std::mem::take(&mut *self.status.phase.lock()), Phase::Streaming);
+                    self.endure(interruption, if was_streaming { Duration::ZERO } else { began.elapsed() }).await;
+                }
+            }
         }
+    }
+
+    /// Follows the partner as far as `end`, or with no end for as long as it is active.
+    async fn stand_by(&self, files: &mut Files, address: String, end: Lsn) -> Result<(), Fault> {
+        let (after, began) = (files.stream.received(), Instant::now());
+        let request = if end == Lsn::MAX { PartnerRequest::Follow { after } } else { PartnerRequest::Fetch { after } };
+        (*self.followed.lock(), *self.gate.lock()) = (Some(address.clone()), ReleaseGate::default());
+        let ended = self.follow(files, &address, Request::Partner(request), end).await;
+        *self.followed.lock() = None;
+        self.report_break(&address, ended)?;
+        sleep(RETRY_PAUSE.saturating_sub(began.elapsed())).await;
+        Ok(())
+    }
+
+    /// We follow only a partner that is active or further on. So if it cannot continue our log, ours must go.
+    fn report_break(&self, partner: &str, ended: Result<(), Broken>) -> Result<(), Fault> {
+        match ended {
+            Err(Broken::Local(fault)) => return Err(fault),
+            Err(Broken::TooOld(why)) => return Err(Fault::TooFarBehind(format!("{partner} cannot serve us: {why}"))),
+            Err(broken) => self.shell.trouble.report(format!("cannot follow {partner}: {broken}")),
+            Ok(()) => {}
+        }
+        Ok(())
+    }
+
+    async fn append(
+        &self,
+        files: &mut Files,
+        frames: &[Frame],
+        catalogs: Vec<CatalogVersion>,
+        source_position: SourcePosition,
+    ) -> Result<(), Fault> {
+        files.append(frames, catalogs, source_position).await?;
+        self.note_synced(files);
+        Ok(())
+    }
+
+    fn note_synced(&self, files: &Files) {
+        let end = files.stream.received();
+        *self.usable.lock() = files.is_usable().then(|| (end, files.catalog.1.clone()));
+        self.synced.send_replace(end);
     }
 
     /// The source keeps its WAL for us meanwhile, so this is no time to stop measuring that.
@@ -150,7 +264,7 @@ impl Node {
             loop {
                 if let Ok(source) = choose_host(&self.source).await {
                     let Err(_) =
-                        prober::run(&self.shell.env, &source, mpsc::channel(1).0, &self.status.retained_bytes).await;
+                        prober::run(&self.shell.env, &source, mpsc::channel(1).0, &self.status.slot, None).await;
                 }
                 sleep(SETUP_PAUSE_MIN).await;
             }
@@ -162,54 +276,8 @@ impl Node {
         }
     }
 
-    /// On return, all that the session delivered is durable.
-    async fn run_session(&self, files: &mut Files, must_copy: bool) -> Result<Interruption, Fault> {
-        let ((deliveries, mut delivered), (end, ended)) = (mpsc::channel(DELIVERIES_QUEUED_MAX), oneshot::channel());
-        let session = Session {
-            env: self.shell.env.clone(),
-            source: self.source.clone(),
-            status: self.status.clone(),
-            database: files.stream.database(),
-            received: files.stream.received(),
-            catalog: files.catalogs.latest().clone(),
-            durable: files.durable.subscribe(),
-            must_copy,
-            deliveries,
-        };
-        let _running = self.shell.env.spawn("source", Priority::Normal, async move {
-            let Err(interruption) = session.run().await;
-            let _ = end.send(interruption);
-            Ok(())
-        });
-        let mut group = Vec::new();
-        while delivered.recv_many(&mut group, DELIVERIES_QUEUED_MAX).await > 0 {
-            self.store(files, std::mem::take(&mut group)).await?;
-        }
-        ended.await.map_err(|_| Fault::Stopping)
-    }
-
-    async fn store(&self, files: &mut Files, group: Vec<Delivery>) -> Result<(), Fault> {
-        let last_copy = files.catalogs.latest().whole_copy();
-        files.catalogs.write_ahead(group.iter().map(|delivery| &delivery.batch))?;
-        let frames: Vec<_> = group.iter().map(|delivery| delivery.batch.frame.clone()).collect();
-        let last = &group.last().expect("a group is not empty").batch;
-        let new_copy = files.catalogs.latest().whole_copy().filter(|&origin| Some(origin) != last_copy);
-        files.copy_hold.take_if(|(since, _)| since.elapsed() > COPY_HOLD);
-        if let Some(origin) = new_copy {
-            files.copy_hold = Some((Instant::now(), files.stream.hold_for_followers(origin..last.frame.end)));
-        }
-        files.sorter.sort(&frames).await?;
-        files.stream.release();
-
-        files.durable.send_replace(last.source_position);
-        let current_at = group.iter().filter_map(|delivery| delivery.current_at).next_back();
-        self.released.send_modify(|released| group.into_iter().for_each(|delivery| released.extend(delivery.batch)));
-        self.copies.fetch_add(new_copy.is_some().into(), Relaxed);
-        if current_at.is_some() {
-            self.current_at.send_replace(current_at);
-            self.shell.trouble.clear();
-        }
-        Ok(())
+    fn database_id(&self) -> Option<DatabaseId> {
+        self.shell.stream().ok().map(|stream| stream.database())
     }
 
     fn source_name(&self) -> String {

@@ -4,6 +4,8 @@
 //! 1. the store of another replica;
 //! 2. an empty store, while the stream still holds the last copy and all that followed;
 //! 3. the same after a fresh copy.
+//!
+//! A decoder that stands by leaves that choice, and every question for the source, to the active one.
 
 use std::time::Duration;
 
@@ -29,7 +31,7 @@ pub(super) struct UnmetRequests {
 #[async_trait]
 impl Service for Node {
     fn database(&self) -> Option<DatabaseId> {
-        self.shell.stream().ok().map(|stream| stream.database())
+        self.database_id()
     }
 
     fn notice(&self, request: &Request) {
@@ -38,7 +40,19 @@ impl Service for Node {
 
     async fn answer(&self, request: Request, link: &mut Link) -> Result<(), Broken> {
         let stream = || self.shell.stream();
+        let followed = self.followed.lock().clone();
         match request {
+            Request::Partner(request) => self.answer_partner(request, link).await,
+            Request::BaseBackup if let Some(active) = &followed => {
+                base_backup::relay(&self.shell.env, active, stream()?.database(), request, link).await
+            }
+            Request::Position { hops } if let Some(active) = &followed => {
+                let position = peer::ask_position(&self.shell.env, active, stream()?.database(), hops).await?;
+                link.sender.send(&Message::Position(position)).await
+            }
+            Request::Verify if let Some(active) = &followed => {
+                Err(Broken::Peer(format!("it stands by; ask the active decoder, at {active}")))
+            }
             Request::Commits { after, .. } => lanes::send_commits(&stream()?, after, link).await,
             Request::Spools(holdings) => lanes::send_spools(&stream()?, holdings, link).await,
             Request::BaseBackup => self.send_base_backup(&stream()?, link).await,

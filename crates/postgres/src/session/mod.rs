@@ -10,7 +10,6 @@ mod table_copies;
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 
 use freshet_env::Env;
 use freshet_net::status::CopyProgress;
@@ -23,7 +22,7 @@ use tokio::sync::{Notify, mpsc, watch};
 use crate::source::gatherer::Gatherer;
 use crate::source::poller::{CatalogPoller, Mailbox};
 use crate::source::position_limit::PositionLimit;
-use crate::source::prober::Probe;
+use crate::source::prober::{Probe, SlotStatus};
 use crate::source::slot::Slot;
 use crate::source::{Connection, hosts, in_time, preflight, prober, walsender};
 use crate::translate::{Catalog, Sequencer, Translator};
@@ -39,8 +38,7 @@ pub(crate) struct SessionStatus {
     pub phase: Mutex<Phase>,
     /// The one that was last chosen, of those in the source's URL.
     pub host: Mutex<Option<String>>,
-    /// Of the source's WAL, by our slot.
-    pub retained_bytes: AtomicU64,
+    pub slot: SlotStatus,
     /// A replica needs a store, and only a fresh copy can give it one.
     pub copy_wanted: Notify,
 }
@@ -54,17 +52,23 @@ pub(crate) enum Phase {
     Streaming,
 }
 
-pub(crate) struct Session {
-    pub env: Env,
-    pub source: Source,
-    pub status: Arc<SessionStatus>,
-    pub database: DatabaseId,
+/// Where the stream stands once the node has the slot, and has fetched what others hold.
+pub(crate) struct Resumption {
     /// The end of the commit log, and what is true there.
     pub received: Lsn,
     pub catalog: Catalog,
     pub durable: watch::Receiver<SourcePosition>,
     pub must_copy: bool,
     pub deliveries: mpsc::Sender<Delivery>,
+}
+
+struct Session {
+    env: Env,
+    /// At the host that has been chosen.
+    source: Source,
+    status: Arc<SessionStatus>,
+    durable: watch::Receiver<SourcePosition>,
+    must_copy: bool,
 }
 
 /// Which database the source is, and a position for a new stream of it to start at.
@@ -82,29 +86,44 @@ async fn connect(source: &Source) -> Result<(Connection, Slot<'_>, PositionLimit
     Ok((sql, slot, position_limit))
 }
 
-impl Session {
-    pub async fn run(mut self) -> Result<Infallible> {
-        self.source = hosts::choose_host(&self.source).await?;
-        *self.status.host.lock() = Some(self.source.server.to_string());
-        let (sql, slot, position_limit) = connect(&self.source).await?;
-        if slot.database != self.database {
-            return Err(Interruption::Setup(
-                "it is not the database, or not the slot, that this decoder has followed; \
-                 correct the settings, or empty the directories of the decoder and every replica"
-                    .into(),
-            ));
-        }
-        slot.check_is_not_replaced(self.catalog.timeline)?;
-        let first = position_limit.limit().max(self.received);
-        let log = Sequencer::new(self.received, first, *self.durable.borrow(), self.catalog.clone());
-        let (probes, probed) = mpsc::channel(PROBES_QUEUED_MAX);
-        tokio::select! {
-            ended = hosts::watch_for_promotion(&self.source.server, slot.timeline) => ended,
-            ended = prober::run(&self.env, &self.source, probes, &self.status.retained_bytes) => ended,
-            ended = self.follow(slot, log, Outlet::new(sql, position_limit, self.deliveries.clone()), probed) => ended,
-        }
+/// `wait_for_node` is called once the slot is ours, with how far that is confirmed.
+pub(crate) async fn run<F: Future<Output = Option<Resumption>>>(
+    env: Env,
+    source: &Source,
+    status: Arc<SessionStatus>,
+    database: DatabaseId,
+    has_partner: bool,
+    wait_for_node: impl FnOnce(Option<Lsn>) -> F,
+) -> Result<Infallible> {
+    let source = hosts::choose_host(source).await?;
+    *status.host.lock() = Some(source.server.to_string());
+    let (sql, mut slot, position_limit) = connect(&source).await?;
+    if slot.database != database {
+        return Err(Interruption::Setup(
+            "it is not the database, or not the slot, that this decoder has followed; \
+             correct the settings, or empty the directories of the decoder and every replica"
+                .into(),
+        ));
     }
+    if has_partner {
+        in_time(slot.make_way_when_silent()).await?;
+    }
+    let resumption = wait_for_node(slot.confirmed().await?).await;
+    let Resumption { received, catalog, durable, must_copy, deliveries } =
+        resumption.ok_or_else(|| Interruption::Reconnect("the decoder has given up the slot".into()))?;
+    slot.check_is_not_replaced(catalog.timeline)?;
 
+    let log = Sequencer::new(received, position_limit.limit().max(received), *durable.borrow(), catalog);
+    let session = Session { env: env.clone(), source: source.clone(), status: status.clone(), durable, must_copy };
+    let ((probes, probed), holder) = (mpsc::channel(PROBES_QUEUED_MAX), Some(slot.holder));
+    tokio::select! {
+        ended = hosts::watch_for_promotion(&source.server, slot.timeline) => ended,
+        ended = prober::run(&env, &source, probes, &status.slot, holder) => ended,
+        ended = session.follow(slot, log, Outlet::new(sql, position_limit, deliveries), probed) => ended,
+    }
+}
+
+impl Session {
     async fn follow(
         &self,
         mut slot: Slot<'_>,

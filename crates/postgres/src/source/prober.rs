@@ -11,11 +11,13 @@ use std::time::Duration;
 
 use freshet_env::Env;
 use freshet_types::{Lsn, Timestamp};
+use parking_lot::Mutex;
 use postgres_protocol::escape::escape_literal;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 use tracing::warn;
 
+use super::slot::SILENCE_BEFORE_TAKEOVER;
 use super::{Connection, wal};
 use crate::{Result, Source};
 
@@ -30,26 +32,50 @@ pub(crate) struct Probe {
     pub time: Timestamp,
 }
 
-/// `retained_bytes` is kept up to date with the WAL that our slot holds on the source.
+/// What the source last said of the slot.
+#[derive(Default)]
+pub(crate) struct SlotStatus {
+    /// The WAL that it holds there.
+    pub retained_bytes: AtomicU64,
+    /// It was ours at some moment after this.
+    held_at: Mutex<Option<Instant>>,
+}
+
+impl SlotStatus {
+    /// Whether it was ours so lately that the source cannot have given us up for silent since.
+    pub fn is_held(&self) -> bool {
+        self.held_at.lock().is_some_and(|at| at.elapsed() < SILENCE_BEFORE_TAKEOVER / 2)
+    }
+
+    pub fn note_lost(&self) {
+        *self.held_at.lock() = None;
+    }
+}
+
+/// `holder` is the server's process that holds the slot for us, if one does.
 pub(crate) async fn run(
     env: &Env,
     source: &Source,
     probes: mpsc::Sender<Probe>,
-    retained_bytes: &AtomicU64,
+    slot: &SlotStatus,
+    holder: Option<u32>,
 ) -> Result<Infallible> {
     let mut sql = Connection::for_sql(&source.server).await?;
     let query = format!(
-        "SELECT json_build_array({}, lsn, (SELECT greatest(lsn - restart_lsn, 0) FROM pg_replication_slots
-                                           WHERE slot_name = {}))
-         FROM (SELECT {} AS lsn OFFSET 0) AS flushed",
-        wal::INSERTED,
-        escape_literal(&source.slot),
-        wal::FLUSHED
+        "SELECT json_build_array({inserted}, lsn, greatest(lsn - restart_lsn, 0),
+                                 CASE WHEN active_pid = {holder} THEN true
+                                      ELSE EXISTS (SELECT FROM pg_stat_get_activity({holder})) END)
+         FROM (SELECT {flushed} AS lsn OFFSET 0) AS flushed LEFT JOIN pg_replication_slots ON slot_name = {name}",
+        inserted = wal::INSERTED,
+        flushed = wal::FLUSHED,
+        holder = holder.unwrap_or(0),
+        name = escape_literal(&source.slot),
     );
     let (mut last_inserted, mut last_flushed, mut alarm) = (Lsn::ZERO, Lsn::ZERO, Alarm::default());
     loop {
         let (instant, time) = (Instant::now(), env.clock.now());
-        let (inserted, flushed, retained): (String, String, Option<u64>) = sql.ask(&query).await?;
+        let (inserted, flushed, retained, is_held): (String, String, Option<u64>, bool) = sql.ask(&query).await?;
+        *slot.held_at.lock() = is_held.then_some(instant);
         let (inserted, flushed, retained): (_, Lsn, _) =
             (wal::end_of_last_record(inserted.parse()?), flushed.parse()?, retained.unwrap_or(0));
         // With this many waiting, the stream is so far behind that one fewer tells nobody less.
@@ -61,7 +87,7 @@ pub(crate) async fn run(
             wal::push(&mut sql, 0).await?;
         }
         (last_inserted, last_flushed) = (inserted, flushed);
-        retained_bytes.store(retained, Relaxed);
+        slot.retained_bytes.store(retained, Relaxed);
         if alarm.rings_at(retained) {
             warn!(
                 "our slot holds {} GB of WAL on the source, which keeps all since its oldest open transaction \

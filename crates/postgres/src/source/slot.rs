@@ -11,6 +11,9 @@ use super::publication::COMMENT;
 use super::{Connection, hosts, wal};
 use crate::{Interruption, Result, Selection, Source};
 
+/// With a decoder standing by, the source lets go of one that has been silent for this long.
+pub(crate) const SILENCE_BEFORE_TAKEOVER: Duration = Duration::from_secs(3);
+
 /// The sole right to make, use and drop the slot, for as long as its connection lasts. The server's own
 /// guard does not cover a copy, during which the slot is idle.
 pub(crate) struct Slot<'a> {
@@ -29,7 +32,8 @@ impl<'a> Slot<'a> {
         let take = format!("SELECT to_json(pg_backend_pid()) WHERE pg_try_advisory_lock({lock})");
         let Some(holder) = connection.ask(&take).await? else {
             return Err(Interruption::Reconnect(format!(
-                "a decoder is using the slot {}; stop it, or choose another name with --slot",
+                "a decoder is using the slot {}; stop it, choose another name with --slot, or to stand by for it, \
+                 see that --decoders reaches it",
                 source.slot
             )));
         };
@@ -38,6 +42,26 @@ impl<'a> Slot<'a> {
         let database = DatabaseId(xxh3_64(format!("{system} {} {name}", source.slot).as_bytes()));
         let timeline = timeline.parse().map_err(|_| Malformed("a timeline is not a number"))?;
         Ok(Slot { source, connection, database, timeline, holder })
+    }
+
+    /// Has the server end this connection soon after we fall silent, unless the URL's `options` say otherwise.
+    pub async fn make_way_when_silent(&mut self) -> Result<()> {
+        let seconds = SILENCE_BEFORE_TAKEOVER.as_secs();
+        let set = format!(
+            "SELECT set_config(name, value, false) FROM pg_settings
+             JOIN (VALUES ('wal_sender_timeout', '{seconds}s'), ('tcp_keepalives_idle', '1'),
+                          ('tcp_keepalives_interval', '1'), ('tcp_keepalives_count', '{seconds}'))
+                 AS wanted (name, value) USING (name)
+             WHERE source <> 'client' OR name <> 'wal_sender_timeout'"
+        );
+        self.connection.execute(&set).await.map(drop)
+    }
+
+    /// `None` if there is no slot yet.
+    pub async fn confirmed(&mut self) -> Result<Option<Lsn>> {
+        let name = escape_literal(&self.source.slot);
+        let query = format!("SELECT to_json(confirmed_flush_lsn) FROM pg_replication_slots WHERE slot_name = {name}");
+        Ok(self.connection.ask::<Option<String>>(&query).await?.map(|lsn| lsn.parse()).transpose()?)
     }
 
     /// Fails if this server is on an earlier timeline than the one that we have followed. It must not be copied

@@ -6,6 +6,7 @@
 //! transaction's surviving savepoints was rolled back, and what had become of the [tables](Tables) by then.
 
 mod catalog;
+pub mod catalog_patch;
 mod codec;
 mod layout;
 mod overtaking;

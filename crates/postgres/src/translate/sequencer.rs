@@ -17,6 +17,7 @@ use freshet_types::{
 };
 
 use super::catalog::Catalog;
+use super::catalog_patch::EncodedCatalog;
 use super::pgoutput::SourceXid;
 
 const SMALL_COMMIT_BYTES_MAX: usize = 1 << 20;
@@ -50,6 +51,8 @@ pub struct Sequencer {
     is_catalog_changed: bool,
     /// The replicas' catalog before the changes that they have yet to be told of, if there are any.
     told: Option<BTreeMap<String, Table>>,
+    /// As of the last frame.
+    sent_catalog: EncodedCatalog,
     committed: Vec<Committed>,
 }
 
@@ -62,6 +65,7 @@ impl Sequencer {
             next: first,
             open,
             source_position,
+            sent_catalog: EncodedCatalog::of(&catalog),
             catalog,
             is_catalog_changed: false,
             told: None,
@@ -203,7 +207,8 @@ impl Sequencer {
     /// Must not come between a commit and the [`Sequencer::pass`] that covers it.
     pub fn finish_frame(&mut self) -> Batch {
         self.commit_catalog();
-        self.commit_small(self.source_position.to_changes());
+        let patch = if self.is_catalog_changed { self.sent_catalog.update(&self.catalog) } else { Vec::new() };
+        self.commit_small(self.source_position.to_changes(&patch));
         let frame = replace(&mut self.frame, FrameBuilder::new(self.next)).finish();
         let catalog = take(&mut self.is_catalog_changed).then(|| self.catalog.clone());
         Batch { frame, source_position: self.source_position, catalog, committed: take(&mut self.committed) }

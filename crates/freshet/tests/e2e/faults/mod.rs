@@ -5,7 +5,7 @@
 //! `FAULT_SEED` shuffles them otherwise. The seed fixes the faults and the statements, but not their timing.
 
 mod cluster;
-mod link;
+pub mod link;
 
 use std::ops::Range;
 use std::path::Path;

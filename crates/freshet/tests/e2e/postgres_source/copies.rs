@@ -88,7 +88,10 @@ async fn a_decoder_with_an_old_or_empty_disk_never_gives_out_a_position_twice() 
         if is_restored {
             std::fs::rename(&saved, &trio.decoder.data).unwrap();
         }
+        // Or the decoder would fetch from it what the old disk lacks.
+        trio.replica.pause();
         trio.decoder.restart().await;
+        trio.replica.resume();
         trio.assert_same("orders").await;
         assert!(trio.decoder.status().await.position > before);
         assert_eq!(trio.copies().await, 1);

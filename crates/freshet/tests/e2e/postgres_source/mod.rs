@@ -11,6 +11,7 @@ mod rollbacks;
 mod schemas;
 mod setup;
 mod slot;
+mod takeover;
 mod verify;
 
 use freshet_net::status::Role;

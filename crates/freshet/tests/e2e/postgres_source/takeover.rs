@@ -1,0 +1,258 @@
+//! Two decoders of one slot. Whatever becomes of one, the other goes on: the source is not copied again, and no
+//! replica takes a base backup. `TAKEOVER_ROUNDS=100` plays the random story for longer.
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::Command;
+
+use freshet_net::status::{Duty, Role};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use super::load::{ACCOUNTS, Load};
+use super::{ORDERS, Trio, decoder_at, many_orders, source_with};
+use crate::cluster::Site;
+use crate::faults::link::{Link, State};
+use crate::harness::{Node, assert_mentions, connect, output_of, sql, wait_for};
+
+/// A decoder's own links, to the source and to its partner.
+struct Links {
+    source: Link,
+    partner: Link,
+}
+
+/// After [`Pair::settle`], the trio's decoder is the active one, and the first links are its.
+struct Pair {
+    trio: Trio,
+    standby: Node,
+    links: [Links; 2],
+    load: Load,
+}
+
+impl Pair {
+    async fn start() -> Pair {
+        let postgres = source_with(&format!("{ORDERS} {ACCOUNTS}")).await;
+        let to_source = [Link::to(&postgres.address).await, Link::to(&postgres.address).await];
+        let [mut decoder, mut standby] = to_source.each_ref().map(|link| decoder_at(&link.address, &[]));
+        let [first, second] = to_source;
+        let links = [
+            Links { source: first, partner: Link::to(&standby.peer_address).await },
+            Links { source: second, partner: Link::to(&decoder.peer_address).await },
+        ];
+        for (node, links) in [&mut decoder, &mut standby].into_iter().zip(&links) {
+            node.flags.extend(["--decoders".into(), format!("{},{}", node.peer_address, links.partner.address)]);
+            node.start();
+        }
+        let replica = Node::replica(&[&decoder, &standby], &[]).await;
+        let load = Load::start(&postgres.address, &replica, 20_000);
+        let mut pair = Pair { trio: Trio { replica, decoder, postgres }, standby, links, load };
+        pair.settle().await;
+        pair
+    }
+
+    /// Waits until one decoder is active, and the other in sync with it.
+    async fn settle(&mut self) {
+        let is_swapped = wait_for("a standby that is in sync", async || {
+            match (self.trio.decoder.status().await.duty?, self.standby.status().await.duty?) {
+                (Duty::Active, Duty::Standby) => Some(false),
+                (Duty::Standby, Duty::Active) => Some(true),
+                _ => None,
+            }
+        })
+        .await;
+        if is_swapped {
+            std::mem::swap(&mut self.trio.decoder, &mut self.standby);
+            self.links.reverse();
+        }
+        self.load.flows().await;
+    }
+
+    async fn wait_for_takeover(&mut self) {
+        self.standby.wait_until("takes over", |status| matches!(status.duty, Some(Duty::Alone | Duty::Active))).await;
+        self.load.flows().await;
+    }
+
+    async fn wait_until_alone(&mut self) {
+        self.trio.decoder.wait_until("is alone", |status| status.duty == Some(Duty::Alone)).await;
+        self.load.flows().await;
+    }
+
+    /// In ways that a decoder must know of to go on.
+    async fn change_schema(&self) {
+        for change in ["ALTER TABLE orders ADD total int;", "TRUNCATE orders;"] {
+            self.trio.run(&format!("{change} {}", many_orders(0))).await;
+            self.trio.assert_same("orders").await;
+        }
+    }
+
+    fn set_partner_links(&self, state: State) {
+        self.links.iter().for_each(|links| links.partner.set(state));
+    }
+
+    async fn finish(self) {
+        self.load.stop().await;
+        self.trio.assert_same("orders").await;
+        self.trio.assert_same("accounts").await;
+        assert_eq!(self.trio.replica.status().await.totals.base_backups, 1, "the stream has forked");
+        assert!(!(self.trio.decoder.log() + &self.standby.log()).contains("afresh"), "the source was copied again");
+    }
+}
+
+/// The node is down afterwards.
+fn snapshot_disk(node: &mut Node) -> PathBuf {
+    node.kill();
+    let snapshot = node.data.with_extension("old");
+    output_of(Command::new("cp").arg("-a").args([&node.data, &snapshot]));
+    snapshot
+}
+
+fn put_back(node: &mut Node, snapshot: PathBuf) {
+    node.wipe();
+    fs::rename(snapshot, &node.data).unwrap();
+}
+
+#[tokio::test]
+async fn the_standby_takes_over_in_mid_job_from_a_decoder_that_is_killed_paused_or_cut_off() {
+    let mut pair = Pair::start().await;
+    let job = pair.trio.begin(&format!("{} SAVEPOINT a; {}", many_orders(0), many_orders(50_000))).await;
+    pair.trio.wait_for_staging().await;
+
+    pair.trio.decoder.kill();
+    pair.wait_for_takeover().await;
+    pair.trio.decoder.start();
+    pair.settle().await;
+
+    pair.trio.decoder.pause();
+    pair.wait_for_takeover().await;
+    sql(&job, "ROLLBACK TO a").await;
+    pair.trio.decoder.resume();
+    pair.settle().await;
+
+    // The replica still hears it.
+    pair.links[0].source.set(State::Cut);
+    pair.set_partner_links(State::Cut);
+    pair.wait_for_takeover().await;
+    sql(&job, "COMMIT").await;
+    pair.set_partner_links(State::Open);
+    pair.settle().await;
+    pair.finish().await;
+}
+
+#[tokio::test]
+async fn a_standby_that_is_cut_off_or_paused_holds_nothing_up_and_takes_nothing_over() {
+    let mut pair = Pair::start().await;
+    pair.set_partner_links(State::Cut);
+    pair.wait_until_alone().await;
+    pair.standby.wait_until("finds the slot taken", |it| it.cause.iter().any(|it| it.contains("using the slot"))).await;
+    pair.trio.run(&many_orders(0)).await;
+    pair.set_partner_links(State::Open);
+    pair.settle().await;
+
+    pair.standby.pause();
+    pair.wait_until_alone().await;
+    pair.standby.resume();
+    pair.settle().await;
+    pair.finish().await;
+}
+
+#[tokio::test]
+async fn a_standby_that_was_away_finds_the_rest_on_a_replica_changes_of_schema_included() {
+    let mut pair = Pair::start().await;
+    pair.standby.kill();
+    pair.wait_until_alone().await;
+    pair.change_schema().await;
+    let written = &pair.trio.run("SELECT pg_current_wal_lsn()").await[0];
+    pair.trio.wait_on_source(&format!("confirmed_flush_lsn >= '{written}' FROM pg_replication_slots")).await;
+
+    pair.trio.decoder.wipe();
+    pair.standby.start();
+    pair.wait_for_takeover().await;
+    pair.trio.run("UPDATE orders SET total = id WHERE id < 10").await;
+    assert_mentions(&pair.standby.log(), &[&format!("of the stream from {}", pair.trio.replica.peer_address)]);
+    pair.finish().await;
+}
+
+#[tokio::test]
+async fn a_decoder_with_an_empty_or_old_disk_fills_itself_from_its_partner() {
+    let mut pair = Pair::start().await;
+    let old = snapshot_disk(&mut pair.trio.decoder);
+    pair.change_schema().await;
+    let job = pair.trio.begin(&many_orders(50_000)).await;
+    pair.trio.decoder.wipe();
+    pair.trio.decoder.start();
+    pair.settle().await;
+
+    // Both are down. The one that returns first has nothing, and must wait for the other.
+    pair.standby.kill();
+    pair.trio.decoder.wipe();
+    pair.trio.decoder.start();
+    pair.trio.decoder.wait_until("waits", |it| it.cause.iter().any(|it| it.contains("looking for the rest"))).await;
+    pair.standby.start();
+    pair.settle().await;
+    sql(&job, "COMMIT").await;
+
+    pair.standby.kill();
+    put_back(&mut pair.trio.decoder, old);
+    pair.trio.decoder.start();
+    pair.standby.start();
+    pair.settle().await;
+    pair.finish().await;
+}
+
+#[tokio::test]
+async fn so_it_goes_whatever_strikes_one_decoder_at_a_time() {
+    let rounds = std::env::var("TAKEOVER_ROUNDS").map_or(4, |rounds| rounds.parse().unwrap());
+    let (mut pair, mut dice) = (Pair::start().await, StdRng::seed_from_u64(rounds.into()));
+    for round in 0..rounds {
+        let job = pair.trio.begin(&many_orders(round * 20_000)).await;
+        let (victim, fault) = (dice.random_range(0..2), dice.random_range(0..6));
+        println!("round {round}: fault {fault} strikes decoder {victim}");
+        let (node, links) =
+            ([&mut pair.trio.decoder, &mut pair.standby].into_iter().nth(victim).unwrap(), &pair.links[victim]);
+        sql(&job, if dice.random_bool(0.3) { "COMMIT" } else { "ROLLBACK" }).await;
+        match fault {
+            0 => node.kill(),
+            1 => node.wipe(),
+            2 => node.pause(),
+            3 => links.source.set(State::Reset),
+            4 => links.source.set(State::CutUpwards),
+            _ => links.partner.set(State::CutDownwards),
+        }
+        if dice.random_bool(0.7) {
+            pair.load.flows().await;
+        }
+        match fault {
+            0 | 1 => node.start(),
+            2 => node.resume(),
+            _ => [&links.source, &links.partner].iter().for_each(|link| link.set(State::Open)),
+        }
+        pair.settle().await;
+    }
+    pair.finish().await;
+}
+
+#[tokio::test]
+async fn a_lone_decoder_on_an_old_disk_finds_the_rest_on_a_replica() {
+    let mut trio = Trio::start(ORDERS).await;
+    let old = snapshot_disk(&mut trio.decoder);
+    trio.decoder.start();
+    trio.run(&many_orders(0)).await;
+    trio.reconnect().await;
+    put_back(&mut trio.decoder, old);
+    trio.decoder.restart().await;
+    trio.run("INSERT INTO orders VALUES (-1)").await;
+    trio.assert_same("orders").await;
+    assert_eq!((trio.copies().await, trio.replica.status().await.totals.base_backups), (0, 1));
+}
+
+#[tokio::test]
+async fn a_cluster_with_two_decoders_says_which_stands_by() {
+    let (postgres, site) = (source_with(&format!("{ORDERS} INSERT INTO orders VALUES (1)")).await, Site::new());
+    output_of(&mut site.up(&format!("--decoders 2 --replicas 2 --detach --source {}", postgres.url())));
+    assert_eq!(site.nodes().iter().filter(|node| node["role"] == Role::Decoder.to_string()).count(), 2);
+    for replica in 1..=2 {
+        assert_eq!(sql(&connect(&site.url(replica)).await.unwrap(), "SELECT id FROM orders").await, ["1"]);
+    }
+    wait_for("a standby", async || output_of(&mut site.freshet("status")).contains("  standby ").then_some(())).await;
+    assert_mentions(&output_of(&mut site.freshet("verify")), &["r1 agrees", "r2 agrees"]);
+}

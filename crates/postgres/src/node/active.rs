@@ -1,0 +1,154 @@
+//! One session with the source, as the node sees it: the slot is taken, what others hold is fetched, and then each
+//! group of frames is stored and released.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use freshet_env::Priority;
+use freshet_net::peer::RETRY_PAUSE;
+use freshet_types::{Fault, Lsn};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::{Instant, sleep, timeout};
+use tracing::{info, warn};
+
+use super::Node;
+use super::files::Files;
+use super::release_gate::Evidence;
+use super::released::Released;
+use crate::Interruption;
+use crate::session::{self, DELIVERIES_QUEUED_MAX, Delivery, Resumption};
+use crate::source::prober::PERIOD;
+
+/// A copy is kept this long whatever `--retain` says, for replicas that are between two requests for a base backup.
+const COPY_HOLD: Duration = Duration::from_secs(5);
+
+type CopyHold = Option<(Instant, Arc<dyn Send + Sync>)>;
+
+impl Node {
+    /// On return, all that the session delivered is durable. `None` if we should begin from the partner's stream.
+    pub(super) async fn run_session(
+        &self,
+        files: &mut Files,
+        must_copy: impl Fn(&Files) -> bool,
+        was_partner_silent: bool,
+    ) -> Result<Option<Interruption>, Fault> {
+        let ((claim, claimed), (resume, resumption), (end, ended)) =
+            (oneshot::channel(), oneshot::channel(), oneshot::channel());
+        let (give_up, given_up) = oneshot::channel();
+        let (env, source, status) = (self.shell.env.clone(), self.source.clone(), self.status.clone());
+        let (database, has_partner) = (files.stream.database(), !self.decoders.is_empty());
+        let _running = self.shell.env.spawn("source", Priority::Normal, async move {
+            let wait_for_node = |confirmed| {
+                let _ = claim.send(confirmed);
+                async { resumption.await.ok() }
+            };
+            let Err(interruption) = tokio::select! {
+                ended = session::run(env, &source, status, database, has_partner, wait_for_node) => ended,
+                Ok(()) = given_up => Err(Interruption::Reconnect("the other decoder has taken the slot".into())),
+            };
+            let _ = end.send(interruption);
+            Ok(())
+        });
+        let storing = async {
+            let Ok(confirmed) = claimed.await else { return Ok(true) };
+            if !self.catch_up(files, confirmed, was_partner_silent).await? {
+                return Ok(false);
+            }
+            self.store_session(files, must_copy(files), resume).await.map(|()| true)
+        };
+        let replaced = async {
+            self.wait_until_replaced().await;
+            let _ = give_up.send(());
+            std::future::pending().await
+        };
+        if !tokio::select! { stored = storing => stored?, never = replaced => never } {
+            return Ok(None);
+        }
+        self.status.slot.note_lost();
+        ended.await.map(Some).map_err(|_| Fault::Stopping)
+    }
+
+    /// A session whose link to the source is cut would take long to end by itself, and we should be standing by.
+    async fn wait_until_replaced(&self) {
+        loop {
+            sleep(RETRY_PAUSE).await;
+            if !self.status.slot.is_held() && self.ask_partner().await.is_some_and(|partner| partner.is_active) {
+                return;
+            }
+        }
+    }
+
+    async fn store_session(
+        &self,
+        files: &mut Files,
+        must_copy: bool,
+        resume: oneshot::Sender<Resumption>,
+    ) -> Result<(), Fault> {
+        let (received, catalog) = (files.stream.received(), (*files.catalog.1).clone());
+        let durable = watch::Sender::new(files.source_position.unwrap_or_default());
+        self.released.send_replace(Released::new(catalog.clone(), durable.borrow().passed, received));
+        let (deliveries, mut delivered) = mpsc::channel(DELIVERIES_QUEUED_MAX);
+        let _ = resume.send(Resumption { received, catalog, durable: durable.subscribe(), must_copy, deliveries });
+
+        let (mut group, mut copy_hold) = (Vec::new(), None);
+        while delivered.recv_many(&mut group, DELIVERIES_QUEUED_MAX).await > 0 {
+            let current_at = group.iter().filter_map(|delivery| delivery.current_at).next_back();
+            self.store(files, std::mem::take(&mut group), &mut copy_hold).await?;
+            if self.wait_for_standby(files.stream.received(), &delivered).await {
+                files.stream.release();
+                durable.send_replace(files.source_position.expect("a frame has been stored"));
+                if current_at.is_some() {
+                    self.current_at.send_replace(current_at);
+                    self.shell.trouble.clear();
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn store(&self, files: &mut Files, group: Vec<Delivery>, copy_hold: &mut CopyHold) -> Result<(), Fault> {
+        let batches = || group.iter().map(|delivery| &delivery.batch);
+        let frames: Vec<_> = batches().map(|batch| batch.frame.clone()).collect();
+        let catalogs: Vec<_> =
+            batches().filter_map(|batch| Some((batch.frame.end, Arc::new(batch.catalog.clone()?)))).collect();
+        let last = batches().next_back().expect("a group is not empty");
+
+        let new_copy = catalogs.last().and_then(|(_, catalog)| catalog.whole_copy());
+        let new_copy = new_copy.filter(|&origin| Some(origin) != files.catalog.1.whole_copy());
+        copy_hold.take_if(|(since, _)| since.elapsed() > COPY_HOLD);
+        if let Some(origin) = new_copy {
+            *copy_hold = Some((Instant::now(), files.stream.hold_for_followers(origin..last.frame.end)));
+        }
+        self.append(files, &frames, catalogs, last.source_position).await?;
+        self.released.send_modify(|released| group.into_iter().for_each(|delivery| released.extend(delivery.batch)));
+        self.copies.fetch_add(new_copy.is_some().into(), Relaxed);
+        Ok(())
+    }
+
+    /// Returns whether the log may be released through `end`. If the session ends first, that is left to the next.
+    async fn wait_for_standby(&self, end: Lsn, session: &mpsc::Receiver<Delivery>) -> bool {
+        if self.decoders.is_empty() {
+            return true;
+        }
+        let (since, mut acknowledgements) = (Instant::now(), self.acknowledged.subscribe());
+        loop {
+            let acknowledged = *acknowledgements.borrow_and_update();
+            let evidence = Evidence { now: Instant::now(), acknowledged, holds_slot: self.status.slot.is_held() };
+            let may_release = {
+                let mut gate = self.gate.lock();
+                let (was_in_sync, may_release) = (gate.is_in_sync, gate.may_release(end, since, evidence));
+                match (was_in_sync, gate.is_in_sync) {
+                    (false, true) => info!("the standby decoder is in sync"),
+                    (true, false) => warn!("the standby decoder is away or behind; frames no longer wait for it"),
+                    _ => {}
+                }
+                may_release
+            };
+            if may_release || session.is_closed() {
+                return may_release;
+            }
+            let _ = timeout(PERIOD, acknowledgements.changed()).await;
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! A decoder's files: the stream, and the catalog that goes with its end. With the source position that ends the
+//! commit log, that is all that a decoder knows of the source, whether it made the stream or took it from another.
+//!
+//! A catalog is written before the frame that brings it into force, beside the one that it replaces. So
+//! wherever a crash cuts the commit log, the file has the catalog for that place.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use freshet_decoder::{Shell, Sorter};
+use freshet_env::Env;
+use freshet_log::{Next, control};
+use freshet_stream::Stream;
+use freshet_types::{DatabaseId, Fault, Frame, Lsn, Record, RecoveryPoint, SourcePosition};
+
+use crate::translate::Catalog;
+
+const CATALOG_FILE: &str = "catalog";
+
+/// A catalog, and the position from which it holds.
+pub(super) type CatalogVersion = (Lsn, Arc<Catalog>);
+
+pub(super) struct Files {
+    env: Env,
+    catalog_path: PathBuf,
+    pub stream: Stream,
+    pub sorter: Sorter,
+    /// A stream that was begun from a partner's is behind this at first.
+    pub catalog: CatalogVersion,
+    /// The one that ends the commit log. `None` while that is empty.
+    pub source_position: Option<SourcePosition>,
+}
+
+impl Files {
+    /// `None` unless an earlier run left a stream that [is usable](Files::is_usable).
+    pub fn open(shell: &Shell) -> Result<Option<Files>, Fault> {
+        let Some((stream, _)) = Stream::open(&shell.env, &shell.dir(), shell.stream_options())? else {
+            return Ok(None);
+        };
+        let Some(frame) = last_frame(&stream)? else { return Ok(None) };
+        let versions = control::read::<Vec<(Lsn, Catalog)>>(&shell.env, &shell.dir().join(CATALOG_FILE))?;
+        let versions = versions
+            .ok_or_else(|| Fault::Setup("this directory has followed a Freshet primary; give --data another".into()))?;
+        let Some((_, catalog)) = versions.into_iter().rfind(|&(from, _)| from <= stream.received()) else {
+            return Ok(None);
+        };
+        if stream.holdings().whole < stream.received() {
+            return Err(Fault::Inconsistent("a committed transaction's spool has lost its end".into()));
+        }
+        let source_position = Some(source_position_ending(&frame)?);
+        // Written again, or a version whose frame was lost would come into force as the log passed it.
+        Files::assemble(shell, stream, (Lsn::ZERO, catalog.into()), source_position).map(Some)
+    }
+
+    pub fn create(
+        shell: &Shell,
+        database: DatabaseId,
+        at: &RecoveryPoint,
+        catalog: CatalogVersion,
+    ) -> Result<Files, Fault> {
+        let stream = Stream::create(&shell.env, &shell.dir(), shell.stream_options(), database, at)?;
+        Files::assemble(shell, stream, catalog, None)
+    }
+
+    fn assemble(
+        shell: &Shell,
+        stream: Stream,
+        catalog: CatalogVersion,
+        source_position: Option<SourcePosition>,
+    ) -> Result<Files, Fault> {
+        let (env, catalog_path) = (shell.env.clone(), shell.dir().join(CATALOG_FILE));
+        control::write(&env, &catalog_path, &vec![(catalog.0, &*catalog.1)])?;
+        // A partner may have gone on without the end of this log.
+        stream.withhold();
+        let sorter = shell.offer(&stream, stream.received(), || Lsn::MAX);
+        Ok(Files { env, catalog_path, stream, sorter, catalog, source_position })
+    }
+
+    /// Whether a session could go on from here, and a partner take it over.
+    pub fn is_usable(&self) -> bool {
+        self.source_position.is_some() && !self.is_behind_its_catalog()
+    }
+
+    pub fn is_behind_its_catalog(&self) -> bool {
+        self.stream.received() < self.catalog.0
+    }
+
+    /// On return the frames are durable. They bring `catalogs` into force, and end with `source_position`.
+    pub async fn append(
+        &mut self,
+        frames: &[Frame],
+        mut catalogs: Vec<CatalogVersion>,
+        source_position: SourcePosition,
+    ) -> Result<(), Fault> {
+        if !catalogs.is_empty() {
+            let versions = [&self.catalog].into_iter().chain(&catalogs).map(|(from, catalog)| (from, &**catalog));
+            control::write(&self.env, &self.catalog_path, &versions.collect::<Vec<_>>())?;
+        }
+        self.sorter.sort(frames).await?;
+        self.catalog = catalogs.pop().unwrap_or_else(|| self.catalog.clone());
+        self.source_position = Some(source_position);
+        Ok(())
+    }
+}
+
+pub(super) fn source_position_ending(frame: &Frame) -> Result<SourcePosition, Fault> {
+    let source_position = match frame.records()?.pop().map(|located| located.record) {
+        Some(Record::Commit { changes }) => SourcePosition::from_changes(&changes),
+        _ => None,
+    };
+    source_position.ok_or_else(|| Fault::Inconsistent("the commit log does not end with a source position".into()))
+}
+
+fn last_frame(stream: &Stream) -> Result<Option<Frame>, Fault> {
+    let end = stream.received();
+    match stream.read_commits(Lsn(end.0 - 1))?.map(|mut reader| reader.next(end)).transpose()? {
+        Some(Next::Frame(frame)) => Ok(Some(frame)),
+        _ => Ok(None),
+    }
+}

@@ -1,0 +1,152 @@
+//! Takes the stream from another node: from the active decoder while we stand by, or from whoever is further when we
+//! take over.
+//!
+//! Invariant: a commit enters our log only once its spool is whole here, and both are synced before we say so. So
+//! wherever the other node is lost, a session can go on from the end of our log.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use freshet_env::Priority;
+use freshet_net::peer::{self, Broken, Message, PING_INTERVAL, Request, STALE_AFTER, Sender};
+use freshet_stream::Stream;
+use freshet_stream::lanes::{Consumer, Follower, receive_frames};
+use freshet_types::{Fault, Frame, Lsn, Record, SourcePosition, Xid};
+use tokio::sync::{oneshot, watch};
+use tokio::time::timeout;
+
+use super::Node;
+use super::files::{CatalogVersion, Files, source_position_ending};
+use crate::translate::catalog_patch::EncodedCatalog;
+
+/// Nothing is applied here, so there is always room.
+struct Unhindered;
+
+impl Consumer for Unhindered {
+    fn address(&self) -> String {
+        String::new()
+    }
+
+    fn on_commits(&self, _: u64) {}
+
+    fn has_store(&self) -> bool {
+        false
+    }
+
+    fn has_room_for_commits(&self) -> bool {
+        true
+    }
+
+    fn has_room_for_chunks(&self) -> bool {
+        true
+    }
+}
+
+impl Node {
+    /// `request` asks for a commit lane from the end of our log. Returns once that has come to `target`.
+    pub(super) async fn follow(
+        &self,
+        files: &mut Files,
+        address: &str,
+        request: Request,
+        target: Lsn,
+    ) -> Result<(), Broken> {
+        let (env, stream) = (&self.shell.env, files.stream.clone());
+        let (mut link, _) = peer::dial(env, address, Some(stream.database()), request).await?;
+        let ((end, mut bulk_ended), from) = (oneshot::channel(), address.to_owned());
+        let follower = Follower::new(&stream, Arc::new(Unhindered));
+        let bulk_lane = env.spawn("bulk lane", Priority::Normal, async move {
+            let Err(broken) = follower.spools(&from).await;
+            let _ = end.send(broken);
+            Ok(())
+        });
+        let storing = async {
+            while stream.received() < target {
+                let arrived = async {
+                    let frames = receive_frames(&mut link.receiver, stream.received()).await?;
+                    let contents = Contents::of(&frames, &files.catalog)?;
+                    wait_for_spools(&stream, &contents.commits).await.map(|()| (frames, contents.catalogs))
+                };
+                let (frames, catalogs) = tokio::select! {
+                    arrived = arrived => arrived?,
+                    broken = &mut bulk_ended => return Err(broken.unwrap_or(Fault::Stopping.into())),
+                };
+                if let Some(last) = frames.last() {
+                    self.append(files, &frames, catalogs, source_position_ending(last)?).await?;
+                    // The other node has these too, so neither can go on without them.
+                    stream.release();
+                    self.shell.trouble.clear();
+                }
+            }
+            Ok(())
+        };
+        let ended = tokio::select! {
+            biased;
+            never = acknowledge(&mut link.sender, self.synced.subscribe()) => match never {},
+            ended = storing => ended,
+        };
+        bulk_lane.stop().await;
+        ended
+    }
+}
+
+/// A broken link is left for its reader to find, so that no write is cut short.
+async fn acknowledge(sender: &mut Sender, mut synced: watch::Receiver<Lsn>) -> Infallible {
+    loop {
+        let position = *synced.borrow_and_update();
+        if sender.send(&Message::Position(position)).await.is_err() {
+            return std::future::pending().await;
+        }
+        let _ = timeout(PING_INTERVAL, synced.changed()).await;
+    }
+}
+
+/// What must be seen to before some frames are appended.
+struct Contents {
+    /// Large transactions that they commit, and where each one's spool ends.
+    commits: Vec<(Xid, Lsn)>,
+    catalogs: Vec<CatalogVersion>,
+}
+
+impl Contents {
+    /// If `catalog` is a partner's, it holds from a position that we have yet to come to. That position must then be
+    /// in the frames: none is ever used twice, so this shows that the catalog is of their history.
+    fn of(frames: &[Frame], catalog: &CatalogVersion) -> Result<Contents, Fault> {
+        let (mut commits, mut catalogs) = (Vec::new(), Vec::new());
+        for frame in frames {
+            let mut previous_end = frame.start;
+            for located in frame.records()? {
+                located.check_follows(frame.start)?;
+                if previous_end < catalog.0 && catalog.0 < located.end() {
+                    return Err(Fault::Diverged(
+                        "the stream has gone on without the catalog that we were given".into(),
+                    ));
+                }
+                previous_end = located.end();
+                match &located.record {
+                    Record::StreamCommit { xid, last } => commits.push((*xid, last.through)),
+                    Record::Commit { changes } if located.end() > catalog.0 => {
+                        if let Some(patch) = SourcePosition::note_in(changes).filter(|patch| !patch.is_empty()) {
+                            let (_, before) = catalogs.last().unwrap_or(catalog);
+                            catalogs.push((located.end(), Arc::new(EncodedCatalog::of(before).patched(patch)?)));
+                        }
+                    }
+                    _ => {}
+                }
+            }
+        }
+        Ok(Contents { commits, catalogs })
+    }
+}
+
+async fn wait_for_spools(stream: &Stream, commits: &[(Xid, Lsn)]) -> Result<(), Broken> {
+    let mut changed = stream.watch_spools();
+    for &(xid, end) in commits {
+        let spool = stream.spool(xid).ok_or_else(|| Fault::Inconsistent(format!("{xid} commits, and is not open")))?;
+        while spool.progress().through < end {
+            let lacking = |_| Broken::Peer("it does not have the rows of a committed transaction".into());
+            let _ = timeout(2 * STALE_AFTER, changed.changed()).await.map_err(lacking)?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,123 @@
+//! What two decoders of one slot ask each other. Neither is ever told to lead: whoever holds the slot is active.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_net::peer::{self, Broken, Link, Message, PartnerReply, PartnerRequest, Request, SILENCE_MAX};
+use freshet_stream::lanes;
+use freshet_types::Lsn;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::{sleep, timeout};
+
+use super::Node;
+use super::files::Files;
+use crate::source::prober::PERIOD;
+use crate::translate::catalog_patch;
+
+/// For a question that a living node answers at once.
+pub(super) const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub(super) struct Partner {
+    pub address: String,
+    pub is_active: bool,
+    /// The end of its commit log, if it has a usable stream.
+    pub received: Option<Lsn>,
+}
+
+impl Node {
+    /// `None` if there is none, or it does not answer. The list of decoders may name this one too.
+    pub(super) async fn ask_partner(&self) -> Option<Partner> {
+        let ask = async |address: &String| {
+            let request = Request::Partner(PartnerRequest::State);
+            let mut link = peer::call(&self.shell.env, address, self.database_id(), request).await.ok()?;
+            match link.receiver.receive(ANSWER_TIMEOUT).await.ok()? {
+                Message::Partner(PartnerReply::State { id, is_active, received }) if id != self.id => {
+                    Some(Partner { address: address.clone(), is_active, received })
+                }
+                _ => None,
+            }
+        };
+        let mut answers: FuturesUnordered<_> = self.decoders.iter().map(ask).collect();
+        let first = async {
+            loop {
+                if let Some(partner) = answers.next().await? {
+                    return Some(partner);
+                }
+            }
+        };
+        timeout(ANSWER_TIMEOUT, first).await.ok()?
+    }
+
+    /// An empty stream that starts where the partner's does, so that it can serve the same replicas.
+    pub(super) async fn begin_from(&self, partner: &Partner) -> Result<Files, Broken> {
+        let request = Request::Partner(PartnerRequest::Start);
+        let (mut link, database) = peer::dial(&self.shell.env, &partner.address, None, request).await?;
+        match link.receiver.receive(SILENCE_MAX).await? {
+            Message::Partner(PartnerReply::Start { oldest, catalog_at, catalog }) => {
+                let catalog = catalog_patch::unpack_whole(&catalog).map_err(|why| Broken::Peer(why.to_string()))?;
+                Ok(Files::create(&self.shell, database, &oldest, (catalog_at, Arc::new(catalog)))?)
+            }
+            other => Err(Broken::unexpected(&other)),
+        }
+    }
+
+    pub(super) async fn answer_partner(&self, request: PartnerRequest, link: &mut Link) -> Result<(), Broken> {
+        let unusable = || Broken::Peer("it is filling itself".into());
+        let reply = match request {
+            PartnerRequest::State => {
+                let received = self.usable.lock().as_ref().map(|&(end, _)| end);
+                PartnerReply::State { id: self.id, is_active: self.status.slot.is_held(), received }
+            }
+            PartnerRequest::Start => {
+                let oldest = self.shell.stream()?.oldest_point();
+                let usable = self.usable.lock().clone().filter(|&(end, _)| oldest.applied <= end);
+                let (catalog_at, catalog) = usable.ok_or_else(unusable)?;
+                PartnerReply::Start { oldest, catalog_at, catalog: catalog_patch::pack_whole(&catalog).into() }
+            }
+            PartnerRequest::Fetch { after } => return self.send_synced(after, link).await,
+            PartnerRequest::Follow { after } => {
+                let replaced = async {
+                    while self.status.slot.is_held() {
+                        sleep(PERIOD).await;
+                    }
+                };
+                let ended = tokio::select! {
+                    ended = self.send_synced(after, link) => ended,
+                    () = replaced => Err(Broken::Peer("it is no longer sure that it holds the slot".into())),
+                };
+                self.acknowledged.send_replace(None);
+                return ended;
+            }
+        };
+        link.sender.send(&Message::Partner(reply)).await
+    }
+
+    /// A commit lane that does not wait for frames to be released. The partner says how far it has synced them.
+    async fn send_synced(&self, after: Lsn, link: &mut Link) -> Result<(), Broken> {
+        let stream = self.shell.stream()?;
+        let count = |bytes| stream.count(|totals| totals.sent_bytes += bytes);
+        let sending =
+            lanes::send_log(stream.read_commits(after)?, self.synced.subscribe(), &mut link.sender, |it| it, count);
+        let hearing = async {
+            loop {
+                match link.receiver.receive(SILENCE_MAX).await? {
+                    Message::Position(synced) => self.acknowledged.send_replace(Some(synced)),
+                    other => return Err(Broken::unexpected(&other)),
+                };
+            }
+        };
+        tokio::select! {
+            biased;
+            () = stream.failed() => Err(Broken::Peer("it is stopping, or filling itself again".into())),
+            ended = hearing => ended,
+            broken = sending => {
+                if let Broken::Local(fault) = broken {
+                    stream.fail(fault);
+                    return Err(Broken::Peer("its files have failed".into()));
+                }
+                Err(broken)
+            }
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! What a decoder does between taking the slot and reading it: it fetches whatever its partner or any replica holds
+//! beyond the end of its own log.
+//!
+//! No answer depends on this. A session's first record says where the log before it ended, and a replica that holds
+//! more takes a new base backup; if the slot has let go of commits that we lack, the source is copied afresh. This
+//! only spares them that, after a takeover, or on an old disk.
+
+use std::time::Duration;
+
+use freshet_net::peer::{self, Broken, Message, PartnerRequest, RETRY_PAUSE, Request, STALE_AFTER};
+use freshet_types::{Fault, Lsn};
+use futures::future::join_all;
+use tokio::time::{Instant, sleep, timeout};
+use tracing::info;
+
+use super::Node;
+use super::files::Files;
+use super::partner::{ANSWER_TIMEOUT, Partner};
+
+/// How long a partner may take to return, when a copy is all that is left without it.
+const PARTNER_PATIENCE: Duration = Duration::from_secs(30);
+/// Every living replica has called on a decoder that has been listening for this long.
+const CALLS_WITHIN: Duration = STALE_AFTER;
+
+impl Node {
+    /// `confirmed` is the slot's position, if there is a slot. `was_partner_silent` is from just before we took it.
+    /// Returns false if our stream is empty and the partner's is not, so that we should begin from that.
+    pub(super) async fn catch_up(
+        &self,
+        files: &mut Files,
+        confirmed: Option<Lsn>,
+        was_partner_silent: bool,
+    ) -> Result<bool, Fault> {
+        let is_behind = |files: &Files| confirmed > Some(files.source_position.unwrap_or_default().passed);
+        let is_first_start = confirmed.is_none() && !files.is_usable();
+        if is_first_start || (self.decoders.is_empty() && !is_behind(files)) {
+            return Ok(true);
+        }
+        let began = Instant::now();
+        let mut partner = if was_partner_silent { None } else { self.ask_partner().await };
+        loop {
+            let have_all_called = self.started_at.elapsed() > CALLS_WITHIN;
+            if let Some(Partner { address, received: Some(received), .. }) = &partner {
+                if !files.is_usable() {
+                    return Ok(false);
+                }
+                let request = Request::Partner(PartnerRequest::Fetch { after: files.stream.received() });
+                self.report_break(address, self.fetch(files, address, request, *received).await)?;
+            }
+            if files.is_usable() {
+                self.fetch_from_replicas(files).await?;
+            }
+            let is_partner_away = !self.decoders.is_empty() && partner.is_none();
+            let has_asked_enough = match (is_behind(files), is_partner_away) {
+                (true, true) => began.elapsed() > PARTNER_PATIENCE,
+                (false, false) => true,
+                _ => have_all_called,
+            };
+            if has_asked_enough {
+                return Ok(true);
+            }
+            if is_behind(files) {
+                self.shell.trouble.report("the slot is past what this decoder holds; looking for the rest".into());
+            }
+            sleep(RETRY_PAUSE).await;
+            partner = self.ask_partner().await;
+        }
+    }
+
+    /// A replica that cannot continue our log is no reason to give that up.
+    async fn fetch_from_replicas(&self, files: &mut Files) -> Result<(), Fault> {
+        let replicas = self.shell.followers.all();
+        let ends = join_all(replicas.iter().map(|replica| timeout(ANSWER_TIMEOUT, self.ask_end(replica)))).await;
+        for (replica, end) in replicas.iter().zip(ends) {
+            let Ok(Some(end)) = end else { continue };
+            let request = Request::Commits { after: files.stream.received(), follower: String::new() };
+            match self.fetch(files, replica, request, end).await {
+                Err(Broken::Local(fault)) if !matches!(fault, Fault::Diverged(_)) => return Err(fault),
+                Err(broken) => self.shell.trouble.report(format!("cannot fetch from {replica}: {broken}")),
+                Ok(()) => {}
+            }
+        }
+        Ok(())
+    }
+
+    async fn ask_end(&self, replica: &str) -> Option<Lsn> {
+        let request = Request::Watch { received: Lsn::ZERO, follower: String::new() };
+        let (mut link, _) = peer::dial(&self.shell.env, replica, self.database_id(), request).await.ok()?;
+        let Message::ProgressReport(report) = link.receiver.receive(ANSWER_TIMEOUT).await.ok()? else { return None };
+        Some(report.commits)
+    }
+
+    async fn fetch(&self, files: &mut Files, address: &str, request: Request, end: Lsn) -> Result<(), Broken> {
+        if end <= files.stream.received() {
+            return Ok(());
+        }
+        info!(from = %files.stream.received(), to = %end, "fetching the end of the stream from {address}");
+        self.follow(files, address, request, end).await
+    }
+}
