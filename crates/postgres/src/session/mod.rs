@@ -25,7 +25,7 @@ use crate::source::position_limit::PositionLimit;
 use crate::source::prober::{Probe, SlotStatus};
 use crate::source::slot::Slot;
 use crate::source::{Connection, hosts, in_time, preflight, prober, walsender};
-use crate::translate::{Catalog, Sequencer, Translator};
+use crate::translate::{Catalog, Sequencer, Translator, failover};
 use crate::{Interruption, Result, Source};
 use streaming::Streaming;
 
@@ -134,8 +134,15 @@ impl Session {
         let confirmed = match log.catalog().timeline.filter(|_| !self.must_copy) {
             None => copying::copy(self, &mut slot, &mut log, &mut outlet).await?,
             Some(timeline) => {
-                let confirmed = slot.check_reaches(timeline, log.source_position().passed).await?;
-                log.catalog_mut().timeline = Some(slot.timeline);
+                let passed = log.source_position().passed;
+                if slot.lacks_wal_through(passed, timeline).await? {
+                    let interruption = failover::disown_rows(&mut log);
+                    return outlet.send(&mut log).await.and(Err(interruption));
+                }
+                let confirmed = slot.check_reaches(passed).await?;
+                if timeline != slot.timeline {
+                    failover::enter_timeline(&mut log, slot.timeline);
+                }
                 confirmed
             }
         };

@@ -40,6 +40,10 @@ pub(crate) struct PositionLimit {
 
 impl PositionLimit {
     pub async fn take(sql: &mut Connection, server: &Server, slot: &Slot<'_>) -> Result<PositionLimit> {
+        // After a start, a standby replays again what it had shown before. It asks for more only when that is done.
+        if sql.ask("SELECT to_json(pg_is_in_recovery() AND pg_last_wal_receive_lsn() IS NULL)").await? {
+            return Err(Interruption::Reconnect("it is a standby, and has yet to stream from its primary".into()));
+        }
         let (server, timeline, holder) = (server.clone(), slot.timeline, slot.holder);
         let mut taken = PositionLimit { limit: Lsn::ZERO, server, timeline, holder };
         taken.raise(sql).await.map(|_| taken)

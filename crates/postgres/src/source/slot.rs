@@ -77,36 +77,33 @@ impl<'a> Slot<'a> {
         }
     }
 
-    /// Fails unless the slot can still send every commit after `passed`, which we came to on the timeline `followed`.
-    /// If it had been confirmed further, it would go on from there without a word. Returns how far it has been.
-    pub async fn check_reaches(&mut self, followed: u32, passed: Lsn) -> Result<Lsn> {
-        let confirmed = self.check_holds(passed).await?;
-        if followed == self.timeline {
-            return Ok(confirmed);
-        }
-        let history = self.connection.execute(&format!("TIMELINE_HISTORY {}", self.timeline)).await?;
-        match wal::switch_point(history.last().map_or("", String::as_str), followed) {
+    /// Whether this server's history parts from ours before `passed`, which we came to on the timeline `followed`.
+    pub async fn lacks_wal_through(&mut self, passed: Lsn, followed: u32) -> Result<bool> {
+        let mut shared = wal::flushed(&mut self.connection).await?;
+        if followed != self.timeline {
+            let history = self.connection.execute(&format!("TIMELINE_HISTORY {}", self.timeline)).await?;
+            let Some(switch) = wal::switch_point(history.last().map_or("", String::as_str), followed) else {
+                return Ok(true);
+            };
             // A slot that is confirmed past the switch has been read since: a standby changes timeline under its reader.
-            Some(switch) if passed <= switch || confirmed > switch => Ok(confirmed),
-            _ => Err(Interruption::Recopy(
-                "the source has failed over, or been restored, and has lost commits that it had sent; \
-                 see synchronized_standby_slots"
-                    .into(),
-            )),
+            if self.confirmed().await? <= Some(switch) {
+                shared = switch;
+            }
         }
+        Ok(shared < passed)
     }
 
-    async fn check_holds(&mut self, passed: Lsn) -> Result<Lsn> {
+    /// Fails unless the slot can still send every commit after `passed`. If it had been confirmed further, it
+    /// would go on from there without a word. Returns how far it has been.
+    pub async fn check_reaches(&mut self, passed: Lsn) -> Result<Lsn> {
         let query = format!(
             "SELECT json_build_array(confirmed_flush_lsn, CASE
                  WHEN wal_status = 'lost' OR to_json(slot) ->> 'invalidation_reason' IS NOT NULL
                      THEN 'the source has given up the WAL that our slot held'
                  WHEN coalesce(confirmed_flush_lsn > '{passed}', true)
                      THEN 'the slot has gone past what this decoder holds'
-                 WHEN {} < '{passed}' THEN 'the source has lost commits that it had sent'
                  ELSE '' END)
              FROM pg_replication_slots AS slot WHERE slot_name = {}",
-            wal::FLUSHED,
             escape_literal(&self.source.slot)
         );
         match self.connection.ask::<Option<(Option<String>, String)>>(&query).await? {

@@ -8,6 +8,7 @@
 mod catalog;
 pub mod catalog_patch;
 mod codec;
+pub mod failover;
 mod layout;
 mod overtaking;
 pub mod pgoutput;
@@ -145,7 +146,9 @@ impl Translator {
     /// After an error, what is in [`Translator::log`] is still right, but no more messages may be taken.
     pub fn take(&mut self, message: &Message) -> Result<Option<Question>> {
         match (message, &self.current) {
-            (&Message::Keepalive(sent), None) if self.awaited.is_some_and(|it| it.end <= sent) => return Err(forked()),
+            (&Message::Keepalive(sent), None) if self.awaited.is_some_and(|it| it.end <= sent) => {
+                return Err(failover::disown_rows(&mut self.log));
+            }
             (&Message::Keepalive(sent), None) => {
                 self.sent = self.sent.max(sent);
                 self.pass();
@@ -266,7 +269,7 @@ impl Translator {
         if let Some(awaited) = self.awaited.take() {
             self.end(xid).abort(&mut self.log);
             self.races.end(xid);
-            return if record == awaited { Ok(None) } else { Err(forked()) };
+            return if record == awaited { Ok(None) } else { Err(failover::disown_rows(&mut self.log)) };
         }
         let subxids: Vec<SourceXid> = transaction.subtransactions().collect();
         if streamed.is_some() && !self.approach_commit(xid, record.start) {
@@ -328,10 +331,6 @@ impl Translator {
             transaction.pending.extend(change);
         }
     }
-}
-
-fn forked() -> Interruption {
-    Interruption::Recopy("the source has lost commits that it had sent".into())
 }
 
 /// Each question goes twice as deep as the answers so far, so a deep rollback takes few.

@@ -96,7 +96,17 @@ async fn commits_that_the_standby_never_got_leave_the_replicas_too() {
     trio.promote(&mut other).await;
     trio.run("INSERT INTO orders VALUES (2, 'in its place')").await;
     trio.run(&many_orders(100)).await;
-    trio.decoder.restart().await;
+    // It keeps the copy from beginning.
+    let job = trio.begin("INSERT INTO orders VALUES (3)").await;
+    trio.decoder.start();
+    let replica = trio.replica.connect().await;
+    wait_for("the lost row to be withdrawn", async || {
+        let state = sql(&replica, "SELECT state FROM freshet_tables WHERE table_name = 'orders'").await;
+        (state != ["streaming"]).then_some(())
+    })
+    .await;
+    assert_eq!(sql(&replica, "SELECT pg_last_wal_replay_lsn()").await, ["0/0"]);
+    sql(&job, "COMMIT").await;
     trio.assert_same("orders").await;
     assert_mentions(&trio.decoder.log(), &["has lost commits that it had sent"]);
 }
