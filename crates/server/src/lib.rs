@@ -6,6 +6,7 @@
 //! scheduler, pool, migration   which thread a session runs on
 //! client                       a socket as messages; holds replies until they are durable
 //! session                      the simple and extended protocols, transaction blocks, settings
+//! source_defaults              what a session behind PostgreSQL starts with
 //! copy                         COPY in both directions
 //! ```
 
@@ -19,6 +20,7 @@ mod pool;
 mod registry;
 mod scheduler;
 mod session;
+mod source_defaults;
 
 use std::panic::AssertUnwindSafe;
 use std::path::PathBuf;
@@ -34,6 +36,7 @@ use freshet_sql::plan::{Helpers, Plans};
 use freshet_sql::statement::{Cluster, Context, User};
 use freshet_types::database::{Database, Sessions};
 use freshet_types::{Fault, Lsn, SqlError, SqlResult, SqlState, Timestamp};
+use freshet_value::locale::Locale;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 pub use limits::Limits;
@@ -44,6 +47,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::client::{Client, Severity};
 use crate::session::Session;
+use crate::source_defaults::SourceDefaultsCache;
 
 /// Connections beyond `connections_max`, so that a full node can still hear a cancel or say why it refuses.
 const SPARE_CONNECTIONS: usize = 64;
@@ -76,8 +80,19 @@ pub fn serve(
     let (helpers, plans) = (Arc::new(Helpers::new(options.query_threads)), Arc::default());
     let SqlOptions { cluster, limits, logins, .. } = options;
     let (registry, logins) = (Registry::new(limits.connections_max), logins.map(Arc::new));
-    let server =
-        Server { env: env_of_sessions, memory, sessions, cluster, reports, helpers, plans, registry, limits, logins };
+    let server = Server {
+        env: env_of_sessions,
+        memory,
+        sessions,
+        cluster,
+        reports,
+        helpers,
+        plans,
+        source_defaults: SourceDefaultsCache::default(),
+        registry,
+        limits,
+        logins,
+    };
     Ok(env.spawn("session-logins", Priority::Normal, Arc::new(server).accept(listener)))
 }
 
@@ -89,6 +104,7 @@ struct Server {
     reports: Arc<Reports>,
     helpers: Arc<Helpers>,
     plans: Arc<Plans>,
+    source_defaults: SourceDefaultsCache,
     registry: Registry,
     limits: Limits,
     logins: Option<Arc<Logins>>,
@@ -126,7 +142,7 @@ impl Server {
     }
 
     async fn run_session(&self, client: &mut Client, login: Login) -> SqlResult<()> {
-        let (settings, slot) = login.admit(client, self)?;
+        let (settings, slot) = login.admit(client, self).await?;
         let _claim = self.memory.for_connection()?;
         let context = self.context(login.user, login.database.clone(), slot.interrupt());
         // In a set of its own it is polled only when it is woken, and not with each of the session's messages.
@@ -134,7 +150,7 @@ impl Server {
         tokio::select! {
             biased;
             _ = ended.next() => Err(role_ended()),
-            outcome = Session::new(client, settings, context, self.env.clock.clone()).run() => outcome,
+            outcome = Session::new(client, settings, context, self.env.clock.clone(), &self.source_defaults).run() => outcome,
         }
     }
 
@@ -157,6 +173,8 @@ impl Server {
             after: Lsn::ZERO,
             max_staleness: None,
             search_path: Arc::default(),
+            locale: Locale::default(),
+            unfollowed_setting: None,
             catalog: None,
         }
     }

@@ -2,6 +2,7 @@
 //! One without declines encryption, and lets any user in to the one database.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshet_net::credentials::Access;
 use freshet_sql::error::syntax_error;
@@ -39,9 +40,10 @@ pub async fn identify(client: &mut Client, server: &Server, is_encrypted: bool) 
 }
 
 impl Login {
-    pub fn admit<'a>(&self, client: &Client, server: &'a Server) -> SqlResult<(Settings, Slot<'a>)> {
+    pub async fn admit<'a>(&self, client: &mut Client, server: &'a Server) -> SqlResult<(Settings, Slot<'a>)> {
+        let source = server.source_defaults.get(&*self.database, Duration::ZERO).await?;
         let requested = [server.limits.settings(), requested_settings(&self.startup)?].concat();
-        let settings = Settings::at_login(&self.user, self.database.is_replica(), &requested)?;
+        let settings = Settings::at_login(&self.user, self.database.is_replica(), source, &requested)?;
         let slot = server.registry.admit(&*server.env.random)?;
         settings.reported().for_each(|status| client.replies.send(status));
         client.replies.send(BackendKeyData::new(slot.key.process, SecretKey::I32(slot.key.secret)));

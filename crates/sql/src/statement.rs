@@ -9,6 +9,7 @@ use freshet_net::credentials::Logins;
 use freshet_net::status_report::ReceivedReport;
 use freshet_types::database::{Database, Transaction, View};
 use freshet_types::{Lsn, SqlError, SqlResult, SqlState, Timestamp, Type, Value};
+use freshet_value::locale::Locale;
 use sqlparser::ast::Statement;
 
 use crate::interrupt::Interrupt;
@@ -72,6 +73,9 @@ pub struct Context {
     pub after: Lsn,
     pub max_staleness: Option<Duration>,
     pub search_path: Arc<SearchPath>,
+    pub locale: Locale,
+    /// Why the session's queries are refused: it has a setting of the source's that we would not act on.
+    pub unfollowed_setting: Option<Arc<SqlError>>,
     /// Only an analytical query has one.
     pub catalog: Option<Arc<LazyCatalog>>,
 }
@@ -87,6 +91,7 @@ impl Context {
 
     /// A view for one statement, no staler than the session allows.
     pub async fn view(&self, transaction: &mut dyn Transaction) -> SqlResult<Arc<dyn View>> {
+        self.unfollowed_setting.as_deref().map_or(Ok(()), |refusal| Err(refusal.clone()))?;
         self.await_fresh().await?;
         transaction.view(self.after).await
     }

@@ -2,7 +2,7 @@
 //! whom it can serve.
 
 use freshet_net::peer::Holdings;
-use freshet_types::Lsn;
+use freshet_types::{Lsn, RecoveryPoint};
 
 use crate::Stream;
 
@@ -22,6 +22,16 @@ impl Stream {
             .unfinished(Lsn::ZERO)
             .all(|spool| spool.late_origin().is_none() || spool.xid().0 < position);
         is_whole && self.oldest_served() <= position
+    }
+
+    /// Where another node's stream may start, so as to hold all that this one does.
+    pub fn oldest_point(&self) -> RecoveryPoint {
+        let (log_start, table) = (self.0.log.start(), self.spool_table());
+        let applied = log_start.max(table.floor);
+        let begun = table.unfinished(applied).filter(|spool| spool.xid().0 < applied);
+        let mut unfinished: Vec<_> = begun.map(|spool| (spool.xid(), spool.origin())).collect();
+        unfinished.sort_by_key(|&(xid, _)| xid);
+        RecoveryPoint { unfinished, ..RecoveryPoint::at(applied) }
     }
 
     /// A follower that stands before here needs a base backup.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 
-use crate::{Checksum, KeyRange, Lsn, Malformed, SqlError, SqlResult, Table, TableId, WideRows};
+use crate::{Checksum, KeyRange, Lsn, Malformed, SqlError, SqlResult, Table, TableId, TableState, WideRows};
 
 /// Gives each session, at its login, the [`Database`] that it keeps until it ends. A voter has another one for each
 /// term that it leads, because a position that one leader gave out and never committed is used again by the next.
@@ -69,6 +69,11 @@ pub trait View: Send + Sync {
 
     fn table(&self, name: &str) -> SqlResult<Option<Arc<Table>>>;
 
+    /// Fails unless this view has the table's rows. Every statement asks it of each table that it reads.
+    fn check_available(&self, table: &Table) -> SqlResult<()> {
+        self.state_of(table)?.check_streaming(&table.name)
+    }
+
     fn tables(&self) -> SqlResult<Vec<Arc<Table>>> {
         let (mut scan, mut tables) = (self.scan(TableId::CATALOG, &KeyRange::default())?, Vec::new());
         while let Some((_, row)) = scan.next()? {
@@ -80,6 +85,13 @@ pub trait View: Send + Sync {
     /// Whether this view lacks the rows of the table's [copy](crate::copy). If so, it must not be read.
     fn is_being_copied(&self, _table: TableId) -> SqlResult<bool> {
         Ok(false)
+    }
+
+    /// What its catalog row says, unless this node has yet to stage the table's copy.
+    fn state_of(&self, table: &Table) -> SqlResult<TableState> {
+        let is_late = table.state == TableState::Streaming && self.is_being_copied(table.id)?;
+        let late = || TableState::Copying { reason: "this replica is still storing its rows".into() };
+        Ok(if is_late { late() } else { table.state.clone() })
     }
 
     fn get(&self, table: TableId, key: &[u8]) -> SqlResult<Option<Vec<u8>>>;
@@ -202,6 +214,12 @@ pub trait Transaction: Send {
         self.view(after).await
     }
 
+    /// Lets the next view be a later one, for a statement that starts again. Under REPEATABLE READ that is
+    /// refused if `is_used`: an earlier statement has seen the snapshot.
+    fn forget_view(&mut self, _is_used: bool) -> bool {
+        false
+    }
+
     /// Fails with `25006` on a replica.
     fn writer(&mut self) -> SqlResult<&mut dyn Writer>;
 
@@ -221,6 +239,11 @@ pub trait Transaction: Send {
 pub trait ReadOnly: Send {
     fn snapshot(&mut self) -> SqlResult<Arc<dyn View>>;
 
+    /// See [`Transaction::forget_view`].
+    fn forget_snapshot(&mut self, _is_used: bool) -> bool {
+        true
+    }
+
     /// What a write is told.
     fn refusal(&self) -> SqlError;
 }
@@ -229,6 +252,10 @@ pub trait ReadOnly: Send {
 impl<T: ReadOnly> Transaction for T {
     async fn view(&mut self, _: Lsn) -> SqlResult<Arc<dyn View>> {
         self.snapshot()
+    }
+
+    fn forget_view(&mut self, is_used: bool) -> bool {
+        self.forget_snapshot(is_used)
     }
 
     fn writer(&mut self) -> SqlResult<&mut dyn Writer> {

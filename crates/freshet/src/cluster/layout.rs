@@ -65,7 +65,10 @@ impl Layout {
     /// The nodes, none of them started. `dir` is absolute, so their commands work from anywhere.
     pub fn plan(&self, dir: &Path) -> anyhow::Result<Manifest> {
         let has_primary = self.source.is_none();
-        ensure!(has_primary || self.decoders() == 1, "a PostgreSQL server has one decoder; leave --decoders out");
+        ensure!(
+            has_primary || (1..=2).contains(&self.decoders()),
+            "a PostgreSQL server has one decoder, or two; pass --decoders 2"
+        );
         ensure!(has_primary || self.voters == 1, "PostgreSQL is the primary here; leave --voters out");
         ensure!(self.decoders() > 0 || self.replicas == 0, "replicas follow a decoder; pass --decoders 1 or more");
         let program = std::env::current_exe()?.display().to_string();
@@ -91,6 +94,7 @@ impl Layout {
             nodes.push(LocalNode { name, role, region, pid: 0, data, sql, peer, http, argv });
         };
 
+        let decoders = (voters..voters + self.decoders()).map(peer).collect::<Vec<_>>().join(",");
         let mut source = ["--config", &dir.join(SOURCE_FILE).display().to_string()].map(String::from);
         if has_primary {
             let group = (0..voters).map(peer).collect::<Vec<_>>().join(",");
@@ -101,7 +105,8 @@ impl Layout {
             source = ["--source".into(), group];
         }
         for number in 1..=self.decoders() {
-            add(Role::Decoder, format!("d{number}"), HOME, None, &[&source[0], &source[1]]);
+            let partners: &[&str] = if has_primary { &[] } else { &["--decoders", &decoders] };
+            add(Role::Decoder, format!("d{number}"), HOME, None, &[&[&*source[0], &source[1]], partners].concat());
         }
         let feeder = |feeder: Feeder| match feeder {
             Feeder::Decoder(index) => peer(voters + index),

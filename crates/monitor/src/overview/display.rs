@@ -1,5 +1,8 @@
-//! An overview for a person: a row for each node, then the quorum, the open transactions, and whatever is wrong.
+//! An overview for a person: a row for each node, then the quorum and the open transactions, then whatever is wrong with
+//! a node or a table.
 
+use freshet_net::status::Duty;
+use std::collections::BTreeSet;
 use std::fmt::{self, Display};
 
 use freshet_net::status::VoterState;
@@ -16,7 +19,25 @@ impl Display for Overview {
         f.write_str(&table(&header, self.nodes.iter().map(Observation::cells)))?;
         self.write_quorum(f)?;
         self.nodes.iter().try_for_each(|node| node.write_transactions(f))?;
-        self.nodes.iter().try_for_each(|node| node.write_trouble(f))
+        self.nodes.iter().try_for_each(|node| node.write_trouble(f))?;
+        self.write_tables(f)
+    }
+}
+
+impl Overview {
+    /// Nodes mostly agree, so each table is told of once, as the first node that lists it has it.
+    fn write_tables(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let statuses = || self.nodes.iter().filter_map(|node| Some((node, &node.status.as_ref()?.tables)));
+        let mut told = BTreeSet::new();
+        for table in statuses().flat_map(|(_, tables)| &tables.not_streaming) {
+            if told.insert(&table.name) {
+                write!(f, "\n{table}")?;
+            }
+        }
+        match statuses().find(|(_, tables)| tables.unlisted() > 0) {
+            Some((node, tables)) => write!(f, "\nand {} more: see http://{}/health", tables.unlisted(), node.http),
+            None => Ok(()),
+        }
     }
 }
 
@@ -38,13 +59,19 @@ impl Observation {
         let (memory, disk) = (status.memory, status.disk);
         let state = match status.base_backup {
             Some(copy) => format!("base backup {}%", copy.copied_bytes * 100 / copy.total_bytes.max(1)),
-            None => match (status.group.as_ref().map(|group| group.state), status.ready) {
-                (Some(state), true) | (Some(state @ (VoterState::Joining | VoterState::Candidate)), _) => {
-                    state.to_string()
-                }
-                (None, true) => "ready".into(),
-                (_, false) => "not ready".into(),
+            None if let Some(group) = &status.group
+                && (status.ready || matches!(group.state, VoterState::Joining | VoterState::Candidate)) =>
+            {
+                group.state.to_string()
+            }
+            None if status.ready && status.duty == Some(Duty::Standby) => "standby".into(),
+            None if status.ready && status.duty == Some(Duty::Alone) => "ready, no standby".into(),
+            None if status.ready => match status.tables.copying + status.tables.set_aside {
+                0 => "ready".into(),
+                1 => "ready, but for 1 table".into(),
+                tables => format!("ready, but for {tables} tables"),
             },
+            None => "not ready".into(),
         };
         vec![
             self.name.clone(),

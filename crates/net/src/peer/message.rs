@@ -7,6 +7,7 @@ use bytes::Bytes;
 use freshet_types::{DatabaseId, Frame, History, Lsn, Table, Tip, Xid};
 use serde::{Deserialize, Serialize};
 
+use super::partner::{PartnerReply, PartnerRequest};
 use super::payload::{Holdings, Manifest, ProgressReport, Sum, Summed, VoterReport};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -16,25 +17,38 @@ pub enum Request {
     /// A voter's [`VoterReport`], again and again.
     WatchVoter,
     /// The commit lane. `follower` is the peer address of the replica that asks, and `tip` the furthest that it holds.
-    Commits { after: Lsn, tip: Tip, follower: String },
+    Commits {
+        after: Lsn,
+        tip: Tip,
+        follower: String,
+    },
     /// The bulk lane.
-    Spools { holdings: Holdings, tip: Tip },
+    Spools {
+        holdings: Holdings,
+        tip: Tip,
+    },
     /// The primary's committed position, now, unless its log lacks the asker's tip.
-    Position { tip: Tip, hops: u8 },
+    Position {
+        tip: Tip,
+        hops: u8,
+    },
     /// A copy of the nearest store.
     BaseBackup,
     /// Checksums of the node's own store, for `freshet verify`.
     Verify,
     /// An upstream's [`ProgressReport`], again and again.
-    Watch { follower: String },
+    Watch {
+        follower: String,
+    },
     /// One [`Message::StatusReports`] each way. No role answers this: it is for the process around them.
     StatusReports,
+    Partner(PartnerRequest),
 }
 
 impl Request {
     /// These may be put to a node that belongs to no database yet, and are answered with no welcome.
     pub(super) fn is_call(&self) -> bool {
-        matches!(self, Request::StatusReports)
+        matches!(self, Request::StatusReports | Request::Partner(PartnerRequest::State))
     }
 
     /// The answers to these may need more of a long link than one connection can use.
@@ -101,6 +115,7 @@ pub enum Message {
     ProgressReport(ProgressReport),
     /// Comes first on each connection of a bundle. The hello follows, on the stream that they make.
     Stripe(Stripe),
+    Partner(PartnerReply),
 }
 
 impl Message {
@@ -126,6 +141,7 @@ impl Message {
             Message::StatusReports { .. } => "nodes' statuses",
             Message::ProgressReport(_) => "a progress report",
             Message::Stripe(_) => "a stripe",
+            Message::Partner(_) => "a decoder's answer to its partner",
         }
     }
 }

@@ -2,6 +2,7 @@
 
 mod link;
 mod message;
+mod partner;
 mod payload;
 mod server;
 mod stripes;
@@ -12,6 +13,7 @@ use freshet_env::{Connection, Env};
 use freshet_types::{DatabaseId, Fault, Tip};
 pub use link::{Link, Receiver, Sender};
 pub use message::{Message, Refusal, Request, WalReader};
+pub use partner::{PartnerReply, PartnerRequest};
 pub use payload::{Border, Holdings, Manifest, ProgressReport, RouteId, Sum, Summed, VoterReport};
 pub use server::{Service, refer, serve};
 

@@ -6,10 +6,10 @@
 mod copying;
 mod outlet;
 mod streaming;
+mod table_copies;
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 
 use freshet_env::Env;
 use freshet_net::status::CopyProgress;
@@ -19,15 +19,15 @@ pub(crate) use outlet::{DELIVERIES_QUEUED_MAX, Delivery};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, watch};
 
-use crate::source::catalog::CatalogPoller;
 use crate::source::gatherer::Gatherer;
+use crate::source::poller::{CatalogPoller, Mailbox};
 use crate::source::position_limit::PositionLimit;
-use crate::source::prober::Probe;
-use crate::source::schema_check::SchemaCheck;
+use crate::source::prober::{Probe, SlotStatus};
 use crate::source::slot::Slot;
-use crate::source::{Connection, in_time, preflight, prober, walsender};
-use crate::translate::{Catalog, Sequencer, Translator};
+use crate::source::{Connection, hosts, in_time, preflight, prober, walsender};
+use crate::translate::{Catalog, Sequencer, Translator, failover};
 use crate::{Interruption, Result, Source};
+use streaming::Streaming;
 
 /// Nearly a minute's worth.
 const PROBES_QUEUED_MAX: usize = 1024;
@@ -36,8 +36,9 @@ const PROBES_QUEUED_MAX: usize = 1024;
 #[derive(Default)]
 pub(crate) struct SessionStatus {
     pub phase: Mutex<Phase>,
-    /// Of the source's WAL, by our slot.
-    pub retained_bytes: AtomicU64,
+    /// The one that was last chosen, of those in the source's URL.
+    pub host: Mutex<Option<String>>,
+    pub slot: SlotStatus,
     /// A replica needs a store, and only a fresh copy can give it one.
     pub copy_wanted: Notify,
 }
@@ -51,11 +52,8 @@ pub(crate) enum Phase {
     Streaming,
 }
 
-pub(crate) struct Session {
-    pub env: Env,
-    pub source: Source,
-    pub status: Arc<SessionStatus>,
-    pub database: DatabaseId,
+/// Where the stream stands once the node has the slot, and has fetched what others hold.
+pub(crate) struct Resumption {
     /// The end of the commit log, and what is true there.
     pub received: Lsn,
     pub catalog: Catalog,
@@ -64,9 +62,19 @@ pub(crate) struct Session {
     pub deliveries: mpsc::Sender<Delivery>,
 }
 
+struct Session {
+    env: Env,
+    /// At the host that has been chosen.
+    source: Source,
+    status: Arc<SessionStatus>,
+    durable: watch::Receiver<SourcePosition>,
+    must_copy: bool,
+}
+
 /// Which database the source is, and a position for a new stream of it to start at.
 pub(crate) async fn identify(source: &Source) -> Result<(DatabaseId, Lsn)> {
-    let (_, slot, position_limit) = connect(source).await?;
+    let source = hosts::choose_host(source).await?;
+    let (_, slot, position_limit) = connect(&source).await?;
     Ok((slot.database, position_limit.limit()))
 }
 
@@ -74,54 +82,83 @@ async fn connect(source: &Source) -> Result<(Connection, Slot<'_>, PositionLimit
     let mut sql = Connection::for_sql(&source.server).await?;
     preflight::check_server(&mut sql, source).await?;
     let slot = in_time(Slot::claim(source)).await?;
-    let position_limit = PositionLimit::take(&mut sql).await?;
+    let position_limit = PositionLimit::take(&mut sql, &source.server, &slot).await?;
     Ok((sql, slot, position_limit))
 }
 
-impl Session {
-    pub async fn run(self) -> Result<Infallible> {
-        let (sql, slot, position_limit) = connect(&self.source).await?;
-        if slot.database != self.database {
-            return Err(Interruption::Setup(
-                "it is not the database, or not the slot, that this decoder has followed; \
-                 correct the settings, or empty the directories of the decoder and every replica"
-                    .into(),
-            ));
-        }
-        let first = position_limit.limit().max(self.received);
-        let log = Sequencer::new(self.received, first, *self.durable.borrow(), self.catalog.clone());
-        let (probes, probed) = mpsc::channel(PROBES_QUEUED_MAX);
-        tokio::select! {
-            ended = prober::run(&self.env, &self.source, probes.clone(), &self.status.retained_bytes) => ended,
-            ended = self.follow(slot, log, Outlet::new(sql, position_limit, self.deliveries.clone()), (probes, probed)) => ended,
-        }
+/// `wait_for_node` is called once the slot is ours, with how far that is confirmed.
+pub(crate) async fn run<F: Future<Output = Option<Resumption>>>(
+    env: Env,
+    source: &Source,
+    status: Arc<SessionStatus>,
+    database: DatabaseId,
+    has_partner: bool,
+    wait_for_node: impl FnOnce(Option<Lsn>) -> F,
+) -> Result<Infallible> {
+    let source = hosts::choose_host(source).await?;
+    *status.host.lock() = Some(source.server.to_string());
+    let (sql, mut slot, position_limit) = connect(&source).await?;
+    if slot.database != database {
+        return Err(Interruption::Setup(
+            "it is not the database, or not the slot, that this decoder has followed; \
+             correct the settings, or empty the directories of the decoder and every replica"
+                .into(),
+        ));
     }
+    if has_partner {
+        in_time(slot.make_way_when_silent()).await?;
+    }
+    let resumption = wait_for_node(slot.confirmed().await?).await;
+    let Resumption { received, catalog, durable, must_copy, deliveries } =
+        resumption.ok_or_else(|| Interruption::Reconnect("the decoder has given up the slot".into()))?;
+    slot.check_is_not_replaced(catalog.timeline)?;
 
+    let log = Sequencer::new(received, position_limit.limit().max(received), *durable.borrow(), catalog);
+    let session = Session { env: env.clone(), source: source.clone(), status: status.clone(), durable, must_copy };
+    let ((probes, probed), holder) = (mpsc::channel(PROBES_QUEUED_MAX), Some(slot.holder));
+    tokio::select! {
+        ended = hosts::watch_for_promotion(&source.server, slot.timeline) => ended,
+        ended = prober::run(&env, &source, probes, &status.slot, holder) => ended,
+        ended = session.follow(slot, log, Outlet::new(sql, position_limit, deliveries), probed) => ended,
+    }
+}
+
+impl Session {
     async fn follow(
         &self,
         mut slot: Slot<'_>,
         mut log: Sequencer,
         mut outlet: Outlet,
-        (probes, probed): (mpsc::Sender<Probe>, mpsc::Receiver<Probe>),
+        probed: mpsc::Receiver<Probe>,
     ) -> Result<Infallible> {
         let confirmed = match log.catalog().timeline.filter(|_| !self.must_copy) {
             None => copying::copy(self, &mut slot, &mut log, &mut outlet).await?,
-            Some(timeline) if timeline == slot.timeline => slot.check_reaches(log.source_position().passed).await?,
-            Some(_) => return Err(Interruption::Recopy("the source has failed over, or been restored".into())),
+            Some(timeline) => {
+                let passed = log.source_position().passed;
+                if slot.lacks_wal_through(passed, timeline).await? {
+                    let interruption = failover::disown_rows(&mut log);
+                    return outlet.send(&mut log).await.and(Err(interruption));
+                }
+                let confirmed = slot.check_reaches(passed).await?;
+                if timeline != slot.timeline {
+                    failover::enter_timeline(&mut log, slot.timeline);
+                }
+                confirmed
+            }
         };
-        let poller = CatalogPoller::start(&self.source, log.catalog()).await?;
-        let guarding = outlet.guard(SchemaCheck::start(&self.source, log.catalog()).await?);
+        let mailbox = Mailbox::default();
+        let poller = CatalogPoller::start(&self.source, log.catalog(), &mailbox).await?;
         let connection = slot.start(log.source_position().last_commit.start).await?;
         *self.status.phase.lock() = Phase::Streaming;
 
         let (gatherer, arrived) = Gatherer::new();
         let mut translator = Translator::new(log);
         translator.resume_at(confirmed);
-        let streaming = streaming::run(&self.source, translator, outlet, arrived, probed);
+        let streaming = Streaming { session: self, translator, outlet, mailbox: &mailbox };
         tokio::select! {
             ended = walsender::run(&self.env, connection, confirmed, gatherer, self.durable.clone()) => ended,
-            (guarded, ended) = async { tokio::join!(guarding, streaming) } => guarded.and(ended),
-            ended = poller.run(probes) => ended,
+            ended = streaming.run(arrived, probed) => ended,
+            ended = poller.run() => ended,
             () = self.status.copy_wanted.notified() => {
                 Err(Interruption::Recopy("a replica needs a base backup, and no other can give one".into()))
             }

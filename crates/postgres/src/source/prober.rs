@@ -1,6 +1,9 @@
 //! Asks the source, many times a second, how far its WAL goes. Once the stream has passed an answer,
 //! replicas have all that was committed before the question. That makes the heartbeats, by our own clock,
 //! and the position that a starting replica must reach.
+//!
+//! With `synchronous_commit = off` a commit is acknowledged before it is flushed, so the answer counts all the WAL
+//! that has been inserted. The sender reads only what is flushed, so we flush what has been left for a while.
 
 use std::convert::Infallible;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -8,58 +11,83 @@ use std::time::Duration;
 
 use freshet_env::Env;
 use freshet_types::{Lsn, Timestamp};
+use parking_lot::Mutex;
 use postgres_protocol::escape::escape_literal;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 use tracing::warn;
 
-use super::{Connection, position_limit};
-use crate::translate::schema::TableSchema;
+use super::slot::SILENCE_BEFORE_TAKEOVER;
+use super::{Connection, wal};
 use crate::{Result, Source};
 
 pub(crate) const PERIOD: Duration = Duration::from_millis(50);
-const WAL_PAGE_BYTES: u64 = 8192;
 /// The first warning is at this much, and each further one at twice the last.
 const RETAINED_BYTES_NOTABLE: u64 = 10_000_000_000;
 
-/// Something that was true of the source when its WAL ended at `lsn`.
+/// The source's WAL ended at `lsn` no earlier than this moment, which is by our own clocks.
 pub(crate) struct Probe {
     pub lsn: Lsn,
-    pub finding: Finding,
+    pub instant: Instant,
+    pub time: Timestamp,
 }
 
-pub(crate) enum Finding {
-    Time(Instant, Timestamp),
-    TableSchema(Box<TableSchema>),
+/// What the source last said of the slot.
+#[derive(Default)]
+pub(crate) struct SlotStatus {
+    /// The WAL that it holds there.
+    pub retained_bytes: AtomicU64,
+    /// It was ours at some moment after this.
+    held_at: Mutex<Option<Instant>>,
 }
 
-/// `retained_bytes` is kept up to date with the WAL that our slot holds on the source.
+impl SlotStatus {
+    /// Whether it was ours so lately that the source cannot have given us up for silent since.
+    pub fn is_held(&self) -> bool {
+        self.held_at.lock().is_some_and(|at| at.elapsed() < SILENCE_BEFORE_TAKEOVER / 2)
+    }
+
+    pub fn note_lost(&self) {
+        *self.held_at.lock() = None;
+    }
+}
+
+/// `holder` is the server's process that holds the slot for us, if one does.
 pub(crate) async fn run(
     env: &Env,
     source: &Source,
     probes: mpsc::Sender<Probe>,
-    retained_bytes: &AtomicU64,
+    slot: &SlotStatus,
+    holder: Option<u32>,
 ) -> Result<Infallible> {
     let mut sql = Connection::for_sql(&source.server).await?;
     let query = format!(
-        "SELECT json_build_array(lsn, (SELECT greatest(lsn - restart_lsn, 0) FROM pg_replication_slots
-                                       WHERE slot_name = {}))
-         FROM pg_current_wal_flush_lsn() AS lsn",
-        escape_literal(&source.slot)
+        "SELECT json_build_array({inserted}, lsn, greatest(lsn - restart_lsn, 0),
+                                 CASE WHEN active_pid = {holder} THEN true
+                                      ELSE EXISTS (SELECT FROM pg_stat_get_activity({holder})) END)
+         FROM (SELECT {flushed} AS lsn OFFSET 0) AS flushed LEFT JOIN pg_replication_slots ON slot_name = {name}",
+        inserted = wal::INSERTED,
+        flushed = wal::FLUSHED,
+        holder = holder.unwrap_or(0),
+        name = escape_literal(&source.slot),
     );
-    let (mut last, mut alarm) = (Lsn::ZERO, Alarm::default());
+    let (mut last_inserted, mut last_flushed, mut alarm) = (Lsn::ZERO, Lsn::ZERO, Alarm::default());
     loop {
-        let finding = Finding::Time(Instant::now(), env.clock.now());
-        let (lsn, retained): (String, Option<u64>) = sql.ask(&query).await?;
-        let (lsn, retained): (Lsn, _) = (lsn.parse()?, retained.unwrap_or(0));
+        let (instant, time) = (Instant::now(), env.clock.now());
+        let (inserted, flushed, retained, is_held): (String, String, Option<u64>, bool) = sql.ask(&query).await?;
+        *slot.held_at.lock() = is_held.then_some(instant);
+        let (inserted, flushed, retained): (_, Lsn, _) =
+            (wal::end_of_last_record(inserted.parse()?), flushed.parse()?, retained.unwrap_or(0));
         // With this many waiting, the stream is so far behind that one fewer tells nobody less.
-        let _ = probes.try_send(Probe { lsn, finding });
+        let _ = probes.try_send(Probe { lsn: inserted, instant, time });
 
         // The WAL writer stops at the end of a page, within a record that the sender then cannot pass.
-        if lsn == std::mem::replace(&mut last, lsn) && lsn.0 % WAL_PAGE_BYTES == 0 {
-            position_limit::push_wal(&mut sql, 0).await?;
+        let is_stopped_at_a_page = flushed == last_flushed && flushed.0 % wal::PAGE_BYTES == 0;
+        if flushed < last_inserted || is_stopped_at_a_page {
+            wal::push(&mut sql, 0).await?;
         }
-        retained_bytes.store(retained, Relaxed);
+        (last_inserted, last_flushed) = (inserted, flushed);
+        slot.retained_bytes.store(retained, Relaxed);
         if alarm.rings_at(retained) {
             warn!(
                 "our slot holds {} GB of WAL on the source, which keeps all since its oldest open transaction \

@@ -1,15 +1,18 @@
-//! The slot and the publication: all that the decoder keeps on the source.
+//! The slot. With [the publication](super::publication), it is all that the decoder keeps on the source.
+
+use std::convert::Infallible;
+use std::time::Duration;
 
 use freshet_types::{DatabaseId, Lsn, Malformed};
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::Connection;
-use crate::translate::schema::TableSchema;
+use super::publication::COMMENT;
+use super::{Connection, hosts, wal};
 use crate::{Interruption, Result, Selection, Source};
 
-/// Marks a publication as ours to drop.
-const COMMENT: &str = "Made by Freshet. `freshet source remove` drops it.";
+/// With a decoder standing by, the source lets go of one that has been silent for this long.
+pub(crate) const SILENCE_BEFORE_TAKEOVER: Duration = Duration::from_secs(3);
 
 /// The sole right to make, use and drop the slot, for as long as its connection lasts. The server's own
 /// guard does not cover a copy, during which the slot is idle.
@@ -18,23 +21,76 @@ pub(crate) struct Slot<'a> {
     pub connection: Connection,
     pub database: DatabaseId,
     pub timeline: u32,
+    /// The server's process for that connection.
+    pub holder: u32,
 }
 
 impl<'a> Slot<'a> {
     pub async fn claim(source: &'a Source) -> Result<Slot<'a>> {
         let mut connection = Connection::for_replication(&source.server).await?;
         let lock = xxh3_64(format!("freshet {}", source.slot).as_bytes()) >> 1;
-        if !connection.ask::<bool>(&format!("SELECT to_json(pg_try_advisory_lock({lock}))")).await? {
+        let take = format!("SELECT to_json(pg_backend_pid()) WHERE pg_try_advisory_lock({lock})");
+        let Some(holder) = connection.ask(&take).await? else {
             return Err(Interruption::Reconnect(format!(
-                "a decoder is using the slot {}; stop it, or choose another name with --slot",
+                "a decoder is using the slot {}; stop it, choose another name with --slot, or to stand by for it, \
+                 see that --decoders reaches it",
                 source.slot
             )));
-        }
+        };
         let [system, timeline, _, name] = fields(connection.execute("IDENTIFY_SYSTEM").await?)?;
         // Two slots give the same commits different positions, so their followers must refuse each other.
         let database = DatabaseId(xxh3_64(format!("{system} {} {name}", source.slot).as_bytes()));
         let timeline = timeline.parse().map_err(|_| Malformed("a timeline is not a number"))?;
-        Ok(Slot { source, connection, database, timeline })
+        Ok(Slot { source, connection, database, timeline, holder })
+    }
+
+    /// Has the server end this connection soon after we fall silent, unless the URL's `options` say otherwise.
+    pub async fn make_way_when_silent(&mut self) -> Result<()> {
+        let seconds = SILENCE_BEFORE_TAKEOVER.as_secs();
+        let set = format!(
+            "SELECT set_config(name, value, false) FROM pg_settings
+             JOIN (VALUES ('wal_sender_timeout', '{seconds}s'), ('tcp_keepalives_idle', '1'),
+                          ('tcp_keepalives_interval', '1'), ('tcp_keepalives_count', '{seconds}'))
+                 AS wanted (name, value) USING (name)
+             WHERE source <> 'client' OR name <> 'wal_sender_timeout'"
+        );
+        self.connection.execute(&set).await.map(drop)
+    }
+
+    /// `None` if there is no slot yet.
+    pub async fn confirmed(&mut self) -> Result<Option<Lsn>> {
+        let name = escape_literal(&self.source.slot);
+        let query = format!("SELECT to_json(confirmed_flush_lsn) FROM pg_replication_slots WHERE slot_name = {name}");
+        Ok(self.connection.ask::<Option<String>>(&query).await?.map(|lsn| lsn.parse()).transpose()?)
+    }
+
+    /// Fails if this server is on an earlier timeline than the one that we have followed. It must not be copied
+    /// either: it is most likely an old primary, which does not know that it has been replaced.
+    pub fn check_is_not_replaced(&self, followed: Option<u32>) -> Result<()> {
+        match followed.filter(|&followed| followed > self.timeline) {
+            None => Ok(()),
+            Some(followed) => Err(Interruption::Reconnect(format!(
+                "it is on timeline {}, and we have followed timeline {followed}; give --source the server that \
+                 replaced it, or to follow this one, empty the directories of the decoders and every replica",
+                self.timeline
+            ))),
+        }
+    }
+
+    /// Whether this server's history parts from ours before `passed`, which we came to on the timeline `followed`.
+    pub async fn lacks_wal_through(&mut self, passed: Lsn, followed: u32) -> Result<bool> {
+        let mut shared = wal::flushed(&mut self.connection).await?;
+        if followed != self.timeline {
+            let history = self.connection.execute(&format!("TIMELINE_HISTORY {}", self.timeline)).await?;
+            let Some(switch) = wal::switch_point(history.last().map_or("", String::as_str), followed) else {
+                return Ok(true);
+            };
+            // A slot that is confirmed past the switch has been read since: a standby changes timeline under its reader.
+            if self.confirmed().await? <= Some(switch) {
+                shared = switch;
+            }
+        }
+        Ok(shared < passed)
     }
 
     /// Fails unless the slot can still send every commit after `passed`. If it had been confirmed further, it
@@ -46,7 +102,6 @@ impl<'a> Slot<'a> {
                      THEN 'the source has given up the WAL that our slot held'
                  WHEN coalesce(confirmed_flush_lsn > '{passed}', true)
                      THEN 'the slot has gone past what this decoder holds'
-                 WHEN pg_current_wal_flush_lsn() < '{passed}' THEN 'the source has lost commits that it had sent'
                  ELSE '' END)
              FROM pg_replication_slots AS slot WHERE slot_name = {}",
             escape_literal(&self.source.slot)
@@ -83,21 +138,9 @@ impl<'a> Slot<'a> {
 
     /// Waits for every transaction that is open on the source. Returns where the slot starts, and the name of a
     /// snapshot of that moment, which lasts only until the connection is next used.
-    pub async fn create(&mut self, tables: &[TableSchema]) -> Result<(Lsn, String)> {
+    pub async fn create(&mut self) -> Result<(Lsn, String)> {
         let name = escape_identifier(&self.source.slot);
-        if !matches!(self.source.selection, Selection::Publication(_)) {
-            let only =
-                |it: &TableSchema| format!("ONLY {}.{}", escape_identifier(&it.schema), escape_identifier(&it.table));
-            let listed = tables.iter().map(only).collect::<Vec<_>>().join(", ");
-            let listed = if tables.is_empty() { listed } else { format!("FOR TABLE {listed}") };
-            let publish = format!(
-                "CREATE PUBLICATION {name} {listed} WITH (publish_via_partition_root);
-                 COMMENT ON PUBLICATION {name} IS {}",
-                escape_literal(COMMENT)
-            );
-            self.connection.execute(&publish).await?;
-        }
-        create_slot(&mut self.connection, &name).await
+        create_slot(&mut self.connection, self.source, &name, Lifetime::Lasting).await
     }
 
     /// The connection goes on to carry every transaction that commits at `from` or later, unless the slot
@@ -117,23 +160,64 @@ impl<'a> Slot<'a> {
 pub(crate) struct SlotSnapshot {
     pub lsn: Lsn,
     pub snapshot: String,
+    /// At the host that has the snapshot.
+    pub source: Source,
     _connection: Connection,
 }
 
 impl SlotSnapshot {
     /// Waits for every transaction that is open on the source. The slot that it needs goes with the connection.
     pub async fn take(source: &Source) -> Result<SlotSnapshot> {
+        let source = hosts::choose_host(source).await?;
         let mut connection = Connection::for_replication(&source.server).await?;
         let process: u32 = connection.ask("SELECT to_json(pg_backend_pid())").await?;
-        let (lsn, snapshot) = create_slot(&mut connection, &format!("freshet_verify_{process} TEMPORARY")).await?;
-        Ok(SlotSnapshot { lsn, snapshot, _connection: connection })
+        let (lsn, snapshot) =
+            create_slot(&mut connection, &source, &format!("freshet_verify_{process}"), Lifetime::Temporary).await?;
+        Ok(SlotSnapshot { lsn, snapshot, source, _connection: connection })
     }
 }
 
-async fn create_slot(connection: &mut Connection, slot: &str) -> Result<(Lsn, String)> {
-    let create = format!("CREATE_REPLICATION_SLOT {slot} LOGICAL pgoutput EXPORT_SNAPSHOT");
-    let [_, start, snapshot, _] = fields(connection.execute(&create).await?)?;
+enum Lifetime {
+    Lasting,
+    Temporary,
+}
+
+/// Where the server can, it keeps a copy of a lasting slot on its standbys, for a failover.
+async fn create_slot(
+    connection: &mut Connection,
+    source: &Source,
+    name: &str,
+    lifetime: Lifetime,
+) -> Result<(Lsn, String)> {
+    let (is_standby, version): (bool, u32) = connection
+        .ask("SELECT json_build_array(pg_is_in_recovery(), current_setting('server_version_num')::int)")
+        .await?;
+    let kind = match lifetime {
+        Lifetime::Temporary => "TEMPORARY LOGICAL pgoutput EXPORT_SNAPSHOT",
+        Lifetime::Lasting if version >= 170_000 && !is_standby => "LOGICAL pgoutput (SNAPSHOT 'export', FAILOVER)",
+        Lifetime::Lasting => "LOGICAL pgoutput EXPORT_SNAPSHOT",
+    };
+    let create = format!("CREATE_REPLICATION_SLOT {name} {kind}");
+    let created = tokio::select! {
+        created = connection.execute(&create) => created?,
+        never = ask_primary_for_running_transactions(source), if is_standby => match never {},
+    };
+    let [_, start, snapshot, _] = fields(created)?;
     Ok((start.parse()?, snapshot))
+}
+
+/// A standby can make a slot only once its primary logs which transactions are running. A busy primary does so every
+/// 15 seconds, so it is no failure if we cannot reach it, or lack the privilege.
+async fn ask_primary_for_running_transactions(source: &Source) -> Infallible {
+    let _ = async {
+        let mut primary = hosts::connect_to_primary(&source.server).await?;
+        while primary.execute("SELECT pg_log_standby_snapshot()").await.is_ok() && wal::push(&mut primary, 0).await? {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+        Ok::<_, crate::Interruption>(())
+    }
+    .await;
+    std::future::pending().await
 }
 
 /// Takes from the source all that a decoder has left there, and says what that was.

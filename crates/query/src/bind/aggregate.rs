@@ -11,22 +11,24 @@ use datafusion::functions_aggregate::{
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{AggregateUDF, Expr, SortExpr, cast, lit, when};
 use freshet_sql::scalar;
+use freshet_sql::scalar::Purpose;
 use freshet_sql::system::PG_CATALOG;
 use freshet_types::{SqlError, SqlResult, SqlState, Type};
 use freshet_value::arithmetic::Arithmetic;
 use freshet_value::format::type_name;
+use freshet_value::locale::Derivation;
+use freshet_value::typing::is_collatable;
 use freshet_value::typing::unbounded;
 use sqlparser::ast::{self, DuplicateTreatment, FunctionArg, FunctionArgExpr, FunctionArgumentClause};
 
 use super::arguments::{no_such_function, positional};
-use super::order::sort;
 use super::relation::{Attribute, Typed};
 use super::scope::Clause;
 use super::window::{self, Window};
 use super::{Binder, refuse};
 use crate::columns::data_type;
 use crate::error::Explained;
-use crate::functions::comparable::{comparable, sort_key};
+use crate::functions::comparable::comparable;
 use crate::functions::exact::Fold;
 use crate::functions::ordinal::{from_ordinal, to_ordinal};
 use crate::functions::sliding::sliding;
@@ -116,16 +118,20 @@ impl Binder<'_> {
                 return binder.window_function(&name, &positional(&list.args)?, &window).map(Some);
             }
             let filter = call.filter.as_ref().map(|filter| binder.condition(filter, "FILTER")).transpose()?;
-            let order = order.iter().map(|item| sort(binder.expr(&item.expr)?, item));
+            let order = order.iter().map(|item| binder.expr(&item.expr).and_then(|value| binder.sort(value, item)));
             let feed = Feed { distinct, filter, order: order.collect::<SqlResult<_>>()?, window };
             let args = match &list.args[..] {
                 [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)] if name == "count" && !distinct => {
-                    vec![Typed { expr: lit(1_i64), ty: Type::Int8 }]
+                    vec![Typed::new(lit(1_i64), Type::Int8)]
                 }
                 args => positional(args)?.into_iter().map(|arg| binder.expr(arg)).collect::<SqlResult<_>>()?,
             };
             refuse(feed.belongs_to_outer_query(&args), "aggregating an outer query's column")?;
-            binder.aggregate(&name, &args, feed).map(Some)
+            let mut result = binder.aggregate(&name, &args, feed)?;
+            if is_collatable(result.ty) {
+                result.collation = Derivation::of_all(args.iter().map(|arg| &arg.collation))?;
+            }
+            Ok(Some(result))
         })
     }
 
@@ -134,21 +140,27 @@ impl Binder<'_> {
         let [value, rest @ ..] = args else { return Err(no_such_function(name, args)) };
         let (ty, expr) = (unbounded(value.ty), value.expr.clone());
         if feed.distinct {
-            let key = sort_key(expr.clone(), value.ty)?;
+            let key = self.key(if name == "count" { Purpose::Equality } else { Purpose::Order }, value.clone())?;
             if name == "count" && rest.is_empty() {
                 return Ok(self.fold(count::count_udaf(), vec![key], Int8, &feed));
             }
             self.skip_repeats(key, &mut feed)?;
         }
-        let mut native = |function, ty| Ok(self.fold(function, vec![expr.clone()], ty, &feed));
         let extreme = || if name == "min" { min_max::min_udaf() } else { min_max::max_udaf() };
+        if matches!((name, rest), ("min" | "max", []))
+            && let Some(collation) = self.collation_for(Purpose::Order, value)?
+        {
+            return self
+                .collated_extreme(value.clone(), collation, |it, key| it.fold(extreme(), vec![key], Bytea, &feed));
+        }
+        let mut native = |function, ty| Ok(self.fold(function, vec![expr.clone()], ty, &feed));
         match (name, ty, rest) {
             ("count", _, []) => native(count::count_udaf(), Int8),
             ("sum", Int2 | Int4, []) => native(sum::sum_udaf(), Int8),
             ("sum", Int8 | Numeric(_), []) => native(Fold::Sum.function(), NUMERIC),
             ("sum", Float4 | Float8, []) => {
                 let total = native(sum::sum_udaf(), Float8)?;
-                Ok(Typed { expr: self.cast(total, ty)?, ty })
+                Ok(Typed::new(self.cast(total, ty)?, ty))
             }
             ("avg", Float4 | Float8, []) => native(average::avg_udaf(), Float8),
             ("avg", Int2 | Int4 | Int8 | Numeric(_), []) => {
@@ -161,7 +173,7 @@ impl Binder<'_> {
             ("min" | "max", Int2 | Int4 | Int8 | Date | Timestamp | TimestampTz | Bytea, []) => native(extreme(), ty),
             ("min" | "max", Float4 | Float8, []) => {
                 let ordinal = self.fold(extreme(), vec![to_ordinal(expr)], Int8, &feed);
-                Ok(Typed { expr: from_ordinal(ordinal.expr), ty })
+                Ok(Typed::new(from_ordinal(ordinal.expr), ty))
             }
             ("min" | "max", Char(_), []) if value.ty == Char(None) => {
                 let both = self.trimmed_and_padded(value.clone())?;
@@ -170,16 +182,16 @@ impl Binder<'_> {
             }
             ("min" | "max", Char(_), []) => {
                 let trimmed = self.fold(extreme(), vec![comparable(expr, ty)], Text, &feed);
-                Ok(Typed { expr: self.cast(trimmed, value.ty)?, ty })
+                Ok(Typed::new(self.cast(trimmed, value.ty)?, ty))
             }
             ("bool_and" | "every", Bool, []) => native(bool_and_or::bool_and_udaf(), Bool),
             ("bool_or", Bool, []) => native(bool_and_or::bool_or_udaf(), Bool),
             ("bit_and", Int2 | Int4 | Int8, []) => native(bit_and_or_xor::bit_and_udaf(), ty),
             ("bit_or", Int2 | Int4 | Int8, []) => native(bit_and_or_xor::bit_or_udaf(), ty),
             ("variance" | "var_samp", Float4 | Float8, []) => native(variance::var_samp_udaf(), Float8),
-            ("var_pop", Float4 | Float8, []) => native(variance::var_pop_udaf(), Float8),
+            ("var_pop", Float4 | Float8, []) => self.population(variance::var_pop_udaf(), value, &feed),
             ("stddev" | "stddev_samp", Float4 | Float8, []) => native(stddev::stddev_udaf(), Float8),
-            ("stddev_pop", Float4 | Float8, []) => native(stddev::stddev_pop_udaf(), Float8),
+            ("stddev_pop", Float4 | Float8, []) => self.population(stddev::stddev_pop_udaf(), value, &feed),
             ("variance" | "var_samp" | "var_pop", Int2 | Int4 | Int8 | Numeric(_), []) => {
                 self.exact_variance(value, name == "var_pop", &feed)
             }
@@ -191,7 +203,7 @@ impl Binder<'_> {
                 let args = vec![self.cast(value.clone(), Text)?, separator.expr.clone()];
                 self.scope().follows_input_order |= feed.order.is_empty() && feed.window.is_none();
                 let joined = self.fold(string_agg::string_agg_udaf(), args, Text, &feed).expr;
-                Ok(Typed { expr: cast(joined, data_type(Text)), ty: Text })
+                Ok(Typed::new(cast(joined, data_type(Text)), Text))
             }
             _ => Err(no_such_function(name, args)),
         }
@@ -215,6 +227,14 @@ impl Binder<'_> {
         Ok(())
     }
 
+    /// DataFusion says that one float has no spread without looking at it. But a NaN or an infinity has a spread of NaN.
+    fn population(&mut self, spread: Arc<AggregateUDF>, value: &Typed, feed: &Feed) -> SqlResult<Typed> {
+        let spread = self.fold(spread, vec![value.expr.clone()], Type::Float8, feed);
+        let zero_unless_nan =
+            self.fold(sum::sum_udaf(), vec![value.expr.clone() - value.expr.clone()], Type::Float8, feed);
+        Ok(Typed { expr: spread.expr + zero_unless_nan.expr, ..spread })
+    }
+
     /// (n Σx² − (Σx)²) / n (n − 1), or over n² for a whole population.
     fn exact_variance(&mut self, value: &Typed, population: bool, feed: &Feed) -> SqlResult<Typed> {
         use Arithmetic::{Divide, Multiply, Subtract};
@@ -222,17 +242,17 @@ impl Binder<'_> {
         let n = self.fold(count::count_udaf(), vec![value.expr.clone()], Type::Int8, feed);
         let total = self.fold(Fold::Sum.function(), vec![value.expr.clone()], NUMERIC, feed);
         let squares = self.fold(Fold::Sum.function(), vec![square.expr], NUMERIC, feed);
-        let int = |value: i64| Typed { expr: lit(value), ty: Type::Int8 };
+        let int = |value: i64| Typed::new(lit(value), Type::Int8);
         let lost = int(if population { 0 } else { 1 });
         let (scaled, squared) =
             (self.arithmetic(n.clone(), Multiply, squares)?, self.arithmetic(total.clone(), Multiply, total)?);
         let freedom = self.arithmetic(n.clone(), Subtract, lost.clone())?;
         let (above, below) =
             (self.arithmetic(scaled, Subtract, squared)?, self.arithmetic(n.clone(), Multiply, freedom)?);
-        let (spread, none) = self.comparables(above.clone(), int(0))?;
+        let (spread, none) = self.comparables(Purpose::Equality, above.clone(), int(0))?;
         let (zero, variance) = (self.cast(int(0), NUMERIC)?, self.arithmetic(above, Divide, below)?.expr);
         let variance = when(spread.eq(none), zero).otherwise(variance).explained()?;
-        Ok(Typed { expr: when(n.expr.gt(lost.expr), variance).end().explained()?, ty: NUMERIC })
+        Ok(Typed::new(when(n.expr.gt(lost.expr), variance).end().explained()?, NUMERIC))
     }
 
     fn fold(&mut self, function: Arc<AggregateUDF>, args: Vec<Expr>, ty: Type, feed: &Feed) -> Typed {
@@ -261,7 +281,7 @@ impl Binder<'_> {
             calls.push((fresh, call));
             calls.len() - 1
         });
-        Typed { expr: calls[index].0.expr(), ty }
+        Typed::new(calls[index].0.expr(), ty)
     }
 }
 

@@ -8,15 +8,17 @@ use datafusion::common::{Column, JoinType, TableReference};
 use datafusion::datasource::provider_as_source;
 use datafusion::functions_table::generate_series::{GenSeriesArgs, GenerateSeriesTable};
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
-use freshet_sql::namespace::{Found, Reference};
+use freshet_sql::namespace::{Found, Reference, is_only};
 use freshet_sql::system::PG_CATALOG;
 use freshet_types::{SqlError, SqlResult, SqlState, Table, Type, Value};
+use freshet_value::locale::Derivation;
 use sqlparser::ast::{self, JoinConstraint, JoinOperator, TableFactor};
 
 use super::relation::{Relation, Typed};
 use super::{Binder, identifier, refuse};
 use crate::error::Explained;
 use crate::scan::StoredTable;
+use crate::scan::hierarchy::Hierarchy;
 
 impl Binder<'_> {
     pub fn from(&mut self, items: &[ast::TableWithJoins]) -> SqlResult<Relation> {
@@ -75,7 +77,7 @@ impl Binder<'_> {
                     }
                     None => {
                         match table.find(&self.context.search_path, &*self.view)?.ok_or_else(|| table.undefined())? {
-                            Found::Stored(table) => self.stored(table)?,
+                            Found::Stored(table) => self.stored(table, is_only(name))?,
                             Found::System(table) => self.system_table(table)?.named(Some(table.schema), table.name),
                         }
                     }
@@ -93,11 +95,15 @@ impl Binder<'_> {
         }
     }
 
-    fn stored(&mut self, table: Arc<Table>) -> SqlResult<Relation> {
-        let provider = Arc::new(StoredTable { view: self.view.clone(), table: table.clone() });
+    fn stored(&mut self, table: Arc<Table>, is_only: bool) -> SqlResult<Relation> {
+        let stored = StoredTable { view: self.view.clone(), table: table.clone() };
+        let provider: Arc<dyn TableProvider> =
+            if is_only || table.children.is_empty() { Arc::new(stored) } else { Arc::new(Hierarchy::of(stored)?) };
         let columns = table.columns.iter().map(|column| (column.name.clone(), column.ty));
         let name = table.names();
-        let mut relation = self.scan(&table.name, provider, columns)?.named(Some(&name.schema), &name.table);
+        let scanned =
+            self.scan(&table.name, provider, columns)?.collated(table.columns.iter().map(Derivation::of_column));
+        let mut relation = self.with_computed_columns(scanned, &table)?.named(Some(&name.schema), &name.table);
         let key: Arc<[_]> = table.primary_key.iter().map(|&index| relation.attributes[index].id.clone()).collect();
         for attribute in &mut relation.attributes {
             attribute.key = (!key.is_empty()).then(|| key.clone());
@@ -122,7 +128,7 @@ impl Binder<'_> {
         plan: LogicalPlan,
         columns: impl Iterator<Item = (String, Type)>,
     ) -> SqlResult<Relation> {
-        let typed = |((name, ty), column): (_, Column)| (name, Typed { expr: Expr::Column(column), ty });
+        let typed = |((name, ty), column): (_, Column)| (name, Typed::new(Expr::Column(column), ty));
         let values = columns.zip(plan.schema().columns()).map(typed);
         self.project(plan, values)
     }

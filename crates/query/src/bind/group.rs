@@ -6,29 +6,31 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::functions_aggregate::count::count;
 use datafusion::functions_aggregate::first_last::first_value;
 use datafusion::logical_expr::{Expr, LogicalPlan, lit};
+use freshet_sql::scalar::Purpose;
 use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
 
-use super::keys::GroupKeys;
+use super::keys::{GroupKeys, Key, ambiguous_key};
 use super::relation::{Attribute, Relation, build, extend};
 use super::shared::{share, varies_anywhere};
 use super::window::row_number;
 use super::{Binder, refuse};
 use crate::columns;
 use crate::error::{Explained, external};
-use crate::functions::comparable::{sort_key, sorts_as_stored};
+use crate::functions::comparable::sorts_as_stored;
 
 /// How to ask of a group what was asked of a row.
 pub struct Grouping {
     keys: Vec<(Expr, Attribute)>,
     ungrouped: Vec<Attribute>,
+    ambiguous: Vec<Expr>,
 }
 
 impl Binder<'_> {
     /// Groups `plan`, and computes the aggregates of the current scope.
     pub fn group(&mut self, plan: LogicalPlan, by: GroupKeys) -> SqlResult<(LogicalPlan, Grouping)> {
         let (mut keys, mut computed) = (Vec::new(), Vec::new());
-        for value in by.values {
-            let mut column = self.attribute("key", value.ty);
+        for Key { value, .. } in by.keys {
+            let mut column = Attribute { collation: value.collation.clone(), ..self.attribute("key", value.ty) };
             match &value.expr {
                 Expr::Column(id) => column.id = id.clone(),
                 expr => computed.push(column.defined_as(expr.clone())),
@@ -36,6 +38,9 @@ impl Binder<'_> {
             keys.push((value.expr, column));
         }
         let mut plan = extend(plan, computed)?;
+        if self.scope().groupings.iter().flat_map(|(_, args)| args).any(|arg| by.ambiguous.contains(arg)) {
+            return Err(ambiguous_key());
+        }
         if by.sets.len() > 1 {
             let varies = self.scope().aggregates.iter().any(|(_, call)| has_varying_argument(call));
             refuse(varies, "aggregating random(), or a subquery whose rows can vary, under several grouping sets")?;
@@ -70,7 +75,7 @@ impl Binder<'_> {
             let next = self.group_once(plan.clone(), &keys, set, &carried)?;
             all = build(all, |plan| plan.union(next))?;
         }
-        Ok((all, Grouping { ungrouped: ungrouped.into_iter().cloned().collect(), keys }))
+        Ok((all, Grouping { ungrouped: ungrouped.into_iter().cloned().collect(), keys, ambiguous: by.ambiguous }))
     }
 
     /// Groups by the keys in `set`, and shows NULL for the others.
@@ -140,11 +145,11 @@ impl Binder<'_> {
     fn keyed(&mut self, plan: LogicalPlan, columns: &[Attribute]) -> SqlResult<(LogicalPlan, Vec<Expr>, Vec<Expr>)> {
         let (mut computed, mut group_by, mut aggregates) = (Vec::new(), Vec::new(), Vec::new());
         for column in columns {
-            if sorts_as_stored(column.ty) {
+            if sorts_as_stored(column.ty) && self.collation_for(Purpose::Equality, &column.typed())?.is_none() {
                 group_by.push(column.expr());
             } else {
                 let key = self.attribute("key", Type::Bytea);
-                computed.push(key.defined_as(sort_key(column.expr(), column.ty)?));
+                computed.push(key.defined_as(self.key(Purpose::Equality, column.typed())?));
                 group_by.push(key.expr());
                 aggregates.push(any_value(column));
             }
@@ -175,6 +180,9 @@ impl Grouping {
         let rewritten = expr.transform_down(|expr| {
             if let Some((_, column)) = self.keys.iter().find(|(key, _)| *key == expr) {
                 return Ok(Transformed::new(column.expr(), true, TreeNodeRecursion::Jump));
+            }
+            if self.ambiguous.contains(&expr) {
+                return Err(external(ambiguous_key()));
             }
             let used = match &expr {
                 Expr::ScalarSubquery(subquery) => &subquery.outer_ref_columns[..],

@@ -5,9 +5,11 @@
 
 mod aggregate;
 mod arguments;
+mod collations;
 mod domain;
 mod expr;
 mod from;
+mod generated;
 mod group;
 mod join;
 mod keys;

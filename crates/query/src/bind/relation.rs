@@ -8,6 +8,7 @@ use std::sync::Arc;
 use datafusion::common::Column;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
 use freshet_types::{SqlError, SqlResult, SqlState, Type};
+use freshet_value::locale::Derivation;
 use sqlparser::ast;
 
 use super::{Binder, identifier};
@@ -17,6 +18,17 @@ use crate::error::Explained;
 pub struct Typed {
     pub expr: Expr,
     pub ty: Type,
+    pub collation: Derivation,
+}
+
+impl Typed {
+    pub fn new(expr: Expr, ty: Type) -> Typed {
+        Typed { expr, ty, collation: Derivation::Default }
+    }
+
+    pub fn seen_from_outside(self) -> Typed {
+        Typed { collation: self.collation.weakened(), ..self }
+    }
 }
 
 #[derive(Clone)]
@@ -27,6 +39,7 @@ pub struct Attribute {
     pub name: String,
     pub id: Column,
     pub ty: Type,
+    pub collation: Derivation,
     /// A quoted literal or NULL: text, unless a UNION finds it another type.
     pub untyped: bool,
     /// Merged by USING, and so reached only through its table's name.
@@ -41,7 +54,7 @@ impl Attribute {
     }
 
     pub fn typed(&self) -> Typed {
-        Typed { expr: self.expr(), ty: self.ty }
+        Typed { expr: self.expr(), ty: self.ty, collation: self.collation.clone() }
     }
 
     pub fn defined_as(&self, expr: Expr) -> Expr {
@@ -75,6 +88,11 @@ impl Relation {
         Ok(self.named(None, &table))
     }
 
+    pub fn collated(mut self, collations: impl IntoIterator<Item = Derivation>) -> Relation {
+        self.attributes.iter_mut().zip(collations).for_each(|(attribute, collation)| attribute.collation = collation);
+        self
+    }
+
     pub fn named(mut self, schema: Option<&str>, table: &str) -> Relation {
         for attribute in &mut self.attributes {
             (attribute.schema, attribute.table) = (schema.map(str::to_owned), Some(table.to_owned()));
@@ -87,7 +105,17 @@ impl Binder<'_> {
     pub fn attribute(&mut self, name: &str, ty: Type) -> Attribute {
         self.ids += 1;
         let id = Column::new_unqualified(format!("{name}#{}", self.ids));
-        Attribute { schema: None, table: None, name: name.to_owned(), id, ty, untyped: false, merged: false, key: None }
+        Attribute {
+            schema: None,
+            table: None,
+            name: name.to_owned(),
+            id,
+            ty,
+            collation: Derivation::Default,
+            untyped: false,
+            merged: false,
+            key: None,
+        }
     }
 
     /// Computes named values from `plan`, as columns with new ids.
@@ -98,16 +126,19 @@ impl Binder<'_> {
     ) -> SqlResult<Relation> {
         let (mut attributes, mut exprs) = (Vec::new(), Vec::new());
         for (name, value) in values {
-            let attribute = self.attribute(&name, value.ty);
+            let attribute = Attribute { collation: value.collation, ..self.attribute(&name, value.ty) };
             exprs.push(attribute.defined_as(value.expr));
             attributes.push(attribute);
         }
         Ok(Relation { plan: build(plan, |plan| plan.project(exprs))?, attributes })
     }
 
-    /// The same columns under new ids.
+    /// The same columns under new ids, as an outer query sees them.
     pub fn renumber(&mut self, relation: Relation) -> SqlResult<Relation> {
-        self.project(relation.plan, relation.attributes.iter().map(|column| (column.name.clone(), column.typed())))
+        self.project(
+            relation.plan,
+            relation.attributes.iter().map(|column| (column.name.clone(), column.typed().seen_from_outside())),
+        )
     }
 }
 

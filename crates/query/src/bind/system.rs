@@ -16,6 +16,8 @@ use freshet_sql::namespace::Reference;
 use freshet_sql::scalar::{identifier, name_in_schema};
 use freshet_sql::system::{self, PG_CATALOG, SystemTable};
 use freshet_types::{SqlResult, SqlState, Type};
+use freshet_value::locale::Derivation;
+use freshet_value::typing::is_string;
 use sqlparser::ast::{self, JoinOperator, TableFactor};
 
 use super::Binder;
@@ -36,7 +38,11 @@ impl Binder<'_> {
         }
         let batch = RecordBatch::try_new(Arc::new(Schema::new(fields)), arrays).map_err(DataFusionError::from);
         let provider = batch.and_then(|batch| MemTable::try_new(batch.schema(), vec![vec![batch]])).explained()?;
-        self.scan(table.name, Arc::new(provider), table.columns.iter().map(|&(name, ty)| (name.to_owned(), ty)))
+        // Most are of the type `name` in PostgreSQL, which has this collation.
+        let collation =
+            |&(_, ty): &(_, Type)| if is_string(ty) { Derivation::implicit("C") } else { Derivation::Default };
+        let columns = table.columns.iter().map(|&(name, ty)| (name.to_owned(), ty));
+        Ok(self.scan(table.name, Arc::new(provider), columns)?.collated(table.columns.iter().map(collation)))
     }
 
     /// [`Binder::subquery`] over no rows. A column stands in for one that we cannot bind, so that the query
@@ -48,7 +54,7 @@ impl Binder<'_> {
             bound => return bound,
         }
         let column = self.scope().attributes[0].typed();
-        Ok(Some(Typed { expr: self.cast(column, Type::Text)?, ty: Type::Text }))
+        Ok(Some(Typed::new(self.cast(column, Type::Text)?, Type::Text)))
     }
 }
 
@@ -70,8 +76,7 @@ pub fn empty_array(expr: &ast::Expr) -> Option<Typed> {
     let is_plain = select.having.is_none()
         && select.group_by == ast::GroupByExpr::Expressions(Vec::new(), Vec::new())
         && ast::visit_expressions(query, find_call).is_continue();
-    (is_plain && (is_vacant(&select.from) || lists_options(&select.from)))
-        .then(|| Typed { expr: lit("{}"), ty: Type::Text })
+    (is_plain && (is_vacant(&select.from) || lists_options(&select.from))).then(|| Typed::new(lit("{}"), Type::Text))
 }
 
 /// Whether FROM is `unnest(….reloptions)`. No relation has options.

@@ -15,6 +15,7 @@ use freshet_types::{
     Change, Column, KeyRange, Lsn, Op, SqlError, SqlResult, Table, TableId, Timestamp, Type, Value, WideRows, row,
 };
 use freshet_value::format::write_text;
+use freshet_value::locale::Locale;
 use sqlparser::ast::Statement;
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::Parser;
@@ -57,6 +58,8 @@ impl Fixture {
             after: Lsn::FIRST,
             max_staleness: None,
             search_path: Arc::default(),
+            locale: Locale::default(),
+            unfollowed_setting: None,
             catalog: None,
         };
         Fixture { store, context, reports, read: Arc::default(), has_zones: false, directory }
@@ -70,12 +73,17 @@ impl Fixture {
             not_null: index < key_columns,
             default: None,
             missing: Value::Null,
+            gap: 0,
+            computed: None,
+            collation: None,
         };
         let table = Table {
             id: TableId(self.store.applied().0),
             name: name.to_owned(),
             columns: columns.iter().enumerate().map(column).collect(),
             primary_key: (0..key_columns).collect(),
+            children: Vec::new(),
+            state: Default::default(),
         };
         self.define(&table);
         table
@@ -150,7 +158,7 @@ pub fn parse(sql: &str) -> Statement {
 fn text(value: &Value, ty: Type) -> String {
     let mut text = Vec::new();
     if !value.is_null() {
-        write_text(value, ty, &mut text);
+        write_text(value, ty, &mut text, Locale::c());
     }
     String::from_utf8(text).unwrap()
 }

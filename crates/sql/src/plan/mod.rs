@@ -44,6 +44,7 @@ mod templated;
 use std::fmt;
 use std::sync::Arc;
 
+pub use self::target::refuse_copy_of_parent;
 use freshet_types::database::Transaction;
 use freshet_types::{SqlError, SqlResult, SqlState, Table, Value};
 pub use load::Loader;
@@ -59,6 +60,7 @@ pub use self::templated::Templated;
 use crate::error::no_parameter;
 use crate::statement::{Context, RowSink, Signature};
 use crate::syntax::{self, Wording};
+use crate::table_wait::TableWait;
 
 /// A prepared statement.
 pub struct Plan {
@@ -83,9 +85,24 @@ impl Plan {
         txn: &mut dyn Transaction,
         context: &Context,
     ) -> SqlResult<Arc<Plan>> {
+        let mut wait = TableWait::default();
+        loop {
+            match Plan::prepare_once(wording, statement.clone(), txn, context).await {
+                Err(error) => wait.after(error, txn, context).await?,
+                prepared => return prepared,
+            }
+        }
+    }
+
+    async fn prepare_once(
+        wording: &Wording,
+        statement: Arc<Statement>,
+        txn: &mut dyn Transaction,
+        context: &Context,
+    ) -> SqlResult<Arc<Plan>> {
         let mut execution = Execution::new(txn, context);
         let table = Subject::of(&statement)?.look_up(&mut execution).await?;
-        if let Some(plan) = context.plans.get(wording).filter(|plan| plan.first.is_current(&table)) {
+        if let Some(plan) = context.plans.get(wording).filter(|plan| plan.first.is_current(&table, &context.locale)) {
             return Ok(plan);
         }
         let mut bound = Box::pin(Bound::new(&statement, table, &wording.declared, &mut execution)).await?;
@@ -106,7 +123,7 @@ impl Plan {
         &self.signature
     }
 
-    /// The parameters must be those of the signature.
+    /// The parameters must be those of the signature. Waiting for a table is left to the caller: see [`TableWait`].
     pub async fn execute(
         &self,
         parameters: &[Value],
@@ -117,7 +134,7 @@ impl Plan {
         assert_eq!(parameters.len(), self.signature.parameters.len(), "the session checks what is bound");
         let mut execution = Execution::new(txn, context).with_parameters(&self.signature.parameters, parameters);
         let table = self.subject.open(&mut execution).await?;
-        let latest = match self.first.is_current(&table) {
+        let latest = match self.first.is_current(&table, &context.locale) {
             true => None,
             false => Some(Box::pin(self.bind_again(table, &mut execution)).await?),
         };
@@ -125,7 +142,8 @@ impl Plan {
     }
 
     async fn bind_again(&self, table: Option<Arc<Table>>, execution: &mut Execution<'_>) -> SqlResult<Arc<Bound>> {
-        if let Some(latest) = self.latest.lock().clone().filter(|latest| latest.is_current(&table)) {
+        let context = execution.context;
+        if let Some(latest) = self.latest.lock().clone().filter(|latest| latest.is_current(&table, &context.locale)) {
             return Ok(latest);
         }
         let declared: Vec<_> = self.signature.parameters.iter().copied().map(Some).collect();
@@ -139,6 +157,21 @@ impl Plan {
 
 /// Plans and runs a statement that was not prepared. If it returns rows, `sink` is first told their columns.
 pub async fn run(
+    statement: &Statement,
+    txn: &mut dyn Transaction,
+    context: &Context,
+    sink: &mut dyn RowSink,
+) -> SqlResult<Tag> {
+    let mut wait = TableWait::default();
+    loop {
+        match run_once(statement, txn, context, sink).await {
+            Err(error) => wait.after(error, txn, context).await?,
+            done => return done,
+        }
+    }
+}
+
+async fn run_once(
     statement: &Statement,
     txn: &mut dyn Transaction,
     context: &Context,

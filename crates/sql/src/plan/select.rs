@@ -20,7 +20,8 @@ use super::simple_query::{Origin, SimpleQuery};
 use super::source::{self, Source};
 use super::target::relation;
 use super::{Tag, refuse};
-use crate::scalar::{Binder, Expr, Scope};
+use crate::namespace::is_only;
+use crate::scalar::{Binder, Expr, Purpose, Scope};
 use crate::statement::{OutputColumn, RowSink};
 use crate::wait;
 
@@ -88,6 +89,7 @@ impl Selection {
                 (source::in_from(named, arguments, binder)?, output::bind_items(query.items, binder)?)
             }
             (Origin::Table(named), Some(table)) => {
+                refuse(&[(!table.children.is_empty() && !is_only(named.name), "a table with descendants here")])?;
                 binder.relations.push(relation(table, named.alias.map(|alias| &alias.name)));
                 let (table, access, locking) = (table.clone(), Access::default(), query.locking);
                 (Source::Table { table, access, locking, sort: Vec::new() }, output::bind_items(query.items, binder)?)
@@ -129,9 +131,10 @@ impl Selection {
         let (mut selection, _) = Selection::bind(&SimpleQuery { items: &[], ..*query }, table, binder)?;
         let value = binder.bind(argument)?;
         let keeps_type = matches!(value.ty, Some(Int2 | Int4 | Int8 | Text | Date | Timestamp | TimestampTz));
+        let is_in_key_order = binder.collation_for(Purpose::Order, value.ty.unwrap_or(Text), [&value])?.is_none();
         match (&mut selection.source, &value.expr) {
             (Source::Table { table, access, .. }, Expr::Column(index))
-                if keeps_type && table.primary_key.get(access.constant_columns()) == Some(index) =>
+                if keeps_type && is_in_key_order && table.primary_key.get(access.constant_columns()) == Some(index) =>
             {
                 access.descending = function == "max";
             }

@@ -9,8 +9,9 @@ use std::sync::{Arc, OnceLock};
 
 use freshet_types::database::View;
 use freshet_types::name::PUBLIC;
-use freshet_types::{Column, KeyRange, SqlResult, Table, TableId, TableName, Type, Value};
+use freshet_types::{Column, KeyRange, SqlResult, Table, TableId, TableName, TableState, Type, Value};
 use freshet_value::format::type_name;
+use freshet_value::typing::is_string;
 use freshet_value::typing::unbounded;
 
 use super::{PG_CATALOG, SystemTable};
@@ -135,6 +136,10 @@ impl Catalog {
         schema + &quote_name(table)
     }
 
+    pub fn state_of(&self, relation: &Relation) -> SqlResult<TableState> {
+        self.view.state_of(&relation.definition)
+    }
+
     pub fn estimate_bytes(&self, relation: &Relation) -> i64 {
         let estimate = || self.view.estimate_bytes(relation.definition.id, &KeyRange::default()) as i64;
         if relation.kind == Kind::Table { estimate() } else { 0 }
@@ -187,7 +192,17 @@ fn definition(table: &SystemTable) -> Table {
         not_null: false,
         default: None,
         missing: Value::Null,
+        gap: 0,
+        computed: None,
+        collation: is_string(ty).then(|| "C".to_owned()),
     };
     let (name, columns) = (TableName::new(table.schema, table.name), table.columns.iter().map(column));
-    Table { id: TableId::CATALOG, name: name.to_string(), columns: columns.collect(), primary_key: Vec::new() }
+    Table {
+        id: TableId::CATALOG,
+        name: name.to_string(),
+        columns: columns.collect(),
+        primary_key: Vec::new(),
+        children: Vec::new(),
+        state: Default::default(),
+    }
 }

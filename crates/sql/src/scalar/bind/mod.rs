@@ -5,6 +5,7 @@
 
 mod calls;
 mod coercions;
+mod collations;
 mod errors;
 mod intervals;
 mod oids;
@@ -16,18 +17,20 @@ mod sets;
 
 use std::borrow::Cow;
 
+pub use collations::{Purpose, refuse_nondeterministic, text_of_key};
 use freshet_types::{Column, SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::cast::Coercion;
 use freshet_value::format::{parse_text, type_name};
-use freshet_value::typing::{is_string, unbounded};
+use freshet_value::locale::Derivation;
+use freshet_value::locale::Locale;
+use freshet_value::typing::{is_collatable, unbounded};
 pub use predicates::comparison_type;
 pub use sets::{SetSource, Subquery, SubqueryUse};
 use sqlparser::ast::{self, CastKind, Ident};
 
-use super::{Expr, identifier, is_current_schema, name_in_schema};
+use super::{Expr, identifier, is_current_schema};
 use crate::error::{ambiguous_column, expression_too_deep, no_parameter};
 use crate::namespace::Reference;
-use crate::system::PG_CATALOG;
 
 /// Binding and evaluation recurse, and must fit a thread's stack. Chains of AND, OR and `||` count as one level.
 const DEPTH_MAX: usize = 500;
@@ -40,11 +43,12 @@ pub struct Typed {
     pub expr: Expr,
     /// `None` while the type is open.
     pub ty: Option<Type>,
+    pub collation: Derivation,
 }
 
 impl Typed {
     pub fn new(expr: Expr, ty: Type) -> Typed {
-        Typed { expr, ty: Some(ty) }
+        Typed { expr, ty: Some(ty), collation: Derivation::Default }
     }
 
     fn constant(value: Value, ty: Type) -> Typed {
@@ -52,7 +56,7 @@ impl Typed {
     }
 
     fn open(expr: Expr) -> Typed {
-        Typed { expr, ty: None }
+        Typed { expr, ty: None, collation: Derivation::Default }
     }
 
     fn type_name(&self) -> String {
@@ -78,8 +82,9 @@ impl Relation<'_> {
 pub type Resolver<'a> = Box<dyn FnMut(&ast::Expr) -> SqlResult<Option<Typed>> + Send + 'a>;
 
 /// Binds all the expressions of one statement.
-#[derive(Default)]
 pub struct Binder<'a> {
+    /// What is bound holds only for sessions that have this one.
+    pub locale: &'a Locale,
     pub relations: Vec<Relation<'a>>,
     /// Asked first about every node, by a caller that works some of them out itself.
     pub resolver: Option<Resolver<'a>>,
@@ -92,14 +97,29 @@ pub struct Binder<'a> {
     described: &'a [Subquery],
     pub undescribed: Option<ast::Query>,
     subqueries_met: usize,
+    /// Of the operands so far of the node that is being bound, merged. The node has that too, if its type has any.
+    operand_collations: Derivation,
     depth: usize,
     nodes: usize,
     copied_nodes: usize,
 }
 
 impl<'a> Binder<'a> {
-    pub fn new(parameters: &[Option<Type>], described: &'a [Subquery]) -> Binder<'a> {
-        Binder { parameters: parameters.to_vec(), described, ..Binder::default() }
+    pub fn new(parameters: &[Option<Type>], described: &'a [Subquery], locale: &'a Locale) -> Binder<'a> {
+        Binder {
+            parameters: parameters.to_vec(),
+            described,
+            locale,
+            relations: Vec::new(),
+            resolver: None,
+            sets: Vec::new(),
+            undescribed: None,
+            subqueries_met: 0,
+            operand_collations: Derivation::Default,
+            depth: 0,
+            nodes: 0,
+            copied_nodes: 0,
+        }
     }
 
     /// The parameters' types, the sets, and the subquery that stopped the binding, if one did.
@@ -111,14 +131,26 @@ impl<'a> Binder<'a> {
         if self.depth >= DEPTH_MAX {
             return Err(expression_too_deep(DEPTH_MAX));
         }
-        if let Some(value) = self.resolver.as_mut().map_or(Ok(None), |resolve| resolve(expr))? {
-            return Ok(value);
+        let value = match self.resolver.as_mut().map_or(Ok(None), |resolve| resolve(expr))? {
+            Some(value) => value,
+            None => {
+                self.nodes += 1;
+                self.depth += 1;
+                let siblings = std::mem::take(&mut self.operand_collations);
+                let bound = self.bind_node(expr);
+                let derived = std::mem::replace(&mut self.operand_collations, siblings);
+                self.depth -= 1;
+                let value = bound?;
+                Typed {
+                    collation: if value.ty.is_none_or(is_collatable) { derived } else { Derivation::Default },
+                    ..value
+                }
+            }
+        };
+        if self.depth > 0 {
+            self.operand_collations = self.operand_collations.merge(&value.collation)?;
         }
-        self.nodes += 1;
-        self.depth += 1;
-        let bound = self.bind_node(expr);
-        self.depth -= 1;
-        bound
+        Ok(value)
     }
 
     /// Accounts for `copies` more of an operand that took `nodes` to bind.
@@ -182,6 +214,10 @@ impl<'a> Binder<'a> {
                     vec![Typed::constant(freshet_types::Value::Text(field.to_string()), Type::Text), self.bind(expr)?];
                 self.call("extract", arguments)
             }
+            AtTimeZone { timestamp, time_zone } => {
+                let arguments = vec![self.bind(time_zone)?, self.bind(timestamp)?];
+                self.call("timezone", arguments)
+            }
             Ceil { .. } | Floor { .. } | Position { .. } | Substring { .. } | Trim { .. } => self.keyword_call(expr),
             _ => self.predicate(expr),
         }
@@ -193,7 +229,7 @@ impl<'a> Binder<'a> {
         for relation in &self.relations {
             if qualifier.as_ref().is_none_or(|qualifier| relation.is_named(qualifier))
                 && let Some(index) = relation.columns.iter().position(|column| column.name == name)
-                && found.replace(Typed::new(Expr::Column(offset + index), relation.columns[index].ty)).is_some()
+                && found.replace((offset + index, &relation.columns[index])).is_some()
             {
                 return Err(ambiguous_column(&name));
             }
@@ -203,7 +239,10 @@ impl<'a> Binder<'a> {
         let undefined =
             |name: String| SqlError::new(SqlState::UNDEFINED_COLUMN, format!("column {name} does not exist"));
         match (found, qualifier) {
-            (Some(column), _) => Ok(column),
+            (Some((index, column)), _) => {
+                self.operand_collations = Derivation::of_column(column);
+                Ok(Typed::new(Expr::Column(index), column.ty))
+            }
             (None, Some(qualifier)) if self.relations.iter().any(|relation| relation.is_named(&qualifier)) => {
                 Err(undefined(format!("{}.{name}", qualifier.table)))
             }
@@ -233,23 +272,10 @@ impl<'a> Binder<'a> {
                 if self.parameters.len() < number {
                     self.parameters.resize(number, None);
                 }
-                Ok(Typed { expr: Expr::Parameter(number - 1), ty: self.parameters[number - 1] })
+                Ok(Typed { ty: self.parameters[number - 1], ..Typed::open(Expr::Parameter(number - 1)) })
             }
             other => Err(SqlError::unsupported(format_args!("the literal {other}"))),
         }
-    }
-
-    /// Text always sorts bytewise, so naming that order changes nothing.
-    fn collate(&mut self, value: &ast::Expr, collation: &ast::ObjectName) -> SqlResult<Typed> {
-        if !name_in_schema(collation, PG_CATALOG).is_some_and(|name| ["C", "POSIX", "default"].contains(&&*name)) {
-            return Err(SqlError::unsupported(format_args!("the collation {collation}")));
-        }
-        let value = self.bind(value)?;
-        if value.ty.is_some_and(|ty| !is_string(ty)) {
-            let message = format!("collations are not supported by type {}", value.type_name());
-            return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message));
-        }
-        Ok(value)
     }
 }
 
@@ -260,7 +286,7 @@ fn number(digits: &str) -> Typed {
     match digits.parse::<i64>() {
         Ok(value) if i32::try_from(value).is_ok() => Typed::constant(Value::Int(value), Type::Int4),
         Ok(value) => Typed::constant(Value::Int(value), Type::Int8),
-        Err(_) if let Ok(value) = parse_text(digits, NUMERIC) => Typed::constant(value, NUMERIC),
+        Err(_) if let Ok(value) = parse_text(digits, NUMERIC, Locale::c()) => Typed::constant(value, NUMERIC),
         Err(_) => {
             let value = Box::new(Expr::Constant(Value::Text(digits.to_owned())));
             Typed::new(Expr::Cast { value, from: Type::Text, to: NUMERIC, coercion: Coercion::Explicit }, NUMERIC)
