@@ -12,6 +12,7 @@ mod schemas;
 mod setup;
 mod slot;
 mod takeover;
+mod upheaval;
 mod verify;
 
 use freshet_net::status::Role;
