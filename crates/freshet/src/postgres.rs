@@ -1,7 +1,7 @@
 //! The settings that go with a PostgreSQL `--source`, for every command that takes one.
 
 use anyhow::{Context, anyhow, bail};
-use freshet_postgres::{Obstacle, Selection, Source};
+use freshet_postgres::{ColumnName, Obstacle, Selection, Source};
 use freshet_types::TableName;
 
 const SLOT_BYTES_MAX: usize = 63;
@@ -20,6 +20,10 @@ pub struct PostgresArgs {
     /// Leave these tables out, and their partitions
     #[arg(long, value_name = "TABLE,..", value_delimiter = ',')]
     exclude: Vec<String>,
+
+    /// Keep these columns off the replicas. Each is a table, named as in SQL, a dot and a column
+    #[arg(long, value_name = "TABLE.COLUMN,..", value_delimiter = ',')]
+    exclude_columns: Vec<String>,
 
     /// Replicate tables that have row security. Replicas show every row to every user
     #[arg(long)]
@@ -42,7 +46,8 @@ impl PostgresArgs {
             bail!("--exclude takes tables named as in SQL, and {name} is not one");
         }
         let (excluded, ignores_row_security) = (self.exclude.clone(), self.ignore_row_security);
-        Ok(Source { server, slot: self.slot.clone(), selection, excluded, ignores_row_security })
+        let excluded_columns = self.exclude_columns.iter().map(|name| column_name(name)).collect::<Result<_, _>>()?;
+        Ok(Source { server, slot: self.slot.clone(), selection, excluded, excluded_columns, ignores_row_security })
     }
 
     /// At the host that a decoder would follow now.
@@ -66,6 +71,8 @@ impl PostgresArgs {
         settings.extend(self.publication.clone().map(|name| ("publication".into(), name.into())));
         settings.extend((!self.tables.is_empty()).then(|| ("tables".into(), self.tables.clone().into())));
         settings.extend((!self.exclude.is_empty()).then(|| ("exclude".into(), self.exclude.clone().into())));
+        let columns = &self.exclude_columns;
+        settings.extend((!columns.is_empty()).then(|| ("exclude-columns".into(), columns.clone().into())));
         settings.extend(self.ignore_row_security.then(|| ("ignore-row-security".into(), true.into())));
         settings.to_string()
     }
@@ -73,6 +80,14 @@ impl PostgresArgs {
 
 pub fn is_url(source: &str) -> bool {
     source.contains("://")
+}
+
+fn column_name(text: &str) -> anyhow::Result<ColumnName> {
+    // A quoted name may have a dot in it, so each dot is tried.
+    let split = |(dot, _)| Some((TableName::parse(&text[..dot])?, TableName::parse(&text[dot + 1..])?));
+    let (table, column) = (text.rmatch_indices('.').find_map(split))
+        .with_context(|| format!("--exclude-columns takes names such as users.password, and {text} is not one"))?;
+    Ok(ColumnName { schema: table.schema.into(), table: table.table.into(), column: column.table.into() })
 }
 
 fn slot_name(text: &str) -> Result<String, &'static str> {

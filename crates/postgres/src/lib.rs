@@ -35,8 +35,17 @@ pub struct Source {
     pub selection: Selection,
     /// Left out of the selection, with their partitions. Named as in SQL.
     pub excluded: Vec<String>,
+    /// Kept off the replicas, in the tables beneath theirs too.
+    pub excluded_columns: Vec<ColumnName>,
     /// Whether tables with row security are replicated, although replicas know no policies.
     pub ignores_row_security: bool,
+}
+
+#[derive(Clone)]
+pub struct ColumnName {
+    pub schema: String,
+    pub table: String,
+    pub column: String,
 }
 
 #[derive(Clone)]

@@ -6,7 +6,7 @@ use postgres_protocol::escape::{escape_identifier, escape_literal};
 use super::{Connection, array};
 use crate::translate::pgoutput::Oid;
 use crate::translate::schema::TableSchema;
-use crate::{Result, Selection, Source};
+use crate::{ColumnName, Result, Selection, Source};
 
 /// SQL for a [`SourceSnapshot`](crate::translate::SourceSnapshot).
 pub(super) const SNAPSHOT: &str = "json_build_object('next', pg_snapshot_xmax(pg_current_snapshot())::text::int8, \
@@ -30,13 +30,15 @@ async fn schemas_where(sql: &mut Connection, source: &Source, is_asked: &str) ->
     };
     let query = without_comments(include_str!("schemas.sql"))
         .replace("$OBSTACLE", &without_comments(include_str!("obstacle.sql")))
+        .replace("$EXPRESSION", &without_comments(include_str!("expression.sql")))
         .replace("$IS_ASKED", is_asked)
         .replace("$IS_OURS", &source.owns_publication().to_string())
         .replace("$ALLOWS_ROW_SECURITY", &source.ignores_row_security.to_string())
         .replace("$LISTED_SCHEMAS", listed_schemas(sql).await?)
         .replace("$PUBLICATION", &escape_literal(source.publication()))
         .replace("$IS_CHOSEN", &is_chosen)
-        .replace("$IS_EXCLUDED", &is_among(&source.excluded));
+        .replace("$IS_EXCLUDED", &is_among(&source.excluded))
+        .replace("$EXCLUDED_COLUMNS", &column_rows(&source.excluded_columns));
     sql.ask(&query).await
 }
 
@@ -66,6 +68,13 @@ fn is_among(names: &[String]) -> String {
     let names = names.iter().filter_map(|name| TableName::parse(name));
     let pairs = names.map(|name| format!(", ({}, {})", escape_literal(&name.schema), escape_literal(&name.table)));
     format!("(nspname, relname) IN (('', ''){})", pairs.collect::<String>())
+}
+
+fn column_rows(columns: &[ColumnName]) -> String {
+    let row = |it: &ColumnName| {
+        format!(", ({})", [&it.schema, &it.table, &it.column].map(|name| escape_literal(name)).join(", "))
+    };
+    format!("('', '', ''){}", columns.iter().map(row).collect::<String>())
 }
 
 /// They name the placeholders, and what takes those places may have line breaks.

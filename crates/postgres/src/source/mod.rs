@@ -3,6 +3,7 @@
 
 pub(crate) mod catalog;
 pub(crate) mod copy;
+mod encoding;
 mod failover;
 pub(crate) mod gatherer;
 pub(crate) mod hosts;

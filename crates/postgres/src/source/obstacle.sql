@@ -18,14 +18,14 @@ FROM (SELECT) AS one LEFT JOIN publication ON true, LATERAL (VALUES (
     'it is unlogged',
     format('run ALTER TABLE %s SET LOGGED', name)
 ), (
-    5, relkind = 'r' AND key IS NULL AND EXISTS (
+    5, relkind = 'r' AND key IS NULL AND relreplident <> 'f' AND EXISTS (
         SELECT FROM pg_index WHERE indrelid = candidate.oid AND indisprimary AND indimmediate
             AND indkey::int2[] <@ numbers
     ),
     'it does not log its primary key',
     format('run ALTER TABLE %s REPLICA IDENTITY DEFAULT', name)
 ), (
-    6, relkind = 'r' AND key IS NULL,
+    6, relkind = 'r' AND key IS NULL AND relreplident <> 'f',
     'it has no replica identity, and publishing it would make its updates fail',
     coalesce(
         (SELECT format('run ALTER TABLE %s REPLICA IDENTITY USING INDEX %I', name, index.relname)
@@ -33,12 +33,15 @@ FROM (SELECT) AS one LEFT JOIN publication ON true, LATERAL (VALUES (
          WHERE indrelid = candidate.oid AND indisunique AND indimmediate AND indisvalid AND indpred IS NULL
              AND indkey::int2[] <@ numbers AND indkey::int2[] <@ not_null
          ORDER BY indexrelid LIMIT 1),
-        format('run ALTER TABLE %s ADD PRIMARY KEY (...)', name)
+        format('run ALTER TABLE %s REPLICA IDENTITY FULL', name)
     )
 ), (
-    7, relkind = 'r' AND relreplident = 'f' AND has_generated AND current_setting('server_version_num')::int >= 180000,
-    'it has a generated column and REPLICA IDENTITY FULL, and publishing it would make its updates fail',
-    format('run ALTER TABLE %s REPLICA IDENTITY DEFAULT', name)
+    7, relkind = 'r' AND relreplident = 'f' AND computed IS NOT NULL
+        AND current_setting('server_version_num')::int >= 180000,
+    'it has REPLICA IDENTITY FULL and a generated column that is not sent, so publishing it makes its updates fail',
+    CASE WHEN NOT has_virtual THEN format('run ALTER PUBLICATION %I SET (publish_generated_columns = stored)', $PUBLICATION)
+         WHEN key IS NULL THEN format('run ALTER TABLE %s ADD PRIMARY KEY (...), REPLICA IDENTITY DEFAULT', name)
+         ELSE format('run ALTER TABLE %s REPLICA IDENTITY DEFAULT', name) END
 ), (
     8, relkind = 'r' AND NOT has_schema_privilege(relnamespace, 'USAGE'),
     'the user may not use its schema',
@@ -72,8 +75,13 @@ FROM (SELECT) AS one LEFT JOIN publication ON true, LATERAL (VALUES (
     'the publication leaves changes out',
     format('run ALTER PUBLICATION %I SET (publish = ''insert, update, delete, truncate'')', $PUBLICATION)
 ), (
-    16, relkind = 'r' AND has_generated AND settings ->> 'pubgencols' <> 'n',
-    'the publication sends its generated columns',
-    format('run ALTER PUBLICATION %I SET (publish_generated_columns = none)', $PUBLICATION)
+    16, key && excluded_numbers,
+    '--exclude-columns names a column of its key',
+    'take that column out of --exclude-columns, or exclude the table'
+), (
+    -- Were it renamed, it would else reach the replicas under its new name.
+    17, EXISTS (SELECT FROM excluded_column WHERE oid = candidate.oid AND NOT name = ANY (coalesce(names, '{}'))),
+    '--exclude-columns names a column that it does not have',
+    'correct --exclude-columns, and restart the decoder'
 )) AS checks (rank, has_failed, reason, remedy)
 WHERE has_failed ORDER BY rank LIMIT 1

@@ -41,7 +41,12 @@ pub(crate) async fn oid(sql: &mut Connection, source: &Source) -> Result<Oid> {
 pub(crate) async fn create(sql: &mut Connection, source: &Source, tables: &BTreeMap<Oid, TableSchema>) -> Result<()> {
     if source.owns_publication() {
         let (name, comment) = (escape_identifier(source.publication()), escape_literal(COMMENT));
-        sql.execute(&format!("CREATE PUBLICATION {name}; COMMENT ON PUBLICATION {name} IS {comment}")).await?;
+        // From 18, the source refuses to update a published table with `REPLICA IDENTITY FULL` unless it may send its
+        // generated columns.
+        let sends_generated = sql.ask("SELECT to_json(current_setting('server_version_num')::int >= 180000)").await?;
+        let options = if sends_generated { "WITH (publish_generated_columns = stored)" } else { "" };
+        sql.execute(&format!("CREATE PUBLICATION {name} {options}; COMMENT ON PUBLICATION {name} IS {comment}"))
+            .await?;
         for statements in alterations(sql, source, tables).await? {
             alter(sql, &statements).await?;
         }

@@ -4,6 +4,10 @@ WITH RECURSIVE publication AS (
     SELECT oid, xmin, to_jsonb(pg_publication) AS settings, pubname, puballtables, pubviaroot,
            pubinsert AND pubupdate AND pubdelete AND pubtruncate AS is_complete
     FROM pg_publication WHERE pubname = $PUBLICATION
+), sends_generated AS (
+    -- From PostgreSQL 18 a publication can send stored generated columns, and the decoder's own does.
+    SELECT coalesce((SELECT settings ->> 'pubgencols' IS NOT DISTINCT FROM 's' FROM publication),
+                    current_setting('server_version_num')::int >= 180000)
 ), candidate AS (
     SELECT class.oid, class.xmin, nspname, relname, relkind, relpersistence, relispartition, relnamespace, reltype,
            relfilenode, relnatts, relowner, relreplident, relrowsecurity, format('%I.%I', nspname, relname) AS name
@@ -38,6 +42,11 @@ WITH RECURSIVE publication AS (
     FROM membership, publication GROUP BY membership.oid
 ), excluded AS (
     SELECT lineage.oid FROM lineage JOIN candidate ON candidate.oid = ancestor WHERE $IS_EXCLUDED
+), named_column (oid, name) AS (
+    SELECT oid, column_name::name FROM candidate
+    JOIN (VALUES $EXCLUDED_COLUMNS) AS named (nspname, relname, column_name) USING (nspname, relname)
+), excluded_column (oid, name) AS (
+    TABLE named_column UNION SELECT child, name FROM excluded_column JOIN link ON parent = oid
 ), chosen (oid) AS (
     SELECT oid FROM candidate LEFT JOIN memberships USING (oid)
     WHERE relkind <> 'f' AND relpersistence = 'p' AND $IS_CHOSEN AND oid NOT IN (TABLE excluded)
@@ -73,6 +82,7 @@ SELECT coalesce(json_agg(described ORDER BY oid), '[]') FROM (
         candidate.xmin::text::int8 AS altered_by,
         CASE WHEN relkind <> 'p' THEN relfilenode::int8 END AS file,
         coalesce(columns, '[]') AS columns,
+        coalesce(computed, '[]') AS computed,
         relnatts AS columns_numbered,
         coalesce(key, '{}') AS key,
         coalesce(key_oid::int8, 0) AS key_oid,
@@ -84,29 +94,38 @@ SELECT coalesce(json_agg(described ORDER BY oid), '[]') FROM (
     FROM chosen JOIN candidate USING (oid) LEFT JOIN memberships USING (oid) LEFT JOIN children USING (oid)
     CROSS JOIN LATERAL (
         SELECT
-            array_agg(attnum) FILTER (WHERE attgenerated = '') AS numbers,
+            array_agg(attnum) FILTER (WHERE is_sent) AS numbers,
             array_agg(attnum) FILTER (WHERE attnotnull) AS not_null,
-            bool_or(attgenerated <> '') AS has_generated,
-            json_agg(json_build_object(
-                'number', attnum,
-                'name', attname,
-                'type_oid', atttypid::int8,
-                'type_modifier', atttypmod,
-                'collation', CASE WHEN attcollation NOT IN (0, 100) THEN (
-                    SELECT concat(nullif(nspname, 'pg_catalog') || '.', collname)
-                    FROM pg_collation JOIN pg_namespace ON pg_namespace.oid = collnamespace
-                    WHERE pg_collation.oid = attcollation
-                ) END,
-                'altered_by', pg_attribute.xmin::text::int8,
-                'default_oid', CASE WHEN atthasdef THEN (
-                    SELECT pg_attrdef.oid::int8 FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum
-                ) END,
-                'missing', CASE WHEN atthasmissing THEN array_to_string(attmissingval, '') END,
-                'type_parts', coalesce(CASE WHEN atttypid >= 16384 THEN (
-                    SELECT parts FROM type_parts WHERE type = atttypid
-                ) END, '[]')
-            ) ORDER BY attnum) FILTER (WHERE attgenerated = '') AS columns
-        FROM pg_attribute WHERE attrelid = candidate.oid AND attnum > 0 AND NOT attisdropped
+            array_agg(attnum) FILTER (WHERE is_excluded) AS excluded_numbers,
+            array_agg(attname) AS names,
+            bool_or(attgenerated = 'v') AS has_virtual,
+            json_agg(attribute ORDER BY attnum) FILTER (WHERE is_sent) AS columns,
+            json_agg(json_build_array(attribute, CASE WHEN NOT is_sent THEN ($EXPRESSION) END) ORDER BY attnum)
+                FILTER (WHERE NOT is_sent) AS computed
+        FROM pg_attribute, LATERAL (
+            SELECT attgenerated = '' OR attgenerated = 's' AND (TABLE sends_generated) AS is_sent,
+                   (attrelid, attname) IN (TABLE excluded_column) AS is_excluded
+        ) AS treatment, json_build_object(
+            'number', attnum,
+            'name', attname,
+            'type_oid', atttypid::int8,
+            'type_modifier', atttypmod,
+            'collation', CASE WHEN attcollation NOT IN (0, 100) THEN (
+                SELECT concat(nullif(nspname, 'pg_catalog') || '.', collname)
+                FROM pg_collation JOIN pg_namespace ON pg_namespace.oid = collnamespace
+                WHERE pg_collation.oid = attcollation
+            ) END,
+            'altered_by', pg_attribute.xmin::text::int8,
+            'default_oid', CASE WHEN atthasdef THEN (
+                SELECT pg_attrdef.oid::int8 FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum
+            ) END,
+            'is_excluded', is_excluded,
+            'missing', CASE WHEN atthasmissing THEN array_to_string(attmissingval, '') END,
+            'type_parts', coalesce(CASE WHEN atttypid >= 16384 THEN (
+                SELECT parts FROM type_parts WHERE type = atttypid
+            ) END, '[]')
+        ) AS attribute
+        WHERE attrelid = candidate.oid AND attnum > 0 AND NOT attisdropped
     ) AS attributes
     LEFT JOIN LATERAL (
         -- The replica identity. Under FULL, any index will do that could have been it.

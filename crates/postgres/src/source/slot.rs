@@ -152,6 +152,7 @@ impl<'a> Slot<'a> {
              (proto_version '2', streaming 'on', publication_names '{publication}')",
             escape_identifier(&self.source.slot)
         );
+        self.connection.take_over_conversion().await?;
         self.connection.execute(&start).await.map(|_| self.connection)
     }
 }

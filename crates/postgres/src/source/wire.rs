@@ -4,7 +4,7 @@
 use std::fmt::Display;
 use std::time::Duration;
 
-use bytes::{Bytes, BytesMut};
+use bytes::{Buf, Bytes, BytesMut};
 use freshet_net::sql_client::{Server, Socket};
 use freshet_types::Malformed;
 use freshet_types::change::ROW_BYTES_MAX;
@@ -12,8 +12,9 @@ use postgres_protocol::message::frontend;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
+use super::encoding::{self, Transcoder};
 use super::login;
-use crate::translate::pgoutput::{Datum, data_row};
+use crate::translate::pgoutput::{self, Datum, data_row};
 use crate::{Interruption, Result};
 
 /// How long the source may take over something that waits for no lock.
@@ -26,6 +27,9 @@ const HEADER_BYTES: usize = 5;
 pub(crate) struct Connection {
     socket: Box<dyn Socket>,
     input: BytesMut,
+    /// How much of an oversized message has yet to arrive, and be dropped.
+    unwanted_bytes: usize,
+    transcoder: Option<Transcoder>,
 }
 
 impl Connection {
@@ -46,7 +50,18 @@ impl Connection {
     }
 
     pub(super) fn over(socket: Box<dyn Socket>) -> Connection {
-        Connection { socket, input: BytesMut::new() }
+        Connection { socket, input: BytesMut::new(), unwanted_bytes: 0, transcoder: None }
+    }
+
+    /// For a connection that is about to stream. See [`encoding`].
+    pub(super) async fn take_over_conversion(&mut self) -> Result<()> {
+        match self.ask::<(String, u8)>(encoding::ENCODING).await? {
+            (_, 2..) => return Ok(()),
+            // Its bytes are whatever clients sent, and are taken for UTF-8.
+            (name, _) if name == "SQL_ASCII" => {}
+            _ => self.transcoder = Some(Transcoder::new(self.ask(encoding::UPPER_HALF).await?)),
+        }
+        self.execute("SET client_encoding = 'SQL_ASCII'").await.map(drop)
     }
 
     /// The one value that the query returns, which is JSON.
@@ -144,8 +159,15 @@ impl Connection {
     }
 
     fn buffered_any(&mut self) -> Result<Option<(u8, Bytes)>> {
+        let dropped = self.unwanted_bytes.min(self.input.len());
+        self.input.advance(dropped);
+        self.unwanted_bytes -= dropped;
         let Some(&[tag, length @ ..]) = self.input.first_chunk::<HEADER_BYTES>() else { return Ok(None) };
         let bytes = (u32::from_be_bytes(length) as usize + 1).max(HEADER_BYTES);
+        if bytes > MESSAGE_BYTES_MAX && tag == b'd' {
+            let stand_in = pgoutput::stand_in_for_oversized(&self.input[HEADER_BYTES..]);
+            return Ok(stand_in.inspect(|_| self.unwanted_bytes = bytes).map(|body| (tag, body.into())));
+        }
         if bytes > MESSAGE_BYTES_MAX {
             return Err(Interruption::Recopy(format!(
                 "one row takes {bytes} bytes, and a replica holds at most {ROW_BYTES_MAX}"
@@ -157,7 +179,10 @@ impl Connection {
             return Ok(None);
         }
         let body = self.input.split_to(bytes).freeze().slice(HEADER_BYTES..);
-        Ok(Some((tag, body)))
+        match &mut self.transcoder {
+            Some(transcoder) if tag == b'd' => Ok(Some((tag, transcoder.convert(body)?))),
+            _ => Ok(Some((tag, body))),
+        }
     }
 }
 
@@ -184,6 +209,8 @@ fn unless_error((tag, body): (u8, Bytes)) -> Result<(u8, Bytes)> {
     // The SQLSTATE classes of a refused login, a missing database, and a missing privilege or object.
     match code.get(..2) {
         Some("28" | "3D" | "42") => Err(Interruption::Setup(message)),
+        // The sender would meet the same character again after a reconnect.
+        _ if matches!(&*code, "22021" | "22P05") => Err(Interruption::Recopy(message)),
         _ => Err(Interruption::Reconnect(message)),
     }
 }

@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 use super::pgoutput::Oid;
 use super::schema::{ColumnNumber, Obstacle, TableSchema};
 
+/// Stands for the expression of a generated column. It does not parse, so a query that uses the column is refused.
+const UNREADABLE: &str = "not known here";
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Catalog {
     /// Where the last copy of all tables began. An empty store that follows the stream from here ends up like any other.
@@ -101,14 +104,19 @@ impl Replicated {
     /// As replicas have it, but for its children.
     pub fn table(&self) -> Table {
         let (schema, mut previous) = (&self.schema, 0);
-        let columns = schema.columns.iter().map(|column| Column {
+        let computed = schema.computed.iter().map(|(column, sql)| (column, Some(sql.as_deref().unwrap_or(UNREADABLE))));
+        let mut shown: Vec<_> = schema.columns.iter().map(|column| (column, None)).chain(computed).collect();
+        shown.retain(|(column, _)| !column.is_excluded);
+        shown.sort_by_key(|(column, _)| column.number);
+        let columns = shown.iter().map(|&(column, sql)| Column {
             collation: column.collation.clone(),
             not_null: schema.key.contains(&column.number),
             missing: self.missing.get(&column.number).cloned().unwrap_or(Value::Null),
             gap: column.number - std::mem::replace(&mut previous, column.number) - 1,
+            computed: sql.map(str::to_owned),
             ..Column::new(&column.name, schema.type_of(column))
         });
-        let key = schema.key.iter().filter_map(|&number| schema.columns.iter().position(|it| it.number == number));
+        let key = schema.key.iter().filter_map(|&number| shown.iter().position(|(it, _)| it.number == number));
         let (columns, primary_key) = (columns.collect(), key.collect());
         Table { columns, primary_key, state: self.state(), ..Table::new(self.id, schema.name()) }
     }

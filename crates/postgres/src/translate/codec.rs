@@ -118,6 +118,7 @@ impl Codec {
         for (column, &datum) in self.columns.iter().zip(values) {
             (place + 1..column.number).for_each(|_| Field::Null.encode(row));
             place = column.number;
+            let datum = if column.is_excluded { Datum::Null } else { datum };
             let Datum::Text(text) = datum else {
                 unchanged.extend((datum == Datum::Unchanged).then_some(usize::from(place) - 1));
                 Field::Null.encode(row);

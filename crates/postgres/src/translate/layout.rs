@@ -15,7 +15,7 @@ use super::schema::{Attribute, ColumnNumber, TableSchema};
 pub struct Layout {
     /// One for each value that is sent. Their numbers rise.
     pub columns: Vec<SentColumn>,
-    /// Indexes into `columns`.
+    /// Indexes into `columns`. Empty if the table has no key.
     pub key: Vec<usize>,
 }
 
@@ -25,12 +25,19 @@ pub struct SentColumn {
     /// Its value's place in a stored row, counted from 1.
     pub number: ColumnNumber,
     pub ty: Type,
+    /// Its values are dropped here.
+    pub is_excluded: bool,
 }
 
 impl Layout {
     /// For rows that are read from the table itself.
     pub fn of(schema: &TableSchema) -> Layout {
-        let sent = |it: &Attribute| SentColumn { name: it.name.clone(), number: it.number, ty: schema.type_of(it) };
+        let sent = |it: &Attribute| SentColumn {
+            name: it.name.clone(),
+            number: it.number,
+            ty: schema.type_of(it),
+            is_excluded: it.is_excluded,
+        };
         Layout::keyed(schema, schema.columns.iter().map(sent).collect()).expect("a table's key is among its columns")
     }
 
@@ -41,10 +48,16 @@ impl Layout {
             let mut known = schemas.iter().flat_map(|schema| &schema.columns);
             let alike = known.find(|column| column.type_oid == type_oid).cloned().unwrap_or_default();
             let ty = schemas[0].type_of(&Attribute { number, type_oid, type_modifier, ..alike });
-            SentColumn { name, number, ty }
+            let mut excluded = schemas.iter().flat_map(|schema| &schema.columns).filter(|column| column.is_excluded);
+            let is_excluded = excluded.any(|column| column.number == number || column.name == name);
+            SentColumn { name, number, ty, is_excluded }
         };
         let layout = Layout::keyed(schemas[0], description.columns.iter().zip(numbers).map(sent).collect())?;
-        layout.key.iter().all(|index| description.identity.contains(index)).then_some(layout)
+        let is_identified = match layout.key[..] {
+            [] => description.identity.len() == layout.columns.len(),
+            _ => layout.key.iter().all(|index| description.identity.contains(index)),
+        };
+        is_identified.then_some(layout)
     }
 
     fn keyed(schema: &TableSchema, columns: Vec<SentColumn>) -> Option<Layout> {
@@ -91,7 +104,8 @@ impl Layout {
     pub fn is_proved(&self, description: &Description, before: &TableSchema, after: &TableSchema) -> bool {
         let has_kept_type = |(sent, described): (&SentColumn, &DescribedColumn)| {
             after.column(sent.number).is_none_or(|now| {
-                prints_alike(described.type_oid, now.type_oid)
+                sent.is_excluded == now.is_excluded
+                    && prints_alike(described.type_oid, now.type_oid)
                     && is_stored_alike(sent.ty, after.type_of(now), after.key.contains(&now.number))
             })
         };

@@ -200,7 +200,9 @@ impl Translator {
         }
 
         let oids = match edit {
-            Edit::Insert(oid, _) | Edit::Update(oid, ..) | Edit::Delete(oid, _) => std::slice::from_ref(oid),
+            Edit::Insert(oid, _) | Edit::Update(oid, ..) | Edit::Delete(oid, _) | Edit::Oversized(oid) => {
+                std::slice::from_ref(oid)
+            }
             Edit::Truncate(oids) => oids,
         };
         if *is_streamed {
@@ -240,6 +242,7 @@ impl Translator {
             Edit::Insert(_, new) => codec.insert(id, &new.row(), scratch, out),
             Edit::Update(_, old, new) => codec.update(id, (old.map(|old| old.row()), new.row()), scratch, out),
             Edit::Delete(_, old) => codec.delete(id, &old.row(), scratch, out),
+            Edit::Oversized(_) => Err(Interruption::Recopy("one row is larger than a replica can hold".into())),
             Edit::Truncate(_) => unreachable!("it has no rows"),
         };
         if let Err(why) = encoded {

@@ -55,6 +55,8 @@ pub enum Edit<'a> {
     Update(Oid, Option<Tuple<'a>>, Tuple<'a>),
     Delete(Oid, Tuple<'a>),
     Truncate(Vec<Oid>),
+    /// An insert, an update or a delete that was too large to be read.
+    Oversized(Oid),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -77,6 +79,21 @@ impl<'a> Tuple<'a> {
         Reader(Cursor(self.0)).datums(|datum| row.push(datum)).expect("it was read once before");
         row
     }
+}
+
+/// A kind of change that the sender does not have.
+const OVERSIZED: u8 = b'!';
+
+/// What takes the place of a message that is too large to be read, given as much of it as has arrived. `None` if that
+/// is too little to say which table it is about.
+pub fn stand_in_for_oversized(beginning: &[u8]) -> Option<Vec<u8>> {
+    const KIND: usize = 25;
+    // The kind is followed by the table's oid, and within a stream first by the subtransaction's id.
+    let mut stand_in = beginning.get(..KIND + 9)?.to_vec();
+    if matches!(stand_in[KIND], b'I' | b'U' | b'D') {
+        stand_in[KIND] = OVERSIZED;
+    }
+    Some(stand_in)
 }
 
 #[derive(Default)]
@@ -156,6 +173,9 @@ impl<'a> Reader<'a> {
             return (0..count).map(|_| self.u32()).collect::<Result<_, _>>().map(Edit::Truncate);
         }
         let oid = self.u32()?;
+        if tag == OVERSIZED {
+            return Ok(Edit::Oversized(oid));
+        }
         match (tag, self.0.byte()?, self.tuple()?) {
             (b'I', b'N', new) => Ok(Edit::Insert(oid, new)),
             (b'U', b'N', new) => Ok(Edit::Update(oid, None, new)),

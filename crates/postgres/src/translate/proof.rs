@@ -8,6 +8,9 @@ use freshet_types::Type;
 
 use super::schema::{Attribute, TableSchema};
 
+/// No value whose text is this short is worth moving out of line, where a pointer to it takes 18 bytes.
+const NEVER_TOASTED_BYTES: usize = 16;
+
 /// Why rows that were right for the table `before` may be wrong `after`, if they may.
 pub fn doubt(before: &TableSchema, after: &TableSchema) -> Option<String> {
     let is_rewritten = before.file != after.file;
@@ -18,11 +21,21 @@ pub fn doubt(before: &TableSchema, after: &TableSchema) -> Option<String> {
         "it has been rewritten, and may have been unlogged meanwhile"
     } else if before.key != after.key || before.key_oid != after.key_oid && before.logs_whole_rows {
         "its key has changed"
+    } else if after.key.is_empty() && has_other_whole_rows(before, after) {
+        "it has no key, and its columns have changed"
     } else {
         let doubt = |column| column_doubt(before, after, column).map(|why| format!("its column {} {why}", column.name));
         return after.columns.iter().find_map(doubt);
     };
     Some(doubt.into())
+}
+
+/// Without a key, a row is found by all its values. Only a new column that is NULL in the old rows leaves those alone.
+fn has_other_whole_rows(before: &TableSchema, after: &TableSchema) -> bool {
+    let is_computed = |number| after.computed.iter().any(|(column, _)| column.number == number);
+    let is_harmless = |number| after.column(number).map_or(is_computed(number), |column| column.missing.is_none());
+    before.columns.iter().any(|column| after.column(column.number).is_none())
+        || !(before.columns_numbered + 1..=after.columns_numbered).all(is_harmless)
 }
 
 fn column_doubt(before: &TableSchema, after: &TableSchema, column: &Attribute) -> Option<&'static str> {
@@ -37,6 +50,11 @@ fn column_doubt(before: &TableSchema, after: &TableSchema, column: &Attribute) -
         old.altered_by != column.altered_by && (old.default_oid.is_none() || old.default_oid != column.default_oid);
     if is_rewritten && may_be_retyped {
         Some("may have been rewritten")
+    } else if old.is_excluded != column.is_excluded {
+        Some(if column.is_excluded { "is now excluded" } else { "is no longer excluded" })
+    } else if is_rewritten && old.missing.as_ref().is_some_and(|text| text.len() > NEVER_TOASTED_BYTES) {
+        // An update would leave it "as before", and our rows from before the column do not have it.
+        Some("has a default that may now be TOASTed")
     } else if !prints_alike(old.type_oid, column.type_oid)
         || !is_stored_alike(before.type_of(old), after.type_of(column), after.key.contains(&column.number))
     {

@@ -22,8 +22,11 @@ pub struct TableSchema {
     pub file: Option<u32>,
     /// Those that the stream sends, in order.
     pub columns: Vec<Attribute>,
+    /// The generated ones that it does not send, each with its expression, if that can be read.
+    pub computed: Vec<(Attribute, Option<String>)>,
     /// How many it has ever had.
     pub columns_numbered: ColumnNumber,
+    /// Empty if its rows are known only by all their values.
     pub key: Vec<ColumnNumber>,
     /// The constraint or index that keeps the key unique.
     pub key_oid: Oid,
@@ -56,6 +59,9 @@ pub struct Attribute {
     pub altered_by: SourceXid,
     /// Of its DEFAULT, which `ALTER COLUMN TYPE` always replaces.
     pub default_oid: Option<Oid>,
+    /// The operator keeps it off the replicas. The source still sends it, since a publication with a list of columns
+    /// would make some updates and migrations fail.
+    pub is_excluded: bool,
     /// What the rows from before it was added hold, as text.
     pub missing: Option<String>,
     /// The catalog rows that say how its values print: the labels of enums and the fields of composite types

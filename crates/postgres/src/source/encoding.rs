@@ -1,0 +1,128 @@
+//! Turns the sender's text into UTF-8 here, and not on the source.
+//!
+//! A database that is not in UTF-8 may hold a byte that stands for no character. Asked to convert it, the sender fails,
+//! and fails again at the same place after every reconnect, while the slot holds more and more WAL. So it is asked to
+//! convert nothing. The bad byte then reaches the translator as invalid UTF-8, in a row whose table is known.
+//!
+//! What each byte means is learned from the server, so there is no second opinion. That works for encodings of one
+//! byte to a character. With the EUC family the server converts, and a bad character costs a copy of all tables.
+
+use bytes::{BufMut, Bytes};
+use freshet_types::Malformed;
+use freshet_types::wire::Cursor;
+
+/// Never part of valid UTF-8.
+const NO_CHARACTER: &[u8] = &[0xff];
+
+/// Its name, and the most bytes that a character takes.
+pub(super) const ENCODING: &str = "SELECT json_build_array(name, pg_encoding_max_length(pg_char_to_encoding(name)))
+                                   FROM current_setting('server_encoding') AS name";
+/// For [`Transcoder::new`].
+pub(super) const UPPER_HALF: &str = "
+    DO $$ DECLARE characters text[]; BEGIN
+        FOR byte IN 128..255 LOOP
+            BEGIN
+                characters[byte - 127] := convert_from(set_byte('\\x00', 0, byte), current_setting('server_encoding'));
+                PERFORM convert_to(characters[byte - 127], 'UTF8');
+            EXCEPTION WHEN data_exception THEN
+                characters[byte - 127] := NULL;
+            END;
+        END LOOP;
+        PERFORM set_config('freshet.characters', to_json(characters)::text, false);
+    END $$;
+    SELECT current_setting('freshet.characters')";
+
+/// For a source whose characters are single bytes.
+pub(super) struct Transcoder {
+    /// What the bytes from 128 on stand for.
+    upper_half: Vec<Option<String>>,
+    is_in_stream: bool,
+}
+
+impl Transcoder {
+    pub fn new(upper_half: Vec<Option<String>>) -> Transcoder {
+        Transcoder { upper_half, is_in_stream: false }
+    }
+
+    /// `message` is the body of a CopyData. Only changes and descriptions of tables have text that is read.
+    pub fn convert(&mut self, message: Bytes) -> Result<Bytes, Malformed> {
+        const HEADER_BYTES: usize = 25;
+        let Some(&kind) = message.get(HEADER_BYTES).filter(|_| message[0] == b'w') else { return Ok(message) };
+        let mut copy = Copying { from: Cursor(&message), to: Vec::new(), upper_half: &self.upper_half };
+        let through_oid = HEADER_BYTES + 1 + if self.is_in_stream { 8 } else { 4 };
+        match kind {
+            b'I' | b'U' | b'D' => copy.verbatim(through_oid).map(drop).and_then(|()| copy.tuples())?,
+            b'R' => copy.verbatim(through_oid).map(drop).and_then(|()| copy.description())?,
+            _ => {
+                self.is_in_stream = kind == b'S' || self.is_in_stream && kind != b'E';
+                return Ok(message);
+            }
+        }
+        Ok(copy.to.into())
+    }
+}
+
+/// One message, on its way from one encoding to the other.
+struct Copying<'a> {
+    from: Cursor<'a>,
+    to: Vec<u8>,
+    upper_half: &'a [Option<String>],
+}
+
+impl<'a> Copying<'a> {
+    fn tuples(&mut self) -> Result<(), Malformed> {
+        while !self.from.is_empty() {
+            self.verbatim(1)?;
+            for _ in 0..self.count()? {
+                if self.verbatim(1)? == b"t" {
+                    self.value()?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn description(&mut self) -> Result<(), Malformed> {
+        let (_schema, _table, _identity) = (self.name()?, self.name()?, self.verbatim(1)?);
+        for _ in 0..self.count()? {
+            let (_flags, _name, _type) = (self.verbatim(1)?, self.name()?, self.verbatim(8)?);
+        }
+        Ok(())
+    }
+
+    fn value(&mut self) -> Result<(), Malformed> {
+        let (length, start) = (u32::from_be_bytes(self.from.array()?), self.to.len() + 4);
+        self.to.put_u32(0);
+        self.text(length as usize)?;
+        let length = (self.to.len() - start) as u32;
+        self.to[start - 4..start].copy_from_slice(&length.to_be_bytes());
+        Ok(())
+    }
+
+    fn name(&mut self) -> Result<(), Malformed> {
+        self.text(self.from.0.iter().take_while(|&&byte| byte != 0).count() + 1)
+    }
+
+    fn text(&mut self, length: usize) -> Result<(), Malformed> {
+        for &byte in self.take(length)? {
+            match byte.checked_sub(128).map(|index| self.upper_half.get(usize::from(index))) {
+                None => self.to.push(byte),
+                Some(Some(Some(character))) => self.to.extend(character.as_bytes()),
+                Some(_) => self.to.extend(NO_CHARACTER),
+            }
+        }
+        Ok(())
+    }
+
+    fn count(&mut self) -> Result<u16, Malformed> {
+        Cursor(self.verbatim(2)?).array().map(u16::from_be_bytes)
+    }
+
+    fn verbatim(&mut self, length: usize) -> Result<&'a [u8], Malformed> {
+        self.take(length).inspect(|bytes| self.to.extend_from_slice(bytes))
+    }
+
+    fn take(&mut self, length: usize) -> Result<&'a [u8], Malformed> {
+        self.from.0.split_off(..length).ok_or(Malformed("a replication message ends too soon"))
+    }
+}

@@ -1,0 +1,14 @@
+-- A part of schemas.sql: the expression of the generated column in `pg_attribute`, or NULL if it cannot be had.
+--
+-- Given the table, pg_get_expr would lock it, and so make every commit wait for a migration. It needs only names for
+-- the columns, so it is given the widest of the system's views instead, and those names are then exchanged.
+SELECT string_agg(coalesce(quote_ident(meant.attname), token[1]), '' ORDER BY place)
+FROM pg_attrdef JOIN pg_class AS stand_in ON stand_in.oid = to_regclass('information_schema.routines')
+CROSS JOIN regexp_matches(
+    CASE WHEN stand_in.relnatts >= ALL (SELECT (regexp_matches(adbin::text, ':varattno (\d+)', 'g'))[1]::int)
+    THEN pg_get_expr(adbin, stand_in.oid) END,
+    $$'[^']*'|"[^"]*"|\w+|.$$, 'g'
+) WITH ORDINALITY AS tokens (token, place)
+LEFT JOIN pg_attribute AS used ON used.attrelid = stand_in.oid AND used.attname = token[1]
+LEFT JOIN pg_attribute AS meant ON meant.attrelid = adrelid AND meant.attnum = used.attnum
+WHERE adrelid = pg_attribute.attrelid AND adnum = pg_attribute.attnum
