@@ -32,7 +32,7 @@ use freshet_decoder::{Decoder, DecoderOptions, FrontEnd, Shell, StreamEnd};
 use freshet_env::{Env, Listener};
 use freshet_net::peer::{Broken, PartnerRequest, RETRY_PAUSE, Request};
 use freshet_net::status::{Duty, NodeStatus};
-use freshet_types::{DatabaseId, Fault, Frame, Lsn, RecoveryPoint, SourcePosition};
+use freshet_types::{DatabaseId, Fault, Frame, Lsn, RecoveryPoint, SourcePosition, TableState};
 use parking_lot::Mutex;
 use partner::Partner;
 use release_gate::ReleaseGate;
@@ -150,6 +150,11 @@ impl FrontEnd for Node {
             None => Some(Duty::Alone),
         };
         status.disk.source_retained_bytes = followed.is_none().then(|| self.status.slot.retained_bytes.load(Relaxed));
+        if followed.is_none() {
+            let tables = &self.released.borrow().catalog.tables;
+            let troubled = tables.values().filter(|table| table.state() != TableState::Streaming);
+            status.tables = troubled.map(|table| (table.schema.name(), table.state())).collect();
+        }
         status.upstream = followed.or_else(|| Some(self.source_name()));
         status.totals.base_backups = self.copies.load(Relaxed);
     }

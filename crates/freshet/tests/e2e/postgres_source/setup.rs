@@ -25,8 +25,8 @@ async fn the_check_lists_all_that_must_change_and_changes_nothing() {
     let advice = [
         "ALTER SYSTEM SET wal_level = logical",
         "ALTER ROLE ann REPLICATION",
-        "ALTER TABLE public.keyless ADD PRIMARY KEY",
-        "ALTER TABLE public.deferred ADD PRIMARY KEY",
+        "ALTER TABLE public.keyless REPLICA IDENTITY FULL",
+        "ALTER TABLE public.deferred REPLICA IDENTITY FULL",
         "ALTER TABLE public.nameless REPLICA IDENTITY DEFAULT",
         "ALTER TABLE public.indexed REPLICA IDENTITY USING INDEX indexed_n_key",
         "--ignore-row-security",

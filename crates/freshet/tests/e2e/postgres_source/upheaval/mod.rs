@@ -59,7 +59,8 @@ async fn random_migrations_and_faults_give_no_wrong_answer_and_do_no_harm() {
     let schema = "CREATE TABLE clock (id int PRIMARY KEY, tick bigint); INSERT INTO clock VALUES (1, 0);";
     let mut trio =
         Trio::start(&[schema.to_owned(), statements::types()].into_iter().chain(tables).collect::<String>()).await;
-    let mut second = Node::replica(&[&trio.decoder], &[]).await;
+    // It has staged nothing of a copy by its commit, and so always defers that.
+    let mut second = Node::replica(&[&trio.decoder], &["--apply", "at-commit"]).await;
     let (source, replicas) = (trio.postgres.url(), [trio.replica.url(), second.url()]);
 
     let deadline = minutes.map(|minutes| Instant::now() + Duration::from_secs(60 * minutes));
