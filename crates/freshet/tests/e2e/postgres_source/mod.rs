@@ -8,10 +8,13 @@ mod load;
 mod random;
 mod restores;
 mod rollbacks;
+mod rows;
 mod schemas;
+mod set_aside;
 mod setup;
 mod slot;
 mod takeover;
+mod upheaval;
 mod verify;
 
 use freshet_net::status::Role;
