@@ -25,7 +25,7 @@ pub(super) struct Shared {
     pub salt: Salt,
     pub state: Mutex<State>,
     /// Held through a sync. Tells whether one has failed.
-    sync_failed: Mutex<bool>,
+    pub sync_failed: Mutex<bool>,
     /// Held through trimming and maintenance. Numbers the spares.
     spares_made: Mutex<u64>,
 }
@@ -41,6 +41,8 @@ pub(super) struct State {
     /// directory needs a sync too.
     pub unsynced: Vec<Arc<SegmentFile>>,
     pub spares: Vec<SegmentFile>,
+    /// Tells a reader that what it has read ahead may be gone.
+    pub truncations: u64,
 }
 
 impl State {
@@ -64,6 +66,7 @@ impl LogHandle {
             end: recovered.end,
             unsynced: vec![Arc::new(recovered.tail)],
             spares: Vec::new(),
+            truncations: 0,
         };
         LogHandle(Arc::new(Shared {
             env: env.clone(),
@@ -82,6 +85,11 @@ impl LogHandle {
 
     pub fn end(&self) -> Lsn {
         self.0.state.lock().end
+    }
+
+    /// Where each segment begins, oldest first. A reader that starts at one has nothing to skip.
+    pub fn segment_starts(&self) -> Vec<Lsn> {
+        self.0.state.lock().segments.iter().map(|segment| segment.start).collect()
     }
 
     /// The size of the segments, without spares.

@@ -21,13 +21,14 @@ pub struct LogReader {
     log: LogHandle,
     after: Lsn,
     scanner: Option<Scanner>,
+    truncations: u64,
 }
 
 impl LogHandle {
     /// Reads the frames that end after `after`, which may lie inside a frame or past the end. `None`
     /// if some of them are trimmed.
     pub fn reader(&self, after: Lsn) -> Result<Option<LogReader>, Fault> {
-        Ok((after >= self.start()).then(|| LogReader { log: self.clone(), after, scanner: None }))
+        Ok((after >= self.start()).then(|| LogReader { log: self.clone(), after, scanner: None, truncations: 0 }))
     }
 }
 
@@ -37,6 +38,9 @@ impl LogReader {
     pub fn next(&mut self, through: Lsn) -> Result<Next, Fault> {
         let (segment, end) = {
             let state = self.log.0.state.lock();
+            if std::mem::replace(&mut self.truncations, state.truncations) != state.truncations {
+                self.scanner = None;
+            }
             (state.segment_after(self.after), state.end)
         };
         let Some(segment) = segment else {
@@ -50,6 +54,7 @@ impl LogReader {
             // The file may have been removed or recycled meanwhile. That can only fail a read: a
             // frame that passes its checksum was written for this very place.
             Err(_) if self.log.start() > segment.start => Ok(Next::Trimmed),
+            Err(_) if self.log.0.state.lock().truncations != self.truncations => self.next(through),
             next => next,
         }
     }
@@ -75,7 +80,7 @@ impl LogReader {
     }
 }
 
-fn open(log: &Shared, segment: Segment) -> Result<Scanner, Fault> {
+pub(super) fn open(log: &Shared, segment: Segment) -> Result<Scanner, Fault> {
     let file = SegmentFile::open(&log.env, segment_path(&log.dir, segment.start))?;
     let id = SegmentId { salt: log.salt, start: segment.start };
     file.check_header(id)?;

@@ -11,7 +11,7 @@ use super::format::{FRAME_HEADER_BYTES, Segment, SegmentHeader, SegmentId, segme
 use super::handle::Shared;
 use super::recovery::{Recovered, recover};
 use super::scanner::SegmentFile;
-use super::{LogHandle, LogOptions, spares};
+use super::{LogHandle, LogOptions, reader, spares};
 
 /// With this many segments waiting for a sync, the writer does it. That bounds the open files, and
 /// what recovery has to read.
@@ -81,6 +81,41 @@ impl Log {
             let place = room.insist(|| self.place(frames)).await?;
             room.insist(|| self.write(&place, frames)).await?;
         }
+        Ok(())
+    }
+
+    /// Removes the frames from `end` on, durably. No reader may have been let past there, and no trim either.
+    /// The newest go first, so a crash leaves a log that ends somewhere between the old end and the new.
+    pub fn truncate(&mut self, end: Lsn) -> Result<(), Fault> {
+        self.handle.sync()?;
+        let shared @ Shared { env, dir, state, sync_failed, .. } = &*self.handle.0;
+        let _no_sync_meanwhile = sync_failed.lock();
+        let kept = state.lock().segment_after(end).expect("what is truncated has not been trimmed");
+        let mut scanner = reader::open(shared, kept)?;
+        while scanner.at < end {
+            let header = scanner.peek()?;
+            scanner.skip(&header);
+        }
+        assert_eq!(scanner.at, end, "a log is truncated between two frames");
+
+        self.failed = true;
+        let removed = {
+            let mut state = state.lock();
+            let count = state.segments.partition_point(|segment| segment.start <= end);
+            let removed = state.segments.split_off(count);
+            state.segments[count - 1].bytes = scanner.offset;
+            state.bytes = state.segments.iter().map(|segment| segment.bytes).sum();
+            (state.synced, state.end, state.unsynced) = (end, end, vec![Arc::new(scanner.segment.clone())]);
+            state.truncations += 1;
+            removed
+        };
+        for segment in removed.iter().rev() {
+            let path = segment_path(dir, segment.start);
+            env.disk.remove(&path).and_then(|()| env.disk.sync_dir(dir)).map_err(Fault::disk(&path))?;
+        }
+        scanner.segment.set_size(scanner.offset)?;
+        scanner.segment.sync()?;
+        (self.failed, self.provisional) = (false, true);
         Ok(())
     }
 

@@ -1,0 +1,189 @@
+//! Runs a [`Machine`]. It has no thread of its own: whichever task has an event takes the lock, hands the event in,
+//! and passes on what comes out. So a commit is acknowledged by the very thread that learns of it.
+//!
+//! The lock is never held across a call to a disk or a socket.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_log::LogHandle;
+use freshet_types::{Fault, Frame, Lsn};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+use tokio_util::sync::CancellationToken;
+
+use crate::machine::{Confirmed, Leadership, Machine};
+use crate::members::VoterId;
+use crate::message::RaftMessage;
+use crate::wal::Wal;
+
+/// Beyond this, messages to a voter are dropped. Raft sends them again when it answers.
+const QUEUED_BYTES_MAX: usize = 16 << 20;
+
+/// The primary, for the term that it leads.
+pub trait Proposer: Send + Sync {
+    /// All that has gathered since the last call. It is called between one sync and the next, under the group's
+    /// lock, so it must not wait.
+    fn take_frames(&self) -> Vec<Frame>;
+
+    fn on_commit(&self, committed: Lsn);
+
+    /// Whatever is not committed yet may or may not be, by the next leader.
+    fn on_deposed(&self);
+}
+
+/// Why a voter stopped taking part.
+#[derive(Debug)]
+pub enum End {
+    /// From the voter at this address.
+    NeedsBaseBackup(String),
+    /// It was removed and added again, and must join as the member that it now is.
+    Replaced,
+    Failed(Fault),
+}
+
+/// The messages that wait for the link to one voter.
+#[derive(Default)]
+pub(crate) struct Queue {
+    messages: Mutex<(Vec<RaftMessage>, usize)>,
+    pub filled: Notify,
+}
+
+impl Queue {
+    fn push(&self, message: RaftMessage) {
+        let (messages, bytes) = &mut *self.messages.lock();
+        if *bytes < QUEUED_BYTES_MAX {
+            *bytes += message.bytes();
+            messages.push(message);
+            self.filled.notify_one();
+        }
+    }
+
+    pub fn take(&self) -> Vec<RaftMessage> {
+        std::mem::take(&mut *self.messages.lock()).0
+    }
+}
+
+pub(crate) struct State {
+    pub machine: Machine,
+    /// With its term.
+    pub proposer: Option<(u64, Arc<dyn Proposer>)>,
+    pub queues: BTreeMap<VoterId, Arc<Queue>>,
+    /// The one connection from each voter whose messages count, and the address at which it takes replies.
+    pub callers: BTreeMap<VoterId, (u64, String)>,
+}
+
+pub(crate) struct Driver {
+    state: Mutex<State>,
+    pub log: LogHandle,
+    /// Wakes the task that writes the WAL.
+    pub has_work: Arc<Notify>,
+    pub committed: watch::Sender<Lsn>,
+    pub confirmed: watch::Sender<Confirmed>,
+    pub leadership: watch::Sender<Option<Leadership>>,
+    pub ended: CancellationToken,
+    pub end: Mutex<Option<End>>,
+}
+
+impl Driver {
+    pub fn new(machine: Machine, log: LogHandle) -> Driver {
+        Driver {
+            committed: watch::Sender::new(machine.committed().lsn),
+            state: Mutex::new(State { machine, proposer: None, queues: BTreeMap::new(), callers: BTreeMap::new() }),
+            log,
+            has_work: Arc::default(),
+            confirmed: watch::Sender::default(),
+            leadership: watch::Sender::new(None),
+            ended: CancellationToken::new(),
+            end: Mutex::default(),
+        }
+    }
+
+    pub fn read<T>(&self, look: impl FnOnce(&State) -> T) -> T {
+        look(&self.state.lock())
+    }
+
+    /// For an event that commits nothing. What comes of it is passed on with the next one.
+    pub fn change(&self, event: impl FnOnce(&mut State)) {
+        event(&mut self.state.lock());
+    }
+
+    pub fn drive<T>(&self, event: impl FnOnce(&mut State) -> T) -> T {
+        let mut state = self.state.lock();
+        let outcome = event(&mut state);
+        let State { machine, proposer, queues, callers } = &mut *state;
+        for (to, message) in machine.take_messages() {
+            queues.get(&to).into_iter().zip([message]).for_each(|(queue, message)| queue.push(message));
+        }
+        if machine.has_writes() {
+            self.has_work.notify_one();
+        }
+        if let Some((_, address)) = machine.too_far_behind.take().and_then(|leader| callers.get(&leader)) {
+            self.finish(End::NeedsBaseBackup(address.clone()));
+        }
+        if self.ended.is_cancelled() {
+            machine.give_up_lease();
+        }
+        let leadership = machine.leadership().filter(|_| !self.ended.is_cancelled());
+        let term = leadership.map(|leadership| leadership.term);
+        if self.leadership.borrow().as_ref().map(|leadership| leadership.term) != term {
+            self.leadership.send_replace(leadership.cloned());
+        }
+        // What is committed from here on is another leader's, at positions that this one may have given out.
+        let deposed = proposer.take_if(|(led, _)| Some(*led) != term);
+        let (committed, confirmed) = (machine.committed().lsn, machine.confirmed());
+        let has_moved = committed > *self.committed.borrow();
+        let proposer = proposer.as_ref().filter(|_| has_moved).map(|(_, proposer)| proposer.clone());
+        self.committed.send_if_modified(|published| std::mem::replace(published, committed) != committed);
+        drop(state);
+
+        // These wake sessions, which may run at once, on this thread.
+        deposed.into_iter().for_each(|(_, proposer)| proposer.on_deposed());
+        proposer.into_iter().for_each(|proposer| proposer.on_commit(committed));
+        self.confirmed.send_if_modified(|published| {
+            let is_newer = confirmed.question > published.question;
+            *published = if is_newer { confirmed } else { *published };
+            is_newer
+        });
+        outcome
+    }
+
+    /// The first reason counts.
+    pub fn finish(&self, end: End) {
+        self.end.lock().get_or_insert(end);
+        self.ended.cancel();
+    }
+
+    /// Group commit: whatever gathers during one sync is proposed together, and the followers sync while we do.
+    pub async fn keep_writing(&self, mut wal: Wal) -> Result<(), Fault> {
+        loop {
+            let writes = self.drive(|State { machine, proposer, .. }| {
+                if let Some((_, proposer)) = proposer.as_ref().filter(|_| machine.takes_proposals()) {
+                    machine.propose(&proposer.take_frames());
+                }
+                machine.take_writes()
+            });
+            match writes {
+                Some(writes) => {
+                    wal.write(writes).await?;
+                    self.drive(|state| state.machine.on_synced());
+                    // Under load there is always more, and the task can be stopped only where it waits.
+                    tokio::task::coop::consume_budget().await;
+                }
+                None => self.has_work.notified().await,
+            }
+        }
+    }
+
+    /// A process that was paused counts one tick for the pause, so it listens before it calls an election.
+    pub async fn keep_ticking(&self, tick: Duration, mut after_each: impl FnMut()) -> Result<(), Fault> {
+        loop {
+            after_each();
+            tokio::time::sleep(tick).await;
+            self.drive(|state| state.machine.tick());
+            // Proposals that waited for a hand-over may go on if that has been given up.
+            self.has_work.notify_one();
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! Puts the questions that [`crate::join`] judges.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use freshet_types::Fault;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::sleep;
+use tracing::{info, warn};
+
+use super::{Group, Stage};
+use crate::driver::End;
+use crate::entry::Entry;
+use crate::join::{Admission, Round, Verdict};
+use crate::links::Links;
+use crate::members::VoterId;
+use crate::message::{self, Disk, Report, Summary};
+use crate::starts::Incarnation;
+use crate::wal::{Contents, Wal};
+
+const ROUND_PAUSE: Duration = Duration::from_millis(100);
+const NOT_MEMBER: &str = "this node is not a member of the group; `freshet voters add` makes it one";
+
+pub enum Joined {
+    Member(Admission),
+    /// It is to make a new database, with voters at these addresses, and then join again.
+    Founder(Vec<String>),
+}
+
+impl Disk {
+    pub fn of(wal: &Wal) -> Disk {
+        let Contents { control, committed, tail, .. } = &wal.opened;
+        Disk::Log(Summary {
+            database: control.database,
+            me: control.me,
+            term: control.term,
+            is_leader: false,
+            committed: committed.index,
+            last: tail.last().map_or(*committed, Entry::point),
+            outline: control.outline.clone(),
+        })
+    }
+}
+
+impl Group {
+    /// Waits until enough other voters have answered. With `may_found`, it may find that there is no database yet.
+    pub async fn join(&self, disk: Disk, may_found: bool) -> Joined {
+        let (env, options) = (&self.0.env, &self.0.options);
+        let incarnation = Incarnation(env.random.next_u64());
+        let hold = |disk| *self.0.stage.lock() = Stage::Joining(incarnation, disk);
+        hold(disk.clone());
+        let mut me = None;
+        loop {
+            let obstacle = match self.ask_round(&mut me, true).await {
+                Verdict::Admitted(admission) => {
+                    self.set_obstacle(None);
+                    return Joined::Member(admission);
+                }
+                Verdict::AllEmpty if may_found => {
+                    // Of two that say so at once, at least one hears the other when it asks again.
+                    hold(Disk::Founding);
+                    if self.ask_round(&mut me, true).await == Verdict::AllEmpty {
+                        let alone = vec![options.listening_at.clone()];
+                        return Joined::Founder(if options.voters.is_empty() { alone } else { options.voters.clone() });
+                    }
+                    hold(disk.clone());
+                    "another voter is making the database".into()
+                }
+                Verdict::AllEmpty => "every voter is empty; start one with --init to make a new database".into(),
+                Verdict::NotMember => NOT_MEMBER.into(),
+                Verdict::Waiting(why) if matches!(disk, Disk::Log(_)) => format!(
+                    "{why}, since this disk may be an old one; if it is surely the one that this voter last ran on, \
+                     start it once with --trust-disk"
+                ),
+                Verdict::Waiting(why) => why,
+            };
+            self.set_obstacle(Some(obstacle));
+            sleep(env.jittered(ROUND_PAUSE)).await;
+        }
+    }
+
+    /// In place of [`Group::join`], on the operator's word that the disk has lost nothing. `None` if it has never
+    /// taken part with this disk, and so does not know which member it is.
+    pub fn join_trusting(&self, wal: &Wal) -> Option<Admission> {
+        let control = &wal.opened.control;
+        let admission = Admission { me: control.me?, address: None, term: 0, floor: control.floor, donors: Vec::new() };
+        *self.0.stage.lock() = Stage::Joining(Incarnation(self.0.env.random.next_u64()), Disk::of(wal));
+        warn!("this voter trusts its disk, as --trust-disk asks; leave that out of the next start");
+        Some(admission)
+    }
+
+    /// A voter with no leader asks again: its floor may be out of reach, or it may no longer be the member that it was.
+    pub(super) async fn keep_searching(self, Links { driver, .. }: Links) -> Result<(), Fault> {
+        let me = driver.read(|state| state.machine.me);
+        loop {
+            sleep(self.0.options.election_timeout).await;
+            let is_leaderless = driver.read(|state| state.machine.leader().is_none());
+            let verdict = if is_leaderless { Some(self.ask_round(&mut Some(me), false).await) } else { None };
+            self.set_obstacle(match verdict {
+                Some(Verdict::Admitted(admission)) if admission.me == me => {
+                    driver.drive(|state| state.machine.lower_floor(admission.floor));
+                    None
+                }
+                Some(Verdict::Admitted(_)) => {
+                    driver.finish(End::Replaced);
+                    None
+                }
+                Some(Verdict::NotMember) => Some(NOT_MEMBER.into()),
+                Some(Verdict::Waiting(why)) => Some(why),
+                Some(Verdict::AllEmpty) | None => None,
+            });
+        }
+    }
+
+    /// An answer counts only if the question named our start. So if the answers show that we are another member than
+    /// `me`, that is corrected, and with `must_be_named` all are asked again.
+    async fn ask_round(&self, me: &mut Option<VoterId>, must_be_named: bool) -> Verdict {
+        loop {
+            let Ok(own) = self.report() else { return Verdict::Waiting("this voter is opening its files".into()) };
+            let (verdict, found) = self.ask_all(&own, *me).await;
+            let was_named = std::mem::replace(me, found) == found;
+            if was_named || !must_be_named || !matches!(verdict, Verdict::Admitted(_)) {
+                return verdict;
+            }
+        }
+    }
+
+    async fn ask_all(&self, own: &Report, me: Option<VoterId>) -> (Verdict, Option<VoterId>) {
+        let (env, options) = (&self.0.env, &self.0.options);
+        let mut round = Round { own, listed: &options.voters, answers: BTreeMap::new() };
+        let (mut asked, mut asking) = (Vec::new(), FuturesUnordered::new());
+        let ask = async |address: String| {
+            let answer = match address == options.listening_at {
+                true => Ok(own.clone()),
+                false => message::ask_for_report(env, &address, me.map(|me| (me, own.incarnation))).await,
+            };
+            (address, answer.map_err(|broken| broken.to_string()))
+        };
+        loop {
+            let verdict = round.verdict();
+            if matches!(verdict, Verdict::Admitted(_)) {
+                return (verdict, round.me());
+            }
+            for address in round.addresses() {
+                if !asked.contains(&address) {
+                    asked.push(address.clone());
+                    asking.push(ask(address));
+                }
+            }
+            let Some((address, answer)) = asking.next().await else { return (verdict, round.me()) };
+            answer.iter().for_each(|report| self.note_starts(&report.starts));
+            round.answers.insert(address, answer);
+        }
+    }
+
+    fn set_obstacle(&self, obstacle: Option<String>) {
+        let before = std::mem::replace(&mut *self.0.obstacle.lock(), obstacle.clone());
+        obstacle.filter(|new| before.as_ref() != Some(new)).into_iter().for_each(|new| info!("{new}"));
+    }
+}

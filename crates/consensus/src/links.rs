@@ -1,0 +1,195 @@
+//! The connections between voters. Each voter calls every other, and sends all its messages on the connection that
+//! it made. The callee answers only with pings, by which the caller knows that it is heard.
+//!
+//! Each link has its own task, so a voter that is slow or gone holds up no other.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_env::{Env, Priority, Task};
+use freshet_net::peer::{Broken, Link, Message, PING_INTERVAL, SILENCE_MAX, STALE_AFTER, Sender};
+use freshet_types::Fault;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::driver::{Driver, End, Queue};
+use crate::machine::MESSAGE_BYTES_MAX;
+use crate::members::VoterId;
+use crate::message::{self, Call, Disk, Packet, Report};
+use crate::starts::{Incarnation, Start, Starts};
+use crate::wal::EntryReader;
+
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
+const REDIAL_PAUSE: Duration = Duration::from_millis(100);
+/// A follower stops reading while this much waits for its disk.
+const UNWRITTEN_BYTES_MAX: usize = 8 << 20;
+const DISK_POLL: Duration = Duration::from_millis(2);
+
+#[derive(Clone)]
+pub struct Links {
+    pub env: Env,
+    pub driver: Arc<Driver>,
+    pub starts: Arc<Mutex<Starts>>,
+    pub incarnation: Incarnation,
+    /// For as long as our log does not name us.
+    pub own_address: String,
+}
+
+/// The task that calls each voter, and the address that it calls.
+pub type Dialers = BTreeMap<VoterId, (String, Task)>;
+
+impl Links {
+    pub fn report(&self) -> Report {
+        let summary = self.driver.read(|state| state.machine.summary());
+        Report { incarnation: self.incarnation, disk: Disk::Log(summary), starts: self.starts.lock().latest() }
+    }
+
+    pub fn forget_started(&self, starts: &[Start]) {
+        self.driver.change(|state| {
+            for &start @ (voter, _) in starts {
+                if self.starts.lock().note(start) && voter != state.machine.me {
+                    state.machine.forget(voter);
+                    state.callers.remove(&voter);
+                }
+            }
+        });
+    }
+
+    /// Keeps a link to each member, and to whoever else calls: a leader may be newer than our log.
+    pub fn maintain(&self, dialers: &mut Dialers) {
+        let wanted = self.driver.drive(|state| {
+            let members = state.machine.members().0.iter().chain(&state.machine.newest_members().0);
+            let members = members.map(|member| (member.id, member.address.clone()));
+            let callers = state.callers.iter().map(|(&id, (_, address))| (id, address.clone()));
+            let mut wanted = BTreeMap::from_iter(members.chain(callers));
+            wanted.remove(&state.machine.me);
+            state.queues.retain(|id, _| wanted.contains_key(id));
+            let with_queue = |(id, address)| (id, (address, state.queues.entry(id).or_default().clone()));
+            BTreeMap::from_iter(wanted.into_iter().map(with_queue))
+        });
+        dialers.retain(|id, (address, _)| wanted.get(id).is_some_and(|(wanted, _)| wanted == address));
+        for (id, (address, queue)) in wanted {
+            dialers.entry(id).or_insert_with(|| {
+                let dialing = self.clone().keep_calling(id, address.clone(), queue);
+                (address, self.env.spawn("voter-link", Priority::Normal, dialing))
+            });
+        }
+    }
+
+    async fn keep_calling(self, to: VoterId, address: String, queue: Arc<Queue>) -> Result<(), Fault> {
+        loop {
+            match self.call(to, &address, &queue).await {
+                Err(Broken::Local(fault)) => self.driver.finish(End::Failed(fault)),
+                Err(broken) => tracing::debug!(%address, %broken, "the link to a voter has ended"),
+            }
+            sleep(self.env.jittered(REDIAL_PAUSE)).await;
+        }
+    }
+
+    async fn call(&self, to: VoterId, address: &str, queue: &Queue) -> Result<Infallible, Broken> {
+        queue.take();
+        let (from, own_address) = self.driver.read(|state| {
+            let me = state.machine.newest_members().get(state.machine.me);
+            (state.machine.me, me.map_or(&self.own_address, |me| &me.address).clone())
+        });
+        let call = Call::Replicate { from, to, address: own_address, report: self.report() };
+        let Link { mut sender, mut receiver } = message::call(&self.env, address, &call).await?;
+        // Nothing is sent before this, so the callee knows that we were still alive after it took the call.
+        receiver.receive(STALE_AFTER).await?;
+        self.driver.drive(|state| state.machine.probe(to));
+        let listening = async {
+            loop {
+                receiver.receive(STALE_AFTER).await?;
+            }
+        };
+        tokio::select! {
+            biased;
+            ended = self.send(to, queue, &mut sender) => ended,
+            ended = listening => ended,
+        }
+    }
+
+    async fn send(&self, to: VoterId, queue: &Queue, sender: &mut Sender) -> Result<Infallible, Broken> {
+        let (mut wal, mut told_start) = (EntryReader::new(self.driver.log.clone()), None);
+        let mut progress_due = Instant::now();
+        loop {
+            let messages = queue.take();
+            // Read after the messages were made, so that it has every start that they must not overtake.
+            let news = Some(self.starts.lock()).filter(|it| it.newest() != told_start).map(|it| it.latest());
+            if let Some(starts) = news {
+                told_start = starts.last().copied();
+                sender.queue(&message::wrap(&Packet::Starts(starts)));
+            }
+            messages.into_iter().for_each(|message| _ = sender.queue(&message::wrap(&Packet::Raft(message))));
+            if Instant::now() >= progress_due {
+                progress_due = Instant::now() + PROGRESS_INTERVAL;
+                let (synced, applied) = self.driver.read(|state| (state.machine.synced(), state.machine.applied));
+                sender.queue(&message::wrap(&Packet::Progress { synced, applied }));
+            }
+            sender.flush().await?;
+
+            if let Some((first, last)) = self.driver.read(|state| state.machine.wanted_by(to)) {
+                let mut entries = Vec::new();
+                wal.read(first, last, MESSAGE_BYTES_MAX, &mut entries)?;
+                self.driver.drive(|state| state.machine.send_fetched(to, entries));
+            }
+            let _ = timeout_at(progress_due, queue.filled.notified()).await;
+        }
+    }
+
+    /// Takes another voter's messages for as long as this is its latest connection.
+    pub async fn answer(&self, from: VoterId, address: String, theirs: Report, link: &mut Link) -> Result<(), Broken> {
+        let summary = theirs.summary().ok_or_else(|| Broken::Peer("the caller has no log".into()))?;
+        if let Some(conflict) = summary.conflict_with(&self.driver.read(|state| state.machine.summary())) {
+            return Err(Broken::Peer(conflict));
+        }
+        self.forget_started(&[theirs.starts, vec![(from, theirs.incarnation)]].concat());
+        let connection = self.env.random.next_u64();
+        self.driver.drive(|state| state.callers.insert(from, (connection, address)));
+
+        let pinging = async {
+            loop {
+                link.sender.send(&Message::Ping).await?;
+                sleep(PING_INTERVAL).await;
+            }
+        };
+        let receiving = async {
+            loop {
+                let packet = message::unwrap(link.receiver.receive(SILENCE_MAX).await?)?;
+                while self.driver.read(|state| state.machine.unwritten_bytes()) > UNWRITTEN_BYTES_MAX {
+                    sleep(DISK_POLL).await;
+                }
+                self.take(from, connection, packet)?;
+            }
+        };
+        let ended = tokio::select! {
+            biased;
+            () = self.driver.ended.cancelled() => Err(Broken::Peer("it is stopping, or joining again".into())),
+            ended = pinging => ended,
+            ended = receiving => ended,
+        };
+        self.driver.drive(|state| state.callers.retain(|_, (latest, _)| *latest != connection));
+        ended
+    }
+
+    fn take(&self, from: VoterId, connection: u64, packet: Packet) -> Result<(), Broken> {
+        if let Packet::Starts(starts) = &packet {
+            self.forget_started(starts);
+        }
+        self.driver.drive(|state| {
+            if state.callers.get(&from).is_none_or(|(latest, _)| *latest != connection) {
+                return Err(Broken::Peer("the caller has started again since it made this connection".into()));
+            }
+            match packet {
+                Packet::Raft(message) => {
+                    state.machine.receive(from, message).map_err(|cause| Broken::Peer(cause.to_string()))?
+                }
+                Packet::Progress { synced, applied } => state.machine.note_progress(from, synced, applied),
+                Packet::Starts(_) => {}
+            }
+            Ok(())
+        })
+    }
+}

@@ -1,0 +1,113 @@
+//! Changing the members, or the leader. Each request takes the next step that it can, and says whether there is
+//! more to do. So it keeps no state, and whoever asks can go on with the next leader.
+//!
+//! A new member is a learner until it has caught up. No step is taken that would leave less than a quorum in contact.
+
+use raft::StateRole;
+use raft::eraftpb::{ConfChange, ConfChangeType};
+
+use super::Machine;
+use crate::members::{Member, Members, VoterId};
+use crate::message::{Change, Outcome};
+
+const MEMBERS_MAX: usize = 7;
+/// How far behind a voter may be, and still count as caught up.
+const CAUGHT_UP_BYTES: u64 = 64 << 20;
+
+impl Machine {
+    /// `own_address` is where a voter that has been alone is to be reached from now on.
+    pub fn change(&mut self, change: &Change, own_address: &str) -> Outcome {
+        if self.leadership().is_none() {
+            return Outcome::Blocked("there is no leader".into());
+        }
+        if !self.takes_proposals() || self.next_members.is_some() || *self.newest_members() != self.members {
+            return Outcome::Working;
+        }
+        let (Change::Add(address) | Change::Remove(address) | Change::Lead(address)) = change;
+        let (members, me) = (&self.members, self.me);
+        match (change, members.at(address).cloned()) {
+            (Change::Add(_), None) if members.0.len() >= MEMBERS_MAX => {
+                Outcome::Refused(format!("a group has at most {MEMBERS_MAX} members; remove one first"))
+            }
+            (Change::Add(_), None) => {
+                let id = VoterId::from_random(self.settings.random.next_u64());
+                let mut next = members.with(Member { id, address: address.clone(), is_learner: true });
+                if members.0.len() == 1 {
+                    next = next.with(Member { id: me, address: own_address.to_owned(), is_learner: false });
+                }
+                self.propose_members(next)
+            }
+            (Change::Add(_), Some(member)) if !member.is_learner => Outcome::Done,
+            (Change::Add(_), Some(learner)) if !self.is_caught_up(learner.id) => Outcome::Working,
+            (Change::Add(_), Some(learner)) => self.propose_members(members.with(Member { is_learner: false, ..learner })),
+
+            (Change::Remove(_), None) => Outcome::Done,
+            (Change::Remove(_), Some(member)) if member.id != me => self.propose_members(members.without(member.id)),
+            (Change::Remove(_), Some(_)) if self.is_sole_voter() => {
+                Outcome::Refused("it is the only voter; add another first".into())
+            }
+            (Change::Remove(_), Some(_)) => self.hand_over(),
+
+            (Change::Lead(_), Some(member)) if member.id == me => Outcome::Done,
+            (Change::Lead(_), Some(member)) if !member.is_learner => self.hand_over_to(member.id),
+            (Change::Lead(_), _) => Outcome::Refused(format!("{address} is not a voter; see `freshet voters list`")),
+        }
+    }
+
+    /// To the voter whose store is furthest.
+    pub fn hand_over(&mut self) -> Outcome {
+        let others = self.members.voters().filter(|voter| self.is_caught_up(voter.id));
+        match others.max_by_key(|voter| self.contact(voter.id).map(|contact| contact.applied)) {
+            Some(best) if self.is_leader() => self.hand_over_to(best.id),
+            _ => Outcome::Blocked("no other voter has caught up".into()),
+        }
+    }
+
+    fn hand_over_to(&mut self, voter: VoterId) -> Outcome {
+        if !self.is_caught_up(voter) {
+            return Outcome::Blocked("that voter has not caught up; see `freshet status`".into());
+        }
+        self.give_up_lease();
+        self.raft.transfer_leader(voter.0);
+        self.advance();
+        Outcome::Working
+    }
+
+    fn is_caught_up(&self, voter: VoterId) -> bool {
+        let is_replicating = |it: &raft::Progress| it.state == raft::ProgressState::Replicate;
+        self.raft.raft.prs().get(voter.0).is_some_and(is_replicating)
+            && self.contact(voter).is_some_and(|contact| self.committed().lsn - contact.applied <= CAUGHT_UP_BYTES)
+    }
+
+    fn propose_members(&mut self, next: Members) -> Outcome {
+        let in_contact = next.voters().filter(|voter| voter.id == self.me || self.contact(voter.id).is_some());
+        if in_contact.count() < next.quorum() {
+            return Outcome::Blocked("too few of the voters would be in contact; remove one that is lost first".into());
+        }
+        self.next_members = Some(next);
+        Outcome::Working
+    }
+
+    /// Tells Raft of each change that is committed, one member at a time.
+    pub(super) fn apply_members(&mut self) {
+        let outline = &self.storage().control.outline;
+        if *outline.members_at(self.raft.raft.raft_log.committed) == self.members {
+            return;
+        }
+        let committed = outline.members_at(self.raft.raft.raft_log.committed).clone();
+        let before = std::mem::replace(&mut self.members, committed.clone());
+        let kind = |it: &Member| if it.is_learner { ConfChangeType::AddLearnerNode } else { ConfChangeType::AddNode };
+        let added = committed.0.iter().map(|member| (kind(member), member.id));
+        let removed = before.0.iter().filter(|old| committed.get(old.id).is_none());
+        for (change_type, id) in added.chain(removed.map(|old| (ConfChangeType::RemoveNode, old.id))) {
+            let change = ConfChange { change_type, node_id: id.0, ..Default::default() };
+            self.raft.apply_conf_change(&change).expect("a voter remains, since additions come first");
+        }
+        // A lone voter's lease had no end, and a candidate's votes were counted among other members.
+        self.give_up_lease();
+        self.reads.ask_again();
+        if matches!(self.raft.raft.state, StateRole::PreCandidate | StateRole::Candidate) {
+            self.step_down();
+        }
+    }
+}
