@@ -58,7 +58,10 @@ impl Summary {
     /// Why the voter that holds `other` cannot be in a group with this one.
     pub fn conflict_with(&self, other: &Summary) -> Option<String> {
         if self.database != other.database {
-            Some(format!("it holds database {}, not {}; correct the address, or empty it", other.database, self.database))
+            Some(format!(
+                "it holds database {}, not {}; correct the address, or empty it",
+                other.database, self.database
+            ))
         } else if self.outline.contradicts(&other.outline, self.committed.min(other.committed)) {
             Some("it has another history, as after a restore; empty whichever of the two is not to be kept".into())
         } else {
@@ -81,7 +84,10 @@ pub enum Packet {
     Raft(RaftMessage),
     Starts(Vec<Start>),
     /// How far the sender's WAL is synced, and its store has applied it.
-    Progress { synced: Lsn, applied: Lsn },
+    Progress {
+        synced: Lsn,
+        applied: Lsn,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -17,21 +17,23 @@ use crate::entry::{Entry, Point};
 use crate::members::{Member, Members, VoterId};
 use crate::outline::Outline;
 
-const CONTROL: &str = "voter";
-
 /// Where a new WAL starts. All before it is committed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Base {
     pub database: DatabaseId,
     pub(crate) point: Point,
     pub(crate) outline: Outline,
+    /// A founder that is alone may never be reached at its address, so it must know itself by its disk.
+    #[serde(skip)]
+    pub(crate) founder: Option<VoterId>,
 }
 
 impl Base {
     /// Of a new history, whose voters are at these addresses.
     pub fn new(env: &Env, database: DatabaseId, lsn: Lsn, addresses: &[String]) -> Base {
         let outline = Outline::new(env.random.next_u64(), new_members(env, addresses));
-        Base { database, point: Point { term: 1, index: 1, lsn }, outline }
+        let founder = outline.members_at(1).sole_voter();
+        Base { database, point: Point { term: 1, index: 1, lsn }, outline, founder }
     }
 
     pub fn lsn(&self) -> Lsn {
@@ -83,6 +85,16 @@ impl Wal {
         data.join(if generation == 0 { name.to_owned() } else { format!("{name}-{generation}") })
     }
 
+    pub fn control_path(data: &Path) -> PathBuf {
+        data.join("voter")
+    }
+
+    /// Their addresses, if the control file can be read.
+    pub fn voters(env: &Env, data: &Path) -> Vec<String> {
+        let Ok(Some(Control { outline, .. })) = control::read(env, &Wal::control_path(data)) else { return Vec::new() };
+        outline.members_at(u64::MAX).voters().map(|voter| voter.address.clone()).collect()
+    }
+
     /// Makes `generation` the directory's own, so its store must be whole already. The vote of an `earlier` one is kept.
     pub fn create(
         env: &Env,
@@ -92,26 +104,25 @@ impl Wal {
         options: LogOptions,
         earlier: Option<&Wal>,
     ) -> Result<(), Fault> {
-        let Base { database, point, outline } = base;
+        let Base { database, point, outline, founder } = base;
         Log::create(env, &Wal::part(data, "wal", generation), point.lsn, options)?;
         let (me, term, vote, floor) = match earlier.map(|wal| &wal.opened.control) {
             Some(it) if it.term >= point.term => (it.me, it.term, it.vote, it.floor),
             Some(it) => (it.me, point.term, Some(VoterId::UNKNOWN), it.floor),
             None => (None, point.term, Some(VoterId::UNKNOWN), Point::default()),
         };
-        // A founder that is alone may never be reached at its address, so it must know itself by its disk.
-        let me = me.or(outline.members_at(point.index).sole_voter().filter(|_| generation == 0));
+        let me = me.or(founder);
         let control = Control { database, generation, me, term, vote, floor, base: point, outline };
-        control::write(env, &data.join(CONTROL), &control)
+        control::write(env, &Wal::control_path(data), &control)
     }
 
     /// `None` if the directory is not a voter's.
     pub fn open(env: &Env, data: &Path, options: LogOptions) -> Result<Option<Wal>, Fault> {
-        let control_path = data.join(CONTROL);
+        let control_path = Wal::control_path(data);
         let Some(mut control) = control::read::<Control>(env, &control_path)? else { return Ok(None) };
         let dir = Wal::part(data, "wal", control.generation);
         if env.disk.list(&dir).is_err_and(|error| error.kind() == std::io::ErrorKind::NotFound) {
-            return Err(Fault::damaged(&dir, 0)(Malformed("the directory is missing")));
+            return Err(Fault::damaged(&dir, 0)(Malformed("it is missing")));
         }
         let log = Log::open(env, &dir, options)?;
         let (trimmed, committed, tail) = read_ends(&log.handle(), &control)?;
@@ -136,6 +147,13 @@ impl Wal {
     /// Its end may not be committed.
     pub fn log(&self) -> LogHandle {
         self.log.handle()
+    }
+
+    /// If so, a WAL that began there would lack entries that this voter may have acknowledged.
+    pub fn holds(&self, base: &Base) -> bool {
+        let Contents { control, committed, tail, .. } = &self.opened;
+        let is_in_tail = tail.iter().any(|entry| entry.point() == base.point);
+        control.database == base.database && (base.point.index <= committed.index || is_in_tail)
     }
 
     /// Whether no other voter has a copy.

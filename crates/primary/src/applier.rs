@@ -10,16 +10,15 @@ use tokio::sync::mpsc;
 
 use crate::node::{Node, Running};
 
-/// Their bytes are bounded by [`Budget::backlog_bytes`](crate::budget::Budget::backlog_bytes).
-pub const GROUPS_QUEUED_MAX: usize = 1024;
+const GROUPS_AT_ONCE_MAX: usize = 1024;
 /// Fewer commits than this are not worth handing to another thread.
-const COMMITS_SHARED_MIN: usize = 32;
+pub const COMMITS_SHARED_MIN: usize = 32;
 
-pub async fn apply_groups(node: Running, mut synced: mpsc::Receiver<Vec<Located>>) -> Result<(), Fault> {
+pub async fn apply_groups(node: Running, mut proposed: mpsc::UnboundedReceiver<Vec<Located>>) -> Result<(), Fault> {
     let (pool, _workers) = WorkerPool::start(&node.env, "applier-worker", Priority::Normal);
     let mut groups = Vec::new();
     let end_of = |group: &Vec<Located>| group.last().expect("no group is empty").end();
-    while !groups.is_empty() || synced.recv_many(&mut groups, GROUPS_QUEUED_MAX).await > 0 {
+    while !groups.is_empty() || proposed.recv_many(&mut groups, GROUPS_AT_ONCE_MAX).await > 0 {
         node.durable.reached(end_of(&groups[0])).await?;
         let durable = groups.partition_point(|group| end_of(group) <= node.durable.get());
         let records: Vec<_> = groups.drain(..durable).flatten().collect();
@@ -34,27 +33,21 @@ pub async fn apply_groups(node: Running, mut synced: mpsc::Receiver<Vec<Located>
     Ok(())
 }
 
-/// Tells the lockers what the store now holds, and the recycler what is durable.
+/// Tells the lockers what the store now holds.
 fn free_applied(node: &Node, records: &[Located]) {
     for located in records {
         match &located.record {
             Record::Cut { xid, .. } => node.large.note_cut(*xid, located.end()),
             Record::StreamCommit { xid, .. } | Record::StreamAbort { xid } => node.large.note_end(*xid, located.end()),
-            Record::Running { .. } => node.copies.note_durable_running(located.start),
             _ => {}
         }
     }
 }
 
-/// Does what each record asks, except `Changes`. Every run before a transaction's `Cut` or
-/// `StreamCommit` must be staged already.
-pub fn apply_to_store(store: &Store, records: &[Located]) -> Result<(), Fault> {
-    store.apply(&apply_large(store, records)?)
-}
-
-/// Applies the records of large transactions, and returns the small commits, which need no order.
-fn apply_large(store: &Store, records: &[Located]) -> Result<Vec<(Lsn, Bytes)>, Fault> {
-    let mut commits = Vec::with_capacity(records.len());
+/// Applies the records of large transactions, except `Changes`, and returns the small commits, which need no order.
+/// Every run before a transaction's `Cut` or `StreamCommit` must be staged already.
+pub fn apply_large(store: &Store, records: &[Located]) -> Result<Vec<(Lsn, Bytes)>, Fault> {
+    let mut commits = Vec::new();
     for located in records {
         match located.record {
             Record::Commit { ref changes } => commits.push((located.start, changes.clone())),

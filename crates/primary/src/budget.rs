@@ -34,6 +34,11 @@ pub fn recent_bytes(options: &PrimaryOptions) -> usize {
     options.memory_bytes as usize / 12
 }
 
+/// Of committed entries that stay in memory for other voters.
+pub fn entry_cache_bytes(options: &PrimaryOptions) -> usize {
+    (options.memory_bytes / 64).min(options.log.segment_bytes / 4) as usize
+}
+
 pub struct Budget {
     pub large_bytes: usize,
     /// How far the end of the WAL may be ahead of the applier before commits wait.

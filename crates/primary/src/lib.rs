@@ -1,12 +1,13 @@
-//! The primary: transactions, locks and the write-ahead log, over the store that replicas use too.
+//! The primary: transactions, locks and the write-ahead log, over the store that replicas use too. It is one, three or
+//! five [`Voter`]s, of which the leader runs a [`Primary`] and the others [replay](replay) what that logs.
 //!
 //! ```text
-//! small:  session ─ Commit ─────────────→ WAL ─ sync ─→ applier ─→ store, snapshot moves
-//! large:  session ─ batch ─→ stager: pack ─→ WAL ─ sync ─→ applier ─→ stager: stage ─→ store
+//! small:  session ─ Commit ─────────────→ WAL ─ quorum ─→ applier ─→ store, snapshot moves
+//! large:  session ─ batch ─→ stager: pack ─→ WAL ─ quorum ─→ applier ─→ stager: stage ─→ store
 //! ```
 //!
-//! Invariant: `store's files <= applied <= durable <= synced <= end of the WAL`, where *durable* means on
-//! one disk or on [two](copies). Nothing reaches the store or a client before the WAL that it rests on is
+//! Invariant: `store's files <= applied <= durable <= end of the WAL`, where *durable* means that a majority of the
+//! voters has synced it. Nothing reaches the store or a client before the WAL that it rests on is
 //! durable. Locks do not wait for that: a small commit frees them once it has its place in the log, and
 //! leaves its rows in the [overlay](locks::rows) for the next locker, whose replies are held back instead.
 
@@ -15,63 +16,69 @@
 mod applier;
 mod budget;
 mod catalog;
-mod copies;
+mod directory;
 mod footprints;
 mod key_changes;
 mod large;
 mod locks;
 mod node;
 mod pace;
-mod peers;
 mod permits;
-mod recovery;
+mod proposer;
+mod replay;
 mod row_id;
 mod stager;
 mod staging_job;
 mod status;
 mod transaction;
+mod voter;
 mod wal;
 mod watermark;
 mod write_set;
 
-use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+pub use directory::Directory;
+use freshet_consensus::{Group, Leadership, Participation};
 use freshet_env::{Env, Priority, Task};
-use freshet_log::{Log, LogHandle, LogOptions};
-use freshet_net::peer::Incarnation;
-use freshet_store::{EngineKind, Handover, Store};
+use freshet_log::{LogHandle, LogOptions};
+use freshet_net::peer::Service;
+use freshet_store::{EngineKind, Store};
 use freshet_types::database::{Database, Isolation, Transaction};
-use freshet_types::{DatabaseId, Epoch, Fault, Lsn, SqlError, SqlResult, SqlState};
-pub use pace::DecoderLink;
+use freshet_types::{DatabaseId, Fault, Lsn, SqlResult};
+use futures::future::BoxFuture;
+pub use pace::PacedLink;
 use parking_lot::Mutex;
-pub use recovery::Recovered;
 use tokio::sync::mpsc;
+pub use voter::Voter;
 
 use crate::node::Node;
+use crate::proposer::GroupCommit;
 use crate::transaction::OpenTransaction;
 
-/// How long a primary that is stopping waits for a decoder to confirm its last commits.
-const PARTING_WAIT: Duration = Duration::from_secs(1);
-
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct PrimaryOptions {
     pub data: PathBuf,
-    /// Make a new database if `data` holds none.
+    /// Make a new database if every voter is empty.
     pub init: bool,
-    /// A commit is durable only once a decoder has confirmed it too.
-    pub two_copies: bool,
+    /// Where to find the group, this voter included. With none it is alone, or finds the others by its log.
+    pub voters: Vec<String>,
+    /// The operator's word that the disk is the one that this voter last ran on.
+    pub trust_disk: bool,
+    pub election_timeout: Duration,
     /// For the store and for transactions' changes together.
     pub memory_bytes: u64,
-    /// The WAL is trimmed to this size, unless recovery or a second copy would need more.
+    /// The WAL is trimmed to this size, unless replay or another voter's base backup needs more.
     pub retain_bytes: u64,
     pub engine: EngineKind,
     /// A transaction with this many bytes of changes is large, and is logged in runs of this size.
     pub large_bytes: u64,
     pub log: LogOptions,
+    /// Answers [`Request::StatusReports`](freshet_net::peer::Request::StatusReports).
+    pub gossip: Option<Arc<dyn Service>>,
 }
 
 impl PrimaryOptions {
@@ -79,91 +86,96 @@ impl PrimaryOptions {
         PrimaryOptions {
             data: data.into(),
             init: false,
-            two_copies: false,
+            voters: Vec::new(),
+            trust_disk: false,
+            election_timeout: Duration::from_secs(1),
             memory_bytes: 768 << 20,
             retain_bytes: 4 << 30,
             engine: EngineKind::Rocks,
             large_bytes: 256 << 10,
             log: LogOptions::default(),
+            gossip: None,
         }
     }
 }
 
-/// A running primary. Its tasks end when the last clone is dropped.
+/// Takes writes, for one term.
 #[derive(Clone)]
 pub struct Primary {
     node: Arc<Node>,
     tasks: Arc<Mutex<Vec<Task>>>,
+    /// If it was started by itself. That voter ends when the last clone is dropped.
+    own_voter: Arc<Mutex<Option<Voter>>>,
 }
 
 impl Primary {
-    /// A primary that stands alone, and asks no decoder. Returns once the database is recovered.
+    /// Starts a lone voter that no other node can reach. Returns once the database is recovered.
     pub async fn start(env: &Env, options: PrimaryOptions) -> Result<Primary, Fault> {
-        let recovered = Recovered::open(env, &options).await?.map_or_else(|| Recovered::create(env, &options), Ok)?;
-        let epoch = Epoch::after(recovered.position());
-        recovered.begin(options, epoch)
+        let (voter, primary) = Voter::start_alone(env, options).await?;
+        Ok(Primary { own_voter: Arc::new(Mutex::new(Some(voter))), ..primary })
     }
 
-    fn run(env: &Env, options: PrimaryOptions, epoch: Epoch, log: Log, handover: Handover) -> Result<Primary, Fault> {
-        // What an earlier run left is only wasted space, so failing to remove it is no reason to stop.
-        let _ = env.disk.remove_dir(&options.data.join(peers::BASE_BACKUPS));
-        let (to_stage, jobs) = mpsc::unbounded_channel();
-        let node = Arc::new(Node::new(env, options, epoch, log.handle(), handover, to_stage)?);
-        let (synced, to_apply) = mpsc::channel(applier::GROUPS_QUEUED_MAX);
-        let watched = node.store.clone();
-        let tasks = vec![
-            env.spawn("wal", Priority::Normal, wal::write_groups(node.running(), log, synced)),
-            env.spawn("applier", Priority::Normal, applier::apply_groups(node.running(), to_apply)),
-            env.spawn("stager", Priority::Normal, stager::stage_batches(node.running(), jobs)),
-            env.spawn("wal-recycler", Priority::Bulk, wal::recycle(node.running())),
-            env.spawn("store-watch", Priority::Normal, async move { Err(watched.damaged().await) }),
-        ];
-        Ok(Primary { node, tasks: Arc::new(Mutex::new(tasks)) })
-    }
-
-    /// Refuses new commits, finishes those in the log, and flushes the store so that the next start
-    /// has nothing to replay. Open transactions are lost.
-    pub async fn stop(&self) -> Result<(), Fault> {
-        let (node, end) = (&self.node, self.node.wal.close());
-        if !node.options.two_copies || tokio::time::timeout(PARTING_WAIT, node.durable.reached(end)).await.is_ok() {
-            node.applied.reached(end).await?;
+    /// Stops the voter that [`Primary::start`] started.
+    pub async fn stop(&self) {
+        let voter = self.own_voter.lock().take();
+        if let Some(voter) = voter {
+            voter.stop().await;
         }
-        self.stop_tasks().await;
-        self.node.store.flush().or_else(Fault::unless_full_disk)
     }
 
-    /// Stops at once. Returns the store, and the stretch of the log that never became durable.
-    pub async fn resign(&self) -> (Handover, Range<Lsn>) {
-        self.stop_tasks().await;
-        let node = &self.node;
-        let handover = Handover { database: node.database, dir: node.store_dir.clone(), store: node.store.clone() };
-        (handover, node.durable.get().max(node.epoch.first())..node.wal.close())
+    /// The store must have applied the whole log.
+    fn lead(
+        env: &Env,
+        options: &PrimaryOptions,
+        database: DatabaseId,
+        store: &Store,
+        group: &Group,
+        part: &Participation,
+        leadership: &Leadership,
+    ) -> Result<Primary, Fault> {
+        let ((to_stage, jobs), (to_apply, groups)) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+        let node = Arc::new(Node::new(env, options, database, store.clone(), part, leadership, to_stage)?);
+        part.lead(leadership.term, Arc::new(GroupCommit::new(node.clone(), to_apply)));
+        // The voter may be able to mend a fault, and halts the node if it is not.
+        let spawn = |name, work: BoxFuture<'static, Result<(), Fault>>| {
+            let group = group.clone();
+            env.spawn(name, Priority::Normal, async move {
+                match work.await {
+                    Ok(()) | Err(Fault::Stopping) => {}
+                    Err(fault) => group.fail(fault),
+                }
+                Ok(())
+            })
+        };
+        let tasks = vec![
+            spawn("heartbeat", Box::pin(proposer::log_heartbeats(node.running()))),
+            spawn("applier", Box::pin(applier::apply_groups(node.running(), groups))),
+            spawn("stager", Box::pin(stager::stage_batches(node.running(), jobs))),
+        ];
+        Ok(Primary { node, tasks: Arc::new(Mutex::new(tasks)), own_voter: Arc::default() })
     }
 
-    /// Returns once it has stopped or resigned.
-    pub async fn halted(&self) {
-        self.node.halted.cancelled().await;
+    /// Refuses new commits, and waits for those in the log.
+    async fn finish_commits(&self) {
+        let _ = self.node.applied.reached(self.node.wal.close()).await;
     }
 
     async fn stop_tasks(&self) {
-        let tasks = std::mem::take(&mut *self.tasks.lock());
-        for task in tasks {
+        self.node.halt();
+        loop {
+            // One at a time, so that a call which is cancelled leaves the rest to the next.
+            let Some(task) = self.tasks.lock().pop() else { return };
             task.stop().await;
         }
     }
 
-    /// These decoders hold the epoch's fence, so their confirmations count.
-    pub fn count_as_copies(&self, decoders: Vec<Incarnation>) {
-        self.node.copies.count(decoders);
+    /// Where replay must take over, once the tasks have stopped.
+    fn replay_from(&self) -> Lsn {
+        self.node.wal.replay_from(self.node.store.applied())
     }
 
-    /// The end of its log, beyond which no follower of this history can be.
-    pub fn logged(&self) -> Lsn {
-        self.node.wal.end()
-    }
-
-    pub fn epoch(&self) -> Epoch {
-        self.node.epoch
+    pub fn term(&self) -> u64 {
+        self.node.term
     }
 
     pub fn database(&self) -> DatabaseId {
@@ -174,26 +186,25 @@ impl Primary {
         &self.node.store
     }
 
-    /// Its end may not be synced yet.
+    /// Its end may not be committed yet.
     pub fn wal(&self) -> LogHandle {
         self.node.log.clone()
     }
 
-    pub fn decoder_link(&self) -> DecoderLink {
-        self.node.pace.link()
+    pub fn decoder_link(&self) -> PacedLink {
+        self.node.decoders.link()
+    }
+
+    /// Leaves positions unused, so that a simulated log can be gigabytes long.
+    pub fn skip_positions(&self, bytes: u64) {
+        self.node.wal.skip(bytes, self.node.env.clock.now());
     }
 }
 
 #[async_trait]
 impl Database for Primary {
     fn begin(&self, isolation: Isolation) -> SqlResult<Box<dyn Transaction>> {
-        if self.node.durable.is_closed() {
-            return Err(Fault::Stopping.into());
-        }
-        if !self.node.is_established() {
-            return Err(SqlError::new(SqlState::CANNOT_CONNECT_NOW, "the primary is waiting for a decoder")
-                .with_hint("Try again shortly. `freshet status` shows its progress."));
-        }
+        self.node.check_running()?;
         Ok(Box::new(OpenTransaction::new(self.node.clone(), isolation)))
     }
 
@@ -209,14 +220,11 @@ impl Database for Primary {
         Ok(self.node.durable.reached(lsn).await?)
     }
 
-    async fn await_fresh(&self, bound: Duration) -> SqlResult<()> {
-        if self.node.copies.sole_at.lock().is_some_and(|at| at.elapsed() <= bound) {
-            return Ok(());
-        }
-        self.confirm().await.map(drop).map_err(|why| {
-            SqlError::new(SqlState::CANNOT_CONNECT_NOW, "this primary may be staler than max_staleness allows")
-                .with_detail(format!("Another node may have been promoted: {why}."))
-                .with_hint("Try again shortly, or use another node. `freshet status` shows which is the primary.")
-        })
+    async fn await_fresh(&self, _: Duration) -> SqlResult<()> {
+        Ok(self.node.await_lease().await?)
+    }
+
+    async fn ended(&self) {
+        self.node.halted.cancelled().await;
     }
 }

@@ -1,21 +1,21 @@
 //! What the sessions and tasks of one primary share.
 
 use std::ops::Deref;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
+use freshet_consensus::{Leadership, Lease, Participation};
 use freshet_env::Env;
 use freshet_log::LogHandle;
-use freshet_store::{Handover, Store};
-use freshet_types::{DatabaseId, Epoch, Fault, Lsn};
-use tokio::sync::{mpsc, watch};
+use freshet_store::Store;
+use freshet_types::{DatabaseId, Fault, Lsn};
+use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
 use crate::PrimaryOptions;
 use crate::budget::{self, Budget};
 use crate::catalog::Catalog;
-use crate::copies::Copies;
 use crate::footprints::Stamps;
 use crate::key_changes::KeyChanges;
 use crate::large::LargeTransactions;
@@ -23,25 +23,27 @@ use crate::locks::deadlock::{DeadlockDetector, WaitsFor};
 use crate::locks::rows::Overlay;
 use crate::locks::tables::TableLocks;
 use crate::locks::{Locker, LockerId};
-use crate::pace::Pace;
+use crate::pace::{Pace, PacedLink};
 use crate::staging_job::StagingJob;
 use crate::wal::Wal;
 use crate::watermark::Watermark;
 
+/// How far large transactions may be ahead of the fastest decoder,
+const DECODER_LEAD_BYTES: u64 = 16 << 20;
+/// and of the store of the follower that would take over.
+const SUCCESSOR_LEAD_BYTES: u64 = 64 << 20;
+const LEASE_POLL: Duration = Duration::from_millis(1);
+
 pub struct Node {
     pub env: Env,
-    pub options: PrimaryOptions,
     pub database: DatabaseId,
-    pub epoch: Epoch,
+    pub term: u64,
+    pub lease: Arc<Lease>,
 
     pub wal: Wal,
     pub log: LogHandle,
-    /// The end of what is synced on this disk.
-    pub synced: watch::Sender<Lsn>,
-    /// With two copies it is zero until a decoder has confirmed something, and trails `synced`.
+    /// What a majority has synced in this term. It stays where it is once the term is over.
     pub durable: Watermark,
-    pub copies: Copies,
-    pub store_dir: PathBuf,
     pub store: Store,
     /// Every record through here has had its effect on the store, except that runs are staged later.
     pub applied: Watermark,
@@ -57,10 +59,13 @@ pub struct Node {
     /// Bounded by [`Budget::admit`].
     pub to_stage: mpsc::UnboundedSender<StagingJob>,
     pub budget: Budget,
-    pub pace: Pace,
+    pub decoders: Pace,
+    pub followers: Pace,
+    /// The one link of `followers`.
+    pub successor: PacedLink,
 
     pub halted: CancellationToken,
-    /// The end of the WAL after recovery, which no other start shares.
+    /// The end of the term's first record, which no other term shares.
     started_at: Lsn,
     hidden_keys: AtomicU64,
     lockers: AtomicU64,
@@ -70,24 +75,23 @@ impl Node {
     /// The store must have applied the whole log.
     pub fn new(
         env: &Env,
-        options: PrimaryOptions,
-        epoch: Epoch,
-        log: LogHandle,
-        Handover { database, dir: store_dir, store }: Handover,
+        options: &PrimaryOptions,
+        database: DatabaseId,
+        store: Store,
+        part: &Participation,
+        leadership: &Leadership,
         to_stage: mpsc::UnboundedSender<StagingJob>,
     ) -> Result<Node, Fault> {
-        let end = log.end();
+        let (end, followers) = (leadership.start, Pace::new(SUCCESSOR_LEAD_BYTES));
         Ok(Node {
             env: env.clone(),
             database,
-            epoch,
-            store_dir,
-            wal: Wal::new(end),
-            log,
-            synced: watch::Sender::new(end),
-            durable: Watermark::new(if options.two_copies { Lsn::ZERO } else { end }),
-            copies: Copies::default(),
-            overlay: Overlay::new(budget::recent_bytes(&options)),
+            term: leadership.term,
+            lease: leadership.lease.clone(),
+            wal: Wal::new(end, part.has_work()),
+            log: part.log().clone(),
+            durable: Watermark::new(end),
+            overlay: Overlay::new(budget::recent_bytes(options)),
             applied: Watermark::new(end),
             stamps: Stamps::default(),
             table_locks: TableLocks::new(),
@@ -97,9 +101,10 @@ impl Node {
             store,
             large: LargeTransactions::default(),
             to_stage,
-            budget: Budget::new(&options),
-            options,
-            pace: Pace::default(),
+            budget: Budget::new(options),
+            decoders: Pace::new(DECODER_LEAD_BYTES),
+            successor: followers.link(),
+            followers,
             halted: CancellationToken::new(),
             started_at: end,
             hidden_keys: AtomicU64::new(0),
@@ -107,12 +112,24 @@ impl Node {
         })
     }
 
-    /// Until its epoch's first record is durable, the store may show what the next primary will not have.
-    pub fn is_established(&self) -> bool {
-        self.durable.get() >= self.started_at
+    /// Waits until no other voter can be the leader, so that what the store shows is the latest.
+    pub async fn await_lease(&self) -> Result<(), Fault> {
+        while !self.lease.holds() {
+            self.check_running()?;
+            tokio::time::sleep(LEASE_POLL).await;
+        }
+        Ok(())
     }
 
-    /// For whoever reads the store. Once the tasks have ended, it may have passed to a replica.
+    /// Fails everything that waits, now or later.
+    pub fn halt(&self) {
+        self.wal.close();
+        self.durable.close();
+        self.applied.close();
+        self.halted.cancel();
+    }
+
+    /// For whoever reads the store. Once the tasks have ended, it has passed to replay.
     pub fn check_running(&self) -> Result<(), Fault> {
         if self.applied.is_closed() { Err(Fault::Stopping) } else { Ok(()) }
     }
@@ -154,9 +171,6 @@ impl Deref for Running {
 
 impl Drop for Running {
     fn drop(&mut self) {
-        self.wal.close();
-        self.durable.close();
-        self.applied.close();
-        self.halted.cancel();
+        self.halt();
     }
 }

@@ -1,6 +1,6 @@
-//! The link to a decoder is the one place where small commits queue behind runs. So large
-//! transactions may be only a little ahead of the fastest decoder that is alive; with none alive,
-//! nothing holds them.
+//! Holds large transactions to a little ahead of the fastest of some readers that is alive. With none alive, nothing
+//! holds them. The link to a decoder is the one place where small commits queue behind runs; and a follower whose
+//! store is far behind would be slow to take over.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,27 +13,30 @@ use tokio::time::{Instant, timeout};
 
 use crate::wal::Wal;
 
-const LEAD_BYTES_MAX: u64 = 16 << 20;
-/// A decoder that has been silent for this long is not waited for.
+/// A reader that has been silent for this long is not waited for.
 const SILENCE_MAX: Duration = Duration::from_secs(1);
 const SILENCE_CHECK_PERIOD: Duration = Duration::from_millis(100);
 
-#[derive(Clone, Default)]
 pub struct Pace(Arc<Links>);
 
 #[derive(Default)]
 struct Links {
+    lead_bytes_max: u64,
     /// Each link's last report.
     reports: Mutex<BTreeMap<u64, Option<(Lsn, Instant)>>>,
     changed: Notify,
 }
 
 impl Pace {
-    pub fn link(&self) -> DecoderLink {
+    pub fn new(lead_bytes_max: u64) -> Pace {
+        Pace(Arc::new(Links { lead_bytes_max, ..Links::default() }))
+    }
+
+    pub fn link(&self) -> PacedLink {
         let mut reports = self.0.reports.lock();
         let id = reports.last_key_value().map_or(0, |(last, _)| last + 1);
         reports.insert(id, None);
-        DecoderLink { links: self.0.clone(), id }
+        PacedLink { links: self.0.clone(), id }
     }
 
     pub fn links(&self) -> u64 {
@@ -43,7 +46,7 @@ impl Pace {
     pub fn is_holding(&self, wal_end: Lsn) -> bool {
         let reports = self.0.reports.lock();
         let live = reports.values().flatten().filter(|(_, at)| at.elapsed() < SILENCE_MAX);
-        live.map(|&(received, _)| received).max().is_some_and(|fastest| wal_end - fastest > LEAD_BYTES_MAX)
+        live.map(|&(received, _)| received).max().is_some_and(|fastest| wal_end - fastest > self.0.lead_bytes_max)
     }
 
     pub async fn admit(&self, wal: &Wal) {
@@ -57,21 +60,21 @@ impl Pace {
     }
 }
 
-/// One decoder's connection. Dropping it says that the decoder is gone.
-pub struct DecoderLink {
+/// One reader. Dropping it says that the reader is gone.
+pub struct PacedLink {
     links: Arc<Links>,
     id: u64,
 }
 
-impl DecoderLink {
-    /// The decoder has just said that it has read through `lsn`.
+impl PacedLink {
+    /// The reader has just said that it has read through `lsn`.
     pub fn received(&self, lsn: Lsn) {
         self.links.reports.lock().insert(self.id, Some((lsn, Instant::now())));
         self.links.changed.notify_waiters();
     }
 }
 
-impl Drop for DecoderLink {
+impl Drop for PacedLink {
     fn drop(&mut self) {
         self.links.reports.lock().remove(&self.id);
         self.links.changed.notify_waiters();

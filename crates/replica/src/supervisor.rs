@@ -145,7 +145,7 @@ impl Attempt {
         tokio::select! {
             biased;
             () = stream.failed() => return Err(Fault::Stopping.into()),
-            copied = incoming.copy(&node.env, &into, count) => copied?,
+            copied = incoming.copy(&node.env, &into, count) => drop(copied?),
         }
         let store = if is_empty {
             node.directory.create_store(&current, point.applied)

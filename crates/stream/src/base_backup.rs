@@ -92,7 +92,11 @@ pub struct Incoming {
 
 impl Incoming {
     pub async fn request(env: &Env, address: &str, database: Option<DatabaseId>) -> Result<Incoming, Broken> {
-        let (mut link, database) = dial(env, address, database, Request::BaseBackup).await?;
+        let (link, database) = dial(env, address, database, Request::BaseBackup).await?;
+        Incoming::receive(link, database).await
+    }
+
+    pub async fn receive(mut link: Link, database: DatabaseId) -> Result<Incoming, Broken> {
         loop {
             match link.receiver.receive(2 * STALE_AFTER).await? {
                 Message::Ping => {}
@@ -105,7 +109,7 @@ impl Incoming {
     }
 
     /// Writes the files into a new directory, durably. `copied` is told each piece's size.
-    pub async fn copy(mut self, env: &Env, into: &Path, copied: impl Fn(u64)) -> Result<(), Broken> {
+    pub async fn copy(mut self, env: &Env, into: &Path, copied: impl Fn(u64)) -> Result<Link, Broken> {
         env.disk.create_dir(into).map_err(Fault::disk(into))?;
         for (name, size) in &self.manifest.files {
             let path = into.join(name);
@@ -125,7 +129,8 @@ impl Incoming {
             }
             file.sync().map_err(Fault::disk(&path))?;
         }
-        Ok(env.disk.sync_dir(into).map_err(Fault::disk(into))?)
+        env.disk.sync_dir(into).map_err(Fault::disk(into))?;
+        Ok(self.link)
     }
 }
 

@@ -99,7 +99,7 @@ impl Drop for Server {
     fn drop(&mut self) {
         self.runtime.block_on(async {
             self.front.take().expect("present until dropped").stop().await;
-            self.primary.stop().await.unwrap();
+            self.primary.stop().await;
         });
     }
 }

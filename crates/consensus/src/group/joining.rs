@@ -45,14 +45,14 @@ impl Disk {
 
 impl Group {
     /// Waits until enough other voters have answered. With `may_found`, it may find that there is no database yet.
-    pub async fn join(&self, disk: Disk, may_found: bool) -> Joined {
+    pub async fn join(&self, disk: Disk, listed: &[String], may_found: bool) -> Joined {
         let (env, options) = (&self.0.env, &self.0.options);
         let incarnation = Incarnation(env.random.next_u64());
         let hold = |disk| *self.0.stage.lock() = Stage::Joining(incarnation, disk);
         hold(disk.clone());
         let mut me = None;
         loop {
-            let obstacle = match self.ask_round(&mut me, true).await {
+            let obstacle = match self.ask_round(listed, &mut me, true).await {
                 Verdict::Admitted(admission) => {
                     self.set_obstacle(None);
                     return Joined::Member(admission);
@@ -60,9 +60,9 @@ impl Group {
                 Verdict::AllEmpty if may_found => {
                     // Of two that say so at once, at least one hears the other when it asks again.
                     hold(Disk::Founding);
-                    if self.ask_round(&mut me, true).await == Verdict::AllEmpty {
+                    if self.ask_round(listed, &mut me, true).await == Verdict::AllEmpty {
                         let alone = vec![options.listening_at.clone()];
-                        return Joined::Founder(if options.voters.is_empty() { alone } else { options.voters.clone() });
+                        return Joined::Founder(if listed.is_empty() { alone } else { listed.to_vec() });
                     }
                     hold(disk.clone());
                     "another voter is making the database".into()
@@ -96,7 +96,11 @@ impl Group {
         loop {
             sleep(self.0.options.election_timeout).await;
             let is_leaderless = driver.read(|state| state.machine.leader().is_none());
-            let verdict = if is_leaderless { Some(self.ask_round(&mut Some(me), false).await) } else { None };
+            let verdict = if is_leaderless {
+                Some(self.ask_round(&self.0.options.voters, &mut Some(me), false).await)
+            } else {
+                None
+            };
             self.set_obstacle(match verdict {
                 Some(Verdict::Admitted(admission)) if admission.me == me => {
                     driver.drive(|state| state.machine.lower_floor(admission.floor));
@@ -115,10 +119,10 @@ impl Group {
 
     /// An answer counts only if the question named our start. So if the answers show that we are another member than
     /// `me`, that is corrected, and with `must_be_named` all are asked again.
-    async fn ask_round(&self, me: &mut Option<VoterId>, must_be_named: bool) -> Verdict {
+    async fn ask_round(&self, listed: &[String], me: &mut Option<VoterId>, must_be_named: bool) -> Verdict {
         loop {
             let Ok(own) = self.report() else { return Verdict::Waiting("this voter is opening its files".into()) };
-            let (verdict, found) = self.ask_all(&own, *me).await;
+            let (verdict, found) = self.ask_all(listed, &own, *me).await;
             let was_named = std::mem::replace(me, found) == found;
             if was_named || !must_be_named || !matches!(verdict, Verdict::Admitted(_)) {
                 return verdict;
@@ -126,9 +130,9 @@ impl Group {
         }
     }
 
-    async fn ask_all(&self, own: &Report, me: Option<VoterId>) -> (Verdict, Option<VoterId>) {
+    async fn ask_all(&self, listed: &[String], own: &Report, me: Option<VoterId>) -> (Verdict, Option<VoterId>) {
         let (env, options) = (&self.0.env, &self.0.options);
-        let mut round = Round { own, listed: &options.voters, answers: BTreeMap::new() };
+        let mut round = Round { own, listed, answers: BTreeMap::new() };
         let (mut asked, mut asking) = (Vec::new(), FuturesUnordered::new());
         let ask = async |address: String| {
             let answer = match address == options.listening_at {

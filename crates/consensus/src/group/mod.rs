@@ -85,11 +85,15 @@ impl Group {
         let mut stage = stage.lock();
         let Stage::Joining(incarnation, _) = *stage else { panic!("a voter joins before it takes part") };
         let own_address = admission.address.clone().unwrap_or(options.listening_at.clone());
-        let links = Links { env: env.clone(), driver: driver.clone(), starts: starts.clone(), incarnation, own_address };
+        let links =
+            Links { env: env.clone(), driver: driver.clone(), starts: starts.clone(), incarnation, own_address };
         *stage = Stage::TakingPart(links.clone());
         drop(stage);
 
-        let writing = async move { driver.keep_writing(wal).await.or_else(|it| Ok(driver.finish(End::Failed(it)))) };
+        let writing = async move {
+            driver.keep_writing(wal).await.unwrap_or_else(|fault| driver.finish(End::Failed(fault)));
+            Ok(())
+        };
         let (ticked, mut dialers) = (links.clone(), Dialers::new());
         let ticking = async move { ticked.driver.keep_ticking(tick, || ticked.maintain(&mut dialers)).await };
         let tasks = vec![
@@ -111,7 +115,9 @@ impl Group {
         let stage = self.0.stage.lock().clone();
         match stage {
             Stage::Opening => Err(Broken::Peer("it is opening its files".into())),
-            Stage::Joining(incarnation, disk) => Ok(Report { incarnation, disk, starts: self.0.starts.lock().latest() }),
+            Stage::Joining(incarnation, disk) => {
+                Ok(Report { incarnation, disk, starts: self.0.starts.lock().latest() })
+            }
             Stage::TakingPart(links) => Ok(links.report()),
         }
     }
@@ -141,8 +147,10 @@ impl Group {
         self.links().is_ok_and(|links| links.driver.leadership.borrow().is_some())
     }
 
-    pub fn has_leader(&self) -> bool {
-        self.links().is_ok_and(|links| links.driver.read(|state| state.machine.leader().is_some()))
+    /// Whether it has heard lately from a leader other than itself.
+    pub fn is_following(&self) -> bool {
+        let is_following = |machine: &Machine| machine.leader().is_some_and(|leader| leader != machine.me);
+        self.links().is_ok_and(|links| links.driver.read(|state| is_following(&state.machine)))
     }
 
     /// Sends the start of a WAL for a voter whose store will be replayed from `replay_from` or later. We keep our own
@@ -157,7 +165,9 @@ impl Group {
             false => Some((committed.index, committed.lsn)),
         };
         let base = start.and_then(|(index, lsn)| driver.read(|state| state.machine.base(index, lsn)));
-        link.sender.send(&message::wrap(&base.ok_or_else(|| Broken::Peer("its WAL has just moved on".into()))?)).await?;
+        link.sender
+            .send(&message::wrap(&base.ok_or_else(|| Broken::Peer("its WAL has just moved on".into()))?))
+            .await?;
         Ok(pin)
     }
 
@@ -166,6 +176,25 @@ impl Group {
         let base: Base = message::receive(&mut link.receiver).await?;
         let is_sound = base.outline.covers(base.point.index) && base.point.index > 0;
         is_sound.then_some(base).ok_or_else(|| Broken::Peer("its base backup names no members".into()))
+    }
+
+    /// Trims the WAL to `retain_bytes`, but keeps what ends after `keep_after`. It keeps what a base backup will need
+    /// too, unless the disk is short of room.
+    pub fn trim(&self, retain_bytes: u64, keep_after: Lsn, is_disk_short: bool) -> Result<(), Fault> {
+        let Ok(Links { driver, .. }) = self.links() else { return Ok(()) };
+        let Driver { log, committed, .. } = &*driver;
+        let (start, mut pins) = (log.start(), self.0.pins.lock());
+        pins.retain(|pin| pin.strong_count() > 0);
+        let pinned = pins.iter().filter_map(Weak::upgrade).map(|pin| *pin).filter(|_| !is_disk_short);
+        let keep_after = pinned.fold(keep_after.min(*committed.borrow()), Lsn::min);
+        drop(pins);
+        // One committed entry stays, since the WAL is the only record of which index is where.
+        log.trim(retain_bytes, Lsn(keep_after.0.saturating_sub(1)))?;
+        if log.start() > start {
+            let first = entry_after(log, log.start())?.expect("one entry stays");
+            driver.drive(|state| state.machine.note_trimmed(first.index - 1));
+        }
+        Ok(())
     }
 
     pub fn obstacle(&self) -> Option<String> {
@@ -224,36 +253,12 @@ impl Participation {
         })
     }
 
-    pub fn is_sole_voter(&self) -> bool {
-        self.links.driver.read(|state| state.machine.is_sole_voter())
-    }
-
-    /// Trims the WAL to `retain_bytes`, but keeps what ends after `keep_after`. It keeps what a base backup will need
-    /// too, unless the disk is short of room.
-    pub fn trim(&self, retain_bytes: u64, keep_after: Lsn, is_disk_short: bool) -> Result<(), Fault> {
-        let Driver { log, committed, .. } = &*self.links.driver;
-        let (start, mut pins) = (log.start(), self.group.0.pins.lock());
-        pins.retain(|pin| pin.strong_count() > 0);
-        let pinned = pins.iter().filter_map(Weak::upgrade).map(|pin| *pin).filter(|_| !is_disk_short);
-        let keep_after = pinned.fold(keep_after.min(*committed.borrow()), Lsn::min);
-        drop(pins);
-        // One committed entry stays, since the WAL is the only record of which index is where.
-        log.trim(retain_bytes, Lsn(keep_after.0.saturating_sub(1)))?;
-        if log.start() > start {
-            let first = entry_after(log, log.start())?.expect("one entry stays");
-            self.links.driver.drive(|state| state.machine.note_trimmed(first.index - 1));
-        }
-        Ok(())
-    }
-
     /// If it leads, asks another voter to take over, and waits a little for that.
     pub async fn hand_over(&self) {
-        let driver = &self.links.driver;
-        if driver.drive(|state| state.machine.hand_over()) == Outcome::Working {
-            let is_done = |machine: &Machine| machine.leader().is_some_and(|leader| leader != machine.me);
+        if self.links.driver.drive(|state| state.machine.hand_over()) == Outcome::Working {
             let waiting = async {
                 // The election may need our vote, so it is not enough that we have stepped down.
-                while !driver.read(|state| is_done(&state.machine)) {
+                while !self.group.is_following() {
                     tokio::time::sleep(Duration::from_millis(5)).await;
                 }
             };

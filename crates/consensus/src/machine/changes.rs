@@ -39,7 +39,9 @@ impl Machine {
             }
             (Change::Add(_), Some(member)) if !member.is_learner => Outcome::Done,
             (Change::Add(_), Some(learner)) if !self.is_caught_up(learner.id) => Outcome::Working,
-            (Change::Add(_), Some(learner)) => self.propose_members(members.with(Member { is_learner: false, ..learner })),
+            (Change::Add(_), Some(learner)) => {
+                self.propose_members(members.with(Member { is_learner: false, ..learner }))
+            }
 
             (Change::Remove(_), None) => Outcome::Done,
             (Change::Remove(_), Some(member)) if member.id != me => self.propose_members(members.without(member.id)),

@@ -36,7 +36,7 @@ use crate::wal::{Base, Contents, Writes};
 pub const ELECTION_TICKS: usize = 20;
 const HEARTBEAT_TICKS: usize = 2;
 /// A follower whose store is this far behind would be slow to take over, so it lets the others stand first.
-const REPLAY_BACKLOG_BYTES: u64 = 128 << 20;
+const REPLAY_BACKLOG_BYTES: u64 = 96 << 20;
 /// A leader steps down when no quorum has answered for this long, or one write has taken this long.
 const UNCONFIRMED_TICKS_MAX: usize = ELECTION_TICKS * 13 / 10;
 const WRITE_TICKS_MAX: usize = ELECTION_TICKS * 5;
@@ -473,7 +473,7 @@ impl Machine {
         let term = control.outline.term_at(index).filter(|_| (*trimmed..=committed.index).contains(&index))?;
         let mut outline = control.outline.clone();
         outline.truncate(index);
-        Some(Base { database: control.database, point: Point { term, index, lsn }, outline })
+        Some(Base { database: control.database, point: Point { term, index, lsn }, outline, founder: None })
     }
 
     pub fn summary(&self) -> Summary {

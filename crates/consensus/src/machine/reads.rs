@@ -99,7 +99,9 @@ impl Reads {
 
     pub fn note_answers(&mut self, answers: Vec<ReadState>) {
         for ReadState { index, request_ctx } in answers {
-            let Some(&(question, at)) = self.asked.iter().find(|(it, _)| self.name(*it) == request_ctx) else { continue };
+            let Some(&(question, at)) = self.asked.iter().find(|(it, _)| self.name(*it) == request_ctx) else {
+                continue;
+            };
             self.is_in_flight &= question + 1 < self.next_question;
             self.answered.truncate(QUESTIONS_REMEMBERED_MAX - 1);
             self.answered.push_back((question, at, index));

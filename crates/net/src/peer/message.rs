@@ -43,17 +43,24 @@ pub enum Request {
     /// One [`Message::StatusReports`] each way. No role answers this: it is for the process around them.
     StatusReports,
     Partner(PartnerRequest),
+    /// From another voter, or from `freshet voters`. What follows is in [`Message::Group`]s.
+    Group {
+        is_bulk: bool,
+    },
+    /// A copy of a voter's store, after the place in its WAL from which that must be replayed.
+    VoterBaseBackup,
 }
 
 impl Request {
     /// These may be put to a node that belongs to no database yet, and are answered with no welcome.
     pub(super) fn is_call(&self) -> bool {
-        matches!(self, Request::StatusReports | Request::Partner(PartnerRequest::State))
+        matches!(self, Request::StatusReports | Request::Partner(PartnerRequest::State) | Request::Group { .. })
     }
 
     /// The answers to these may need more of a long link than one connection can use.
     pub(super) fn is_striped(&self) -> bool {
-        matches!(self, Request::Wal(_) | Request::Commits { .. } | Request::Spools { .. } | Request::BaseBackup)
+        use Request::*;
+        matches!(self, Wal(_) | Commits { .. } | Spools { .. } | BaseBackup | VoterBaseBackup | Group { is_bulk: true })
     }
 }
 
@@ -116,6 +123,8 @@ pub enum Message {
     /// Comes first on each connection of a bundle. The hello follows, on the stream that they make.
     Stripe(Stripe),
     Partner(PartnerReply),
+    /// What voters say to each other, which the crate `consensus` encodes.
+    Group(Bytes),
 }
 
 impl Message {
@@ -124,6 +133,7 @@ impl Message {
             Message::Hello { .. } => "a hello",
             Message::Welcome { .. } => "a welcome",
             Message::Refused(_) => "a refusal",
+            Message::Group(_) => "a voter's message",
             Message::Ping => "a ping",
             Message::Frame(_) => "a frame",
             Message::Chunk { .. } => "a chunk",

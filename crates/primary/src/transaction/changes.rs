@@ -129,7 +129,8 @@ impl Changes {
         let admitted = async {
             let room = node.budget.admit(self.open_bytes + self.open_count * LOCK_BYTES).await;
             node.store.admit_bulk().await;
-            node.pace.admit(&node.wal).await;
+            node.decoders.admit(&node.wal).await;
+            node.followers.admit(&node.wal).await;
             room
         };
         let room = node.halted.run_until_cancelled(admitted).await.ok_or(Fault::Stopping)?;

@@ -65,6 +65,7 @@ impl OpenTransaction {
 
     async fn snapshot_through(&self, commit: Lsn) -> SqlResult<Snapshot> {
         let node = &self.changes.node;
+        node.await_lease().await?;
         node.applied.reached(commit.max(self.rests_on)).await?;
         let snapshot = node.store.snapshot();
         node.check_running()?;
@@ -150,6 +151,7 @@ impl Writer for OpenTransaction {
         if lock == TableLock::Shared {
             self.changes.node.env.room.check()?;
         }
+        self.changes.node.await_lease().await?;
         self.fix_snapshot().await?;
         if !self.tables.holds(name, lock) {
             let node = &self.changes.node;

@@ -5,20 +5,17 @@
 //! lock, so that `Running` and `StreamCommit` records are exact at their positions.
 
 mod last_commits;
-mod recycler;
-mod writer;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use freshet_net::status::Totals;
 use freshet_types::{Checksum, Fault, Located, Lsn, Progress, Record, Run, TableId, Timestamp, Xid};
 use parking_lot::Mutex;
-pub use recycler::recycle;
 use tokio::sync::Notify;
-pub use writer::write_groups;
 
 use self::last_commits::LastCommits;
 
@@ -26,7 +23,7 @@ pub struct Wal {
     head: Mutex<Head>,
     /// A copy of `Head::end` that is read without the lock.
     end: AtomicU64,
-    group_opened: Notify,
+    group_opened: Arc<Notify>,
 }
 
 #[derive(Default)]
@@ -43,9 +40,9 @@ struct Head {
 }
 
 impl Wal {
-    pub fn new(end: Lsn) -> Wal {
+    pub fn new(end: Lsn, group_opened: Arc<Notify>) -> Wal {
         let head = Mutex::new(Head { end, ..Head::default() });
-        Wal { head, end: AtomicU64::new(end.0), group_opened: Notify::new() }
+        Wal { head, end: AtomicU64::new(end.0), group_opened }
     }
 
     pub fn end(&self) -> Lsn {
@@ -136,10 +133,19 @@ impl Wal {
         Ok(self.append(&mut self.head.lock(), Record::Heartbeat { time })?.start)
     }
 
-    fn list_running(&self) -> Result<(), Fault> {
+    pub fn list_running(&self) -> Result<(), Fault> {
         let mut head = self.head.lock();
         let open = head.running.iter().map(|(&xid, &progress)| (xid, progress)).collect();
         self.append(&mut head, Record::Running { open }).map(drop)
+    }
+
+    /// Leaves positions unused before a heartbeat.
+    pub fn skip(&self, bytes: u64, time: Timestamp) {
+        let mut head = self.head.lock();
+        if !head.closed {
+            head.end = head.end + bytes;
+            let _ = self.append(&mut head, Record::Heartbeat { time });
+        }
     }
 
     /// Refuses further records, and returns the end of those before.
@@ -149,7 +155,7 @@ impl Wal {
         head.end
     }
 
-    fn take_group(&self) -> Vec<Located> {
+    pub fn take_group(&self) -> Vec<Located> {
         let mut head = self.head.lock();
         let next = Vec::with_capacity(head.group.len());
         head.totals.log_syncs += u64::from(!head.group.is_empty());

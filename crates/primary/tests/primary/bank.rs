@@ -88,7 +88,7 @@ fn a_day_at_the_bank(in_order: bool) -> u64 {
     });
     let told: Vec<_> = (0..).zip(books.balances.map(AtomicI64::into_inner)).collect();
     assert_eq!(block_on(committed(&primary, "accounts")), told);
-    block_on(primary.stop()).unwrap();
+    block_on(primary.stop());
     crate::wal_rules::check(&read_wal(&primary));
     books.deadlocks.into_inner()
 }
@@ -126,5 +126,5 @@ fn of_all_who_race_to_insert_a_key_exactly_one_does() {
     });
     winners.sort_unstable();
     assert_eq!((winners.len(), block_on(committed(&primary, "t"))), (2000, winners));
-    block_on(primary.stop()).unwrap();
+    block_on(primary.stop());
 }

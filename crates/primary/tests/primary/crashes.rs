@@ -154,7 +154,7 @@ fn a_clean_stop_keeps_commits_that_were_not_yet_durable_and_leaves_nothing_to_re
         late.insert("t", &[(2, 20)]).await.unwrap();
         let old_key = txn.writer().new_hidden_key();
         let at = txn.inner.commit().await.unwrap();
-        primary.stop().await.unwrap();
+        primary.stop().await;
         assert!(primary.store().flushed().replay_from >= at);
         assert_eq!(code(late.commit().await), "57P01");
 

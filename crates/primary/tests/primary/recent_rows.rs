@@ -55,7 +55,7 @@ fn the_highest_key_is_found_however_it_reached_the_store() {
         batch.commit().await.unwrap();
         assert!(is_taken(&primary, 499).await, "by a large commit");
 
-        primary.stop().await.unwrap();
+        primary.stop().await;
         drop(primary);
         let primary = Primary::start(&machine.env(), forgetful).await.unwrap();
         assert!(is_taken(&primary, 499).await, "in an earlier life");

@@ -4,17 +4,14 @@
 use freshet_consensus::Entry;
 use freshet_net::peer::{Broken, Link, Message, Request, SILENCE_MAX, STALE_AFTER, VoterReport, WalReader};
 use freshet_store::Store;
-use freshet_stream::{base_backup, lanes, verify};
+use freshet_stream::{lanes, verify};
 use freshet_types::{Comparison, Fault, Frame, Tip};
 use tokio::time::timeout;
 
-use crate::voter::Node;
-
-/// Checkpoints on their way to other nodes.
-pub const BASE_BACKUPS: &str = "seeds";
+use super::{Node, base_backup};
 
 pub async fn answer(node: &Node, request: Request, link: &mut Link) -> Result<(), Broken> {
-    let ended = node.group.ended();
+    let (_, _, ended) = node.group.committed_log()?;
     let answering = answer_from(node, node.store()?, request, link);
     ended.run_until_cancelled(answering).await.unwrap_or(Err(Fault::Stopping.into()))
 }
@@ -23,17 +20,13 @@ async fn answer_from(node: &Node, store: Store, request: Request, link: &mut Lin
     match request {
         Request::Wal(decoder) => send_wal(node, &store, decoder, link).await,
         Request::WatchVoter => {
-            let (committed, group) = (node.group.committed(), &node.group);
+            let ((_, committed, _), group) = (node.group.committed_log()?, &node.group);
             let report = || VoterReport { committed: *committed.borrow(), is_leader: group.is_leader() };
             lanes::send_reports(link, || Message::VoterReport(report())).await
         }
         Request::Position { tip, .. } => link.sender.send(&Message::Tip(position(node, &store, tip).await?)).await,
-        Request::BaseBackup => {
-            let (dir, copied) = (node.options.data.join(BASE_BACKUPS), store.clone());
-            base_backup::send(&node.env, &dir, link, move |into| copied.checkpoint(into)).await?;
-            // The receiver will refuse a damaged base backup and ask again, so we had better know too.
-            Ok(store.snapshot().scrub()?)
-        }
+        Request::BaseBackup => base_backup::send_store(node, &store, link).await,
+        Request::VoterBaseBackup => base_backup::send_to_voter(node, &store, link).await,
         Request::Verify => {
             let pin = store.horizon_pin();
             verify::answer(&node.env, link, pin.earliest(), |at| pin.snapshot_at(at)).await
@@ -60,7 +53,7 @@ async fn position(node: &Node, store: &Store, asker: Tip) -> Result<Tip, Broken>
 }
 
 async fn send_wal(node: &Node, store: &Store, decoder: Option<WalReader>, link: &mut Link) -> Result<(), Broken> {
-    let log = node.group.log().ok_or(Fault::Stopping)?;
+    let (log, committed, _) = node.group.committed_log()?;
     let sending = async {
         let after = match decoder {
             Some(WalReader { after, tip }) => {
@@ -75,7 +68,7 @@ async fn send_wal(node: &Node, store: &Store, decoder: Option<WalReader>, link: 
                 start
             }
         };
-        lanes::send_log(log.reader(after)?, node.group.committed(), &mut link.sender, unwrap_entry, drop).await
+        lanes::send_log(log.reader(after)?, committed, &mut link.sender, unwrap_entry, drop).await
     };
     // A decoder may well stay on this link while we become the leader.
     let pacing = async {

@@ -1,0 +1,153 @@
+//! The one task that opens a voter's files, joins its group, and mends what can be mended.
+//!
+//! | Trouble | What it does |
+//! |---|---|
+//! | The directory is empty, or too old for the leader's WAL | Fetches a base backup |
+//! | The WAL or the store is damaged | Joins again as one that has lost its disk. A lone voter halts |
+//! | The disk is full | Waits, and joins again |
+//!
+//! Nothing is removed until a newer copy is whole.
+
+use std::sync::Arc;
+
+use freshet_consensus::{Admission, Disk, End, Joined, Wal};
+use freshet_env::Task;
+use freshet_net::peer::{Broken, FULL_DISK_PAUSE, RETRY_PAUSE};
+use freshet_store::Store;
+use freshet_types::Fault;
+use tokio::time::sleep;
+
+use super::{Node, base_backup, term};
+use crate::directory::Directory;
+
+pub struct Lifecycle {
+    node: Arc<Node>,
+    /// It stays open from one joining to the next, since sessions may still hold its snapshots.
+    store: Option<Store>,
+    is_damaged: bool,
+    /// Good for the first joining only.
+    trusts_disk: bool,
+    /// Has the donor of the last base backup keep its WAL for us.
+    _catching_up: Option<Task>,
+}
+
+impl Lifecycle {
+    pub fn new(node: Arc<Node>) -> Lifecycle {
+        Lifecycle { trusts_disk: node.options.trust_disk, node, store: None, is_damaged: false, _catching_up: None }
+    }
+
+    pub async fn run(mut self) -> Result<(), Fault> {
+        let node = self.node.clone();
+        // What an earlier run left is only wasted space, so failing to remove it is no reason to stop.
+        let _ = node.env.disk.remove_dir(&node.options.data.join(base_backup::OUTGOING));
+        while !node.stopping.is_cancelled() {
+            match self.join_and_take_part().await {
+                Ok(()) | Err(Fault::Stopping) => {}
+                Err(fault) if fault.is_full_disk() => {
+                    node.trouble.report_full_disk(&fault);
+                    node.stopping.run_until_cancelled(sleep(FULL_DISK_PAUSE)).await;
+                }
+                Err(damage) if is_damage(&damage) && self.known_voters().len() > 1 => {
+                    node.trouble.alarm(format!("this voter copies another's store, because {damage}"));
+                    (self.store, self.is_damaged) = (None, true);
+                }
+                Err(fault) => return Err(fault),
+            }
+        }
+        self.store.map_or(Ok(()), |store| store.flush().or_else(Fault::unless_full_disk))
+    }
+
+    /// Returns when the voter must join again.
+    async fn join_and_take_part(&mut self) -> Result<(), Fault> {
+        let node = self.node.clone();
+        let mut wal = if self.is_damaged { None } else { self.open()? };
+        let Some(admission) = self.join(wal.as_ref()).await? else { return Ok(()) };
+        let mut donors = if wal.is_some() { Vec::new() } else { admission.donors.clone() };
+        loop {
+            if self.fetch_base_backup(&donors, wal.as_ref()).await? {
+                wal = self.open()?;
+            }
+            let Some((opened, store)) = wal.zip(self.store.as_ref()) else { return Ok(()) };
+            node.trouble.clear();
+            match term::take_part(&node, opened, store, &admission).await {
+                End::NeedsBaseBackup(leader) => (donors, wal) = (vec![leader], self.open()?),
+                End::Replaced => return Ok(()),
+                End::Failed(fault) => return Err(fault),
+            }
+        }
+    }
+
+    fn open(&mut self) -> Result<Option<Wal>, Fault> {
+        let Node { env, options, database, .. } = &*self.node;
+        let directory = Directory::new(env, options);
+        let Some(wal) = directory.open_wal()? else { return Ok(None) };
+        let store = self.store.take().map_or_else(|| directory.open_store(wal.generation()), Ok)?;
+        let (log, from, to) = (wal.log(), store.flushed().replay_from, store.recovery_point().reach());
+        // Among other voters, a store may be ahead of its WAL until the leader has sent the rest.
+        if from < log.start() || log.end() < to && wal.is_alone() && options.voters.len() <= 1 {
+            return Err(Fault::Inconsistent(format!(
+                "the WAL in {} holds {} to {}, but the store needs {from} to {to}; restore the directory from another copy",
+                options.data.display(),
+                log.start(),
+                log.end(),
+            )));
+        }
+        (self.store, *database.lock()) = (Some(store), Some(wal.database()));
+        directory.keep_only(wal.generation())?;
+        Ok(Some(wal))
+    }
+
+    /// `None` if it has made a new database instead.
+    async fn join(&mut self, wal: Option<&Wal>) -> Result<Option<Admission>, Fault> {
+        let Node { env, options, group, stopping, .. } = &*self.node;
+        let trusted = wal.filter(|_| std::mem::take(&mut self.trusts_disk));
+        if let Some(admission) = trusted.and_then(|wal| group.join_trusting(wal)) {
+            return Ok(Some(admission));
+        }
+        let (disk, voters) = match wal {
+            Some(wal) => (Disk::of(wal), options.voters.clone()),
+            None if self.is_damaged => (Disk::Damaged, self.known_voters()),
+            None if options.voters.is_empty() && !options.init => {
+                let data = options.data.display();
+                return Err(Fault::Setup(format!("{data} holds no database; pass --init to make one")));
+            }
+            None => (Disk::Empty, options.voters.clone()),
+        };
+        match stopping.run_until_cancelled(group.join(disk, &voters, options.init)).await.ok_or(Fault::Stopping)? {
+            Joined::Member(admission) => Ok(Some(admission)),
+            Joined::Founder(voters) => {
+                self.store = Some(Directory::new(env, options).create(&voters)?);
+                Ok(None)
+            }
+        }
+    }
+
+    /// Returns whether one of the donors has given it.
+    async fn fetch_base_backup(&mut self, donors: &[String], wal: Option<&Wal>) -> Result<bool, Fault> {
+        let node = &self.node;
+        for donor in donors {
+            let fetched = node.stopping.run_until_cancelled(base_backup::fetch(node, donor, wal)).await;
+            *node.copying.lock() = None;
+            match fetched.ok_or(Fault::Stopping)? {
+                Ok((store, catching_up)) => {
+                    (self.store, self.is_damaged, self._catching_up) = (Some(store), false, Some(catching_up));
+                    return Ok(true);
+                }
+                Err(Broken::Local(fault)) => return Err(fault),
+                Err(broken) => node.trouble.report(format!("waiting for a base backup from {donor}: {broken}")),
+            }
+            sleep(node.env.jittered(RETRY_PAUSE)).await;
+        }
+        Ok(false)
+    }
+
+    /// For a voter that cannot read its log.
+    fn known_voters(&self) -> Vec<String> {
+        let Node { env, options, .. } = &*self.node;
+        if options.voters.len() > 1 { options.voters.clone() } else { Wal::voters(env, &options.data) }
+    }
+}
+
+fn is_damage(fault: &Fault) -> bool {
+    matches!(fault, Fault::Damaged { .. } | Fault::DamagedStore(_) | Fault::Inconsistent(_))
+}
