@@ -32,6 +32,10 @@ pub struct PostgresArgs {
     /// The name of the replication slot, and of the publication that Freshet makes
     #[arg(long, value_name = "NAME", default_value = "freshet", value_parser = slot_name)]
     slot: String,
+
+    /// Where replicas lack a collation of the source's, let them use another, unchecked, as in default=C
+    #[arg(long, value_name = "COLLATION=OTHER,..", value_delimiter = ',', value_parser = stand_in)]
+    collation_stand_in: Vec<(String, String)>,
 }
 
 impl PostgresArgs {
@@ -47,7 +51,8 @@ impl PostgresArgs {
         }
         let (excluded, ignores_row_security) = (self.exclude.clone(), self.ignore_row_security);
         let excluded_columns = self.exclude_columns.iter().map(|name| column_name(name)).collect::<Result<_, _>>()?;
-        Ok(Source { server, slot: self.slot.clone(), selection, excluded, excluded_columns, ignores_row_security })
+        let collation_stand_ins = self.collation_stand_in.iter().cloned().collect();
+        Ok(Source { server, slot: self.slot.clone(), selection, excluded, excluded_columns, ignores_row_security, collation_stand_ins })
     }
 
     /// At the host that a decoder would follow now.
@@ -74,6 +79,8 @@ impl PostgresArgs {
         let columns = &self.exclude_columns;
         settings.extend((!columns.is_empty()).then(|| ("exclude-columns".into(), columns.clone().into())));
         settings.extend(self.ignore_row_security.then(|| ("ignore-row-security".into(), true.into())));
+        let stand_ins: Vec<_> = self.collation_stand_in.iter().map(|(name, other)| format!("{name}={other}")).collect();
+        settings.extend((!stand_ins.is_empty()).then(|| ("collation-stand-in".into(), stand_ins.into())));
         settings.to_string()
     }
 }
@@ -88,6 +95,11 @@ fn column_name(text: &str) -> anyhow::Result<ColumnName> {
     let (table, column) = (text.rmatch_indices('.').find_map(split))
         .with_context(|| format!("--exclude-columns takes names such as users.password, and {text} is not one"))?;
     Ok(ColumnName { schema: table.schema.into(), table: table.table.into(), column: column.table.into() })
+}
+
+fn stand_in(text: &str) -> Result<(String, String), &'static str> {
+    let (name, other) = text.split_once('=').ok_or("name two collations of the source's, as in default=C")?;
+    Ok((name.to_owned(), other.to_owned()))
 }
 
 fn slot_name(text: &str) -> Result<String, &'static str> {

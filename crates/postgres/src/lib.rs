@@ -20,11 +20,13 @@ mod session;
 mod source;
 pub mod translate;
 
+use std::collections::BTreeMap;
+
 use freshet_net::sql_client::Server;
 use freshet_types::Malformed;
 pub use node::start_decoder;
-pub use source::{check, choose_host, failover_risks, remove};
 pub use translate::schema::Obstacle;
+pub use source::{check, choose_host, failover_risks, locale_problems, remove};
 
 /// What to follow.
 #[derive(Clone)]
@@ -39,6 +41,8 @@ pub struct Source {
     pub excluded_columns: Vec<ColumnName>,
     /// Whether tables with row security are replicated, although replicas know no policies.
     pub ignores_row_security: bool,
+    /// For some of the source's collations, another that replicas are to use in its place, unchecked.
+    pub collation_stand_ins: BTreeMap<String, String>,
 }
 
 #[derive(Clone)]

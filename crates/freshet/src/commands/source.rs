@@ -55,7 +55,12 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
             for (table, obstacle) in set_aside.iter().filter_map(|(table, it)| Some((table, it.as_ref()?))) {
                 println!("  {table}, because {}: {}", obstacle.reason, obstacle.remedy);
             }
-            let risks = freshet_postgres::failover_risks(&postgres.chosen_source(&source).await?).await?;
+            let source = postgres.chosen_source(&source).await?;
+            let problems = freshet_postgres::locale_problems(&source).await?;
+            if !problems.is_empty() {
+                println!("A replica on this machine would not answer every query as the source does:\n  - {}", problems.join("\n  - "));
+            }
+            let risks = freshet_postgres::failover_risks(&source).await?;
             if !risks.is_empty() {
                 println!("A failover of the source may cost a fresh copy:\n  - {}", risks.join("\n  - "));
             }

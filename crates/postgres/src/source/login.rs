@@ -49,7 +49,13 @@ mod request {
     pub const SASL: u32 = 10;
 }
 
-pub(super) async fn log_in(connection: &mut Connection, server: &Server, replication: &str) -> Result<()> {
+/// The settings that are named in `kept` are left as the source has them.
+pub(super) async fn log_in(
+    connection: &mut Connection,
+    server: &Server,
+    replication: &str,
+    kept: &[&str],
+) -> Result<()> {
     let config = server.config();
     let user = config.get_user().ok_or_else(|| setup("name a user, as in postgres://user@host/database"))?;
     let password = || config.get_password().ok_or_else(|| setup("it wants a password; set PGPASSWORD"));
@@ -59,7 +65,8 @@ pub(super) async fn log_in(connection: &mut Connection, server: &Server, replica
         ("options", config.get_options().unwrap_or_default()),
         ("replication", replication),
     ];
-    connection.send(|out| frontend::startup_message(given.into_iter().chain(SETTINGS), out)).await?;
+    let settings = SETTINGS.into_iter().filter(|(name, _)| !kept.contains(name));
+    connection.send(|out| frontend::startup_message(given.into_iter().chain(settings), out)).await?;
 
     loop {
         let answer = match challenge(connection).await? {
@@ -78,6 +85,9 @@ pub(super) async fn log_in(connection: &mut Connection, server: &Server, replica
         connection.send(|out| frontend::password_message(&answer, out)).await?;
     }
     connection.next_row().await?;
+    if kept.contains(&"search_path") {
+        connection.execute("SET search_path = pg_catalog").await?;
+    }
     connection.execute(PREFERENCES).await.map(drop)
 }
 

@@ -2,6 +2,7 @@
 //! leaves there one slot and at most one publication.
 
 pub(crate) mod catalog;
+mod collations;
 pub(crate) mod copy;
 mod encoding;
 mod failover;
@@ -13,6 +14,7 @@ pub(crate) mod position_limit;
 pub(crate) mod preflight;
 pub(crate) mod prober;
 pub(crate) mod publication;
+pub(crate) mod settings;
 pub(crate) mod slot;
 pub(crate) mod wal;
 pub(crate) mod walsender;
@@ -23,5 +25,6 @@ pub(crate) mod xact_status;
 pub use failover::failover_risks;
 pub use hosts::choose_host;
 pub use preflight::check;
+pub use settings::locale_problems;
 pub use slot::remove;
 pub(crate) use wire::{Connection, array, in_time};

@@ -8,6 +8,7 @@ use bytes::{Buf, Bytes, BytesMut};
 use freshet_net::sql_client::{Server, Socket};
 use freshet_types::Malformed;
 use freshet_types::change::ROW_BYTES_MAX;
+use freshet_types::settings::DatabaseSettings;
 use postgres_protocol::message::frontend;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -34,18 +35,24 @@ pub(crate) struct Connection {
 
 impl Connection {
     pub async fn for_sql(server: &Server) -> Result<Connection> {
-        in_time(Connection::open(server, "false")).await
+        in_time(Connection::open(server, "false", &[])).await
+    }
+
+    /// A session that has the source's own defaults for the settings that replicas follow. It can tell which search path it
+    /// started with, but does not use that.
+    pub async fn with_defaults(server: &Server) -> Result<Connection> {
+        in_time(Connection::open(server, "false", &DatabaseSettings::FOLLOWED)).await
     }
 
     /// It takes SQL too.
     pub async fn for_replication(server: &Server) -> Result<Connection> {
-        in_time(Connection::open(server, "database")).await
+        in_time(Connection::open(server, "database", &[])).await
     }
 
-    async fn open(server: &Server, replication: &str) -> Result<Connection> {
+    async fn open(server: &Server, replication: &str, kept: &[&str]) -> Result<Connection> {
         let socket = server.dial().await.map_err(|why| Interruption::Reconnect(format!("cannot connect: {why:#}")))?;
         let mut connection = Connection::over(socket);
-        login::log_in(&mut connection, server, replication).await?;
+        login::log_in(&mut connection, server, replication, kept).await?;
         Ok(connection)
     }
 

@@ -11,6 +11,7 @@
 use std::collections::BTreeMap;
 use std::mem::{replace, take};
 
+use freshet_types::settings::DatabaseSettings;
 use freshet_types::{
     Change, CommitRecord, Frame, FrameBuilder, Located, Lsn, Op, Progress, Record, Run, SourcePosition, Table, TableId,
     Timestamp, Xid,
@@ -146,6 +147,13 @@ impl Sequencer {
 
     pub fn commit_small(&mut self, changes: Vec<u8>) -> Lsn {
         self.append(Record::Commit { changes: changes.into() })
+    }
+
+    /// As a large transaction, since with a thousand collations they are too much for a small one.
+    pub fn commit_settings(&mut self, settings: &DatabaseSettings) {
+        let xid = self.begin();
+        self.add_run(xid, Run::pack(&settings.to_changes()).expect("the change was encoded here"));
+        self.commit(xid);
     }
 
     pub fn begin(&mut self) -> Xid {

@@ -48,7 +48,7 @@ impl CharacterClass {
 
 impl Characters {
     /// The nearest that this machine has. The probe says how far it can be trusted.
-    pub fn nearest(source: &CollationDefinition) -> Result<Characters, Unmatched> {
+    pub(super) fn nearest(source: &CollationDefinition) -> Result<Characters, Unmatched> {
         Ok(match source.provider {
             CollationProvider::Icu => Characters::Icu(open_icu(source)?),
             _ if is_c(&source.ctype) => Characters::Ascii,

@@ -17,7 +17,7 @@ pub fn is_c(locale: &str) -> bool {
 }
 
 /// In the ICU whose collator has the source's version, or else in the newest.
-pub fn open_icu(source: &CollationDefinition) -> Result<Arc<IcuLocale>, Unmatched> {
+pub(super) fn open_icu(source: &CollationDefinition) -> Result<Arc<IcuLocale>, Unmatched> {
     static INSTALLED: LazyLock<Vec<Icu>> = LazyLock::new(|| ICU_VERSIONS.filter_map(Icu::load).collect());
     let opened = INSTALLED.iter().filter_map(|icu| icu.open(&source.locale, source.rules.as_deref()));
     opened.max_by_key(|locale| locale.version() == source.version).map(Arc::new).ok_or_else(|| {

@@ -121,9 +121,9 @@ struct CheckedCharacters {
 
 /// Why this machine cannot do what the source does.
 #[derive(Clone, Debug)]
-pub struct Unmatched {
-    pub reason: String,
-    pub remedy: String,
+struct Unmatched {
+    reason: String,
+    remedy: String,
 }
 
 impl Unmatched {
@@ -232,9 +232,19 @@ impl Collation {
         Err(self.refusal("a class of characters beyond ASCII", &other_unicode()))
     }
 
-    /// Why text cannot be ordered, if it cannot.
-    pub fn unmatched(&self) -> Option<&Unmatched> {
-        self.loaded_order().as_ref().err()
+    /// For an operator: how this machine's order is not the source's, if it is not.
+    pub fn problem(&self) -> Option<String> {
+        let CollationDefinition { name, locale, stand_in, .. } = &self.definition;
+        let named = format!("collation \"{name}\" ({locale})");
+        match (self.loaded_order(), stand_in) {
+            (Err(Unmatched { reason, remedy }), _) => {
+                Some(format!("{named}: queries that need its order are refused, because {reason}. {remedy}"))
+            }
+            (Ok(_), Some(other)) => Some(format!(
+                "{named}: this machine's \"{other}\" stands in for it, so answers may differ from the source's."
+            )),
+            (Ok(_), None) => None,
+        }
     }
 
     fn change_case(&self, text: &str, to_upper: bool) -> SqlResult<String> {

@@ -18,7 +18,7 @@ pub enum Order {
 
 impl Order {
     /// The source's order, by its provider, locale and version, and by the probe.
-    pub fn matching(source: &CollationDefinition) -> Result<Order, Unmatched> {
+    pub(super) fn matching(source: &CollationDefinition) -> Result<Order, Unmatched> {
         let Some(expected) = source.probe.as_ref().map(|probe| probe.order) else {
             return Err(Unmatched::new("the source could not show how it sorts", "See the decoder's log."));
         };
@@ -49,7 +49,7 @@ impl Order {
     }
 
     /// Whatever this machine has for the provider and the locale.
-    pub fn unchecked(source: &CollationDefinition) -> Result<Order, Unmatched> {
+    pub(super) fn unchecked(source: &CollationDefinition) -> Result<Order, Unmatched> {
         let name = &source.locale;
         match source.provider {
             CollationProvider::Builtin => Ok(Order::Bytes),
