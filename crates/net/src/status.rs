@@ -66,6 +66,9 @@ pub struct NodeStatus {
     /// Behind PostgreSQL.
     #[serde(skip_serializing_if = "TablesStatus::is_empty")]
     pub tables: TablesStatus,
+    /// In plain words, where a replica does not order text as its PostgreSQL source does.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub collations: Vec<String>,
     pub totals: Totals,
 }
 

@@ -25,8 +25,8 @@ use std::collections::BTreeMap;
 use freshet_net::sql_client::Server;
 use freshet_types::Malformed;
 pub use node::start_decoder;
-pub use translate::schema::Obstacle;
 pub use source::{check, choose_host, failover_risks, locale_problems, remove};
+pub use translate::schema::Obstacle;
 
 /// What to follow.
 #[derive(Clone)]

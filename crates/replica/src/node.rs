@@ -15,6 +15,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::ReplicaOptions;
+use crate::collations::CollationProblems;
 use crate::directory::DataDirectory;
 use crate::staleness::Staleness;
 
@@ -34,6 +35,7 @@ pub(crate) struct Node {
     pub database: Mutex<Option<DatabaseId>>,
     pub parts: RwLock<Parts>,
     pub activity: Mutex<Activity>,
+    pub collation_problems: CollationProblems,
     /// Of the commit log.
     pub unapplied_bytes: AtomicU64,
     /// When the snapshot last moved. The primary's heartbeats keep it moving.
@@ -78,6 +80,7 @@ impl Node {
             database: Mutex::default(),
             parts: RwLock::default(),
             activity: Mutex::default(),
+            collation_problems: CollationProblems::default(),
             unapplied_bytes: AtomicU64::new(0),
             moved_at: Mutex::new(Instant::now()),
             staleness: Staleness::default(),

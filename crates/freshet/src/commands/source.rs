@@ -58,7 +58,10 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
             let source = postgres.chosen_source(&source).await?;
             let problems = freshet_postgres::locale_problems(&source).await?;
             if !problems.is_empty() {
-                println!("A replica on this machine would not answer every query as the source does:\n  - {}", problems.join("\n  - "));
+                println!(
+                    "A replica on this machine would not answer every query as the source does:\n  - {}",
+                    problems.join("\n  - ")
+                );
             }
             let risks = freshet_postgres::failover_risks(&source).await?;
             if !risks.is_empty() {

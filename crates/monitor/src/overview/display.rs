@@ -16,11 +16,23 @@ impl Display for Overview {
         f.write_str(&table(&header, self.nodes.iter().map(Observation::cells)))?;
         self.nodes.iter().try_for_each(|node| node.write_transactions(f))?;
         self.nodes.iter().try_for_each(|node| node.write_trouble(f))?;
+        self.write_collations(f)?;
         self.write_tables(f)
     }
 }
 
 impl Overview {
+    /// Each is told of once, with the first node that has it.
+    fn write_collations(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let mut told = BTreeSet::new();
+        for (node, status) in self.nodes.iter().filter_map(|node| Some((node, node.status.as_ref()?))) {
+            for problem in status.collations.iter().filter(|problem| told.insert(*problem)) {
+                write!(f, "\n{}: {problem}", node.name)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Nodes mostly agree, so each table is told of once, as the first node that lists it has it.
     fn write_tables(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let statuses = || self.nodes.iter().filter_map(|node| Some((node, &node.status.as_ref()?.tables)));

@@ -154,11 +154,13 @@ impl Session {
         let (gatherer, arrived) = Gatherer::new();
         let mut translator = Translator::new(log);
         translator.resume_at(confirmed);
+        let (settings, changed_settings) = mpsc::channel(1);
         let streaming = Streaming { session: self, translator, outlet, mailbox: &mailbox };
         tokio::select! {
             ended = walsender::run(&self.env, connection, confirmed, gatherer, self.durable.clone()) => ended,
-            ended = streaming.run(arrived, probed) => ended,
+            ended = streaming.run(arrived, probed, changed_settings) => ended,
             ended = poller.run() => ended,
+            ended = settings::watch(&self.source, settings) => ended,
             () = self.status.copy_wanted.notified() => {
                 Err(Interruption::Recopy("a replica needs a base backup, and no other can give one".into()))
             }

@@ -4,6 +4,7 @@
 use std::convert::Infallible;
 
 use bytes::Bytes;
+use freshet_types::settings::DatabaseSettings;
 use tokio::sync::mpsc;
 
 use super::table_copies::TableCopies;
@@ -27,20 +28,25 @@ impl Streaming<'_> {
         mut self,
         mut arrived: mpsc::Receiver<Vec<Bytes>>,
         mut probed: mpsc::Receiver<Probe>,
+        mut changed_settings: mpsc::Receiver<DatabaseSettings>,
     ) -> Result<Infallible> {
         let (mut parser, mut awaited) = (Parser::default(), None::<Probe>);
         let mut copies = TableCopies::new(&self.session.env, &self.session.source);
         loop {
-            let (mut batch, mut copied) = (Vec::new(), None);
+            let (mut batch, mut copied, mut settings) = (Vec::new(), None, None);
             let input = async {
                 tokio::select! {
                     Some(messages) = arrived.recv() => batch = messages,
                     () = self.mailbox.filled.notified() => {}
                     next = copies.next() => copied = next,
+                    Some(changed) = changed_settings.recv() => settings = Some(changed),
                     probe = probed.recv(), if awaited.is_none() => awaited = probe,
                 }
             };
             self.outlet.meanwhile(&mut self.translator.log, input).await?;
+            if let Some(settings) = settings {
+                self.translator.log.commit_settings(&settings);
+            }
             self.translator.learn_catalog(&mut self.mailbox.readings.lock());
             let messages = batch.iter().map(|bytes| Ok(parser.parse(bytes)?)).collect::<Result<Vec<_>>>()?;
             self.translate(&messages).await?;

@@ -17,6 +17,8 @@ pub struct Node {
     pub role: Role,
     /// All flags but the directory and the node's own addresses. A change takes effect at the next start.
     pub flags: Vec<String>,
+    /// Of its environment.
+    pub variables: Vec<(&'static str, String)>,
     pub data: PathBuf,
     pub sql_address: String,
     pub peer_address: String,
@@ -49,6 +51,7 @@ impl Node {
         Node {
             role,
             flags: flags.iter().map(|flag| flag.to_string()).collect(),
+            variables: Vec::new(),
             data: directory.path().join("data"),
             sql_address: ports.address(0),
             peer_address: ports.address(1),
@@ -67,7 +70,7 @@ impl Node {
     /// What [`Node::start`] runs.
     pub fn command(&self) -> Command {
         let mut command = freshet();
-        command.arg(self.role.to_string()).arg("--data").arg(&self.data).args(&self.flags);
+        command.arg(self.role.to_string()).arg("--data").arg(&self.data).args(&self.flags).envs(self.variables.clone());
         command.args(["--peer-listen", &self.peer_address, "--http", &self.http_address]);
         if self.role != Role::Decoder {
             command.args(["--listen", &self.sql_address]);

@@ -130,6 +130,11 @@ impl Postgres {
         sql(&self.connect().await, &format!("CREATE DATABASE \"{name}\"")).await;
     }
 
+    /// Where a server that brings its own libraries has them.
+    pub fn libraries(&self) -> PathBuf {
+        self.programs.join("../lib")
+    }
+
     pub fn url(&self) -> String {
         format!("postgres://freshet@{}/postgres", self.address)
     }

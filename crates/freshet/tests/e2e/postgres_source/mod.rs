@@ -5,6 +5,7 @@ mod failover;
 mod hosts;
 mod keys;
 mod load;
+mod locales;
 mod random;
 mod restores;
 mod rollbacks;

@@ -1,0 +1,93 @@
+//! Collations: of the database, of columns and of COLLATE clauses.
+
+use super::Shop;
+use crate::harness::{Postgres, assert_mentions, freshet, output_of, sql, wait_for};
+
+const WORDS: &str = include_str!("words.sql");
+const QUERIES: &str = include_str!("collated-queries.sql");
+const LOGICAL: &[&str] = &["wal_level=logical"];
+const ENGLISH: &str = "LOCALE 'en_US.UTF-8'";
+
+async fn assert_answers_as_the_source(postgres: Postgres, options: &str) -> Shop {
+    let shop = Shop::start(postgres, options, WORDS, &[]).await;
+    shop.sessions().await.assert_same(QUERIES).await;
+    assert_eq!(shop.replica.status().await.collations, [""; 0]);
+    shop
+}
+
+#[tokio::test]
+async fn a_database_in_the_c_librarys_english_needs_no_flag() {
+    let shop = assert_answers_as_the_source(Postgres::start_with(LOGICAL).await, ENGLISH).await;
+    let sessions = shop.sessions().await;
+    for query in ["email LIKE 'a%'", "strpos(email, 'a') > 0", "nullif(email, 'a') IS NULL", "email ~ 'a'"] {
+        let refusal = sessions.assert_refused(&format!("SELECT count(*) FROM words WHERE {query}")).await;
+        assert_mentions(&refusal, &["nondeterministic", "any_case"]);
+    }
+
+    // A session that is there already learns of a new collation, and of a column that takes it.
+    let alter = "CREATE COLLATION backwards (provider = icu, locale = 'fr-CA-u-kf-upper');
+                 ALTER TABLE words ALTER v TYPE varchar(20) COLLATE backwards; INSERT INTO words (w) VALUES ('last')";
+    sql(&sessions.source, alter).await;
+    let query = "SELECT v FROM words WHERE EXISTS (SELECT FROM words WHERE w = 'last') ORDER BY v";
+    let is_answered = async || super::answer(&sessions.replica, query).await.ok().filter(|rows| !rows.is_empty());
+    assert_eq!(wait_for("the new collation", is_answered).await, sql(&sessions.source, query).await);
+}
+
+#[tokio::test]
+async fn a_database_in_icus_english() {
+    let options = "LOCALE 'C' LOCALE_PROVIDER icu ICU_LOCALE 'en-US'";
+    assert_answers_as_the_source(Postgres::start_at_least(15, LOGICAL).await, options).await;
+}
+
+#[tokio::test]
+async fn a_database_that_sorts_by_bytes_and_knows_case() {
+    assert_answers_as_the_source(Postgres::start_with(LOGICAL).await, "LC_COLLATE 'C' LC_CTYPE 'en_US.UTF-8'").await;
+}
+
+#[tokio::test]
+async fn a_database_in_postgresqls_own_unicode_locales() {
+    let options = "LOCALE 'C' LOCALE_PROVIDER builtin BUILTIN_LOCALE 'C.UTF-8'";
+    let shop = Shop::start(Postgres::start_at_least(18, LOGICAL).await, options, WORDS, &[]).await;
+    let queries = r#"
+        SELECT upper(w), lower(w), upper(w COLLATE pg_unicode_fast), lower(w COLLATE pg_unicode_fast) FROM words ORDER BY w
+        SELECT count(*) FROM words WHERE w ILIKE 'É%' AND w > 'B'
+        SELECT w ~ '^\w+$', w ~ '[[:punct:]]', w COLLATE pg_unicode_fast ~ '[[:punct:]]' FROM words WHERE octet_length(w) = length(w) ORDER BY w"#;
+    shop.sessions().await.assert_same(queries).await;
+}
+
+#[tokio::test]
+async fn without_the_sources_locale_order_is_refused_until_the_operator_names_a_stand_in() {
+    let mut shop = Shop::start(Postgres::start_with(LOGICAL).await, ENGLISH, WORDS, &[]).await;
+    let nowhere = ("LOCPATH", "/nonexistent");
+    shop.replica.variables.push((nowhere.0, nowhere.1.into()));
+    shop.replica.restart().await;
+    let (sessions, advice) = (shop.sessions().await, ["en_US.UTF-8 is not installed", "localedef -i en_US"]);
+    for query in [
+        "SELECT w FROM words ORDER BY w",
+        "SELECT w FROM words WHERE w > 'a' LIMIT 1",
+        "SELECT max(w) FROM words",
+        "SELECT min(c) FROM words",
+        "SELECT rank() OVER (ORDER BY v) FROM words",
+        "SELECT 'a' < 'B'",
+    ] {
+        assert_mentions(&sessions.assert_refused(query).await, &advice);
+    }
+    let unaffected = r#"
+        SELECT w, upper(w) FROM words WHERE w = 'Émile'
+        SELECT count(DISTINCT v), count(*) FILTER (WHERE w LIKE 'a%') FROM words
+        SELECT w FROM words ORDER BY w COLLATE "C"
+        SELECT relname FROM pg_class WHERE relname ~ '^words' ORDER BY 1"#;
+    sessions.assert_same(unaffected).await;
+    assert_mentions(&shop.replica.status().await.collations.concat(), &advice);
+    assert_mentions(
+        &output_of(freshet().args(["source", "check", "--source", &shop.url()]).env(nowhere.0, nowhere.1)),
+        &advice,
+    );
+
+    shop.decoder.flags.push("--collation-stand-in=default=C".into());
+    shop.decoder.restart().await;
+    let stands_in = "\"C\" stands in";
+    shop.replica.wait_until("has the stand-in", |status| status.collations.concat().contains(stands_in)).await;
+    assert_eq!(sql(&shop.replica.connect().await, "SELECT 'a' < 'B'").await, ["f"]);
+    assert_mentions(&output_of(freshet().args(["status", &shop.replica.http_address])), &[stands_in]);
+}

@@ -1,0 +1,80 @@
+//! The source's time zone, and its other defaults.
+
+use super::Shop;
+use crate::harness::{Postgres, assert_mentions, connect, sql, wait_for};
+
+/// Instants around changes of the clocks, before zones were made, and after the rules that are written out.
+const EVENTS: &str = "
+    ALTER DATABASE shop SET timezone = 'America/New_York';
+    CREATE TABLE events (at timestamptz PRIMARY KEY, local timestamp, day date);
+    INSERT INTO events
+    SELECT at, at AT TIME ZONE 'UTC', at FROM
+        unnest('{1883-11-18, 1945-08-14, 2011-12-30, 2024-02-01, 2024-03-10, 2024-03-31, 2024-04-07, 2024-10-06, 2024-10-27,
+                 2024-11-03, 2099-12-31, 2150-03-08, 12024-07-01, 0044-03-15 BC}'::timestamp[]) AS day,
+        generate_series(day - interval '14 hours', day + interval '20 hours', '30 minutes') AS local,
+        timezone('UTC', local) AS at;
+    CREATE TABLE days (day date PRIMARY KEY);
+    INSERT INTO days SELECT DISTINCT day FROM events;";
+
+const QUERIES: &str = "
+    SHOW TimeZone
+    SELECT * FROM events ORDER BY at
+    SELECT at::text, at::date, at::timestamp, local::timestamptz, day::timestamptz, local::text::timestamptz FROM events ORDER BY events.at
+    SELECT count(*) FROM events WHERE at >= '2024-02-01'
+    SELECT at FROM events WHERE at = '2024-11-03 01:30'
+    SELECT at FROM events WHERE at BETWEEN date '2024-03-10' AND timestamp '2024-03-10 02:30' ORDER BY at
+    SELECT day FROM days WHERE day > timestamptz '2024-03-10 02:00+00' AND day <= timestamptz '2024-11-03 02:00+00' ORDER BY day
+    SELECT count(*) FILTER (WHERE at < local), count(*) FILTER (WHERE at = day) FROM events
+    SELECT date_trunc('month', at), count(*) FROM events GROUP BY 1 ORDER BY 1
+    SELECT date_trunc('minute', at), date_trunc('hour', at), date_trunc('day', at), date_trunc('week', at), date_trunc('day', at, 'Asia/Kolkata') FROM events ORDER BY at
+    SELECT extract(hour FROM at), extract(dow FROM at), extract(epoch FROM at), date_part('day', at), extract(timezone FROM at), extract(timezone_hour FROM at), extract(timezone_minute FROM at) FROM events ORDER BY at
+    SELECT at AT TIME ZONE 'Europe/London', local AT TIME ZONE 'america/new_york', at AT TIME ZONE 'UTC+3', local AT TIME ZONE 'PDT', day AT TIME ZONE 'UTC' FROM events ORDER BY at
+    SELECT at + interval '1 day', at + interval '24 hours', at - interval '1 month 1 day 1 hour', day + interval '1 day' FROM events ORDER BY at
+    SELECT current_date = now()::date, localtimestamp = now()::timestamp
+    SELECT timestamptz '2024-07-01 12:00 Europe/Berlin', timestamptz '2024-07-01 12:00 EST', timestamptz 'epoch', timestamptz 'infinity'";
+
+async fn shop() -> Shop {
+    Shop::start(Postgres::start_with(&["wal_level=logical"]).await, "", EVENTS, &[]).await
+}
+
+#[tokio::test]
+async fn times_are_the_sources_in_its_own_zone_and_in_any_that_a_session_sets() {
+    let shop = shop().await;
+    let sessions = shop.sessions().await;
+    sessions.assert_same(QUERIES).await;
+    for zone in ["'Europe/London'", "'australia/lord_howe'", "'Pacific/Apia'", "UTC", "-3.5", "'GMT-01:00'", "DEFAULT"]
+    {
+        sessions.assert_same(&format!("SET TIME ZONE {zone}\n{QUERIES}")).await;
+    }
+
+    let in_tokyo = connect(&format!("{}?options=-cTimeZone%3DAsia/Tokyo", shop.replica.url())).await.unwrap();
+    let query = "SELECT at FROM events WHERE at >= '2024-02-01' ORDER BY at LIMIT 1";
+    assert_eq!(sql(&in_tokyo, query).await, ["2024-02-01 00:00:00+09"]);
+    assert_eq!(sql(&sessions.replica, query).await, ["2024-02-01 00:00:00-05"]);
+}
+
+#[tokio::test]
+async fn a_default_that_changes_on_the_source_reaches_new_sessions() {
+    let shop = shop().await;
+    let old = shop.sessions().await;
+    let change = "ALTER DATABASE shop SET timezone = 'Europe/Berlin'; ALTER DATABASE shop SET datestyle = 'ISO, DMY';
+                  CREATE SCHEMA billing; CREATE TABLE billing.days (n int PRIMARY KEY);
+                  ALTER DATABASE shop SET search_path = billing, public";
+    sql(&old.source, change).await;
+    let is_changed = async || {
+        let session = shop.replica.connect().await;
+        let has_table = session.simple_query("SELECT * FROM billing.days").await.is_ok();
+        (has_table && sql(&session, "SHOW TimeZone").await == ["Europe/Berlin"]).then_some(())
+    };
+    wait_for("the new defaults", is_changed).await;
+    let queries = "SHOW DateStyle \n SELECT min(at), (SELECT count(*) FROM days) FROM events";
+    shop.sessions().await.assert_same(queries).await;
+    old.assert_same(queries).await;
+
+    sql(&old.source, "ALTER DATABASE shop SET transform_null_equals = on").await;
+    let query = "SELECT count(*) FROM events WHERE day = NULL";
+    wait_for("a refusal", async || shop.replica.connect().await.simple_query(query).await.err()).await;
+    let sessions = shop.sessions().await;
+    assert_mentions(&sessions.assert_refused(query).await, &["transform_null_equals", "SET"]);
+    sessions.assert_same(&format!("SET transform_null_equals = off \n {query}")).await;
+}
