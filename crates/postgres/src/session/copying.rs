@@ -13,8 +13,9 @@ use tracing::info;
 use super::{Outlet, Phase, Session};
 use crate::source::copy::{Copied, Copier, Failure, Target, connect_at};
 use crate::source::poller::{CatalogPoller, Mailbox};
+use crate::source::settings::SettingsWatch;
 use crate::source::slot::Slot;
-use crate::source::{Connection, catalog, preflight, publication, settings};
+use crate::source::{Connection, catalog, preflight, publication};
 use crate::translate::schema::TableSchema;
 use crate::translate::{Catalog, Replicated, Rows, Sequencer, report};
 use crate::{Interruption, Result};
@@ -27,13 +28,14 @@ pub(super) async fn copy(
     slot: &mut Slot<'_>,
     log: &mut Sequencer,
     outlet: &mut Outlet,
+    settings: &mut SettingsWatch,
 ) -> Result<Lsn> {
     // First, so that the source keeps nothing for us while we wait for a person.
     slot.clear().await?;
     let (source, is_first) = (&session.source, log.catalog().origin.is_none());
     let mut sql = Connection::for_sql(&source.server).await?;
     let tables = preflight::check_tables(&mut sql, source, is_first).await?;
-    let settings = outlet.meanwhile(log, settings::read(source)).await??;
+    let settings = outlet.meanwhile(log, settings.look(&mut sql, source)).await??;
     let tables = tables.into_iter().map(|table| (table.oid, table)).collect();
     outlet.meanwhile(log, publication::create(&mut sql, source, &tables)).await??;
     let publication = publication::oid(&mut sql, source).await?;
@@ -42,7 +44,7 @@ pub(super) async fn copy(
     let origin = Some(log.position());
     let catalog = log.catalog_mut();
     (catalog.origin, catalog.timeline, catalog.publication) = (origin, None, publication);
-    log.commit_settings(&settings);
+    settings.inspect(|settings| log.commit_settings(settings));
     // Its readings are not needed yet, but a table that loses its key must leave the publication at once.
     let unread = Mailbox::default();
     let poller = CatalogPoller::start(source, &Catalog { publication, ..Catalog::default() }, &unread).await?;

@@ -23,6 +23,7 @@ use crate::source::gatherer::Gatherer;
 use crate::source::poller::{CatalogPoller, Mailbox};
 use crate::source::position_limit::PositionLimit;
 use crate::source::prober::{Probe, SlotStatus};
+use crate::source::settings::SettingsWatch;
 use crate::source::slot::Slot;
 use crate::source::{Connection, hosts, in_time, preflight, prober, walsender};
 use crate::translate::{Catalog, Sequencer, Translator, failover};
@@ -131,8 +132,9 @@ impl Session {
         mut outlet: Outlet,
         probed: mpsc::Receiver<Probe>,
     ) -> Result<Infallible> {
+        let mut settings = SettingsWatch::default();
         let confirmed = match log.catalog().timeline.filter(|_| !self.must_copy) {
-            None => copying::copy(self, &mut slot, &mut log, &mut outlet).await?,
+            None => copying::copy(self, &mut slot, &mut log, &mut outlet, &mut settings).await?,
             Some(timeline) => {
                 let passed = log.source_position().passed;
                 if slot.lacks_wal_through(passed, timeline).await? {
@@ -154,13 +156,13 @@ impl Session {
         let (gatherer, arrived) = Gatherer::new();
         let mut translator = Translator::new(log);
         translator.resume_at(confirmed);
-        let (settings, changed_settings) = mpsc::channel(1);
+        let (changes, changed_settings) = mpsc::channel(1);
         let streaming = Streaming { session: self, translator, outlet, mailbox: &mailbox };
         tokio::select! {
             ended = walsender::run(&self.env, connection, confirmed, gatherer, self.durable.clone()) => ended,
             ended = streaming.run(arrived, probed, changed_settings) => ended,
             ended = poller.run() => ended,
-            ended = settings::watch(&self.source, settings) => ended,
+            ended = settings.run(&self.source, changes) => ended,
             () = self.status.copy_wanted.notified() => {
                 Err(Interruption::Recopy("a replica needs a base backup, and no other can give one".into()))
             }

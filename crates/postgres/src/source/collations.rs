@@ -25,6 +25,9 @@ struct Listed {
     ctype: Option<String>,
     rules: Option<String>,
     is_deterministic: bool,
+    /// An earlier one that has the same upper and lower case, which is much of the work.
+    #[serde(skip)]
+    case_as: Option<usize>,
 }
 
 /// The library's version, and the probe.
@@ -35,7 +38,12 @@ pub(super) async fn read(
     sql: &mut Connection,
     stand_ins: &BTreeMap<String, String>,
 ) -> Result<Vec<CollationDefinition>> {
-    let listed: Vec<Listed> = sql.ask(include_str!("collations.sql")).await?;
+    let mut listed: Vec<Listed> = sql.ask(include_str!("collations.sql")).await?;
+    let mut first_of_kind = BTreeMap::new();
+    for (index, collation) in listed.iter_mut().enumerate() {
+        let first = collation.icu_case_rules().map(|rules| *first_of_kind.entry(rules).or_insert(index));
+        collation.case_as = first.filter(|&first| first != index);
+    }
     let (encoding, server_version): (String, u32) =
         sql.ask("SELECT json_build_array(getdatabaseencoding(), current_setting('server_version_num')::int)").await?;
     let mut definitions: Vec<_> = listed.iter().map(|it| it.definition(&encoding)).collect();
@@ -47,6 +55,10 @@ pub(super) async fn read(
                     probed.map_or((None, None), |(version, it)| (version, Some(it)));
             }
         }
+    }
+    for (index, first) in listed.iter().enumerate().filter_map(|(index, it)| Some((index, it.case_as?))) {
+        let case = definitions[first].probe.as_ref().map(|probe| probe.case.clone()).unwrap_or_default();
+        definitions[index].probe.iter_mut().for_each(|probe| probe.case.clone_from(&case));
     }
     for (name, stand_in) in stand_ins {
         let position = |name: &str| {
@@ -120,6 +132,11 @@ impl Listed {
         let separator = escape_literal(probe::SEPARATOR);
         let order = digest(format!("string_agg(word, {separator} ORDER BY word COLLATE {name}, word COLLATE \"C\")"));
         let case = digest(format!("upper(block COLLATE {name}) || lower(block COLLATE {name})"));
+        let case = if self.case_as.is_some() {
+            "json_build_array()".to_owned()
+        } else {
+            format!("(SELECT json_agg({case} ORDER BY number) FROM blocks)")
+        };
         let version = match server_version {
             _ if self.name != CollationDefinition::DEFAULT => format!("pg_collation_actual_version({oid})"),
             150_000.. => "(SELECT pg_database_collation_actual_version(oid) FROM pg_database
@@ -141,9 +158,15 @@ impl Listed {
         format!(
             "json_build_array({version}, json_build_object(
                 'order', (SELECT {order} FROM words),
-                'case', (SELECT json_agg({case} ORDER BY number) FROM blocks),
+                'case', {case},
                 'letters', {letters}))"
         )
+    }
+
+    /// ICU has the same rules for case in all languages but a few. `None` for another provider.
+    fn icu_case_rules(&self) -> Option<&'static str> {
+        let special = ["az", "el", "hy", "lt", "tr"].into_iter().find(|language| self.locale.starts_with(language));
+        (self.provider == 'i').then(|| special.unwrap_or_default())
     }
 
     /// Whether PostgreSQL gives it a version that changes with the library's knowledge of Unicode.

@@ -1,4 +1,4 @@
-//! Reads the source's [`DatabaseSettings`]. The stream says nothing of them, so [`watch`] asks for a
+//! Reads the source's [`DatabaseSettings`]. The stream says nothing of them, so a [`SettingsWatch`] asks for a
 //! fingerprint, and reads them again when that has changed.
 //!
 //! Our other connections overrule the very defaults that we want to know, so reading takes one of its own for a moment.
@@ -26,20 +26,34 @@ const FINGERPRINT: &str = "
         (SELECT concat(count(*), ' ', sum(hashint8(xmin::text::int8))) FROM pg_db_role_setting),
         (SELECT concat(count(*), ' ', sum(hashint8(xmin::text::int8))) FROM pg_collation)))";
 
-/// Sends the settings at once, and then whenever they have changed.
-pub(crate) async fn watch(source: &Source, changes: mpsc::Sender<DatabaseSettings>) -> Result<Infallible> {
-    let mut sql = Connection::for_sql(&source.server).await?;
-    let (mut fingerprint, mut sent) = (String::new(), None);
-    loop {
-        let now: String = sql.ask(FINGERPRINT).await?;
-        if now != fingerprint {
-            let settings = read(source).await?;
-            if sent.as_ref() != Some(&settings) {
-                let _ = changes.send(sent.insert(settings).clone()).await;
-            }
-            fingerprint = now;
+#[derive(Default)]
+pub(crate) struct SettingsWatch {
+    fingerprint: String,
+    last_read: Option<DatabaseSettings>,
+}
+
+impl SettingsWatch {
+    /// The settings, the first time and whenever they have changed.
+    pub async fn look(&mut self, sql: &mut Connection, source: &Source) -> Result<Option<DatabaseSettings>> {
+        let fingerprint: String = sql.ask(FINGERPRINT).await?;
+        if fingerprint == self.fingerprint {
+            return Ok(None);
         }
-        tokio::time::sleep(PAUSE).await;
+        let settings = read(source).await?;
+        self.fingerprint = fingerprint;
+        let is_new = self.last_read.as_ref() != Some(&settings);
+        Ok(is_new.then(|| self.last_read.insert(settings).clone()))
+    }
+
+    /// Reading takes the source a moment, for which no commit should wait. So this runs beside the stream.
+    pub async fn run(mut self, source: &Source, changes: mpsc::Sender<DatabaseSettings>) -> Result<Infallible> {
+        let mut sql = Connection::for_sql(&source.server).await?;
+        loop {
+            if let Some(settings) = self.look(&mut sql, source).await? {
+                let _ = changes.send(settings).await;
+            }
+            tokio::time::sleep(PAUSE).await;
+        }
     }
 }
 
@@ -69,7 +83,7 @@ pub async fn locale_problems(source: &Source) -> Result<Vec<String>> {
     Ok(in_use.into_iter().filter_map(described).chain(hidden).collect())
 }
 
-pub(crate) async fn read(source: &Source) -> Result<DatabaseSettings> {
+async fn read(source: &Source) -> Result<DatabaseSettings> {
     let mut sql = Connection::with_defaults(&source.server).await?;
     let names = format!("'{{{}}}'::text[]", DatabaseSettings::FOLLOWED.join(","));
     let defaults: BTreeMap<String, Option<String>> =
