@@ -90,7 +90,13 @@ impl Binder<'_> {
                 JoinType::Full => when(first.clone().is_null(), second).otherwise(first).explained()?,
                 _ => first,
             };
-            let collation = ours.collation.merge(&theirs.collation)?;
+            // As in PostgreSQL, an inner join shows the side that needs no conversion.
+            let collation = match kind {
+                JoinType::Full => ours.collation.merge(&theirs.collation)?,
+                JoinType::Right => theirs.collation.clone(),
+                JoinType::Inner if ours.ty != ty && theirs.ty == ty => theirs.collation.clone(),
+                _ => ours.collation.clone(),
+            };
             // Where the merged column is one side's own, grouping by either name allows both.
             let attribute = match value.try_as_col() {
                 Some(id) => Attribute { table: None, ty, ..if *id == ours.id { ours } else { theirs } },
