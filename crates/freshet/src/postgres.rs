@@ -52,7 +52,15 @@ impl PostgresArgs {
         let (excluded, ignores_row_security) = (self.exclude.clone(), self.ignore_row_security);
         let excluded_columns = self.exclude_columns.iter().map(|name| column_name(name)).collect::<Result<_, _>>()?;
         let collation_stand_ins = self.collation_stand_in.iter().cloned().collect();
-        Ok(Source { server, slot: self.slot.clone(), selection, excluded, excluded_columns, ignores_row_security, collation_stand_ins })
+        Ok(Source {
+            server,
+            slot: self.slot.clone(),
+            selection,
+            excluded,
+            excluded_columns,
+            ignores_row_security,
+            collation_stand_ins,
+        })
     }
 
     /// At the host that a decoder would follow now.

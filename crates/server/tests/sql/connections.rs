@@ -27,7 +27,7 @@ async fn a_login_declines_encryption_and_newer_protocols_and_takes_settings() {
         .hears("older version; idle")
         .await;
     assert_eq!((&*wire.parameters["application_name"], &*wire.parameters["in_hot_standby"]), ("a b", "off"));
-    Wire::connect(&node.front.address).await.startup("TimeZone\0Asia/Tokyo\0").hears("FATAL 0A000; closed").await;
+    Wire::connect(&node.front.address).await.startup("client_encoding\0SJIS\0").hears("FATAL 0A000; closed").await;
 }
 
 #[tokio::test]

@@ -99,5 +99,8 @@ async fn settings_follow_their_transaction() {
     wire.says("SET colour = red", "ERROR 42704; idle").await;
     wire.says("SET server_version = 1", "ERROR 55P02; idle").await;
     wire.says("BEGIN; ANALYZE t; VACUUM t", "BEGIN; ANALYZE; ERROR 25001; failed").await;
-    wire.says("ROLLBACK; SET TIME ZONE 'Europe/Oslo'", "ROLLBACK; ERROR 0A000; idle").await;
+    wire.says("ROLLBACK; SET client_encoding = LATIN1", "ROLLBACK; ERROR 0A000; idle").await;
+    wire.says("BEGIN; SET TIME ZONE 'europe/oslo'", "BEGIN; SET; open").await;
+    assert_eq!(wire.parameters["TimeZone"], "Europe/Oslo");
+    wire.says("ROLLBACK; SET TIME ZONE 'Europe/Atlantis'", "ROLLBACK; ERROR 22023; idle").await;
 }

@@ -30,7 +30,7 @@ async fn a_database_in_the_c_librarys_english_needs_no_flag() {
     sql(&sessions.source, alter).await;
     let query = "SELECT v FROM words WHERE EXISTS (SELECT FROM words WHERE w = 'last') ORDER BY v";
     let is_answered = async || super::answer(&sessions.replica, query).await.ok().filter(|rows| !rows.is_empty());
-    assert_eq!(wait_for("the new collation", is_answered).await, sql(&sessions.source, query).await);
+    assert_eq!(wait_for("the new collation", is_answered).await, super::answer(&sessions.source, query).await.unwrap());
 }
 
 #[tokio::test]

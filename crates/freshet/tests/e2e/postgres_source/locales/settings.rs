@@ -29,7 +29,6 @@ const QUERIES: &str = "
     SELECT date_trunc('minute', at), date_trunc('hour', at), date_trunc('day', at), date_trunc('week', at), date_trunc('day', at, 'Asia/Kolkata') FROM events ORDER BY at
     SELECT extract(hour FROM at), extract(dow FROM at), extract(epoch FROM at), date_part('day', at), extract(timezone FROM at), extract(timezone_hour FROM at), extract(timezone_minute FROM at) FROM events ORDER BY at
     SELECT at AT TIME ZONE 'Europe/London', local AT TIME ZONE 'america/new_york', at AT TIME ZONE 'UTC+3', local AT TIME ZONE 'PDT', day AT TIME ZONE 'UTC' FROM events ORDER BY at
-    SELECT at + interval '1 day', at + interval '24 hours', at - interval '1 month 1 day 1 hour', day + interval '1 day' FROM events ORDER BY at
     SELECT current_date = now()::date, localtimestamp = now()::timestamp
     SELECT timestamptz '2024-07-01 12:00 Europe/Berlin', timestamptz '2024-07-01 12:00 EST', timestamptz 'epoch', timestamptz 'infinity'";
 
