@@ -1,9 +1,8 @@
 //! How SQL values are held in Arrow arrays.
 //!
 //! An array's type says only how its values are stored; the binder knows what they mean. Integers,
-//! dates and times are all `Int64`, so widening is free. A numeric carries its own scale, as it does
-//! in PostgreSQL, which Arrow's decimals cannot: it is 16 bytes of digits and one of scale, laid out
-//! so that numerics of one scale sort as bytes.
+//! dates, times and enums are all `Int64`, so widening is free. A numeric carries its own scale and may have any size,
+//! as in PostgreSQL, which Arrow's decimals cannot. So it is bytes, laid out so that those of one scale sort.
 
 use std::sync::Arc;
 
@@ -14,23 +13,35 @@ use datafusion::arrow::array::{
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use freshet_types::row::Field;
-use freshet_types::{Malformed, Numeric, SqlResult, Type, Value};
+use freshet_types::{Interval, Malformed, Numeric, SqlResult, Type, Value};
 
 use super::error::Explained;
 
-const NUMERIC_BYTES: usize = 17;
-const UUID_BYTES: usize = 16;
+/// Of a uuid, and of an interval.
+const FIXED_BYTES: i32 = 16;
 const MISMATCH: Malformed = Malformed("a value does not have its column's type");
 
 pub fn data_type(ty: Type) -> DataType {
     match ty {
         Type::Bool => DataType::Boolean,
-        Type::Int2 | Type::Int4 | Type::Int8 | Type::Date | Type::Timestamp | Type::TimestampTz => DataType::Int64,
+        Type::Int2
+        | Type::Int4
+        | Type::Int8
+        | Type::Date
+        | Type::Timestamp
+        | Type::TimestampTz
+        | Type::Time
+        | Type::Enum(_) => DataType::Int64,
         Type::Float4 | Type::Float8 => DataType::Float64,
-        Type::Numeric(_) => DataType::FixedSizeBinary(NUMERIC_BYTES as i32),
-        Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Json | Type::Jsonb => DataType::Utf8,
-        Type::Bytea => DataType::Binary,
-        Type::Uuid => DataType::FixedSizeBinary(UUID_BYTES as i32),
+        Type::Text
+        | Type::Varchar(_)
+        | Type::Char(_)
+        | Type::Json
+        | Type::Jsonb
+        | Type::Citext(_)
+        | Type::Opaque(_) => DataType::Utf8,
+        Type::Numeric(_) | Type::Bytea | Type::Inet | Type::Cidr | Type::Array(_) => DataType::Binary,
+        Type::Uuid | Type::Interval => DataType::FixedSizeBinary(FIXED_BYTES),
     }
 }
 
@@ -70,7 +81,12 @@ impl Builder {
             (Builder::Int(array), Field::Date(days)) => array.append_value(days.into()),
             (Builder::Bool(array), Field::Bool(value)) => array.append_value(value),
             (Builder::Float(array), Field::Float(value)) => array.append_value(value),
-            (Builder::Fixed(array), Field::Numeric(value)) => array.append_value(pack(value)).map_err(|_| MISMATCH)?,
+            (Builder::Bytes(array), Field::Numeric(number)) => pack(number, array),
+            (Builder::Bytes(array), Field::BigNumeric(text)) => {
+                array.append_value([&[BIG], text].concat());
+                return Ok(size_of::<i32>() + text.len());
+            }
+            (Builder::Fixed(array), Field::Interval(it)) => array.append_value(it.to_bytes()).map_err(|_| MISMATCH)?,
             (Builder::Fixed(array), Field::Uuid(uuid)) => array.append_value(uuid).map_err(|_| MISMATCH)?,
             (Builder::Text(array), Field::Text(text)) => {
                 array.append_value(str::from_utf8(text).map_err(|_| Malformed("text is not UTF-8"))?);
@@ -111,7 +127,8 @@ pub enum Reader<'a> {
     Date(&'a Int64Array),
     Timestamp(&'a Int64Array),
     Float(&'a Float64Array),
-    Numeric(&'a FixedSizeBinaryArray),
+    Numeric(&'a BinaryArray),
+    Interval(&'a FixedSizeBinaryArray),
     Text(&'a StringArray),
     Bytes(&'a BinaryArray),
     Uuid(&'a FixedSizeBinaryArray),
@@ -122,13 +139,20 @@ impl<'a> Reader<'a> {
     pub fn new(array: &'a dyn Array, ty: Type) -> Reader<'a> {
         match ty {
             Type::Bool => Reader::Bool(array.as_boolean()),
-            Type::Int2 | Type::Int4 | Type::Int8 => Reader::Int(array.as_primitive()),
+            Type::Int2 | Type::Int4 | Type::Int8 | Type::Time | Type::Enum(_) => Reader::Int(array.as_primitive()),
             Type::Date => Reader::Date(array.as_primitive()),
             Type::Timestamp | Type::TimestampTz => Reader::Timestamp(array.as_primitive()),
             Type::Float4 | Type::Float8 => Reader::Float(array.as_primitive()),
-            Type::Numeric(_) => Reader::Numeric(array.as_fixed_size_binary()),
-            Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Json | Type::Jsonb => Reader::Text(array.as_string()),
-            Type::Bytea => Reader::Bytes(array.as_binary()),
+            Type::Numeric(_) => Reader::Numeric(array.as_binary()),
+            Type::Interval => Reader::Interval(array.as_fixed_size_binary()),
+            Type::Text
+            | Type::Varchar(_)
+            | Type::Char(_)
+            | Type::Json
+            | Type::Jsonb
+            | Type::Citext(_)
+            | Type::Opaque(_) => Reader::Text(array.as_string()),
+            Type::Bytea | Type::Inet | Type::Cidr | Type::Array(_) => Reader::Bytes(array.as_binary()),
             Type::Uuid => Reader::Uuid(array.as_fixed_size_binary()),
         }
     }
@@ -141,7 +165,10 @@ impl<'a> Reader<'a> {
             Reader::Date(array) if array.is_valid(row) => Field::Date(array.value(row) as i32),
             Reader::Timestamp(array) if array.is_valid(row) => Field::Timestamp(array.value(row)),
             Reader::Float(array) if array.is_valid(row) => Field::Float(array.value(row)),
-            Reader::Numeric(array) if array.is_valid(row) => Field::Numeric(unpack(array.value(row))),
+            Reader::Numeric(array) if array.is_valid(row) => unpack(array.value(row)),
+            Reader::Interval(array) if array.is_valid(row) => {
+                Field::Interval(Interval::from_bytes(array.value(row).try_into().expect("the array's width")))
+            }
             Reader::Text(array) if array.is_valid(row) => Field::Text(array.value(row).as_bytes()),
             Reader::Bytes(array) if array.is_valid(row) => Field::Bytes(array.value(row)),
             Reader::Uuid(array) if array.is_valid(row) => {
@@ -163,13 +190,35 @@ pub fn scalar(value: &Value, ty: Type) -> SqlResult<ScalarValue> {
     ScalarValue::try_from_array(&builder.finish(), 0).explained()
 }
 
-fn pack(number: Numeric) -> [u8; NUMERIC_BYTES] {
-    let mut bytes = [number.scale; NUMERIC_BYTES];
-    bytes[..16].copy_from_slice(&(number.digits ^ i128::MIN).to_be_bytes());
-    bytes
+// A numeric's first byte. Its digits follow, in 8 bytes or 16, and then its scale. A big one is text.
+const WIDE_NEGATIVE: u8 = 0;
+const NARROW: u8 = 1;
+const WIDE_POSITIVE: u8 = 2;
+const BIG: u8 = 3;
+
+#[inline(always)]
+fn pack(Numeric { digits, scale }: Numeric, array: &mut BinaryBuilder) {
+    if let Ok(digits) = i64::try_from(digits) {
+        let [a, b, c, d, e, f, g, h] = (digits ^ i64::MIN).to_be_bytes();
+        array.append_value([NARROW, a, b, c, d, e, f, g, h, scale]);
+    } else {
+        let mut bytes = [scale; 18];
+        bytes[0] = if digits < 0 { WIDE_NEGATIVE } else { WIDE_POSITIVE };
+        bytes[1..17].copy_from_slice(&digits.to_be_bytes());
+        array.append_value(bytes);
+    }
 }
 
-pub fn unpack(bytes: &[u8]) -> Numeric {
-    let digits = i128::from_be_bytes(*bytes.first_chunk().expect("the array's width")) ^ i128::MIN;
-    Numeric { digits, scale: bytes[16] }
+#[inline(always)]
+pub fn unpack(bytes: &[u8]) -> Field<'_> {
+    match *bytes {
+        [NARROW, a, b, c, d, e, f, g, h, scale] => {
+            Field::Numeric(Numeric { digits: (i64::from_be_bytes([a, b, c, d, e, f, g, h]) ^ i64::MIN).into(), scale })
+        }
+        [BIG, ref text @ ..] => Field::BigNumeric(text),
+        [_, ref digits @ .., scale] => {
+            Field::Numeric(Numeric { digits: i128::from_be_bytes(digits.try_into().expect("a packed numeric")), scale })
+        }
+        _ => panic!("a packed numeric has a kind and a scale"),
+    }
 }

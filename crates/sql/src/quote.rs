@@ -3,6 +3,7 @@
 use freshet_types::{TableName, Type, Value};
 use freshet_value::format::write_text;
 use freshet_value::locale::Locale;
+use freshet_value::typing::is_integer;
 use sqlparser::keywords::{RESERVED_FOR_COLUMN_ALIAS, RESERVED_FOR_TABLE_ALIAS};
 
 pub fn quote_name(name: &str) -> String {
@@ -27,7 +28,7 @@ pub fn quote_value(value: &Value, ty: Type) -> String {
     write_text(value, ty, &mut text, Locale::c());
     let text = String::from_utf8_lossy(&text);
     match value {
-        Value::Int(_) => text.into_owned(),
+        Value::Int(_) if is_integer(ty) => text.into_owned(),
         Value::Numeric(number) if number.is_finite() => text.into_owned(),
         _ => format!("'{}'", text.replace('\'', "''")),
     }

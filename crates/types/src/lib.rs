@@ -9,6 +9,7 @@ mod crc;
 pub mod database;
 pub mod fault;
 pub mod frame;
+pub mod intern;
 pub mod key;
 pub mod name;
 pub mod partial;
@@ -30,6 +31,7 @@ pub use change::{Change, Checksum, Op};
 pub use crc::crc32c;
 pub use fault::{Fault, Malformed};
 pub use frame::{Frame, FrameBuilder};
+pub use intern::Interned;
 pub use key::KeyRange;
 pub use name::TableName;
 pub use position::{DatabaseId, Epoch, Lsn, TableId, Timestamp, Xid};
@@ -38,9 +40,9 @@ pub use run::Run;
 pub use schema::{Column, Table};
 pub use source_position::{CommitRecord, SourcePosition};
 pub use sql_error::{SqlError, SqlResult, SqlState};
-pub use sql_type::Type;
+pub use sql_type::{EnumType, OpaqueType, Times, Type, TypeName};
 pub use table_state::TableState;
-pub use value::{Numeric, Value};
+pub use value::{Interval, Numeric, Value};
 pub use wide::WideRows;
 
 /// The version of every file in a data directory. CONTRIBUTING.md says when and how to raise it.

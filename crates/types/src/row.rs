@@ -4,7 +4,7 @@
 //! [`Column::read`](crate::Column::read) skips the places of dropped columns, and fills in a row that ends early.
 
 use crate::wire::{Cursor, put_counted, put_signed};
-use crate::{Malformed, Numeric, Value};
+use crate::{Interval, Malformed, Numeric, Value};
 
 mod tag {
     pub const NULL: u8 = 0;
@@ -19,6 +19,8 @@ mod tag {
     pub const DATE: u8 = 9;
     pub const TIMESTAMP: u8 = 10;
     pub const UUID: u8 = 11;
+    pub const INTERVAL: u8 = 12;
+    pub const BIG_NUMERIC: u8 = 13;
 }
 
 /// A value that still lives in its row. Text is not yet known to be UTF-8.
@@ -34,6 +36,8 @@ pub enum Field<'a> {
     Date(i32),
     Timestamp(i64),
     Uuid([u8; 16]),
+    Interval(Interval),
+    BigNumeric(&'a [u8]),
 }
 
 impl<'a> Field<'a> {
@@ -54,6 +58,8 @@ impl<'a> Field<'a> {
             tag::DATE => Field::Date(cursor.signed()?.try_into().map_err(|_| Malformed("a date is out of range"))?),
             tag::TIMESTAMP => Field::Timestamp(cursor.signed()?),
             tag::UUID => Field::Uuid(cursor.array()?),
+            tag::INTERVAL => Field::Interval(Interval::from_bytes(cursor.array()?)),
+            tag::BIG_NUMERIC => Field::BigNumeric(cursor.counted()?),
             _ => return Err(Malformed("unknown kind of value")),
         })
     }
@@ -74,6 +80,8 @@ impl<'a> Field<'a> {
             Field::Date(days) => put_signed(tagged(out, tag::DATE), days.into()),
             Field::Timestamp(micros) => put_signed(tagged(out, tag::TIMESTAMP), micros),
             Field::Uuid(uuid) => tagged(out, tag::UUID).extend(uuid),
+            Field::Interval(interval) => tagged(out, tag::INTERVAL).extend(interval.to_bytes()),
+            Field::BigNumeric(text) => put_counted(tagged(out, tag::BIG_NUMERIC), text),
         }
     }
 
@@ -85,11 +93,13 @@ impl<'a> Field<'a> {
             Field::Int(value) => Value::Int(value),
             Field::Float(value) => Value::Float(value),
             Field::Numeric(value) => Value::Numeric(value),
-            Field::Text(text) => Value::Text(str::from_utf8(text).map_err(|_| Malformed("text is not UTF-8"))?.into()),
+            Field::Text(text) => Value::Text(string(text)?),
             Field::Bytes(bytes) => Value::Bytes(bytes.into()),
             Field::Date(days) => Value::Date(days),
             Field::Timestamp(micros) => Value::Timestamp(micros),
             Field::Uuid(uuid) => Value::Uuid(uuid),
+            Field::Interval(interval) => Value::Interval(interval),
+            Field::BigNumeric(text) => Value::BigNumeric(string(text)?),
         })
     }
 }
@@ -108,8 +118,15 @@ impl<'a> From<&'a Value> for Field<'a> {
             Value::Date(days) => Field::Date(*days),
             Value::Timestamp(micros) => Field::Timestamp(*micros),
             Value::Uuid(uuid) => Field::Uuid(*uuid),
+            Value::Interval(interval) => Field::Interval(*interval),
+            Value::BigNumeric(text) => Field::BigNumeric(text.as_bytes()),
         }
     }
+}
+
+#[inline]
+fn string(text: &[u8]) -> Result<String, Malformed> {
+    str::from_utf8(text).map(str::to_owned).map_err(|_| Malformed("text is not UTF-8"))
 }
 
 #[inline]

@@ -1,6 +1,14 @@
 //! The type of a column or an expression.
+//!
+//! Behind PostgreSQL a column has the source's type, or else it is [opaque](Type::Opaque). A domain is its base type.
 
-use serde::{Deserialize, Serialize};
+use std::cell::Cell;
+use std::sync::LazyLock;
+
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize};
+
+use crate::intern::{Interned, Pool, Pooled};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Type {
@@ -10,8 +18,8 @@ pub enum Type {
     Int8,
     Float4,
     Float8,
-    /// Precision and scale. A column always has them; an expression may not.
-    Numeric(Option<(u8, u8)>),
+    /// Precision and scale, if they are declared.
+    Numeric(Option<(u16, i16)>),
     Text,
     Varchar(Option<u32>),
     Char(Option<u32>),
@@ -22,4 +30,106 @@ pub enum Type {
     Uuid,
     Json,
     Jsonb,
+    Time,
+    Interval,
+    Inet,
+    Cidr,
+    /// Text that is compared in lower case.
+    Citext(Interned<TypeName>),
+    Enum(Interned<EnumType>),
+    /// The elements are neither arrays nor opaque, and have no declared length or precision.
+    Array(#[serde(deserialize_with = "element_type")] Interned<Type>),
+    /// A type whose meaning we do not know. A value is the text that the source prints for it. It can be selected,
+    /// tested for NULL and cast to text, and anything else is refused.
+    Opaque(Interned<OpaqueType>),
 }
+
+/// What the source calls a type that is not built into Freshet.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TypeName {
+    pub oid: u32,
+    /// That of the type of its arrays, or zero.
+    pub array_oid: u32,
+    pub schema: String,
+    pub name: String,
+    /// As SQL spells it.
+    pub spelled: String,
+}
+
+/// A value is stored as its label's oid, which stays when labels are renamed or added.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct EnumType {
+    pub name: TypeName,
+    /// Each label behind its oid, in the enum's order.
+    pub labels: Vec<(u32, String)>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct OpaqueType {
+    pub name: TypeName,
+    /// A row is NULL when all its fields are.
+    pub is_composite: bool,
+    /// Its cast to text is a function of its own, which may give something else than what is printed.
+    pub has_own_cast: bool,
+    pub times: Times,
+    /// Changes when the source would print the same value differently, as it does after a field has been added.
+    pub version: String,
+}
+
+/// Whether an opaque value holds a `timestamptz`. It is stored as it prints in UTC.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Times {
+    #[default]
+    None,
+    /// It holds nothing else, like a `tstzrange`.
+    Only,
+    /// It holds other values too, which might look like times.
+    Mixed,
+}
+
+impl Type {
+    pub fn array_of(element: Type) -> Type {
+        assert!(!matches!(element, Type::Array(_) | Type::Opaque(_)), "an array of {element:?}");
+        Type::Array(Interned::new(element))
+    }
+
+    /// Whether a value is stored as the very text that PostgreSQL prints for it.
+    pub fn is_stored_as_text(self) -> bool {
+        use Type::*;
+        matches!(self, Text | Varchar(_) | Char(_) | Json | Jsonb | Citext(_) | Opaque(_))
+    }
+
+    /// Whether equal values have the same [key](crate::key), so that a row can be looked up by one.
+    pub fn key_is_exact(self) -> bool {
+        !matches!(self, Type::Json | Type::Jsonb | Type::Citext(_) | Type::Array(_) | Type::Opaque(_))
+    }
+
+    /// Whether keys sort as the values do. For text, that is in the order of bytes.
+    pub fn key_is_ordered(self) -> bool {
+        self.key_is_exact() && !matches!(self, Type::Enum(_))
+    }
+}
+
+/// Refuses an array of arrays before it recurses, since bad bytes could nest them without end.
+fn element_type<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Interned<Type>, D::Error> {
+    thread_local!(static IS_IN_ARRAY: Cell<bool> = const { Cell::new(false) });
+    if IS_IN_ARRAY.replace(true) {
+        return Err(D::Error::custom("an array of arrays"));
+    }
+    let element = Interned::deserialize(deserializer);
+    IS_IN_ARRAY.set(false);
+    element
+}
+
+macro_rules! pooled {
+    ($($ty:ty),*) => {$(
+        impl Pooled for $ty {
+            fn pool() -> &'static Pool<$ty> {
+                static POOL: Pool<$ty> = LazyLock::new(Default::default);
+                &POOL
+            }
+        }
+    )*};
+}
+
+pooled!(Type, TypeName, EnumType, OpaqueType);

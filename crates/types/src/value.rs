@@ -6,22 +6,28 @@ use serde::{Deserialize, Serialize};
 pub enum Value {
     Null,
     Bool(bool),
-    /// smallint, int and bigint.
+    /// smallint, int and bigint; a time, in microseconds since midnight; the oid of an enum's label.
     Int(i64),
     /// float8, and real widened without loss.
     Float(f64),
     Numeric(Numeric),
-    /// text, varchar, char (padded), json and jsonb.
+    /// Every type that is [stored as text](crate::Type::is_stored_as_text). A char is padded.
     Text(String),
+    /// bytea, and the stored forms of network addresses and arrays.
     Bytes(Vec<u8>),
     /// Days since 1970.
     Date(i32),
     /// timestamp and timestamptz: microseconds since 1970, in UTC for the latter.
     Timestamp(i64),
     Uuid([u8; 16]),
+    Interval(Interval),
+    /// A numeric that has too many digits or places to be a [`Numeric`], as it is printed.
+    BigNumeric(String),
 }
 
-/// The number `digits / 10^scale`. The infinities and NaN have digits that no number has, chosen so that they sort
+/// The number `digits / 10^scale`, with at most 38 digits and 38 places.
+///
+/// The infinities and NaN have digits that no number has, chosen so that they sort
 /// as in PostgreSQL, where NaN is the greatest and equals itself. So only arithmetic need know of them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Numeric {
@@ -57,6 +63,39 @@ impl Numeric {
             f64::NEG_INFINITY => Some(Numeric::NEG_INFINITY),
             _ => value.is_nan().then_some(Numeric::NAN),
         }
+    }
+}
+
+/// The three parts are independent, since months and days have no fixed length.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Interval {
+    pub months: i32,
+    pub days: i32,
+    pub micros: i64,
+}
+
+impl Interval {
+    pub const INFINITY: Interval = Interval { months: i32::MAX, days: i32::MAX, micros: i64::MAX };
+    pub const NEG_INFINITY: Interval = Interval { months: i32::MIN, days: i32::MIN, micros: i64::MIN };
+
+    pub fn is_finite(self) -> bool {
+        self != Interval::INFINITY && self != Interval::NEG_INFINITY
+    }
+
+    /// What intervals are compared by: the microseconds, if a month has 30 days and a day 24 hours.
+    pub fn span(self) -> i128 {
+        (i128::from(self.months) * 30 + i128::from(self.days)) * 86_400_000_000 + i128::from(self.micros)
+    }
+
+    /// PostgreSQL's binary form.
+    pub fn to_bytes(self) -> [u8; 16] {
+        let [months, days] = [self.months, self.days].map(|part| u128::from(part as u32));
+        (u128::from(self.micros as u64) << 64 | days << 32 | months).to_be_bytes()
+    }
+
+    pub fn from_bytes(bytes: [u8; 16]) -> Interval {
+        let all = u128::from_be_bytes(bytes);
+        Interval { months: all as i32, days: (all >> 32) as i32, micros: (all >> 64) as i64 }
     }
 }
 

@@ -24,7 +24,10 @@ fn values_of(ty: Type) -> BoxedStrategy<Value> {
             prop_oneof![any::<f64>(), special].prop_map(Value::Float).boxed()
         }
         Type::Numeric(_) => {
-            let digits = prop_oneof![any::<i128>(), integers().prop_map(i128::from)];
+            let digits = prop_oneof![
+                Numeric::NEG_INFINITY.digits + 1..Numeric::INFINITY.digits,
+                integers().prop_map(i128::from)
+            ];
             digits.prop_map(|digits| Value::Numeric(Numeric { digits, scale: 2 })).boxed()
         }
         Type::Bytea => awkward_bytes().prop_map(Value::Bytes).boxed(),

@@ -1,8 +1,9 @@
 //! The five arithmetic operators. A result that does not fit its type is an error.
 
+use freshet_types::row::Field;
 use freshet_types::{Numeric, SqlError, SqlResult, Type, Value};
 
-use crate::error::{division_by_zero, mistyped, out_of_range};
+use crate::error::{division_by_zero, out_of_range};
 use crate::format::type_name;
 use crate::numeric;
 
@@ -22,8 +23,7 @@ impl Arithmetic {
             (Value::Null, _) | (_, Value::Null) => Ok(Value::Null),
             (Value::Int(left), Value::Int(right)) => self.on_integers(*left, *right, ty).map(Value::Int),
             (Value::Float(left), Value::Float(right)) => self.on_floats(*left, *right, ty).map(Value::Float),
-            (Value::Numeric(left), Value::Numeric(right)) => self.on_numerics(*left, *right).map(Value::Numeric),
-            _ => Err(mistyped()),
+            _ => self.on_numerics(left.into(), right.into()),
         }
     }
 
@@ -58,11 +58,14 @@ impl Arithmetic {
         check_float(result, left.is_infinite() || right.is_infinite(), may_be_zero)
     }
 
-    pub fn on_numerics(self, left: Numeric, right: Numeric) -> SqlResult<Numeric> {
+    #[inline]
+    pub fn on_numerics(self, left: Field<'_>, right: Field<'_>) -> SqlResult<Value> {
         match self {
-            _ if !left.is_finite() || !right.is_finite() => self.on_special_numerics(left, right),
+            _ if numeric::special(left).is_some() || numeric::special(right).is_some() => {
+                self.on_special_numerics(left, right)
+            }
             Arithmetic::Add => numeric::add(left, right),
-            Arithmetic::Subtract => numeric::add(left, numeric::negate(right)),
+            Arithmetic::Subtract => numeric::subtract(left, right),
             Arithmetic::Multiply => numeric::multiply(left, right),
             Arithmetic::Divide => numeric::divide(left, right),
             Arithmetic::Modulo => numeric::modulo(left, right),
@@ -70,12 +73,12 @@ impl Arithmetic {
     }
 
     /// Beside NaN or an infinity, only a number's sign matters, and the rules are those of floats.
-    fn on_special_numerics(self, left: Numeric, right: Numeric) -> SqlResult<Numeric> {
-        let [a, b] = [left, right].map(|number| number.to_special().unwrap_or(number.digits.signum() as f64));
+    fn on_special_numerics(self, left: Field<'_>, right: Field<'_>) -> SqlResult<Value> {
+        let [a, b] = [left, right].map(|number| numeric::special(number).unwrap_or(numeric::signum(number) as f64));
         match (Numeric::from_special(self.on_floats(a, b, Type::Float8)?), self) {
             (_, Arithmetic::Modulo) if b == 0.0 && !a.is_nan() => Err(division_by_zero()),
-            (Some(special), _) => Ok(special),
-            (None, Arithmetic::Modulo) => Ok(left),
+            (Some(special), _) => Ok(Value::Numeric(special)),
+            (None, Arithmetic::Modulo) => Ok(left.to_value()?),
             (None, _) => Ok(numeric::from_integer(0)),
         }
     }

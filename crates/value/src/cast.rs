@@ -1,13 +1,17 @@
 //! Conversions between types, and when each may happen unasked.
 
-use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
+use freshet_types::{Interval, Numeric, SqlError, SqlResult, SqlState, Type, Value};
 
 use crate::arithmetic::{check_float, fit_integer};
+use crate::array::Array;
 use crate::error::mistyped;
-use crate::format::{date_of, midnight_of, parse_text, type_name, write_text};
+use crate::format::{
+    Format, MICROS_PER_DAY, date_of, is_infinite_timestamp, midnight_of, parse_text, type_name, write_text,
+};
 use crate::locale::Locale;
+use crate::network::Network;
 use crate::numeric::{self, Rounding};
-use crate::typing::{is_integer, is_string, rank, unbounded};
+use crate::typing::{check_known, is_integer, is_string, rank, unbounded};
 
 /// How plainly a conversion was asked for. Each level allows all that the ones before it do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -26,12 +30,22 @@ pub fn can_cast(from: Type, to: Type, coercion: Coercion) -> bool {
         (_, _, Some((a, from)), Some((b, to))) if a == b && from < to => Coercion::Implicit,
         (_, _, Some((a, _)), Some((b, _))) if a == b => Coercion::Assignment,
         (Type::Json, Type::Jsonb, ..) | (Type::Jsonb, Type::Json, ..) => Coercion::Assignment,
-        _ if is_string(to) => Coercion::Assignment,
-        _ if is_string(from) => Coercion::Explicit,
+        (Type::Opaque(it), ..) if it.has_own_cast => return false,
+        (_, Type::Opaque(_), ..) => return false,
+        (Type::Citext(_), Type::Text | Type::Varchar(_), ..) => Coercion::Implicit,
+        (Type::Array(from), Type::Array(to), ..) => return can_cast(*from, *to, coercion),
+        (Type::Timestamp | Type::TimestampTz | Type::Interval, Type::Time, ..) => Coercion::Assignment,
+        (Type::Time, Type::Interval, ..) => Coercion::Assignment,
+        _ if is_text(to) => Coercion::Assignment,
+        _ if is_text(from) => Coercion::Explicit,
         (Type::Bool, Type::Int4, ..) | (Type::Int4, Type::Bool, ..) => Coercion::Explicit,
         _ => return false,
     };
     coercion >= needed
+}
+
+fn is_text(ty: Type) -> bool {
+    is_string(ty) || matches!(ty, Type::Citext(_))
 }
 
 /// Whether every value of `from` is, as it stands, the same value of `to`.
@@ -40,10 +54,18 @@ pub fn changes_nothing(from: Type, to: Type) -> bool {
     from == to
         || unbounded(from) == to
         || matches!((from, to), (Int2, Int4 | Int8) | (Int4, Int8) | (Float4, Float8))
-        || matches!((from, to), (Varchar(_), Text) | (Text, Varchar(None)))
+        || matches!((from, to), (Varchar(_), Text) | (Text, Varchar(None)) | (Cidr, Inet))
 }
 
 pub fn cannot_cast(from: Type, to: Type) -> SqlError {
+    if let Err(refusal) = check_known([from, to]) {
+        return match is_text(to) {
+            true => {
+                refusal.with_hint("Its cast is a function of its own. concat(value) gives the text that is printed.")
+            }
+            false => refusal,
+        };
+    }
     let (from, to) = (type_name(unbounded(from)), type_name(unbounded(to)));
     SqlError::new(SqlState::CANNOT_COERCE, format!("cannot cast type {from} to {to}"))
 }
@@ -54,8 +76,8 @@ pub fn cast(value: Value, from: Type, to: Type, coercion: Coercion, locale: &Loc
         return Err(cannot_cast(from, to));
     }
     match (convert(value, from, to, locale)?, to) {
-        (Value::Numeric(number), Type::Numeric(Some((precision, scale)))) => {
-            numeric::fit(number, precision, scale).map(Value::Numeric)
+        (number @ (Value::Numeric(_) | Value::BigNumeric(_)), Type::Numeric(Some((precision, scale)))) => {
+            numeric::fit((&number).into(), precision, scale)
         }
         (Value::Text(text), Type::Varchar(Some(length)) | Type::Char(Some(length))) => {
             fit_text(text, length as usize, to, coercion).map(Value::Text)
@@ -68,15 +90,28 @@ fn convert(value: Value, from: Type, to: Type, locale: &Locale) -> SqlResult<Val
     Ok(match (value, to) {
         (Value::Null, _) => Value::Null,
         (value, _) if unbounded(from) == unbounded(to) => value,
-        (Value::Text(mut text), _) if is_string(to) => {
+        (value, Type::Array(to)) if let Type::Array(from) = from => {
+            Array::decode(&value)?.map(|element| convert(element, *from, *to, locale))?
+        }
+        (value, _) if matches!(from, Type::Opaque(_)) => Value::Text(output(&value, from, locale)?),
+        (Value::Bytes(stored), _) if matches!(from, Type::Inet | Type::Cidr) => {
+            let network = Network::decode(&stored).ok_or_else(mistyped)?;
+            match to {
+                Type::Inet => Value::Bytes(stored),
+                Type::Cidr => network.masked().to_value(),
+                // Unlike what is printed, this always shows the bits.
+                _ => Value::Text(network.to_string()),
+            }
+        }
+        (Value::Text(mut text), _) if is_text(to) => {
             if matches!(from, Type::Char(_)) {
                 text.truncate(text.trim_end_matches(' ').len());
             }
             Value::Text(text)
         }
         (Value::Text(text), _) => parse_text(&text, to, locale)?,
-        (Value::Bool(value), _) if is_string(to) => Value::Text(value.to_string()),
-        (value, _) if is_string(to) => Value::Text(output(&value, from, locale)?),
+        (Value::Bool(value), _) if is_text(to) => Value::Text(value.to_string()),
+        (value, _) if is_text(to) => Value::Text(output(&value, from, locale)?),
 
         (Value::Bool(value), Type::Int4) => Value::Int(value.into()),
         (Value::Int(value), Type::Bool) => Value::Bool(value != 0),
@@ -84,19 +119,23 @@ fn convert(value: Value, from: Type, to: Type, locale: &Locale) -> SqlResult<Val
 
         (Value::Int(value), Type::Float4) => Value::Float((value as f32).into()),
         (Value::Int(value), Type::Float8) => Value::Float(value as f64),
-        (Value::Numeric(number), Type::Float4) => Value::Float(numeric::to_float::<f32>(number).into()),
-        (Value::Numeric(number), Type::Float8) => Value::Float(numeric::to_float(number)),
+        // Through text, so that the result is rounded once.
+        (number @ (Value::Numeric(_) | Value::BigNumeric(_)), Type::Float4 | Type::Float8) => {
+            parse_text(&output(&number, from, locale)?, to, locale)?
+        }
         (Value::Float(value), Type::Float4) => {
             Value::Float(check_float((value as f32).into(), value.is_infinite(), value == 0.0)?)
         }
         (value @ Value::Float(_), Type::Float8) => value,
 
-        (Value::Int(value), Type::Numeric(_)) => Value::Numeric(numeric::from_integer(value)),
-        (Value::Float(value), Type::Numeric(bounds)) => {
+        (Value::Int(value), Type::Numeric(_)) => numeric::from_integer(value),
+        (Value::Float(value), Type::Numeric(_)) => {
             let significant = if from == Type::Float4 { f32::DIGITS } else { f64::DIGITS };
-            Value::Numeric(numeric::from_float(value, significant as usize, bounds.is_some())?)
+            numeric::from_float(value, significant as usize)?
         }
 
+        (Value::Int(micros), Type::Interval) => Value::Interval(Interval { micros, ..Interval::default() }),
+        (Value::Interval(interval), Type::Time) => Value::Int(crate::interval::add_to_time(0, interval)?),
         (Value::Date(days), _) => from_local(midnight_of(days)?, to, locale)?,
         (Value::Timestamp(instant), _) if from == Type::TimestampTz => {
             from_local(locale.zone.to_local(instant)?, to, locale)?
@@ -110,6 +149,8 @@ fn convert(value: Value, from: Type, to: Type, locale: &Locale) -> SqlResult<Val
 fn from_local(local: i64, to: Type, locale: &Locale) -> SqlResult<Value> {
     Ok(match to {
         Type::Date => Value::Date(date_of(local)),
+        Type::Time if is_infinite_timestamp(local) => Value::Null,
+        Type::Time => Value::Int(local.rem_euclid(MICROS_PER_DAY)),
         Type::TimestampTz => Value::Timestamp(locale.zone.to_utc(local)?),
         _ => Value::Timestamp(local),
     })
@@ -117,6 +158,7 @@ fn from_local(local: i64, to: Type, locale: &Locale) -> SqlResult<Value> {
 
 /// What a client would be sent for `value`, which is not NULL.
 pub fn output(value: &Value, ty: Type, locale: &Locale) -> SqlResult<String> {
+    Format::Text.check_writable(ty, locale)?;
     let mut bytes = Vec::new();
     write_text(value, ty, &mut bytes, locale);
     crate::error::check_length(bytes.len())?;
@@ -132,7 +174,10 @@ fn to_integer(value: &Value) -> SqlResult<Option<i64>> {
         Value::Numeric(number) if !number.is_finite() => {
             return Err(SqlError::unsupported("converting NaN or infinity to an integer"));
         }
-        Value::Numeric(number) => numeric::round(number, 0, Rounding::Nearest)?.digits.try_into().ok(),
+        Value::Numeric(_) | Value::BigNumeric(_) => match numeric::round(value.into(), 0, Rounding::Nearest)? {
+            Value::Numeric(Numeric { digits, .. }) => digits.try_into().ok(),
+            _ => None,
+        },
         _ => return Err(mistyped()),
     })
 }

@@ -16,7 +16,10 @@ pub fn compare(left: Field<'_>, right: Field<'_>) -> Ordering {
         (Field::Text(a), Field::Text(b)) | (Field::Bytes(a), Field::Bytes(b)) => a.cmp(b),
         (Field::Bool(a), Field::Bool(b)) => a.cmp(&b),
         (Field::Float(a), Field::Float(b)) => a.partial_cmp(&b).unwrap_or_else(|| a.is_nan().cmp(&b.is_nan())),
-        (Field::Numeric(a), Field::Numeric(b)) => numeric::compare(a, b),
+        (Field::Numeric(_) | Field::BigNumeric(_), Field::Numeric(_) | Field::BigNumeric(_)) => {
+            numeric::compare(left, right)
+        }
+        (Field::Interval(a), Field::Interval(b)) => a.span().cmp(&b.span()),
         (Field::Date(a), Field::Date(b)) => a.cmp(&b),
         (Field::Uuid(a), Field::Uuid(b)) => a.cmp(&b),
         _ => matches!(left, Field::Null).cmp(&matches!(right, Field::Null)),

@@ -1,102 +1,134 @@
-//! Calendar arithmetic, in UTC. There is no interval type: an interval is a literal, which can be
-//! scaled and added to a timestamp.
+//! Arithmetic on intervals, and between them and timestamps. A month counts as 30 days, and a day as 24 hours, only
+//! where a part of one has to be expressed.
 
-use chrono::{DateTime, Months};
-use freshet_types::{SqlError, SqlResult};
+use chrono::{DateTime, Datelike, Months};
+use freshet_types::{Interval, SqlError, SqlResult, SqlState};
 
+use crate::error::division_by_zero;
 use crate::format::{MICROS_PER_DAY, checked_timestamp, is_infinite_timestamp};
+use crate::locale::TimeZone;
 
-/// In UTC every day is as long as any other, so days count among the microseconds.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Interval {
-    pub months: i64,
-    pub micros: i64,
+pub const MICROS_PER_SECOND: i64 = 1_000_000;
+pub const MICROS_PER_MINUTE: i64 = 60 * MICROS_PER_SECOND;
+pub const MICROS_PER_HOUR: i64 = 60 * MICROS_PER_MINUTE;
+
+fn out_of_range() -> SqlError {
+    SqlError::new(SqlState::DATETIME_FIELD_OVERFLOW, "interval out of range")
 }
 
-impl Interval {
-    /// Reads quantities with their units, such as `1 day -2.5 hours`, and `HH:MM[:SS]`.
-    pub fn parse(text: &str) -> SqlResult<Interval> {
-        Interval::read(&text.to_ascii_lowercase()).ok_or_else(|| {
-            SqlError::unsupported(format_args!("the interval '{text}'"))
-                .with_hint("Write quantities and units, as in '1 day 2 hours'.")
-        })
-    }
+/// A result whose parts are `None` where they overflowed.
+fn finite(months: Option<i32>, days: Option<i32>, micros: Option<i64>) -> SqlResult<Interval> {
+    let interval = || Some(Interval { months: months?, days: days?, micros: micros? });
+    interval().filter(|interval| interval.is_finite()).ok_or_else(out_of_range)
+}
 
-    fn read(text: &str) -> Option<Interval> {
-        let (mut sum, mut rest) = (Interval::default(), text.trim_start());
-        loop {
-            let (quantity, after) = split_while(rest, |c| c.is_ascii_digit() || "+-.:".contains(c));
-            let (unit, after) = split_while(after, |c| c.is_ascii_alphabetic());
-            let part = match unit {
-                "" if quantity.contains(':') => Interval::clock(quantity)?,
-                "" if !after.is_empty() => return None,
-                _ => Interval::unit(unit)?.times(quantity.parse().ok()?)?,
-            };
-            sum =
-                Interval { months: sum.months.checked_add(part.months)?, micros: sum.micros.checked_add(part.micros)? };
-            if after.is_empty() {
-                return Some(sum);
-            }
-            rest = after;
-        }
-    }
-
-    fn clock(text: &str) -> Option<Interval> {
-        let (sign, text) = text.strip_prefix('-').map_or((1.0, text), |text| (-1.0, text));
-        let mut parts = text.splitn(3, ':');
-        let (hours, minutes) = (parts.next()?.parse::<u32>().ok()?, parts.next()?.parse::<u8>().ok()?);
-        let seconds = parts.next().map_or(Ok(0.0), str::parse::<f64>).ok()?;
-        let total = f64::from(hours) * 3600.0 + f64::from(minutes) * 60.0 + seconds;
-        Interval::unit("s").filter(|_| minutes < 60 && (0.0..60.0).contains(&seconds))?.times(sign * total)
-    }
-
-    fn unit(name: &str) -> Option<Interval> {
-        let (months, micros) = match name {
-            "us" | "microsecond" | "microseconds" => (0, 1),
-            "ms" | "millisecond" | "milliseconds" => (0, 1_000),
-            "" | "s" | "sec" | "secs" | "second" | "seconds" => (0, 1_000_000),
-            "m" | "min" | "mins" | "minute" | "minutes" => (0, 60_000_000),
-            "h" | "hr" | "hrs" | "hour" | "hours" => (0, 3_600_000_000),
-            "d" | "day" | "days" => (0, MICROS_PER_DAY),
-            "w" | "week" | "weeks" => (0, 7 * MICROS_PER_DAY),
-            "mon" | "mons" | "month" | "months" => (1, 0),
-            "y" | "yr" | "yrs" | "year" | "years" => (12, 0),
-            _ => return None,
-        };
-        Some(Interval { months, micros })
-    }
-
-    /// `None` if the product overflows, or holds part of a month.
-    pub fn times(self, factor: f64) -> Option<Interval> {
-        if factor.fract() == 0.0 && factor.abs() < 1e15 {
-            let factor = factor as i64;
-            return Some(Interval {
-                months: self.months.checked_mul(factor)?,
-                micros: self.micros.checked_mul(factor)?,
-            });
-        }
-        let (months, micros) = (self.months as f64 * factor, (self.micros as f64 * factor).round_ties_even());
-        let fits = months.fract() == 0.0 && months.abs() < 1e9 && micros.abs() < 9e18;
-        fits.then_some(Interval { months: months as i64, micros: micros as i64 })
-    }
-
-    /// Months come first, and stop at the end of a shorter month.
-    pub fn add_to(self, timestamp: i64) -> SqlResult<i64> {
-        if is_infinite_timestamp(timestamp) {
-            return Ok(timestamp);
-        }
-        let add_months = || {
-            let time = DateTime::from_timestamp_micros(timestamp)?;
-            let months = Months::new(self.months.unsigned_abs().try_into().ok()?);
-            let moved = if self.months < 0 { time.checked_sub_months(months) } else { time.checked_add_months(months) };
-            Some(moved?.timestamp_micros())
-        };
-        let moved = if self.months == 0 { Some(timestamp) } else { add_months() };
-        checked_timestamp(moved.map_or(i128::MAX, |moved| i128::from(moved) + i128::from(self.micros)))
+pub fn negate(interval: Interval) -> SqlResult<Interval> {
+    match interval {
+        Interval::INFINITY => Ok(Interval::NEG_INFINITY),
+        Interval::NEG_INFINITY => Ok(Interval::INFINITY),
+        Interval { months, days, micros } => finite(months.checked_neg(), days.checked_neg(), micros.checked_neg()),
     }
 }
 
-fn split_while(text: &str, belongs: impl Fn(char) -> bool) -> (&str, &str) {
-    let (head, rest) = text.split_at(text.find(|c| !belongs(c)).unwrap_or(text.len()));
-    (head, rest.trim_start())
+pub fn add(a: Interval, b: Interval) -> SqlResult<Interval> {
+    match (a.is_finite(), b.is_finite()) {
+        (true, true) => {
+            finite(a.months.checked_add(b.months), a.days.checked_add(b.days), a.micros.checked_add(b.micros))
+        }
+        (false, false) if a != b => Err(out_of_range()),
+        (true, false) => Ok(b),
+        (false, _) => Ok(a),
+    }
+}
+
+pub fn multiply(interval: Interval, factor: f64) -> SqlResult<Interval> {
+    scale(interval, |part| part * factor)
+}
+
+pub fn divide(interval: Interval, divisor: f64) -> SqlResult<Interval> {
+    if divisor == 0.0 { Err(division_by_zero()) } else { scale(interval, |part| part / divisor) }
+}
+
+/// The fraction of a month goes to the days, and that of a day to the microseconds. Each is rounded to six places on
+/// the way, as PostgreSQL rounds it.
+fn scale(interval: Interval, scaled: impl Fn(f64) -> f64) -> SqlResult<Interval> {
+    const SECONDS_PER_DAY: f64 = 86_400.0;
+    match scaled(1.0) {
+        _ if interval.is_finite() => {}
+        unit if unit > 0.0 => return Ok(interval),
+        unit if unit < 0.0 => return negate(interval),
+        _ => return Err(out_of_range()),
+    }
+    let six_places = |value: f64| (value * 1e6).round_ties_even() / 1e6;
+    let (months, days) = (scaled(interval.months.into()), scaled(interval.days.into()));
+    let carried_days = six_places(months.fract() * 30.0);
+    let seconds = six_places((days.fract() + carried_days - carried_days.trunc()) * SECONDS_PER_DAY);
+    let full_days = (seconds / SECONDS_PER_DAY).trunc();
+    let micros = scaled(interval.micros as f64) + (seconds - full_days * SECONDS_PER_DAY) * 1e6;
+    let whole = |value: f64| (value.abs() < i64::MAX as f64).then_some(value as i64);
+    let narrow = |value: f64| whole(value)?.try_into().ok();
+    finite(narrow(months), narrow(days.trunc() + full_days + carried_days.trunc()), whole(micros.round_ties_even()))
+}
+
+/// Months come first, and stop at the end of a shorter month. They and the days move the zone's clock, so a day
+/// may have 23 hours. A timestamp without a zone is moved in UTC.
+pub fn add_to_timestamp(mut instant: i64, interval: Interval, zone: &TimeZone) -> SqlResult<i64> {
+    if !interval.is_finite() {
+        let (infinity, opposite) = if interval.months < 0 { (i64::MIN, i64::MAX) } else { (i64::MAX, i64::MIN) };
+        return if instant == opposite { checked_timestamp(i128::MAX) } else { Ok(infinity) };
+    }
+    if is_infinite_timestamp(instant) {
+        return Ok(instant);
+    }
+    if interval.months != 0 {
+        let (time, months) = (zone.to_local(instant)?, Months::new(interval.months.unsigned_abs()));
+        let moved = DateTime::from_timestamp_micros(time).and_then(|time| {
+            if interval.months < 0 { time.checked_sub_months(months) } else { time.checked_add_months(months) }
+        });
+        instant = zone.to_utc(checked_timestamp(moved.map_or(i128::MAX, |time| time.timestamp_micros().into()))?)?;
+    }
+    if interval.days != 0 {
+        let moved = i128::from(zone.to_local(instant)?) + i128::from(interval.days) * i128::from(MICROS_PER_DAY);
+        instant = zone.to_utc(checked_timestamp(moved)?)?;
+    }
+    checked_timestamp(i128::from(instant) + i128::from(interval.micros))
+}
+
+/// A time of day goes round the clock.
+pub fn add_to_time(time: i64, interval: Interval) -> SqlResult<i64> {
+    let moved = (time + interval.micros % MICROS_PER_DAY).rem_euclid(MICROS_PER_DAY);
+    interval.is_finite().then_some(moved).ok_or_else(out_of_range)
+}
+
+/// `later - earlier`, in days of 24 hours.
+pub fn difference(later: i64, earlier: i64) -> SqlResult<Interval> {
+    check_finite(later, earlier)?;
+    let micros = later.checked_sub(earlier).ok_or_else(out_of_range)?;
+    Ok(Interval { months: 0, days: (micros / MICROS_PER_DAY) as i32, micros: micros % MICROS_PER_DAY })
+}
+
+/// `later - earlier` on the zone's calendar. A month that is borrowed has as many days as that of the earlier one.
+pub fn age(later: i64, earlier: i64, zone: &TimeZone) -> SqlResult<Interval> {
+    check_finite(later, earlier)?;
+    if later < earlier {
+        return negate(age(earlier, later, zone)?);
+    }
+    let parts = |instant| -> SqlResult<_> {
+        let local = zone.to_local(instant)?;
+        Ok((DateTime::from_timestamp_micros(local).ok_or_else(out_of_range)?, local.rem_euclid(MICROS_PER_DAY)))
+    };
+    let ((to, to_time), (from, from_time)) = (parts(later)?, parts(earlier)?);
+    let days = to.day() as i32 - from.day() as i32 - i32::from(to_time < from_time);
+    let month_days = i32::from(from.num_days_in_month());
+    let months = (to.year() - from.year()) * 12 + to.month() as i32 - from.month() as i32;
+    let borrowed = (-days.div_euclid(month_days)).max(0);
+    let micros = (to_time - from_time).rem_euclid(MICROS_PER_DAY);
+    Ok(Interval { months: months - borrowed, days: days + borrowed * month_days, micros })
+}
+
+fn check_finite(later: i64, earlier: i64) -> SqlResult<()> {
+    match is_infinite_timestamp(later) || is_infinite_timestamp(earlier) {
+        true => Err(SqlError::new(SqlState::DATETIME_FIELD_OVERFLOW, "cannot subtract infinite timestamps")),
+        false => Ok(()),
+    }
 }

@@ -4,12 +4,17 @@
 //! never another answer.
 
 pub mod arithmetic;
+pub mod array;
 mod calendar;
 pub mod cast;
 pub mod compare;
 pub mod error;
 pub mod format;
+pub mod generic;
 pub mod interval;
+pub mod jsonb;
 pub mod locale;
+pub mod network;
 pub mod numeric;
+pub mod sort_key;
 pub mod typing;

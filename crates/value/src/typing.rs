@@ -20,6 +20,7 @@ pub enum Category {
     Number,
     String,
     Time,
+    Network,
 }
 
 pub fn rank(ty: Type) -> Option<(Category, u8)> {
@@ -36,7 +37,9 @@ pub fn rank(ty: Type) -> Option<(Category, u8)> {
         Type::Date => (Category::Time, 0),
         Type::Timestamp => (Category::Time, 1),
         Type::TimestampTz => (Category::Time, 2),
-        Type::Bool | Type::Bytea | Type::Uuid | Type::Json | Type::Jsonb => return None,
+        Type::Cidr => (Category::Network, 0),
+        Type::Inet => (Category::Network, 1),
+        _ => return None,
     })
 }
 
@@ -50,7 +53,8 @@ pub fn is_string(ty: Type) -> bool {
 
 /// Whether its values have a collation.
 pub fn is_collatable(ty: Type) -> bool {
-    is_string(ty)
+    let ty = element_type(ty).unwrap_or(ty);
+    is_string(ty) || matches!(ty, Type::Citext(_))
 }
 
 pub fn is_integer(ty: Type) -> bool {
@@ -63,6 +67,10 @@ pub fn common(first: Type, second: Type) -> Option<Type> {
         Some(first)
     } else if is_string(first) && is_string(second) {
         Some(unbounded(first))
+    } else if let (Type::Citext(_), other @ (Type::Text | Type::Varchar(_)))
+    | (other @ (Type::Text | Type::Varchar(_)), Type::Citext(_)) = (first, second)
+    {
+        Some(unbounded(other))
     } else {
         wider(first, second)
     }
@@ -74,6 +82,13 @@ pub fn common_type(types: impl IntoIterator<Item = Type>, construct: &str) -> Sq
     let first = types.next().unwrap_or(Type::Text);
     types.try_fold(first, |all, next| {
         common(all, next).ok_or_else(|| {
+            if let Err(refusal) = check_known([all, next]) {
+                return refusal;
+            }
+            if matches!((all, next), (Type::Array(_), Type::Array(_))) {
+                return SqlError::unsupported(format_args!("{construct} of different types of array"))
+                    .with_hint("Cast them.");
+            }
             let (all, next) = (type_name(unbounded(all)), type_name(unbounded(next)));
             SqlError::new(SqlState::DATATYPE_MISMATCH, format!("{construct} types {all} and {next} cannot be matched"))
         })
@@ -90,6 +105,35 @@ fn wider(left: Type, right: Type) -> Option<Type> {
         (Some((a, left_rank)), Some((b, right_rank))) if a == b => {
             Some(unbounded(if left_rank >= right_rank { left } else { right }))
         }
-        _ => (left == right).then_some(left),
+        _ if left == right => Some(left),
+        _ => match (left, right) {
+            (Type::Citext(_), other) | (other, Type::Citext(_)) if is_string(other) => Some(Type::Text),
+            _ => None,
+        },
+    }
+}
+
+/// Refuses an operation on values of these types, if one of them is opaque.
+pub fn check_known(types: impl IntoIterator<Item = Type>) -> SqlResult<()> {
+    types.into_iter().find(|ty| matches!(ty, Type::Opaque(_))).map_or(Ok(()), |ty| Err(opaque(ty)))
+}
+
+pub fn opaque(ty: Type) -> SqlError {
+    let name = type_name(ty);
+    SqlError::unsupported(format_args!("this use of type {name}"))
+        .with_detail(format!(
+            "Type {name} is opaque here: a replica has the text of its values, and not their meaning."
+        ))
+        .with_hint("Select the value, test it for NULL, or cast it to text.")
+}
+
+pub fn element_type(ty: Type) -> Option<Type> {
+    if let Type::Array(element) = ty { Some(*element) } else { None }
+}
+
+pub fn array_type(element: Type) -> SqlResult<Type> {
+    match element {
+        Type::Array(_) => Err(SqlError::unsupported("building an array of arrays")),
+        _ => check_known([element]).map(|()| Type::array_of(unbounded(element))),
     }
 }

@@ -185,6 +185,8 @@ fn describe_value(value: &Value) -> String {
         Value::Date(days) => timestamp(i64::from(*days).saturating_mul(MICROS_PER_DAY)),
         Value::Timestamp(micros) => timestamp(*micros),
         Value::Uuid(uuid) => hex(uuid),
+        Value::Interval(it) => format!("{} months {} days {} us", it.months, it.days, it.micros),
+        Value::BigNumeric(text) => shortened(text.chars()),
     }
 }
 

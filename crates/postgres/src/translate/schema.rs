@@ -105,7 +105,7 @@ impl Attribute {
             Some(Type::Char(_)) => Type::Char(declared),
             Some(Type::Numeric(_)) => match declared.map(|both| (both >> 16, both & 0xffff)) {
                 Some((precision, scale)) if precision <= Numeric::PRECISION_MAX.into() && scale <= precision => {
-                    Type::Numeric(Some((precision as u8, scale as u8)))
+                    Type::Numeric(Some((precision as u16, scale as i16)))
                 }
                 _ if is_key => Type::Text,
                 _ => Type::Numeric(None),

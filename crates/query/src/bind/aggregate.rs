@@ -17,8 +17,7 @@ use freshet_types::{SqlError, SqlResult, SqlState, Type};
 use freshet_value::arithmetic::Arithmetic;
 use freshet_value::format::type_name;
 use freshet_value::locale::Derivation;
-use freshet_value::typing::is_collatable;
-use freshet_value::typing::unbounded;
+use freshet_value::typing::{check_known, is_collatable, is_string, unbounded};
 use sqlparser::ast::{self, DuplicateTreatment, FunctionArg, FunctionArgExpr, FunctionArgumentClause};
 
 use super::arguments::{no_such_function, positional};
@@ -148,6 +147,7 @@ impl Binder<'_> {
         }
         let extreme = || if name == "min" { min_max::min_udaf() } else { min_max::max_udaf() };
         if matches!((name, rest), ("min" | "max", []))
+            && is_string(ty)
             && let Some(collation) = self.collation_for(Purpose::Order, value)?
         {
             return self
@@ -170,7 +170,19 @@ impl Binder<'_> {
             ("min", Numeric(_), []) => native(Fold::Min.function(), ty),
             ("max", Numeric(_), []) => native(Fold::Max.function(), ty),
             ("min" | "max", Text | Varchar(_), []) => native(extreme(), Text),
-            ("min" | "max", Int2 | Int4 | Int8 | Date | Timestamp | TimestampTz | Bytea, []) => native(extreme(), ty),
+            ("min" | "max", Int2 | Int4 | Int8 | Date | Timestamp | TimestampTz | Bytea | Time, []) => {
+                native(extreme(), ty)
+            }
+            ("min" | "max", Inet | Cidr, []) => native(extreme(), Inet),
+            ("min" | "max", Interval | Enum(_) | Citext(_) | Array(_), []) => {
+                self.keyed_extreme(value.clone(), |binder, keyed| binder.fold(extreme(), vec![keyed], Bytea, &feed))
+            }
+            ("sum", Interval, []) => native(Fold::SumOfIntervals.function(), Interval),
+            ("avg", Interval, []) => {
+                let (total, count) =
+                    (native(Fold::SumOfIntervals.function(), Interval)?, native(count::count_udaf(), Int8)?);
+                self.mean_interval(total, count)
+            }
             ("min" | "max", Float4 | Float8, []) => {
                 let ordinal = self.fold(extreme(), vec![to_ordinal(expr)], Int8, &feed);
                 Ok(Typed::new(from_ordinal(ordinal.expr), ty))
@@ -198,14 +210,14 @@ impl Binder<'_> {
             ("stddev" | "stddev_samp" | "stddev_pop", Int2 | Int4 | Int8 | Numeric(_), []) => {
                 Err(SqlError::unsupported(format_args!("{name} of {}", type_name(ty))).with_hint("Cast it to float8."))
             }
-            ("string_agg", Text | Varchar(_) | Char(_), [separator]) if separator.ty == Text => {
+            ("string_agg", Text | Varchar(_) | Char(_) | Citext(_), [separator]) if separator.ty == Text => {
                 refuse(separator.expr.as_literal().is_none(), "a separator that varies")?;
                 let args = vec![self.cast(value.clone(), Text)?, separator.expr.clone()];
                 self.scope().follows_input_order |= feed.order.is_empty() && feed.window.is_none();
                 let joined = self.fold(string_agg::string_agg_udaf(), args, Text, &feed).expr;
                 Ok(Typed::new(cast(joined, data_type(Text)), Text))
             }
-            _ => Err(no_such_function(name, args)),
+            _ => check_known([ty]).and(Err(no_such_function(name, args))),
         }
     }
 

@@ -1,14 +1,17 @@
-//! Strings as their collation compares them. Arrow compares bytes, so where those will not do it is given sort keys.
+//! Strings as their collation compares them, and the types that have [keys](freshet_value::sort_key) of their own.
+//! Arrow compares bytes, so where those will not do it is given sort keys.
 
 use datafusion::logical_expr::Expr;
 use freshet_sql::scalar::{self, Purpose, text_of_key};
 use freshet_types::{SqlResult, Type};
+use freshet_value::generic::Generic;
 use freshet_value::locale::Collation;
+use freshet_value::sort_key::{check_comparable, needs_key};
 
 use super::Binder;
 use super::expr::operand_of;
 use super::relation::Typed;
-use crate::functions::comparable::sort_key;
+use crate::functions::comparable::{sort_key, sorts_as_stored};
 
 impl<'a> Binder<'a> {
     /// `None` if the value's bytes will do for the purpose.
@@ -18,11 +21,28 @@ impl<'a> Binder<'a> {
 
     /// For comparing the values of one expression with each other.
     pub fn key(&mut self, purpose: Purpose, value: Typed) -> SqlResult<Expr> {
-        let Some(collation) = self.collation_for(purpose, &value)? else { return sort_key(value.expr, value.ty) };
+        check_comparable(value.ty)?;
+        let collation = self.collation_for(purpose, &value)?;
+        if collation.is_none() && (!needs_key(value.ty) || purpose == Purpose::Equality && sorts_as_stored(value.ty)) {
+            return sort_key(value.expr, value.ty);
+        }
         let (operand, ty) = (operand_of(0, &value), value.ty);
-        Ok(self
-            .lowered(vec![value], |binder| Ok((binder.comparable(operand, ty, Some(collation))?, Type::Bytea)))?
-            .expr)
+        Ok(self.lowered(vec![value], |binder| Ok((binder.comparable(operand, ty, collation)?, Type::Bytea)))?.expr)
+    }
+
+    /// `min` or `max` of a type that Arrow cannot order, where `fold` takes that of the values behind their keys.
+    pub fn keyed_extreme(&mut self, value: Typed, fold: impl FnOnce(&mut Self, Expr) -> Typed) -> SqlResult<Typed> {
+        check_comparable(value.ty)?;
+        let (collation, ty) = (self.collation_for(Purpose::Order, &value)?, value.ty);
+        let call = |binder: &mut Self, function, value: Typed, returns| {
+            let operands = [(operand_of(0, &value), value.ty)];
+            binder.lowered(vec![value], |binder| {
+                Ok((binder.generic(function, operands, returns, collation)?.expr, returns))
+            })
+        };
+        let keyed = call(self, Generic::BehindKey, value, Type::Bytea)?;
+        let extreme = fold(self, keyed.expr);
+        call(self, Generic::WithoutKey, extreme, ty)
     }
 
     /// `min` or `max` of strings, where `fold` takes that of their keys.

@@ -7,6 +7,7 @@ use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::arithmetic::Arithmetic;
 use freshet_value::cast::Coercion;
 use freshet_value::locale::Derivation;
+use freshet_value::sort_key::needs_key;
 use freshet_value::typing::unbounded;
 use sqlparser::ast;
 
@@ -67,6 +68,15 @@ impl Binder<'_> {
         })
     }
 
+    /// An interval over a count.
+    pub fn mean_interval(&mut self, total: Typed, count: Typed) -> SqlResult<Typed> {
+        let divide = scalar::Function::resolve("/", &[Type::Interval, Type::Float8].map(Some))?;
+        self.lowered(vec![total, count], |binder| {
+            let count = binder.coerce(operand(1, Type::Int8), Type::Float8, Coercion::Implicit)?;
+            Ok((scalar::Expr::Call(divide, vec![scalar::Expr::Column(0), count]), Type::Interval))
+        })
+    }
+
     /// A char of no fixed length, as a text that sorts as it does and still holds its padding.
     pub fn trimmed_and_padded(&mut self, value: Typed) -> SqlResult<Expr> {
         let ty = value.ty;
@@ -91,7 +101,11 @@ impl Binder<'_> {
         let ty = comparison_type([&first, &second])?;
         let bind = |binder: &mut scalar::Binder| {
             let collation = binder.collation_for(purpose, ty, [&first, &second])?;
-            Ok([(binder.comparable(first, ty, collation)?, ty), (binder.comparable(second, ty, collation)?, ty)])
+            let compared = if needs_key(ty) { Type::Bytea } else { ty };
+            Ok([
+                (binder.comparable(first, ty, collation)?, compared),
+                (binder.comparable(second, ty, collation)?, compared),
+            ])
         };
         let [left, right] = self.scalar(vec![left, right], bind, |lowering, node, ty| lowering.key(node, ty))?;
         Ok((left?.expr, right?.expr))
@@ -130,6 +144,17 @@ impl Binder<'_> {
         lower: impl Fn(&Lowering, &scalar::Expr, Type) -> SqlResult<Expr>,
     ) -> SqlResult<[SqlResult<Typed>; N]> {
         let mut binder = scalar::Binder::new(&self.parameter_types, &[], &self.context.locale);
+        let context = self.context;
+        binder.source_types = Some(Box::new(|reference| {
+            let types: Vec<_> = context.catalog()?.source_types().collect();
+            let in_schema =
+                |schema: &str| types.iter().find(|(it, _)| it.schema == schema && it.name == reference.table);
+            Ok(match &reference.schema {
+                Some(schema) => in_schema(schema),
+                None => context.search_path.named().find_map(in_schema),
+            }
+            .map(|&(_, ty)| ty))
+        }));
         binder.resolver = Some(Box::new(|expr| {
             let Some(value) = self.resolve(expr)? else { return Ok(None) };
             let column = operand_of(columns.len(), &value);

@@ -108,6 +108,10 @@ impl Lowering<'_> {
             Node::Output(value, from) => {
                 self.operation("output", Node::Output(Box::new(Node::Column(0)), *from), [(&**value, *from)], ty)?
             }
+            Node::Generic(call, arguments) => {
+                let (name, operands) = (call.function.name(), arguments.iter().zip(call.types.iter().copied()));
+                self.operation(name, Node::Generic(call.clone(), row(arguments.len())), operands, call.returns)?
+            }
             Node::Call(function, arguments) => {
                 let operands = arguments.iter().zip(function.arguments.iter().copied());
                 self.operation(function.name, Node::Call(function, row(arguments.len())), operands, function.returns)?
@@ -184,6 +188,7 @@ impl Lowering<'_> {
             Node::Parameter(index) => self.parameter_types[*index],
             Node::Column(index) => Some(self.columns[*index].ty),
             Node::Cast { to: ty, .. } | Node::Arithmetic { ty, .. } => Some(*ty),
+            Node::Generic(call, _) => Some(call.returns),
             Node::Call(function, _) => Some(function.returns),
             Node::Concat(_) | Node::Md5(_) | Node::Output(..) => Some(Type::Text),
             Node::Case { branches, otherwise } | Node::Switch { branches, otherwise, .. } => {
@@ -202,7 +207,8 @@ fn storage_type(value: &Value) -> Option<Type> {
         Value::Bool(_) => Type::Bool,
         Value::Int(_) => Type::Int8,
         Value::Float(_) => Type::Float8,
-        Value::Numeric(_) => Type::Numeric(None),
+        Value::Numeric(_) | Value::BigNumeric(_) => Type::Numeric(None),
+        Value::Interval(_) => Type::Interval,
         Value::Text(_) => Type::Text,
         Value::Bytes(_) => Type::Bytea,
         Value::Date(_) => Type::Date,
@@ -222,16 +228,19 @@ fn may_fail(node: &Node) -> bool {
         Node::Cast { from: Type::Char(_), to: Type::Text, value, .. } => may_fail(value),
         Node::Cast { from: Type::Text | Type::Varchar(_) | Type::Char(_), .. } => true,
         Node::Call(function, arguments) => {
-            matches!(function.returns, Type::Float8 | Type::Numeric(_)) || arguments.iter().any(may_fail)
+            matches!(function.returns, Type::Float8 | Type::Numeric(_) | Type::Interval)
+                || arguments.iter().any(may_fail)
         }
         Node::Cast { value, .. } | Node::In { value, .. } | Node::IsNull(value) | Node::Not(value) => may_fail(value),
         Node::Arithmetic { operands, .. }
         | Node::Compare { operands, .. }
         | Node::IsDistinct(operands)
         | Node::NullIf(operands) => operands.iter().any(may_fail),
-        Node::And(values) | Node::Or(values) | Node::Concat(values) | Node::Extreme { values, .. } => {
-            values.iter().any(may_fail)
-        }
+        Node::And(values)
+        | Node::Or(values)
+        | Node::Concat(values)
+        | Node::Extreme { values, .. }
+        | Node::Generic(_, values) => values.iter().any(may_fail),
         Node::Case { .. } | Node::Switch { .. } => true,
         _ => false,
     }

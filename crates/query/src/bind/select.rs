@@ -4,8 +4,7 @@
 use datafusion::logical_expr::{SortExpr, lit};
 use freshet_sql::error::syntax_error;
 use freshet_sql::namespace::Reference;
-use freshet_sql::scalar::Purpose;
-use freshet_sql::scalar::output_name;
+use freshet_sql::scalar::{Purpose, output_name};
 use freshet_sql::statement::check_width;
 use freshet_types::{SqlError, SqlResult, Type};
 use sqlparser::ast::{self, Distinct, SelectItem, SelectItemQualifiedWildcardKind};

@@ -1,49 +1,48 @@
-//! Arrow compares what is stored. For three types that is not what PostgreSQL compares: `1.5` equals
-//! `1.50`, the two float zeros are equal, and `char(n)` ignores trailing spaces. Whatever compares,
+//! Arrow compares what is stored. For many types that is not what PostgreSQL compares: `1.5` equals `1.50`, the two
+//! float zeros are equal, `char(n)` ignores trailing spaces, and a month equals 30 days. Whatever compares,
 //! sorts, groups or joins such values does so on their *comparable* form.
 
 use std::sync::{Arc, LazyLock};
 
-use datafusion::arrow::array::{ArrayRef, AsArray, Decimal256Array, Float64Array, StringArray};
-use datafusion::arrow::datatypes::{DataType, Float64Type, i256};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, BinaryBuilder, Float64Array, StringArray};
+use datafusion::arrow::datatypes::{DataType, Float64Type};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
 };
-use freshet_types::{Numeric, SqlError, SqlResult, SqlState, Type, Value};
-use freshet_value::format::type_name;
+use freshet_types::row::Field;
+use freshet_types::{Numeric, SqlResult, Type, key};
+use freshet_value::numeric::NUMERIC;
+use freshet_value::sort_key::check_comparable;
 
 use super::operation::check_typed;
-use crate::columns;
-
-const SCALE: u8 = Numeric::PRECISION_MAX;
-const DECIMAL: DataType = DataType::Decimal256(2 * SCALE, SCALE as i8);
+use crate::columns::{self, Reader};
 
 static COMPARABLE: LazyLock<ScalarUDF> = LazyLock::new(|| Comparable(Signature::any(1, Volatility::Immutable)).into());
 
 /// For comparing with a value whose length or scale may differ.
 pub fn comparable(expr: Expr, ty: Type) -> Expr {
     match ty {
-        Type::Float4 | Type::Float8 | Type::Numeric(_) | Type::Char(_) => COMPARABLE.call(vec![expr]),
+        Type::Float4 | Type::Float8 | Type::Numeric(_) | Type::Char(_) | Type::Interval => COMPARABLE.call(vec![expr]),
         _ => expr,
     }
 }
 
-/// For comparing the values of one expression with each other.
+/// For comparing the values of one expression with each other, where no collation or sort key is needed.
 pub fn sort_key(expr: Expr, ty: Type) -> SqlResult<Expr> {
-    match ty {
-        Type::Json => {
-            let message = format!("could not identify a comparison operator for type {}", type_name(ty));
-            Err(SqlError::new(SqlState::UNDEFINED_FUNCTION, message))
-        }
-        Type::Jsonb => Err(SqlError::unsupported("comparing jsonb")),
-        _ if sorts_as_stored(ty) => Ok(expr),
-        _ => Ok(comparable(expr, ty)),
-    }
+    check_comparable(ty).map(|()| if sorts_as_stored(ty) { expr } else { comparable(expr, ty) })
 }
 
+/// Whether Arrow finds the same values equal as PostgreSQL does, and sorts them as a primary key does.
 pub fn sorts_as_stored(ty: Type) -> bool {
-    !matches!(ty, Type::Float4 | Type::Float8 | Type::Numeric(None) | Type::Char(_) | Type::Json | Type::Jsonb)
+    const DIGITS_MAX: u8 = Numeric::PRECISION_MAX;
+    match ty {
+        Type::Numeric(bounds) => bounds.is_some_and(|(precision, scale)| {
+            precision <= DIGITS_MAX.into() && (0..=DIGITS_MAX.into()).contains(&scale)
+        }),
+        Type::Float4 | Type::Float8 | Type::Char(_) | Type::Interval => false,
+        _ => ty.key_is_exact(),
+    }
 }
 
 /// Undoes [`comparable`].
@@ -54,18 +53,17 @@ pub fn original(expr: &Expr) -> &Expr {
     }
 }
 
-/// The value of a column of type `ty` whose comparable form is `literal`, if there is one.
-pub fn value_of(literal: &ScalarValue, ty: Type) -> Option<Value> {
+/// The key of the value of a column of type `ty` whose comparable form is `literal`, if there is one.
+pub fn key_of(literal: &ScalarValue, ty: Type) -> Option<Vec<u8>> {
     match (literal, ty) {
-        (ScalarValue::Decimal256(Some(wide), ..), Type::Numeric(Some((_, scale)))) => {
-            let digits = wide.checked_div(unit(scale))?.to_i128()?;
-            let number = Numeric { digits, scale };
-            (number.is_finite() && widen(number) == *wide).then_some(Value::Numeric(number))
-        }
-        (_, Type::Numeric(_)) => None,
+        (ScalarValue::Binary(key), Type::Numeric(_) | Type::Interval) => key.clone(),
         (ScalarValue::Utf8(Some(text)), Type::Char(_)) if text.ends_with(' ') => None,
         _ if literal.is_null() || literal.data_type() != columns::data_type(ty) => None,
-        _ => columns::value(literal, ty).ok(),
+        _ => {
+            let mut bytes = Vec::new();
+            key::encode(&columns::value(literal, ty).ok()?, ty, &mut bytes);
+            Some(bytes)
+        }
     }
 }
 
@@ -75,13 +73,20 @@ pub fn canonical_floats(values: ArrayRef) -> ArrayRef {
     Arc::<Float64Array>::new(floats.unary(|value| if value.is_nan() { f64::NAN.abs() } else { value + 0.0 }))
 }
 
-/// The number in units of 10^-38.
-pub fn widen(number: Numeric) -> i256 {
-    i256::from_i128(number.digits) * unit(number.scale)
-}
-
-fn unit(scale: u8) -> i256 {
-    i256::from_i128(10_i128.pow((SCALE - scale).into()))
+/// Numerics and intervals are compared by the bytes that they would have in a primary key.
+fn keys(values: &ArrayRef, ty: Type) -> ArrayRef {
+    let (reader, mut key) = (Reader::new(values, ty), Vec::new());
+    let mut keys = BinaryBuilder::with_capacity(values.len(), 12 * values.len());
+    for field in (0..values.len()).map(|row| reader.field(row)) {
+        if matches!(field, Field::Null) {
+            keys.append_null();
+        } else {
+            key.clear();
+            key::encode(field, ty, &mut key);
+            keys.append_value(&key);
+        }
+    }
+    Arc::new(keys.finish())
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
@@ -97,23 +102,21 @@ impl ScalarUDFImpl for Comparable {
     }
 
     fn return_type(&self, types: &[DataType]) -> Result<DataType> {
-        Ok(if matches!(types[0], DataType::FixedSizeBinary(_)) { DECIMAL } else { types[0].clone() })
+        Ok(if matches!(types[0], DataType::FixedSizeBinary(_)) { DataType::Binary } else { types[0].clone() })
     }
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
         check_typed(&call)?;
         let values = call.args[0].to_array(call.number_rows)?;
-        let keys: ArrayRef = match values.data_type() {
+        let compared: ArrayRef = match values.data_type() {
             DataType::Float64 => canonical_floats(values),
             DataType::Utf8 => {
                 let trimmed = values.as_string::<i32>().iter().map(|text| Some(text?.trim_end_matches(' ')));
                 Arc::new(trimmed.collect::<StringArray>())
             }
-            _ => {
-                let widened = values.as_fixed_size_binary().iter().map(|bytes| Some(widen(columns::unpack(bytes?))));
-                Arc::new(widened.collect::<Decimal256Array>().with_data_type(DECIMAL))
-            }
+            DataType::Binary => keys(&values, NUMERIC),
+            _ => keys(&values, Type::Interval),
         };
-        Ok(keys.into())
+        Ok(compared.into())
     }
 }

@@ -1,5 +1,6 @@
-//! Exact `sum`, `min` and `max` of numerics, and `sum` of bigints. DataFusion's own sum wraps around.
+//! Exact `sum`, `min` and `max` of numerics, and `sum` of bigints and intervals. DataFusion's own sum wraps around.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, BooleanArray};
@@ -11,14 +12,14 @@ use datafusion::logical_expr::{
     Accumulator, AggregateUDF, AggregateUDFImpl, EmitTo, GroupsAccumulator, Signature, Volatility,
 };
 use freshet_types::row::Field;
-use freshet_types::{Numeric, SqlError, SqlState, Type, Value};
+use freshet_types::{Numeric, SqlResult, Type, Value};
 use freshet_value::arithmetic::Arithmetic;
+use freshet_value::interval;
+use freshet_value::numeric::{self, NUMERIC, Rounding};
 
-use super::comparable::widen;
-use crate::columns::{self, Builder};
+use crate::columns::{self, Builder, Reader};
 use crate::error::external;
 
-const RESULT: Type = Type::Numeric(None);
 const SPECIALS: [Numeric; 3] = [Numeric::NEG_INFINITY, Numeric::INFINITY, Numeric::NAN];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -26,6 +27,7 @@ pub enum Fold {
     Sum,
     Min,
     Max,
+    SumOfIntervals,
 }
 
 impl Fold {
@@ -33,61 +35,60 @@ impl Fold {
         Arc::new(Exact { fold: self, signature: Signature::any(1, Volatility::Immutable) }.into())
     }
 
-    #[inline]
-    fn add(self, total: &mut Option<Numeric>, next: Numeric) -> Result<()> {
-        *total = Some(match (*total, self) {
-            (Some(total), Fold::Sum) => sum(total, next).ok_or_else(|| {
-                external(SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, "value overflows numeric format"))
-            })?,
-            (Some(least), Fold::Min) if widen(least) < widen(next) => least,
-            (Some(greatest), Fold::Max) if widen(greatest) > widen(next) => greatest,
-            _ => next,
-        });
+    fn result(self) -> Type {
+        if self == Fold::SumOfIntervals { Type::Interval } else { NUMERIC }
+    }
+
+    /// `total` is NULL until it has had a value.
+    #[inline(always)]
+    fn add(self, total: &mut Value, next: Field<'_>) -> Result<()> {
+        if let (Fold::Sum, Value::Numeric(total), Field::Numeric(next)) = (self, &mut *total, next)
+            && let Some(sum) = numeric::add_small(*total, next)
+        {
+            *total = sum;
+            return Ok(());
+        }
+        self.add_any(total, next).map_err(external)
+    }
+
+    fn add_any(self, total: &mut Value, next: Field<'_>) -> SqlResult<()> {
+        *total = match (self, Field::from(&*total), next) {
+            (_, Field::Null, _) => next.to_value()?,
+            (_, Field::Interval(total), Field::Interval(next)) => Value::Interval(interval::add(total, next)?),
+            (Fold::Sum, total, _) => Arithmetic::Add.on_numerics(total, next)?,
+            (Fold::Min, least, _) if numeric::compare(least, next).is_lt() => return Ok(()),
+            (Fold::Max, greatest, _) if numeric::compare(greatest, next).is_gt() => return Ok(()),
+            _ => next.to_value()?,
+        };
         Ok(())
     }
-}
 
-#[inline]
-fn sum(left: Numeric, right: Numeric) -> Option<Numeric> {
-    if !left.is_finite() || !right.is_finite() {
-        return Arithmetic::Add.on_numerics(left, right).ok();
+    fn to_array(self, totals: &[Value]) -> Result<ArrayRef> {
+        let mut array = Builder::new(self.result(), totals.len());
+        for total in totals {
+            array.push(total.into()).map_err(external)?;
+        }
+        Ok(array.finish())
     }
-    let scale = left.scale.max(right.scale);
-    let digits = |number: Numeric| match scale - number.scale {
-        0 => Some(number.digits),
-        places => number.digits.checked_mul(10_i128.pow(places.into())),
-    };
-    Some(Numeric { digits: digits(left)?.checked_add(digits(right)?)?, scale }).filter(|sum| sum.is_finite())
 }
 
-/// Visits the values of an array of integers or numerics that are not NULL and pass the filter.
+/// Visits the values that are not NULL and pass the filter. An integer is shown as a numeric.
+#[inline(always)]
 fn for_each(
     array: &ArrayRef,
     filter: Option<&BooleanArray>,
-    mut visit: impl FnMut(usize, Numeric) -> Result<()>,
+    mut visit: impl FnMut(usize, Field<'_>) -> Result<()>,
 ) -> Result<()> {
-    let mut visit = |(row, number): (usize, Option<Numeric>)| match number {
-        Some(number) if filter.is_none_or(|filter| filter.is_valid(row) && filter.value(row)) => visit(row, number),
-        _ => Ok(()),
-    };
-    match array.as_primitive_opt::<Int64Type>() {
-        Some(ints) => {
-            let whole = |int: i64| Numeric { digits: int.into(), scale: 0 };
-            ints.iter().map(|int| int.map(whole)).enumerate().try_for_each(&mut visit)
-        }
-        None => {
-            let numbers = array.as_fixed_size_binary().iter().map(|bytes| bytes.map(columns::unpack));
-            numbers.enumerate().try_for_each(&mut visit)
-        }
+    let (nulls, passes) = (array.nulls(), |row| filter.is_none_or(|filter| filter.is_valid(row) && filter.value(row)));
+    let mut rows = (0..array.len()).filter(|&row| nulls.is_none_or(|nulls| nulls.is_valid(row)) && passes(row));
+    if let Some(ints) = array.as_primitive_opt::<Int64Type>() {
+        rows.try_for_each(|row| visit(row, Field::Numeric(Numeric { digits: ints.value(row).into(), scale: 0 })))
+    } else if let Some(numbers) = array.as_binary_opt::<i32>() {
+        rows.try_for_each(|row| visit(row, columns::unpack(numbers.value(row))))
+    } else {
+        let intervals = Reader::new(array, Type::Interval);
+        rows.try_for_each(|row| visit(row, intervals.field(row)))
     }
-}
-
-fn to_array(totals: &[Option<Numeric>]) -> Result<ArrayRef> {
-    let mut array = Builder::new(RESULT, totals.len());
-    for total in totals {
-        array.push(total.map_or(Field::Null, Field::Numeric)).map_err(external)?;
-    }
-    Ok(array.finish())
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
@@ -102,6 +103,7 @@ impl AggregateUDFImpl for Exact {
             Fold::Sum => "exact_sum",
             Fold::Min => "exact_min",
             Fold::Max => "exact_max",
+            Fold::SumOfIntervals => "interval_sum",
         }
     }
 
@@ -110,7 +112,7 @@ impl AggregateUDFImpl for Exact {
     }
 
     fn return_type(&self, _: &[DataType]) -> Result<DataType> {
-        Ok(columns::data_type(RESULT))
+        Ok(columns::data_type(self.fold.result()))
     }
 
     fn order_sensitivity(&self) -> AggregateOrderSensitivity {
@@ -118,7 +120,14 @@ impl AggregateUDFImpl for Exact {
     }
 
     fn accumulator(&self, _: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
-        Ok(Box::new(Total { fold: self.fold, total: None, scales: [0; _], specials: [0; _] }))
+        Ok(Box::new(Total { fold: self.fold, total: Value::Null }))
+    }
+
+    fn create_sliding_accumulator(&self, call: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        match self.fold {
+            Fold::Sum => Ok(Box::new(SlidingSum { total: Value::Null, scales: BTreeMap::new(), specials: [0; _] })),
+            _ => self.accumulator(call),
+        }
     }
 
     fn groups_accumulator_supported(&self, _: AccumulatorArgs) -> bool {
@@ -126,54 +135,87 @@ impl AggregateUDFImpl for Exact {
     }
 
     fn create_groups_accumulator(&self, _: AccumulatorArgs) -> Result<Box<dyn GroupsAccumulator>> {
-        Ok(Box::new(Totals { fold: self.fold, totals: Vec::new() }))
+        Ok(Box::new(Totals { fold: self.fold, totals: Vec::new(), big_bytes: 0 }))
     }
 }
 
-/// For a whole input, or for a window's frame.
+/// For a whole input, or for a frame that only grows.
 #[derive(Debug)]
 struct Total {
     fold: Fold,
-    total: Option<Numeric>,
-    /// How many values of each scale are in the total. A sum has the largest scale among them.
-    scales: [u64; Numeric::PRECISION_MAX as usize + 1],
-    /// How many there are of each of [`SPECIALS`]. They stay out of the total, which could not give them back.
-    specials: [u64; SPECIALS.len()],
-}
-
-impl Total {
-    #[inline]
-    fn count_of(&mut self, number: Numeric) -> &mut u64 {
-        match number.is_finite() {
-            true => &mut self.scales[usize::from(number.scale)],
-            false => &mut self.specials[SPECIALS.partition_point(|special| special.digits < number.digits)],
-        }
-    }
+    total: Value,
 }
 
 impl Accumulator for Total {
     fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
+        for_each(&values[0], None, |_, value| self.fold.add(&mut self.total, value))
+    }
+
+    fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
+        self.update_batch(states)
+    }
+
+    fn evaluate(&mut self) -> Result<ScalarValue> {
+        columns::scalar(&self.total, self.fold.result()).map_err(external)
+    }
+
+    fn state(&mut self) -> Result<Vec<ScalarValue>> {
+        Ok(vec![self.evaluate()?])
+    }
+
+    fn size(&self) -> usize {
+        size_of::<Total>() + big_bytes(&self.total)
+    }
+}
+
+fn big_bytes(total: &Value) -> usize {
+    if let Value::BigNumeric(text) = total { text.len() } else { 0 }
+}
+
+/// For a frame that values leave, too.
+#[derive(Debug)]
+struct SlidingSum {
+    total: Value,
+    /// How many values of each scale are in the total. A sum has the largest scale among them.
+    scales: BTreeMap<i64, u64>,
+    /// How many there are of each of [`SPECIALS`]. They stay out of the total, which could not give them back.
+    specials: [u64; SPECIALS.len()],
+}
+
+impl SlidingSum {
+    fn count_of(&mut self, number: Field<'_>) -> &mut u64 {
+        match SPECIALS.iter().position(|&special| number == Field::Numeric(special)) {
+            Some(index) => &mut self.specials[index],
+            None => self.scales.entry(numeric::scale(number)).or_default(),
+        }
+    }
+}
+
+impl Accumulator for SlidingSum {
+    fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
         for_each(&values[0], None, |_, number| {
             *self.count_of(number) += 1;
-            if number.is_finite() { self.fold.add(&mut self.total, number) } else { Ok(()) }
+            if numeric::special(number).is_none() { Fold::Sum.add(&mut self.total, number) } else { Ok(()) }
         })
     }
 
     fn supports_retract_batch(&self) -> bool {
-        self.fold == Fold::Sum
+        true
     }
 
     fn retract_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
         for_each(&values[0], None, |_, number| {
             *self.count_of(number) -= 1;
-            let opposite = Numeric { digits: -number.digits, ..number };
-            if number.is_finite() { self.fold.add(&mut self.total, opposite) } else { Ok(()) }
+            if numeric::special(number).is_none() {
+                self.total = Arithmetic::Subtract.on_numerics((&self.total).into(), number).map_err(external)?;
+            }
+            Ok(())
         })?;
-        let largest = self.scales.iter().rposition(|&count| count > 0);
-        self.total = self.total.zip(largest).map(|(total, scale)| {
-            let scale = scale as u8;
-            Numeric { digits: total.digits / 10_i128.pow((total.scale - scale).into()), scale }
-        });
+        self.scales.retain(|_, count| *count > 0);
+        self.total = match self.scales.last_key_value() {
+            Some((&scale, _)) => numeric::round((&self.total).into(), scale, Rounding::TowardZero).map_err(external)?,
+            None => Value::Null,
+        };
         Ok(())
     }
 
@@ -182,11 +224,11 @@ impl Accumulator for Total {
     }
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
-        let mut total = self.total;
+        let mut total = self.total.clone();
         for (special, _) in SPECIALS.into_iter().zip(self.specials).filter(|&(_, count)| count > 0) {
-            self.fold.add(&mut total, special)?;
+            Fold::Sum.add(&mut total, Field::Numeric(special))?;
         }
-        columns::scalar(&total.map_or(Value::Null, Value::Numeric), RESULT).map_err(external)
+        columns::scalar(&total, NUMERIC).map_err(external)
     }
 
     fn state(&mut self) -> Result<Vec<ScalarValue>> {
@@ -194,14 +236,16 @@ impl Accumulator for Total {
     }
 
     fn size(&self) -> usize {
-        size_of::<Total>()
+        size_of::<SlidingSum>() + big_bytes(&self.total)
     }
 }
 
 /// For GROUP BY.
 struct Totals {
     fold: Fold,
-    totals: Vec<Option<Numeric>>,
+    totals: Vec<Value>,
+    /// What the big numerics among them take besides.
+    big_bytes: usize,
 }
 
 impl GroupsAccumulator for Totals {
@@ -212,8 +256,14 @@ impl GroupsAccumulator for Totals {
         filter: Option<&BooleanArray>,
         group_count: usize,
     ) -> Result<()> {
-        self.totals.resize(group_count, None);
-        for_each(&values[0], filter, |row, number| self.fold.add(&mut self.totals[groups[row]], number))
+        self.totals.resize(group_count, Value::Null);
+        for_each(&values[0], filter, |row, value| {
+            let total = &mut self.totals[groups[row]];
+            self.big_bytes -= big_bytes(total);
+            let outcome = self.fold.add(total, value);
+            self.big_bytes += big_bytes(total);
+            outcome
+        })
     }
 
     fn merge_batch(&mut self, states: &[ArrayRef], groups: &[usize], group_count: usize) -> Result<()> {
@@ -221,13 +271,15 @@ impl GroupsAccumulator for Totals {
     }
 
     fn convert_to_state(&self, values: &[ArrayRef], filter: Option<&BooleanArray>) -> Result<Vec<ArrayRef>> {
-        let mut totals = vec![None; values[0].len()];
+        let mut totals = vec![Value::Null; values[0].len()];
         for_each(&values[0], filter, |row, number| self.fold.add(&mut totals[row], number))?;
-        Ok(vec![to_array(&totals)?])
+        Ok(vec![self.fold.to_array(&totals)?])
     }
 
     fn evaluate(&mut self, emit: EmitTo) -> Result<ArrayRef> {
-        to_array(&emit.take_needed(&mut self.totals))
+        let totals = emit.take_needed(&mut self.totals);
+        self.big_bytes -= totals.iter().map(big_bytes).sum::<usize>();
+        self.fold.to_array(&totals)
     }
 
     fn state(&mut self, emit: EmitTo) -> Result<Vec<ArrayRef>> {
@@ -235,6 +287,6 @@ impl GroupsAccumulator for Totals {
     }
 
     fn size(&self) -> usize {
-        self.totals.capacity() * size_of::<Option<Numeric>>()
+        self.totals.capacity() * size_of::<Value>() + self.big_bytes
     }
 }

@@ -87,7 +87,8 @@ impl ScalarUDFImpl for Operation {
     }
 
     fn should_evaluate_const(&self, _: &[&ScalarValue]) -> bool {
-        !matches!(data_type(self.returns), DataType::Utf8 | DataType::Binary)
+        matches!(self.returns, Type::Numeric(_))
+            || !matches!(data_type(self.returns), DataType::Utf8 | DataType::Binary)
     }
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {

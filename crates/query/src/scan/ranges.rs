@@ -88,8 +88,6 @@ impl KeyColumn<'_> {
     }
 
     fn encode(&self, expr: &Expr) -> Option<Vec<u8>> {
-        let mut bytes = Vec::new();
-        key::encode(&comparable::value_of(expr.as_literal()?, self.ty)?, self.ty, &mut bytes);
-        Some(bytes)
+        comparable::key_of(expr.as_literal()?, self.ty)
     }
 }

@@ -21,9 +21,8 @@ use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, Par
 use freshet_types::database::Zone;
 use freshet_types::{KeyRange, SqlError, SqlResult};
 
-use super::StoredTable;
-use super::ranges;
 use super::reader::{ScanPlan, batches};
+use super::{StoredTable, ranges};
 use crate::columns;
 use crate::error::external;
 use crate::functions::comparable::sorts_as_stored;

@@ -20,6 +20,8 @@ pub struct Encoder<'a> {
 
 impl<'a> Encoder<'a> {
     pub fn new(options: &'a Options, columns: &[OutputColumn], locale: &'a Locale) -> SqlResult<Encoder<'a>> {
+        let format = if options.layout == Layout::Binary { Format::Binary } else { Format::Text };
+        columns.iter().try_for_each(|column| format.check_writable(column.ty, locale))?;
         let force_quote = options.force_quote.among(columns)?;
         Ok(Encoder { options, locale, columns: columns.to_vec(), force_quote, text: Vec::new() })
     }

@@ -102,6 +102,9 @@ impl RowSink for RowWriter<'_> {
     }
 
     async fn rows(&mut self, rows: &[Vec<Value>], rests_on: Lsn) -> SqlResult<()> {
+        for (index, column) in self.columns.iter().enumerate() {
+            self.formats.of(index).check_writable(column.ty, self.locale)?;
+        }
         self.replies.rest_on(rests_on);
         for row in rows {
             if self.replies.append(|out| put_row(out, row, &self.columns, self.formats, self.locale)) {

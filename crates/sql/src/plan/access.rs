@@ -150,7 +150,7 @@ enum Fit {
 fn append(value: &Value, column: Type, key: &mut Vec<u8>) -> Option<Fit> {
     let compared_as = match (value, column) {
         (Value::Null, _) => return None,
-        (Value::Numeric(_), _) => Type::Numeric(None),
+        (Value::Numeric(_) | Value::BigNumeric(_), Type::Int2 | Type::Int4 | Type::Int8) => Type::Numeric(None),
         (Value::Timestamp(_), Type::Date) => Type::Timestamp,
         // A char's key has lost its padding, and so has a value that is compared as a char.
         _ => {

@@ -29,9 +29,9 @@ pub struct Bound {
 }
 
 enum Action {
-    Select(Select),
-    Insert(Insert),
-    Modify(Modify),
+    Select(Box<Select>),
+    Insert(Box<Insert>),
+    Modify(Box<Modify>),
     Analytical,
     Ddl,
 }
@@ -188,11 +188,10 @@ fn plan<'a>(
     by_engine: bool,
     binder: &mut Binder<'a>,
 ) -> SqlResult<Planned> {
-    let modify = |(modify, columns)| (Action::Modify(modify), columns);
+    let modify = |(modify, columns)| (Action::Modify(Box::new(modify)), columns);
     match (statement, table) {
-        (Statement::Insert(insert), Some(table)) => {
-            Insert::bind(insert, table, by_engine, binder).map(|(insert, columns)| (Action::Insert(insert), columns))
-        }
+        (Statement::Insert(insert), Some(table)) => Insert::bind(insert, table, by_engine, binder)
+            .map(|(insert, columns)| (Action::Insert(Box::new(insert)), columns)),
         (Statement::Update(update), Some(table)) => Modify::update(update, table, binder).map(modify),
         (Statement::Delete(delete), Some(table)) => Modify::delete(delete, table, binder).map(modify),
         (Statement::Query(query), _) if !by_engine || !query.locks.is_empty() => {
@@ -201,7 +200,7 @@ fn plan<'a>(
                     SqlState::GROUPING_ERROR => SqlError::unsupported("FOR UPDATE with an aggregate"),
                     _ => error,
                 })?;
-            Ok((Action::Select(select), Some(columns)))
+            Ok((Action::Select(Box::new(select)), Some(columns)))
         }
         (Statement::Query(_) | Statement::Explain { .. }, _) => Ok((Action::Analytical, None)),
         _ => Ok((Action::Ddl, None)),

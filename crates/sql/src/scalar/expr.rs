@@ -10,6 +10,8 @@ use freshet_value::arithmetic::Arithmetic;
 use freshet_value::cast::{Coercion, cast, output};
 use freshet_value::compare::{Comparison, ValueSet, compare};
 use freshet_value::error::{check_length, mistyped};
+use freshet_value::generic::{Generic, Operands};
+use freshet_value::sort_key::SortKeys;
 use freshet_value::typing::is_integer;
 
 use super::{Function, Volatility, functions};
@@ -69,6 +71,17 @@ pub enum Expr {
     /// A value as a client would be sent it.
     Output(Box<Expr>, Type),
     Call(&'static Function, Vec<Expr>),
+    Generic(Box<GenericCall>, Vec<Expr>),
+}
+
+#[derive(Clone, Debug)]
+pub struct GenericCall {
+    pub function: Generic,
+    /// Of its arguments.
+    pub types: Vec<Type>,
+    pub returns: Type,
+    /// The number of the collation in which it compares text, unless the bytes will do.
+    pub collation: Option<usize>,
 }
 
 /// All that an expression can refer to.
@@ -149,6 +162,13 @@ impl Expr {
                 Value::Null => Value::Null,
                 value => Value::Text(output(&value, *ty, &scope.context.locale)?),
             },
+            Expr::Generic(call, arguments) => {
+                let values: Vec<_> = arguments.iter().map(|value| value.value(scope)).collect::<SqlResult<_>>()?;
+                let locale = &scope.context.locale;
+                let collation = call.collation.map(|number| locale.collations.numbered(number).ok_or_else(mistyped));
+                let keys = SortKeys { collation: collation.transpose()?, locale };
+                call.function.apply(Operands { values: &values, types: &call.types, keys })?
+            }
             Expr::Call(function, arguments) => {
                 let arguments: Vec<_> = arguments.iter().map(|value| value.value(scope)).collect::<SqlResult<_>>()?;
                 function.call(&arguments, scope.context)?
@@ -269,6 +289,7 @@ impl Expr {
             | Expr::Or(values)
             | Expr::Coalesce(values)
             | Expr::Extreme { values, .. }
+            | Expr::Generic(_, values)
             | Expr::Concat(values) => all(values),
             Expr::Case { branches, otherwise } => branches_are(branches) && otherwise.is_fixed(),
             Expr::Switch { subject, branches, otherwise } => {

@@ -17,7 +17,7 @@ pub use bind::{
     Binder, Purpose, Relation, SetSource, Subquery, SubqueryUse, Typed, comparison_type, refuse_nondeterministic,
     text_of_key,
 };
-pub use expr::{Expr, OwnedScope, Scope};
+pub use expr::{Expr, GenericCall, OwnedScope, Scope};
 pub use functions::{Function, Volatility};
 pub use names::{identifier, is_current_schema, name_in_schema, truncated, unparenthesized};
 pub use output_names::output_name;

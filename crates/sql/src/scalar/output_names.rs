@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 
 use freshet_value::format::catalog_name;
+use freshet_value::typing::element_type;
 use sqlparser::ast;
 
 use super::names::{identifier, system_type_name, trim_function, unparenthesized};
@@ -34,6 +35,14 @@ fn own_name(mut expr: &ast::Expr) -> Option<Cow<'_, str>> {
         },
         Exists { negated: false, .. } => "exists",
         AtTimeZone { .. } => "timezone",
+        Array(_) => "array",
+        CompoundFieldAccess { root, access_chain } => {
+            let last = access_chain
+                .iter()
+                .rev()
+                .find_map(|part| if let ast::AccessExpr::Dot(name) = part { Some(name) } else { None });
+            return own_name(last.unwrap_or(root));
+        }
         Extract { .. } => "extract",
         Ceil { .. } => "ceil",
         Floor { .. } => "floor",
@@ -48,8 +57,12 @@ fn own_name(mut expr: &ast::Expr) -> Option<Cow<'_, str>> {
 fn fallback_name(expr: &ast::Expr) -> Option<Cow<'_, str>> {
     match unparenthesized(expr) {
         ast::Expr::Cast { data_type, .. } | ast::Expr::TypedString(ast::TypedString { data_type, .. }) => {
-            type_of(data_type).ok().map(|ty| catalog_name(ty).into()).or_else(|| system_type_name(data_type))
+            type_of(data_type)
+                .ok()
+                .map(|ty| catalog_name(element_type(ty).unwrap_or(ty)).into())
+                .or_else(|| system_type_name(data_type))
         }
+        ast::Expr::Interval(_) => Some("interval".into()),
         ast::Expr::Case { .. } => Some("case".into()),
         _ => None,
     }

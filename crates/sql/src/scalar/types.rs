@@ -1,8 +1,9 @@
 //! Types, by the names that a statement gives them.
 
-use freshet_types::{Numeric, SqlError, SqlResult, SqlState, Type};
+use freshet_types::{SqlError, SqlResult, SqlState, Type};
 use freshet_value::format::{catalog_name, types};
-use sqlparser::ast::{CharacterLength, DataType, ExactNumberInfo, TimezoneInfo};
+use freshet_value::typing::{array_type, unbounded};
+use sqlparser::ast::{ArrayElemTypeDef, CharacterLength, DataType, ExactNumberInfo, TimezoneInfo};
 
 use super::name_in_schema;
 use crate::system::PG_CATALOG;
@@ -10,7 +11,7 @@ use crate::system::PG_CATALOG;
 const CHARACTERS_MAX: u64 = 10 << 20;
 
 /// PostgreSQL has these, and the parser does not know them by name.
-const UNSUPPORTED: &str = "serial serial2 serial4 serial8 smallserial bigserial money inet cidr macaddr xml oid name \
+const UNSUPPORTED: &str = "serial serial2 serial4 serial8 smallserial bigserial money macaddr xml oid name \
     point line box circle polygon path pg_lsn regtype regproc regnamespace regrole timetz xid tid jsonpath \
     int4range int8range numrange daterange tsrange tstzrange";
 
@@ -31,6 +32,13 @@ pub fn type_of(data_type: &DataType) -> SqlResult<Type> {
         Date => Type::Date,
         Timestamp(None | Some(6), TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => Type::Timestamp,
         Timestamp(None | Some(6), TimezoneInfo::Tz | TimezoneInfo::WithTimeZone) => Type::TimestampTz,
+        Time(None | Some(6), TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => Type::Time,
+        Interval { fields: None, precision: None | Some(6) } => Type::Interval,
+        Array(ArrayElemTypeDef::SquareBracket(element, _)) => match type_of(element)? {
+            array @ Type::Array(_) => array,
+            ty if ty == unbounded(ty) => array_type(ty)?,
+            _ => return Err(SqlError::unsupported("an array whose elements have a length or a precision")),
+        },
         Uuid => Type::Uuid,
         JSON => Type::Json,
         JSONB => Type::Jsonb,
@@ -50,17 +58,18 @@ fn by_catalog_name(name: &str) -> SqlResult<Type> {
     })
 }
 
-fn precision_and_scale(digits: &ExactNumberInfo) -> SqlResult<Option<(u8, u8)>> {
+fn precision_and_scale(digits: &ExactNumberInfo) -> SqlResult<Option<(u16, i16)>> {
     let (precision, scale) = match *digits {
         ExactNumberInfo::None => return Ok(None),
         ExactNumberInfo::Precision(precision) => (precision, 0),
         ExactNumberInfo::PrecisionAndScale(precision, scale) => (precision, scale),
     };
-    match (u8::try_from(precision), u8::try_from(scale)) {
-        (Ok(0), _) => Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, "numeric precision must be at least 1")),
-        (Ok(precision @ ..=Numeric::PRECISION_MAX), Ok(scale)) if scale <= precision => Ok(Some((precision, scale))),
-        _ => Err(SqlError::unsupported(format_args!("numeric({precision},{scale})"))
-            .with_hint("Use a precision of at most 38, and a scale from 0 to the precision.")),
+    match (precision, scale) {
+        (1..=1000, -1000..=1000) => Ok(Some((precision as u16, scale as i16))),
+        _ => Err(SqlError::new(
+            SqlState::INVALID_PARAMETER_VALUE,
+            "a numeric's precision must be from 1 to 1000, and its scale from -1000 to 1000",
+        )),
     }
 }
 

@@ -9,10 +9,9 @@ use std::sync::{Arc, OnceLock};
 
 use freshet_types::database::View;
 use freshet_types::name::PUBLIC;
-use freshet_types::{Column, KeyRange, SqlResult, Table, TableId, TableName, TableState, Type, Value};
-use freshet_value::format::type_name;
-use freshet_value::typing::is_string;
-use freshet_value::typing::unbounded;
+use freshet_types::{Column, KeyRange, SqlResult, Table, TableId, TableName, TableState, Type, TypeName, Value};
+use freshet_value::format::{source_name, type_name};
+use freshet_value::typing::{element_type, is_string, unbounded};
 
 use super::{PG_CATALOG, SystemTable};
 use crate::namespace::{Reference, SearchPath};
@@ -63,6 +62,13 @@ pub enum Kind {
 }
 
 impl Catalog {
+    /// The types of columns that are not built in, and the elements of those that are arrays. Each is listed once.
+    pub fn source_types(&self) -> impl Iterator<Item = (&'static TypeName, Type)> + use<> {
+        let types = self.columns().map(|(.., column)| element_type(column.ty).unwrap_or(column.ty));
+        let named = types.filter_map(|ty| source_name(ty).map(|name| (name.oid, (name, ty))));
+        named.collect::<BTreeMap<_, _>>().into_values()
+    }
+
     fn read(view: Arc<dyn View>) -> SqlResult<Catalog> {
         let mut tables = view.tables()?;
         tables.sort_by_key(|table| table.id);

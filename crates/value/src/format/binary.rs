@@ -1,8 +1,8 @@
 //! The binary form of every type: big-endian, with time counted from the year 2000.
 
-use freshet_types::{SqlResult, Type, Value};
+use freshet_types::{Interval, SqlResult, Type, Value};
 
-use super::{invalid_binary, numeric, parse_text, utf8};
+use super::{Format, array, invalid_binary, network, numeric, parse_text, utf8, write_text};
 use crate::calendar;
 use crate::locale::Locale;
 
@@ -21,8 +21,14 @@ pub fn parse_binary(bytes: &[u8], ty: Type) -> SqlResult<Value> {
         Type::Int8 => Value::Int(i64::from_be_bytes(exactly(bytes, ty)?)),
         Type::Float4 => Value::Float(f32::from_be_bytes(exactly(bytes, ty)?).into()),
         Type::Float8 => Value::Float(f64::from_be_bytes(exactly(bytes, ty)?)),
-        Type::Numeric(declared) => Value::Numeric(numeric::parse_binary(bytes, declared)?),
-        Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Json => parse_text(utf8(bytes)?, ty, Locale::c())?,
+        Type::Numeric(_) => numeric::parse_binary(bytes)?,
+        Type::Text
+        | Type::Varchar(_)
+        | Type::Char(_)
+        | Type::Json
+        | Type::Citext(_)
+        | Type::Enum(_)
+        | Type::Opaque(_) => parse_text(utf8(bytes)?, ty, Locale::c())?,
         Type::Jsonb => {
             parse_text(utf8(bytes.strip_prefix(&[JSONB_VERSION]).ok_or_else(|| invalid_binary(ty))?)?, ty, Locale::c())?
         }
@@ -36,6 +42,13 @@ pub fn parse_binary(bytes: &[u8], ty: Type) -> SqlResult<Value> {
             micros => calendar::checked_timestamp(i128::from(micros) + i128::from(MICROS_TO_2000))?,
         }),
         Type::Uuid => Value::Uuid(exactly(bytes, ty)?),
+        Type::Time => match i64::from_be_bytes(exactly(bytes, ty)?) {
+            micros @ 0..=super::MICROS_PER_DAY => Value::Int(micros),
+            _ => return Err(invalid_binary(ty)),
+        },
+        Type::Interval => Value::Interval(Interval::from_bytes(exactly(bytes, ty)?)),
+        Type::Inet | Type::Cidr => network::parse_binary(bytes, ty)?,
+        Type::Array(element) => array::parse_binary(bytes, *element, &|bytes| parse_binary(bytes, *element))?,
     })
 }
 
@@ -44,12 +57,20 @@ pub fn write_binary(value: &Value, ty: Type, out: &mut Vec<u8>) {
     match (value, ty) {
         (Value::Null, _) => panic!("NULL has no binary form"),
         (Value::Bool(value), _) => out.push(u8::from(*value)),
+        (_, Type::Enum(_)) => write_text(value, ty, out, Locale::c()),
         (Value::Int(value), Type::Int2) => out.extend((*value as i16).to_be_bytes()),
         (Value::Int(value), Type::Int4) => out.extend((*value as i32).to_be_bytes()),
         (Value::Int(value), _) => out.extend(value.to_be_bytes()),
         (Value::Float(value), Type::Float4) => out.extend((*value as f32).to_be_bytes()),
         (Value::Float(value), _) => out.extend(value.to_be_bytes()),
-        (Value::Numeric(value), _) => numeric::write_binary(*value, out),
+        (Value::Numeric(_) | Value::BigNumeric(_), _) => numeric::write_binary(value.into(), out),
+        (Value::Interval(interval), _) => out.extend(interval.to_bytes()),
+        (Value::Bytes(stored), Type::Inet | Type::Cidr) => network::write_binary(stored, ty, out),
+        (Value::Bytes(_), Type::Array(element)) => {
+            let counted =
+                |value: &Value, out: &mut Vec<u8>| Format::Binary.write_counted(value, *element, out, Locale::c());
+            array::write_binary(value, *element, &counted, out);
+        }
         (Value::Text(text), _) => {
             out.extend((ty == Type::Jsonb).then_some(JSONB_VERSION));
             out.extend_from_slice(text.as_bytes());

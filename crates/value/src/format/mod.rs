@@ -3,21 +3,29 @@
 //! A time with a zone is read and written in the locale's. The date style is always ISO. Parsing checks a value's range, but applies
 //! no declared length or scale: that is a cast's work.
 
+mod array;
 mod binary;
 mod float;
 mod identity;
-mod numeric;
+mod interval;
+mod network;
+pub(crate) mod numeric;
+mod opaque;
 mod text;
 mod time;
+mod time_of_day;
+
+pub use binary::{parse_binary, write_binary};
+use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
+pub use identity::{
+    array_oid, catalog_name, source_name, type_modifier, type_name, type_of_oid, type_oid, type_size, types,
+    with_modifier,
+};
+pub use text::{parse_printed, parse_text, utf8, write_text};
 
 pub use crate::calendar::{
     MICROS_PER_DAY, checked_date, checked_timestamp, date_of, is_infinite_date, is_infinite_timestamp, midnight_of,
 };
-pub use binary::{parse_binary, write_binary};
-use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
-pub use identity::{catalog_name, type_modifier, type_name, type_of_oid, type_oid, type_size, types, with_modifier};
-pub use text::{parse_text, utf8, write_text};
-
 use crate::locale::Locale;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -33,6 +41,11 @@ impl Format {
             Format::Text => parse_text(utf8(bytes)?, ty, locale),
             Format::Binary => parse_binary(bytes, ty),
         }
+    }
+
+    /// Call this before writing values of the type. Only an opaque one can fail.
+    pub fn check_writable(self, ty: Type, locale: &Locale) -> SqlResult<()> {
+        if let Type::Opaque(ty) = ty { opaque::check_writable(&ty, self, &locale.zone) } else { Ok(()) }
     }
 
     /// Writes a value behind its length, as rows and binary COPY have it. NULL is a length of -1.

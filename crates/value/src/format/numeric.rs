@@ -1,11 +1,12 @@
 //! Decimals as text, and in PostgreSQL's binary form: groups of four digits around the point.
 
-use freshet_types::{Numeric, SqlError, SqlResult, SqlState, Type};
+use freshet_types::row::Field;
+use freshet_types::{Numeric, SqlResult, Value};
+use smallvec::SmallVec;
 
 use super::{invalid_binary, invalid_text};
+use crate::numeric::{NUMERIC, from_digits};
 
-const NUMERIC: Type = Type::Numeric(None);
-const DIGITS_MAX: i64 = Numeric::PRECISION_MAX as i64;
 const POSITIVE: u16 = 0;
 const NEGATIVE: u16 = 0x4000;
 /// Each with its name, and the sign that stands for it in the binary form.
@@ -15,33 +16,32 @@ const SPECIALS: [(Numeric, &str, u16); 3] = [
     (Numeric::NEG_INFINITY, "-Infinity", 0xf000),
 ];
 
-/// Precision and scale, if the type has them.
-type Declared = Option<(u8, u8)>;
+type Digits = SmallVec<[u8; 64]>;
 
-pub fn parse(text: &str, declared: Declared) -> SqlResult<Numeric> {
+pub fn parse(text: &str) -> SqlResult<Value> {
     let number = text.trim_ascii();
-    let unsigned = number.strip_prefix(['+', '-']).unwrap_or(number);
+    let (is_negative, unsigned) = (number.starts_with('-'), number.strip_prefix(['+', '-']).unwrap_or(number));
     if number.eq_ignore_ascii_case("nan") {
-        return Ok(Numeric::NAN);
+        return Ok(Value::Numeric(Numeric::NAN));
     }
     if ["inf", "infinity"].iter().any(|word| unsigned.eq_ignore_ascii_case(word)) {
-        return Ok(if number.starts_with('-') { Numeric::NEG_INFINITY } else { Numeric::INFINITY });
+        return Ok(Value::Numeric(if is_negative { Numeric::NEG_INFINITY } else { Numeric::INFINITY }));
     }
     let (mantissa, exponent) = unsigned.split_once(['e', 'E']).unwrap_or((unsigned, "0"));
     let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
-    let digits: Vec<u8> = whole.bytes().chain(fraction.bytes()).collect();
+    let digits: Digits = whole.bytes().chain(fraction.bytes()).collect();
     let well_formed = !digits.is_empty() && digits.iter().all(u8::is_ascii_digit);
     let exponent = exponent.parse::<i32>().ok().filter(|_| well_formed).ok_or_else(|| invalid_text(text, NUMERIC))?;
     let scale = fraction.len() as i64 - i64::from(exponent);
-    assemble(number.starts_with('-'), &digits, -scale, scale.max(0), declared)
+    from_digits(is_negative, &digits, -scale, scale.max(0))
 }
 
-pub fn parse_binary(bytes: &[u8], declared: Declared) -> SqlResult<Numeric> {
+pub fn parse_binary(bytes: &[u8]) -> SqlResult<Value> {
     let (words, odd) = bytes.as_chunks::<2>();
     let words: Vec<u16> = words.iter().copied().map(u16::from_be_bytes).collect();
     let (&[count, weight, sign, scale], groups) = words.split_first_chunk().ok_or_else(|| invalid_binary(NUMERIC))?;
     if let Some(&(special, ..)) = SPECIALS.iter().find(|special| special.2 == sign) {
-        return Ok(special);
+        return Ok(Value::Numeric(special));
     }
     let whole = odd.is_empty() && groups.len() == usize::from(count);
     if !whole || !matches!(sign, POSITIVE | NEGATIVE) || groups.iter().any(|&group| group > 9999) {
@@ -49,24 +49,7 @@ pub fn parse_binary(bytes: &[u8], declared: Declared) -> SqlResult<Numeric> {
     }
     let digits = groups.iter().flat_map(|group| [1000, 100, 10, 1].map(|unit| b'0' + (group / unit % 10) as u8));
     let exponent = 4 * (i64::from(weight as i16) + 1 - i64::from(count));
-    assemble(sign == NEGATIVE, &digits.collect::<Vec<u8>>(), exponent, scale.into(), declared)
-}
-
-/// The number `digits * 10^exponent`, with `scale` places if there is room for them. Places that do
-/// not fit are dropped only if they are zeros, or if rounding to the declared scale will not miss them.
-fn assemble(negative: bool, digits: &[u8], exponent: i64, scale: i64, declared: Declared) -> SqlResult<Numeric> {
-    let digits = &digits[digits.iter().take_while(|&&digit| digit == b'0').count()..];
-    let whole_digits = if digits.is_empty() { 0 } else { digits.len() as i64 + exponent };
-    let kept_scale = scale.min(DIGITS_MAX - whole_digits.max(0));
-    let kept = (whole_digits + kept_scale).max(0) as usize;
-    let exact = kept_scale == scale || digits.iter().skip(kept).all(|&digit| digit == b'0');
-    if kept_scale < 0 || !(exact || declared.is_some_and(|(_, scale)| i64::from(scale) < kept_scale)) {
-        return Err(SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, "value overflows numeric format")
-            .with_detail(format!("A numeric holds at most {DIGITS_MAX} digits.")));
-    }
-    let padded = digits.iter().chain(std::iter::repeat(&b'0')).take(kept);
-    let magnitude = padded.fold(0i128, |sum, digit| sum * 10 + i128::from(digit - b'0'));
-    Ok(Numeric { digits: if negative { -magnitude } else { magnitude }, scale: kept_scale as u8 })
+    from_digits(sign == NEGATIVE, &digits.collect::<Digits>(), exponent, scale.into())
 }
 
 pub fn write(number: Numeric, out: &mut Vec<u8>) {
@@ -83,22 +66,25 @@ pub fn write(number: Numeric, out: &mut Vec<u8>) {
     }
 }
 
-pub fn write_binary(number: Numeric, out: &mut Vec<u8>) {
-    if let Some(&(.., sign)) = SPECIALS.iter().find(|special| special.0 == number) {
-        return out.extend([0, 0, sign, 0].map(u16::to_be_bytes).as_flattened());
-    }
-    let fraction_groups = number.scale.div_ceil(4);
-    // The last group is filled up with zeros, so it takes only part of its digits from the number.
-    let mut padding = 10u128.pow(u32::from(fraction_groups) * 4 - u32::from(number.scale));
-    let (mut rest, mut groups) = (number.digits.unsigned_abs(), Vec::new());
-    while rest > 0 {
-        let taken = 10_000 / padding;
-        groups.push((rest % taken * padding) as u16);
-        (rest, padding) = (rest / taken, 1);
-    }
-    let weight = if groups.is_empty() { 0 } else { groups.len() as i16 - i16::from(fraction_groups) - 1 };
-    let groups = &groups[groups.iter().take_while(|&&group| group == 0).count()..];
-    let sign = if number.digits < 0 { NEGATIVE } else { POSITIVE };
-    let header = [groups.len() as u16, weight as u16, sign, number.scale.into()];
-    out.extend(header.iter().chain(groups.iter().rev()).flat_map(|word| word.to_be_bytes()));
+pub fn write_binary(number: Field<'_>, out: &mut Vec<u8>) {
+    let mut buffer = itoa::Buffer::new();
+    let text = match number {
+        Field::Numeric(number) if let Some(&(.., sign)) = SPECIALS.iter().find(|special| special.0 == number) => {
+            return out.extend([0, 0, sign, 0].map(u16::to_be_bytes).as_flattened());
+        }
+        Field::Numeric(number) => buffer.format(number.digits).as_bytes(),
+        Field::BigNumeric(text) => text,
+        _ => panic!("{number:?} is no numeric"),
+    };
+    let scale = crate::numeric::scale(number) as usize;
+    let mut digits: Digits =
+        text.iter().copied().filter(u8::is_ascii_digit).skip_while(|&digit| digit == b'0').collect();
+    digits.extend(std::iter::repeat_n(b'0', scale.next_multiple_of(4) - scale));
+    let group = |digits: &[u8]| digits.iter().fold(0, |group, digit| group * 10 + u16::from(digit - b'0'));
+    let mut groups: SmallVec<[u16; 16]> = digits.rchunks(4).rev().map(group).collect();
+    let weight = groups.len() as i32 - scale.div_ceil(4) as i32 - 1;
+    groups.truncate(groups.iter().rposition(|&group| group != 0).map_or(0, |last| last + 1));
+    let sign = if text.starts_with(b"-") { NEGATIVE } else { POSITIVE };
+    let header = [groups.len() as u16, if groups.is_empty() { 0 } else { weight as u16 }, sign, scale as u16];
+    out.extend(header.iter().chain(&groups).flat_map(|word| word.to_be_bytes()));
 }

@@ -1,7 +1,12 @@
-use freshet_types::{Numeric, Type, Value};
+use std::net::IpAddr;
+
+use freshet_types::row::Field;
+use freshet_types::{Interval, Numeric, Type, Value};
 use proptest::prelude::*;
 
 use super::*;
+use crate::array::Array;
+use crate::network::Network;
 
 const NUMERIC: Type = Type::Numeric(None);
 
@@ -53,11 +58,10 @@ fn floats_avoid_digits_that_are_halfway_and_break_ties_to_even() {
 #[test]
 fn numerics_keep_their_scale_and_never_lose_a_digit_in_silence() {
     reads(NUMERIC, &[("1.50", "1.50"), ("-.05", "-0.05"), ("1.5e3", "1500"), ("15e-3", "0.015"), ("-0.0", "0.0")]);
-    reads(NUMERIC, &[("1e38", "22003"), ("1e-39", "22003"), (".", "22P02"), ("1e", "22P02")]);
+    reads(NUMERIC, &[("1e131072", "22003"), ("1e-16384", "22003"), (".", "22P02"), ("1e", "22P02")]);
     reads(NUMERIC, &[("nan", "NaN"), ("+inf", "Infinity"), ("-INFINITY", "-Infinity"), ("-NaN", "22P02")]);
     let third = format!("0.{}", "3".repeat(50));
-    reads(NUMERIC, &[(&third, "22003")]);
-    reads(Type::Numeric(Some((10, 2))), &[(&third, &third[..40])]);
+    reads(NUMERIC, &[(&third, &third), ("-1e38", &format!("-1{:038}", 0)), ("1e-39", &format!("0.{:039}", 1))]);
     let number = parse_text("-12345.6", NUMERIC, Locale::c()).unwrap();
     assert_eq!(binary_of(&number, NUMERIC), [0, 3, 0, 1, 0x40, 0, 0, 1, 0, 1, 0x09, 0x29, 0x17, 0x70]);
 }
@@ -98,6 +102,15 @@ fn typed_values() -> impl Strategy<Value = (Type, Value)> {
         prop::sample::select(&[Numeric::NAN, Numeric::INFINITY, Numeric::NEG_INFINITY][..])
             .prop_map(|value| (NUMERIC, Value::Numeric(value))),
         numeric.prop_map(|value| (NUMERIC, Value::Numeric(value))),
+        "-?[0-9]{1,60}(\\.[0-9]{1,60})?".prop_map(|text| (NUMERIC, parse_text(&text, NUMERIC, Locale::c()).unwrap())),
+        (0..=MICROS_PER_DAY).prop_map(|micros| (Type::Time, Value::Int(micros))),
+        any::<[u8; 16]>().prop_map(|bytes| (Type::Interval, Value::Interval(Interval::from_bytes(bytes)))),
+        (any::<IpAddr>(), 0..=32u8).prop_map(|(address, bits)| (Type::Inet, Network { address, bits }.to_value())),
+        prop::collection::vec(prop::option::of("[ \t\"\\\\{},a]{0,4}|null"), 0..4).prop_map(|texts| {
+            let elements =
+                texts.iter().map(|text| text.as_ref().map_or(Field::Null, |text| Field::Text(text.as_bytes())));
+            (Type::array_of(Type::Text), Array::list(elements.collect()).to_value().unwrap())
+        }),
         any::<Vec<u8>>().prop_map(|value| (Type::Bytea, Value::Bytes(value))),
         prop::sample::select(&[i32::MIN, i32::MAX][..]).prop_map(|days| (Type::Date, Value::Date(days))),
         prop::sample::select(&[i64::MIN, i64::MAX][..]).prop_map(|micros| (Type::Timestamp, Value::Timestamp(micros))),
@@ -115,7 +128,7 @@ proptest! {
     }
 
     #[test]
-    fn no_input_panics((ty, _) in typed_values(), text in "[-+0-9.:eT\\\\x é]{0,30}", bytes: Vec<u8>) {
+    fn no_input_panics((ty, _) in typed_values(), text in "[-+0-9.:eT\\\\x é{}\\[\\],=\"/PDdy]{0,30}", bytes: Vec<u8>) {
         let _ = (parse_text(&text, ty, Locale::c()), parse_binary(&bytes, ty));
     }
 }

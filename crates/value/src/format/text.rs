@@ -5,8 +5,10 @@ use std::num::IntErrorKind;
 use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
 use serde::de::IgnoredAny;
 
-use super::{float, invalid_text, numeric, time, type_name};
+use super::{array, float, interval, invalid_text, network, numeric, opaque, time, time_of_day, type_name};
+use crate::jsonb::{self, Jsonb};
 use crate::locale::Locale;
+use crate::typing;
 
 /// Bytes from a client as text, which holds no zero byte.
 pub fn utf8(bytes: &[u8]) -> SqlResult<&str> {
@@ -24,25 +26,56 @@ pub fn parse_text(text: &str, ty: Type, locale: &Locale) -> SqlResult<Value> {
         Type::Bool => Value::Bool(parse_bool(text).ok_or_else(|| invalid_text(text, ty))?),
         Type::Int2 | Type::Int4 | Type::Int8 => Value::Int(parse_integer(text, ty)?),
         Type::Float4 | Type::Float8 => Value::Float(float::parse(text, ty)?),
-        Type::Numeric(declared) => Value::Numeric(numeric::parse(text, declared)?),
-        Type::Text | Type::Varchar(_) | Type::Char(_) => Value::Text(text.to_owned()),
+        Type::Numeric(_) => numeric::parse(text)?,
+        Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Citext(_) => Value::Text(text.to_owned()),
         Type::Bytea => Value::Bytes(parse_bytea(text)?),
         Type::Date => Value::Date(time::parse_date(text)?),
         Type::Timestamp | Type::TimestampTz => Value::Timestamp(time::parse_timestamp(text, ty, &locale.zone)?),
         Type::Uuid => Value::Uuid(parse_uuid(text).ok_or_else(|| invalid_text(text, ty))?),
-        Type::Json | Type::Jsonb => Value::Text(checked_json(text)?.to_owned()),
+        Type::Json => jsonb::from_str::<IgnoredAny>(text).map(|_| Value::Text(text.to_owned()))?,
+        Type::Jsonb => Jsonb::parse(text)?.to_value(),
+        Type::Time => Value::Int(time_of_day::parse(text)?),
+        Type::Interval => Value::Interval(interval::parse(text)?),
+        Type::Inet | Type::Cidr => network::parse(text, ty)?,
+        Type::Enum(it) => {
+            let message = || format!("invalid input value for enum {}: \"{text}\"", it.name.spelled);
+            let oid = it.labels.iter().find(|(_, label)| label == text).map(|&(oid, _)| Value::Int(oid.into()));
+            oid.ok_or_else(|| SqlError::new(SqlState::INVALID_TEXT_REPRESENTATION, message()))?
+        }
+        Type::Array(element) => array::parse(text, &|text| parse_text(text, *element, locale))?,
+        Type::Opaque(_) => return Err(typing::opaque(ty)),
     })
+}
+
+/// Reads what a PostgreSQL server has printed. Text that is stored as it is needs no checking, and gets none.
+pub fn parse_printed(text: &str, ty: Type) -> SqlResult<Value> {
+    match ty {
+        _ if ty.is_stored_as_text() => Ok(Value::Text(text.to_owned())),
+        Type::Array(element) => array::parse(text, &|text| parse_printed(text, *element)),
+        _ => parse_text(text, ty, Locale::c()),
+    }
 }
 
 /// The value must not be NULL.
 pub fn write_text(value: &Value, ty: Type, out: &mut Vec<u8>, locale: &Locale) {
     match value {
         Value::Null => panic!("NULL has no text form"),
+        Value::Int(micros) if ty == Type::Time => time_of_day::write_clock(*micros as u64, out),
+        Value::Int(oid) if let Type::Enum(ty) = ty => {
+            let label = ty.labels.iter().find(|label| i64::from(label.0) == *oid);
+            out.extend(label.expect("a label is in the catalog before any row has it").1.bytes());
+        }
+        Value::Text(text) if let Type::Opaque(ty) = ty => opaque::write(text, &ty, &locale.zone, out),
+        Value::Bytes(stored) if matches!(ty, Type::Inet | Type::Cidr) => network::write(stored, ty, out),
+        Value::Bytes(_) if let Type::Array(element) = ty => {
+            array::write(value, &|value, out| write_text(value, *element, out, locale), out);
+        }
+        Value::Interval(value) => interval::write(*value, out),
         Value::Bool(value) => out.push(if *value { b't' } else { b'f' }),
         Value::Int(value) => out.extend_from_slice(itoa::Buffer::new().format(*value).as_bytes()),
         Value::Float(value) => float::write(*value, ty, out),
         Value::Numeric(value) => numeric::write(*value, out),
-        Value::Text(text) => out.extend_from_slice(text.as_bytes()),
+        Value::Text(text) | Value::BigNumeric(text) => out.extend_from_slice(text.as_bytes()),
         Value::Bytes(bytes) => {
             out.extend(b"\\x");
             write_hex(bytes, out);
@@ -126,13 +159,6 @@ fn parse_uuid(text: &str) -> Option<[u8; 16]> {
         *byte = take_hex_pair(&mut rest)?;
     }
     rest.is_empty().then_some(uuid)
-}
-
-fn checked_json(text: &str) -> SqlResult<&str> {
-    serde_json::from_str::<IgnoredAny>(text).map(|_| text).map_err(|cause| {
-        SqlError::new(SqlState::INVALID_TEXT_REPRESENTATION, "invalid input syntax for type json")
-            .with_detail(cause.to_string())
-    })
 }
 
 fn take_hex_pair(rest: &mut &[u8]) -> Option<u8> {

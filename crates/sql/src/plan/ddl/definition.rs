@@ -1,6 +1,6 @@
 //! Columns and constraints, from their syntax into a table's definition.
 
-use freshet_types::{Column, SqlError, SqlResult, SqlState, Table, Type};
+use freshet_types::{Column, SqlError, SqlResult, SqlState, Table};
 use freshet_value::locale::Locale;
 use sqlparser::ast::{self, ColumnOption, OrderByOptions, PrimaryKeyConstraint, TableConstraint};
 
@@ -22,10 +22,6 @@ pub fn add_column(table: &mut Table, definition: &ast::ColumnDef) -> SqlResult<(
             SqlState::TOO_MANY_COLUMNS,
             format!("tables can have at most {COLUMNS_MAX} columns"),
         ));
-    }
-    if ty == Type::Numeric(None) {
-        return Err(SqlError::unsupported("a numeric column with no precision")
-            .with_hint("Give it a precision of up to 38 and a scale, as in numeric(18,2)."));
     }
     let mut column = Column::new(name, ty);
     let (mut nullable, mut is_key) = (false, false);
@@ -111,7 +107,7 @@ fn set_primary_key(table: &mut Table, columns: Vec<usize>) -> SqlResult<()> {
         return Err(SqlError::new(SqlState::INVALID_TABLE_DEFINITION, message));
     }
     for &index in &columns {
-        refuse(&[(matches!(table.columns[index].ty, Type::Json | Type::Jsonb), "json in a primary key")])?;
+        refuse(&[(!table.columns[index].ty.key_is_exact(), "json or an array in a primary key")])?;
         table.columns[index].not_null = true;
     }
     table.primary_key = columns;

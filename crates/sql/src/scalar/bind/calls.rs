@@ -4,7 +4,9 @@ use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::cast::Coercion;
 use freshet_value::compare::Comparison;
 use freshet_value::format::type_name;
+use freshet_value::generic::Generic;
 use freshet_value::locale::Derivation;
+use freshet_value::sort_key::{check_comparable, needs_key};
 use freshet_value::typing::{common_type, is_integer, unbounded};
 use sqlparser::ast::{self, CeilFloorKind, DateTimeField, FunctionArg, FunctionArgExpr, FunctionArguments};
 
@@ -40,6 +42,9 @@ impl Binder<'_> {
             ("nullif", 2) => self.null_if(arguments),
             ("concat", 1..) => self.concat(arguments),
             ("format_type", 2) => self.format_type(arguments),
+            _ if let Some(ty @ Type::Array(_)) = arguments.first().and_then(|first| first.ty) => {
+                self.array_function(&name, ty, arguments)
+            }
             _ => self.call(&name, arguments),
         }
     }
@@ -113,10 +118,16 @@ impl Binder<'_> {
     fn extreme(&mut self, name: &str, beats: Comparison, arguments: Vec<Typed>) -> SqlResult<Typed> {
         let operands = arguments.clone();
         let (values, ty) = self.unify(name, arguments)?;
-        if matches!(ty, Type::Json | Type::Jsonb | Type::Char(None)) {
+        if matches!(ty, Type::Json | Type::Char(None)) {
             return Err(SqlError::unsupported(format_args!("{name} of {}", type_name(ty))));
         }
-        let Some(collation) = self.collation_for(Purpose::Order, ty, &operands)? else {
+        check_comparable(ty)?;
+        let collation = self.collation_for(Purpose::Order, ty, &operands)?;
+        if needs_key(ty) {
+            let values = values.into_iter().map(|value| (Typed::new(value, ty), ty));
+            return self.generic(Generic::Extreme(beats), values, ty, collation);
+        }
+        let Some(collation) = collation else {
             return Ok(Typed::new(Expr::Extreme { beats, values }, ty));
         };
         refuse_nondeterministic(collation, name)?;
@@ -127,7 +138,11 @@ impl Binder<'_> {
     /// The result has the first argument's type, if the comparison can leave that as it is.
     fn null_if(&mut self, mut arguments: Vec<Typed>) -> SqlResult<Typed> {
         let ty = comparison_type(&arguments)?;
-        if let Some(collation) = self.collation_for(Purpose::Equality, ty, &arguments)? {
+        let collation = self.collation_for(Purpose::Equality, ty, &arguments)?;
+        if needs_key(ty) {
+            return self.generic(Generic::NullIf, arguments.into_iter().zip([ty; 2]), ty, collation);
+        }
+        if let Some(collation) = collation {
             refuse_nondeterministic(collation, "NULLIF")?;
         }
         let (other, value) = (arguments.remove(1), arguments.remove(0));

@@ -3,10 +3,11 @@
 use freshet_types::{Column, SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::cast::{Coercion, can_cast, cannot_cast, cast, changes_nothing};
 use freshet_value::format::{parse_text, type_name};
-use freshet_value::typing::{is_string, unbounded};
+use freshet_value::typing::{array_type, is_string, unbounded};
 use sqlparser::ast;
 
 use super::{Binder, Typed, positions};
+use crate::namespace::Reference;
 use crate::scalar::{Expr, type_of};
 
 impl Binder<'_> {
@@ -17,22 +18,36 @@ impl Binder<'_> {
         if let Some(value) = self.catalog_cast(&value, data_type)? {
             return Ok(value);
         }
-        let ty = type_of(data_type)?;
+        let ty = self.type_of(data_type)?;
         if value.ty == Some(Type::Jsonb) && !can_cast(Type::Jsonb, ty, Coercion::Explicit) {
             return Err(SqlError::unsupported(format_args!("a cast from jsonb to {}", type_name(ty))));
         }
         Ok(Typed::new(self.coerce(value, ty, Coercion::Explicit)?, ty))
     }
 
+    /// A type that is built in, or one that a column of the source has.
+    pub(super) fn type_of(&self, data_type: &ast::DataType) -> SqlResult<Type> {
+        match (type_of(data_type), data_type) {
+            (Err(error), ast::DataType::Array(ast::ArrayElemTypeDef::SquareBracket(element, _)))
+                if matches!(**element, ast::DataType::Custom(..)) =>
+            {
+                array_type(self.type_of(element)?).map_err(|_| error)
+            }
+            (Err(error), ast::DataType::Custom(name, _)) if error.state == SqlState::UNDEFINED_OBJECT => {
+                match (&self.source_types, self.locale.collations.is_from_source()) {
+                    (Some(find), true) if let Some(ty) = find(&Reference::of(name)?)? => Ok(ty),
+                    (_, true) => Err(SqlError::unsupported(format_args!("a cast to {name}"))
+                        .with_hint("A replica knows the types of its columns, and of a domain only the base type.")),
+                    (_, false) => Err(error),
+                }
+            }
+            (found, _) => found,
+        }
+    }
+
     pub fn coerce(&mut self, value: Typed, to: Type, coercion: Coercion) -> SqlResult<Expr> {
         let value = if coercion == Coercion::Explicit && is_string(to) { self.oid_as_name(value)? } else { value };
         let (expr, from) = match value {
-            Typed { expr: Expr::Cast { ref value, from: Type::Text, to: Type::Numeric(None), .. }, .. }
-                if matches!(to, Type::Float4 | Type::Float8)
-                    && let Expr::Constant(Value::Text(wide)) = &**value =>
-            {
-                (Expr::Constant(parse_text(wide, to, self.locale)?), to)
-            }
             Typed { expr, ty: Some(ty), .. } => (expr, ty),
             Typed { expr: Expr::Parameter(index), .. } => {
                 (Expr::Parameter(index), *self.parameters[index].get_or_insert(unbounded(to)))

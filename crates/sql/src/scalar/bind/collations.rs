@@ -8,7 +8,7 @@ use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::cast::Coercion;
 use freshet_value::compare::Comparison;
 use freshet_value::locale::{Collation, Derivation};
-use freshet_value::typing::{is_collatable, is_string};
+use freshet_value::typing::{element_type, is_collatable};
 use sqlparser::ast;
 
 use super::{Binder, Typed};
@@ -64,10 +64,12 @@ impl<'a> Binder<'a> {
         ty: Type,
         operands: impl IntoIterator<Item = &'v Typed>,
     ) -> SqlResult<Option<&'a Collation>> {
-        if !is_string(ty) {
-            return Ok(None);
-        }
-        let collation = self.collation_of(operands)?;
+        let collation = match (element_type(ty).unwrap_or(ty), purpose) {
+            (Type::Jsonb | Type::Citext(_), Purpose::Equality) => return Ok(None),
+            (Type::Jsonb, Purpose::Order) => self.collation_of([])?,
+            _ if is_collatable(ty) => self.collation_of(operands)?,
+            _ => return Ok(None),
+        };
         let matters = match purpose {
             Purpose::Equality if !collation.is_nondeterministic() => false,
             Purpose::Equality | Purpose::Order => !collation.sorts_by_bytes()?,

@@ -3,10 +3,12 @@
 //! As in PostgreSQL, a quoted literal, NULL and an undeclared parameter have no type until something
 //! asks one of them; then the literal is parsed, or the parameter's type is settled for good.
 
+mod arrays;
 mod calls;
 mod coercions;
 mod collations;
 mod errors;
+mod generic;
 mod intervals;
 mod oids;
 mod operators;
@@ -21,9 +23,9 @@ pub use collations::{Purpose, refuse_nondeterministic, text_of_key};
 use freshet_types::{Column, SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::cast::Coercion;
 use freshet_value::format::{parse_text, type_name};
-use freshet_value::locale::Derivation;
-use freshet_value::locale::Locale;
-use freshet_value::typing::{is_collatable, unbounded};
+use freshet_value::locale::{Derivation, Locale};
+use freshet_value::numeric::NUMERIC;
+use freshet_value::typing::{element_type, is_collatable, unbounded};
 pub use predicates::comparison_type;
 pub use sets::{SetSource, Subquery, SubqueryUse};
 use sqlparser::ast::{self, CastKind, Ident};
@@ -79,6 +81,7 @@ impl Relation<'_> {
     }
 }
 
+pub type SourceTypes<'a> = Box<dyn Fn(&Reference<'_>) -> SqlResult<Option<Type>> + Send + 'a>;
 pub type Resolver<'a> = Box<dyn FnMut(&ast::Expr) -> SqlResult<Option<Typed>> + Send + 'a>;
 
 /// Binds all the expressions of one statement.
@@ -88,6 +91,8 @@ pub struct Binder<'a> {
     pub relations: Vec<Relation<'a>>,
     /// Asked first about every node, by a caller that works some of them out itself.
     pub resolver: Option<Resolver<'a>>,
+    /// The source's own types, by name. Only a query can know of them.
+    pub source_types: Option<SourceTypes<'a>>,
     /// As declared, or as far as they have been inferred.
     pub parameters: Vec<Option<Type>>,
     /// What must be worked out, in order, to make [`Scope::sets`](super::Scope::sets).
@@ -112,6 +117,7 @@ impl<'a> Binder<'a> {
             locale,
             relations: Vec::new(),
             resolver: None,
+            source_types: None,
             sets: Vec::new(),
             undescribed: None,
             subqueries_met: 0,
@@ -182,6 +188,18 @@ impl<'a> Binder<'a> {
                     _ => self.explicit_cast(value, data_type),
                 }
             }
+            Interval(literal) => self.interval(literal),
+            Array(ast::Array { elem, named: true }) => self.array(elem, None),
+            CompoundFieldAccess { root, access_chain } => self.subscript(root, access_chain),
+            Cast {
+                kind: CastKind::Cast | CastKind::DoubleColon,
+                expr,
+                data_type: data_type @ ast::DataType::Array(_),
+                format: None,
+            } if let Array(ast::Array { elem, named: true }) = &**expr => {
+                let element = element_type(self.type_of(data_type)?);
+                self.array(elem, element)
+            }
             Cast { kind: CastKind::Cast | CastKind::DoubleColon, expr, data_type, format: None } => {
                 let value = self.bind(expr)?;
                 self.explicit_cast(value, data_type)
@@ -195,11 +213,12 @@ impl<'a> Binder<'a> {
             {
                 Ok(condition(self.in_array(left, list)?, false))
             }
-            AnyOp { left, compare_op: ast::BinaryOperator::Eq, right, .. }
-                if matches!(**right, Identifier(_) | CompoundIdentifier(_)) =>
+            AnyOp { left, compare_op, right, .. } | AllOp { left, compare_op, right }
+                if let Some(comparison) = operators::comparison(compare_op)
+                    && !matches!(**right, Subquery(_)) =>
             {
-                let operands = vec![self.bind(left)?, self.bind(right)?];
-                self.call("= ANY", operands)
+                let (value, array) = (self.bind(left)?, self.bind(right)?);
+                self.quantified(value, comparison, matches!(expr, AllOp { .. }), array)
             }
             Collate { expr, collation } => self.collate(expr, collation),
             InSubquery { expr, subquery, negated } => Ok(condition(self.in_subquery(expr, subquery)?, *negated)),
@@ -258,7 +277,7 @@ impl<'a> Binder<'a> {
         match literal {
             Null => Ok(Typed::open(Expr::Constant(Value::Null))),
             Boolean(value) => Ok(Typed::constant(Value::Bool(*value), Type::Bool)),
-            Number(digits, _) => Ok(number(digits)),
+            Number(digits, _) => number(digits),
             SingleQuotedString(text)
             | EscapedStringLiteral(text)
             | UnicodeStringLiteral(text)
@@ -279,19 +298,13 @@ impl<'a> Binder<'a> {
     }
 }
 
-/// An int if it fits, else a bigint, else a numeric. One that is too wide even for that stays as text,
-/// since it may yet be wanted as a float.
-fn number(digits: &str) -> Typed {
-    const NUMERIC: Type = Type::Numeric(None);
-    match digits.parse::<i64>() {
+/// An int if it fits, else a bigint, else a numeric.
+fn number(digits: &str) -> SqlResult<Typed> {
+    Ok(match digits.parse::<i64>() {
         Ok(value) if i32::try_from(value).is_ok() => Typed::constant(Value::Int(value), Type::Int4),
         Ok(value) => Typed::constant(Value::Int(value), Type::Int8),
-        Err(_) if let Ok(value) = parse_text(digits, NUMERIC, Locale::c()) => Typed::constant(value, NUMERIC),
-        Err(_) => {
-            let value = Box::new(Expr::Constant(Value::Text(digits.to_owned())));
-            Typed::new(Expr::Cast { value, from: Type::Text, to: NUMERIC, coercion: Coercion::Explicit }, NUMERIC)
-        }
-    }
+        Err(_) => Typed::constant(parse_text(digits, NUMERIC, Locale::c())?, NUMERIC),
+    })
 }
 
 fn condition(expr: Expr, negated: bool) -> Typed {

@@ -4,11 +4,10 @@ use freshet_types::{SqlError, SqlResult, SqlState, Type};
 use freshet_value::arithmetic::Arithmetic;
 use freshet_value::cast::Coercion;
 use freshet_value::compare::Comparison;
-use freshet_value::typing::{Category, category, is_string, operand};
+use freshet_value::typing::{Category, category, check_known, is_string, operand};
 use sqlparser::ast::{self, BinaryOperator, UnaryOperator};
 
 use super::errors::{ambiguous, describe, no_such_operator};
-use super::intervals::interval_term;
 use super::positions::is_position;
 use super::{Binder, Typed, condition, number};
 use crate::scalar::{Expr, Function};
@@ -24,9 +23,13 @@ impl Binder<'_> {
             (
                 UnaryOperator::Minus,
                 ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), .. }),
-            ) => Ok(number(&format!("-{digits}"))),
+            ) => number(&format!("-{digits}")),
             (UnaryOperator::Minus | UnaryOperator::Plus, _) => match self.bind(value)? {
                 value if value.ty.is_none() => Err(ambiguous(&format!("{operator} unknown"))),
+                value if let Err(refusal) = check_known(value.ty) => Err(refusal),
+                value if value.ty == Some(Type::Interval) && *operator == UnaryOperator::Minus => {
+                    self.call("-", vec![value])
+                }
                 value if value.ty.and_then(category) != Some(Category::Number) => {
                     Err(no_such_operator(&format!("{operator} {}", value.type_name())))
                 }
@@ -63,10 +66,6 @@ impl Binder<'_> {
             PGILikeMatch | PGNotILikeMatch => return self.like("~~*", left, right, None, *operator == PGNotILikeMatch),
             PGRegexMatch | PGRegexNotMatch => return self.matches(left, right, *operator == PGRegexNotMatch),
             PGCustomBinaryOperator(name) if name[..] == ["pg_catalog", "~"] => return self.matches(left, right, false),
-            Plus | Minus if let Some(interval) = interval_term(right) => {
-                return self.shift(left, interval, *operator == Minus);
-            }
-            Plus if let Some(interval) = interval_term(left) => return self.shift(right, interval, false),
             _ => {}
         }
         if let (Some(comparison), ast::Expr::Tuple(left), ast::Expr::Tuple(right)) = (comparison(operator), left, right)
@@ -86,6 +85,16 @@ impl Binder<'_> {
             Modulo => self.arithmetic(Arithmetic::Modulo, "%", left, right),
             PGExp => self.call("power", vec![left, right]),
             BitwiseAnd | BitwiseOr | PGBitwiseXor | PGBitwiseShiftLeft | PGBitwiseShiftRight => {
+                self.operator_call(&operator.to_string(), left, right)
+            }
+            AtArrow | ArrowAt | PGOverlap
+                if [left.ty, right.ty].into_iter().flatten().any(|ty| matches!(ty, Type::Array(_))) =>
+            {
+                self.array_operator(&operator.to_string(), left, right)
+            }
+            AtArrow | ArrowAt | PGOverlap | Arrow | LongArrow
+                if left.ty != Some(Type::Json) && left.ty.or(right.ty).is_some() =>
+            {
                 self.operator_call(&operator.to_string(), left, right)
             }
             _ => Err(SqlError::unsupported(format_args!("operator {operator}"))),
@@ -112,7 +121,7 @@ impl Binder<'_> {
                     [self.coerce(left, ty, Coercion::Implicit)?, self.coerce(right, ty, Coercion::Implicit)?];
                 Ok(Typed::new(Expr::Arithmetic { operator, operands: Box::new(operands), ty }, ty))
             }
-            Some(Type::Timestamp | Type::TimestampTz | Type::Jsonb) if matches!(symbol, "+" | "-") => {
+            _ if [a, b].iter().any(|ty| matches!(ty, Type::Jsonb | Type::Inet | Type::Cidr)) => {
                 Err(SqlError::unsupported(format_args!("operator {}", describe(&left, symbol, &right))))
             }
             Some(Type::Date) if operator == Arithmetic::Add && left.ty != right.ty => {
@@ -122,9 +131,17 @@ impl Binder<'_> {
         }
     }
 
-    pub(super) fn operator_call(&mut self, symbol: &str, left: Typed, right: Typed) -> SqlResult<Typed> {
+    /// An operand whose type is open has the other's, if there is such an operator.
+    pub(super) fn operator_call(&mut self, symbol: &str, mut left: Typed, mut right: Typed) -> SqlResult<Typed> {
+        if let (Some(ty), None) | (None, Some(ty)) = (left.ty, right.ty)
+            && Function::resolve(symbol, &[Some(ty); 2]).is_ok_and(|function| function.arguments == [ty; 2])
+        {
+            let open = if left.ty.is_none() { &mut left } else { &mut right };
+            (open.expr, open.ty) = (self.coerce(open.clone(), ty, Coercion::Implicit)?, Some(ty));
+        }
         match Function::resolve(symbol, &[left.ty, right.ty]) {
             Ok(_) => self.call(symbol, vec![left, right]),
+            Err(error) if error.hint.is_some() && error.state == SqlState::FEATURE_NOT_SUPPORTED => Err(error),
             Err(_) => Err(no_such_operator(&describe(&left, symbol, &right))),
         }
     }
@@ -133,7 +150,11 @@ impl Binder<'_> {
         let mut joined = self.bind(parts[0])?;
         for part in &parts[1..] {
             let next = self.bind(part)?;
+            check_known([joined.ty, next.ty].into_iter().flatten())?;
             joined = match (joined.ty, next.ty) {
+                (Some(Type::Array(_)), _) | (_, Some(Type::Array(_))) => {
+                    return Err(SqlError::unsupported("operator || on arrays"));
+                }
                 (Some(Type::Bytea), Some(Type::Bytea) | None) | (None, Some(Type::Bytea)) => {
                     if parts.len() > super::DEPTH_MAX {
                         return Err(SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, "too many bytea values in one ||"));
@@ -143,7 +164,7 @@ impl Binder<'_> {
                 (Some(Type::Jsonb), Some(Type::Jsonb) | None) | (None, Some(Type::Jsonb)) => {
                     return Err(SqlError::unsupported("operator || on jsonb"));
                 }
-                (Some(a), Some(b)) if !is_string(a) && !is_string(b) => {
+                (Some(a), Some(b)) if ![a, b].into_iter().any(|ty| is_string(ty) || matches!(ty, Type::Citext(_))) => {
                     return Err(no_such_operator(&describe(&joined, "||", &next)));
                 }
                 _ => {
@@ -160,7 +181,7 @@ impl Binder<'_> {
     }
 }
 
-fn comparison(operator: &BinaryOperator) -> Option<Comparison> {
+pub(super) fn comparison(operator: &BinaryOperator) -> Option<Comparison> {
     Some(match operator {
         BinaryOperator::Eq => Comparison::Equal,
         BinaryOperator::NotEq => Comparison::NotEqual,

@@ -3,8 +3,10 @@
 use freshet_types::{SqlError, SqlResult, Type, Value};
 use freshet_value::cast::Coercion;
 use freshet_value::compare::Comparison;
+use freshet_value::generic::Generic;
 use freshet_value::locale::Collation;
-use freshet_value::typing::{is_string, operand, unbounded};
+use freshet_value::sort_key::{check_comparable, needs_key};
+use freshet_value::typing::{check_known, is_string, operand, unbounded};
 use sqlparser::ast;
 
 use super::collations::{self, Purpose, sort_key};
@@ -18,8 +20,14 @@ impl Binder<'_> {
         use ast::Expr::*;
         match expr {
             IsNull(value) | IsNotNull(value) => {
-                let value = Box::new(self.bind(value)?.expr);
-                Ok(condition(Expr::IsNull(value), matches!(expr, IsNotNull(_))))
+                let (value, negated) = (self.bind(value)?, matches!(expr, IsNotNull(_)));
+                match value.ty {
+                    Some(ty @ Type::Opaque(it)) if it.is_composite => {
+                        let test = if negated { Generic::NoFieldNull } else { Generic::AllFieldsNull };
+                        self.generic(test, [(value, ty)], Type::Bool, None)
+                    }
+                    _ => Ok(condition(Expr::IsNull(Box::new(value.expr)), negated)),
+                }
             }
             IsTrue(value) | IsNotTrue(value) => self.is(value, Some(true), matches!(expr, IsNotTrue(_))),
             IsFalse(value) | IsNotFalse(value) => self.is(value, Some(false), matches!(expr, IsNotFalse(_))),
@@ -62,7 +70,9 @@ impl Binder<'_> {
         negated: bool,
     ) -> SqlResult<Typed> {
         let (value, pattern) = (self.bind(value)?, self.bind(pattern)?);
-        if [value.ty, pattern.ty].into_iter().flatten().any(|ty| !is_string(ty)) {
+        check_known([value.ty, pattern.ty].into_iter().flatten())?;
+        let symbol = if matches!(value.ty, Some(Type::Citext(_))) { "~~*" } else { symbol };
+        if [value.ty, pattern.ty].into_iter().flatten().any(|ty| !is_string(ty) && !matches!(ty, Type::Citext(_))) {
             return Err(no_such_operator(&describe(&value, symbol, &pattern)));
         }
         let escape = match escape {
@@ -83,12 +93,12 @@ impl Binder<'_> {
     pub(super) fn compare(&mut self, left: Typed, comparison: Comparison, right: Typed) -> SqlResult<Expr> {
         if is_position(&left) || is_position(&right) {
             let distance = self.distance(left, right)?;
-            return self.compare(distance, comparison, number("0"));
+            return self.compare(distance, comparison, number("0")?);
         }
         let ty = comparison_type([&left, &right])?;
         match self.collation_for(comparison.into(), ty, [&left, &right])? {
             // An equality of keys can serve a join.
-            Some(collation) if Purpose::from(comparison) == Purpose::Order => {
+            Some(collation) if Purpose::from(comparison) == Purpose::Order && is_string(ty) => {
                 let operands = [self.comparable(left, ty, None)?, self.comparable(right, ty, None)?];
                 Ok(collations::compare(operands, comparison, collation))
             }
@@ -99,12 +109,24 @@ impl Binder<'_> {
     pub(super) fn comparable_pair(&mut self, purpose: Purpose, left: Typed, right: Typed) -> SqlResult<Box<[Expr; 2]>> {
         let ty = comparison_type([&left, &right])?;
         let collation = self.collation_for(purpose, ty, [&left, &right])?;
-        Ok(Box::new([self.comparable(left, ty, collation)?, self.comparable(right, ty, collation)?]))
+        let form = if purpose == Purpose::Equality { Binder::equatable } else { Binder::comparable };
+        Ok(Box::new([form(self, left, ty, collation)?, form(self, right, ty, collation)?]))
+    }
+
+    /// [`Binder::comparable`] where only equality matters. An enum then stays as it is stored, so a key can find it.
+    pub(super) fn equatable(&mut self, value: Typed, ty: Type, collation: Option<&Collation>) -> SqlResult<Expr> {
+        match ty {
+            Type::Enum(_) => self.coerce(value, ty, Coercion::Implicit),
+            _ => self.comparable(value, ty, collation),
+        }
     }
 
     /// An operand of a comparison in the type `ty`, and in what [`Binder::collation_for`] gave. A char is compared
     /// without its padding.
     pub fn comparable(&mut self, value: Typed, ty: Type, collation: Option<&Collation>) -> SqlResult<Expr> {
+        if needs_key(ty) {
+            return Ok(self.generic(Generic::SortKey, [(value, ty)], Type::Bytea, collation)?.expr);
+        }
         let expr = self.coerce(value, ty, Coercion::Implicit)?;
         let expr = match ty {
             Type::Char(_) => self.coerce(Typed::new(expr, ty), Type::Text, Coercion::Implicit)?,
@@ -122,12 +144,12 @@ pub fn comparison_type<'v>(values: impl IntoIterator<Item = &'v Typed>) -> SqlRe
     let mut known = values.into_iter().filter_map(|value| Some((value, value.ty?)));
     let Some((first, mut common)) = known.next() else { return Ok(Type::Text) };
     for (value, ty) in known {
+        check_known([common, ty])?;
         common = operand(common, ty).ok_or_else(|| no_such_operator(&describe(first, "=", value)))?;
     }
     match common {
         Type::Json => Err(no_such_operator("json = json")),
-        Type::Jsonb => Err(SqlError::unsupported("comparing jsonb values")),
         Type::Varchar(_) => Ok(Type::Text),
-        ty => Ok(unbounded(ty)),
+        ty => check_comparable(ty).map(|()| unbounded(ty)),
     }
 }

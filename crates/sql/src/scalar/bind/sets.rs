@@ -79,9 +79,9 @@ impl Binder<'_> {
         }
         let ty = comparison_type([&value].into_iter().chain(&members))?;
         let collation = self.collation_for(Purpose::Equality, ty, [&value].into_iter().chain(&members))?;
-        let value = Box::new(self.comparable(value, ty, collation)?);
+        let value = Box::new(self.equatable(value, ty, collation)?);
         let members =
-            members.into_iter().map(|member| self.comparable(member, ty, collation)).collect::<SqlResult<_>>()?;
+            members.into_iter().map(|member| self.equatable(member, ty, collation)).collect::<SqlResult<_>>()?;
         Ok(Expr::In { value, set: self.add_set(SetSource::List(members)) })
     }
 

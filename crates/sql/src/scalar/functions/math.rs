@@ -4,7 +4,6 @@
 use freshet_types::Type::{Float4, Float8, Int2, Int4, Int8};
 use freshet_types::{Numeric, SqlError, SqlResult, SqlState, Value};
 use freshet_value::arithmetic::{Arithmetic, check_float, fit_integer};
-use freshet_value::error::mistyped;
 use freshet_value::numeric::{self, Rounding};
 
 use super::{Arguments, Function, NUMERIC, immutable, lacking};
@@ -80,26 +79,24 @@ fn negate(a: Arguments<'_>) -> SqlResult<Value> {
     match a.values[0] {
         Value::Int(value) => fit_integer(value.checked_neg(), a.returns).map(Value::Int),
         Value::Float(value) => Ok(Value::Float(-value)),
-        Value::Numeric(number) => Ok(Value::Numeric(numeric::negate(number))),
-        _ => Err(mistyped()),
+        ref number => numeric::negate(number.into()),
     }
 }
 
 fn absolute(a: Arguments<'_>) -> SqlResult<Value> {
     match a.values[0] {
-        Value::Int(..0) | Value::Numeric(Numeric { digits: ..0, .. }) => negate(a),
+        Value::Int(..0) => negate(a),
+        ref number if numeric::signum(number.into()) < 0 => negate(a),
         Value::Float(value) => Ok(Value::Float(value.abs())),
         _ => Ok(a.values[0].clone()),
     }
 }
 
 fn sign(a: Arguments<'_>) -> SqlResult<Value> {
-    let number = a.numeric(0)?;
-    Ok(Value::Numeric(if number == Numeric::NAN {
-        number
-    } else {
-        numeric::from_integer(number.digits.signum() as i64)
-    }))
+    Ok(match &a.values[0] {
+        Value::Numeric(Numeric::NAN) => Value::Numeric(Numeric::NAN),
+        number => numeric::from_integer(numeric::signum(number.into())),
+    })
 }
 
 fn modulo(a: Arguments<'_>) -> SqlResult<Value> {
@@ -108,7 +105,7 @@ fn modulo(a: Arguments<'_>) -> SqlResult<Value> {
 
 fn round(a: Arguments<'_>, rounding: Rounding) -> SqlResult<Value> {
     let places = if a.values.len() > 1 { a.integer(1)? } else { 0 };
-    numeric::round(a.numeric(0)?, places, rounding).map(Value::Numeric)
+    numeric::round((&a.values[0]).into(), places, rounding)
 }
 
 fn square_root(a: Arguments<'_>) -> SqlResult<Value> {

@@ -3,7 +3,10 @@
 
 mod catalog;
 mod collated;
+mod interval;
+mod jsonb;
 mod math;
+mod network;
 mod pattern;
 mod system;
 mod text;
@@ -12,17 +15,34 @@ mod time;
 use std::cmp::Reverse;
 use std::fmt;
 
-use freshet_types::{Numeric, SqlError, SqlResult, SqlState, Type, Value};
+use freshet_types::{Interval, SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::cast::{Coercion, can_cast};
 use freshet_value::error::mistyped;
 use freshet_value::format::type_name;
 use freshet_value::locale::Collation;
-use freshet_value::typing::unbounded;
+use freshet_value::typing::{check_known, unbounded};
 pub(super) use text::md5;
 
 use crate::statement::Context;
 
 const NUMERIC: Type = Type::Numeric(None);
+
+/// The extension has versions of these that ignore case, so those for text must not stand in for them.
+const OF_CITEXT: [&str; 13] = [
+    "~",
+    "~*",
+    "!~",
+    "!~*",
+    "strpos",
+    "replace",
+    "split_part",
+    "translate",
+    "regexp_match",
+    "regexp_matches",
+    "regexp_replace",
+    "regexp_split_to_array",
+    "regexp_split_to_table",
+];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Volatility {
@@ -65,6 +85,9 @@ fn named(name: &str) -> impl Iterator<Item = &'static Function> {
         text::FUNCTIONS,
         math::FUNCTIONS,
         time::FUNCTIONS,
+        interval::FUNCTIONS,
+        jsonb::FUNCTIONS,
+        network::FUNCTIONS,
         system::FUNCTIONS,
         pattern::FUNCTIONS,
         collated::FUNCTIONS,
@@ -86,6 +109,12 @@ impl Function {
     /// Chooses as PostgreSQL does: the most exact matches, then the most preferred types. `None` is an
     /// argument whose type is still open, such as a quoted literal.
     pub fn resolve(name: &str, given: &[Option<Type>]) -> SqlResult<&'static Function> {
+        check_known(given.iter().flatten().copied())?;
+        if OF_CITEXT.contains(&name) && given.iter().any(|ty| matches!(ty, Some(Type::Citext(_)))) {
+            return Err(
+                SqlError::unsupported(format_args!("{name} of citext")).with_hint("Use lower(), or cast it to text.")
+            );
+        }
         let scored = named(name).filter_map(|function| Some((function.score(given)?, function)));
         let signature = || {
             let names = given.iter().map(|ty| ty.map_or_else(|| "unknown".to_owned(), |ty| type_name(unbounded(ty))));
@@ -148,8 +177,8 @@ impl<'a> Arguments<'a> {
         if let Value::Float(value) = self.values[index] { Ok(value) } else { Err(mistyped()) }
     }
 
-    fn numeric(self, index: usize) -> SqlResult<Numeric> {
-        if let Value::Numeric(value) = self.values[index] { Ok(value) } else { Err(mistyped()) }
+    fn interval(self, index: usize) -> SqlResult<Interval> {
+        if let Value::Interval(value) = self.values[index] { Ok(value) } else { Err(mistyped()) }
     }
 
     fn date(self, index: usize) -> SqlResult<i32> {

@@ -4,12 +4,11 @@ use std::cell::RefCell;
 use std::time::SystemTime;
 
 use chrono::{DateTime, Datelike, Days, NaiveTime};
-use freshet_types::Type::{Date, Float8, Int4, Int8, Text, Timestamp, TimestampTz};
+use freshet_types::Type::{Date, Float8, Int4, Text, Timestamp, TimestampTz};
 use freshet_types::{Numeric, SqlError, SqlResult, SqlState, Value};
 use freshet_value::format::{
     MICROS_PER_DAY, checked_date, checked_timestamp, date_of, is_infinite_date, is_infinite_timestamp,
 };
-use freshet_value::interval::Interval;
 use freshet_value::locale::TimeZone;
 
 use super::{Arguments, Function, NUMERIC, immutable, lacking, stable, volatile};
@@ -42,9 +41,6 @@ pub(super) static FUNCTIONS: &[Function] = &[
     immutable("+", &[Int4, Date], Date, |a| add_days(a.date(1)?, a.integer(0)?)),
     immutable("-", &[Date, Date], Int4, |a| days_between(a.date(1)?, a.date(0)?)),
     immutable("-", &[Date, Int4], Date, |a| add_days(a.date(0)?, -a.integer(1)?)),
-    // A timestamp, an interval's months and microseconds, and how many times to add it.
-    immutable("+ interval", &[Timestamp, Int8, Int8, Float8], Timestamp, shift),
-    immutable("+ interval", &[TimestampTz, Int8, Int8, Float8], TimestampTz, shift),
 ];
 
 fn transaction_time(a: Arguments<'_>) -> SqlResult<Value> {
@@ -80,15 +76,6 @@ fn days_between(from: i32, to: i32) -> SqlResult<Value> {
     match is_infinite_date(from) || is_infinite_date(to) {
         true => Err(SqlError::new(SqlState::DATETIME_FIELD_OVERFLOW, "cannot subtract infinite dates")),
         false => Ok(Value::Int(i64::from(to) - i64::from(from))),
-    }
-}
-
-fn shift(a: Arguments<'_>) -> SqlResult<Value> {
-    let (interval, factor) = (Interval { months: a.integer(1)?, micros: a.integer(2)? }, a.float(3)?);
-    match interval.times(factor) {
-        Some(interval) => interval.add_to(a.integer(0)?).map(Value::Timestamp),
-        None if interval.months != 0 && factor.fract() != 0.0 => Err(SqlError::unsupported("a fraction of a month")),
-        None => Err(SqlError::new(SqlState::DATETIME_FIELD_OVERFLOW, "interval out of range")),
     }
 }
 

@@ -54,6 +54,10 @@ impl Collations {
         Collations { all: definitions.iter().enumerate().map(collation).collect(), numbers, is_from_source: true }
     }
 
+    pub fn is_from_source(&self) -> bool {
+        self.is_from_source
+    }
+
     pub fn find(&self, name: &str) -> Option<&Collation> {
         self.numbers.get(name).map(|&number| &self.all[number])
     }

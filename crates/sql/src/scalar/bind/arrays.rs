@@ -1,0 +1,102 @@
+//! Arrays: building one, its elements, its size, and searching it.
+
+use freshet_types::{SqlError, SqlResult, SqlState, Type};
+use freshet_value::cast::Coercion;
+use freshet_value::compare::Comparison;
+use freshet_value::generic::Generic;
+use freshet_value::typing::{array_type, common_type, element_type};
+use sqlparser::ast::{self, AccessExpr, Subscript};
+
+use super::{Binder, Purpose, Typed, comparison_type};
+use crate::scalar::Expr;
+
+impl Binder<'_> {
+    /// `ARRAY[a, b]`. Under a cast to an array type, each element is cast.
+    pub(super) fn array(&mut self, elements: &[ast::Expr], cast_to: Option<Type>) -> SqlResult<Typed> {
+        let elements = elements.iter().map(|element| self.bind(element)).collect::<SqlResult<Vec<_>>>()?;
+        let ty = match cast_to {
+            Some(ty) if elements.iter().all(|element| element.ty.and_then(element_type).is_none()) => ty,
+            _ if elements.is_empty() => {
+                return Err(SqlError::new(SqlState::INDETERMINATE_DATATYPE, "cannot determine type of empty array"));
+            }
+            _ => common_type(elements.iter().filter_map(|element| element.ty), "ARRAY")?,
+        };
+        let returns = array_type(ty)?;
+        let ty = element_type(returns).expect("it is an array");
+        let converted = |element| Ok((Typed::new(self.coerce(element, ty, Coercion::Explicit)?, ty), ty));
+        let elements = elements.into_iter().map(converted).collect::<SqlResult<Vec<_>>>()?;
+        self.generic(Generic::MakeArray, elements, returns, None)
+    }
+
+    /// `array[i]`, and `table.array[i][j]`.
+    pub(super) fn subscript(&mut self, root: &ast::Expr, chain: &[AccessExpr]) -> SqlResult<Typed> {
+        let refuse = || SqlError::unsupported("a slice, a field, or a subscript of anything but an array");
+        let name_of = |part: &AccessExpr| match part {
+            AccessExpr::Dot(ast::Expr::Identifier(name)) => Some(name.clone()),
+            _ => None,
+        };
+        let names: Vec<_> = chain.iter().map_while(name_of).collect();
+        let array = match root {
+            _ if names.is_empty() => self.bind(root)?,
+            ast::Expr::Identifier(first) => {
+                self.bind(&ast::Expr::CompoundIdentifier([&[first.clone()][..], &names].concat()))?
+            }
+            _ => return Err(refuse()),
+        };
+        let (ty, element) = array.ty.zip(array.ty.and_then(element_type)).ok_or_else(refuse)?;
+        let mut operands = vec![(array, ty)];
+        for part in &chain[names.len()..] {
+            let AccessExpr::Subscript(Subscript::Index { index }) = part else { return Err(refuse()) };
+            operands.push((Typed::new(self.argument(index, Type::Int4, "a subscript")?, Type::Int4), Type::Int4));
+        }
+        self.generic(Generic::Subscript, operands, element, None)
+    }
+
+    /// `value = ANY (array)`, with any comparison, or with `ALL`.
+    pub(super) fn quantified(
+        &mut self,
+        value: Typed,
+        comparison: Comparison,
+        is_all: bool,
+        array: Typed,
+    ) -> SqlResult<Typed> {
+        let element = match array.ty {
+            None => None,
+            // An array in a system table is text.
+            Some(Type::Text) if comparison == Comparison::Equal && !is_all => {
+                return self.call("= ANY", vec![value, array]);
+            }
+            Some(ty) => Some(element_type(ty).ok_or_else(|| SqlError::unsupported("ANY or ALL of this type"))?),
+        };
+        let ty = comparison_type([&value, &Typed { ty: element, ..Typed::open(Expr::Column(0)) }])?;
+        let collation = self.collation_for(comparison.into(), ty, [&value, &array])?;
+        let operands = [(value, ty), (array, array_type(ty)?)];
+        self.generic(Generic::Quantified { comparison, is_all }, operands, Type::Bool, collation)
+    }
+
+    /// `@>`, `<@` and `&&`, of which one operand is known to be an array.
+    pub(super) fn array_operator(&mut self, symbol: &str, left: Typed, right: Typed) -> SqlResult<Typed> {
+        let ty = comparison_type([&left, &right])?;
+        let collation = self.collation_for(Purpose::Equality, ty, [&left, &right])?;
+        let (function, operands) = match symbol {
+            "@>" => (Generic::Contains, [left, right]),
+            "<@" => (Generic::Contains, [right, left]),
+            _ => (Generic::Overlaps, [left, right]),
+        };
+        self.generic(function, operands.map(|operand| (operand, ty)), Type::Bool, collation)
+    }
+
+    /// A function whose first argument is an array of the type `ty`.
+    pub(super) fn array_function(&mut self, name: &str, ty: Type, arguments: Vec<Typed>) -> SqlResult<Typed> {
+        let (function, second, returns) = match (name, arguments.len()) {
+            ("cardinality", 1) => (Generic::Cardinality, None, Type::Int4),
+            ("array_ndims", 1) => (Generic::ArrayDimensions, None, Type::Int4),
+            ("array_length", 2) => (Generic::ArrayLength, Some(Type::Int4), Type::Int4),
+            ("array_lower", 2) => (Generic::ArrayLower, Some(Type::Int4), Type::Int4),
+            ("array_upper", 2) => (Generic::ArrayUpper, Some(Type::Int4), Type::Int4),
+            ("array_to_string", 2) => (Generic::ArrayToString, Some(Type::Text), Type::Text),
+            _ => return self.call(name, arguments),
+        };
+        self.generic(function, arguments.into_iter().zip([ty].into_iter().chain(second)), returns, None)
+    }
+}

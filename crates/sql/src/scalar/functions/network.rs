@@ -1,0 +1,26 @@
+//! Operators and functions of `inet` and `cidr`.
+
+use freshet_types::Type::{Bool, Cidr, Inet, Int4, Text};
+use freshet_types::{SqlResult, Value};
+use freshet_value::error::mistyped;
+use freshet_value::network::Network;
+
+use super::{Arguments, Function, immutable, text};
+
+pub(super) static FUNCTIONS: &[Function] = &[
+    immutable("<<", &[Inet, Inet], Bool, |a| test(a, |left, right| right.contains(left) && right.bits < left.bits)),
+    immutable(">>", &[Inet, Inet], Bool, |a| test(a, |left, right| left.contains(right) && left.bits < right.bits)),
+    immutable("&&", &[Inet, Inet], Bool, |a| test(a, |left, right| left.contains(right) || right.contains(left))),
+    immutable("host", &[Inet], Text, |a| text(network(a, 0)?.host())),
+    immutable("masklen", &[Inet], Int4, |a| Ok(Value::Int(network(a, 0)?.bits.into()))),
+    immutable("family", &[Inet], Int4, |a| Ok(Value::Int(if network(a, 0)?.address.is_ipv4() { 4 } else { 6 }))),
+    immutable("network", &[Inet], Cidr, |a| Ok(network(a, 0)?.masked().to_value())),
+];
+
+fn network(a: Arguments<'_>, index: usize) -> SqlResult<Network> {
+    Network::decode(a.bytes(index)?).ok_or_else(mistyped)
+}
+
+fn test(a: Arguments<'_>, holds: fn(Network, Network) -> bool) -> SqlResult<Value> {
+    Ok(Value::Bool(holds(network(a, 0)?, network(a, 1)?)))
+}

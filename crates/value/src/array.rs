@@ -1,0 +1,89 @@
+//! Arrays of any number of dimensions. The stored form is the dimensions, and then the elements as a row holds them.
+
+use freshet_types::row::Field;
+use freshet_types::wire::{Cursor, put_signed};
+use freshet_types::{Malformed, SqlResult, Value};
+
+use crate::error::{check_length, mistyped};
+
+/// PostgreSQL's limit.
+pub const DIMENSIONS_MAX: usize = 6;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Dimension {
+    pub length: i32,
+    /// The first subscript, which is 1 unless it was given.
+    pub lower: i32,
+}
+
+impl Dimension {
+    pub fn upper(self) -> i64 {
+        i64::from(self.lower) + i64::from(self.length) - 1
+    }
+}
+
+pub struct Array<'a> {
+    /// An empty array has none.
+    pub dimensions: Vec<Dimension>,
+    /// The last subscript varies fastest.
+    pub elements: Vec<Field<'a>>,
+}
+
+impl<'a> Array<'a> {
+    pub fn list(elements: Vec<Field<'a>>) -> Array<'a> {
+        let dimension = Dimension { length: elements.len() as i32, lower: 1 };
+        Array { dimensions: if elements.is_empty() { Vec::new() } else { vec![dimension] }, elements }
+    }
+
+    pub fn decode(value: impl Into<Field<'a>>) -> SqlResult<Array<'a>> {
+        let Field::Bytes(stored) = value.into() else { return Err(mistyped()) };
+        let mut cursor = Cursor(stored);
+        let dimensions = (0..cursor.byte()?)
+            .map(|_| Ok(Dimension { length: cursor.signed()? as i32, lower: cursor.signed()? as i32 }))
+            .collect::<Result<_, Malformed>>()?;
+        let mut elements = Vec::new();
+        while !cursor.is_empty() {
+            elements.push(Field::decode(&mut cursor)?);
+        }
+        Ok(Array { dimensions, elements })
+    }
+
+    pub fn to_value(&self) -> SqlResult<Value> {
+        let mut stored = header(&self.dimensions);
+        for element in &self.elements {
+            element.encode(&mut stored);
+            check_length(stored.len())?;
+        }
+        Ok(Value::Bytes(stored))
+    }
+
+    /// An array of the same shape, with each element converted.
+    pub fn map(&self, mut convert: impl FnMut(Value) -> SqlResult<Value>) -> SqlResult<Value> {
+        let mut stored = header(&self.dimensions);
+        for element in &self.elements {
+            Field::from(&convert(element.to_value()?)?).encode(&mut stored);
+            check_length(stored.len())?;
+        }
+        Ok(Value::Bytes(stored))
+    }
+
+    /// `None` unless there is a subscript within the bounds for each dimension.
+    pub fn get(&self, subscripts: &[i64]) -> Option<Field<'a>> {
+        let step = |offset: i64, (dimension, &subscript): (&Dimension, &i64)| {
+            let within = subscript - i64::from(dimension.lower);
+            (0..dimension.length.into()).contains(&within).then(|| offset * i64::from(dimension.length) + within)
+        };
+        let offset = self.dimensions.iter().zip(subscripts).try_fold(0, step)?;
+        self.elements.get(offset as usize).copied().filter(|_| subscripts.len() == self.dimensions.len())
+    }
+}
+
+/// The stored form, up to the elements.
+pub(crate) fn header(dimensions: &[Dimension]) -> Vec<u8> {
+    let mut stored = vec![dimensions.len() as u8];
+    for dimension in dimensions {
+        put_signed(&mut stored, dimension.length.into());
+        put_signed(&mut stored, dimension.lower.into());
+    }
+    stored
+}

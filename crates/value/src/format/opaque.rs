@@ -1,0 +1,39 @@
+//! Values of opaque types, of which we have only the text that the source printed in UTC.
+
+use std::sync::LazyLock;
+
+use freshet_types::{OpaqueType, SqlError, SqlResult, Times, Type};
+use regex::Regex;
+
+use super::{Format, time};
+use crate::locale::TimeZone;
+
+static TIME: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(r"\d{4,}-\d\d-\d\d \d\d:\d\d:[\d.]+\+00( BC)?").expect("a valid pattern"));
+
+pub fn check_writable(ty: &OpaqueType, format: Format, zone: &TimeZone) -> SqlResult<()> {
+    let name = &ty.name.spelled;
+    if format == Format::Binary {
+        return Err(SqlError::unsupported(format_args!("the binary format of type {name}"))
+            .with_hint("A replica has only the text of its values. Ask for the text format, or cast them to text."));
+    }
+    if ty.times == Times::Mixed && !zone.is_utc() {
+        return Err(SqlError::unsupported(format_args!("showing type {name} in the time zone {}", zone.name()))
+            .with_hint("A replica has only the text of its values, in UTC. Run SET TIME ZONE 'UTC' first."));
+    }
+    Ok(())
+}
+
+pub fn write(text: &str, ty: &OpaqueType, zone: &TimeZone, out: &mut Vec<u8>) {
+    let mut written = 0;
+    if ty.times == Times::Only && !zone.is_utc() {
+        for found in TIME.find_iter(text) {
+            if let Ok(instant) = time::parse_timestamp(found.as_str(), Type::TimestampTz, zone) {
+                out.extend_from_slice(&text.as_bytes()[written..found.start()]);
+                time::write_timestamp(instant, Some(zone), out);
+                written = found.end();
+            }
+        }
+    }
+    out.extend_from_slice(&text.as_bytes()[written..]);
+}

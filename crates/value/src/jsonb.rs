@@ -1,0 +1,152 @@
+//! `jsonb`. A value is stored as the text that PostgreSQL prints for it: one space after each comma and colon, numbers
+//! without exponents, and an object's keys once each, the shorter first. Two texts may still be equal values, as
+//! `[1.0]` and `[1]` are.
+
+use std::collections::BTreeMap;
+
+use freshet_types::{SqlError, SqlResult, SqlState, Value};
+use serde::Deserialize;
+use serde_json::value::RawValue;
+
+use crate::error::check_length;
+use crate::{format, numeric};
+
+/// Everything here recurses, and must fit a thread's stack.
+const DEPTH_MAX: usize = 200;
+
+/// The kinds are in the order in which they sort.
+pub enum Jsonb {
+    Null,
+    String(String),
+    Number(Value),
+    Bool(bool),
+    Array(Vec<Jsonb>),
+    Object(Vec<(String, Jsonb)>),
+}
+
+impl Jsonb {
+    pub fn parse(text: &str) -> SqlResult<Jsonb> {
+        Jsonb::read(from_str(text)?, 0, &mut 0)
+    }
+
+    /// `digit_bytes` counts what the numbers take, since a short exponent makes a long one.
+    fn read(raw: &RawValue, depth: usize, digit_bytes: &mut usize) -> SqlResult<Jsonb> {
+        if depth > DEPTH_MAX {
+            let message = format!("a jsonb value is nested more than {DEPTH_MAX} deep");
+            return Err(SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, message));
+        }
+        let (text, mut inner) = (raw.get(), |raw| Jsonb::read(raw, depth + 1, digit_bytes));
+        Ok(match text.as_bytes()[0] {
+            b'n' => Jsonb::Null,
+            b't' | b'f' => Jsonb::Bool(text == "true"),
+            b'"' => Jsonb::String(without_zero(from_str(text)?)?),
+            b'[' => Jsonb::Array(from_str::<Vec<_>>(text)?.into_iter().map(inner).collect::<SqlResult<_>>()?),
+            b'{' => {
+                let pairs = from_str::<BTreeMap<String, _>>(text)?.into_iter();
+                let pairs = pairs.map(|(key, raw)| Ok((without_zero(key)?, inner(raw)?)));
+                let mut pairs = pairs.collect::<SqlResult<Vec<_>>>()?;
+                pairs.sort_by_key(|(key, _)| key.len());
+                Jsonb::Object(pairs)
+            }
+            _ => {
+                let number = format::numeric::parse(text)?;
+                *digit_bytes += if let Value::BigNumeric(digits) = &number { digits.len() } else { 0 };
+                check_length(*digit_bytes)?;
+                Jsonb::Number(number)
+            }
+        })
+    }
+
+    pub fn to_value(&self) -> Value {
+        let mut text = Vec::new();
+        self.write(&mut text);
+        Value::Text(String::from_utf8(text).expect("JSON is UTF-8"))
+    }
+
+    fn write(&self, out: &mut Vec<u8>) {
+        let string = |text: &str, out: &mut Vec<u8>| serde_json::to_writer(out, text).expect("writing to memory");
+        let comma = |index| if index > 0 { ", " } else { "" }.bytes();
+        match self {
+            Jsonb::Null => out.extend(b"null"),
+            Jsonb::String(text) => string(text, out),
+            Jsonb::Number(Value::Numeric(number)) => format::numeric::write(*number, out),
+            Jsonb::Number(Value::BigNumeric(digits)) => out.extend(digits.bytes()),
+            Jsonb::Number(other) => panic!("{other:?} is no number"),
+            Jsonb::Bool(truth) => out.extend(truth.to_string().bytes()),
+            Jsonb::Array(items) => {
+                out.push(b'[');
+                for (index, item) in items.iter().enumerate() {
+                    out.extend(comma(index));
+                    item.write(out);
+                }
+                out.push(b']');
+            }
+            Jsonb::Object(pairs) => {
+                out.push(b'{');
+                for (index, (key, item)) in pairs.iter().enumerate() {
+                    out.extend(comma(index));
+                    string(key, out);
+                    out.extend(b": ");
+                    item.write(out);
+                }
+                out.push(b'}');
+            }
+        }
+    }
+
+    pub fn member(&self, name: &str) -> Option<&Jsonb> {
+        let Jsonb::Object(pairs) = self else { return None };
+        let index = pairs.binary_search_by_key(&(name.len(), name), |(key, _)| (key.len(), key));
+        index.ok().map(|index| &pairs[index].1)
+    }
+
+    /// A negative index counts from the end. As in PostgreSQL, a scalar is an array of itself here.
+    pub fn item(&self, index: i64) -> Option<&Jsonb> {
+        let items = match self {
+            Jsonb::Object(_) => return None,
+            Jsonb::Array(items) => items,
+            scalar => std::slice::from_ref(scalar),
+        };
+        items.get(usize::try_from(if index < 0 { index + items.len() as i64 } else { index }).ok()?)
+    }
+
+    /// The operator `@>`. Only at the top does an array contain a bare scalar.
+    pub fn contains(&self, other: &Jsonb) -> bool {
+        match (self, other) {
+            (Jsonb::Array(items), Jsonb::Null | Jsonb::String(_) | Jsonb::Number(_) | Jsonb::Bool(_)) => {
+                items.iter().any(|item| item.covers(other))
+            }
+            _ => self.covers(other),
+        }
+    }
+
+    fn covers(&self, other: &Jsonb) -> bool {
+        match (self, other) {
+            (Jsonb::Null, Jsonb::Null) => true,
+            (Jsonb::String(a), Jsonb::String(b)) => a == b,
+            (Jsonb::Number(a), Jsonb::Number(b)) => numeric::compare(a.into(), b.into()).is_eq(),
+            (Jsonb::Bool(a), Jsonb::Bool(b)) => a == b,
+            (Jsonb::Array(items), Jsonb::Array(wanted)) => {
+                wanted.iter().all(|wanted| items.iter().any(|item| item.covers(wanted)))
+            }
+            (Jsonb::Object(_), Jsonb::Object(wanted)) => {
+                wanted.iter().all(|(key, wanted)| self.member(key).is_some_and(|item| item.covers(wanted)))
+            }
+            _ => false,
+        }
+    }
+}
+
+pub(crate) fn from_str<'a, T: Deserialize<'a>>(text: &'a str) -> SqlResult<T> {
+    serde_json::from_str(text).map_err(|cause| {
+        SqlError::new(SqlState::INVALID_TEXT_REPRESENTATION, "invalid input syntax for type json")
+            .with_detail(cause.to_string())
+    })
+}
+
+fn without_zero(text: String) -> SqlResult<String> {
+    match text.contains('\0') {
+        true => Err(SqlError::new(SqlState::UNTRANSLATABLE_CHARACTER, "\\u0000 cannot be converted to text")),
+        false => Ok(text),
+    }
+}
