@@ -25,7 +25,7 @@ use std::collections::BTreeMap;
 use freshet_net::sql_client::Server;
 use freshet_types::Malformed;
 pub use node::start_decoder;
-pub use source::{check, choose_host, failover_risks, locale_problems, remove};
+pub use source::{check, choose_host, failover_risks, locale_problems, opaque_columns, remove};
 pub use translate::schema::Obstacle;
 
 /// What to follow.

@@ -72,8 +72,8 @@ pub struct OpaqueType {
     /// Its cast to text is a function of its own, which may give something else than what is printed.
     pub has_own_cast: bool,
     pub times: Times,
-    /// Changes when the source would print the same value differently, as it does after a field has been added.
-    pub version: String,
+    /// It prints the names of tables, roles or the like, which may have changed since.
+    pub names_objects: bool,
 }
 
 /// Whether an opaque value holds a `timestamptz`. It is stored as it prints in UTC.

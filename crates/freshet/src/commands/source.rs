@@ -63,6 +63,11 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
                     problems.join("\n  - ")
                 );
             }
+            let opaque = freshet_postgres::opaque_columns(&source).await?;
+            if !opaque.is_empty() {
+                println!("Opaque columns, which a query can only select, test for NULL and cast to text:");
+                opaque.iter().for_each(|column| println!("  {column}"));
+            }
             let risks = freshet_postgres::failover_risks(&source).await?;
             if !risks.is_empty() {
                 println!("A failover of the source may cost a fresh copy:\n  - {}", risks.join("\n  - "));

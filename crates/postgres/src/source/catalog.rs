@@ -1,6 +1,7 @@
 //! Reads the source's catalog: which tables are chosen, and their schemas. It takes no lock on any of them.
 
 use freshet_types::TableName;
+use freshet_value::format::{array_oid, type_oid, types};
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 
 use super::{Connection, array};
@@ -31,6 +32,8 @@ async fn schemas_where(sql: &mut Connection, source: &Source, is_asked: &str) ->
     let query = without_comments(include_str!("schemas.sql"))
         .replace("$OBSTACLE", &without_comments(include_str!("obstacle.sql")))
         .replace("$EXPRESSION", &without_comments(include_str!("expression.sql")))
+        .replace("$TYPES", &without_comments(include_str!("types.sql")))
+        .replace("$BUILT_IN", &array(types().flat_map(|ty| [type_oid(ty), array_oid(ty)])))
         .replace("$IS_ASKED", is_asked)
         .replace("$IS_OURS", &source.owns_publication().to_string())
         .replace("$ALLOWS_ROW_SECURITY", &source.ignores_row_security.to_string())

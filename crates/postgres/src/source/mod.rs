@@ -24,7 +24,7 @@ pub(crate) mod xact_status;
 
 pub use failover::failover_risks;
 pub use hosts::choose_host;
-pub use preflight::check;
+pub use preflight::{check, opaque_columns};
 pub use settings::locale_problems;
 pub use slot::remove;
 pub(crate) use wire::{Connection, array, in_time};

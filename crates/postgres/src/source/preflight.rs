@@ -1,7 +1,8 @@
 //! Finds everything that must change on the source before it can be followed, and says how. It changes nothing
 //! itself. What is wrong with one table is no such thing: that table is set aside, and the others go ahead.
 
-use freshet_types::TableName;
+use freshet_types::{TableName, Type};
+use freshet_value::format::type_name;
 use postgres_protocol::escape::escape_literal;
 
 use super::{Connection, catalog};
@@ -24,6 +25,14 @@ pub async fn check(source: &Source) -> Result<Vec<(String, Option<Obstacle>)>> {
     verdict(problems)?;
     Connection::for_replication(&source.server).await?;
     Ok(tables)
+}
+
+/// The columns whose values replicas would hold only as text, each with its type.
+pub async fn opaque_columns(source: &Source) -> Result<Vec<String>> {
+    let tables = catalog::schemas(&mut Connection::for_sql(&source.server).await?, source).await?;
+    let columns = tables.iter().flat_map(|table| table.columns.iter().map(move |column| (table, column)));
+    let opaque = columns.filter(|(_, column)| matches!(column.ty(), Type::Opaque(_)));
+    Ok(opaque.map(|(table, column)| format!("{}.{} ({})", table.name(), column.name, type_name(column.ty()))).collect())
 }
 
 pub(crate) async fn check_server(sql: &mut Connection, source: &Source) -> Result<()> {

@@ -56,24 +56,7 @@ WITH RECURSIVE publication AS (
     SELECT parent AS oid, json_agg(json_build_array(child::int8, xmin::text::int8) ORDER BY child) AS children,
            min(child::regclass::text) FILTER (WHERE child IN (TABLE excluded)) AS excluded_child
     FROM link GROUP BY parent
-), type_within (type, part) AS (
-    SELECT DISTINCT atttypid, atttypid FROM chosen JOIN pg_attribute ON attrelid = oid
-    WHERE atttypid >= 16384 AND $IS_ASKED
-    UNION
-    SELECT type, inner_type FROM type_within JOIN pg_type ON pg_type.oid = part, LATERAL (
-        VALUES (typbasetype), (typelem)
-        UNION ALL SELECT rngsubtype FROM pg_range WHERE part IN (rngtypid, rngmultitypid)
-        UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid
-    ) AS within (inner_type) WHERE inner_type >= 16384
-), type_parts AS (
-    SELECT type, json_agg(json_build_array(name, written_by::text::int8) ORDER BY name) AS parts
-    FROM type_within JOIN pg_type ON pg_type.oid = part, LATERAL (
-        SELECT 'label ' || oid, xmin FROM pg_enum WHERE enumtypid = part
-        UNION ALL
-        SELECT concat('field ', attrelid, ' ', attnum, ' of ', count(*) OVER ()), xmin
-        FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0
-    ) AS parts (name, written_by) GROUP BY type
-)
+), $TYPES
 SELECT coalesce(json_agg(described ORDER BY oid), '[]') FROM (
     SELECT
         oid::int8,
@@ -102,7 +85,10 @@ SELECT coalesce(json_agg(described ORDER BY oid), '[]') FROM (
             json_agg(attribute ORDER BY attnum) FILTER (WHERE is_sent) AS columns,
             json_agg(json_build_array(attribute, CASE WHEN NOT is_sent THEN ($EXPRESSION) END) ORDER BY attnum)
                 FILTER (WHERE NOT is_sent) AS computed
-        FROM pg_attribute, LATERAL (
+        FROM pg_attribute LEFT JOIN LATERAL (
+            SELECT within, parts FROM source_types LEFT JOIN type_parts USING (type)
+            WHERE type = atttypid AND atttypid <> ALL ($BUILT_IN::oid[]) OFFSET 0
+        ) AS own_type ON true, LATERAL (
             SELECT attgenerated = '' OR attgenerated = 's' AND (TABLE sends_generated) AS is_sent,
                    (attrelid, attname) IN (TABLE excluded_column) AS is_excluded
         ) AS treatment, json_build_object(
@@ -121,9 +107,8 @@ SELECT coalesce(json_agg(described ORDER BY oid), '[]') FROM (
             ) END,
             'is_excluded', is_excluded,
             'missing', CASE WHEN atthasmissing THEN array_to_string(attmissingval, '') END,
-            'type_parts', coalesce(CASE WHEN atttypid >= 16384 THEN (
-                SELECT parts FROM type_parts WHERE type = atttypid
-            ) END, '[]')
+            'types', coalesce(within, '[]'),
+            'type_parts', coalesce(parts, '[]')
         ) AS attribute
         WHERE attrelid = candidate.oid AND attnum > 0 AND NOT attisdropped
     ) AS attributes

@@ -114,7 +114,7 @@ impl Replicated {
             missing: self.missing.get(&column.number).cloned().unwrap_or(Value::Null),
             gap: column.number - std::mem::replace(&mut previous, column.number) - 1,
             computed: sql.map(str::to_owned),
-            ..Column::new(&column.name, schema.type_of(column))
+            ..Column::new(&column.name, column.ty())
         });
         let key = schema.key.iter().filter_map(|&number| shown.iter().position(|(it, _)| it.number == number));
         let (columns, primary_key) = (columns.collect(), key.collect());

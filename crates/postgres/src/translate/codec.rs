@@ -13,9 +13,8 @@
 use freshet_types::change::{KEY_BYTES_MAX, ROW_BYTES_MAX};
 use freshet_types::partial::PartialRow;
 use freshet_types::row::Field;
-use freshet_types::{Change, Op, TableId, Type, Value, key};
-use freshet_value::format::parse_text;
-use freshet_value::locale::Locale;
+use freshet_types::{Change, Op, TableId, Value, key};
+use freshet_value::format::parse_printed;
 
 use super::layout::{Layout, SentColumn};
 use super::pgoutput::{Datum, Row};
@@ -124,7 +123,7 @@ impl Codec {
                 Field::Null.encode(row);
                 continue;
             };
-            if is_text(column.ty) {
+            if column.ty.is_stored_as_text() {
                 Field::Text(utf8(column, text)?.as_bytes()).encode(row);
             } else {
                 Field::from(&parse(column, text)?).encode(row);
@@ -170,7 +169,7 @@ fn utf8<'a>(column: &SentColumn, text: &'a [u8]) -> Result<&'a str> {
 
 /// The reason leaves the value out, since it is shown where rows are not.
 fn parse(column: &SentColumn, text: &[u8]) -> Result<Value> {
-    parse_text(utf8(column, text)?, column.ty, Locale::c())
+    parse_printed(utf8(column, text)?, column.ty)
         .map_err(|_| unfit(format!("its column {} has a value that a replica cannot hold", column.name)))
 }
 
@@ -179,8 +178,4 @@ fn check_size(what: &str, bytes: &[u8], limit: usize) -> Result<()> {
         length if length <= limit => Ok(()),
         length => Err(unfit(format!("one {what} takes {length} bytes, and a replica holds at most {limit}"))),
     }
-}
-
-fn is_text(ty: Type) -> bool {
-    matches!(ty, Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Json | Type::Jsonb)
 }

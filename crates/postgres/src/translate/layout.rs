@@ -5,6 +5,7 @@
 //! has done, and a job that adds a column and fills it must stream like any other. So the numbers are a
 //! [guess](Layout::guess), which is [proved](Layout::is_proved) when the transaction commits.
 
+use super::types::{column_type, with_labels_of};
 use freshet_types::Type;
 
 use super::pgoutput::{DescribedColumn, Description};
@@ -35,7 +36,7 @@ impl Layout {
         let sent = |it: &Attribute| SentColumn {
             name: it.name.clone(),
             number: it.number,
-            ty: schema.type_of(it),
+            ty: it.ty(),
             is_excluded: it.is_excluded,
         };
         Layout::keyed(schema, schema.columns.iter().map(sent).collect()).expect("a table's key is among its columns")
@@ -45,9 +46,9 @@ impl Layout {
     pub fn new(description: &Description, numbers: &[ColumnNumber], schemas: &[&TableSchema]) -> Option<Layout> {
         let sent = |(described, &number): (&DescribedColumn, _)| {
             let DescribedColumn { name, type_oid, type_modifier } = described.clone();
-            let mut known = schemas.iter().flat_map(|schema| &schema.columns);
-            let alike = known.find(|column| column.type_oid == type_oid).cloned().unwrap_or_default();
-            let ty = schemas[0].type_of(&Attribute { number, type_oid, type_modifier, ..alike });
+            let known = schemas.iter().flat_map(|schema| &schema.columns).filter(|column| column.type_oid == type_oid);
+            let mut types = known.map(|column| column_type(type_oid, type_modifier, &column.types));
+            let ty = with_labels_of(types.next().unwrap_or_else(|| column_type(type_oid, type_modifier, &[])), types);
             let mut excluded = schemas.iter().flat_map(|schema| &schema.columns).filter(|column| column.is_excluded);
             let is_excluded = excluded.any(|column| column.number == number || column.name == name);
             SentColumn { name, number, ty, is_excluded }
@@ -106,7 +107,7 @@ impl Layout {
             after.column(sent.number).is_none_or(|now| {
                 sent.is_excluded == now.is_excluded
                     && prints_alike(described.type_oid, now.type_oid)
-                    && is_stored_alike(sent.ty, after.type_of(now), after.key.contains(&now.number))
+                    && is_stored_alike(sent.ty, now.ty())
             })
         };
         // Between one key and the next, whole rows may have been logged for a key that was not unique.

@@ -21,6 +21,7 @@ mod tables;
 #[cfg(test)]
 mod tests;
 mod transaction;
+mod types;
 
 use std::sync::Arc;
 

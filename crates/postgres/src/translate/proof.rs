@@ -4,6 +4,7 @@
 //! in between. So the question is whether *every* way from one to the other keeps the rows. A rename, a dropped
 //! column, a wider `varchar` and a new column with a constant default do. Whatever is in doubt, a copy settles.
 
+use super::types::enum_of;
 use freshet_types::Type;
 
 use super::schema::{Attribute, TableSchema};
@@ -55,15 +56,30 @@ fn column_doubt(before: &TableSchema, after: &TableSchema, column: &Attribute) -
     } else if is_rewritten && old.missing.as_ref().is_some_and(|text| text.len() > NEVER_TOASTED_BYTES) {
         // An update would leave it "as before", and our rows from before the column do not have it.
         Some("has a default that may now be TOASTed")
-    } else if !prints_alike(old.type_oid, column.type_oid)
-        || !is_stored_alike(before.type_of(old), after.type_of(column), after.key.contains(&column.number))
-    {
+    } else if !prints_alike(old.type_oid, column.type_oid) || !is_stored_alike(old.ty(), column.ty()) {
         Some("has another type")
-    } else if !old.type_parts.iter().all(|part| column.type_parts.contains(part)) {
+    } else if !keeps_meaning(old, column) {
         Some("has a type that has been altered")
     } else {
         None
     }
+}
+
+/// Whether a value that was sent for the column at any time between the two means the same now.
+///
+/// An enum's value is stored as its label's oid, so a label may be renamed. But it is sent by name, so no name may have
+/// passed from one label to another. Renames in several transactions could hide that, as could one that was undone.
+fn keeps_meaning(old: &Attribute, new: &Attribute) -> bool {
+    let Some((before, after)) = enum_of(old.ty()).zip(enum_of(new.ty())) else {
+        return old.type_parts.iter().all(|part| new.type_parts.contains(part));
+    };
+    let was_there = |name: &String| old.type_parts.iter().any(|part| part.0 == *name);
+    let rewritten = new.type_parts.iter().filter(|part| was_there(&part.0) && !old.type_parts.contains(part));
+    let writers: Vec<_> = rewritten.map(|part| part.1).collect();
+    let renamed: Vec<_> = before.labels.iter().filter(|label| !after.labels.contains(label)).collect();
+    writers.len() == renamed.len()
+        && writers.iter().all(|writer| *writer == writers[0])
+        && renamed.iter().all(|(_, name)| after.labels.iter().all(|label| label.1 != *name))
 }
 
 /// Some types share their bytes on the source, so that no rewrite is needed, and yet print differently.
@@ -73,11 +89,13 @@ pub fn prints_alike(old_type_oid: u32, new_type_oid: u32) -> bool {
 }
 
 /// Whether a value that was encoded for one type is what the other would have made of it.
-pub fn is_stored_alike(old: Type, new: Type, is_key: bool) -> bool {
+pub fn is_stored_alike(old: Type, new: Type) -> bool {
     match (old, new) {
-        (Type::Text | Type::Varchar(_), Type::Text | Type::Varchar(_)) => true,
+        (Type::Char(_), _) | (_, Type::Char(_)) => old == new,
         (Type::Numeric(Some((_, old_scale))), Type::Numeric(Some((_, new_scale)))) => old_scale == new_scale,
-        (Type::Numeric(_), Type::Numeric(None)) => !is_key,
-        _ => old == new,
+        (Type::Numeric(_), Type::Numeric(None)) => true,
+        (Type::Enum(old), Type::Enum(new)) => old.name.oid == new.name.oid,
+        (Type::Array(old), Type::Array(new)) => is_stored_alike(*old, *new),
+        _ => old == new || old.is_stored_as_text() && new.is_stored_as_text(),
     }
 }

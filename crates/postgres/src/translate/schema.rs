@@ -3,8 +3,8 @@
 //! Two schemas of a table are equal only if nothing was done to it in between, not even something that was
 //! undone again: they hold the ids of the transactions that wrote its catalog rows.
 
-use freshet_types::{Numeric, TableName, Type};
-use freshet_value::format::type_of_oid;
+use super::types::{SourceType, column_type};
+use freshet_types::{TableName, Type};
 use serde::{Deserialize, Serialize};
 
 use super::pgoutput::{Oid, SourceXid};
@@ -64,6 +64,8 @@ pub struct Attribute {
     pub is_excluded: bool,
     /// What the rows from before it was added hold, as text.
     pub missing: Option<String>,
+    /// Its type and those within it, but for the ones that are built into Freshet.
+    pub types: Vec<SourceType>,
     /// The catalog rows that say how its values print: the labels of enums and the fields of composite types
     /// within its type. Each is a name, and the transaction that last wrote the row.
     pub type_parts: Vec<(String, SourceXid)>,
@@ -79,10 +81,6 @@ impl TableSchema {
         self.columns.binary_search_by_key(&number, |column| column.number).ok().map(|index| &self.columns[index])
     }
 
-    pub fn type_of(&self, column: &Attribute) -> Type {
-        column.ty(self.key.contains(&column.number))
-    }
-
     /// Whether the publication should include it.
     pub fn is_publishable(&self) -> bool {
         self.file.is_some() && self.obstacle.is_none()
@@ -95,22 +93,8 @@ impl TableSchema {
 }
 
 impl Attribute {
-    /// The column's type on a replica. One that Freshet does not know is text there. So is a key of numerics
-    /// with no fixed scale, which could not be sorted as bytes.
-    pub fn ty(&self, is_key: bool) -> Type {
-        const HEADER: i32 = 4;
-        let declared = self.type_modifier.checked_sub(HEADER).and_then(|it| u32::try_from(it).ok());
-        match type_of_oid(self.type_oid) {
-            Some(Type::Varchar(_)) => Type::Varchar(declared),
-            Some(Type::Char(_)) => Type::Char(declared),
-            Some(Type::Numeric(_)) => match declared.map(|both| (both >> 16, both & 0xffff)) {
-                Some((precision, scale)) if precision <= Numeric::PRECISION_MAX.into() && scale <= precision => {
-                    Type::Numeric(Some((precision as u16, scale as i16)))
-                }
-                _ if is_key => Type::Text,
-                _ => Type::Numeric(None),
-            },
-            known => known.unwrap_or(Type::Text),
-        }
+    /// The column's type on a replica.
+    pub fn ty(&self) -> Type {
+        column_type(self.type_oid, self.type_modifier, &self.types)
     }
 }

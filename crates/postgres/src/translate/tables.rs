@@ -17,8 +17,7 @@
 use std::collections::BTreeSet;
 
 use freshet_types::{Lsn, Run, TableId, Xid, copy};
-use freshet_value::format::parse_text;
-use freshet_value::locale::Locale;
+use freshet_value::format::parse_printed;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tracing::{info, warn};
 
@@ -237,7 +236,7 @@ fn adopt(table: &mut Replicated, schema: TableSchema) -> Option<String> {
         return None;
     }
     for column in after.columns.iter().filter(|column| column.number > before.columns_numbered) {
-        match column.missing.as_ref().map(|text| parse_text(text, after.type_of(column), Locale::c())).transpose() {
+        match column.missing.as_ref().map(|text| parse_printed(text, column.ty())).transpose() {
             Ok(missing) => table.missing.extend(missing.map(|value| (column.number, value))),
             Err(_) => return Some(format!("its new column {} has a default that replicas cannot read", column.name)),
         }

@@ -17,6 +17,11 @@ pub fn check_writable(ty: &OpaqueType, format: Format, zone: &TimeZone) -> SqlRe
         return Err(SqlError::unsupported(format_args!("the binary format of type {name}"))
             .with_hint("A replica has only the text of its values. Ask for the text format, or cast them to text."));
     }
+    if ty.names_objects {
+        return Err(SqlError::unsupported(format_args!("showing type {name}"))
+            .with_detail("Its values are printed as the names of objects, and a replica does not follow those.")
+            .with_hint("Leave the column out of the query."));
+    }
     if ty.times == Times::Mixed && !zone.is_utc() {
         return Err(SqlError::unsupported(format_args!("showing type {name} in the time zone {}", zone.name()))
             .with_hint("A replica has only the text of its values, in UTC. Run SET TIME ZONE 'UTC' first."));

@@ -15,6 +15,7 @@ mod set_aside;
 mod setup;
 mod slot;
 mod takeover;
+mod types;
 mod upheaval;
 mod verify;
 

@@ -1,0 +1,89 @@
+//! The type that a column of the source has on a replica.
+//!
+//! It has the source's type if Freshet knows what that means, and a domain has its base type. Any other is
+//! [opaque](Type::Opaque). No type stands in for another, since it would compare differently.
+
+use freshet_types::{EnumType, Interned, OpaqueType, Times, Type, TypeName};
+use freshet_value::format::{type_of_oid, with_modifier};
+use freshet_value::typing::{array_type, element_type};
+use serde::{Deserialize, Serialize};
+
+use super::pgoutput::Oid;
+
+/// `regclass` and its kin, and `aclitem`. They print names that can change with no write to their table.
+const NAMING_OBJECTS: [Oid; 10] = [24, 1033, 2202, 2203, 2204, 2205, 2206, 4089, 4096, 4191];
+
+/// A row of `pg_type` for a type that is not built into Freshet. `types.sql` fills these in.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SourceType {
+    name: TypeName,
+    kind: Kind,
+    /// A domain's base type, an array's element, a range's bounds or a row's fields.
+    inner: Vec<Oid>,
+    /// What a domain declares of its base type.
+    modifier: i32,
+    labels: Vec<(Oid, String)>,
+    has_own_cast: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Kind {
+    Domain,
+    Array,
+    Enum,
+    Composite,
+    Citext,
+    Other,
+}
+
+/// `within` describes the type and all those within it. One that it lacks is text, which only holds what was sent
+/// until the catalog has been read.
+pub fn column_type(oid: Oid, modifier: i32, within: &[SourceType]) -> Type {
+    if let Some(built_in) = type_of_oid(oid) {
+        return with_modifier(built_in, modifier);
+    }
+    let Some(it) = within.iter().find(|it| it.name.oid == oid) else { return Type::Text };
+    match (it.kind, &it.inner[..]) {
+        (Kind::Domain, &[base]) => column_type(base, it.modifier, within),
+        (Kind::Array, &[element]) if let Ok(array) = array_type(column_type(element, -1, within)) => array,
+        (Kind::Enum, _) if !it.has_own_cast => {
+            Type::Enum(Interned::new(EnumType { name: it.name.clone(), labels: it.labels.clone() }))
+        }
+        (Kind::Citext, _) => Type::Citext(Interned::new(it.name.clone())),
+        _ => Type::Opaque(Interned::new(opaque(it, within))),
+    }
+}
+
+fn opaque(it: &SourceType, within: &[SourceType]) -> OpaqueType {
+    let is_time = |&oid: &Oid| type_of_oid(oid).is_some_and(|ty| element_type(ty).unwrap_or(ty) == Type::TimestampTz);
+    let times = match within.iter().flat_map(|it| &it.inner).any(is_time) {
+        false => Times::None,
+        true if within.iter().any(|it| it.kind == Kind::Composite) => Times::Mixed,
+        true => Times::Only,
+    };
+    OpaqueType {
+        name: it.name.clone(),
+        is_composite: it.kind == Kind::Composite,
+        has_own_cast: it.has_own_cast,
+        names_objects: within.iter().any(|it| NAMING_OBJECTS.contains(&it.name.oid)),
+        times,
+    }
+}
+
+/// The enum of a column that holds labels, or arrays of them.
+pub fn enum_of(ty: Type) -> Option<&'static EnumType> {
+    if let Type::Enum(it) = element_type(ty).unwrap_or(ty) { Some(it.get()) } else { None }
+}
+
+/// A type for reading rows that were written at some time near that of `ty`. An enum also takes the labels that it has
+/// in `others`, since a row is sent with the name that its label had then.
+pub fn with_labels_of(ty: Type, others: impl Iterator<Item = Type>) -> Type {
+    let Some(mut all) = enum_of(ty).cloned() else { return ty };
+    for other in others.filter_map(enum_of).filter(|other| other.name.oid == all.name.oid).collect::<Vec<_>>() {
+        let lacking: Vec<_> = other.labels.iter().filter(|label| !all.labels.contains(label)).cloned().collect();
+        all.labels.extend(lacking);
+    }
+    let all = Type::Enum(Interned::new(all));
+    if element_type(ty).is_some() { Type::array_of(all) } else { all }
+}
