@@ -7,7 +7,7 @@ override RUSTFLAGS += --cfg tokio_unstable
 export RUSTFLAGS
 endif
 
-.PHONY: build test deny simulate faults fuzz demo
+.PHONY: build test deny simulate faults upheaval fuzz demo
 
 ## Leaves the binary at target/release/freshet.
 build:
@@ -43,6 +43,11 @@ SCHEDULES ?= 20
 SEED ?= $(shell date +%s)
 faults: build
 	FAULT_SCHEDULES=$(SCHEDULES) FAULT_SEED=$(SEED) cargo test $(CARGO_FLAGS) --test e2e faults -- --nocapture
+
+## Random migrations and faults behind PostgreSQL, checked from recorded reads: make upheaval MINUTES=60 SEED=7
+MINUTES ?= 10
+upheaval: build
+	UPHEAVAL_MINUTES=$(MINUTES) UPHEAVAL_SEED=$(SEED) cargo test $(CARGO_FLAGS) --test e2e upheaval -- --nocapture
 
 ## Every parser of bytes under libFuzzer: make fuzz FUZZ_SECONDS=60 TARGETS="frame sql"
 FUZZ_SECONDS ?= 600

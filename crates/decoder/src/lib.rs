@@ -222,7 +222,7 @@ impl Service for Node {
                 };
                 lanes::send_progress_reports(link, report, on_secured).await
             }
-            Request::Vouch(_) | Request::Partner(_) => Err(Broken::Peer("it is a decoder".into())),
+            Request::Vouch(_) | Request::Partner(_) | Request::Recopy(_) => Err(Broken::Peer("it is a decoder".into())),
             Request::Verify => Err(Broken::Peer("it is a decoder, and holds no rows".into())),
             Request::Wal(_) | Request::Admission(_) => {
                 Err(Broken::Peer("it is a decoder; --source must name the primary".into()))

@@ -158,7 +158,8 @@ impl Service for Primary {
             | Request::StatusReports
             | Request::Salvage
             | Request::Vouch(_)
-            | Request::Partner(_) => Err(Broken::Peer("it is the primary".into())),
+            | Request::Partner(_)
+            | Request::Recopy(_) => Err(Broken::Peer("it is the primary".into())),
             Request::Commits { .. } | Request::Spools(_) | Request::Watch { .. } => {
                 Err(Broken::Peer("it is the primary; --upstream must name a decoder or a replica".into()))
             }

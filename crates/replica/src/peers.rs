@@ -61,9 +61,11 @@ impl Service for Node {
             Request::Wal(_) | Request::Admission(_) => {
                 Err(Broken::Peer("it is a replica; --source must name the primary".into()))
             }
-            Request::Fence(_) | Request::Promote { .. } | Request::StatusReports | Request::Partner(_) => {
-                Err(Broken::Peer("it is a replica".into()))
-            }
+            Request::Fence(_)
+            | Request::Promote { .. }
+            | Request::StatusReports
+            | Request::Partner(_)
+            | Request::Recopy(_) => Err(Broken::Peer("it is a replica".into())),
         }
     }
 }

@@ -1,18 +1,38 @@
-//! `freshet source check` and `freshet source remove`
+//! `freshet source check`, `freshet source recopy` and `freshet source remove`
 
-use anyhow::Context;
+use std::time::Duration;
 
+use anyhow::{Context, bail};
+use freshet_monitor::overview::Observation;
+use freshet_net::peer::{self, Broken, Message, Request};
+use freshet_net::status::{Duty, Role};
+use freshet_types::TableState;
+
+use super::status::Nodes;
+use crate::credentials::{self, CredentialArgs};
 use crate::postgres::PostgresArgs;
 
 const EXAMPLES: &str = "\
 Examples:
   freshet source check --source postgres://app@db.example/orders
+  freshet source recopy billing.invoices
   freshet source remove --source postgres://app@db.example/orders";
 
 const CHECK_EXAMPLES: &str = "\
 Examples:
   freshet source check --source postgres://app@db.example/orders
   PGPASSWORD=... freshet source check --source postgres://app@db.example/orders --tables orders,billing.invoices";
+
+const RECOPY_EXAMPLES: &str = "\
+Replicas give up the table's rows at once, and queries of it wait or are refused until it has been copied. Other tables
+stay fresh. With neither --dir nor an address, it is for the cluster that `freshet cluster up` started last.
+
+Examples:
+  freshet source recopy orders
+  freshet source recopy billing.invoices 10.0.0.2:7611";
+
+/// Longer than a decoder takes to say that it cannot.
+const RECOPY_PATIENCE: Duration = Duration::from_secs(30);
 
 const REMOVE_EXAMPLES: &str = "\
 A slot that nobody reads makes the server keep its WAL for ever, so run this when a decoder is gone for good.
@@ -26,6 +46,9 @@ pub enum Command {
     /// Says what must change on the server before Freshet can follow it, and changes nothing
     #[command(after_help = CHECK_EXAMPLES)]
     Check(Args),
+    /// Has the decoder copy one table again, with its partitions
+    #[command(after_help = RECOPY_EXAMPLES)]
+    Recopy(RecopyArgs),
     /// Drops the slot, and the publication if Freshet made it
     #[command(after_help = REMOVE_EXAMPLES)]
     Remove(Args),
@@ -39,6 +62,18 @@ pub struct Args {
 
     #[command(flatten)]
     postgres: PostgresArgs,
+}
+
+#[derive(clap::Args)]
+pub struct RecopyArgs {
+    /// Named as in SQL
+    table: String,
+
+    #[command(flatten)]
+    nodes: Nodes,
+
+    #[command(flatten)]
+    credentials: CredentialArgs,
 }
 
 pub async fn run(command: Command) -> anyhow::Result<()> {
@@ -73,6 +108,7 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
                 println!("A failover of the source may cost a fresh copy:\n  - {}", risks.join("\n  - "));
             }
         }
+        Command::Recopy(args) => recopy(args).await?,
         Command::Remove(Args { source, postgres }) => {
             let source = postgres.chosen_source(&source).await?;
             let dropped = freshet_postgres::remove(&source).await;
@@ -80,6 +116,32 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
                 [] => println!("Freshet has nothing named {} there.", source.slot),
                 dropped => println!("Dropped {}.", dropped.join(" and ")),
             }
+        }
+    }
+    Ok(())
+}
+
+async fn recopy(RecopyArgs { table, nodes, credentials }: RecopyArgs) -> anyhow::Result<()> {
+    let env = credentials::env(credentials.dir.or_else(|| nodes.credentials()).as_deref())?;
+    let is_active_decoder = |node: &&Observation| {
+        node.status.as_ref().is_some_and(|status| status.role == Role::Decoder && status.duty != Some(Duty::Standby))
+    };
+    let decoder = nodes.discover()?.nodes.iter().find(is_active_decoder).and_then(Observation::peer_address);
+    let decoder = decoder.context("no active decoder answers; see `freshet status`, or give its --http address")?;
+    let ask = async {
+        let (mut link, _) = peer::dial(&env, &decoder, None, Request::Recopy(table)).await?;
+        link.receiver.receive(RECOPY_PATIENCE).await
+    };
+    let tables = match ask.await.with_context(|| format!("the decoder at {decoder} cannot do it"))? {
+        Message::Tables(tables) => tables,
+        other => bail!(Broken::unexpected(&other)),
+    };
+    for table in tables {
+        match table.state {
+            TableState::SetAside { reason, remedy } => {
+                println!("{} is set aside, because {reason}; {remedy}.", table.name)
+            }
+            _ => println!("{} will be copied. `freshet status` lists it until that is done.", table.name),
         }
     }
     Ok(())

@@ -62,7 +62,7 @@ impl Nodes {
     }
 
     /// These, and all that they have heard of. A local cluster's list is complete as it is.
-    fn discover(&self) -> anyhow::Result<Overview> {
+    pub fn discover(&self) -> anyhow::Result<Overview> {
         if self.addresses.is_empty() {
             Ok(self.manifest()?.overview())
         } else {

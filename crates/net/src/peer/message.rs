@@ -52,6 +52,8 @@ pub enum Request {
     /// The primary's durable position, once it knows whether this decoder's confirmations count.
     Admission(Incarnation),
     Partner(PartnerRequest),
+    /// Has a decoder copy this table from PostgreSQL again. It answers with the tables whose rows it has given up.
+    Recopy(String),
 }
 
 impl Request {

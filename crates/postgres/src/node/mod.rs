@@ -16,6 +16,7 @@ mod active;
 mod files;
 mod following;
 mod partner;
+mod recopy;
 mod release_gate;
 mod released;
 mod serving;
@@ -294,7 +295,9 @@ impl Node {
     async fn endure(&self, interruption: Interruption, attempt: Duration) {
         let (source, mut pause) = (self.source_name(), RETRY_PAUSE);
         match interruption {
-            Interruption::Reconnect(why) => self.shell.trouble.report(format!("reconnecting to {source}: {why}")),
+            Interruption::Reconnect(why) | Interruption::ServerBug(why) => {
+                self.shell.trouble.report(format!("reconnecting to {source}: {why}"))
+            }
             Interruption::Recopy(why) => self.shell.trouble.alarm(format!("copying {source} afresh, because {why}")),
             Interruption::Setup(advice) => {
                 self.shell.trouble.alarm(format!("cannot follow {source}: {}", advice.replace('\n', "; ")));

@@ -50,7 +50,7 @@ impl Service for Node {
                 let position = peer::ask_position(&self.shell.env, active, stream()?.database(), hops).await?;
                 link.sender.send(&Message::Position(position)).await
             }
-            Request::Verify if let Some(active) = &followed => {
+            Request::Verify | Request::Recopy(_) if let Some(active) = &followed => {
                 Err(Broken::Peer(format!("it stands by; ask the active decoder, at {active}")))
             }
             Request::Commits { after, .. } => lanes::send_commits(&stream()?, after, link).await,
@@ -66,6 +66,7 @@ impl Service for Node {
             Request::Watch { .. } => {
                 lanes::send_progress_reports(link, || stream().ok().map(|it| it.progress_report()), drop).await
             }
+            Request::Recopy(table) => self.answer_recopy(&table, link).await,
             Request::Verify => self.answer_verify(link).await,
             Request::StatusReports => peer::refer(&self.shell.options.gossip, request, link).await,
             _ => Err(Broken::Peer("it is a decoder, whose primary is a PostgreSQL server".into())),

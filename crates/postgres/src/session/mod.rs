@@ -5,9 +5,11 @@
 
 mod copying;
 mod outlet;
+mod sender_failures;
 mod streaming;
 mod table_copies;
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 
@@ -26,8 +28,10 @@ use crate::source::prober::{Probe, SlotStatus};
 use crate::source::settings::SettingsWatch;
 use crate::source::slot::Slot;
 use crate::source::{Connection, hosts, in_time, preflight, prober, walsender};
+use crate::translate::pgoutput::Oid;
 use crate::translate::{Catalog, Sequencer, Translator, failover};
 use crate::{Interruption, Result, Source};
+use sender_failures::SenderFailures;
 use streaming::Streaming;
 
 /// Nearly a minute's worth.
@@ -42,6 +46,9 @@ pub(crate) struct SessionStatus {
     pub slot: SlotStatus,
     /// A replica needs a store, and only a fresh copy can give it one.
     pub copy_wanted: Notify,
+    /// The tables that the operator wants copied again. A session looks whenever it wakes, as for each probe.
+    pub recopies: Mutex<BTreeSet<Oid>>,
+    sender_failures: SenderFailures,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -150,7 +157,8 @@ impl Session {
         };
         let mailbox = Mailbox::default();
         let poller = CatalogPoller::start(&self.source, log.catalog(), &mailbox).await?;
-        let connection = slot.start(log.source_position().last_commit.start).await?;
+        let failures = &self.status.sender_failures;
+        let connection = slot.start(log.source_position().last_commit.start, failures.allow_streaming()).await?;
         *self.status.phase.lock() = Phase::Streaming;
 
         let (gatherer, arrived) = Gatherer::new();
@@ -159,7 +167,10 @@ impl Session {
         let (changes, changed_settings) = mpsc::channel(1);
         let streaming = Streaming { session: self, translator, outlet, mailbox: &mailbox };
         tokio::select! {
-            ended = walsender::run(&self.env, connection, confirmed, gatherer, self.durable.clone()) => ended,
+            Err(ended) = walsender::run(&self.env, connection, confirmed, gatherer, self.durable.clone()) => {
+                Err(failures.note(ended))
+            }
+            ended = failures.wait_until_passed(&self.source, self.durable.clone()) => ended,
             ended = streaming.run(arrived, probed, changed_settings) => ended,
             ended = poller.run() => ended,
             ended = settings.run(&self.source, changes) => ended,

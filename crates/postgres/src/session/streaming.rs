@@ -54,9 +54,12 @@ impl Streaming<'_> {
                 self.mailbox.wanted.notify_one();
             }
 
-            let Streaming { translator, outlet, .. } = &mut self;
+            let Streaming { session, translator, outlet, .. } = &mut self;
             if let Some(copied) = copied {
                 copies.take(copied, translator, &mut outlet.sql).await?;
+            }
+            for oid in std::mem::take(&mut *session.status.recopies.lock()) {
+                translator.tables.recopy(&mut translator.log, oid, "the operator has asked for it".into());
             }
             copies.tend(translator, &mut outlet.sql).await?;
             while let Some(probe) = awaited.take_if(|probe| probe.lsn <= translator.log.source_position().passed) {

@@ -145,11 +145,11 @@ impl<'a> Slot<'a> {
 
     /// The connection goes on to carry every transaction that commits at `from` or later, unless the slot
     /// has been confirmed past it.
-    pub async fn start(mut self, from: Lsn) -> Result<Connection> {
+    pub async fn start(mut self, from: Lsn, streams: bool) -> Result<Connection> {
         let publication = escape_identifier(self.source.publication()).replace('\'', "''");
         let start = format!(
             "START_REPLICATION SLOT {} LOGICAL {from} \
-             (proto_version '2', streaming 'on', publication_names '{publication}')",
+             (proto_version '2', streaming '{streams}', publication_names '{publication}')",
             escape_identifier(&self.source.slot)
         );
         self.connection.take_over_conversion().await?;

@@ -12,7 +12,10 @@ use freshet_types::{
 use super::{WIRE_VERSIONS_READ, is_recording, samples};
 
 const FILE: &str = "records.frame";
-const OPS: [Op; 4] = [Op::Insert, Op::Update, Op::Delete, Op::Lock];
+const OPS: [Op; 10] = {
+    use Op::*;
+    [Insert, Update, Delete, Lock, Copied, Partial, Moved, Increment, Decrement, Total]
+};
 
 fn records() -> Vec<Record> {
     let mut changes = Vec::new();

@@ -1,7 +1,7 @@
 //! What is streamed and then rolled back must never show, however the source tells of it, or fails to.
 
 use super::{ORDERS, Trio, many_orders};
-use crate::harness::sql;
+use crate::harness::{sql, wait_for};
 
 /// After a reconnect the source reads the savepoint back from its spill, and then forgets to say that it was
 /// rolled back. Its own subscribers keep those rows.
@@ -84,4 +84,24 @@ async fn after_the_source_crashes_no_commit_comes_twice_and_no_job_stays_open() 
     assert_eq!(trio.decoder.status().await.totals.commits, commits + 1);
     trio.replica.wait_until("has no open transaction", |status| status.open_transactions.is_empty()).await;
     assert_eq!(trio.copies().await, 1);
+}
+
+/// While streaming this, the sender of PostgreSQL 15 says that `pg_attribute` is missing an attribute, however often it is asked.
+#[tokio::test]
+async fn a_migration_that_the_sender_cannot_stream_is_sent_whole_and_streaming_then_resumes() {
+    let mut trio = Trio::start(ORDERS).await;
+    trio.decoder.kill();
+    let statistics = |target| format!("ALTER TABLE orders ALTER note SET STATISTICS {target};");
+    let [first, second, third] = [1, 2, 3].map(statistics);
+    let orders = many_orders(1);
+    trio.run(&format!("BEGIN; {first} SAVEPOINT s; {second} ROLLBACK TO s; TRUNCATE orders; {orders} {third} COMMIT"))
+        .await;
+    trio.decoder.restart().await;
+    trio.assert_returns("orders").await;
+
+    let has_resumed = |log: String| log.contains("sender has failed") == log.contains("may stream again");
+    wait_for("streaming to resume", async || has_resumed(trio.decoder.log()).then_some(())).await;
+    let _job = trio.begin(&many_orders(100_000)).await;
+    trio.wait_for_staging().await;
+    assert_eq!(trio.copies().await, 0, "no copy since the restart");
 }

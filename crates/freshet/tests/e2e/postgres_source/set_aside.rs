@@ -1,7 +1,7 @@
 //! One table that cannot be followed: the others go on, the operator is told, and it returns once it is mended.
 
 use super::{ORDERS, Trio, decoder_at, source_with};
-use crate::harness::{Node, assert_mentions, freshet, output_of, sql, wait_for};
+use crate::harness::{Node, assert_mentions, error_of, freshet, output_of, sql, wait_for};
 
 const NOTES: &str = "CREATE TABLE notes (id int PRIMARY KEY, body text); INSERT INTO notes VALUES (1, 'short');";
 
@@ -85,4 +85,25 @@ async fn a_byte_that_is_no_character_sets_its_table_aside_until_it_is_gone() {
         trio.run("DELETE FROM notes WHERE id = 2").await;
         trio.assert_returns("notes").await;
     }
+}
+
+#[tokio::test]
+async fn the_operator_can_have_one_table_copied_again() {
+    let trio = Trio::start(&format!("{ORDERS} {NOTES}")).await;
+    // Behind the stream's back: the sender leaves out the changes of a table that it takes for unlogged.
+    let persistence = |it| format!("UPDATE pg_class SET relpersistence = '{it}' WHERE relname = 'notes';");
+    trio.run(&format!("BEGIN; {} UPDATE notes SET body = 'unsent'; {} COMMIT", persistence('u'), persistence('p')))
+        .await;
+    assert_eq!(trio.read("SELECT body FROM notes").await, ["short"]);
+
+    let recopy = |table| {
+        let mut command = freshet();
+        command.args(["source", "recopy", table, &trio.decoder.http_address]);
+        command
+    };
+    assert_mentions(&error_of(&mut recopy("typo")), &["no table typo"]);
+    assert_mentions(&output_of(&mut recopy("public.notes")), &["notes will be copied"]);
+    trio.assert_returns("notes").await;
+    trio.assert_others_go_on().await;
+    assert_eq!((trio.copies_of("notes"), trio.copies_of("orders")), (1, 0));
 }

@@ -9,6 +9,7 @@
 //!
 //! `make upheaval MINUTES=60` runs for longer, and also demands that nobody waited 200 ms for a lock of Freshet's.
 
+mod archive;
 mod locks;
 mod readers;
 mod record;
@@ -22,7 +23,7 @@ use futures::future::join_all;
 use rand::prelude::*;
 use tokio::time::sleep;
 
-use self::record::Record;
+use self::record::{Record, Rows};
 use self::statements::{Identity, TABLES};
 use super::Trio;
 use crate::harness::{Node, freshet, output_of, sql, wait_for};
@@ -57,8 +58,10 @@ async fn random_migrations_and_faults_give_no_wrong_answer_and_do_no_harm() {
     let tables =
         TABLES.iter().zip(Identity::ALL.iter().cycle()).map(|(name, kind)| statements::create(name, *kind, 500));
     let schema = "CREATE TABLE clock (id int PRIMARY KEY, tick bigint); INSERT INTO clock VALUES (1, 0);";
-    let mut trio =
-        Trio::start(&[schema.to_owned(), statements::types()].into_iter().chain(tables).collect::<String>()).await;
+    let mut trio = Trio::start(
+        &[schema.to_owned(), statements::types(), archive::create()].into_iter().chain(tables).collect::<String>(),
+    )
+    .await;
     // It has staged nothing of a copy by its commit, and so always defers that.
     let mut second = Node::replica(&[&trio.decoder], &["--apply", "at-commit"]).await;
     let (source, replicas) = (trio.postgres.url(), [trio.replica.url(), second.url()]);
@@ -66,14 +69,20 @@ async fn random_migrations_and_faults_give_no_wrong_answer_and_do_no_harm() {
     let deadline = minutes.map(|minutes| Instant::now() + Duration::from_secs(60 * minutes));
     let run =
         Run { record: RefCell::new(Record::begin(&trio.postgres.connect().await).await), deadline, faults: 0.into() };
+    let (decoder, totals) =
+        (trio.decoder.http_address.clone(), Rows::of(&trio.postgres.connect().await, archive::TOTALS).await.unwrap());
     let (.., longest_wait) = tokio::join!(
         join_all((0..WRITERS).map(|writer| writers::write(&run, &source, writer, dice(writer)))),
         join_all((10..).zip(&replicas).map(|(part, url)| readers::read_in_snapshots(&run, url, dice(part)))),
         readers::read_patiently(&run, &replicas[0], dice(20)),
+        archive::write(&run, &source, &decoder, dice(21)),
+        join_all(replicas.iter().map(|url| archive::read(&run, url, &totals))),
         break_things(&run, &mut trio, &mut second, dice(30)),
         locks::longest_wait(&run, &source),
     );
     println!("{}, {} faults; the longest wait for Freshet was {longest_wait:?}", run.record.borrow(), run.faults.get());
+    let [copies, failures] = ["has been copied", "sender has failed"].map(|it| trio.decoder.log().matches(it).count());
+    println!("{copies} copies of one table, {failures} failures of the source's sender");
     run.record.borrow().check();
 
     for replica in [&trio.replica, &second] {
@@ -121,6 +130,7 @@ async fn break_things(run: &Run, trio: &mut Trio, second: &mut Node, mut dice: S
 /// A table with no replica identity must be set aside, and every other must answer.
 async fn await_every_table(run: &Run, trio: &Trio, replica: &Node) {
     let (source, client) = (trio.postgres.connect().await, trio.catch_up(replica).await);
+    wait_for("archive to answer", async || Rows::of(&client, archive::TOTALS).await.ok()).await;
     for table in TABLES {
         let is_identified = statements::describe(&source, table).await.is_none_or(|it| it.identity != Identity::None);
         if !is_identified {

@@ -43,7 +43,7 @@ pub async fn read_patiently(run: &Run, url: &str, mut dice: StdRng) {
     .await;
 }
 
-async fn keep_reading(run: &Run, url: &str, mut read: impl AsyncFnMut(&Client) -> Result<(), Error>) {
+pub async fn keep_reading(run: &Run, url: &str, mut read: impl AsyncFnMut(&Client) -> Result<(), Error>) {
     while !run.is_over() {
         sleep(PAUSE).await;
         let Ok(client) = connect(url).await else { continue };
