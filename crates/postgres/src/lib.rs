@@ -20,10 +20,12 @@ mod session;
 mod source;
 pub mod translate;
 
+use std::collections::BTreeMap;
+
 use freshet_net::sql_client::Server;
 use freshet_types::Malformed;
 pub use node::start_decoder;
-pub use source::{check, choose_host, failover_risks, remove};
+pub use source::{check, choose_host, failover_risks, locale_problems, opaque_columns, remove};
 pub use translate::schema::Obstacle;
 
 /// What to follow.
@@ -39,6 +41,8 @@ pub struct Source {
     pub excluded_columns: Vec<ColumnName>,
     /// Whether tables with row security are replicated, although replicas know no policies.
     pub ignores_row_security: bool,
+    /// For some of the source's collations, another that replicas are to use in its place, unchecked.
+    pub collation_stand_ins: BTreeMap<String, String>,
 }
 
 #[derive(Clone)]
@@ -80,6 +84,9 @@ pub enum Interruption {
     /// The stream cannot bring the replicas up to date. A fresh copy can.
     #[error("{0}")]
     Recopy(String),
+    /// The server has met an internal error. Connect again, and take care if it was the sender.
+    #[error("{0}")]
+    ServerBug(String),
     /// A person must change something. The message says what.
     #[error("{0}")]
     Setup(String),

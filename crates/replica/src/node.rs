@@ -15,6 +15,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::ReplicaOptions;
+use crate::collations::CollationProblems;
 use crate::directory::DataDirectory;
 use crate::staleness::Staleness;
 
@@ -38,6 +39,7 @@ pub(crate) struct Node {
     pub outdated: Mutex<Option<Tip>>,
     pub parts: RwLock<Parts>,
     pub activity: Mutex<Activity>,
+    pub collation_problems: CollationProblems,
     /// Of the commit log.
     pub unapplied_bytes: AtomicU64,
     /// When the snapshot last moved. The primary's heartbeats keep it moving.
@@ -84,6 +86,7 @@ impl Node {
             database: Mutex::default(),
             parts: RwLock::default(),
             activity: Mutex::default(),
+            collation_problems: CollationProblems::default(),
             unapplied_bytes: AtomicU64::new(0),
             moved_at: Mutex::new(Instant::now()),
             staleness: Staleness::default(),

@@ -10,6 +10,7 @@ pub mod database;
 pub mod fault;
 pub mod frame;
 pub mod history;
+pub mod intern;
 pub mod key;
 pub mod name;
 pub mod partial;
@@ -32,6 +33,7 @@ pub use crc::crc32c;
 pub use fault::{Fault, Malformed};
 pub use frame::{Frame, FrameBuilder};
 pub use history::{Comparison, History, Term, Tip};
+pub use intern::Interned;
 pub use key::KeyRange;
 pub use name::TableName;
 pub use position::{DatabaseId, Epoch, Lsn, TableId, Timestamp, Xid};
@@ -40,9 +42,9 @@ pub use run::Run;
 pub use schema::{Column, Table};
 pub use source_position::{CommitRecord, SourcePosition};
 pub use sql_error::{SqlError, SqlResult, SqlState};
-pub use sql_type::Type;
+pub use sql_type::{EnumType, OpaqueType, Times, Type, TypeName};
 pub use table_state::TableState;
-pub use value::{Numeric, Value};
+pub use value::{Interval, Numeric, Value};
 pub use wide::WideRows;
 
 /// The version of every file in a data directory. CONTRIBUTING.md says when and how to raise it.

@@ -43,6 +43,8 @@ pub enum Request {
     /// One [`Message::StatusReports`] each way. No role answers this: it is for the process around them.
     StatusReports,
     Partner(PartnerRequest),
+    /// Has a decoder copy this table from PostgreSQL again. It answers with the tables whose rows it has given up.
+    Recopy(String),
     /// From another voter, or from `freshet voters`. What follows is in [`Message::Group`]s.
     Group {
         is_bulk: bool,

@@ -50,7 +50,7 @@ impl Service for Node {
                 let position = peer::ask_position(&self.shell.env, active, stream()?.database(), tip, hops).await?;
                 link.sender.send(&Message::Tip(position)).await
             }
-            Request::Verify if let Some(active) = &followed => {
+            Request::Verify | Request::Recopy(_) if let Some(active) = &followed => {
                 Err(Broken::Peer(format!("it stands by; ask the active decoder, at {active}")))
             }
             Request::Commits { after, tip, .. } => lanes::send_commits(&stream()?, after, tip, link).await,
@@ -67,6 +67,7 @@ impl Service for Node {
                 let stream = stream()?;
                 lanes::send_progress_reports(&stream, link, || stream.progress_report()).await
             }
+            Request::Recopy(table) => self.answer_recopy(&table, link).await,
             Request::Verify => self.answer_verify(link).await,
             Request::StatusReports => peer::refer(&self.shell.options.gossip, request, link).await,
             _ => Err(Broken::Peer("it is a decoder, whose primary is a PostgreSQL server".into())),

@@ -5,6 +5,7 @@ mod failover;
 mod hosts;
 mod keys;
 mod load;
+mod locales;
 mod random;
 mod restores;
 mod rollbacks;
@@ -14,6 +15,7 @@ mod set_aside;
 mod setup;
 mod slot;
 mod takeover;
+mod types;
 mod upheaval;
 mod verify;
 
