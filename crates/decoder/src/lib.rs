@@ -154,7 +154,9 @@ impl Service for Node {
                 link.sender.send(&Message::Tip(position)).await
             }
             Request::StatusReports => peer::refer(&options.gossip, request, link).await,
-            Request::Partner(_) | Request::Recopy(_) => Err(Broken::Peer("it is a decoder of voters, and not of PostgreSQL".into())),
+            Request::Partner(_) | Request::Recopy(_) => {
+                Err(Broken::Peer("it is a decoder of voters, and not of PostgreSQL".into()))
+            }
             Request::Verify => Err(Broken::Peer("it is a decoder, and holds no rows".into())),
             _ => Err(Broken::Peer("it is a decoder, and not a voter; correct the address".into())),
         }

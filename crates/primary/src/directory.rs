@@ -14,6 +14,7 @@ use freshet_types::{DatabaseId, Fault, Lsn, Malformed};
 use crate::{PrimaryOptions, budget};
 
 const MAKING: &str = "making";
+const CONTROL_BEFORE_VOTERS: &str = "database";
 const WAL: &str = "wal";
 const STORE: &str = "store";
 /// A lone voter is known by its disk, and its address is set when another is added.
@@ -49,6 +50,8 @@ impl<'a> Directory<'a> {
         self.env.disk.create_dir(data).map_err(Fault::disk(data))?;
         match Wal::open(self.env, data, self.options.log)? {
             Some(wal) => Ok(Some(wal)),
+            // Reading it fails, with the advice for a directory of an older version.
+            None if let Err(older) = control::read::<()>(self.env, &data.join(CONTROL_BEFORE_VOTERS)) => Err(older),
             None if self.generations()?.into_iter().all(|it| Some(it) == self.unfinished()) => Ok(None),
             None => Err(missing(&Wal::control_path(data))),
         }
@@ -66,10 +69,14 @@ impl<'a> Directory<'a> {
         Store::open(self.env, &path, self.store_options())
     }
 
+    pub(crate) fn create_store(&self, generation: u64) -> Result<Store, Fault> {
+        Store::create(self.env, &self.store_path(generation), Lsn::FIRST, self.store_options())
+    }
+
     /// A new database, with voters at these addresses.
     pub(crate) fn create(&self, voters: &[String]) -> Result<Store, Fault> {
         let generation = self.begin_generation(None)?;
-        let store = Store::create(self.env, &self.store_path(generation), Lsn::FIRST, self.store_options())?;
+        let store = self.create_store(generation)?;
         let base = Base::new(self.env, DatabaseId(self.env.random.next_u64()), Lsn::FIRST, voters);
         Wal::create(self.env, &self.options.data, generation, base, self.options.log, None).map(|()| store)
     }

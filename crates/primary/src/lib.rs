@@ -26,6 +26,7 @@ mod pace;
 mod permits;
 mod proposer;
 mod replay;
+pub mod restore;
 mod row_id;
 mod stager;
 mod staging_job;

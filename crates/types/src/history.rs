@@ -57,6 +57,10 @@ impl History {
         }
     }
 
+    pub fn terms(&self) -> &[Term] {
+        &self.0
+    }
+
     /// The history of the log's prefix that ends there.
     pub fn through(&self, end: Lsn) -> History {
         History(self.terms_before(end).to_vec())

@@ -6,7 +6,6 @@ use bytesize::ByteSize;
 use freshet_net::status::Role;
 use freshet_primary::{PrimaryOptions, Voter};
 use sysinfo::System;
-use tracing::warn;
 
 use crate::node::{LimitArgs, Node, NodeArgs, SqlPort, at_least, peer_address};
 
@@ -69,9 +68,6 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let node = Node::open(Role::Primary, &args.node, memory, Voter::status)?;
     let sql = SqlPort::bind(&node, &args.node, &args.listen, &args.limits, query_memory)?;
     let peers = node.listen_for_peers(&args.node.peer_listen)?;
-    if args.trust_disk {
-        warn!("taking this directory on trust; leave --trust-disk out of the next start");
-    }
     let defaults = PrimaryOptions::new(&args.node.data);
     let options = PrimaryOptions {
         init: args.init,

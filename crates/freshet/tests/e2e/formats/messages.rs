@@ -3,7 +3,7 @@
 use std::fmt::Write;
 use std::fs;
 
-use freshet_net::peer::{Link, Message, Owner, Refusal, Request};
+use freshet_net::peer::{Link, Message, Refusal, Request};
 use freshet_net::status::Role;
 use freshet_types::{Type, Value, WIRE_VERSION};
 use serde::de::DeserializeOwned;
@@ -76,6 +76,7 @@ async fn every_message_has_the_bytes_that_it_had() {
             let received = received(lines.next().expect("record the bytes with RECORD=1")).await;
             match parse(json) {
                 Message::Refused(Refusal::TooOld(why) | Refusal::Other(why)) => assert_mentions(&received, &[&why]),
+                Message::Refused(Refusal::Forked) => assert_eq!(received, "Err(Forked)"),
                 message => assert_eq!(received, format!("Ok({message:?})")),
             }
         }
@@ -89,7 +90,6 @@ fn every_variant_has_a_sample() {
         ("\n", variants::<Message>()),
         ("\"request\":", variants::<Request>()),
         ("\"Refused\":", variants::<Refusal>()),
-        ("\"owner\":", variants::<Owner>()),
         ("\"ty\":", variants::<Type>()),
         ("\"missing\":", variants::<Value>()),
     ] {

@@ -31,6 +31,7 @@ fn records() -> Vec<Record> {
         Record::Heartbeat { time: Timestamp(1_000_000) },
         Record::Running { open: vec![(xid, last)] },
         Record::Epoch { after: Lsn(990) },
+        Record::Term { id: 77 },
     ]
 }
 

@@ -56,7 +56,9 @@ async fn a_flood_of_half_open_connections_keeps_no_one_out() {
     }
     // The peer ports are full, and each handshake has seconds yet: this call gets in only if one makes way.
     let env = secured_env(&cluster);
-    peer::dial(&env, &cluster.decoder.peer_address, None, Request::Position { hops: 2 }).await.unwrap();
+    peer::dial(&env, &cluster.decoder.peer_address, None, Request::Position { tip: Default::default(), hops: 2 })
+        .await
+        .unwrap();
     cluster.replicates(1).await;
     sql(&held, "COMMIT").await;
     all_cut_off(elsewhere).await;
@@ -116,7 +118,7 @@ async fn a_follower_that_never_reads_is_cut_off() {
     let after = cluster.decoder.wait_until("has its follower", |status| status.followers == 1).await.position;
     // Not `dial`: after a slow handshake that opens a bundle of connections, which would hold all that is sent.
     let mut deaf = Link::new(secured_env(&cluster).network.connect(&cluster.decoder.peer_address).await.unwrap());
-    let request = Request::Commits { after, follower: "127.0.0.1:1".into() };
+    let request = Request::Commits { after, tip: Default::default(), follower: "127.0.0.1:1".into() };
     deaf.sender.send(&Message::Hello { database: None, request }).await.unwrap();
     let pinging = tokio::spawn(async move {
         while deaf.sender.send(&Message::Ping).await.is_ok() {

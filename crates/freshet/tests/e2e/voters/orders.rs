@@ -3,13 +3,15 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI32, Ordering::SeqCst};
+use std::time::{Duration, Instant};
 
 use freshet_net::sql_client::Server;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
+use tokio::time::sleep;
 use tokio_postgres::Client;
 
-use crate::harness::{Node, connect, wait_for};
+use crate::harness::{DEADLINE, Node, connect, wait_for};
 
 const WRITERS: usize = 3;
 const SOME: usize = 30;
@@ -40,7 +42,7 @@ impl Orders {
                         if is_closing.load(SeqCst) {
                             return;
                         }
-                        tokio::time::sleep(std::time::Duration::from_millis(2)).await;
+                        sleep(Duration::from_millis(2)).await;
                     }
                 }
             });
@@ -101,7 +103,14 @@ pub async fn order(client: &Client) -> Option<i32> {
 
 pub async fn session(url: &str) -> Client {
     let server: Server = url.parse().unwrap();
-    wait_for("a leader to take a session", async || server.connect_to_any().await.ok()).await.0
+    let deadline = Instant::now() + DEADLINE;
+    loop {
+        match server.connect_to_any().await {
+            Ok((client, _)) => return client,
+            Err(error) => assert!(Instant::now() < deadline, "no leader takes a session: {error:#}"),
+        }
+        sleep(Duration::from_millis(20)).await;
+    }
 }
 
 /// Runs statements until they succeed, so they must be harmless to repeat. Returns their session.

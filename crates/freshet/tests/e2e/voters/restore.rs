@@ -47,7 +47,8 @@ async fn a_voters_directory_gives_every_commit_in_its_wal_and_the_old_group_cann
     assert_mentions(&run(restore(&voter.data, &restored)).await, &["a voter's", "orders", "invoices", "20000"]);
     assert_mentions(&error_of(&mut restore(&voter.data, &restored)), &["is not empty"]);
 
-    // It even keeps its address and its flags.
+    // It keeps its address, at which the old voters will call.
+    voter.flags.truncate(voter.flags.len() - 2);
     voter.data = restored;
     voter.restart().await;
     assert_eq!(sql(&voter.connect().await, BILLED).await, ["20000|419994", "2"]);

@@ -1,0 +1,126 @@
+//! Makes the directory of a lone voter from what a disaster has left. Its first term has a new id, so the log forks
+//! there: a follower that holds more of the old one stops, and the old voters are not its members.
+
+use std::sync::Arc;
+
+use freshet_consensus::Entry;
+use freshet_env::Env;
+use freshet_log::{LogHandle, Next};
+use freshet_store::{Snapshot, Store};
+use freshet_types::database::View;
+use freshet_types::{
+    Change, DatabaseId, Fault, KeyRange, Lsn, Op, Record, SourcePosition, SqlError, Table, TableId, Timestamp,
+};
+
+use crate::directory::Directory;
+use crate::{Primary, PrimaryOptions};
+
+const BATCH_BYTES: usize = 256 << 10;
+
+/// What the new voter has.
+pub struct Contents {
+    /// Every commit through here, in the old log.
+    pub position: Lsn,
+    /// Of the last heartbeat before there, if that is known.
+    pub time: Option<Timestamp>,
+    /// Each one's name and count of rows.
+    pub tables: Vec<(String, u64)>,
+}
+
+/// `options.data` is a copy of a voter's directory. All of its WAL counts, since the voter may not have heard how much
+/// of that was committed.
+pub async fn from_voter(env: &Env, options: &PrimaryOptions) -> Result<Contents, Fault> {
+    let position = Directory::make_alone(env, options)?;
+    let wal = Directory::new(env, options).open_wal()?.expect("it has just been made alone");
+    let time = last_heartbeat(&wal.log())?;
+    drop(wal);
+    Ok(Contents { position, time, tables: begin_first_term(env, options).await? })
+}
+
+/// `options.data` is empty. The rows of the store's snapshot are written anew, because its files may also hold parts
+/// of later commits, which would show once the new log had passed their positions.
+pub async fn from_store(
+    env: &Env,
+    options: &PrimaryOptions,
+    database: DatabaseId,
+    old: Store,
+) -> Result<Contents, Fault> {
+    let (snapshot, position) = (old.snapshot(), old.applied());
+    if snapshot.get(SourcePosition::TABLE, SourcePosition::KEY).map_err(unreadable)?.is_some() {
+        return Err(Fault::Setup("that replica follows PostgreSQL; restore that server from its own backups".into()));
+    }
+    let store = Directory::new(env, options).create_store(0)?;
+    let tables = tables(&snapshot)?.into_iter().map(|table| table.id);
+    for table in [TableId::CATALOG].into_iter().chain(tables) {
+        copy_rows(&snapshot, table, &store).await?;
+    }
+    assert!(store.applied() <= position, "rows take no more positions than the log that they came from");
+    old.history().through(position).terms().iter().try_for_each(|&term| store.begin_term(term))?;
+    store.publish(position, position)?;
+    store.flush()?;
+    drop((store, snapshot, old));
+    Directory::adopt(env, options, database, position)?;
+    Ok(Contents { position, time: None, tables: begin_first_term(env, options).await? })
+}
+
+/// As small commits, at the first positions of the log.
+async fn copy_rows(from: &Snapshot, table: TableId, to: &Store) -> Result<(), Fault> {
+    let mut scan = from.scan(table, &KeyRange::default()).map_err(unreadable)?;
+    loop {
+        let mut changes = Vec::new();
+        while changes.len() < BATCH_BYTES
+            && let Some((key, row)) = scan.next().map_err(unreadable)?
+        {
+            Change { op: Op::Insert, table, key, row }.encode(&mut changes);
+        }
+        if changes.is_empty() {
+            return Ok(());
+        }
+        let (start, is_last) = (to.applied(), changes.len() < BATCH_BYTES);
+        let end = start + changes.len() as u64 + 1;
+        to.admit_bulk().await;
+        to.apply(&[(start, changes.into())])?;
+        to.publish(end, end)?;
+        if is_last {
+            return Ok(());
+        }
+    }
+}
+
+/// Starts the voter once, and reads every row that it then has.
+async fn begin_first_term(env: &Env, options: &PrimaryOptions) -> Result<Vec<(String, u64)>, Fault> {
+    let primary = Primary::start(env, options.clone()).await?;
+    let snapshot = primary.store().snapshot();
+    primary.stop().await;
+    let count_rows = |table: Arc<Table>| {
+        let (mut scan, mut rows) = (snapshot.scan(table.id, &KeyRange::default())?, 0);
+        while scan.next()?.is_some() {
+            rows += 1;
+        }
+        Ok((table.name.clone(), rows))
+    };
+    tables(&snapshot)?.into_iter().map(count_rows).collect::<Result<_, _>>().map_err(unreadable)
+}
+
+fn tables(snapshot: &Snapshot) -> Result<Vec<Arc<Table>>, Fault> {
+    Ok(snapshot.tables().map_err(unreadable)?.into_iter().filter(|table| !table.is_schema()).collect())
+}
+
+fn last_heartbeat(wal: &LogHandle) -> Result<Option<Timestamp>, Fault> {
+    let mut time = None;
+    for start in wal.segment_starts().into_iter().rev() {
+        let Some(mut reader) = wal.reader(start)?.filter(|_| time.is_none()) else { break };
+        while let Next::Frame(stored) = reader.next(Lsn::MAX)? {
+            for located in Entry::decode(&stored)?.frame.records()? {
+                if let Record::Heartbeat { time: logged } = located.record {
+                    time = Some(logged);
+                }
+            }
+        }
+    }
+    Ok(time)
+}
+
+fn unreadable(error: SqlError) -> Fault {
+    Fault::Store(error.message)
+}
