@@ -4,7 +4,7 @@ use freshet_env::sim::World;
 use freshet_net::peer::{Broken, Holdings, Link, Message, Refusal, Request, SILENCE_MAX};
 use freshet_stream::Stream;
 use freshet_stream::lanes::continuing;
-use freshet_types::Lsn;
+use freshet_types::{Lsn, Tip};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex};
 
 use crate::Target;

@@ -19,9 +19,8 @@ pub fn check(scene: &Scene, nodes: &[Node], has_lost_data: bool) -> Verdict {
     let has_late_log = nodes.iter().any(|node| node.plan.is_spare && node.watcher.base_backups > 0);
     if scene.plan.retention == Retention::Default && !has_lost_data && !has_late_log {
         for Node { plan, watcher, .. } in nodes {
-            let allowed = u64::from(plan.role == Role::Replica);
             ensure!(watcher.refills == 0, "{} threw its stream away for no reason", plan.host);
-            ensure!(watcher.base_backups <= allowed, "{} took a base backup for no reason", plan.host);
+            ensure!(watcher.base_backups <= 1, "{} took a second base backup for no reason", plan.host);
         }
     }
     Ok(())

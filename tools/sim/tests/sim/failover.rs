@@ -76,7 +76,7 @@ fn losing_a_follower_or_every_decoder_delays_no_commit() {
         World::run(seed, async |world| {
             let group = Group::start(&world).await;
             let [_, follower, _] = group.roles().await;
-            let lost: &[&str] = [&[follower][..], &["d1"], &["d1", "d2"]][seed as usize % 3];
+            let lost = &[vec![follower], vec!["d1"], vec!["d1", "d2"]][seed as usize % 3];
             lost.iter().for_each(|host| world.machine(host).power_cut());
             let worst = keep_writing(&group, "", 15).await;
             assert!(worst.write_gap < Duration::from_millis(200), "without {lost:?}: {:?}", worst.write_gap);

@@ -61,7 +61,7 @@ fn a_voter_that_is_told_of_too_few_others_makes_no_second_primary() {
             let [leader, other, mistyped] = group.roles().await;
             group.commit(1).await;
             group.cut_off(mistyped);
-            let list: &[&str] = [&[][..], &[mistyped], &[mistyped, other]][seed as usize % 3];
+            let list = &[vec![], vec![mistyped], vec![mistyped, other]][seed as usize % 3];
             group.restart_with(mistyped, PrimaryOptions { trust_disk: seed >= 3, ..voter_options(list) });
             never("it leads", || group.leads(mistyped) || !group.leads(leader)).await;
 
