@@ -15,6 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::entry::Point;
 use crate::members::{Members, VoterId};
 use crate::message::{Disk, Report, Summary};
+use crate::wal::Control;
 
 /// Leave to take part.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -26,6 +27,13 @@ pub struct Admission {
     pub(crate) floor: Point,
     /// The voters that can give a base backup, best first.
     pub donors: Vec<String>,
+}
+
+impl Admission {
+    /// On the operator's word that the disk has lost nothing, which is ordinary Raft.
+    pub(crate) fn trusting(control: &Control) -> Option<Admission> {
+        Some(Admission { me: control.me?, address: None, term: 0, floor: control.floor, donors: Vec::new() })
+    }
 }
 
 #[derive(Debug, PartialEq, Eq)]

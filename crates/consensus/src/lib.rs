@@ -31,6 +31,8 @@ mod machine;
 mod members;
 mod message;
 mod outline;
+#[cfg(test)]
+mod scripts;
 mod starts;
 mod storage;
 mod wal;

@@ -13,6 +13,7 @@ use crate::entry::{Entry, Point};
 use crate::members::VoterId;
 use crate::outline::Outline;
 use crate::starts::{Incarnation, Start};
+use crate::wal::Contents;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Call {
@@ -55,6 +56,18 @@ pub struct Summary {
 }
 
 impl Summary {
+    pub(crate) fn of(Contents { control, committed, tail, .. }: &Contents) -> Summary {
+        Summary {
+            database: control.database,
+            me: control.me,
+            term: control.term,
+            is_leader: false,
+            committed: committed.index,
+            last: tail.last().map_or(*committed, Entry::point),
+            outline: control.outline.clone(),
+        }
+    }
+
     /// Why the voter that holds `other` cannot be in a group with this one.
     pub fn conflict_with(&self, other: &Summary) -> Option<String> {
         if self.database != other.database {

@@ -11,13 +11,12 @@ use tracing::{info, warn};
 
 use super::{Group, Stage};
 use crate::driver::End;
-use crate::entry::Entry;
 use crate::join::{Admission, Round, Verdict};
 use crate::links::Links;
 use crate::members::VoterId;
 use crate::message::{self, Disk, Report, Summary};
 use crate::starts::Incarnation;
-use crate::wal::{Contents, Wal};
+use crate::wal::Wal;
 
 const ROUND_PAUSE: Duration = Duration::from_millis(100);
 const NOT_MEMBER: &str = "this node is not a member of the group; `freshet voters add` makes it one";
@@ -30,16 +29,7 @@ pub enum Joined {
 
 impl Disk {
     pub fn of(wal: &Wal) -> Disk {
-        let Contents { control, committed, tail, .. } = &wal.opened;
-        Disk::Log(Summary {
-            database: control.database,
-            me: control.me,
-            term: control.term,
-            is_leader: false,
-            committed: committed.index,
-            last: tail.last().map_or(*committed, Entry::point),
-            outline: control.outline.clone(),
-        })
+        Disk::Log(Summary::of(&wal.opened))
     }
 }
 
@@ -83,8 +73,7 @@ impl Group {
     /// In place of [`Group::join`], on the operator's word that the disk has lost nothing. `None` if it has never
     /// taken part with this disk, and so does not know which member it is.
     pub fn join_trusting(&self, wal: &Wal) -> Option<Admission> {
-        let control = &wal.opened.control;
-        let admission = Admission { me: control.me?, address: None, term: 0, floor: control.floor, donors: Vec::new() };
+        let admission = Admission::trusting(&wal.opened.control)?;
         *self.0.stage.lock() = Stage::Joining(Incarnation(self.0.env.random.next_u64()), Disk::of(wal));
         warn!("this voter trusts its disk, as --trust-disk asks; leave that out of the next start");
         Some(admission)

@@ -91,8 +91,14 @@ impl Group {
         drop(stage);
 
         let writing = async move {
-            driver.keep_writing(wal).await.unwrap_or_else(|fault| driver.finish(End::Failed(fault)));
-            Ok(())
+            match driver.keep_writing(wal).await {
+                Err(fault) if fault.is_full_disk() || matches!(fault, Fault::Damaged { .. }) => {
+                    driver.finish(End::Failed(fault));
+                    Ok(())
+                }
+                // After a failed write or sync nothing is known of the file, so the node halts at once.
+                halting => halting,
+            }
         };
         let (ticked, mut dialers) = (links.clone(), Dialers::new());
         let ticking = async move { ticked.driver.keep_ticking(tick, || ticked.maintain(&mut dialers)).await };

@@ -10,8 +10,6 @@
 
 mod changes;
 mod reads;
-#[cfg(test)]
-mod tests;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;

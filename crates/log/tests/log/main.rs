@@ -3,6 +3,7 @@
 mod crashes;
 mod damage;
 mod reading;
+mod truncation;
 
 use std::path::{Path, PathBuf};
 

@@ -235,9 +235,19 @@ fn a_wal_that_is_behind_the_store_or_missing_stops_the_node_even_with_init() {
         disk.open(&segment).unwrap().set_size(frame_offsets(&machine, &segment)[5]).unwrap();
         assert!(refusal(&machine, options(SMALL)).await.to_string().contains("but the store needs"));
         disk.remove_dir(Path::new("/data/wal")).unwrap();
-        assert!(refusal(&machine, options(SMALL)).await.to_string().contains("/data/wal is missing"));
-        disk.remove(Path::new("/data/database")).unwrap();
-        assert!(refusal(&machine, options(SMALL)).await.to_string().contains("/data/database is missing"));
+        assert!(
+            refusal(&machine, options(SMALL))
+                .await
+                .to_string()
+                .contains("/data/wal is damaged at offset 0: it is missing")
+        );
+        disk.remove(Path::new("/data/voter")).unwrap();
+        assert!(
+            refusal(&machine, options(SMALL))
+                .await
+                .to_string()
+                .contains("/data/voter is damaged at offset 0: it is missing")
+        );
     });
 }
 

@@ -56,7 +56,7 @@ pub fn read_wal(primary: &Primary) -> Vec<Located> {
     let (mut reader, mut records) =
         (primary.wal().reader(Lsn::FIRST).unwrap().expect("nothing is trimmed"), Vec::new());
     while let Next::Frame(frame) = reader.next(primary.position()).unwrap() {
-        records.extend(frame.records().unwrap());
+        records.extend(freshet_consensus::Entry::decode(&frame).unwrap().frame.records().unwrap());
     }
     records
 }

@@ -27,11 +27,10 @@ impl Told {
 
 /// Returns how many transactions are left open.
 pub fn check(records: &[Located]) -> usize {
-    assert_eq!(records[0].record, Record::Epoch { after: Lsn::FIRST });
+    assert!(matches!(records[0].record, Record::Term { .. }));
     let (mut open, mut end) = (BTreeMap::<Xid, Told>::new(), Lsn::FIRST);
     for located in records {
-        let follows = if let Record::Epoch { after } = located.record { after } else { located.start };
-        assert_eq!(std::mem::replace(&mut end, located.end()), follows, "the WAL has no gaps within an epoch");
+        assert_eq!(std::mem::replace(&mut end, located.end()), located.start, "the WAL has no gaps");
         match &located.record {
             Record::Commit { changes } => {
                 assert!(!changes.is_empty());
