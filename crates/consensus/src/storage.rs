@@ -21,6 +21,8 @@ pub struct Storage {
     pub trimmed: u64,
     /// Committed, and synced here.
     pub committed: Point,
+    /// The commit index that is written in the entry at `committed`, so that a quorum knows it even after a restart.
+    pub committed_on_disk: u64,
     /// Synced or not.
     pub last: Point,
     recent: VecDeque<Entry>,
@@ -36,6 +38,7 @@ impl Storage {
             is_control_changed: false,
             trimmed,
             committed,
+            committed_on_disk: 0,
             last: tail.last().map_or(committed, Entry::point),
             recent_bytes: tail.iter().map(cost).sum(),
             recent: tail.into(),
@@ -64,7 +67,8 @@ impl Storage {
     /// Keeps up to `kept_bytes` in memory, for followers that are a little behind.
     pub fn commit(&mut self, index: u64, kept_bytes: usize) {
         assert!(index > self.committed.index, "the commit index only rises");
-        self.committed = self.recent[(index - self.first_in_memory()) as usize].point();
+        let entry = &self.recent[(index - self.first_in_memory()) as usize];
+        (self.committed, self.committed_on_disk) = (entry.point(), entry.committed);
         while let Some(old) = self.recent.pop_front_if(|old| old.index <= index && self.recent_bytes > kept_bytes) {
             self.recent_bytes -= cost(&old);
         }

@@ -48,11 +48,12 @@ impl<'a> Directory<'a> {
     pub(crate) fn open_wal(&self) -> Result<Option<Wal>, Fault> {
         let data = &self.options.data;
         self.env.disk.create_dir(data).map_err(Fault::disk(data))?;
+        let unfinished = self.unfinished()?;
         match Wal::open(self.env, data, self.options.log)? {
             Some(wal) => Ok(Some(wal)),
             // Reading it fails, with the advice for a directory of an older version.
             None if let Err(older) = control::read::<()>(self.env, &data.join(CONTROL_BEFORE_VOTERS)) => Err(older),
-            None if self.generations()?.into_iter().all(|it| Some(it) == self.unfinished()) => Ok(None),
+            None if self.generations()?.into_iter().all(|it| Some(it) == unfinished) => Ok(None),
             None => Err(missing(&Wal::control_path(data))),
         }
     }
@@ -84,7 +85,7 @@ impl<'a> Directory<'a> {
     /// Returns a generation whose store may be written from nothing.
     pub(crate) fn begin_generation(&self, current: Option<u64>) -> Result<u64, Fault> {
         let unused = self.generations()?.into_iter().max().map_or(0, |last| last + 1);
-        let generation = self.unfinished().filter(|&it| Some(it) != current).unwrap_or(unused);
+        let generation = self.unfinished()?.filter(|&it| Some(it) != current).unwrap_or(unused);
         control::write(self.env, &self.options.data.join(MAKING), &generation)?;
         self.remove(generation).map(|()| generation)
     }
@@ -100,8 +101,11 @@ impl<'a> Directory<'a> {
         parts.try_for_each(|part| self.env.disk.remove_dir(&part).map_err(Fault::disk(&part)))
     }
 
-    fn unfinished(&self) -> Option<u64> {
-        control::read(self.env, &self.options.data.join(MAKING)).ok().flatten()
+    fn unfinished(&self) -> Result<Option<u64>, Fault> {
+        match control::read(self.env, &self.options.data.join(MAKING)) {
+            Err(Fault::Damaged { .. }) => Ok(None),
+            read => read,
+        }
     }
 
     /// Those of which some part is there.

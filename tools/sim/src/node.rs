@@ -125,6 +125,7 @@ impl Node {
 
     pub fn wipe(&mut self) {
         self.machine.wipe();
+        self.process = Arc::default();
         (self.may_be_damaged, self.has_had_store) = (false, false);
     }
 

@@ -23,6 +23,11 @@ impl Machine {
         if !self.takes_proposals() || self.next_members.is_some() || *self.newest_members() != self.members {
             return Outcome::Working;
         }
+        // Until then a voter that restarts must hear from the members before the change too, so none may be switched off.
+        let storage = self.storage();
+        if *storage.control.outline.members_at(storage.committed_on_disk) != self.members {
+            return Outcome::Working;
+        }
         let (Change::Add(address) | Change::Remove(address) | Change::Lead(address)) = change;
         let (members, me) = (&self.members, self.me);
         match (change, members.at(address).cloned()) {
@@ -108,7 +113,9 @@ impl Machine {
         // A lone voter's lease had no end, and a candidate's votes were counted among other members.
         self.give_up_lease();
         self.reads.ask_again();
-        if matches!(self.raft.raft.state, StateRole::PreCandidate | StateRole::Candidate) {
+        // A voter may be elected with its own removal in its log, and then be the one to commit that.
+        let is_removed_leader = self.is_leader() && self.members.get(self.me).is_none();
+        if is_removed_leader || matches!(self.raft.raft.state, StateRole::PreCandidate | StateRole::Candidate) {
             self.step_down();
         }
     }
