@@ -117,6 +117,9 @@ impl Operator {
             } else if status.as_ref().is_some_and(is_forked) && (!is_fault_phase || self.scene.chance(0.1)) {
                 info!("the operator empties {}, which is on a lost history", node.plan.host);
                 node.wipe();
+            } else if status.as_ref().is_some_and(is_only_copy_and_damaged) && self.scene.history.lock().term == 0 {
+                info!("the operator empties {}, which was damaged before the group had ever been led", node.plan.host);
+                node.wipe();
             }
         }
         self.look_at_bad_disk(nodes, statuses);
@@ -201,4 +204,8 @@ impl Operator {
         });
         self.commands.insert(host.to_owned(), Command { change, task, last_error });
     }
+}
+
+fn is_only_copy_and_damaged(status: &NodeStatus) -> bool {
+    status.cause.as_ref().is_some_and(|cause| cause.contains("no other has a copy"))
 }

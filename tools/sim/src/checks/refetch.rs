@@ -29,7 +29,9 @@ pub fn check(scene: &Scene, nodes: &[Node], has_lost_data: bool) -> Verdict {
 pub fn check_cause(scene: &Scene, node: &Node, status: &NodeStatus) -> Verdict {
     let (host, cause) = (&node.plan.host, status.cause.as_deref().unwrap_or_default());
     let is_wrong = cause.contains("inconsistent data") || cause.contains("is damaged");
-    ensure!(node.may_be_damaged || !is_wrong, "{host} has sound files, yet says: {cause}");
+    let is_of_another = scene.has_damaged_voter.get().is_some()
+        && ["its WAL is damaged", "its store is damaged", ":1 is damaged"].iter().any(|words| cause.contains(words));
+    ensure!(node.may_be_damaged || !is_wrong || is_of_another, "{host} has sound files, yet says: {cause}");
     let has_forked = !scene.history.lock().abandoned.is_empty();
     ensure!(has_forked || !is_forked(status), "no commit has been lost, yet {host} says: {cause}");
     Ok(())

@@ -36,6 +36,7 @@ impl Group {
             ],
         };
         group.until_whole().await;
+        eventually("each knows its lag", || group.replicas.iter().all(|it| it.status().lag_seconds.is_some())).await;
         group
     }
 
