@@ -107,6 +107,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 
 ## Losing the primary
 
+- [101](101-raft-over-the-wal.md) Raft over the WAL, in place of the protocol of the entries below 100
 - [65](65-two-copies.md) Two copies of each commit
 - [66](66-epochs.md) Epochs are ranges of positions
 - [67](67-promotion.md) One procedure for a start, a return and a promotion

@@ -64,9 +64,8 @@ impl FromStr for Lsn {
     }
 }
 
-/// One primary's term, from a start or a promotion until the next. Epoch `n` begins at position `n/0`,
-/// beyond all that any earlier primary may have sent out. So a position names one record for ever, and
-/// of two copies of the log, the one that goes further is the newer.
+/// Behind PostgreSQL, the positions that a decoder gives out from one start until the next. Epoch `n` begins at
+/// position `n/0`, beyond all that an earlier one may have sent out. So a position names one record for ever.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Epoch(pub u32);
 

@@ -10,10 +10,6 @@ use syn::{ItemMod, ItemUse, UseTree};
 
 use crate::crates_in;
 
-/// Code that is about to be replaced. Nothing may be added here.
-const BEING_REPLACED: [&str; 4] =
-    ["member:", "copies and node", "login and source::wire", "pgoutput and translate::schema"];
-
 /// From the crate's root, as in `["spool", "index"]`.
 type ModulePath = Vec<String>;
 
@@ -113,7 +109,6 @@ fn no_two_files_import_each_other() {
         files.add_directory(&dir.join("src"), &[]);
         found.extend(files.mutual_imports().into_iter().map(|pair| format!("{}: {pair}", dir.display())));
     }
-    found.retain(|pair| !BEING_REPLACED.iter().any(|known| pair.contains(known)));
     assert!(found.is_empty(), "move what both need to a third file: {found:#?}");
 }
 

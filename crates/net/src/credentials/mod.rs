@@ -4,7 +4,7 @@
 //! ca.crt       the cluster's own authority; SQL clients need it too
 //! ca.key       needed only to certify again, so it may be kept off the nodes
 //! node.crt     names the nodes' hosts, for SQL clients
-//! node.key     whoever holds it is a node, and can read all the data and promote a replica
+//! node.key     whoever holds it is a node, and can read all the data and change the voters
 //! users.toml   who may log in to SQL
 //! ```
 
