@@ -230,7 +230,9 @@ impl fmt::Display for Holdup {
             Holdup::Staging(xid) => write!(f, "transaction {xid} has committed, and its rows are still being applied"),
             Holdup::OpenStaging(xid) => write!(f, "open transaction {xid} arrives faster than it is staged"),
             Holdup::Backlog => write!(f, "commits arrive faster than they are applied"),
-            Holdup::Quorum => write!(f, "commits are waiting for the other voters; see their status"),
+            Holdup::Quorum => {
+                write!(f, "commits are waiting for a majority of the voters' disks; see each voter's status")
+            }
         }
     }
 }

@@ -64,6 +64,8 @@ pub struct Node {
     /// The one link of `followers`.
     pub successor: PacedLink,
 
+    /// What the status last found `durable` to be, and since when.
+    pub durable_in_status: parking_lot::Mutex<(Lsn, tokio::time::Instant)>,
     pub halted: CancellationToken,
     /// The end of the term's first record, which no other term shares.
     started_at: Lsn,
@@ -105,6 +107,7 @@ impl Node {
             decoders: Pace::new(DECODER_LEAD_BYTES),
             successor: followers.link(),
             followers,
+            durable_in_status: parking_lot::Mutex::new((Lsn::ZERO, tokio::time::Instant::now())),
             halted: CancellationToken::new(),
             started_at: end,
             hidden_keys: AtomicU64::new(0),
@@ -139,6 +142,7 @@ impl Node {
             graph: &self.waits_for,
             rows: &self.overlay,
             tables: &self.table_locks,
+            durable_in_status: parking_lot::Mutex::new((Lsn::ZERO, tokio::time::Instant::now())),
             halted: &self.halted,
         }
     }

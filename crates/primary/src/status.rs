@@ -1,8 +1,14 @@
-//! What a primary adds to its voter's status: its transactions, and what slows the large ones.
+//! What a primary adds to its voter's status: its transactions, and what holds them up.
 
-use freshet_net::status::NodeStatus;
+use std::time::Duration;
+
+use freshet_net::status::{Holdup, NodeStatus};
+use tokio::time::Instant;
 
 use crate::Primary;
+
+/// A heartbeat is committed twenty times as often.
+const OVERDUE_AFTER: Duration = Duration::from_secs(1);
 
 impl Primary {
     pub fn status(&self) -> NodeStatus {
@@ -13,9 +19,13 @@ impl Primary {
             (node.followers.is_holding(end), "another voter's store"),
         ];
         let wait = waits.into_iter().find(|&(is_waiting, _)| is_waiting);
+        let holdup = self.are_commits_overdue().then_some(Holdup::Quorum);
         NodeStatus {
-            is_pacing: wait.is_some(),
-            cause: wait.map(|(_, what)| format!("large transactions are waiting for {what}")),
+            is_pacing: holdup.is_none() && wait.is_some(),
+            cause: holdup
+                .map(|it| it.to_string())
+                .or(wait.map(|(_, what)| format!("large transactions are waiting for {what}"))),
+            holdup,
             position: node.durable.get(),
             followers: node.decoders.links(),
             lock_waits: node.deadlock_detector().count_blocked(),
@@ -23,5 +33,14 @@ impl Primary {
             totals: node.wal.totals(),
             ..Default::default()
         }
+    }
+
+    /// Voters whose disks are full or slow still answer the leader, so it keeps its lease while nothing is committed.
+    fn are_commits_overdue(&self) -> bool {
+        let (durable, mut seen) = (self.node.durable.get(), self.node.durable_in_status.lock());
+        if seen.0 != durable || durable == self.node.wal.end() {
+            *seen = (durable, Instant::now());
+        }
+        seen.1.elapsed() > OVERDUE_AFTER
     }
 }

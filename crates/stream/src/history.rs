@@ -60,8 +60,9 @@ impl Stream {
             match ask_position(tip).await {
                 Err(Broken::Forked) if !was_forked => {
                     let advice = format!(
-                        "this node holds the log through {}, and the primary has gone on without some of that; start \
-                         the primary on its latest data directory, or empty this node's to give those commits up",
+                        "this node is on another history: it holds the log through {}, and the primary has gone on \
+                         without some of that; start the primary on its latest data directory, or empty this \
+                         node's to give those commits up",
                         tip.lsn
                     );
                     error!("stopping, and keeping all data: {advice}");

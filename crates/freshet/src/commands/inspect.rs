@@ -7,9 +7,11 @@ use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use freshet_consensus::Entry;
 use freshet_env::Env;
 use freshet_monitor::text::size;
 use freshet_types::partial::PartialRow;
+use freshet_types::settings::DatabaseSettings;
 use freshet_types::{
     Change, Fault, Frame, Located, Lsn, Op, Record, SourcePosition, Table, TableId, Value, change, row,
 };
@@ -49,11 +51,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let mut printer = Printer { out: BufWriter::new(io::stdout().lock()), rows: args.rows };
     for (path, read) in files {
         writeln!(printer.out, "{}", path.display())?;
-        let mut printed = Ok(());
+        let (is_wal, mut printed) = (is_named(path.canonicalize()?.parent(), "wal"), Ok(()));
         read(&env, &path, &mut |offset, frame| {
             if printed.is_ok() {
-                printed =
-                    printer.frame(offset, &frame).with_context(|| format!("{} at offset {offset}", path.display()));
+                printed = printer
+                    .stored(offset, &frame, is_wal)
+                    .with_context(|| format!("{} at offset {offset}", path.display()));
             }
         })?;
         printed?;
@@ -66,7 +69,7 @@ fn find(path: &Path, files: &mut Vec<(PathBuf, Reader)>) -> io::Result<()> {
     if fs::metadata(path)?.is_dir() {
         let mut entries = fs::read_dir(path)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
         entries.sort();
-        return entries.iter().filter(|entry| !entry.ends_with("store")).try_for_each(|entry| find(entry, files));
+        return entries.iter().filter(|entry| !is_named(Some(entry), "store")).try_for_each(|entry| find(entry, files));
     }
     match path.extension().and_then(|extension| extension.to_str()) {
         Some("log")
@@ -80,12 +83,34 @@ fn find(path: &Path, files: &mut Vec<(PathBuf, Reader)>) -> io::Result<()> {
     Ok(())
 }
 
+/// After a base backup, a voter's `wal` and `store` have a number too.
+fn is_named(directory: Option<&Path>, part: &str) -> bool {
+    directory.and_then(|it| it.file_name()?.to_str()).is_some_and(|name| name.split('-').next() == Some(part))
+}
+
 struct Printer<W> {
     out: W,
     rows: bool,
 }
 
 impl<W: Write> Printer<W> {
+    fn stored(&mut self, offset: u64, stored: &Frame, is_wal: bool) -> anyhow::Result<()> {
+        if !is_wal {
+            return self.frame(offset, stored);
+        }
+        let Entry { index, term, members, frame, .. } = Entry::decode(stored)?;
+        writeln!(self.out, "  entry {index} of term {term}")?;
+        for member in members.iter().flat_map(|members| &members.0) {
+            writeln!(
+                self.out,
+                "    from here on, {} {}",
+                member.address,
+                if member.is_learner { "learns" } else { "votes" }
+            )?;
+        }
+        self.frame(offset, &frame)
+    }
+
     fn frame(&mut self, offset: u64, frame: &Frame) -> anyhow::Result<()> {
         let bytes = size(frame.payload.len() as u64);
         writeln!(self.out, "  frame {}..{} at offset {offset}, {bytes}", frame.start, frame.end)?;
@@ -147,6 +172,7 @@ fn describe_change(Change { op, table, key, row }: Change) -> anyhow::Result<Str
             let columns: Vec<_> = columns.into_iter().map(|column| column.name).collect();
             format!("Define table {} as {name} ({})", id.0, columns.join(", "))
         }
+        _ if table == DatabaseSettings::TABLE => "The source's settings and collations".into(),
         _ if table == TableId::COPIES => {
             format!("{} copying table {}", if op == Op::Delete { "End" } else { "Begin" }, hex(key))
         }

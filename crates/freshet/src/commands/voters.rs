@@ -131,6 +131,9 @@ pub async fn run(Args { command }: Args) -> anyhow::Result<()> {
             admin::add(&env, &via, address).await.with_context(|| format!("cannot add {address}"))?;
         }
         Command::Remove(ChangeArgs { address, .. }) => {
+            if group.voters.iter().all(|voter| voter.address != *address) {
+                eprintln!("{address} is not a member. If you expected one, write its address as it is listed here.");
+            }
             admin::remove(&env, &via, address).await.with_context(|| format!("cannot remove {address}"))?;
         }
         Command::Lead(ChangeArgs { address, .. }) => {

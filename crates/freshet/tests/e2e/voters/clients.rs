@@ -13,7 +13,7 @@ use crate::harness::{FINDING_THE_LEADER, Node, connect, wait_for, write_url};
 const JDBC_PARAMETERS: &str = "targetServerType=primary&connectTimeout=2&socketTimeout=5&hostRecheckSeconds=0";
 const JDBC_DRIVER: &str = "/usr/share/java/postgresql.jar";
 const JAVA_CLIENT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/e2e/voters/Execute.java");
-const PYTHON_CLIENT: &str = "import sys, psycopg; psycopg.connect(sys.argv[1], autocommit=True).execute(sys.argv[2])";
+const PYTHON_CLIENT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/e2e/voters/execute.py");
 
 #[test]
 fn the_urls_are_those_of_the_guide() {
@@ -97,7 +97,7 @@ fn psql(hosts: &[&Node], statement: &str) -> Command {
 
 fn psycopg(hosts: &[&Node], statement: &str) -> Command {
     let mut python = python();
-    python.args(["-c", PYTHON_CLIENT, &write_url(hosts.iter().copied()), statement]);
+    python.args([PYTHON_CLIENT, &write_url(hosts.iter().copied()), statement]);
     python
 }
 

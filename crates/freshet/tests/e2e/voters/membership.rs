@@ -51,9 +51,15 @@ async fn a_lone_voter_grows_into_three_and_then_leaves() {
     orders.go_on().await;
     assert_mentions(&run(group.change("add", 2)).await, &["of 3 voters"]);
     run(group.change("add", 2)).await;
-    assert_eq!(members(group).await, addresses(group, &[0, 1, 2]));
+    // The others know the founder by the address that it listens on, and not by its link.
+    let founder = group.voters[0].peer_address.clone();
+    let mut expected = [addresses(group, &[1, 2]), vec![founder.clone()]].concat();
+    expected.sort();
+    assert_eq!(members(group).await, expected);
 
-    run(group.change("remove", 0)).await;
+    let mut remove = freshet();
+    remove.args(["voters", "remove", &founder, "--voters", &founder]);
+    run(remove).await;
     cluster.group.voters[0].wipe();
     orders.go_on().await;
     assert_eq!(members(&cluster.group).await, addresses(&cluster.group, &[1, 2]));
