@@ -1,13 +1,12 @@
 //! A link between two nodes that a test can cut.
 
-use std::sync::Mutex;
 use std::{fs, io};
 
 use rustix::process::Pid;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, spawn_blocking};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum State {
@@ -53,18 +52,10 @@ impl Link {
 async fn carry(mut follower: TcpStream, upstream: String, mut state: watch::Receiver<State>) -> io::Result<()> {
     let mut upstream = TcpStream::connect(upstream).await?;
     follower.set_nodelay(true).and(upstream.set_nodelay(true))?;
-    let (ports, known) = ((follower.peer_addr()?.port(), follower.local_addr()?.port()), Mutex::new(None));
-    let is_cut = |state: State, direction: State| match state {
-        State::CutFrom(pid) => {
-            let mut known = known.lock().unwrap();
-            let answer = known.filter(|&(asked, _)| asked == pid).unwrap_or_else(|| (pid, has_socket(pid, ports)));
-            known.insert(answer).1
-        }
-        _ => state == State::Cut || state == direction,
-    };
+    let ports = (follower.peer_addr()?.port(), follower.local_addr()?.port());
     let ((from_follower, to_follower), (from_upstream, to_upstream)) = (follower.split(), upstream.split());
-    let up = one_way(from_follower, to_upstream, state.clone(), |state| is_cut(state, State::CutUpwards));
-    let down = one_way(from_upstream, to_follower, state.clone(), |state| is_cut(state, State::CutDownwards));
+    let up = one_way(from_follower, to_upstream, state.clone(), State::CutUpwards, ports);
+    let down = one_way(from_upstream, to_follower, state.clone(), State::CutDownwards, ports);
     tokio::select! {
         ended = async { tokio::try_join!(up, down) } => ended.map(drop),
         _ = state.wait_for(|&state| state == State::Reset) => Ok(()),
@@ -87,12 +78,24 @@ async fn one_way(
     mut from: impl AsyncRead + Unpin,
     mut to: impl AsyncWrite + Unpin,
     mut state: watch::Receiver<State>,
-    is_cut: impl Fn(State) -> bool,
+    direction: State,
+    ports: (u16, u16),
 ) -> io::Result<()> {
-    let mut buffer = [0; 4096];
+    let (mut buffer, mut passes_in) = ([0; 4096], State::Open);
     loop {
         let length = from.read(&mut buffer).await?;
-        state.wait_for(|&state| !is_cut(state)).await.map_err(io::Error::other)?;
+        while *state.borrow() != passes_in {
+            let now = *state.borrow_and_update();
+            let is_cut = match now {
+                // The kernel takes a while to list a busy machine's sockets, and no other link must wait for that.
+                State::CutFrom(pid) => spawn_blocking(move || has_socket(pid, ports)).await?,
+                _ => now == State::Cut || now == direction,
+            };
+            match is_cut {
+                true => state.changed().await.map_err(io::Error::other)?,
+                false => passes_in = now,
+            }
+        }
         match length {
             0 => return to.shutdown().await,
             _ => to.write_all(&buffer[..length]).await?,
