@@ -64,7 +64,7 @@ fn translate(input: &[u8]) {
     let catalog = Catalog { tables, ..Catalog::default() };
     let mut translator = Translator::new(Sequencer::new(Lsn::FIRST, Lsn::FIRST, SourcePosition::default(), catalog));
     translator.tables.readings.latest =
-        Moment { flushed: Lsn::MAX, snapshot: SourceSnapshot { next: 1 << 30, running: Vec::new() } };
+        Moment { number: 1, flushed: Lsn::MAX, snapshot: SourceSnapshot { next: 1 << 30, running: Vec::new() } };
 
     let _ = data_row(input);
     let (mut input, mut parser) = (Cursor(input), Parser::default());
@@ -76,6 +76,7 @@ fn translate(input: &[u8]) {
                 Ok(None) => break,
                 Ok(Some(Question::Statuses(subxids))) => translator.learn_statuses(statuses(subxids)),
                 Ok(Some(Question::Outcome { xid, subxids })) => translator.learn_outcome(xid, statuses(subxids)),
+                Ok(Some(Question::Table(_))) => {}
                 Ok(Some(Question::Catalog)) | Err(_) => break 'messages,
             }
         }

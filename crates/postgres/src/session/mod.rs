@@ -33,6 +33,7 @@ use crate::translate::{Catalog, Sequencer, Translator, failover};
 use crate::{Interruption, Result, Source};
 use sender_failures::SenderFailures;
 use streaming::Streaming;
+use table_copies::TableCopies;
 
 /// Nearly a minute's worth.
 const PROBES_QUEUED_MAX: usize = 1024;
@@ -165,7 +166,8 @@ impl Session {
         let mut translator = Translator::new(log);
         translator.resume_at(confirmed);
         let (changes, changed_settings) = mpsc::channel(1);
-        let streaming = Streaming { session: self, translator, outlet, mailbox: &mailbox };
+        let copies = TableCopies::new(&self.env, &self.source, &mailbox);
+        let streaming = Streaming { session: self, copies, translator, outlet, mailbox: &mailbox };
         tokio::select! {
             Err(ended) = walsender::run(&self.env, connection, confirmed, gatherer, self.durable.clone()) => {
                 Err(failures.note(ended))

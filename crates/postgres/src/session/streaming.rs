@@ -7,8 +7,8 @@ use bytes::Bytes;
 use freshet_types::settings::DatabaseSettings;
 use tokio::sync::mpsc;
 
-use super::table_copies::TableCopies;
 use super::{Outlet, Session};
+use super::table_copies::TableCopies;
 use crate::Result;
 use crate::source::poller::Mailbox;
 use crate::source::prober::Probe;
@@ -18,6 +18,7 @@ use crate::translate::{Question, Translator};
 
 pub(super) struct Streaming<'a> {
     pub session: &'a Session,
+    pub copies: TableCopies<'a>,
     pub translator: Translator,
     pub outlet: Outlet,
     pub mailbox: &'a Mailbox,
@@ -31,15 +32,14 @@ impl Streaming<'_> {
         mut changed_settings: mpsc::Receiver<DatabaseSettings>,
     ) -> Result<Infallible> {
         let (mut parser, mut awaited) = (Parser::default(), None::<Probe>);
-        let mut copies = TableCopies::new(&self.session.env, &self.session.source);
         loop {
             let (mut batch, mut copied, mut settings) = (Vec::new(), None, None);
             let input = async {
                 tokio::select! {
                     Some(messages) = arrived.recv() => batch = messages,
                     () = self.mailbox.filled.notified() => {}
-                    next = copies.next() => copied = next,
                     Some(changed) = changed_settings.recv() => settings = Some(changed),
+                    next = self.copies.next() => copied = next,
                     probe = probed.recv(), if awaited.is_none() => awaited = probe,
                 }
             };
@@ -54,7 +54,7 @@ impl Streaming<'_> {
                 self.mailbox.wanted.notify_one();
             }
 
-            let Streaming { session, translator, outlet, .. } = &mut self;
+            let Streaming { session, translator, outlet, copies, .. } = &mut self;
             if let Some(copied) = copied {
                 copies.take(copied, translator, &mut outlet.sql).await?;
             }
@@ -87,7 +87,7 @@ impl Streaming<'_> {
 
     /// One round trip also settles the subtransactions of the messages that are still `to_come`.
     async fn answer(&mut self, question: Question, to_come: &[Message<'_>]) -> Result<()> {
-        let Streaming { translator, outlet, mailbox, .. } = self;
+        let Streaming { translator, outlet, .. } = self;
         match question {
             Question::Statuses(mut subxids) => {
                 subxids.extend(
@@ -99,13 +99,26 @@ impl Streaming<'_> {
             Question::Outcome { xid, subxids } => {
                 translator.learn_outcome(xid, xact_status::after_commit(&mut outlet.sql, xid, &subxids).await?);
             }
-            Question::Catalog => {
-                mailbox.wanted.notify_one();
-                outlet.send_unless_empty(&mut translator.log).await?;
-                outlet.meanwhile(&mut translator.log, mailbox.filled.notified()).await?;
-                translator.learn_catalog(&mut mailbox.readings.lock());
+            Question::Catalog => self.await_reading().await?,
+            Question::Table(oid) => {
+                let (is_known, fresh) =
+                    (translator.log.catalog().tables.contains_key(&oid), self.mailbox.first_to_come());
+                while !is_known && self.translator.tables.readings.latest.number < fresh {
+                    self.await_reading().await?;
+                }
+                self.translator.tables.advance_to_table(&mut self.translator.log, oid);
+                self.copies.start_if_new(oid, &mut self.translator).await;
             }
         }
+        Ok(())
+    }
+
+    async fn await_reading(&mut self) -> Result<()> {
+        let Streaming { translator, outlet, mailbox, .. } = self;
+        mailbox.wanted.notify_one();
+        outlet.send_unless_empty(&mut translator.log).await?;
+        outlet.meanwhile(&mut translator.log, mailbox.filled.notified()).await?;
+        translator.learn_catalog(&mut mailbox.readings.lock());
         Ok(())
     }
 }

@@ -16,8 +16,9 @@ use freshet_types::{Lsn, TableId};
 use tokio::time::{Instant, sleep_until};
 
 use crate::source::copy::{Copied, Copier, Failure, Target, export_snapshot};
+use crate::source::poller::Mailbox;
 use crate::source::writers::Writers;
-use crate::source::{Connection, catalog, wal};
+use crate::source::{Connection, wal};
 use crate::translate::Translator;
 use crate::translate::pgoutput::Oid;
 use crate::{Result, Source};
@@ -37,6 +38,7 @@ const RETRY_PAUSE_MIN: Duration = Duration::from_millis(200);
 pub(super) struct TableCopies<'a> {
     env: &'a Env,
     source: &'a Source,
+    mailbox: &'a Mailbox,
     waiting: BTreeMap<Oid, Waiting>,
     running: BTreeMap<Oid, Running>,
     not_before: BTreeMap<Oid, Instant>,
@@ -69,9 +71,9 @@ enum Stage {
 }
 
 impl<'a> TableCopies<'a> {
-    pub fn new(env: &'a Env, source: &'a Source) -> TableCopies<'a> {
+    pub fn new(env: &'a Env, source: &'a Source, mailbox: &'a Mailbox) -> TableCopies<'a> {
         let (waiting, running, not_before) = Default::default();
-        TableCopies { env, source, waiting, running, not_before, spare: None, next_look: Instant::now() }
+        TableCopies { env, source, mailbox, waiting, running, not_before, spare: None, next_look: Instant::now() }
     }
 
     /// The next thing that a copy has read, or `None` when it is time to [`TableCopies::tend`] them.
@@ -108,13 +110,15 @@ impl<'a> TableCopies<'a> {
             Ok(Copied::Measured(_) | Copied::Piece(_)) => {}
             Ok(Copied::Rows(run)) => tables.add_copied(log, oid, run),
             Ok(Copied::Done) => {
-                let stage = std::mem::replace(&mut running.stage, Stage::Read(wal::inserted(sql).await?));
                 wal::push(sql, 0).await?;
+                let stage = std::mem::replace(&mut running.stage, Stage::Read(wal::inserted(sql).await?));
                 if let Stage::Reading { snapshot_holder, .. } = stage {
                     self.release(snapshot_holder).await;
                 }
             }
             Ok(Copied::Failed(_, Failure::Altered(why))) => {
+                // The stream may have yet to come to the change.
+                self.not_before.insert(oid, Instant::now() + RETRY_PAUSE_MIN);
                 tables.recopy(log, oid, format!("it changed during the last copy: {why}"));
             }
             Ok(Copied::Failed(_, Failure::Unfit(obstacle))) => {
@@ -148,7 +152,8 @@ impl<'a> TableCopies<'a> {
 
     async fn look(&mut self, translator: &mut Translator, sql: &mut Connection) -> Result<()> {
         let now = Instant::now();
-        let awaited = translator.tables.awaiting_copy(&translator.log);
+        let Translator { log, tables, .. } = &*translator;
+        let awaited = log.catalog().tables.values().filter(|table| tables.awaits_copy(log, table));
         let awaited: BTreeMap<Oid, _> = awaited.map(|table| (table.schema.oid, (table.id, table.version))).collect();
         self.waiting.retain(|oid, waiting| awaited.get(oid) == Some(&waiting.since));
         self.not_before.retain(|_, due| *due > now);
@@ -158,12 +163,10 @@ impl<'a> TableCopies<'a> {
         let mut has_started = false;
         for (oid, writers) in Writers::of(sql, awaited.keys().copied()).await? {
             let (is_large, waiting) = (writers.pages > LARGE_PAGES, self.waiting.get(&oid));
-            let is_ready = waiting.map_or(&writers, |waiting| &waiting.writers).have_ended(&writers);
+            let is_ready = translator.tables.is_published_from_birth(oid)
+                || waiting.map_or(&writers, |waiting| &waiting.writers).have_ended(&writers);
             self.waiting.entry(oid).or_insert(Waiting { since: awaited[&oid], writers, began: now });
-            let large = self.running.values().filter(|running| running.is_large).count();
-            let reading = self.running.values().filter(|it| matches!(it.stage, Stage::Reading { .. })).count();
-            let has_room = reading < COPIES_MAX && !(is_large && large >= LARGE_COPIES_MAX);
-            if is_ready && has_room && !self.not_before.contains_key(&oid) {
+            if is_ready && self.has_room(is_large) && !self.not_before.contains_key(&oid) {
                 has_started |= self.start(oid, is_large, translator).await;
             }
         }
@@ -174,6 +177,20 @@ impl<'a> TableCopies<'a> {
         Ok(())
     }
 
+    /// Starts the copy of a new partition at once, if it is one.
+    pub async fn start_if_new(&mut self, oid: Oid, translator: &mut Translator) {
+        let Translator { log, tables, .. } = &*translator;
+        let is_awaited = log.catalog().tables.get(&oid).is_some_and(|table| tables.awaits_copy(log, table));
+        if is_awaited && tables.is_published_from_birth(oid) && self.has_room(false) {
+            self.start(oid, false, translator).await;
+        }
+    }
+
+    fn has_room(&self, is_large: bool) -> bool {
+        let reading = || self.running.values().filter(|running| matches!(running.stage, Stage::Reading { .. }));
+        reading().count() < COPIES_MAX && !(is_large && reading().filter(|it| it.is_large).count() >= LARGE_COPIES_MAX)
+    }
+
     /// Whatever goes wrong here is the table's trouble, and not the stream's.
     async fn start(&mut self, oid: Oid, is_large: bool, translator: &mut Translator) -> bool {
         let attempt = async {
@@ -181,11 +198,9 @@ impl<'a> TableCopies<'a> {
                 Some(spare) => spare,
                 None => Connection::for_sql(&self.source.server).await?,
             };
-            let (snapshot, name) = export_snapshot(&mut holder).await?;
-            let schema = catalog::schema(&mut holder, self.source, oid).await?;
-            Ok::<_, crate::Interruption>((holder, snapshot, name, schema))
+            export_snapshot(&mut holder).await.map(|exported| (holder, exported))
         };
-        let (snapshot_holder, snapshot, name, schema) = match attempt.await {
+        let (snapshot_holder, (snapshot, name)) = match attempt.await {
             Ok(taken) => taken,
             Err(why) => {
                 self.not_before.insert(oid, Instant::now() + PAUSE_MAX);
@@ -193,11 +208,11 @@ impl<'a> TableCopies<'a> {
                 return false;
             }
         };
-        let Some((id, schema)) = schema.and_then(|schema| Some((translator.begin_copy(&schema, snapshot)?, schema)))
-        else {
+        let Some(id) = translator.begin_copy(oid, snapshot, self.mailbox.first_to_come()) else {
             self.release(snapshot_holder).await;
             return false;
         };
+        let schema = translator.log.catalog().tables[&oid].schema.clone();
         let copier = Copier::start(self.env, self.source, &name, vec![Target::new(id, schema)], READERS);
         let stage = Stage::Reading { copier, snapshot_holder };
         self.waiting.remove(&oid);

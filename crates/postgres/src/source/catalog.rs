@@ -15,15 +15,6 @@ pub(super) const SNAPSHOT: &str = "json_build_object('next', pg_snapshot_xmax(pg
 
 /// The chosen tables, whether or not they can be followed.
 pub(crate) async fn schemas(sql: &mut Connection, source: &Source) -> Result<Vec<TableSchema>> {
-    schemas_where(sql, source, "true").await
-}
-
-/// `None` unless the table is among the chosen.
-pub(crate) async fn schema(sql: &mut Connection, source: &Source, oid: Oid) -> Result<Option<TableSchema>> {
-    Ok(schemas_where(sql, source, &format!("chosen.oid = {oid}")).await?.pop())
-}
-
-async fn schemas_where(sql: &mut Connection, source: &Source, is_asked: &str) -> Result<Vec<TableSchema>> {
     let is_chosen = match &source.selection {
         Selection::All => "true".to_owned(),
         Selection::Tables(names) => is_among(names),
@@ -34,7 +25,6 @@ async fn schemas_where(sql: &mut Connection, source: &Source, is_asked: &str) ->
         .replace("$EXPRESSION", &without_comments(include_str!("expression.sql")))
         .replace("$TYPES", &without_comments(include_str!("types.sql")))
         .replace("$BUILT_IN", &array(types().flat_map(|ty| [type_oid(ty), array_oid(ty)])))
-        .replace("$IS_ASKED", is_asked)
         .replace("$IS_OURS", &source.owns_publication().to_string())
         .replace("$ALLOWS_ROW_SECURITY", &source.ignores_row_security.to_string())
         .replace("$LISTED_SCHEMAS", listed_schemas(sql).await?)

@@ -36,6 +36,13 @@ pub(crate) struct Mailbox {
     pub wanted: Notify,
 }
 
+impl Mailbox {
+    /// The number of a reading that has not begun yet, nor has any later one.
+    pub fn first_to_come(&self) -> u64 {
+        self.readings.lock().latest.number + 2
+    }
+}
+
 pub(crate) struct CatalogPoller<'a> {
     source: &'a Source,
     sql: Connection,
@@ -75,7 +82,7 @@ impl<'a> CatalogPoller<'a> {
             let (flushed, (fingerprint, snapshot)): (String, (String, _)) = self.sql.ask_each(&statements).await?;
             let (flushed, pause) = (flushed.parse()?, (began.elapsed() * PAUSE_FACTOR).clamp(PAUSE_MIN, PAUSE_MAX));
             if fingerprint == self.fingerprint {
-                self.deliver(Moment { flushed, snapshot }, None);
+                self.deliver(flushed, snapshot, None);
             } else {
                 self.read_schemas(flushed).await?;
             }
@@ -104,11 +111,12 @@ impl<'a> CatalogPoller<'a> {
             wal::push(sql, 0).await?;
             change = Some(SchemaChange { since: self.moment.clone(), until, schemas: changed });
         }
-        self.deliver(Moment { flushed, snapshot }, change);
+        self.deliver(flushed, snapshot, change);
         Ok(())
     }
 
-    fn deliver(&mut self, moment: Moment, change: Option<SchemaChange>) {
+    fn deliver(&mut self, flushed: Lsn, snapshot: SourceSnapshot, change: Option<SchemaChange>) {
+        let moment = Moment { number: self.moment.number + 1, flushed, snapshot };
         let mut readings = self.mailbox.readings.lock();
         change.into_iter().for_each(|change| readings.push(change));
         readings.latest.clone_from(&moment);

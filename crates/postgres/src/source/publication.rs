@@ -1,8 +1,9 @@
 //! The publication that the decoder makes, unless it is given one.
 //!
-//! It lists each table that has rows, partitions included, and never a parent. So a partition's changes are sent
-//! whether or not it is attached, and no table is published before we have seen that it has a replica identity:
-//! PostgreSQL refuses to update a published table without one.
+//! It lists each table that has rows, partitions included, so a partition's changes are sent whether or not it is
+//! attached. No table is published before we have seen that it has a replica identity: PostgreSQL refuses to update
+//! a published table without one. A partitioned table is listed too if it has a primary key, since that vouches
+//! for the partitions to come, and those are then published from their first row.
 //!
 //! Invariant: we hold a lock on one table at a time, and wait for it only briefly. So we are never part of a
 //! deadlock, and nobody queues behind us for long.
@@ -29,6 +30,8 @@ const PAUSE_MIN: Duration = Duration::from_millis(20);
 const PAUSE_MAX: Duration = Duration::from_secs(2);
 /// The SQLSTATEs of a table that is locked, has just gone, or has just lost its replica identity.
 const PASSING: [&str; 4] = ["55P03", "42P01", "42704", "22012"];
+const HAS_IDENTITY: &str = "(relreplident = 'f' OR EXISTS (
+    SELECT FROM pg_index WHERE indrelid = oid AND (indisreplident OR indisprimary AND (relreplident = 'd' OR relkind = 'p'))))";
 
 /// Zero if there is no such publication.
 pub(crate) async fn oid(sql: &mut Connection, source: &Source) -> Result<Oid> {
@@ -97,14 +100,22 @@ async fn alterations(
         format!("SELECT 1 / count(*) FROM pg_class WHERE oid = {oid} AND {is_same}")
     };
     let withdrawals = (listed.iter())
-        .filter(|(oid, _)| !tables.get(oid).is_some_and(TableSchema::is_publishable))
+        .filter(|(oid, _)| !tables.get(oid).is_some_and(|table| is_wanted(table, tables)))
         .map(|(&oid, name)| format!("{alter} DROP TABLE ONLY {name}; {}", provided(oid, name, "true")));
-    let additions = tables.values().filter(|table| table.is_publishable() && !listed.contains_key(&table.oid));
+    let additions = tables.values().filter(|table| table.is_owned && !listed.contains_key(&table.oid));
+    let additions = additions.filter(|table| is_wanted(table, tables));
     let additions = additions.map(|table| {
-        let (name, has_identity) = (sql_name(table), "(relreplident = 'f' OR pg_get_replica_identity_index(oid) > 0)");
-        format!("{alter} ADD TABLE ONLY {name}; {}", provided(table.oid, &name, has_identity))
+        let name = sql_name(table);
+        format!("{alter} ADD TABLE ONLY {name}; {}", provided(table.oid, &name, HAS_IDENTITY))
     });
     Ok(withdrawals.chain(additions).collect())
+}
+
+fn is_wanted(table: &TableSchema, tables: &BTreeMap<Oid, TableSchema>) -> bool {
+    let is_wanted = |(child, _): &(Oid, _)| tables.get(child).is_some_and(|child| is_wanted(child, tables));
+    table.obstacle.is_none()
+        && (table.file.is_some()
+            || !table.key.is_empty() && table.children.iter().all(is_wanted))
 }
 
 /// Returns whether it was done.

@@ -73,6 +73,7 @@ SELECT coalesce(json_agg(described ORDER BY oid), '[]') FROM (
         coalesce(children, '[]') AS children,
         coalesce(ways, '{}') AS memberships,
         coalesce(is_listed, false) AS is_listed,
+        pg_has_role(relowner, 'USAGE') AS is_owned,
         ($OBSTACLE) AS obstacle
     FROM chosen JOIN candidate USING (oid) LEFT JOIN memberships USING (oid) LEFT JOIN children USING (oid)
     CROSS JOIN LATERAL (
@@ -120,8 +121,8 @@ SELECT coalesce(json_agg(described ORDER BY oid), '[]') FROM (
         FROM pg_index, LATERAL (SELECT (indkey::int2[])[0:indnkeyatts - 1] AS key) AS key_columns
         WHERE indrelid = candidate.oid AND indisunique AND indimmediate AND indisvalid AND indpred IS NULL
             AND key <@ numbers AND key <@ not_null
-            AND CASE relreplident WHEN 'd' THEN indisprimary WHEN 'i' THEN indisreplident ELSE relreplident = 'f' END
+            AND CASE WHEN relreplident = 'd' OR relkind = 'p' THEN indisprimary
+                     WHEN relreplident = 'i' THEN indisreplident ELSE relreplident = 'f' END
         ORDER BY indisprimary DESC, indexrelid LIMIT 1
     ) AS identity ON true
-    WHERE $IS_ASKED
 ) AS described

@@ -9,7 +9,7 @@ inner_type (outer_type, inner_type) AS NOT MATERIALIZED (
         WHERE attnum > 0 AND NOT attisdropped
 ), type_within (type, part) AS (
     SELECT DISTINCT atttypid, atttypid FROM chosen JOIN pg_attribute ON attrelid = oid
-    WHERE attnum > 0 AND NOT attisdropped AND atttypid <> ALL ($BUILT_IN::oid[]) AND $IS_ASKED
+    WHERE attnum > 0 AND NOT attisdropped AND atttypid <> ALL ($BUILT_IN::oid[])
     UNION
     SELECT type, inner_type FROM type_within, LATERAL (SELECT * FROM inner_type WHERE outer_type = part OFFSET 0) AS _
     WHERE inner_type <> ALL ($BUILT_IN::oid[])

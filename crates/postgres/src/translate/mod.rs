@@ -34,7 +34,6 @@ use pgoutput::{Description, Edit, Message, Oid, SourceXid};
 pub use readings::{CopySnapshot, Moment, Readings, SchemaChange, SourceSnapshot};
 use relation::Relation;
 use rustc_hash::FxHashMap;
-use schema::TableSchema;
 pub use sequencer::{Batch, Committed, Sequencer};
 pub use tables::Tables;
 pub(crate) use tables::report;
@@ -62,6 +61,9 @@ pub enum Question {
     Outcome { xid: SourceXid, subxids: Vec<SourceXid> },
     /// What does the catalog say now? For [`Translator::learn_catalog`].
     Catalog,
+    /// A job is about to write a table that may be a new partition. Can its copy begin first? Then the job's rows
+    /// need not be read again.
+    Table(Oid),
 }
 
 pub struct Translator {
@@ -119,13 +121,12 @@ impl Translator {
         self.sent > self.tables.readings.latest.flushed
     }
 
-    /// Starts a copy of the table from a snapshot that was taken since the last message, and shows this schema.
-    /// `None` if the snapshot will not do: it must see every transaction of which we have let changes go by.
-    pub fn begin_copy(&mut self, schema: &TableSchema, snapshot: CopySnapshot) -> Option<TableId> {
+    /// Starts a copy of the table from a snapshot that was taken since the last message, and before the reading of
+    /// the catalog with this number. `None` if the snapshot misses a transaction of which changes have gone by.
+    pub fn begin_copy(&mut self, oid: Oid, snapshot: CopySnapshot, followed_by: u64) -> Option<TableId> {
         let mut open = self.streams.values().chain(self.current.iter().map(|(transaction, _)| transaction));
-        let is_missed = open.any(|it| it.written.contains(&schema.oid) && !snapshot.sees(it.id, it.commit_start));
-        let is_awaited = self.tables.awaiting_copy(&self.log).any(|awaited| awaited.schema == *schema);
-        (is_awaited && !is_missed).then(|| self.tables.begin_copy(&mut self.log, schema.oid, snapshot))
+        let is_missed = open.any(|it| it.written.contains(&oid) && !snapshot.sees(it.id, it.commit_start));
+        (!is_missed).then(|| self.tables.begin_copy(&mut self.log, oid, snapshot, followed_by))
     }
 
     /// Moves the source position as far as both the sender and the readings of the catalog have gone.
@@ -207,6 +208,12 @@ impl Translator {
             Edit::Truncate(oids) => oids,
         };
         if *is_streamed {
+            let may_be_new =
+                |oid: &Oid| !log.catalog().tables.contains_key(oid) || tables.is_published_from_birth(*oid);
+            let mut first_written = oids.iter().filter(|oid| !transaction.written.contains(oid));
+            if let Some(&oid) = first_written.find(|oid| may_be_new(oid) && transaction.asked_about.insert(**oid)) {
+                return Ok(Some(Question::Table(oid)));
+            }
             transaction.written.extend(oids);
         }
         if let Edit::Truncate(_) = edit {

@@ -15,7 +15,7 @@ const NEVER_TOASTED_BYTES: usize = 16;
 /// Why rows that were right for the table `before` may be wrong `after`, if they may.
 pub fn doubt(before: &TableSchema, after: &TableSchema) -> Option<String> {
     let is_rewritten = before.file != after.file;
-    let doubt = if !after.can_stream() || !before.memberships.iter().any(|it| after.memberships.contains(it)) {
+    let doubt = if !after.can_stream() || !before.stays_published_until(after) {
         "some of its changes may not have been published"
     } else if is_rewritten && !(before.is_listed && after.is_listed) {
         // SET UNLOGGED and SET LOGGED around a load leave the same trace as VACUUM FULL.

@@ -59,6 +59,8 @@ impl CopySnapshot {
 /// When a reading was taken. The default is before everything.
 #[derive(Clone, Debug, Default)]
 pub struct Moment {
+    /// Counts the readings of this session.
+    pub number: u64,
     /// The end of the source's WAL, just before the snapshot.
     pub flushed: Lsn,
     pub snapshot: SourceSnapshot,

@@ -38,6 +38,8 @@ pub struct TableSchema {
     pub memberships: Vec<String>,
     /// The publication names it, which keeps it from being made unlogged.
     pub is_listed: bool,
+    /// The user may add it to a publication.
+    pub is_owned: bool,
     pub obstacle: Option<Obstacle>,
 }
 
@@ -81,14 +83,13 @@ impl TableSchema {
         self.columns.binary_search_by_key(&number, |column| column.number).ok().map(|index| &self.columns[index])
     }
 
-    /// Whether the publication should include it.
-    pub fn is_publishable(&self) -> bool {
-        self.file.is_some() && self.obstacle.is_none()
+    pub fn stays_published_until(&self, later: &TableSchema) -> bool {
+        self.memberships.iter().any(|membership| later.memberships.contains(membership))
     }
 
     /// Whether the stream carries its changes, so that a copy of it would stay right.
     pub fn can_stream(&self) -> bool {
-        self.is_publishable() && !self.memberships.is_empty()
+        self.file.is_some() && self.obstacle.is_none() && !self.memberships.is_empty()
     }
 }
 

@@ -34,6 +34,8 @@ pub struct Tables {
     copies: FxHashMap<Oid, TableCopy>,
     /// The unfit tables that nobody has written since their last copy began, which would fail again.
     unwritten: FxHashSet<Oid>,
+    /// New partitions that were published through their parent from the start, so that no change has gone unsent.
+    published_from_birth: FxHashSet<Oid>,
     /// No transition ends before this place in the source's WAL.
     next_end: Lsn,
     has_news: bool,
@@ -42,12 +44,14 @@ pub struct Tables {
 struct TableCopy {
     xid: Xid,
     snapshot: CopySnapshot,
+    /// The number of a reading of the catalog that came after the snapshot.
+    followed_by: u64,
 }
 
 impl Default for Tables {
     fn default() -> Tables {
-        let (readings, copies, unwritten) = Default::default();
-        Tables { readings, copies, unwritten, next_end: Lsn::ZERO, has_news: true }
+        let (readings, copies, unwritten, published_from_birth) = Default::default();
+        Tables { readings, copies, unwritten, published_from_birth, next_end: Lsn::ZERO, has_news: true }
     }
 }
 
@@ -55,14 +59,42 @@ impl Tables {
     /// The stream is at `lsn` in the source's WAL, and is about to show something that only some readings cover.
     pub fn advance(&mut self, log: &mut Sequencer, lsn: Lsn, is_covered_by: impl Fn(&Moment) -> bool) {
         while self.readings.changes.front().is_some_and(|change| !is_covered_by(&change.since)) {
-            let SchemaChange { until, schemas, .. } = self.readings.changes.pop_front().expect("it was just seen");
-            self.next_end = self.next_end.min(until);
-            schemas.into_iter().for_each(|(oid, schema)| self.begin_transition(log, oid, schema, until));
+            self.begin_change(log);
         }
         if lsn >= self.next_end {
             self.end_transitions(log, lsn);
         }
         log.commit_catalog();
+    }
+
+    /// The stream has a row of this table, so it has come to the change that made the table, if one is queued.
+    pub fn advance_to_table(&mut self, log: &mut Sequencer, oid: Oid) {
+        let first = self.readings.changes.iter().position(|change| change.schemas.contains_key(&oid));
+        if let Some(first) = first.filter(|_| !log.catalog().tables.contains_key(&oid)) {
+            (0..=first).for_each(|_| self.begin_change(log));
+            log.commit_catalog();
+        }
+    }
+
+    fn begin_change(&mut self, log: &mut Sequencer) {
+        let SchemaChange { since, until, schemas } = self.readings.changes.pop_front().expect("one is queued");
+        self.next_end = self.next_end.min(until);
+        let known = &log.catalog().tables;
+        for parent in schemas.values().flatten().filter(|schema| schema.file.is_none()) {
+            if known.get(&parent.oid).is_some_and(|known| known.schema.stays_published_until(parent)) {
+                let children = parent.children.iter().map(|&(child, _)| child);
+                self.published_from_birth.extend(children.filter(|child| !known.contains_key(child)));
+            }
+        }
+        for (oid, schema) in schemas {
+            // A copy takes the table for what it was at the last reading before it.
+            let is_misread = self.copies.get(&oid).is_some_and(|copy| since.number < copy.followed_by)
+                && schema.as_ref().is_some_and(|schema| schema.columns != log.catalog().tables[&oid].schema.columns);
+            self.begin_transition(log, oid, schema, until);
+            if is_misread {
+                self.recopy(log, oid, "it was altered just as the last copy began".into());
+            }
+        }
     }
 
     fn begin_transition(&mut self, log: &mut Sequencer, oid: Oid, schema: Option<TableSchema>, until: Lsn) {
@@ -155,6 +187,7 @@ impl Tables {
             return;
         }
         self.renew(log, oid);
+        self.published_from_birth.remove(&oid);
         self.has_news = true;
         let table = table_mut(log, oid);
         let is_news = std::mem::replace(&mut table.rows, rows) != table.rows;
@@ -174,20 +207,37 @@ impl Tables {
         id
     }
 
-    /// Those whose copy could begin now.
-    pub fn awaiting_copy<'a>(&'a self, log: &'a Sequencer) -> impl Iterator<Item = &'a Replicated> {
-        let is_due = |table: &&Replicated| {
-            let oid = &table.schema.oid;
-            table.rows != Rows::Current && !self.copies.contains_key(oid) && !self.unwritten.contains(oid)
+    /// Whether the table's copy could begin now.
+    pub fn awaits_copy(&self, log: &Sequencer, table: &Replicated) -> bool {
+        let oid = table.schema.oid;
+        let is_due = table.rows != Rows::Current && !self.copies.contains_key(&oid) && !self.unwritten.contains(&oid);
+        let has_free_name = || {
+            let name = Some(table.schema.name());
+            log.catalog().tables.values().all(|other| other.schema.oid == oid || other.held_name() != name)
         };
-        let settled = log.catalog().tables.values().filter(is_due).filter(|table| table.transition.is_none());
-        settled.filter(|table| table.schema.can_stream())
+        is_due
+            && table.schema.can_stream()
+            && (table.transition.is_none() || self.is_published_from_birth(oid) && has_free_name())
+    }
+
+    /// If so, its copy need not wait for any writer whose rows the stream has yet to bring.
+    pub fn is_published_from_birth(&self, oid: Oid) -> bool {
+        self.published_from_birth.contains(&oid)
     }
 
     /// Returns the id that the rows go to. It also names this copy, which lasts while the table has that id.
-    pub(super) fn begin_copy(&mut self, log: &mut Sequencer, oid: Oid, snapshot: CopySnapshot) -> TableId {
+    pub(super) fn begin_copy(
+        &mut self,
+        log: &mut Sequencer,
+        oid: Oid,
+        snapshot: CopySnapshot,
+        followed_by: u64,
+    ) -> TableId {
         let (id, xid) = (self.renew(log, oid), log.begin());
-        self.copies.insert(oid, TableCopy { xid, snapshot });
+        let Replicated { schema, transition, .. } = table_mut(log, oid);
+        transition.iter_mut().for_each(|transition| transition.from = Some(schema.clone()));
+        self.copies.insert(oid, TableCopy { xid, snapshot, followed_by });
+        self.published_from_birth.remove(&oid);
         self.unwritten.insert(oid);
         let changes = [log.catalog_changes().concat(), copy::begin(id, xid)].concat();
         log.commit_small(changes);

@@ -6,7 +6,7 @@ use freshet_types::change::positioned;
 use freshet_types::{Checksum, Record, SourcePosition, TableId, Value, Xid, row};
 
 use super::pgoutput::Parser;
-use super::schema::Attribute;
+use super::schema::{Attribute, TableSchema};
 use super::*;
 
 const TABLE: Oid = 7;
@@ -51,7 +51,7 @@ impl Story {
             Translator::new(Sequencer::new(Lsn::FIRST, Lsn::FIRST, SourcePosition::default(), catalog));
         // The catalog has been read after all that the stories tell.
         translator.tables.readings.latest =
-            Moment { flushed: Lsn::MAX, snapshot: SourceSnapshot { next: 1000, running: Vec::new() } };
+            Moment { number: 1, flushed: Lsn::MAX, snapshot: SourceSnapshot { next: 1000, running: Vec::new() } };
         Story { parser: Parser::default(), translator, aborted: Vec::new(), questions: 0 }
     }
 
@@ -65,7 +65,7 @@ impl Story {
             match question {
                 Question::Statuses(subxids) => self.translator.learn_statuses(statuses(subxids)),
                 Question::Outcome { xid, subxids } => self.translator.learn_outcome(xid, statuses(subxids)),
-                Question::Catalog => unreachable!("it has been read"),
+                Question::Catalog | Question::Table(_) => unreachable!("it has been read"),
             }
         }
     }

@@ -37,6 +37,8 @@ pub(super) struct Transaction {
     pub relations: FxHashMap<Oid, Relation>,
     /// The tables that it has changed so far. Unless it is streamed, only those that are being copied.
     pub written: FxHashSet<Oid>,
+    /// See [`Question::Table`](super::Question::Table).
+    pub asked_about: FxHashSet<Oid>,
 }
 
 struct SubtransactionRange {
@@ -63,8 +65,8 @@ pub(super) enum TableEvent {
 
 impl Transaction {
     pub fn new(id: SourceXid, commit_start: Option<Lsn>) -> Transaction {
-        let (pending, ranges, events, relations, written) = Default::default();
-        Transaction { id, commit_start, xid: None, pending, ranges, events, relations, written }
+        let (pending, ranges, events, relations, written, asked_about) = Default::default();
+        Transaction { id, commit_start, xid: None, pending, ranges, events, relations, written, asked_about }
     }
 
     /// The subtransaction that made the last change that may survive.
