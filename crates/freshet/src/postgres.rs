@@ -1,6 +1,7 @@
 //! The settings that go with a PostgreSQL `--source`, for every command that takes one.
 
 use anyhow::{Context, anyhow, bail};
+use bytesize::ByteSize;
 use freshet_postgres::{ColumnName, Obstacle, Selection, Source};
 use freshet_types::TableName;
 
@@ -29,6 +30,10 @@ pub struct PostgresArgs {
     #[arg(long)]
     ignore_row_security: bool,
 
+    /// Give the slot up, and copy afresh, rather than make the source keep more WAL than this [default: 250GB]
+    #[arg(long, value_name = "SIZE")]
+    max_source_wal: Option<ByteSize>,
+
     /// The name of the replication slot, and of the publication that Freshet makes
     #[arg(long, value_name = "NAME", default_value = "freshet", value_parser = slot_name)]
     slot: String,
@@ -55,6 +60,7 @@ impl PostgresArgs {
         Ok(Source {
             server,
             slot: self.slot.clone(),
+            wal_bytes_max: self.max_source_wal.unwrap_or(ByteSize::gb(250)).as_u64(),
             selection,
             excluded,
             excluded_columns,
@@ -89,6 +95,7 @@ impl PostgresArgs {
         settings.extend(self.ignore_row_security.then(|| ("ignore-row-security".into(), true.into())));
         let stand_ins: Vec<_> = self.collation_stand_in.iter().map(|(name, other)| format!("{name}={other}")).collect();
         settings.extend((!stand_ins.is_empty()).then(|| ("collation-stand-in".into(), stand_ins.into())));
+        settings.extend(self.max_source_wal.map(|size| ("max-source-wal".into(), size.as_u64().to_string().into())));
         settings.to_string()
     }
 }

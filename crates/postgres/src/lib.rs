@@ -34,6 +34,8 @@ pub struct Source {
     pub server: Server,
     /// Also the name of the publication that the decoder makes, if it makes one.
     pub slot: String,
+    /// The most WAL that the slot may hold.
+    pub wal_bytes_max: u64,
     pub selection: Selection,
     /// Left out of the selection, with their partitions. Named as in SQL.
     pub excluded: Vec<String>,

@@ -42,7 +42,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep};
 
 use crate::session::{self, Phase, SessionStatus};
-use crate::source::{choose_host, prober};
+use crate::source::{choose_host, prober, wal_limit};
 use crate::{Interruption, Source};
 
 /// While it waits for a person, the decoder tries again after a pause some times as long as the attempt.
@@ -216,6 +216,11 @@ impl Node {
                     if let Interruption::Recopy(_) = interruption {
                         condemned = Some(files.catalog.1.origin);
                     }
+                    let is_over_limit = self.status.slot.retained_bytes.load(Relaxed) > self.source.wal_bytes_max;
+                    // A session that waits for a person may have measured nothing.
+                    if is_over_limit || matches!(interruption, Interruption::Setup(_)) {
+                        self.limit_wal().await;
+                    }
                     let was_streaming = matches!(std::mem::take(&mut *self.status.phase.lock()), Phase::Streaming);
                     self.endure(interruption, if was_streaming { Duration::ZERO } else { began.elapsed() }).await;
                 }
@@ -272,6 +277,7 @@ impl Node {
                     let Err(_) =
                         prober::run(&self.shell.env, &source, mpsc::channel(1).0, &self.status.slot, None).await;
                 }
+                self.limit_wal().await;
                 sleep(SETUP_PAUSE_MIN).await;
             }
         };
@@ -279,6 +285,13 @@ impl Node {
             biased;
             () = self.shell.env.room.wait() => {}
             () = measure => {}
+        }
+    }
+
+    /// If the source cannot be reached, or the slot is still in use, this is tried again after the next attempt.
+    async fn limit_wal(&self) {
+        if let Some(database) = self.database_id() {
+            let _ = wal_limit::enforce(&self.source, database).await;
         }
     }
 

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use freshet_types::settings::DatabaseSettings;
 use tokio::sync::mpsc;
 
-use super::{Outlet, Session};
 use super::table_copies::TableCopies;
+use super::{Outlet, Session};
 use crate::Result;
 use crate::source::poller::Mailbox;
 use crate::source::prober::Probe;

@@ -17,6 +17,7 @@ pub(crate) mod publication;
 pub(crate) mod settings;
 pub(crate) mod slot;
 pub(crate) mod wal;
+pub(crate) mod wal_limit;
 pub(crate) mod walsender;
 mod wire;
 pub(crate) mod writers;

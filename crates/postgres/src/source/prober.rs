@@ -18,7 +18,7 @@ use tokio::time::Instant;
 use tracing::warn;
 
 use super::slot::SILENCE_BEFORE_TAKEOVER;
-use super::{Connection, wal};
+use super::{Connection, wal, wal_limit};
 use crate::{Result, Source};
 
 pub(crate) const PERIOD: Duration = Duration::from_millis(50);
@@ -88,10 +88,11 @@ pub(crate) async fn run(
         }
         (last_inserted, last_flushed) = (inserted, flushed);
         slot.retained_bytes.store(retained, Relaxed);
+        wal_limit::check(source, retained)?;
         if alarm.rings_at(retained) {
             warn!(
                 "our slot holds {} GB of WAL on the source, which keeps all since its oldest open transaction \
-                 began; see that its disk has room, or set max_slot_wal_keep_size",
+                 began; see that its disk has room, or lower --max-source-wal",
                 retained / 1_000_000_000
             );
         }

@@ -2,10 +2,13 @@
 
 mod copies;
 mod failover;
+mod harm;
 mod hosts;
 mod keys;
 mod load;
 mod locales;
+mod migrations;
+mod partitions;
 mod random;
 mod restores;
 mod rollbacks;
@@ -14,6 +17,7 @@ mod schemas;
 mod set_aside;
 mod setup;
 mod slot;
+mod table_copies;
 mod takeover;
 mod types;
 mod upheaval;
@@ -48,7 +52,11 @@ async fn source_with(schema: &str) -> Postgres {
 
 /// Not yet started. The source streams as early as it can.
 fn decoder_at(address: &str, flags: &[&str]) -> Node {
-    let url = format!("postgres://freshet@{address}/postgres?options=-clogical_decoding_work_mem%3D64kB");
+    decoder_as("freshet", address, flags)
+}
+
+fn decoder_as(user: &str, address: &str, flags: &[&str]) -> Node {
+    let url = format!("postgres://{user}@{address}/postgres?options=-clogical_decoding_work_mem%3D64kB");
     Node::new(Role::Decoder, &[&["--source", &url], flags].concat())
 }
 
@@ -58,8 +66,12 @@ impl Trio {
     }
 
     async fn start_with(schema: &str, decoder_flags: &[&str]) -> Trio {
+        Trio::start_as("freshet", schema, decoder_flags).await
+    }
+
+    async fn start_as(user: &str, schema: &str, decoder_flags: &[&str]) -> Trio {
         let postgres = source_with(schema).await;
-        let mut decoder = decoder_at(&postgres.address, decoder_flags);
+        let mut decoder = decoder_as(user, &postgres.address, decoder_flags);
         decoder.restart().await;
         Trio { replica: Node::replica(&[&decoder], &[]).await, decoder, postgres }
     }

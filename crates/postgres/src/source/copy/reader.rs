@@ -3,7 +3,8 @@
 //! Whoever waits for a table's lock makes all the application's statements queue behind it. So the reader takes
 //! a table in short queries, and ends each with `ROLLBACK TO SAVEPOINT`, which frees the lock and keeps the
 //! snapshot. The server runs the query and the rollback as one message, and the answer is small enough for the
-//! socket's buffers, so the lock is freed even if we are slow to read it.
+//! socket's buffers, so the lock is freed even if we are slow to read it. If it does not fit, and we are paused or
+//! cut off, the server hangs up after a second, and we connect again.
 //!
 //! Between two queries anything may happen to the table. A snapshot sees no rows in one that has been rewritten,
 //! and names are looked up as they are now. So each query checks the table's file, and the columns that it got.
@@ -58,8 +59,8 @@ struct Answer {
 impl<'a> Reader<'a> {
     pub async fn connect(work: &'a Work) -> Result<Reader<'a>> {
         let mut sql = connect_at(&work.source, &work.snapshot).await?;
-        let start = "SET enable_seqscan = off; SET max_parallel_workers_per_gather = 0; SAVEPOINT unlocked;
-                     SELECT current_setting('block_size')";
+        let start = "SET enable_seqscan = off; SET max_parallel_workers_per_gather = 0; SET tcp_user_timeout = '1s';
+                     SAVEPOINT unlocked; SELECT current_setting('block_size')";
         Ok(Reader { work, page_bytes: sql.ask(start).await?, sql, limit: (0, 0), scratch: Scratch::default() })
     }
 
@@ -78,7 +79,12 @@ impl<'a> Reader<'a> {
             let (after, timeout) = (escape_literal(&last), if limit > 1 { STATEMENT_TIMEOUT } else { "" });
             let query =
                 format!("{timeout}; {select} WHERE ctid > {after} AND ctid < '({},0)' LIMIT {limit}", pages.end);
-            let answer = match self.ask(target, &query).await? {
+            let mut answer = self.ask(target, &query).await;
+            if let Err(Interruption::Reconnect(_)) = answer {
+                *self = Reader::connect(self.work).await?;
+                answer = self.ask(target, &query).await;
+            }
+            let answer = match answer? {
                 Ok(answer) => answer,
                 Err(failure) => return Ok(Err(failure)),
             };

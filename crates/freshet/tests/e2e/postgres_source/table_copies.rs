@@ -1,0 +1,83 @@
+//! The copy of one table, beside the stream.
+
+use tokio_postgres::error::SqlState;
+
+use super::{ORDERS, Trio, many_orders};
+use crate::harness::{assert_mentions, sql, wait_for};
+
+const LINES: &str = "CREATE TABLE lines (id int PRIMARY KEY, n int);";
+
+/// `ALTER PUBLICATION` does not wait for the writer, whose first row is never sent.
+#[tokio::test]
+async fn a_copy_waits_for_those_who_wrote_the_table_before_it_was_published_and_so_do_queries() {
+    let trio = Trio::start(ORDERS).await;
+    let job_elsewhere = trio.begin(&many_orders(100)).await;
+    trio.decoder.pause();
+    trio.run(LINES).await;
+    let writer = trio.begin("INSERT INTO lines VALUES (1, 1)").await;
+    trio.decoder.resume();
+    trio.wait_on_source("EXISTS (SELECT FROM pg_publication_tables WHERE tablename = 'lines')").await;
+    trio.run("INSERT INTO lines VALUES (2, 2); INSERT INTO orders VALUES (1)").await;
+    trio.assert_same("orders").await;
+
+    let (report, dashboard) = (trio.replica.connect().await, trio.replica.connect().await);
+    sql(&report, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM orders").await;
+    let refusal = report.simple_query("SELECT * FROM lines").await.unwrap_err();
+    assert_eq!(refusal.code(), Some(&SqlState::T_R_SERIALIZATION_FAILURE));
+    let timed_out = dashboard.simple_query("SET statement_timeout = '100ms'; SELECT * FROM lines").await.unwrap_err();
+    assert_eq!(timed_out.code(), Some(&SqlState::QUERY_CANCELED), "it waits");
+
+    sql(&writer, "INSERT INTO lines VALUES (3, 3); COMMIT").await;
+    trio.assert_returns("lines").await;
+    sql(&job_elsewhere, "COMMIT").await;
+    trio.assert_same("orders").await;
+    assert_eq!(trio.copies().await, 1);
+}
+
+#[tokio::test]
+async fn a_copy_that_a_kill_interrupts_starts_over() {
+    let mut trio = Trio::start(&format!("{ORDERS} {LINES}")).await;
+    trio.run("INSERT INTO lines SELECT g, g FROM generate_series(1, 100000) g").await;
+    for round in 0..3 {
+        trio.run("ALTER TABLE lines ALTER n TYPE int USING n + 1").await;
+        trio.catch_up(&trio.replica).await;
+        trio.run(&format!("DELETE FROM lines WHERE id % 10 = {round}")).await;
+        trio.decoder.restart().await;
+        trio.run("UPDATE lines SET n = 0 WHERE id % 1000 = 7").await;
+        trio.assert_returns("lines").await;
+    }
+    assert_eq!(trio.copies().await, 0);
+}
+
+/// As on a managed service.
+#[tokio::test]
+async fn a_user_who_owns_only_some_tables_follows_those_and_the_others_once_it_may() {
+    let schema = format!(
+        "CREATE ROLE ann LOGIN REPLICATION; CREATE ROLE bob; GRANT CREATE ON DATABASE postgres TO ann;
+         {ORDERS} ALTER TABLE orders OWNER TO ann;
+         CREATE TABLE wages (id int PRIMARY KEY); ALTER TABLE wages OWNER TO ann, ENABLE ROW LEVEL SECURITY;
+         CREATE TABLE scratch (n int)"
+    );
+    let mut trio = Trio::start_as("ann", &schema, &["--exclude", "scratch"]).await;
+    trio.run(&format!(
+        "{LINES} ALTER TABLE lines OWNER TO bob; INSERT INTO lines VALUES (1); INSERT INTO orders VALUES (1)"
+    ))
+    .await;
+    trio.assert_same("orders").await;
+    let replica = trio.replica.connect().await;
+    let absence = replica.simple_query("SELECT * FROM scratch").await.unwrap_err();
+    assert_eq!(absence.code(), Some(&SqlState::UNDEFINED_TABLE));
+
+    for remedy in ["GRANT SELECT ON public.lines TO ann", "GRANT bob TO ann"] {
+        wait_for(remedy, async || trio.wait_until_set_aside("lines").await.contains(remedy).then_some(())).await;
+        trio.run(remedy).await;
+    }
+    trio.assert_returns("lines").await;
+
+    assert_mentions(&trio.wait_until_set_aside("wages").await, &["row security", "--ignore-row-security"]);
+    trio.decoder.flags.push("--ignore-row-security".into());
+    trio.decoder.restart().await;
+    trio.run("INSERT INTO wages VALUES (1)").await;
+    trio.assert_returns("wages").await;
+    assert_eq!(trio.copies().await, 0);
+}
