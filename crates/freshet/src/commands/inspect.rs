@@ -10,6 +10,7 @@ use anyhow::{Context, ensure};
 use freshet_env::Env;
 use freshet_monitor::text::size;
 use freshet_types::partial::PartialRow;
+use freshet_types::settings::DatabaseSettings;
 use freshet_types::{
     Change, Fault, Frame, Located, Lsn, Op, Record, SourcePosition, Table, TableId, Value, change, row,
 };
@@ -141,6 +142,7 @@ fn describe_change(Change { op, table, key, row }: Change) -> anyhow::Result<Str
             let at = SourcePosition::from_row(row).context("a source position does not decode")?.passed;
             format!("Source position {at} in the source's WAL")
         }
+        _ if table == DatabaseSettings::TABLE => "The source's settings".into(),
         Op::Insert | Op::Update if is_catalog => {
             let Table { id, name, columns, .. } = Table::from_catalog_row(row)?;
             let columns: Vec<_> = columns.into_iter().map(|column| column.name).collect();

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 
 use freshet_net::status::CopyProgress;
 use freshet_types::Lsn;
+use freshet_types::settings::DatabaseSettings;
 use tracing::info;
 
 use super::{Outlet, Phase, Session};
@@ -44,12 +45,11 @@ pub(super) async fn copy(
     let origin = Some(log.position());
     let catalog = log.catalog_mut();
     (catalog.origin, catalog.timeline, catalog.publication) = (origin, None, publication);
-    settings.inspect(|settings| log.commit_settings(settings));
     // Its readings are not needed yet, but a table that loses its key must leave the publication at once.
     let unread = Mailbox::default();
     let poller = CatalogPoller::start(source, &Catalog { publication, ..Catalog::default() }, &unread).await?;
     let copied = tokio::select! {
-        copied = copy_tables(session, slot, log, outlet) => copied,
+        copied = copy_tables(session, slot, log, outlet, settings) => copied,
         Err(interruption) = poller.run() => Err(interruption),
     };
     if let Err(Interruption::Setup(_)) = copied {
@@ -63,6 +63,7 @@ async fn copy_tables(
     slot: &mut Slot<'_>,
     log: &mut Sequencer,
     outlet: &mut Outlet,
+    settings: Option<DatabaseSettings>,
 ) -> Result<()> {
     *status.phase.lock() = Phase::AwaitingSnapshot;
     let (start, snapshot) = outlet.meanwhile(log, slot.create()).await??;
@@ -105,6 +106,7 @@ async fn copy_tables(
     (catalog.tables, catalog.timeline) = (tables, Some(slot.timeline));
     let swap = log.catalog_changes();
     log.add_changes(xid, &swap);
+    log.add_changes(xid, settings.map(|settings| settings.to_changes()).as_slice());
     log.commit(xid);
     log.restart_at(start);
     info!("the copy is whole");
