@@ -1,6 +1,8 @@
 //! Arithmetic on intervals, and between them and timestamps. A month counts as 30 days, and a day as 24 hours, only
 //! where a part of one has to be expressed.
 
+use std::cmp::Ordering;
+
 use chrono::{DateTime, Datelike, Months};
 use freshet_types::{Interval, SqlError, SqlResult, SqlState};
 
@@ -102,14 +104,18 @@ pub fn add_to_time(time: i64, interval: Interval) -> SqlResult<i64> {
 
 /// `later - earlier`, in days of 24 hours.
 pub fn difference(later: i64, earlier: i64) -> SqlResult<Interval> {
-    check_finite(later, earlier)?;
+    if is_infinite_timestamp(later) || is_infinite_timestamp(earlier) {
+        return infinite_difference(later, earlier);
+    }
     let micros = later.checked_sub(earlier).ok_or_else(out_of_range)?;
     Ok(Interval { months: 0, days: (micros / MICROS_PER_DAY) as i32, micros: micros % MICROS_PER_DAY })
 }
 
 /// `later - earlier` on the zone's calendar. A month that is borrowed has as many days as that of the earlier one.
 pub fn age(later: i64, earlier: i64, zone: &TimeZone) -> SqlResult<Interval> {
-    check_finite(later, earlier)?;
+    if is_infinite_timestamp(later) || is_infinite_timestamp(earlier) {
+        return infinite_difference(later, earlier);
+    }
     if later < earlier {
         return negate(age(earlier, later, zone)?);
     }
@@ -126,9 +132,10 @@ pub fn age(later: i64, earlier: i64, zone: &TimeZone) -> SqlResult<Interval> {
     Ok(Interval { months: months - borrowed, days: days + borrowed * month_days, micros })
 }
 
-fn check_finite(later: i64, earlier: i64) -> SqlResult<()> {
-    match is_infinite_timestamp(later) || is_infinite_timestamp(earlier) {
-        true => Err(SqlError::new(SqlState::DATETIME_FIELD_OVERFLOW, "cannot subtract infinite timestamps")),
-        false => Ok(()),
+fn infinite_difference(later: i64, earlier: i64) -> SqlResult<Interval> {
+    match later.cmp(&earlier) {
+        Ordering::Greater => Ok(Interval::INFINITY),
+        Ordering::Less => Ok(Interval::NEG_INFINITY),
+        Ordering::Equal => Err(out_of_range()),
     }
 }

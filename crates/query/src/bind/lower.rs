@@ -8,7 +8,7 @@ use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::expr::Case;
 use datafusion::logical_expr::{Expr, Operator, binary_expr, lit, when};
 use freshet_sql::error::expression_too_deep;
-use freshet_sql::scalar::{Expr as Node, SetSource};
+use freshet_sql::scalar::{Expr as Node, Scope, SetSource, elements_of};
 use freshet_sql::statement::Context;
 use freshet_types::{SqlError, SqlResult, Type, Value};
 use freshet_value::arithmetic::Arithmetic;
@@ -64,6 +64,18 @@ impl Lowering<'_> {
                 let ty = self.common_type([&**value].into_iter().chain(members));
                 let members = members.iter().map(|member| self.key(member, ty)).collect::<SqlResult<_>>()?;
                 self.key(value, ty)?.in_list(members, false)
+            }
+            Node::In { value, set } if let SetSource::Elements(array, ty) = &self.sets[*set] => {
+                let given = |index: usize| self.parameters.get(index).map_or(Value::Null, |(_, value)| value.clone());
+                let parameters: Vec<_> = (0..self.parameter_types.len()).map(given).collect();
+                let scope = Scope { row: &[], parameters: &parameters, sets: &[], context: self.context };
+                let members =
+                    elements_of(array, &scope)?.into_iter().map(|member| self.key(&Node::Constant(member), *ty));
+                match (self.key(value, *ty)?, members.collect::<SqlResult<Vec<_>>>()?) {
+                    // The value is kept, since it may be an ungrouped column.
+                    (value, members) if members.is_empty() => value.is_null().and(lit(false)),
+                    (value, members) => value.in_list(members, false),
+                }
             }
             Node::In { .. } | Node::Subquery(_) | Node::Exists(_) => {
                 return Err(SqlError::unsupported("a subquery here"));

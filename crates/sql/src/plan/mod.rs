@@ -44,7 +44,6 @@ mod templated;
 use std::fmt;
 use std::sync::Arc;
 
-pub use self::target::refuse_copy_of_parent;
 use freshet_types::database::Transaction;
 use freshet_types::{SqlError, SqlResult, SqlState, Table, Value};
 pub use load::Loader;
@@ -56,6 +55,7 @@ use self::execution::Execution;
 pub use self::helpers::Helpers;
 pub use self::shared::Plans;
 use self::target::Subject;
+pub use self::target::refuse_copy_of_parent;
 pub use self::templated::Templated;
 use crate::error::no_parameter;
 use crate::statement::{Context, RowSink, Signature};

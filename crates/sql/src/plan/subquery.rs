@@ -12,7 +12,7 @@ use sqlparser::ast::{self, Statement, visit_expressions};
 use super::execution::Execution;
 use crate::error::too_many_rows;
 use crate::memory::footprint;
-use crate::scalar::{Scope, SetSource, Subquery, SubqueryUse, identifier};
+use crate::scalar::{Scope, SetSource, Subquery, SubqueryUse, elements_of, identifier};
 
 /// For all the sets of a statement: about two million integers.
 const SETS_BYTES_MAX: usize = 64 << 20;
@@ -69,6 +69,9 @@ pub async fn sets(sources: &[SetSource], execution: &mut Execution<'_>) -> SqlRe
         let values = match source {
             SetSource::List(members) => {
                 members.iter().map(|member| room.take(member.value(&scope)?)).collect::<SqlResult<_>>()?
+            }
+            SetSource::Elements(array, _) => {
+                elements_of(array, &scope)?.into_iter().map(|member| room.take(member)).collect::<SqlResult<_>>()?
             }
             SetSource::Query(subquery, usage) => answer(subquery, usage, scope, &mut room, execution).await?,
         };

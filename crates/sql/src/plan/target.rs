@@ -3,8 +3,7 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use freshet_types::database::TableLock;
-use freshet_types::database::Transaction;
+use freshet_types::database::{TableLock, Transaction};
 use freshet_types::{SqlError, SqlResult, SqlState, Table, TableName};
 use sqlparser::ast::{self, Ident, ObjectName, Statement};
 

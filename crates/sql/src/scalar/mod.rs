@@ -14,8 +14,8 @@ mod output_names;
 mod types;
 
 pub use bind::{
-    Binder, Purpose, Relation, SetSource, Subquery, SubqueryUse, Typed, comparison_type, refuse_nondeterministic,
-    text_of_key,
+    Binder, Purpose, Relation, SetSource, Subquery, SubqueryUse, Typed, comparison_type, elements_of,
+    refuse_nondeterministic, text_of_key,
 };
 pub use expr::{Expr, GenericCall, OwnedScope, Scope};
 pub use functions::{Function, Volatility};

@@ -60,10 +60,19 @@ fn fallback_name(expr: &ast::Expr) -> Option<Cow<'_, str>> {
             type_of(data_type)
                 .ok()
                 .map(|ty| catalog_name(element_type(ty).unwrap_or(ty)).into())
-                .or_else(|| system_type_name(data_type))
+                .or_else(|| source_type_name(data_type))
         }
+        ast::Expr::CompoundFieldAccess { root, .. } => fallback_name(root),
         ast::Expr::Interval(_) => Some("interval".into()),
         ast::Expr::Case { .. } => Some("case".into()),
         _ => None,
+    }
+}
+
+fn source_type_name(data_type: &ast::DataType) -> Option<Cow<'_, str>> {
+    match data_type {
+        ast::DataType::Array(ast::ArrayElemTypeDef::SquareBracket(element, _)) => source_type_name(element),
+        ast::DataType::Custom(name, _) => name.0.last()?.as_ident().map(identifier),
+        other => system_type_name(other),
     }
 }

@@ -33,7 +33,7 @@ pub fn type_of(data_type: &DataType) -> SqlResult<Type> {
         Timestamp(None | Some(6), TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => Type::Timestamp,
         Timestamp(None | Some(6), TimezoneInfo::Tz | TimezoneInfo::WithTimeZone) => Type::TimestampTz,
         Time(None | Some(6), TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => Type::Time,
-        Interval { fields: None, precision: None | Some(6) } => Type::Interval,
+        Interval { fields: None, precision: None } => Type::Interval,
         Array(ArrayElemTypeDef::SquareBracket(element, _)) => match type_of(element)? {
             array @ Type::Array(_) => array,
             ty if ty == unbounded(ty) => array_type(ty)?,

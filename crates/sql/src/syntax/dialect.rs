@@ -39,6 +39,7 @@ const OTHER_OBJECTS: [&str; 24] = [
 /// - `x ISNULL` becomes `x IS NULL`.
 pub fn respell(tokens: &mut Vec<TokenWithSpan>) -> SqlResult<()> {
     refuse_other_bases(tokens)?;
+    refuse_interval_precision(tokens)?;
     let (mut last_keyword, mut after_string, mut null_tests) = (Keyword::NoKeyword, false, Vec::new());
     let (mut has_from, mut awaits_table, mut after_only) = (false, false, false);
     for (index, TokenWithSpan { token, .. }) in tokens.iter_mut().enumerate() {
@@ -89,6 +90,17 @@ fn refuse_other_bases(tokens: &[TokenWithSpan]) -> SqlResult<()> {
     } else {
         Ok(())
     }
+}
+
+/// The parser would read `interval(0) '1.5 s'` without its precision.
+fn refuse_interval_precision(tokens: &[TokenWithSpan]) -> SqlResult<()> {
+    let mut tokens = tokens.iter().map(|it| &it.token).filter(|token| !matches!(token, Token::Whitespace(_)));
+    while tokens.any(|token| matches!(token, Token::Word(word) if word.keyword == Keyword::INTERVAL)) {
+        if tokens.clone().next() == Some(&Token::LParen) {
+            return Err(SqlError::unsupported("an interval with a precision"));
+        }
+    }
+    Ok(())
 }
 
 fn spell_out_null_tests(tokens: Vec<TokenWithSpan>, indexes: &[usize]) -> Vec<TokenWithSpan> {

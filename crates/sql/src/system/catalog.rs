@@ -10,8 +10,8 @@ use std::sync::{Arc, OnceLock};
 use freshet_types::database::View;
 use freshet_types::name::PUBLIC;
 use freshet_types::{Column, KeyRange, SqlResult, Table, TableId, TableName, TableState, Type, TypeName, Value};
-use freshet_value::format::{source_name, type_name};
-use freshet_value::typing::{element_type, is_string, unbounded};
+use freshet_value::format::{source_name, type_name, types};
+use freshet_value::typing::{array_type, element_type, is_string, unbounded};
 
 use super::{PG_CATALOG, SystemTable};
 use crate::namespace::{Reference, SearchPath};
@@ -42,6 +42,7 @@ pub struct Catalog {
     view: Arc<dyn View>,
     /// The oid of each.
     pub schemas: BTreeMap<String, i64>,
+    types: Vec<Type>,
     relations: BTreeMap<i64, Relation>,
     oids: BTreeMap<TableName<'static>, i64>,
 }
@@ -61,19 +62,22 @@ pub enum Kind {
     View,
 }
 
+pub fn type_schema(ty: Type) -> &'static str {
+    source_name(element_type(ty).unwrap_or(ty)).map_or(PG_CATALOG, |name| &name.schema)
+}
+
 impl Catalog {
     /// The types of columns that are not built in, and the elements of those that are arrays. Each is listed once.
-    pub fn source_types(&self) -> impl Iterator<Item = (&'static TypeName, Type)> + use<> {
-        let types = self.columns().map(|(.., column)| element_type(column.ty).unwrap_or(column.ty));
-        let named = types.filter_map(|ty| source_name(ty).map(|name| (name.oid, (name, ty))));
-        named.collect::<BTreeMap<_, _>>().into_values()
+    pub fn source_types(&self) -> impl Iterator<Item = (&'static TypeName, Type)> {
+        self.types().filter_map(|ty| Some((source_name(ty)?, ty)))
     }
 
     fn read(view: Arc<dyn View>) -> SqlResult<Catalog> {
         let mut tables = view.tables()?;
         tables.sort_by_key(|table| table.id);
         let schemas = [(PG_CATALOG.to_owned(), 11), (PUBLIC.to_owned(), 2200)].into();
-        let mut catalog = Catalog { view, schemas, relations: BTreeMap::new(), oids: BTreeMap::new() };
+        let mut catalog =
+            Catalog { view, schemas, types: Vec::new(), relations: BTreeMap::new(), oids: BTreeMap::new() };
         for (table, oid) in super::all().zip((FIRST_SYSTEM_OID..).step_by(OIDS_PER_TABLE as usize)) {
             catalog.add(oid, Kind::View, Arc::new(definition(table)));
         }
@@ -84,7 +88,20 @@ impl Catalog {
                 table,
             );
         }
+        let of_columns = catalog.columns().map(|(.., column)| element_type(column.ty).unwrap_or(column.ty));
+        let from_source: BTreeMap<_, _> = of_columns.filter_map(|ty| Some((source_name(ty)?.oid, ty))).collect();
+        // A schema that holds only types is numbered down from the last oid, far from those of tables.
+        for (&ty, oid) in from_source.values().zip((0..=u32::MAX).rev()) {
+            catalog.schemas.entry(type_schema(ty).to_owned()).or_insert(oid.into());
+        }
+        let with_arrays = |ty| [ty].into_iter().chain(array_type(ty).ok());
+        catalog.types = types().chain(from_source.into_values()).flat_map(with_arrays).collect();
         Ok(catalog)
+    }
+
+    /// Every type that a client may be told of.
+    pub fn types(&self) -> impl Iterator<Item = Type> {
+        self.types.iter().copied()
     }
 
     fn add(&mut self, oid: i64, kind: Kind, definition: Arc<Table>) {

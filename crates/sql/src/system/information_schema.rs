@@ -6,6 +6,7 @@ use freshet_types::Value::Null;
 use freshet_value::format::{catalog_name, type_name};
 use freshet_value::typing::unbounded;
 
+use super::catalog::type_schema;
 use super::{DATABASE, Kind, OWNER, PG_CATALOG, SystemTable};
 
 pub static TABLES: &[SystemTable] = &[
@@ -29,14 +30,14 @@ pub static TABLES: &[SystemTable] = &[
         ordinal_position: Int4 = number,
         column_default: Text = it.default_of(column),
         is_nullable: Text = if column.not_null { "NO" } else { "YES" },
-        data_type: Text = type_name(unbounded(column.ty)),
+        data_type: Text = data_type(column.ty),
         character_maximum_length: Int4 = length(column.ty),
         numeric_precision: Int4 = digits(column.ty).map(|digits| digits.precision),
         numeric_precision_radix: Int4 = digits(column.ty).map(|digits| digits.radix),
         numeric_scale: Int4 = digits(column.ty).and_then(|digits| digits.scale),
         datetime_precision: Int4 = fractional_digits(column.ty),
         collation_name: Text = Null,
-        udt_schema: Text = PG_CATALOG,
+        udt_schema: Text = type_schema(column.ty),
         udt_name: Text = catalog_name(column.ty),
         is_identity: Text = "NO",
         is_generated: Text = "NEVER",
@@ -66,6 +67,15 @@ pub static TABLES: &[SystemTable] = &[
     }),
 ];
 
+fn data_type(ty: Type) -> String {
+    match ty {
+        Array(_) => "ARRAY".to_owned(),
+        Opaque(it) if it.name.spelled.ends_with("[]") => "ARRAY".to_owned(),
+        _ if type_schema(ty) != PG_CATALOG => "USER-DEFINED".to_owned(),
+        _ => type_name(unbounded(ty)),
+    }
+}
+
 fn length(ty: Type) -> Option<i64> {
     if let Varchar(length) | Char(length) = ty { length.map(i64::from) } else { None }
 }
@@ -92,7 +102,7 @@ fn digits(ty: Type) -> Option<Digits> {
 fn fractional_digits(ty: Type) -> Option<i64> {
     match ty {
         Date => Some(0),
-        Timestamp | TimestampTz => Some(6),
+        Timestamp | TimestampTz | Time | Interval => Some(6),
         _ => None,
     }
 }

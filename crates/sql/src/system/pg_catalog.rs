@@ -3,8 +3,10 @@
 use freshet_types::Type;
 use freshet_types::Type::*;
 use freshet_types::Value::{self, Null};
-use freshet_value::format::{catalog_name, type_modifier, type_oid, type_size, types};
+use freshet_value::format::{array_oid, catalog_name, type_modifier, type_oid, type_size};
+use freshet_value::typing::{element_type, is_collatable};
 
+use super::catalog::type_schema;
 use super::{DATABASE, Kind, OWNER, Relation, SystemTable};
 
 const PG_CATALOG: i64 = 11;
@@ -113,19 +115,25 @@ pub static TABLES: &[SystemTable] = &[
         conkey: Text = format!("{{{}}}", key_numbers(it).join(",")),
         confkey: Text = Null,
     }),
-    table!(pg_catalog.pg_type, |_| for ty in types() => {
+    table!(pg_catalog.pg_type, |catalog| for ty in catalog.types() => {
         oid: Int8 = i64::from(type_oid(ty)),
         typname: Text = catalog_name(ty),
-        typnamespace: Int8 = PG_CATALOG,
+        typnamespace: Int8 = catalog.schemas[type_schema(ty)],
         typlen: Int2 = i64::from(type_size(ty)),
-        typtype: Text = "b",
+        typtype: Text = if matches!(ty, Enum(_)) { "e" } else { "b" },
         typrelid: Int8 = 0,
-        typelem: Int8 = 0,
-        typarray: Int8 = 0,
+        typelem: Int8 = i64::from(element_type(ty).map_or(0, type_oid)),
+        typarray: Int8 = i64::from(array_oid(ty)),
         typnotnull: Bool = false,
         typbasetype: Int8 = 0,
         typtypmod: Int4 = -1,
         typcollation: Int8 = collation(ty),
+    }),
+    table!(pg_catalog.pg_enum, |catalog| for (ty, place, (oid, label)) in catalog.types().flat_map(labels) => {
+        oid: Int8 = i64::from(*oid),
+        enumtypid: Int8 = i64::from(type_oid(ty)),
+        enumsortorder: Float4 = f64::from(place),
+        enumlabel: Text = label.as_str(),
     }),
     table!(pg_catalog.pg_am, |_| for (oid, name, kind) in ACCESS_METHODS => {
         oid: Int8 = oid,
@@ -165,6 +173,11 @@ fn key_numbers(index: &Relation) -> Vec<String> {
     index.definition.primary_key.iter().map(|index| (index + 1).to_string()).collect()
 }
 
+fn labels(ty: Type) -> impl Iterator<Item = (Type, u32, &'static (u32, String))> {
+    let labels = if let Enum(it) = ty { &it.get().labels[..] } else { &[] };
+    labels.iter().zip(1..).map(move |(label, place)| (ty, place, label))
+}
+
 fn collation(ty: Type) -> i64 {
-    if matches!(ty, Text | Varchar(_) | Char(_)) { COLLATIONS[0].0 } else { 0 }
+    if is_collatable(ty) { COLLATIONS[0].0 } else { 0 }
 }

@@ -16,6 +16,9 @@ const SPECIALS: [(Numeric, &str, u16); 3] = [
     (Numeric::NEG_INFINITY, "-Infinity", 0xf000),
 ];
 
+/// It means nothing, but is what PostgreSQL sends.
+const INFINITY_SCALE: u16 = 32;
+
 type Digits = SmallVec<[u8; 64]>;
 
 pub fn parse(text: &str) -> SqlResult<Value> {
@@ -70,7 +73,8 @@ pub fn write_binary(number: Field<'_>, out: &mut Vec<u8>) {
     let mut buffer = itoa::Buffer::new();
     let text = match number {
         Field::Numeric(number) if let Some(&(.., sign)) = SPECIALS.iter().find(|special| special.0 == number) => {
-            return out.extend([0, 0, sign, 0].map(u16::to_be_bytes).as_flattened());
+            let scale = if number == Numeric::NAN { 0 } else { INFINITY_SCALE };
+            return out.extend([0, 0, sign, scale].map(u16::to_be_bytes).as_flattened());
         }
         Field::Numeric(number) => buffer.format(number.digits).as_bytes(),
         Field::BigNumeric(text) => text,

@@ -65,6 +65,8 @@ async fn values_compare_and_print_as_they_do_on_the_source() {
              SELECT stage FROM people WHERE email = 'ANN@X.COM' ORDER BY stage;
              SELECT stage FROM people ORDER BY email, stage;
              SELECT stage FROM stages WHERE stage IN ('paid', 'closed') ORDER BY stage DESC;
+             SELECT data_type, udt_schema, udt_name FROM information_schema.columns WHERE table_name = 'people' ORDER BY 3;
+             SELECT enumlabel, format_type(typarray, NULL) FROM pg_enum JOIN pg_type t ON t.oid = enumtypid ORDER BY enumsortorder;
              SELECT max(stage) FROM stages WHERE stage > 'new';
              SELECT stage::text, greatest(stage, 'paid'), nullif(stage, 'new') FROM stages WHERE stage = 'new'",
         )

@@ -4,10 +4,11 @@ use freshet_types::{SqlError, SqlResult, SqlState, Type};
 use freshet_value::cast::Coercion;
 use freshet_value::compare::Comparison;
 use freshet_value::generic::Generic;
+use freshet_value::sort_key::needs_key;
 use freshet_value::typing::{array_type, common_type, element_type};
 use sqlparser::ast::{self, AccessExpr, Subscript};
 
-use super::{Binder, Purpose, Typed, comparison_type};
+use super::{Binder, Purpose, SetSource, Typed, comparison_type};
 use crate::scalar::Expr;
 
 impl Binder<'_> {
@@ -70,6 +71,14 @@ impl Binder<'_> {
         };
         let ty = comparison_type([&value, &Typed { ty: element, ..Typed::open(Expr::Column(0)) }])?;
         let collation = self.collation_for(comparison.into(), ty, [&value, &array])?;
+        // As a set, it can be searched for by key.
+        let is_given = matches!(array.expr, Expr::Constant(_) | Expr::Parameter(_));
+        let is_plain = collation.is_none() && !needs_key(ty) && !matches!(ty, Type::Char(_));
+        if is_given && is_plain && comparison == Comparison::Equal && !is_all {
+            let elements = SetSource::Elements(self.coerce(array, array_type(ty)?, Coercion::Implicit)?, ty);
+            let value = Box::new(self.coerce(value, ty, Coercion::Implicit)?);
+            return Ok(Typed::new(Expr::In { value, set: self.add_set(elements) }, Type::Bool));
+        }
         let operands = [(value, ty), (array, array_type(ty)?)];
         self.generic(Generic::Quantified { comparison, is_all }, operands, Type::Bool, collation)
     }

@@ -27,7 +27,7 @@ use freshet_value::locale::{Derivation, Locale};
 use freshet_value::numeric::NUMERIC;
 use freshet_value::typing::{element_type, is_collatable, unbounded};
 pub use predicates::comparison_type;
-pub use sets::{SetSource, Subquery, SubqueryUse};
+pub use sets::{SetSource, Subquery, SubqueryUse, elements_of};
 use sqlparser::ast::{self, CastKind, Ident};
 
 use super::{Expr, identifier, is_current_schema};

@@ -92,7 +92,8 @@ impl Binder<'_> {
             {
                 self.array_operator(&operator.to_string(), left, right)
             }
-            AtArrow | ArrowAt | PGOverlap | Arrow | LongArrow
+            Custom(symbol) if ["<<=", ">>="].contains(&&**symbol) => self.operator_call(symbol, left, right),
+            AtArrow | ArrowAt | PGOverlap | Arrow | LongArrow | Question
                 if left.ty != Some(Type::Json) && left.ty.or(right.ty).is_some() =>
             {
                 self.operator_call(&operator.to_string(), left, right)

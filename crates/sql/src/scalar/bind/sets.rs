@@ -3,7 +3,9 @@
 
 use std::sync::Arc;
 
-use freshet_types::{SqlError, SqlResult, Type};
+use freshet_types::row::Field;
+use freshet_types::{SqlError, SqlResult, Type, Value};
+use freshet_value::array::Array;
 use freshet_value::cast::Coercion;
 use freshet_value::compare::Comparison;
 use freshet_value::locale::Derivation;
@@ -12,7 +14,7 @@ use sqlparser::ast;
 
 use super::{Binder, Purpose, Typed, comparison_type};
 use crate::error::syntax_error;
-use crate::scalar::Expr;
+use crate::scalar::{Expr, Scope};
 use crate::statement::OutputColumn;
 
 /// A query within a statement, which refers to none of that statement's rows.
@@ -24,7 +26,17 @@ pub struct Subquery {
 
 pub enum SetSource {
     List(Vec<Expr>),
+    /// Those of an array that is a constant or a parameter, whose elements have this type.
+    Elements(Expr, Type),
     Query(Subquery, SubqueryUse),
+}
+
+/// The members of a [`SetSource::Elements`]. Whether an unknown array holds a value is unknown, as with a NULL member.
+pub fn elements_of(array: &Expr, scope: &Scope<'_>) -> SqlResult<Vec<Value>> {
+    match array.value(scope)? {
+        Value::Null => Ok(vec![Value::Null]),
+        array => Ok(Array::decode(&array)?.elements.into_iter().map(Field::to_value).collect::<Result<_, _>>()?),
+    }
 }
 
 pub enum SubqueryUse {
@@ -118,7 +130,7 @@ impl Binder<'_> {
         Ok(subquery.clone())
     }
 
-    fn add_set(&mut self, source: SetSource) -> usize {
+    pub(super) fn add_set(&mut self, source: SetSource) -> usize {
         self.sets.push(source);
         self.sets.len() - 1
     }

@@ -3,7 +3,7 @@
 use freshet_types::Type::{self, Bool, Int4, Int8, Text};
 use freshet_types::name::split_names;
 use freshet_types::{SqlError, SqlResult, SqlState, Value};
-use freshet_value::format::{catalog_name, type_name, type_of_oid, type_oid, types, with_modifier};
+use freshet_value::format::{catalog_name, type_name, type_of_oid, type_oid, with_modifier};
 use freshet_value::typing::unbounded;
 
 use super::{Arguments, Body, Function, Volatility, immutable, text};
@@ -36,6 +36,10 @@ pub(super) static READERS: &[Function] = &[
     of_catalog("regtype", &[Int8], Int8, first),
     of_catalog("regtype", &[Text], Int8, named_type_oid),
     of_catalog("name of regtype", &[Int8], Text, |a| named(a, type_at(a)?.map(type_name).value())),
+    of_catalog("format_type", &[Int8, Int4], Text, |a| {
+        let modifier = a.integer(1)? as i32;
+        text(type_at(a)?.map_or("???".to_owned(), |ty| type_name(with_modifier(ty, modifier))))
+    }),
     of_catalog("pg_table_is_visible", &[Int8], Bool, |a| {
         of_relation(a, |catalog, it| catalog.is_visible(it, &a.context.search_path))
     }),
@@ -53,10 +57,6 @@ pub(super) static READERS: &[Function] = &[
 ];
 
 pub(super) static FUNCTIONS: &[Function] = &[
-    immutable("format_type", &[Int8, Int4], Text, |a| {
-        let modifier = a.integer(1)? as i32;
-        text(type_at(a)?.map_or("???".to_owned(), |ty| type_name(with_modifier(ty, modifier))))
-    }),
     immutable("pg_get_expr", &[Text, Int8], Text, first),
     immutable("pg_get_expr", &[Text, Int8, Bool], Text, first),
     immutable("pg_get_userbyid", &[Int8], Text, |a| match a.integer(0)? {
@@ -128,12 +128,16 @@ fn schema_oid(a: Arguments<'_>) -> SqlResult<Value> {
 }
 
 fn type_at(a: Arguments<'_>) -> SqlResult<Option<Type>> {
-    Ok(u32::try_from(a.integer(0)?).ok().and_then(type_of_oid))
+    let Ok(oid) = u32::try_from(a.integer(0)?) else { return Ok(None) };
+    match type_of_oid(oid) {
+        None => Ok(a.context.catalog()?.types().find(|&ty| type_oid(ty) == oid)),
+        built_in => Ok(built_in),
+    }
 }
 
 fn named_type_oid(a: Arguments<'_>) -> SqlResult<Value> {
     let name = a.text(0)?;
-    let ty = types().find(|&ty| catalog_name(ty) == name || type_name(unbounded(ty)) == name);
+    let ty = a.context.catalog()?.types().find(|&ty| catalog_name(ty) == name || type_name(unbounded(ty)) == name);
     ty.map(|ty| Value::Int(type_oid(ty).into())).ok_or_else(|| SqlError::unsupported(format_args!("type {name}")))
 }
 

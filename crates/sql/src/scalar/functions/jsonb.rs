@@ -15,6 +15,10 @@ pub(super) static FUNCTIONS: &[Function] = &[
     immutable("->>", &[JSONB, Int4], Text, part),
     immutable("@>", &[JSONB, JSONB], Bool, |a| Ok(Value::Bool(document(a, 0)?.contains(&document(a, 1)?)))),
     immutable("<@", &[JSONB, JSONB], Bool, |a| Ok(Value::Bool(document(a, 1)?.contains(&document(a, 0)?)))),
+    immutable("?", &[JSONB, Text], Bool, |a| {
+        let (document, name) = (document(a, 0)?, a.text(1)?);
+        Ok(Value::Bool(document.member(name).is_some() || document.contains(&Jsonb::String(name.to_owned()))))
+    }),
     immutable("jsonb_typeof", &[JSONB], Text, |a| {
         text(match a.text(0)?.bytes().next() {
             Some(b'{') => "object",

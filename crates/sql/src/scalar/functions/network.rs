@@ -10,6 +10,8 @@ use super::{Arguments, Function, immutable, text};
 pub(super) static FUNCTIONS: &[Function] = &[
     immutable("<<", &[Inet, Inet], Bool, |a| test(a, |left, right| right.contains(left) && right.bits < left.bits)),
     immutable(">>", &[Inet, Inet], Bool, |a| test(a, |left, right| left.contains(right) && left.bits < right.bits)),
+    immutable("<<=", &[Inet, Inet], Bool, |a| test(a, |left, right| right.contains(left))),
+    immutable(">>=", &[Inet, Inet], Bool, |a| test(a, Network::contains)),
     immutable("&&", &[Inet, Inet], Bool, |a| test(a, |left, right| left.contains(right) || right.contains(left))),
     immutable("host", &[Inet], Text, |a| text(network(a, 0)?.host())),
     immutable("masklen", &[Inet], Int4, |a| Ok(Value::Int(network(a, 0)?.bits.into()))),
