@@ -31,6 +31,7 @@ use crate::harness::{Node, freshet, output_of, sql, wait_for};
 const WRITERS: u64 = 4;
 /// Of the run in `make test`.
 const COMMITS: u64 = 400;
+const RETAIN: &str = "256MB";
 const LOCK_WAIT_MAX: Duration = Duration::from_millis(200);
 
 /// What all the parts of one run share. They take turns on one thread.
@@ -58,12 +59,12 @@ async fn random_migrations_and_faults_give_no_wrong_answer_and_do_no_harm() {
     let tables =
         TABLES.iter().zip(Identity::ALL.iter().cycle()).map(|(name, kind)| statements::create(name, *kind, 500));
     let schema = "CREATE TABLE clock (id int PRIMARY KEY, tick bigint); INSERT INTO clock VALUES (1, 0);";
-    let mut trio = Trio::start(
-        &[schema.to_owned(), statements::types(), archive::create()].into_iter().chain(tables).collect::<String>(),
-    )
-    .await;
+    let schema: String =
+        [schema.to_owned(), statements::types(), archive::create()].into_iter().chain(tables).collect();
+    let mut trio = Trio::start_with(&schema, &["--retain", RETAIN]).await;
+    trio.replica.flags.extend(["--retain", RETAIN].map(str::to_owned));
     // It has staged nothing of a copy by its commit, and so always defers that.
-    let mut second = Node::replica(&[&trio.decoder], &["--apply", "at-commit"]).await;
+    let mut second = Node::replica(&[&trio.decoder], &["--apply", "at-commit", "--retain", RETAIN]).await;
     let (source, replicas) = (trio.postgres.url(), [trio.replica.url(), second.url()]);
 
     let deadline = minutes.map(|minutes| Instant::now() + Duration::from_secs(60 * minutes));
@@ -111,12 +112,22 @@ async fn break_things(run: &Run, trio: &mut Trio, second: &mut Node, mut dice: S
     let end_sessions = |which| format!("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE {which}");
     while !run.is_over() {
         commits_pass(dice.random_range(20..80)).await;
-        match dice.random_range(0..6) {
+        match dice.random_range(0..8) {
             0 => drop(trio.run(&end_sessions("backend_type = 'walsender'")).await),
             1 => drop(trio.run(&end_sessions("application_name = 'freshet' AND random() < 0.4")).await),
             2 => trio.decoder.restart().await,
             3 => trio.replica.restart().await,
             4 => second.restart().await,
+            5 => {
+                trio.decoder.kill();
+                commits_pass(dice.random_range(10..100)).await;
+                trio.decoder.restart().await;
+            }
+            6 => {
+                trio.decoder.pause();
+                commits_pass(20).await;
+                trio.decoder.resume();
+            }
             _ => {
                 second.pause();
                 commits_pass(20).await;
