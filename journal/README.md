@@ -60,6 +60,8 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [68](68-files-against-the-memtable.md) Ingesting sorted files, tried against the memtable
 - [69](69-what-a-job-writes.md) What a job writes, and what that does to commits
 - [92](92-what-commits-wait-for.md) What small transactions wait for during a job
+- [130](130-versions-that-are-not-whole-rows.md) Versions that are not whole rows
+- [131](131-a-copy-that-commits-late.md) A copy that commits late
 
 ## The primary
 
@@ -123,6 +125,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [34](34-schema-changes.md) Noticing a change of schema
 - [79](79-a-source-that-was-put-back.md) A source that was restored from a backup
 - [80](80-a-sentry-for-the-catalog.md) A sentry for the catalog
+- [132](132-generated-columns-and-bad-bytes.md) Generated columns, excluded columns and bad bytes
 - [35](35-the-senders-limit.md) Where PostgreSQL's sender becomes the limit
 - [89](89-a-cheaper-sender.md) A cheaper sender
 - [90](90-two-delays-explained.md) Two delays explained; NaN, verifying, and planted bugs

@@ -1,6 +1,7 @@
 //! What lies inside every log: frames, records, runs, changes and rows.
 
 use bytes::Bytes;
+use freshet_types::partial::{PartialRow, RowAssembler};
 use freshet_types::wire::Cursor;
 use freshet_types::{
     Change, Checksum, Column, Frame, FrameBuilder, Located, Lsn, Malformed, Numeric, Op, Progress, Record, Run, Table,
@@ -27,7 +28,7 @@ pub const FRAME: Target = Target {
     start: || Box::new(|input| _ = open_frame(Cursor(input))),
 };
 
-/// The input is read as a row, and as a row of the catalog.
+/// The input is read as a row, as one with unchanged columns, and as a row of the catalog.
 pub const ROW: Target = Target {
     name: "row",
     samples: || vec![sample_row(), sample_table().to_catalog_row()],
@@ -65,6 +66,9 @@ fn open_row(bytes: &[u8]) {
     };
     if let Ok(once) = row::decode(bytes).map(encoded) {
         assert_eq!(row::decode(&once).map(encoded), Ok(once));
+    }
+    for partial in [Op::Partial, Op::Moved].into_iter().flat_map(|op| PartialRow::decode(op, bytes)) {
+        let _ = RowAssembler::new(partial).fill_from(&PartialRow { row: &sample_row(), ..PartialRow::default() });
     }
     if let Ok(table) = Table::from_catalog_row(bytes) {
         let _ = table.decode_row(&sample_row());

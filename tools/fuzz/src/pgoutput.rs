@@ -1,10 +1,10 @@
 //! What a PostgreSQL source sends. Each message that parses is translated, and the frame that results must
 //! be well formed.
 
-use freshet_postgres::translate::pgoutput::{Parser, data_row};
+use freshet_postgres::translate::pgoutput::{Message, Parser, data_row};
 use freshet_postgres::translate::schema::{Attribute, TableSchema};
 use freshet_postgres::translate::{
-    Catalog, Moment, Question, Replicated, Rows, Sequencer, SourceSnapshot, Translator, XactStatuses,
+    Catalog, Moment, Question, Replicated, Rows, Sequencer, SourceSnapshot, Transcoder, Translator, XactStatuses,
 };
 use freshet_types::wire::{Cursor, put_counted};
 use freshet_types::{Lsn, SourcePosition, TableId};
@@ -67,6 +67,7 @@ fn translate(input: &[u8]) {
         Moment { number: 1, flushed: Lsn::MAX, snapshot: SourceSnapshot { next: 1 << 30, running: Vec::new() } };
 
     let _ = data_row(input);
+    transcode(Cursor(input));
     let (mut input, mut parser) = (Cursor(input), Parser::default());
     let statuses =
         |subxids: Vec<u32>| subxids.into_iter().map(|subxid| (subxid, subxid % 4 == 3)).collect::<XactStatuses>();
@@ -82,4 +83,19 @@ fn translate(input: &[u8]) {
         }
     }
     translator.log.finish_frame().frame.records().unwrap();
+}
+
+/// Converting a message's text must leave a message.
+fn transcode(mut input: Cursor) {
+    let latin = (128..=255).map(|byte| (byte >= 160).then(|| char::from(byte).to_string()));
+    let (mut transcoder, mut before, mut after) =
+        (Transcoder::new(latin.collect()), Parser::default(), Parser::default());
+    while let Ok(bytes) = input.counted() {
+        let Ok(converted) = transcoder.convert(bytes.to_vec().into()) else { return };
+        match (before.parse(bytes), after.parse(&converted)) {
+            (Ok(Message::Change(..)), converted) => assert!(matches!(converted, Ok(Message::Change(..)))),
+            (Ok(_), Ok(_)) => {}
+            _ => return,
+        }
+    }
 }

@@ -4,7 +4,6 @@
 pub(crate) mod catalog;
 mod collations;
 pub(crate) mod copy;
-mod encoding;
 mod failover;
 pub(crate) mod gatherer;
 pub(crate) mod hosts;

@@ -13,8 +13,8 @@ use postgres_protocol::message::frontend;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use super::encoding::{self, Transcoder};
 use super::login;
+use crate::translate::Transcoder;
 use crate::translate::pgoutput::{self, Datum, data_row};
 use crate::{Interruption, Result};
 
@@ -60,13 +60,15 @@ impl Connection {
         Connection { socket, input: BytesMut::new(), unwanted_bytes: 0, transcoder: None }
     }
 
-    /// For a connection that is about to stream. See [`encoding`].
+    /// For a connection that is about to stream. [`Transcoder`] says why.
     pub(super) async fn take_over_conversion(&mut self) -> Result<()> {
-        match self.ask::<(String, u8)>(encoding::ENCODING).await? {
+        let encoding = "SELECT json_build_array(name, pg_encoding_max_length(pg_char_to_encoding(name)))
+                        FROM current_setting('server_encoding') AS name";
+        match self.ask::<(String, u8)>(encoding).await? {
             (_, 2..) => return Ok(()),
             // Its bytes are whatever clients sent, and are taken for UTF-8.
             (name, _) if name == "SQL_ASCII" => {}
-            _ => self.transcoder = Some(Transcoder::new(self.ask(encoding::UPPER_HALF).await?)),
+            _ => self.transcoder = Some(Transcoder::new(self.ask(include_str!("upper-half.sql")).await?)),
         }
         self.execute("SET client_encoding = 'SQL_ASCII'").await.map(drop)
     }

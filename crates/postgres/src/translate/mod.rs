@@ -21,6 +21,7 @@ mod tables;
 #[cfg(test)]
 mod tests;
 mod transaction;
+mod transcoder;
 mod types;
 
 use std::sync::Arc;
@@ -39,6 +40,7 @@ pub use tables::Tables;
 pub(crate) use tables::report;
 pub use transaction::XactStatuses;
 use transaction::{TableEvent, Transaction};
+pub use transcoder::Transcoder;
 
 use crate::{Interruption, Result};
 

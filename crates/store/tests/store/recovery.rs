@@ -1,9 +1,10 @@
 //! What a store finds when it starts again.
 
+use freshet_store::DeferredCommit;
 use freshet_types::database::View;
-use freshet_types::{Checksum, Fault, Lsn, Progress, RecoveryPoint, Xid};
+use freshet_types::{Checksum, Fault, Lsn, Op, Progress, RecoveryPoint, Xid, copy};
 
-use crate::history::{History, ORDERS, delete, insert, update};
+use crate::history::{History, ORDERS, changes, delete, insert, update};
 use crate::rig::{key, on_both_engines, on_rocks, simulated};
 
 #[test]
@@ -139,5 +140,33 @@ fn a_store_still_knows_where_its_wide_rows_are() {
 
         let known = rig.crash(history.store).wide_rows().unwrap();
         assert_eq!([0, 1, 2, 3].map(|row| known.at(ORDERS, &key(row))), [0, wide.len(), 0, wide.len()]);
+    });
+}
+
+#[test]
+fn a_copy_may_commit_later_than_its_record_and_a_crash_does_not_forget_that() {
+    on_both_engines(async |rig| {
+        let mut history = History::new(rig.create());
+        let (xid, job) = (history.begin(), history.begin());
+        history.small(copy::begin(ORDERS, xid));
+        let rows = [changes(Op::Copied, ORDERS, 0..3, "copied"), copy::end(ORDERS)].concat();
+        let (start, last) = (history.reserve(rows.len()), Progress { through: history.end, checksum: Checksum(7) });
+        let record = history.reserve(1);
+        let commit = DeferredCommit { xid, at: history.end, last };
+        assert!(!history.store.defer_commit(DeferredCommit { xid: job, ..commit }).unwrap(), "only a copy may be late");
+        assert!(history.store.defer_commit(commit).unwrap());
+        history.small([delete(0..1), update(1..2, "streamed")].concat());
+        history.collect().await;
+
+        let mut history = History::new(rig.crash(history.store));
+        assert_eq!((history.store.overdue_commits(), history.store.needs_commits_after()), (vec![commit], record));
+        history.store.stage(xid, start, &rows).unwrap();
+        assert!(history.store.snapshot().is_being_copied(ORDERS).unwrap());
+        history.commit(xid);
+        assert!(!history.store.snapshot().is_being_copied(ORDERS).unwrap());
+        assert_eq!(history.rows(), ["streamed", "copied"]);
+
+        history.store.flush().unwrap();
+        assert_eq!((history.store.overdue_commits(), history.store.needs_commits_after()), (vec![], history.end));
     });
 }

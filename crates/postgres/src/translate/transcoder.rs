@@ -14,26 +14,8 @@ use freshet_types::wire::Cursor;
 /// Never part of valid UTF-8.
 const NO_CHARACTER: &[u8] = &[0xff];
 
-/// Its name, and the most bytes that a character takes.
-pub(super) const ENCODING: &str = "SELECT json_build_array(name, pg_encoding_max_length(pg_char_to_encoding(name)))
-                                   FROM current_setting('server_encoding') AS name";
-/// For [`Transcoder::new`].
-pub(super) const UPPER_HALF: &str = "
-    DO $$ DECLARE characters text[]; BEGIN
-        FOR byte IN 128..255 LOOP
-            BEGIN
-                characters[byte - 127] := convert_from(set_byte('\\x00', 0, byte), current_setting('server_encoding'));
-                PERFORM convert_to(characters[byte - 127], 'UTF8');
-            EXCEPTION WHEN data_exception THEN
-                characters[byte - 127] := NULL;
-            END;
-        END LOOP;
-        PERFORM set_config('freshet.characters', to_json(characters)::text, false);
-    END $$;
-    SELECT current_setting('freshet.characters')";
-
 /// For a source whose characters are single bytes.
-pub(super) struct Transcoder {
+pub struct Transcoder {
     /// What the bytes from 128 on stand for.
     upper_half: Vec<Option<String>>,
     is_in_stream: bool,
