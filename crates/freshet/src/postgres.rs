@@ -22,8 +22,8 @@ pub struct PostgresArgs {
     #[arg(long, value_name = "TABLE,..", value_delimiter = ',')]
     exclude: Vec<String>,
 
-    /// Keep these columns off the replicas. Each is a table, named as in SQL, a dot and a column
-    #[arg(long, value_name = "TABLE.COLUMN,..", value_delimiter = ',')]
+    /// Keep these columns off the replicas. One that is named without a table is meant in all of them
+    #[arg(long, value_name = "[TABLE.]COLUMN,..", value_delimiter = ',')]
     exclude_columns: Vec<String>,
 
     /// Replicate tables that have row security. Replicas show every row to every user
@@ -105,6 +105,9 @@ pub fn is_url(source: &str) -> bool {
 }
 
 fn column_name(text: &str) -> anyhow::Result<ColumnName> {
+    if let Some(alone) = TableName::parse(&format!("any.{text}")) {
+        return Ok(ColumnName { schema: String::new(), table: String::new(), column: alone.table.into() });
+    }
     // A quoted name may have a dot in it, so each dot is tried.
     let split = |(dot, _)| Some((TableName::parse(&text[..dot])?, TableName::parse(&text[dot + 1..])?));
     let (table, column) = (text.rmatch_indices('.').find_map(split))

@@ -49,6 +49,7 @@ pub struct Source {
 
 #[derive(Clone)]
 pub struct ColumnName {
+    /// This and `table` are empty for a column that is meant in every table.
     pub schema: String,
     pub table: String,
     pub column: String,

@@ -83,5 +83,10 @@ FROM (SELECT) AS one LEFT JOIN publication ON true, LATERAL (VALUES (
     17, EXISTS (SELECT FROM excluded_column WHERE oid = candidate.oid AND NOT name = ANY (coalesce(names, '{}'))),
     '--exclude-columns names a column that it does not have',
     'correct --exclude-columns, and restart the decoder'
+), (
+    -- The same for a table that has been renamed, or misspelled.
+    18, EXISTS (SELECT FROM named_column WHERE oid IS NULL AND name = ANY (shown_names)),
+    '--exclude-columns names a table that does not exist, and this one has such a column',
+    'correct --exclude-columns, and restart the decoder'
 )) AS checks (rank, has_failed, reason, remedy)
 WHERE has_failed ORDER BY rank LIMIT 1

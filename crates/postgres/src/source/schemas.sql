@@ -42,11 +42,12 @@ WITH RECURSIVE publication AS (
     FROM membership, publication GROUP BY membership.oid
 ), excluded AS (
     SELECT lineage.oid FROM lineage JOIN candidate ON candidate.oid = ancestor WHERE $IS_EXCLUDED
-), named_column (oid, name) AS (
-    SELECT oid, column_name::name FROM candidate
-    JOIN (VALUES $EXCLUDED_COLUMNS) AS named (nspname, relname, column_name) USING (nspname, relname)
+), named_column (oid, name, is_anywhere) AS (
+    -- Without an oid if there is no such table, or none was named.
+    SELECT oid, column_name::name, relname = '' FROM (VALUES $EXCLUDED_COLUMNS) AS named (nspname, relname, column_name)
+    LEFT JOIN candidate USING (nspname, relname) WHERE column_name <> ''
 ), excluded_column (oid, name) AS (
-    TABLE named_column UNION SELECT child, name FROM excluded_column JOIN link ON parent = oid
+    SELECT oid, name FROM named_column WHERE oid IS NOT NULL UNION SELECT child, name FROM excluded_column JOIN link ON parent = oid
 ), chosen (oid) AS (
     SELECT oid FROM candidate LEFT JOIN memberships USING (oid)
     WHERE relkind <> 'f' AND relpersistence = 'p' AND $IS_CHOSEN AND oid NOT IN (TABLE excluded)
@@ -82,6 +83,7 @@ SELECT coalesce(json_agg(described ORDER BY oid), '[]') FROM (
             array_agg(attnum) FILTER (WHERE attnotnull) AS not_null,
             array_agg(attnum) FILTER (WHERE is_excluded) AS excluded_numbers,
             array_agg(attname) AS names,
+            array_agg(attname) FILTER (WHERE NOT is_excluded) AS shown_names,
             bool_or(attgenerated = 'v') AS has_virtual,
             json_agg(attribute ORDER BY attnum) FILTER (WHERE is_sent) AS columns,
             json_agg(json_build_array(attribute, CASE WHEN NOT is_sent THEN ($EXPRESSION) END) ORDER BY attnum)
@@ -91,7 +93,8 @@ SELECT coalesce(json_agg(described ORDER BY oid), '[]') FROM (
             WHERE type = atttypid AND atttypid <> ALL ($BUILT_IN::oid[]) OFFSET 0
         ) AS own_type ON true, LATERAL (
             SELECT attgenerated = '' OR attgenerated = 's' AND (TABLE sends_generated) AS is_sent,
-                   (attrelid, attname) IN (TABLE excluded_column) AS is_excluded
+                   (attrelid, attname) IN (TABLE excluded_column)
+                       OR attname IN (SELECT name FROM named_column WHERE is_anywhere) AS is_excluded
         ) AS treatment, json_build_object(
             'number', attnum,
             'name', attname,

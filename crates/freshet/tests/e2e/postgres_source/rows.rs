@@ -116,7 +116,10 @@ async fn an_excluded_column_reaches_no_replica_under_any_name() {
     let users = "CREATE TABLE users (id int PRIMARY KEY, password text, name text) PARTITION BY HASH (id);
                  CREATE TABLE users_0 PARTITION OF users FOR VALUES WITH (MODULUS 1, REMAINDER 0);
                  INSERT INTO users VALUES (1, 'hunter-1', 'ann');";
-    let trio = Trio::start_with(&format!("{users} {ORDERS}"), &["--exclude-columns", "users.password"]).await;
+    let orders = "INSERT INTO orders VALUES (1, 'hunter-0')";
+    let trio =
+        Trio::start_with(&format!("{users} {ORDERS} {orders}"), &["--exclude-columns", "users.password,note"]).await;
+    assert_eq!(trio.read("SELECT * FROM orders").await, ["1"]);
     trio.run("INSERT INTO users VALUES (2, 'hunter-2', 'bo'); UPDATE users SET password = 'hunter-3'").await;
     for table in ["users", "users_0"] {
         assert_eq!(trio.read(&format!("SELECT * FROM {table} ORDER BY 1")).await, ["1|ann", "2|bo"]);
@@ -125,6 +128,8 @@ async fn an_excluded_column_reaches_no_replica_under_any_name() {
 
     trio.run("ALTER TABLE users RENAME password TO secret; UPDATE users SET secret = 'hunter-4'").await;
     assert_mentions(&trio.why_set_aside("users_0").await, &["--exclude-columns names a column that it does not have"]);
+    trio.run("ALTER TABLE users RENAME secret TO password; ALTER TABLE users RENAME TO people").await;
+    assert_mentions(&trio.why_set_aside("people").await, &["--exclude-columns names a table that does not exist"]);
     let stream = output_of(freshet().args(["inspect", "--rows"]).arg(&trio.decoder.data));
     assert!(stream.contains("'bo'") && !stream.contains("hunter"), "{stream}");
 }
