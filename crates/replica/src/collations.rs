@@ -16,7 +16,8 @@ impl CollationProblems {
         let Ok(Some(row)) = snapshot.get(DatabaseSettings::TABLE, DatabaseSettings::KEY) else { return Vec::new() };
         let mut known = self.0.lock();
         if known.0 != row {
-            let collations = Collations::of_source(&DatabaseSettings::from_row(&row).unwrap_or_default().collations);
+            let collations =
+                Collations::of_source(&DatabaseSettings::from_main_row(&row).unwrap_or_default().collations);
             let matters = |it: &CollationDefinition| it.name == CollationDefinition::DEFAULT || it.stand_in.is_some();
             let problems = collations.iter().filter(|it| matters(it.definition())).filter_map(|it| it.problem());
             *known = (row, problems.collect());

@@ -1,13 +1,13 @@
-//! What a session behind PostgreSQL starts with: the source's settings, its time zone and its collations.
+//! What a session behind PostgreSQL starts with: the source's settings, its time zones and its collations.
 //!
-//! They are one row of the store, which the node decodes once for all its sessions, and again only when it has changed.
+//! The node reads them from its store once for all its sessions, and again only when their main row has changed.
 //! As on the source, a changed setting reaches only sessions that log in afterwards. A new collation reaches all.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_types::database::{Database, Isolation};
+use freshet_types::database::{Database, Isolation, View};
 use freshet_types::settings::DatabaseSettings;
 use freshet_types::{Lsn, SqlResult};
 use freshet_value::locale::{Collations, TimeZone};
@@ -20,7 +20,8 @@ pub const REFRESH_PERIOD: Duration = Duration::from_secs(1);
 pub struct SourceDefaults {
     /// A value is `None` if the source would not say.
     pub settings: BTreeMap<String, Option<String>>,
-    pub zone: Option<TimeZone>,
+    /// Through which the source's zones are found.
+    pub utc: TimeZone,
     pub collations: Arc<Collations>,
     row: Vec<u8>,
 }
@@ -40,16 +41,16 @@ impl SourceDefaultsCache {
         let mut cached = self.0.lock();
         let defaults = match cached.take() {
             Some((defaults, _)) if defaults.row == row => defaults,
-            _ => Arc::new(SourceDefaults::decode(row)?),
+            _ => Arc::new(SourceDefaults::read(row, &*view)?),
         };
         Ok(Some(cached.insert((defaults, Instant::now())).0.clone()))
     }
 }
 
 impl SourceDefaults {
-    fn decode(row: Vec<u8>) -> SqlResult<SourceDefaults> {
-        let DatabaseSettings { defaults: settings, zone_history, collations } = DatabaseSettings::from_row(&row)?;
-        let zone = settings.get("TimeZone").and_then(|name| TimeZone::of_source(name.as_ref()?, &zone_history));
-        Ok(SourceDefaults { settings, zone, collations: Collations::of_source(&collations).into(), row })
+    fn read(row: Vec<u8>, view: &dyn View) -> SqlResult<SourceDefaults> {
+        let DatabaseSettings { defaults: settings, collations, .. } = DatabaseSettings::from_main_row(&row)?;
+        let utc = TimeZone::utc_among(DatabaseSettings::read_zones(view)?);
+        Ok(SourceDefaults { settings, utc, collations: Collations::of_source(&collations).into(), row })
     }
 }

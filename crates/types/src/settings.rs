@@ -1,26 +1,31 @@
 //! What a PostgreSQL source's answers depend on besides its tables: the settings that its sessions start with, its time
-//! zone and its collations. They are one reserved row, so they reach every replica in the stream.
+//! zones and its collations. They are the rows of a reserved table, so they reach every replica in the stream.
 //!
-//! A database of Freshet's own has no such row. It is in UTC, and its text is in the order of its bytes.
+//! A database of Freshet's own has no such rows. It is in UTC, and its text is in the order of its bytes.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Change, Malformed, Op, TableId};
+use crate::database::View;
+use crate::{Change, KeyRange, Malformed, Op, SqlResult, TableId, crc32c};
+
+const UNREADABLE: Malformed = Malformed("the source's settings do not decode");
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DatabaseSettings {
     /// What a new session starts with, by the names that SHOW uses. `None` if the source would not say.
     pub defaults: BTreeMap<String, Option<String>>,
-    /// The default time zone as the source has it, whose rules may be newer or older than a replica's.
-    pub zone_history: ZoneHistory,
+    /// By name. Each is a row of its own, and all else is one row.
+    #[serde(skip)]
+    pub zones: BTreeMap<String, ZoneHistory>,
     /// The database's own is among them, as [`CollationDefinition::DEFAULT`].
     pub collations: Vec<CollationDefinition>,
 }
 
 impl DatabaseSettings {
     pub const TABLE: TableId = TableId(3);
+    /// Of the main row, which changes whenever any other does. A zone's key is its name.
     pub const KEY: &[u8] = &[0];
     /// The settings that change what a query means, or how its answer is written.
     pub const FOLLOWED: [&str; 10] = [
@@ -36,24 +41,73 @@ impl DatabaseSettings {
         "transform_null_equals",
     ];
 
-    pub fn to_changes(&self) -> Vec<u8> {
-        let (mut changes, row) = (Vec::new(), &postcard::to_stdvec(self).expect("settings are plain data"));
-        Change { op: Op::Update, table: DatabaseSettings::TABLE, key: DatabaseSettings::KEY, row }.encode(&mut changes);
+    /// Why a session that has this value for one of those cannot be answered, if it cannot. `None` is a value that the
+    /// source would not tell.
+    pub fn problem(name: &str, value: Option<&str>) -> Option<String> {
+        let Some(value) = value else {
+            return Some(format!(
+                "the source's default for {name} is hidden by that of the decoder's own user, so queries are refused until \
+                 their session sets it. Or set it on the source, with ALTER DATABASE."
+            ));
+        };
+        let supported = match name {
+            "DateStyle" if !value.to_ascii_uppercase().starts_with("ISO") => "ISO",
+            "extra_float_digits" if !matches!(value, "1" | "2" | "3") => "1",
+            "IntervalStyle" => "postgres",
+            "array_nulls" | "standard_conforming_strings" => "on",
+            "bytea_output" => "hex",
+            "timezone_abbreviations" => "Default",
+            "transform_null_equals" => "off",
+            _ => value,
+        };
+        (!value.eq_ignore_ascii_case(supported)).then(|| {
+            format!(
+                "the source's default for {name} is {value}, which is not supported, so queries are refused until their \
+                 session runs SET {name} = '{supported}'."
+            )
+        })
+    }
+
+    /// One for each row.
+    pub fn to_changes(&self) -> Vec<Vec<u8>> {
+        let change = |key: &[u8], row: postcard::Result<Vec<u8>>| {
+            let (mut change, row) = (Vec::new(), &row.expect("settings are plain data"));
+            Change { op: Op::Update, table: DatabaseSettings::TABLE, key, row }.encode(&mut change);
+            change
+        };
+        let zones = self.zones.iter().map(|(name, history)| change(name.as_bytes(), postcard::to_stdvec(history)));
+        let mut changes: Vec<_> = zones.collect();
+        changes.push(change(DatabaseSettings::KEY, postcard::to_stdvec(&(self, crc32c(&[&changes.concat()])))));
         changes
     }
 
-    pub fn from_row(row: &[u8]) -> Result<DatabaseSettings, Malformed> {
-        postcard::from_bytes(row).map_err(|_| Malformed("the source's settings do not decode"))
+    /// It has no zones.
+    pub fn from_main_row(row: &[u8]) -> Result<DatabaseSettings, Malformed> {
+        postcard::from_bytes(row).map(|(settings, _): (_, u32)| settings).map_err(|_| UNREADABLE)
+    }
+
+    pub fn read_zones(view: &dyn View) -> SqlResult<BTreeMap<String, ZoneHistory>> {
+        let (mut scan, mut zones) = (view.scan(DatabaseSettings::TABLE, &KeyRange::default())?, BTreeMap::new());
+        while let Some((key, row)) = scan.next()? {
+            if key != DatabaseSettings::KEY {
+                zones.insert(String::from_utf8_lossy(key).into(), postcard::from_bytes(row).map_err(|_| UNREADABLE)?);
+            }
+        }
+        Ok(zones)
     }
 }
 
 /// Times are seconds since 1970, and offsets are seconds east of UTC.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
 pub struct ZoneHistory {
     /// When each offset came into force, in order. The first also holds for all earlier times.
     pub offsets: Vec<(i64, i32)>,
-    /// Nothing is known from this time on.
-    pub end: i64,
+}
+
+impl ZoneHistory {
+    /// 2 March 2100. Later years are taken to follow the rule of the last twelve.
+    pub const END: i64 = 4_107_628_800;
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

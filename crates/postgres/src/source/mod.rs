@@ -21,6 +21,7 @@ pub(crate) mod walsender;
 mod wire;
 pub(crate) mod writers;
 pub(crate) mod xact_status;
+mod zones;
 
 pub use failover::failover_risks;
 pub use hosts::choose_host;

@@ -1,48 +1,64 @@
-//! Reads the source's [`DatabaseSettings`]. The stream says nothing of them, so a [`SettingsWatch`] asks for a
-//! fingerprint, and reads them again when that has changed.
+//! Reads the source's [`DatabaseSettings`]. The stream says nothing of them, so a [`SettingsWatch`] asks for
+//! fingerprints, and reads again the part whose fingerprint has changed.
 //!
-//! Our other connections overrule the very defaults that we want to know, so reading takes one of its own for a moment.
+//! Our other connections overrule the very defaults that we want to know, so reading takes its own for a moment.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
 
-use freshet_types::settings::{CollationDefinition, DatabaseSettings, ZoneHistory};
+use freshet_types::settings::{CollationDefinition, DatabaseSettings};
 use freshet_value::locale::Collations;
-use postgres_protocol::escape::escape_literal;
 use tokio::sync::mpsc;
 
-use super::{Connection, catalog, collations};
+use super::{Connection, catalog, collations, zones};
 use crate::{Result, Source};
 
 const PAUSE: Duration = Duration::from_secs(1);
 
-/// The first days of 1800, before any zone changed its offset, and of 2100.
-const HISTORY: [i64; 2] = [-5_364_662_400, 4_102_444_800];
+/// Of the defaults, the collations and the zones. The source's machine may get new libraries and rules at any time, so
+/// those are read every day.
+const FINGERPRINTS: &str = "
+    SELECT json_build_array(
+        (SELECT concat_ws(' ', pg_conf_load_time(), count(*), sum(hashint8(xmin::text::int8))) FROM pg_db_role_setting),
+        (SELECT concat_ws(' ', current_date, count(*), sum(hashint8(xmin::text::int8))) FROM pg_collation),
+        current_date)";
 
-/// The date is in it because the source's machine may get new rules for time zones at any time.
-const FINGERPRINT: &str = "
-    SELECT to_json(concat_ws(' ', pg_conf_load_time(), current_date,
-        (SELECT concat(count(*), ' ', sum(hashint8(xmin::text::int8))) FROM pg_db_role_setting),
-        (SELECT concat(count(*), ' ', sum(hashint8(xmin::text::int8))) FROM pg_collation)))";
+type Defaults = BTreeMap<String, Option<String>>;
 
 #[derive(Default)]
 pub(crate) struct SettingsWatch {
-    fingerprint: String,
-    last_read: Option<DatabaseSettings>,
+    fingerprints: [String; 3],
+    settings: DatabaseSettings,
 }
 
 impl SettingsWatch {
     /// The settings, the first time and whenever they have changed.
     pub async fn look(&mut self, sql: &mut Connection, source: &Source) -> Result<Option<DatabaseSettings>> {
-        let fingerprint: String = sql.ask(FINGERPRINT).await?;
-        if fingerprint == self.fingerprint {
+        let fingerprints: [String; 3] = sql.ask(FINGERPRINTS).await?;
+        if fingerprints == self.fingerprints {
             return Ok(None);
         }
-        let settings = read(source).await?;
-        self.fingerprint = fingerprint;
-        let is_new = self.last_read.as_ref() != Some(&settings);
-        Ok(is_new.then(|| self.last_read.insert(settings).clone()))
+        let (known, mut own) = (&self.settings, Connection::with_defaults(&source.server).await?);
+        let defaults = read_defaults(&mut own).await?;
+        let collations = async {
+            match fingerprints[1] == self.fingerprints[1] {
+                true => Ok(known.collations.clone()),
+                false => collations::read(&mut own, &source.collation_stand_ins).await,
+            }
+        };
+        let zone = defaults.get("TimeZone").and_then(Option::as_deref);
+        let zones = async {
+            match fingerprints[2] == self.fingerprints[2] && zone.is_none_or(|zone| known.zones.contains_key(zone)) {
+                true => Ok(known.zones.clone()),
+                false => zones::read(&mut Connection::for_sql(&source.server).await?, zone).await,
+            }
+        };
+        let (collations, zones) = tokio::try_join!(collations, zones)?;
+        let settings = DatabaseSettings { defaults, zones, collations };
+        let is_new = settings != self.settings;
+        *self = SettingsWatch { fingerprints, settings };
+        Ok(is_new.then(|| self.settings.clone()))
     }
 
     /// Reading takes the source a moment, for which no commit should wait. So this runs beside the stream.
@@ -59,10 +75,7 @@ impl SettingsWatch {
 
 /// For each collation that is in use and for each default, what a replica on this machine would not do as the source does.
 pub async fn locale_problems(source: &Source) -> Result<Vec<String>> {
-    let mut sql = Connection::for_sql(&source.server).await?;
-    let tables = catalog::schemas(&mut sql, source).await?;
-    let settings = read(source).await?;
-    let collations = Collations::of_source(&settings.collations);
+    let tables = catalog::schemas(&mut Connection::for_sql(&source.server).await?, source).await?;
     let mut in_use: BTreeMap<&str, Vec<String>> = [(CollationDefinition::DEFAULT, Vec::new())].into();
     for table in &tables {
         for column in &table.columns {
@@ -71,30 +84,18 @@ pub async fn locale_problems(source: &Source) -> Result<Vec<String>> {
             }
         }
     }
+    let mut sql = Connection::with_defaults(&source.server).await?;
+    let defaults = read_defaults(&mut sql).await?;
+    let collations = Collations::of_source(&collations::read(&mut sql, &source.collation_stand_ins).await?);
     let described = |(name, columns): (&str, Vec<String>)| {
         let problem = collations.find(name)?.problem()?;
         Some(if columns.is_empty() { problem } else { format!("{problem} Its columns: {}.", columns.join(", ")) })
     };
-    let hidden = settings.defaults.iter().filter(|(_, value)| value.is_none()).map(|(name, _)| {
-        format!(
-            "the default for {name} is hidden by this user's own, so sessions must set it: set it with ALTER DATABASE"
-        )
-    });
-    Ok(in_use.into_iter().filter_map(described).chain(hidden).collect())
+    let unfollowed = defaults.iter().filter_map(|(name, value)| DatabaseSettings::problem(name, value.as_deref()));
+    Ok(in_use.into_iter().filter_map(described).chain(unfollowed).collect())
 }
 
-async fn read(source: &Source) -> Result<DatabaseSettings> {
-    let mut sql = Connection::with_defaults(&source.server).await?;
+async fn read_defaults(sql: &mut Connection) -> Result<Defaults> {
     let names = format!("'{{{}}}'::text[]", DatabaseSettings::FOLLOWED.join(","));
-    let defaults: BTreeMap<String, Option<String>> =
-        sql.ask(&include_str!("defaults.sql").replace("$NAMES", &names)).await?;
-    let mut zone_history = ZoneHistory { offsets: Vec::new(), end: HISTORY[1] };
-    if let Some(Some(zone)) = defaults.get("TimeZone") {
-        sql.execute(&format!("SELECT set_config('TimeZone', {}, false)", escape_literal(zone))).await?;
-        let [start, end] = HISTORY.map(|second| format!("({second})"));
-        zone_history.offsets =
-            sql.ask(&include_str!("zone-history.sql").replace("$START", &start).replace("$END", &end)).await?;
-    }
-    let collations = collations::read(&mut sql, &source.collation_stand_ins).await?;
-    Ok(DatabaseSettings { defaults, zone_history, collations })
+    sql.ask(&include_str!("defaults.sql").replace("$NAMES", &names)).await
 }

@@ -1,9 +1,19 @@
--- When the session's time zone took each of its offsets, from $START to $END: found to the day, and then halved to the second.
-WITH RECURSIVE days AS (
-    SELECT at, east, lag(east) OVER (ORDER BY at) AS east_before
-    FROM generate_series($START::int8, $END, 86400) AS at, date_part('timezone', to_timestamp(at)) AS east
+-- When the session's time zone took each of its offsets. It is asked on either side of each time in $1, every four weeks
+-- from 1970 to 2040, and less often from 1900 to $END. Wherever two answers differ, the time between is halved to a second.
+PREPARE zone_history (int8[]) AS
+WITH RECURSIVE times (at) AS (
+    SELECT -5364662400
+    UNION ALL SELECT generate_series(-2208988800, 0, 150 * 86400)
+    UNION ALL SELECT generate_series(0, 2208988800, 28 * 86400)
+    UNION ALL SELECT generate_series($END, 2208988800, -150 * 86400)
+    UNION ALL SELECT unnest($1) - 1
+    UNION ALL SELECT unnest($1)
+), samples AS (
+    SELECT at, east, lag(at, 1, at - 1) OVER by_time AS at_before, lag(east) OVER by_time AS east_before
+    FROM (SELECT at, date_part('timezone', to_timestamp(at)) AS east FROM times OFFSET 0) AS asked
+    WINDOW by_time AS (ORDER BY at)
 ), changes (before, after, east) AS (
-    SELECT at - 86400, at, east FROM days WHERE east IS DISTINCT FROM east_before
+    SELECT at_before, at, east FROM samples WHERE east IS DISTINCT FROM east_before
     UNION ALL
     SELECT CASE WHEN is_after THEN before ELSE middle END, CASE WHEN is_after THEN middle ELSE after END, east
     FROM changes,

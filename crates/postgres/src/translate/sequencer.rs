@@ -149,10 +149,12 @@ impl Sequencer {
         self.append(Record::Commit { changes: changes.into() })
     }
 
-    /// As a large transaction, since with a thousand collations they are too much for a small one.
+    /// As a large transaction, since they are too much for a small one.
     pub fn commit_settings(&mut self, settings: &DatabaseSettings) {
+        const ROWS_OF_A_RUN: usize = 100;
         let xid = self.begin();
-        self.add_run(xid, Run::pack(&settings.to_changes()).expect("the change was encoded here"));
+        let runs: Vec<_> = settings.to_changes().chunks(ROWS_OF_A_RUN).map(<[_]>::concat).collect();
+        self.add_changes(xid, &runs);
         self.commit(xid);
     }
 

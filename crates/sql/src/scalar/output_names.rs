@@ -8,6 +8,7 @@ use sqlparser::ast;
 
 use super::names::{identifier, system_type_name, trim_function, unparenthesized};
 use super::types::type_of;
+use crate::syntax::as_collate;
 
 /// The name of an output column that has no alias.
 pub fn output_name(expr: &ast::Expr) -> String {
@@ -56,6 +57,7 @@ fn own_name(mut expr: &ast::Expr) -> Option<Cow<'_, str>> {
 
 fn fallback_name(expr: &ast::Expr) -> Option<Cow<'_, str>> {
     match unparenthesized(expr) {
+        inner if let Some((operand, _)) = as_collate(inner) => fallback_name(operand),
         ast::Expr::Cast { data_type, .. } | ast::Expr::TypedString(ast::TypedString { data_type, .. }) => {
             type_of(data_type)
                 .ok()

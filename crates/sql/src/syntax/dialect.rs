@@ -2,6 +2,7 @@
 //! these spellings, and take others for an alias.
 
 use freshet_types::{SqlError, SqlResult};
+use sqlparser::ast::{DataType, Expr, ObjectNamePart};
 use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::{Token, TokenWithSpan, Whitespace};
 
@@ -37,6 +38,7 @@ const OTHER_OBJECTS: [&str; 24] = [
 ///   exist for the sake of foreign keys.
 /// - `ONLY t`, where a table is read or updated, becomes [`ONLY.t`](crate::namespace::is_only).
 /// - `x ISNULL` becomes `x IS NULL`.
+/// - `x::text COLLATE c`, which the parser cannot read, becomes [`x::text::"COLLATE".c`](as_collate).
 pub fn respell(tokens: &mut Vec<TokenWithSpan>) -> SqlResult<()> {
     refuse_other_bases(tokens)?;
     refuse_interval_precision(tokens)?;
@@ -76,7 +78,48 @@ pub fn respell(tokens: &mut Vec<TokenWithSpan>) -> SqlResult<()> {
     if !null_tests.is_empty() {
         *tokens = spell_out_null_tests(std::mem::take(tokens), &null_tests);
     }
+    respell_collate(tokens);
     Ok(())
+}
+
+const COLLATE: &str = "COLLATE";
+
+/// The operand and the collation's name, if `expr` is a COLLATE clause in either spelling.
+pub fn as_collate(expr: &Expr) -> Option<(&Expr, &[ObjectNamePart])> {
+    match expr {
+        Expr::Collate { expr, collation } => Some((expr, &collation.0)),
+        Expr::Cast { expr, data_type: DataType::Custom(name, _), .. } => match &name.0[..] {
+            [ObjectNamePart::Identifier(first), name @ ..] if first.value == COLLATE && !name.is_empty() => {
+                Some((expr, name))
+            }
+            _ => None,
+        },
+        _ => None,
+    }
+}
+
+/// In DDL the word may belong to a column's definition.
+fn respell_collate(tokens: &mut Vec<TokenWithSpan>) {
+    let is = |token: &TokenWithSpan, keyword| matches!(&token.token, Token::Word(word) if word.keyword == keyword);
+    let Some(cast) = tokens.iter().position(|it| matches!(it.token, Token::DoubleColon | Token::RBracket)) else {
+        return;
+    };
+    if !tokens[cast..].iter().any(|it| is(it, Keyword::COLLATE)) || tokens.iter().any(|it| is(it, Keyword::TABLE)) {
+        return;
+    }
+    let mut is_name = false;
+    for token in tokens.split_off(cast) {
+        let is_clause = is(&token, Keyword::COLLATE) && !is_name;
+        if !matches!(token.token, Token::Whitespace(_)) {
+            is_name = is(&token, Keyword::AS) || token.token == Token::Period;
+        }
+        if is_clause {
+            let cast = [Token::DoubleColon, Token::make_word(COLLATE, Some('"')), Token::Period];
+            tokens.extend(cast.map(|part| TokenWithSpan::new(part, token.span)));
+        } else {
+            tokens.push(token);
+        }
+    }
 }
 
 /// The parser would read `0b11` as `0 AS b11`.

@@ -16,6 +16,7 @@ mod words;
 
 use std::sync::Arc;
 
+pub use self::dialect::as_collate;
 pub use control::{Control, Modes};
 use freshet_types::{SqlError, SqlResult};
 use lists::NumberLists;

@@ -78,6 +78,7 @@ impl Words {
     /// A string, a number or a name, as text.
     pub fn value(&mut self) -> SqlResult<String> {
         let sign = if self.take_token(Token::Minus) { "-" } else { "" };
+        self.take_token(Token::Plus);
         let value = match self.peek() {
             Token::Number(number, _) => format!("{sign}{number}"),
             _ if !sign.is_empty() => return Err(self.unexpected()),

@@ -1,13 +1,16 @@
 //! PostgreSQL's own description of a database, which psql's `\d` reads.
 
 use freshet_types::Type;
-use freshet_types::Type::*;
 use freshet_types::Value::{self, Null};
 use freshet_value::format::{array_oid, catalog_name, type_modifier, type_oid, type_size};
 use freshet_value::typing::{element_type, is_collatable};
+use freshet_types::settings::{CollationDefinition, CollationProvider};
+use freshet_types::{SqlResult, crc32c};
+use freshet_value::locale::Derivation;
 
 use super::catalog::type_schema;
 use super::{DATABASE, Kind, OWNER, Relation, SystemTable};
+use crate::statement::Context;
 
 const PG_CATALOG: i64 = 11;
 /// A table's rows are kept in its key's order, and an index is that order.
@@ -15,17 +18,17 @@ const ACCESS_METHODS: [(i64, &str, &str); 2] = [(2, "lsm", "t"), (403, "btree", 
 const COLLATIONS: [(i64, &str); 3] = [(100, "default"), (950, "C"), (951, "POSIX")];
 
 pub static TABLES: &[SystemTable] = &[
-    table!(pg_catalog.pg_database, |_| for name in [DATABASE] => {
+    table!(pg_catalog.pg_database with default_collation, |collation| for (name, collation) in [(DATABASE, collation)] => {
         oid: Int8 = 1,
         datname: Text = name,
         datdba: Int8 = OWNER.0,
         encoding: Int4 = 6,
-        datlocprovider: Text = "c",
+        datlocprovider: Text = if collation.provider == CollationProvider::Icu { "i" } else { "c" },
         datistemplate: Bool = false,
         datallowconn: Bool = true,
-        datcollate: Text = "C",
-        datctype: Text = "C",
-        daticulocale: Text = Null,
+        datcollate: Text = collation.locale.as_str(),
+        datctype: Text = collation.ctype.as_str(),
+        daticulocale: Text = (collation.provider == CollationProvider::Icu).then_some(collation.locale.as_str()),
         datacl: Text = Null,
     }),
     table!(pg_catalog.pg_namespace, |catalog| for (name, oid) in &catalog.schemas => {
@@ -76,7 +79,7 @@ pub static TABLES: &[SystemTable] = &[
         attidentity: Text = "",
         attgenerated: Text = "",
         attisdropped: Bool = false,
-        attcollation: Int8 = collation(column.ty),
+        attcollation: Int8 = collation(column.ty, column.collation.as_deref()),
     }),
     table!(pg_catalog.pg_attrdef, |catalog| for (it, number, sql) in
         catalog.columns().filter_map(|(it, number, column)| Some((it, number, it.default_of(column)?))) => {
@@ -127,7 +130,7 @@ pub static TABLES: &[SystemTable] = &[
         typnotnull: Bool = false,
         typbasetype: Int8 = 0,
         typtypmod: Int4 = -1,
-        typcollation: Int8 = collation(ty),
+        typcollation: Int8 = collation(ty, None),
     }),
     table!(pg_catalog.pg_enum, |catalog| for (ty, place, (oid, label)) in catalog.types().flat_map(labels) => {
         oid: Int8 = i64::from(*oid),
@@ -140,10 +143,10 @@ pub static TABLES: &[SystemTable] = &[
         amname: Text = name,
         amtype: Text = kind,
     }),
-    table!(pg_catalog.pg_collation, |_| for (oid, name) in COLLATIONS => {
+    table!(pg_catalog.pg_collation with collations, |all| for (oid, name, schema) in all => {
         oid: Int8 = oid,
         collname: Text = name,
-        collnamespace: Int8 = PG_CATALOG,
+        collnamespace: Int8 = schema,
     }),
     table!(pg_catalog.pg_tables, |catalog| for it in catalog.of_kind(Kind::Table) => {
         schemaname: Text = it.schema(),
@@ -178,6 +181,28 @@ fn labels(ty: Type) -> impl Iterator<Item = (Type, u32, &'static (u32, String))>
     labels.iter().zip(1..).map(move |(label, place)| (ty, place, label))
 }
 
-fn collation(ty: Type) -> i64 {
-    if is_collatable(ty) { COLLATIONS[0].0 } else { 0 }
+/// The collation is the database's unless it is named.
+fn collation(ty: Type, name: Option<&str>) -> i64 {
+    if is_collatable(ty) { collation_oid(name.unwrap_or(CollationDefinition::DEFAULT)) } else { 0 }
+}
+
+fn collation_oid(name: &str) -> i64 {
+    let fixed = COLLATIONS.into_iter().find(|&(_, known)| known == name);
+    fixed.map_or_else(|| i64::from(crc32c(&[name.as_bytes()]) | 1 << 31), |(oid, _)| oid)
+}
+
+fn default_collation(context: &Context) -> SqlResult<&CollationDefinition> {
+    Ok(context.locale.collations.get(&Derivation::Default)?.definition())
+}
+
+/// Each one's oid, its name, and its schema's oid.
+fn collations(context: &Context) -> SqlResult<Vec<(i64, &str, i64)>> {
+    let schemas = &context.catalog()?.schemas;
+    let described = context.locale.collations.iter().map(|collation| {
+        let name = collation.definition().name.as_str();
+        let in_schema = name.split_once('.').and_then(|(schema, bare)| Some((bare, *schemas.get(schema)?)));
+        let (bare, schema) = in_schema.unwrap_or((name, PG_CATALOG));
+        (collation_oid(name), bare, schema)
+    });
+    Ok(described.collect())
 }

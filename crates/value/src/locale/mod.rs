@@ -7,6 +7,8 @@
 
 mod collation;
 mod derivation;
+#[cfg(test)]
+mod tests;
 mod zone;
 mod zone_names;
 
@@ -15,6 +17,7 @@ use std::sync::{Arc, LazyLock};
 pub use self::collation::{CharacterClass, Collation, Collations, probe};
 pub use self::derivation::Derivation;
 pub use self::zone::TimeZone;
+pub use self::zone_names::known_changes;
 
 /// A session's. Two that are equal give every statement the same meaning.
 #[derive(Clone, Debug, Default, PartialEq)]

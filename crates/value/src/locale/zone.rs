@@ -2,9 +2,11 @@
 //!
 //! Times are microseconds since 1970, and an infinite one stays as it is. Offsets are seconds east of UTC.
 
+use std::collections::{BTreeMap, HashMap};
 use std::fmt;
 use std::sync::Arc;
 
+use chrono::{DateTime, Datelike, NaiveDate};
 use freshet_types::SqlResult;
 use freshet_types::settings::ZoneHistory;
 
@@ -16,39 +18,50 @@ const SECONDS_PER_CYCLE: i64 = 146_097 * SECONDS_PER_DAY;
 /// Within jiff's years, before any zone's first change and after any zone's last change of rules.
 const FAR_SECONDS: i64 = 10 * SECONDS_PER_CYCLE;
 
-/// The default is UTC.
+/// It also knows where other zones are looked up: among a source's, or else among this machine's. The default is UTC.
 #[derive(Clone, Default)]
 pub struct TimeZone(Option<Arc<Named>>);
 
 struct Named {
     name: String,
     rules: Rules,
-    /// Overrules `rules` for as far as it goes.
-    history: Option<ZoneHistory>,
+    source_zones: Option<Arc<SourceZones>>,
 }
+
+/// By their names in lower case: the name as the source spells it, and the rules.
+pub(super) type SourceZones = HashMap<String, (String, Rules)>;
 
 #[derive(Clone)]
 pub(super) enum Rules {
     Fixed(i32),
-    Changing(jiff::tz::TimeZone),
+    OfMachine(jiff::tz::TimeZone),
+    OfSource(Arc<ZoneHistory>),
 }
 
 impl TimeZone {
-    pub(super) fn new(name: String, rules: Rules) -> TimeZone {
-        let is_default = name == "UTC";
-        TimeZone((!is_default).then(|| Arc::new(Named { name, rules, history: None })))
+    /// UTC, from which the source's zones are found.
+    pub fn utc_among(zones: BTreeMap<String, ZoneHistory>) -> TimeZone {
+        let entry = |(name, history): (String, ZoneHistory)| {
+            let rules = match history.offsets[..] {
+                [] => return None,
+                [(_, offset)] => Rules::Fixed(offset),
+                _ => Rules::OfSource(Arc::new(history)),
+            };
+            Some((name.to_ascii_lowercase(), (name, rules)))
+        };
+        let source_zones = Some(Arc::new(zones.into_iter().filter_map(entry).collect()));
+        TimeZone(Some(Arc::new(Named { name: "UTC".to_owned(), rules: Rules::Fixed(0), source_zones })))
     }
 
-    /// The source's default zone. Its history is the source's own, so the two machines' rules need not be the same.
-    pub fn of_source(name: &str, history: &ZoneHistory) -> Option<TimeZone> {
-        let rules = match history.offsets[..] {
-            [] => return None,
-            [(_, offset)] => return Some(TimeZone::new(name.to_owned(), Rules::Fixed(offset))),
-            [.., (_, last)] => {
-                TimeZone::for_session(name).ok().and_then(|zone| zone.rules()).unwrap_or(Rules::Fixed(last))
-            }
-        };
-        Some(TimeZone(Some(Arc::new(Named { name: name.to_owned(), rules, history: Some(history.clone()) }))))
+    /// Another zone of the same database.
+    pub(super) fn sibling(&self, name: String, rules: Rules) -> TimeZone {
+        let source_zones = self.source_zones().cloned();
+        let is_default = name == "UTC" && source_zones.is_none();
+        TimeZone((!is_default).then(|| Arc::new(Named { name, rules, source_zones })))
+    }
+
+    pub(super) fn source_zones(&self) -> Option<&Arc<SourceZones>> {
+        self.0.as_ref()?.source_zones.as_ref()
     }
 
     /// As SHOW prints it.
@@ -56,13 +69,9 @@ impl TimeZone {
         self.0.as_ref().map_or("UTC", |zone| &zone.name)
     }
 
-    pub(super) fn rules(&self) -> Option<Rules> {
-        self.0.as_ref().map(|zone| zone.rules.clone())
-    }
-
     /// Whether its clocks always show UTC, under whatever name.
     pub fn is_utc(&self) -> bool {
-        self.0.as_ref().is_none_or(|zone| zone.history.is_none() && matches!(zone.rules, Rules::Fixed(0)))
+        self.0.as_ref().is_none_or(|zone| matches!(zone.rules, Rules::Fixed(0)))
     }
 
     pub fn offset_at(&self, instant: i64) -> i32 {
@@ -87,19 +96,29 @@ impl TimeZone {
     }
 
     fn offset_at_second(&self, second: i64) -> i32 {
-        let Some(zone) = &self.0 else { return 0 };
-        match (&zone.history, &zone.rules) {
-            (Some(ZoneHistory { offsets, end }), _) if second < *end => {
-                offsets[offsets.partition_point(|&(since, _)| since <= second).saturating_sub(1)].1
+        let near =
+            if second > FAR_SECONDS { FAR_SECONDS + second % SECONDS_PER_CYCLE } else { second.max(-FAR_SECONDS) };
+        match self.0.as_ref().map_or(&Rules::Fixed(0), |zone| &zone.rules) {
+            Rules::Fixed(offset) => *offset,
+            Rules::OfMachine(rules) => {
+                rules.to_offset(jiff::Timestamp::from_second(near).expect("it is within jiff's years")).seconds()
             }
-            (_, Rules::Fixed(offset)) => *offset,
-            (_, Rules::Changing(rules)) => {
-                let near = if second > FAR_SECONDS { FAR_SECONDS + second % SECONDS_PER_CYCLE } else { second };
-                let near = jiff::Timestamp::from_second(near.max(-FAR_SECONDS)).expect("it is within jiff's years");
-                rules.to_offset(near).seconds()
+            Rules::OfSource(history) => {
+                let known = if near < ZoneHistory::END { near } else { in_a_like_year(near).expect("there is one") };
+                history.offsets[history.offsets.partition_point(|&(since, _)| since <= known).saturating_sub(1)].1
             }
         }
     }
+}
+
+/// The same day and time in one of a history's last years whose weekdays are the same. Years begin with March here,
+/// so that leap days make no difference.
+fn in_a_like_year(second: i64) -> Option<i64> {
+    let march = |year| NaiveDate::from_ymd_opt(year, 3, 1).map(|first| i64::from(first.to_epoch_days()));
+    let date = DateTime::from_timestamp(second, 0)?;
+    let start = march(date.year() - i32::from(date.month() < 3))?;
+    let like = (2088..2100).filter_map(march).rfind(|like| (start - like) % 7 == 0)?;
+    Some(second - (start - like) * SECONDS_PER_DAY)
 }
 
 fn shifted(micros: i64, seconds: i32) -> SqlResult<i64> {
@@ -111,12 +130,7 @@ fn shifted(micros: i64, seconds: i32) -> SqlResult<i64> {
 
 impl PartialEq for TimeZone {
     fn eq(&self, other: &TimeZone) -> bool {
-        match (&self.0, &other.0) {
-            (Some(ours), Some(theirs)) => {
-                Arc::ptr_eq(ours, theirs) || (ours.name == theirs.name && ours.history == theirs.history)
-            }
-            (ours, theirs) => ours.is_none() && theirs.is_none(),
-        }
+        self.source_zones().map(Arc::as_ptr) == other.source_zones().map(Arc::as_ptr) && self.name() == other.name()
     }
 }
 

@@ -1,9 +1,15 @@
 //! The ways in which a statement names a time zone: `Europe/London`, an abbreviation such as `CET`, or a rule in POSIX's
 //! form such as `UTC+3` and `EST5EDT`. In POSIX's form a positive offset is *west* of Greenwich.
 //!
-//! Named zones come from the machine's own database, or from a copy in the binary if it has none.
+//! Behind PostgreSQL, named zones are the source's. Otherwise they come from the machine's own database, or from a copy
+//! in the binary if it has none.
 
+use std::collections::BTreeSet;
+
+use freshet_types::settings::ZoneHistory;
 use freshet_types::{SqlError, SqlResult, SqlState};
+use jiff::Timestamp;
+use jiff::tz::TimeZoneDatabase;
 
 use super::zone::{Rules, TimeZone};
 
@@ -23,10 +29,10 @@ const ABBREVIATIONS: &[(&str, i32)] = &[
 ];
 
 impl TimeZone {
-    /// As `SET TIME ZONE` reads it, where a bare number is hours east of UTC.
-    pub fn for_session(text: &str) -> SqlResult<TimeZone> {
+    /// Another zone, as `SET TIME ZONE` reads it, where a bare number is hours east of UTC.
+    pub fn for_session(&self, text: &str) -> SqlResult<TimeZone> {
         let hours = text.trim_start().parse::<f64>().ok().filter(|hours| hours.abs() <= HOURS_MAX.into());
-        hours.map(|hours| TimeZone::fixed((hours * 3600.0) as i32)).or_else(|| look_up(text)).ok_or_else(|| {
+        hours.map(|hours| self.fixed((hours * 3600.0) as i32)).or_else(|| self.look_up(text)).ok_or_else(|| {
             SqlError::new(
                 SqlState::INVALID_PARAMETER_VALUE,
                 format!("invalid value for parameter \"TimeZone\": \"{text}\""),
@@ -34,23 +40,21 @@ impl TimeZone {
         })
     }
 
-    /// As `AT TIME ZONE` and a timestamp's text read it, in a session that is in this zone.
+    /// Another zone, as `AT TIME ZONE` and a timestamp's text read it in a session that is in this one.
     pub fn named(&self, text: &str) -> SqlResult<TimeZone> {
-        if text.eq_ignore_ascii_case(self.name()) && text.contains('/') {
-            return Ok(self.clone());
-        }
         if let Some(&(name, minutes)) = ABBREVIATIONS.iter().find(|(name, _)| name.eq_ignore_ascii_case(text)) {
             self.check_abbreviation(name, minutes * 60)?;
-            return Ok(TimeZone::new(name.to_owned(), Rules::Fixed(minutes * 60)));
+            return Ok(self.sibling(name.to_owned(), Rules::Fixed(minutes * 60)));
         }
-        look_up(text).ok_or_else(|| match text.len() <= 6 && text.bytes().all(|byte| byte.is_ascii_alphabetic()) {
+        self.look_up(text).ok_or_else(|| match text.len() <= 6 && text.bytes().all(|byte| byte.is_ascii_alphabetic()) {
             true => SqlError::unsupported(format_args!("the time zone abbreviation \"{text}\""))
                 .with_hint("Name the zone, as in Asia/Kolkata."),
             false => SqlError::new(SqlState::INVALID_PARAMETER_VALUE, format!("time zone \"{text}\" not recognized")),
         })
     }
 
-    pub fn fixed(offset: i32) -> TimeZone {
+    /// Another zone, whose offset never changes.
+    pub fn fixed(&self, offset: i32) -> TimeZone {
         let (hours, minutes, seconds) = (offset.abs() / 3600, offset.abs() / 60 % 60, offset.abs() % 60);
         let size = match (minutes, seconds) {
             (0, 0) => format!("{hours:02}"),
@@ -58,14 +62,31 @@ impl TimeZone {
             _ => format!("{hours:02}:{minutes:02}:{seconds:02}"),
         };
         let name = if offset < 0 { format!("<-{size}>+{size}") } else { format!("<+{size}>-{size}") };
-        TimeZone::new(name, Rules::Fixed(offset))
+        self.sibling(name, Rules::Fixed(offset))
+    }
+
+    fn look_up(&self, text: &str) -> Option<TimeZone> {
+        let listed = match self.source_zones() {
+            Some(zones) => zones.get(&text.to_ascii_lowercase()).cloned(),
+            None if text == "UTC" => return Some(TimeZone::default()),
+            None => of_machine(text),
+        };
+        let as_rule = || Some(text.to_ascii_uppercase()).and_then(|name| posix_rule(&name).map(|rules| (name, rules)));
+        listed.or_else(as_rule).map(|(name, rules)| self.sibling(name, rules))
     }
 
     /// Since version 18, PostgreSQL prefers what an abbreviation means in the session's zone: `CST` in Shanghai.
     fn check_abbreviation(&self, name: &str, offset: i32) -> SqlResult<()> {
-        const CHANGES_MAX: usize = 500;
-        let Some(Rules::Changing(rules)) = self.rules() else { return Ok(()) };
-        let mut changes = rules.following(jiff::Timestamp::MIN).take(CHANGES_MAX);
+        if offset == 0 {
+            return Ok(());
+        }
+        let rules = match jiff::tz::db().get(self.name()) {
+            Ok(rules) => rules,
+            Err(_) if let Some(Rules::OfMachine(rules)) = posix_rule(self.name()) => rules,
+            Err(_) => return Ok(()),
+        };
+        let mut changes =
+            rules.following(Timestamp::MIN).take_while(|it| it.timestamp().as_second() < ZoneHistory::END);
         if changes.any(|change| change.abbreviation() == name && change.offset().seconds() != offset) {
             return Err(SqlError::unsupported(format_args!("the abbreviation {name} in a session in {}", self.name()))
                 .with_hint("It has two meanings. Name the zone, or give its offset."));
@@ -74,15 +95,22 @@ impl TimeZone {
     }
 }
 
-fn look_up(text: &str) -> Option<TimeZone> {
-    let Some(zone) = jiff::tz::db().get(text).ok().filter(|zone| !zone.is_unknown()) else {
-        let name = text.to_ascii_uppercase();
-        return posix_rule(&name).map(|rules| TimeZone::new(name, rules));
-    };
-    let name = zone.iana_name().unwrap_or(text).to_owned();
-    let is_fixed = zone.following(jiff::Timestamp::MIN).next().is_none();
-    let offset = zone.to_offset(jiff::Timestamp::UNIX_EPOCH).seconds();
-    Some(TimeZone::new(name, if is_fixed { Rules::Fixed(offset) } else { Rules::Changing(zone) }))
+/// The seconds at which a zone's clocks change, by this machine's rules or by those in the binary.
+pub fn known_changes(name: &str) -> BTreeSet<i64> {
+    let zones = [jiff::tz::db().get(name), TimeZoneDatabase::bundled().get(name)];
+    let changes =
+        zones.iter().flatten().map(|zone| zone.following(Timestamp::MIN).map(|it| it.timestamp().as_second()));
+    changes.flat_map(|seconds| seconds.take_while(|&second| second < ZoneHistory::END)).collect()
+}
+
+fn of_machine(name: &str) -> Option<(String, Rules)> {
+    let zone = jiff::tz::db().get(name).ok().filter(|zone| !zone.is_unknown())?;
+    let name = zone.iana_name().unwrap_or(name).to_owned();
+    let is_fixed = zone.following(Timestamp::MIN).next().is_none();
+    Some((
+        name,
+        if is_fixed { Rules::Fixed(zone.to_offset(Timestamp::UNIX_EPOCH).seconds()) } else { Rules::OfMachine(zone) },
+    ))
 }
 
 fn posix_rule(text: &str) -> Option<Rules> {
@@ -93,7 +121,7 @@ fn posix_rule(text: &str) -> Option<Rules> {
     let (sign, size) = offset.strip_prefix('-').map_or((-1, offset.strip_prefix('+').unwrap_or(offset)), |it| (1, it));
     if !size.bytes().all(|byte| byte.is_ascii_digit() || byte == b':') {
         let dates = if text.contains(',') { "" } else { DEFAULT_DATES };
-        return jiff::tz::TimeZone::posix(&format!("{text}{dates}")).ok().map(Rules::Changing);
+        return jiff::tz::TimeZone::posix(&format!("{text}{dates}")).ok().map(Rules::OfMachine);
     }
     let mut parts = size.splitn(3, ':').map(|part| part.parse::<i32>().ok());
     match (parts.next()??, parts.next().unwrap_or(Some(0))?, parts.next().unwrap_or(Some(0))?) {

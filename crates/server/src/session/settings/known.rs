@@ -15,9 +15,11 @@ enum Accepts {
     Checked(fn(&str) -> SqlResult<String>),
     /// The same for a value that may change only a part of the present one, which is the second argument.
     Amended(fn(&str, &str) -> SqlResult<String>),
+    /// A time zone of the database's.
+    Zone,
 }
 
-use Accepts::{Amended, Checked, Nothing, Only};
+use Accepts::{Amended, Checked, Nothing, Only, Zone};
 
 pub struct Setting {
     pub name: &'static str,
@@ -72,7 +74,7 @@ pub static SETTINGS: &[Setting] = &[
     reported("standard_conforming_strings", "on", ON),
     setting("statement_timeout", "0", ANY_DURATION),
     setting("synchronous_commit", "on", ON),
-    reported("TimeZone", "UTC", Checked(|value| Ok(TimeZone::for_session(value)?.name().to_owned()))),
+    reported("TimeZone", "UTC", Zone),
     setting("timezone_abbreviations", "Default", Only(&["default"])),
     // These two belong to the transaction, which answers for them.
     setting("transaction_isolation", "", Nothing),
@@ -88,11 +90,12 @@ pub fn find(name: &str) -> SqlResult<&'static Setting> {
 }
 
 impl Setting {
-    pub fn check(&self, value: &str, present: &str) -> SqlResult<String> {
+    pub fn check(&self, value: &str, present: &str, zone: &TimeZone) -> SqlResult<String> {
         let Setting { name, default, .. } = *self;
         match self.accepts {
             Checked(check) => check(value),
             Amended(amend) => amend(value, present),
+            Zone => Ok(zone.for_session(value)?.name().to_owned()),
             Only(spellings) if spellings.contains(&&*value.to_ascii_lowercase().replace(' ', "")) => Ok(default.into()),
             Only(_) => Err(SqlError::unsupported(format_args!("setting {name} to \"{value}\""))
                 .with_hint(format!("It is always \"{default}\"."))),

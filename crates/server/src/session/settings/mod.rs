@@ -12,7 +12,7 @@ use freshet_sql::namespace::SearchPath;
 use freshet_sql::setting::{duration, switch};
 use freshet_sql::statement::User;
 use freshet_types::settings::{CollationDefinition, DatabaseSettings};
-use freshet_types::{SqlError, SqlResult};
+use freshet_types::{SqlError, SqlResult, SqlState};
 use freshet_value::locale::TimeZone;
 use pgwire::messages::startup::ParameterStatus;
 
@@ -23,7 +23,7 @@ use crate::client::Severity;
 use crate::source_defaults::SourceDefaults;
 
 /// Stands for a default that the source would not say.
-const UNKNOWN: &str = "unknown";
+const UNKNOWN: &str = "(unknown)";
 
 /// A value for every setting. Cheap to clone, as each savepoint does.
 #[derive(Clone, Default)]
@@ -80,16 +80,10 @@ impl Settings {
     ) -> Settings {
         const CHECKED: &str = "a setting was checked when it was set";
         let texts = Settings(Arc::new(Values { changed, at_login, source, ..Values::default() }));
-        let zone = match texts.source().and_then(|source| source.zone.as_ref()) {
-            Some(zone) if zone.name() == texts.get("TimeZone") => Ok(zone.clone()),
-            _ => TimeZone::for_session(texts.get("TimeZone")),
-        };
-        let is_followed = |name: &str| match name {
-            "TimeZone" => zone.is_ok(),
-            _ => find(name).is_ok_and(|setting| setting.check(texts.get(name), texts.get(name)).is_ok()),
-        };
+        let utc = texts.source().map_or_else(TimeZone::default, |source| source.utc.clone());
+        let known = |name| Some(texts.get(name)).filter(|&value| value != UNKNOWN);
         let unfollowed =
-            DatabaseSettings::FOLLOWED.into_iter().find(|name| texts.source().is_some() && !is_followed(name));
+            DatabaseSettings::FOLLOWED.into_iter().find_map(|name| DatabaseSettings::problem(name, known(name)));
         Settings(Arc::new(Values {
             statement_timeout: duration(texts.get("statement_timeout")).expect(CHECKED),
             idle_timeout: duration(texts.get("idle_in_transaction_session_timeout")).expect(CHECKED),
@@ -100,8 +94,8 @@ impl Settings {
             search_path: search_path(texts.get("search_path"), texts.get("session_authorization"))
                 .unwrap_or_default()
                 .into(),
-            unfollowed: unfollowed.map(|name| Arc::new(not_followed(name, texts.get(name)))),
-            zone: zone.unwrap_or_default(),
+            unfollowed: unfollowed.map(|problem| Arc::new(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, problem))),
+            zone: utc.for_session(texts.get("TimeZone")).unwrap_or(utc),
             ..Arc::unwrap_or_clone(texts.0)
         }))
     }
@@ -111,9 +105,11 @@ impl Settings {
         let setting = find(name)?;
         let value = match (value, self.0.at_login.get(setting.name)) {
             (None, Some(at_login)) if DatabaseSettings::FOLLOWED.contains(&setting.name) => at_login.clone(),
-            (value, at_login) => {
-                setting.check(value.or(at_login.map(String::as_str)).unwrap_or(setting.default), self.get(name))?
-            }
+            (value, at_login) => setting.check(
+                value.or(at_login.map(String::as_str)).unwrap_or(setting.default),
+                self.get(name),
+                self.zone(),
+            )?,
         };
         let mut changed = self.0.changed.clone();
         changed.insert(setting.name, value);
@@ -188,15 +184,6 @@ impl Settings {
     pub fn wants_notices(&self) -> bool {
         self.wants(Severity::Notice)
     }
-}
-
-fn not_followed(name: &str, value: &str) -> SqlError {
-    let default = find(name).map_or("", |setting| setting.default);
-    let error = SqlError::unsupported(format_args!("the source's default for {name}, \"{value}\","));
-    error.with_hint(match value {
-        UNKNOWN => format!("SET {name} in this session. Or, on the source, set it with ALTER DATABASE: the decoder's own user overrules it."),
-        _ => format!("To accept answers that may differ from the source's, run SET {name} = '{default}'."),
-    })
 }
 
 /// The session's settings, and over them those that last until the transaction ends.

@@ -5,6 +5,7 @@
 
 use freshet_types::database::TableLock;
 use freshet_types::{KeyRange, SqlError, SqlResult, SqlState, Table};
+use freshet_value::locale::Locale;
 use sqlparser::ast::{self, AlterTableOperation};
 
 use super::definition::{add_column, add_constraint, duplicate_column};
@@ -30,7 +31,7 @@ pub async fn alter_table(
         return skip_if(alter.if_exists, table.undefined(), sink);
     };
     let mut new = Table::clone(&old);
-    alter.operations.iter().try_for_each(|operation| apply(operation, &mut new, sink))?;
+    alter.operations.iter().try_for_each(|operation| apply(operation, &mut new, &execution.context.locale, sink))?;
 
     let mut binder = Binder::new(&[], &[], &execution.context.locale);
     let mut values: Vec<_> = (0..old.columns.len()).map(Expr::Column).collect();
@@ -54,13 +55,13 @@ pub async fn alter_table(
     execution.txn.writer()?.define_table(&old.name, Some(new)).await
 }
 
-fn apply(operation: &AlterTableOperation, table: &mut Table, sink: &mut dyn RowSink) -> SqlResult<()> {
+fn apply(operation: &AlterTableOperation, table: &mut Table, locale: &Locale, sink: &mut dyn RowSink) -> SqlResult<()> {
     match operation {
         AlterTableOperation::AddColumn { if_not_exists, column_def, column_position: None, .. } => {
             let name = identifier(&column_def.name);
             match table.column_index(&name) {
                 Some(_) => skip_if(*if_not_exists, duplicate_column(table, &name), sink),
-                None => add_column(table, column_def),
+                None => add_column(table, column_def, locale),
             }
         }
         AlterTableOperation::AddConstraint { constraint, not_valid: false } => add_constraint(table, constraint),

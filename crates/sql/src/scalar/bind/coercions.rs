@@ -3,7 +3,7 @@
 use freshet_types::{Column, SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::cast::{Coercion, can_cast, cannot_cast, cast, changes_nothing};
 use freshet_value::format::{parse_text, type_name};
-use freshet_value::typing::{array_type, is_string, unbounded};
+use freshet_value::typing::{array_type, element_type, is_string, unbounded};
 use sqlparser::ast;
 
 use super::{Binder, Typed, positions};
@@ -53,6 +53,9 @@ impl Binder<'_> {
                 (Expr::Parameter(index), *self.parameters[index].get_or_insert(unbounded(to)))
             }
             Typed { expr: Expr::Constant(Value::Text(text)), .. } if to != Type::Text => {
+                if element_type(to).unwrap_or(to) == Type::TimestampTz {
+                    self.zoned_literals.push(text.clone());
+                }
                 (Expr::Constant(parse_text(&text, to, self.locale)?), unbounded(to))
             }
             Typed { expr, .. } => (expr, to),

@@ -29,21 +29,22 @@ impl From<Comparison> for Purpose {
 }
 
 impl<'a> Binder<'a> {
-    pub(super) fn collate(&mut self, value: &ast::Expr, name: &ast::ObjectName) -> SqlResult<Typed> {
+    pub(super) fn collate(&mut self, value: &ast::Expr, name: &[ast::ObjectNamePart]) -> SqlResult<Typed> {
         let value = self.bind(value)?;
         if value.ty.is_some_and(|ty| !is_collatable(ty)) {
             let message = format!("collations are not supported by type {}", value.type_name());
             return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message));
         }
-        let named =
-            self.named_collation(name).ok_or_else(|| SqlError::unsupported(format_args!("the collation {name}")))?;
+        let named = self
+            .named_collation(name)
+            .ok_or_else(|| SqlError::unsupported(format_args!("the collation {}", ast::ObjectName(name.to_vec()))))?;
         self.operand_collations = Derivation::Explicit(named.definition().name.as_str().into());
         Ok(value)
     }
 
     /// A plan does not depend on the search path, so outside `pg_catalog` a bare name must be the only one of its kind.
-    fn named_collation(&self, name: &ast::ObjectName) -> Option<&'a Collation> {
-        let parts = name.0.iter().map(|part| part.as_ident().map(identifier)).collect::<Option<Vec<_>>>()?;
+    fn named_collation(&self, name: &[ast::ObjectNamePart]) -> Option<&'a Collation> {
+        let parts = name.iter().map(|part| part.as_ident().map(identifier)).collect::<Option<Vec<_>>>()?;
         let collations = &self.locale.collations;
         match &parts[..] {
             [schema, name] if schema == PG_CATALOG => collations.find(name),

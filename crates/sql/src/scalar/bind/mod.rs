@@ -33,6 +33,7 @@ use sqlparser::ast::{self, CastKind, Ident};
 use super::{Expr, identifier, is_current_schema};
 use crate::error::{ambiguous_column, expression_too_deep, no_parameter};
 use crate::namespace::Reference;
+use crate::syntax::as_collate;
 
 /// Binding and evaluation recurse, and must fit a thread's stack. Chains of AND, OR and `||` count as one level.
 const DEPTH_MAX: usize = 500;
@@ -101,6 +102,8 @@ pub struct Binder<'a> {
     /// here, and leaves it in `undescribed` for the caller to describe before it starts again.
     described: &'a [Subquery],
     pub undescribed: Option<ast::Query>,
+    /// The literals that were read as times with a zone, which may be the session's.
+    pub zoned_literals: Vec<String>,
     subqueries_met: usize,
     /// Of the operands so far of the node that is being bound, merged. The node has that too, if its type has any.
     operand_collations: Derivation,
@@ -120,6 +123,7 @@ impl<'a> Binder<'a> {
             source_types: None,
             sets: Vec::new(),
             undescribed: None,
+            zoned_literals: Vec::new(),
             subqueries_met: 0,
             operand_collations: Derivation::Default,
             depth: 0,
@@ -173,6 +177,7 @@ impl<'a> Binder<'a> {
         use ast::Expr::*;
         match expr {
             Nested(inner) => self.bind(inner),
+            _ if let Some((value, name)) = as_collate(expr) => self.collate(value, name),
             Identifier(name) => self.column(None, name),
             CompoundIdentifier(parts) if let [relation @ .., name] = &parts[..] => {
                 self.column(Some(Reference::of_path(relation)?), name)
@@ -220,7 +225,6 @@ impl<'a> Binder<'a> {
                 let (value, array) = (self.bind(left)?, self.bind(right)?);
                 self.quantified(value, comparison, matches!(expr, AllOp { .. }), array)
             }
-            Collate { expr, collation } => self.collate(expr, collation),
             InSubquery { expr, subquery, negated } => Ok(condition(self.in_subquery(expr, subquery)?, *negated)),
             Exists { subquery, negated } => Ok(condition(self.exists(subquery)?, *negated)),
             Subquery(query) => self.scalar_subquery(query),

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::time::SystemTime;
 
 use chrono::{DateTime, Datelike, Days, NaiveTime};
-use freshet_types::Type::{Date, Float8, Int4, Text, Timestamp, TimestampTz};
+use freshet_types::Type::{Date, Float8, Int4, Interval, Text, Timestamp, TimestampTz};
 use freshet_types::{Numeric, SqlError, SqlResult, SqlState, Value};
 use freshet_value::format::{
     MICROS_PER_DAY, checked_date, checked_timestamp, date_of, is_infinite_date, is_infinite_timestamp,
@@ -32,6 +32,12 @@ pub(super) static FUNCTIONS: &[Function] = &[
         zone(a, 0)?.to_local(a.integer(1)?).map(Value::Timestamp)
     }),
     immutable("timezone", &[Text, Timestamp], TimestampTz, |a| zone(a, 0)?.to_utc(a.integer(1)?).map(Value::Timestamp)),
+    immutable("timezone", &[Interval, TimestampTz], Timestamp, |a| {
+        fixed_zone(a)?.to_local(a.integer(1)?).map(Value::Timestamp)
+    }),
+    immutable("timezone", &[Interval, Timestamp], TimestampTz, |a| {
+        fixed_zone(a)?.to_utc(a.integer(1)?).map(Value::Timestamp)
+    }),
     immutable("extract", &[Text, TimestampTz], NUMERIC, |a| zoned_field(a).map(Value::Numeric)),
     immutable("extract", &[Text, Timestamp], NUMERIC, |a| time_field(a.text(0)?, a.integer(1)?).map(Value::Numeric)),
     immutable("extract", &[Text, Date], NUMERIC, |a| date_field(a.text(0)?, a.date(1)?.into()).map(Value::Numeric)),
@@ -62,6 +68,20 @@ fn zone(a: Arguments<'_>, index: usize) -> SqlResult<TimeZone> {
         Some(last) if last.0 == name && last.1 == *session => Ok(last.2.clone()),
         _ => Ok(last.insert((name.to_owned(), session.clone(), session.named(name)?)).2.clone()),
     })
+}
+
+/// The zone that is as far east of UTC as the first argument says.
+fn fixed_zone(a: Arguments<'_>) -> SqlResult<TimeZone> {
+    match a.interval(0)? {
+        freshet_types::Interval { months: 0, days: 0, micros }
+            if let Ok(seconds @ -1_000_000..=1_000_000) = i32::try_from(micros / 1_000_000) =>
+        {
+            Ok(TimeZone::default().fixed(seconds))
+        }
+        _ => {
+            Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, "interval time zone must not include months or days"))
+        }
+    }
 }
 
 fn clock_time(_: Arguments<'_>) -> SqlResult<Value> {

@@ -13,6 +13,8 @@ mod libraries;
 mod native;
 mod order;
 pub mod probe;
+#[cfg(test)]
+mod tests;
 
 use std::cmp::Ordering;
 use std::collections::HashMap;

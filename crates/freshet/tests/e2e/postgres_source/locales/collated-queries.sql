@@ -32,6 +32,11 @@ SELECT w FROM words ORDER BY w COLLATE public.by_number
 SELECT w FROM words ORDER BY w COLLATE "de-x-icu"
 SELECT w FROM words ORDER BY w COLLATE "en_US.utf8"
 SELECT w FROM words ORDER BY w || bytes
+SELECT w FROM words ORDER BY c::text COLLATE "C" DESC, w::varchar(9) COLLATE pg_catalog.default
+SELECT w FROM words ORDER BY ARRAY[swedish, v]
+SELECT w FROM words ORDER BY (ARRAY[w])[1] COLLATE "C"
+SELECT count(*) FROM words WHERE w < ANY (ARRAY['B', 'a']) AND email = ANY ('{ADAMS, A, B}')
+SELECT column_name, collation_name FROM information_schema.columns WHERE table_name = 'words' AND column_name <> 'email' ORDER BY 1
 SELECT w FROM words ORDER BY coalesce(NULL, swedish::varchar, w)
 SELECT w FROM words ORDER BY CASE bytes WHEN 'a' THEN w ELSE v END
 SELECT w FROM words ORDER BY CASE WHEN id > 0 THEN w ELSE bytes END

@@ -1,7 +1,7 @@
 //! The source's time zone, and its other defaults.
 
 use super::Shop;
-use crate::harness::{Postgres, assert_mentions, connect, sql, wait_for};
+use crate::harness::{Postgres, assert_mentions, connect, freshet, output_of, sql, wait_for};
 
 /// Instants around changes of the clocks, before zones were made, and after the rules that are written out.
 const EVENTS: &str = "
@@ -29,6 +29,7 @@ const QUERIES: &str = "
     SELECT date_trunc('minute', at), date_trunc('hour', at), date_trunc('day', at), date_trunc('week', at), date_trunc('day', at, 'Asia/Kolkata') FROM events ORDER BY at
     SELECT extract(hour FROM at), extract(dow FROM at), extract(epoch FROM at), date_part('day', at), extract(timezone FROM at), extract(timezone_hour FROM at), extract(timezone_minute FROM at) FROM events ORDER BY at
     SELECT at AT TIME ZONE 'Europe/London', local AT TIME ZONE 'america/new_york', at AT TIME ZONE 'UTC+3', local AT TIME ZONE 'PDT', day AT TIME ZONE 'UTC' FROM events ORDER BY at
+    SELECT at + interval '1 day', at + interval '24 hours', at - interval '1 month 1 day 1 hour', day + interval '1 day' FROM events ORDER BY at
     SELECT current_date = now()::date, localtimestamp = now()::timestamp
     SELECT timestamptz '2024-07-01 12:00 Europe/Berlin', timestamptz '2024-07-01 12:00 EST', timestamptz 'epoch', timestamptz 'infinity'";
 
@@ -50,6 +51,18 @@ async fn times_are_the_sources_in_its_own_zone_and_in_any_that_a_session_sets() 
     let query = "SELECT at FROM events WHERE at >= '2024-02-01' ORDER BY at LIMIT 1";
     assert_eq!(sql(&in_tokyo, query).await, ["2024-02-01 00:00:00+09"]);
     assert_eq!(sql(&sessions.replica, query).await, ["2024-02-01 00:00:00-05"]);
+}
+
+/// That server brings rules of its own, which are seldom this machine's.
+#[tokio::test]
+async fn every_zone_has_the_sources_rules() {
+    let schema = "CREATE TABLE zones (name text PRIMARY KEY); CREATE TABLE times (at timestamptz PRIMARY KEY);
+        INSERT INTO zones SELECT name FROM pg_timezone_names WHERE name ~ '/' AND name !~ '^posix/';
+        INSERT INTO times SELECT generate_series(timestamptz '1880-01-01', '2130-01-01', '97 days 7 hours')";
+    let shop = Shop::start(Postgres::start_at_least(17, &["wal_level=logical"]).await, "", schema, &[]).await;
+    let offsets = "sum(date_part('epoch', at AT TIME ZONE name)::int8 - date_part('epoch', at)::int8)";
+    let query = format!("SELECT name, {offsets} FROM zones, times GROUP BY name ORDER BY name");
+    shop.sessions().await.assert_same(&query).await;
 }
 
 #[tokio::test]
@@ -75,5 +88,9 @@ async fn a_default_that_changes_on_the_source_reaches_new_sessions() {
     wait_for("a refusal", async || shop.replica.connect().await.simple_query(query).await.err()).await;
     let sessions = shop.sessions().await;
     assert_mentions(&sessions.assert_refused(query).await, &["transform_null_equals", "SET"]);
+    assert_mentions(
+        &output_of(freshet().args(["source", "check", "--source", &shop.url()])),
+        &["transform_null_equals"],
+    );
     sessions.assert_same(&format!("SET transform_null_equals = off \n {query}")).await;
 }
