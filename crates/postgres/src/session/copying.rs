@@ -106,7 +106,7 @@ async fn copy_tables(
     (catalog.tables, catalog.timeline) = (tables, Some(slot.timeline));
     let swap = log.catalog_changes();
     log.add_changes(xid, &swap);
-    log.add_changes(xid, settings.map(|settings| settings.to_changes()).as_slice());
+    settings.inspect(|settings| log.add_settings(xid, settings));
     log.commit(xid);
     log.restart_at(start);
     info!("the copy is whole");

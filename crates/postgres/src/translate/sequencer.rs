@@ -151,11 +151,15 @@ impl Sequencer {
 
     /// As a large transaction, since they are too much for a small one.
     pub fn commit_settings(&mut self, settings: &DatabaseSettings) {
-        const ROWS_OF_A_RUN: usize = 100;
         let xid = self.begin();
+        self.add_settings(xid, settings);
+        self.commit(xid);
+    }
+
+    pub fn add_settings(&mut self, xid: Xid, settings: &DatabaseSettings) {
+        const ROWS_OF_A_RUN: usize = 100;
         let runs: Vec<_> = settings.to_changes().chunks(ROWS_OF_A_RUN).map(<[_]>::concat).collect();
         self.add_changes(xid, &runs);
-        self.commit(xid);
     }
 
     pub fn begin(&mut self) -> Xid {

@@ -1,12 +1,12 @@
 //! PostgreSQL's own description of a database, which psql's `\d` reads.
 
-use freshet_types::Type;
+use freshet_types::Type::{self, Enum};
 use freshet_types::Value::{self, Null};
-use freshet_value::format::{array_oid, catalog_name, type_modifier, type_oid, type_size};
-use freshet_value::typing::{element_type, is_collatable};
 use freshet_types::settings::{CollationDefinition, CollationProvider};
 use freshet_types::{SqlResult, crc32c};
+use freshet_value::format::{array_oid, catalog_name, type_modifier, type_oid, type_size};
 use freshet_value::locale::Derivation;
+use freshet_value::typing::{element_type, is_collatable};
 
 use super::catalog::type_schema;
 use super::{DATABASE, Kind, OWNER, Relation, SystemTable};

@@ -20,7 +20,9 @@ impl Order {
     /// The source's order, by its provider, locale and version, and by the probe.
     pub(super) fn matching(source: &CollationDefinition) -> Result<Order, Unmatched> {
         let Some(expected) = source.probe.as_ref().map(|probe| probe.order) else {
-            return Err(Unmatched::new("the source could not show how it sorts", "See the decoder's log."));
+            let reason =
+                "the source could not show how it sorts, for its encoding is not UTF-8 or it has lost the locale";
+            return Err(Unmatched::new(reason, "Check that the collation works there."));
         };
         // C libraries that have no version, such as musl, sort by bytes in every locale.
         if source.version.is_none() && Order::Bytes.digest() == expected {
