@@ -1,6 +1,7 @@
 //! The settings that go with a PostgreSQL `--source`, for every command that takes one.
 
 use anyhow::{Context, anyhow, bail};
+use bytesize::ByteSize;
 use freshet_postgres::{ColumnName, Obstacle, Selection, Source};
 use freshet_types::TableName;
 
@@ -21,13 +22,17 @@ pub struct PostgresArgs {
     #[arg(long, value_name = "TABLE,..", value_delimiter = ',')]
     exclude: Vec<String>,
 
-    /// Keep these columns off the replicas. Each is a table, named as in SQL, a dot and a column
-    #[arg(long, value_name = "TABLE.COLUMN,..", value_delimiter = ',')]
+    /// Keep these columns off the replicas. One that is named without a table is meant in all of them
+    #[arg(long, value_name = "[TABLE.]COLUMN,..", value_delimiter = ',')]
     exclude_columns: Vec<String>,
 
     /// Replicate tables that have row security. Replicas show every row to every user
     #[arg(long)]
     ignore_row_security: bool,
+
+    /// Give the slot up, and copy afresh, rather than make the source keep more WAL than this [default: 250GB]
+    #[arg(long, value_name = "SIZE")]
+    max_source_wal: Option<ByteSize>,
 
     /// The name of the replication slot, and of the publication that Freshet makes
     #[arg(long, value_name = "NAME", default_value = "freshet", value_parser = slot_name)]
@@ -55,6 +60,7 @@ impl PostgresArgs {
         Ok(Source {
             server,
             slot: self.slot.clone(),
+            wal_bytes_max: self.max_source_wal.unwrap_or(ByteSize::gb(250)).as_u64(),
             selection,
             excluded,
             excluded_columns,
@@ -89,6 +95,7 @@ impl PostgresArgs {
         settings.extend(self.ignore_row_security.then(|| ("ignore-row-security".into(), true.into())));
         let stand_ins: Vec<_> = self.collation_stand_in.iter().map(|(name, other)| format!("{name}={other}")).collect();
         settings.extend((!stand_ins.is_empty()).then(|| ("collation-stand-in".into(), stand_ins.into())));
+        settings.extend(self.max_source_wal.map(|size| ("max-source-wal".into(), size.as_u64().to_string().into())));
         settings.to_string()
     }
 }
@@ -98,6 +105,9 @@ pub fn is_url(source: &str) -> bool {
 }
 
 fn column_name(text: &str) -> anyhow::Result<ColumnName> {
+    if let Some(alone) = TableName::parse(&format!("any.{text}")) {
+        return Ok(ColumnName { schema: String::new(), table: String::new(), column: alone.table.into() });
+    }
     // A quoted name may have a dot in it, so each dot is tried.
     let split = |(dot, _)| Some((TableName::parse(&text[..dot])?, TableName::parse(&text[dot + 1..])?));
     let (table, column) = (text.rmatch_indices('.').find_map(split))

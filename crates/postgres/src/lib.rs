@@ -34,6 +34,8 @@ pub struct Source {
     pub server: Server,
     /// Also the name of the publication that the decoder makes, if it makes one.
     pub slot: String,
+    /// The most WAL that the slot may hold.
+    pub wal_bytes_max: u64,
     pub selection: Selection,
     /// Left out of the selection, with their partitions. Named as in SQL.
     pub excluded: Vec<String>,
@@ -47,6 +49,7 @@ pub struct Source {
 
 #[derive(Clone)]
 pub struct ColumnName {
+    /// This and `table` are empty for a column that is meant in every table.
     pub schema: String,
     pub table: String,
     pub column: String,

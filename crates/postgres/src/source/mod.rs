@@ -4,7 +4,6 @@
 pub(crate) mod catalog;
 mod collations;
 pub(crate) mod copy;
-mod encoding;
 mod failover;
 pub(crate) mod gatherer;
 pub(crate) mod hosts;
@@ -17,10 +16,12 @@ pub(crate) mod publication;
 pub(crate) mod settings;
 pub(crate) mod slot;
 pub(crate) mod wal;
+pub(crate) mod wal_limit;
 pub(crate) mod walsender;
 mod wire;
 pub(crate) mod writers;
 pub(crate) mod xact_status;
+mod zones;
 
 pub use failover::failover_risks;
 pub use hosts::choose_host;

@@ -149,11 +149,17 @@ impl Sequencer {
         self.append(Record::Commit { changes: changes.into() })
     }
 
-    /// As a large transaction, since with a thousand collations they are too much for a small one.
+    /// As a large transaction, since they are too much for a small one.
     pub fn commit_settings(&mut self, settings: &DatabaseSettings) {
         let xid = self.begin();
-        self.add_run(xid, Run::pack(&settings.to_changes()).expect("the change was encoded here"));
+        self.add_settings(xid, settings);
         self.commit(xid);
+    }
+
+    pub fn add_settings(&mut self, xid: Xid, settings: &DatabaseSettings) {
+        const ROWS_OF_A_RUN: usize = 100;
+        let runs: Vec<_> = settings.to_changes().chunks(ROWS_OF_A_RUN).map(<[_]>::concat).collect();
+        self.add_changes(xid, &runs);
     }
 
     pub fn begin(&mut self) -> Xid {

@@ -8,6 +8,7 @@ use sqlparser::ast;
 
 use super::names::{identifier, system_type_name, trim_function, unparenthesized};
 use super::types::type_of;
+use crate::syntax::as_collate;
 
 /// The name of an output column that has no alias.
 pub fn output_name(expr: &ast::Expr) -> String {
@@ -56,14 +57,24 @@ fn own_name(mut expr: &ast::Expr) -> Option<Cow<'_, str>> {
 
 fn fallback_name(expr: &ast::Expr) -> Option<Cow<'_, str>> {
     match unparenthesized(expr) {
+        inner if let Some((operand, _)) = as_collate(inner) => fallback_name(operand),
         ast::Expr::Cast { data_type, .. } | ast::Expr::TypedString(ast::TypedString { data_type, .. }) => {
             type_of(data_type)
                 .ok()
                 .map(|ty| catalog_name(element_type(ty).unwrap_or(ty)).into())
-                .or_else(|| system_type_name(data_type))
+                .or_else(|| source_type_name(data_type))
         }
+        ast::Expr::CompoundFieldAccess { root, .. } => fallback_name(root),
         ast::Expr::Interval(_) => Some("interval".into()),
         ast::Expr::Case { .. } => Some("case".into()),
         _ => None,
+    }
+}
+
+fn source_type_name(data_type: &ast::DataType) -> Option<Cow<'_, str>> {
+    match data_type {
+        ast::DataType::Array(ast::ArrayElemTypeDef::SquareBracket(element, _)) => source_type_name(element),
+        ast::DataType::Custom(name, _) => name.0.last()?.as_ident().map(identifier),
+        other => system_type_name(other),
     }
 }
