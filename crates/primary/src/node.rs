@@ -142,7 +142,6 @@ impl Node {
             graph: &self.waits_for,
             rows: &self.overlay,
             tables: &self.table_locks,
-            durable_in_status: parking_lot::Mutex::new((Lsn::ZERO, tokio::time::Instant::now())),
             halted: &self.halted,
         }
     }

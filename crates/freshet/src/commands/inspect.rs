@@ -173,7 +173,6 @@ fn describe_change(Change { op, table, key, row }: Change) -> anyhow::Result<Str
             let columns: Vec<_> = columns.into_iter().map(|column| column.name).collect();
             format!("Define table {} as {name} ({})", id.0, columns.join(", "))
         }
-        _ if table == DatabaseSettings::TABLE => "The source's settings and collations".into(),
         _ if table == TableId::COPIES => {
             format!("{} copying table {}", if op == Op::Delete { "End" } else { "Begin" }, hex(key))
         }
