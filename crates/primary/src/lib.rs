@@ -213,8 +213,8 @@ impl Database for Primary {
         false
     }
 
-    fn position(&self) -> Lsn {
-        self.node.durable.get()
+    fn position(&self) -> SqlResult<Lsn> {
+        Ok(self.node.durable.get())
     }
 
     async fn durable(&self, lsn: Lsn) -> SqlResult<()> {

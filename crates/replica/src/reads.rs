@@ -7,7 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use freshet_store::Store;
 use freshet_types::database::{Database, Isolation, ReadOnly, Transaction, View};
-use freshet_types::{Lsn, SourcePosition, SqlError, SqlResult, SqlState};
+use freshet_types::{Fault, Lsn, SourcePosition, SqlError, SqlResult, SqlState};
 
 use crate::node::Node;
 
@@ -38,12 +38,11 @@ impl Database for Reads {
     }
 
     /// Behind PostgreSQL this is a place in its WAL, since that is what clients can compare it with.
-    fn position(&self) -> Lsn {
-        let Some(snapshot) = self.0.parts.read().store.as_ref().map(Store::snapshot) else { return Lsn::ZERO };
-        match snapshot.get(SourcePosition::TABLE, SourcePosition::KEY) {
-            Ok(None) => snapshot.lsn(),
-            row => row.ok().flatten().and_then(|row| SourcePosition::from_row(&row)).unwrap_or_default().passed,
-        }
+    fn position(&self) -> SqlResult<Lsn> {
+        let snapshot = self.when_ready(Store::snapshot)?;
+        let Some(row) = snapshot.get(SourcePosition::TABLE, SourcePosition::KEY)? else { return Ok(snapshot.lsn()) };
+        let malformed = || Fault::Inconsistent("the source's position does not decode".into());
+        Ok(SourcePosition::from_row(&row).ok_or_else(malformed)?.passed)
     }
 
     async fn durable(&self, _: Lsn) -> SqlResult<()> {
@@ -54,7 +53,7 @@ impl Database for Reads {
         let applied = self.0.parts.read().store.as_ref().map(Store::watch_applied);
         let reached = async {
             let mut applied = applied?;
-            while self.position() < lsn {
+            while self.position().ok()? < lsn {
                 applied.changed().await.ok()?;
             }
             Some(())

@@ -47,6 +47,7 @@ pub(crate) async fn run(node: Arc<Node>) -> Result<(), Fault> {
                 if let Some(store) = close_store() {
                     *node.outdated.lock() = Some(store.tip());
                     store.flush().or_else(Fault::unless_full_disk)?;
+                    store.retire();
                 }
                 format!("taking a new base backup, because {why}")
             }
@@ -59,7 +60,7 @@ pub(crate) async fn run(node: Arc<Node>) -> Result<(), Fault> {
             ) => {
                 // While the store waits to be replaced, the fault can only be in what was to replace it.
                 if node.outdated.lock().is_none() {
-                    close_store();
+                    close_store().iter().for_each(Store::retire);
                     node.directory.disown()?;
                 }
                 format!("taking a new base backup after this error: {fault}")

@@ -23,18 +23,23 @@ pub struct Wait {
 impl Wait {
     /// Returns the status.
     pub async fn run(self, database: &dyn Database) -> SqlResult<Value> {
+        // A replica that is filling itself again has no position for a while.
+        let position = || match database.position() {
+            Err(error) if error.state == SqlState::CANNOT_CONNECT_NOW => Ok(Lsn::ZERO),
+            position => position,
+        };
         let replaying = async {
-            let was_replica = database.is_replica();
-            while database.is_replica() && database.position() < self.lsn {
+            while database.is_replica() && position()? < self.lsn {
                 database.await_replay(self.lsn).await;
             }
-            was_replica && database.position() >= self.lsn
+            SqlResult::Ok(database.is_replica())
         };
         let timeout = if self.timeout.is_zero() { Duration::MAX } else { self.timeout };
         let (status, error) = match tokio::time::timeout(timeout, replaying).await {
-            Ok(true) => (SUCCESS, None),
-            Ok(false) => ("not in recovery", Some(not_in_recovery())),
-            Err(_) => ("timeout", Some(timed_out(self.lsn, database.position()))),
+            Ok(Err(error)) => return Err(error),
+            Ok(Ok(true)) => (SUCCESS, None),
+            Ok(Ok(false)) => ("not in recovery", Some(not_in_recovery())),
+            Err(_) => ("timeout", Some(timed_out(self.lsn, position()?))),
         };
         error.filter(|_| self.throws).map_or(Ok(Value::Text(status.into())), Err)
     }

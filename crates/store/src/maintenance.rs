@@ -24,6 +24,11 @@ pub struct StoreStatus {
 }
 
 impl Store {
+    /// For a store whose directory is about to go. It is flushed and vacuumed no more, whoever still holds a clone.
+    pub fn retire(&self) {
+        self.0.background.access.revoke();
+    }
+
     /// A crash goes back no further than this. It is at most about ten seconds old.
     pub fn flushed(&self) -> Flushed {
         self.0.shared.visibility.flushed()

@@ -33,7 +33,7 @@ pub trait Database: Send + Sync {
     fn is_replica(&self) -> bool;
 
     /// The durable end of the log on a primary; the visible position on a replica.
-    fn position(&self) -> Lsn;
+    fn position(&self) -> SqlResult<Lsn>;
 
     /// Waits until the log is durable through `lsn`. No byte of a reply may leave before this has
     /// returned for the reply's [`Transaction::rests_on`].

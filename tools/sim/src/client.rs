@@ -166,7 +166,6 @@ impl Client {
         let at = transaction.commit().await?;
         debug!(transaction = number, %at, writes = writes.len(), "committing");
         if !scene.history.lock().may_keep(self.term, at) {
-            scene.count(Event::CommitOnDeposedLeader);
             self.primary.durable(at).await?;
             scene.report(durability::acknowledge(scene, number, at));
             return Ok(());

@@ -50,8 +50,6 @@ events! {
     Election,
     /// A leader that went on running became a follower.
     DeposedWhileRunning,
-    /// A deposed leader had not yet heard of it, and gave a commit a place in its log.
-    CommitOnDeposedLeader,
     VoterBaseBackup,
     VoterRecoveredFromBadDisk,
     VoterAdded,

@@ -9,6 +9,7 @@ use freshet_net::status::CopyProgress;
 use freshet_store::Store;
 use freshet_stream::base_backup::{self, Incoming};
 use freshet_types::Fault;
+use tokio::time::{Instant, sleep};
 use tracing::info;
 
 use super::Node;
@@ -47,14 +48,8 @@ pub async fn fetch(node: &Node, donor: &str, wal: Option<&Wal>) -> Result<(Store
     let generation = directory.begin_generation(wal.map(Wal::generation))?;
     *copying.lock() = Some(CopyProgress { copied_bytes: 0, total_bytes });
     let count = |bytes| copying.lock().iter_mut().for_each(|progress| progress.copied_bytes += bytes);
-    let mut link = incoming.copy(env, &directory.store_path(generation), count).await?;
-    let group = group.clone();
-    let catching_up = env.spawn("catching-up", Priority::Normal, async move {
-        while link.sender.send(&Message::Ping).await.is_ok() && group.confirm().await.is_err() {
-            tokio::time::sleep(PING_INTERVAL).await;
-        }
-        Ok(())
-    });
+    let link = incoming.copy(env, &directory.store_path(generation), count).await?;
+    let catching_up = env.spawn("catching-up", Priority::Normal, hold_donor(group.clone(), link));
 
     let checked = directory.open_store(generation).and_then(|store| store.snapshot().scrub().map(|()| store));
     let store = checked.map_err(|fault| match fault {
@@ -64,4 +59,20 @@ pub async fn fetch(node: &Node, donor: &str, wal: Option<&Wal>) -> Result<(Store
     Wal::create(env, &options.data, generation, base, options.log, wal)?;
     node.totals.lock().base_backups += 1;
     Ok((store, catching_up))
+}
+
+/// Has the donor keep its WAL until we have caught up, or have stopped getting any of it, as after our removal.
+async fn hold_donor(group: Group, mut link: Link) -> Result<(), Fault> {
+    let (mut position, mut moved_at) = (None, Instant::now());
+    while link.sender.send(&Message::Ping).await.is_ok() && group.confirm().await.is_err() {
+        // There is none while the new store is being checked.
+        let now = group.committed_log().ok().map(|(_, committed, _)| *committed.borrow());
+        if now.is_none() || now != position {
+            (position, moved_at) = (now, Instant::now());
+        } else if moved_at.elapsed() > SILENCE_MAX {
+            break;
+        }
+        sleep(PING_INTERVAL).await;
+    }
+    Ok(())
 }

@@ -49,7 +49,8 @@ impl Lifecycle {
                 }
                 Err(damage) if is_damage(&damage) && self.known_voters().len() > 1 => {
                     node.trouble.alarm(format!("this voter copies another's store, because {damage}"));
-                    (self.store, self.is_damaged) = (None, true);
+                    self.replace_store(None);
+                    self.is_damaged = true;
                 }
                 Err(fault) => return Err(fault),
             }
@@ -60,6 +61,7 @@ impl Lifecycle {
     /// Returns when the voter must join again.
     async fn join_and_take_part(&mut self) -> Result<(), Fault> {
         let node = self.node.clone();
+        self._catching_up = None;
         let mut wal = if self.is_damaged { None } else { self.open()? };
         let Some(admission) = self.join(wal.as_ref()).await? else { return Ok(()) };
         let mut donors = if wal.is_some() { Vec::new() } else { admission.donors.clone() };
@@ -124,13 +126,14 @@ impl Lifecycle {
 
     /// Returns whether one of the donors has given it.
     async fn fetch_base_backup(&mut self, donors: &[String], wal: Option<&Wal>) -> Result<bool, Fault> {
-        let node = &self.node;
+        let node = &self.node.clone();
         for donor in donors {
             let fetched = node.stopping.run_until_cancelled(base_backup::fetch(node, donor, wal)).await;
             *node.copying.lock() = None;
             match fetched.ok_or(Fault::Stopping)? {
                 Ok((store, catching_up)) => {
-                    (self.store, self.is_damaged, self._catching_up) = (Some(store), false, Some(catching_up));
+                    self.replace_store(Some(store));
+                    (self.is_damaged, self._catching_up) = (false, Some(catching_up));
                     return Ok(true);
                 }
                 Err(Broken::Local(fault)) => return Err(fault),
@@ -139,6 +142,10 @@ impl Lifecycle {
             sleep(node.env.jittered(RETRY_PAUSE)).await;
         }
         Ok(false)
+    }
+
+    fn replace_store(&mut self, store: Option<Store>) {
+        std::mem::replace(&mut self.store, store).iter().for_each(Store::retire);
     }
 
     /// For a voter that cannot read its log.

@@ -51,8 +51,8 @@ impl Database for Standby {
         true
     }
 
-    fn position(&self) -> Lsn {
-        self.store.applied()
+    fn position(&self) -> SqlResult<Lsn> {
+        Ok(self.store.applied())
     }
 
     async fn durable(&self, _: Lsn) -> SqlResult<()> {

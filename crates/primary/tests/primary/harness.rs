@@ -55,7 +55,7 @@ pub async fn committed(primary: &Primary, name: &str) -> Vec<(u64, i64)> {
 pub fn read_wal(primary: &Primary) -> Vec<Located> {
     let (mut reader, mut records) =
         (primary.wal().reader(Lsn::FIRST).unwrap().expect("nothing is trimmed"), Vec::new());
-    while let Next::Frame(frame) = reader.next(primary.position()).unwrap() {
+    while let Next::Frame(frame) = reader.next(primary.position().unwrap()).unwrap() {
         records.extend(freshet_consensus::Entry::decode(&frame).unwrap().frame.records().unwrap());
     }
     records

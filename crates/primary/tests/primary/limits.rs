@@ -83,17 +83,17 @@ fn a_batch_waits_for_the_fastest_live_decoder_and_small_commits_do_not() {
     story(SMALL, async |primary| {
         let (slow, fast, mut batch) = (primary.decoder_link(), primary.decoder_link(), Txn::begin(primary));
         let (table, rows) = (batch.table("t").await.unwrap(), padded(100..700, 100 << 10));
-        let (start, mut load) = (primary.position(), batch.writer().insert(table, &rows));
+        let (start, mut load) = (primary.position().unwrap(), batch.writer().insert(table, &rows));
         let mut lead_after_a_while = async |received: Lsn| {
             for _ in 0..20 {
                 slow.received(start);
                 fast.received(received);
                 assert!(timeout(Duration::from_millis(100), &mut load).await.is_err());
             }
-            primary.position() - received
+            primary.position().unwrap() - received
         };
         assert!((16 << 20..20 << 20).contains(&lead_after_a_while(start).await));
-        assert!((16 << 20..20 << 20).contains(&lead_after_a_while(primary.position()).await));
+        assert!((16 << 20..20 << 20).contains(&lead_after_a_while(primary.position().unwrap()).await));
 
         let mut small = Txn::begin(primary);
         small.add("t", 1, 1).await.unwrap();

@@ -203,7 +203,7 @@ fn a_commit_frees_its_rows_before_it_is_durable_and_whoever_sees_it_rests_on_it(
         assert_eq!(duplicate.insert("t", &[(4, 0)]).await.unwrap(), [0]);
         definition.table("new").await.unwrap();
         unrelated.add("t", 3, 1).await.unwrap();
-        assert!(primary.position() < at, "none of that waited for the sync");
+        assert!(primary.position().unwrap() < at, "none of that waited for the sync");
 
         assert_eq!([&update, &miss, &duplicate, &definition].map(|txn| txn.inner.rests_on()), [at; 4]);
         assert!((Lsn::FIRST..at).contains(&unrelated.inner.rests_on()));

@@ -90,7 +90,7 @@ fn an_idle_log_has_heartbeats_and_lists_its_open_transactions() {
 #[test]
 fn a_lock_that_is_followed_by_its_write_is_not_logged() {
     story(LARGE, async |primary| {
-        let (before, mut txn) = (primary.position(), Txn::begin(primary));
+        let (before, mut txn) = (primary.position().unwrap(), Txn::begin(primary));
         txn.add_where("t", |value| value < 30, 1).await.unwrap();
         txn.lock("t", 3).await.unwrap();
         txn.insert("t", &[(4, 40)]).await.unwrap();

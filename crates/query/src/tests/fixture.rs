@@ -235,8 +235,8 @@ impl Database for Standby {
         true
     }
 
-    fn position(&self) -> Lsn {
-        Lsn::FIRST
+    fn position(&self) -> SqlResult<Lsn> {
+        Ok(Lsn::FIRST)
     }
 
     async fn durable(&self, _: Lsn) -> SqlResult<()> {

@@ -35,7 +35,7 @@ impl Database for Gate {
         false
     }
 
-    fn position(&self) -> Lsn {
+    fn position(&self) -> SqlResult<Lsn> {
         self.primary.position()
     }
 

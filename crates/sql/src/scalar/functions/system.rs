@@ -37,11 +37,11 @@ fn primary_position(a: Arguments<'_>) -> SqlResult<Value> {
             .with_hint("On a replica, use pg_last_wal_replay_lsn()."));
     }
     // In a pipeline the session's last commit may not be durable yet, though it will be before this is sent.
-    text(a.context.database.position().max(a.context.after).to_string())
+    text(a.context.database.position()?.max(a.context.after).to_string())
 }
 
 fn replica_position(a: Arguments<'_>) -> SqlResult<Value> {
-    if a.context.database.is_replica() { text(a.context.database.position().to_string()) } else { Ok(Value::Null) }
+    if a.context.database.is_replica() { text(a.context.database.position()?.to_string()) } else { Ok(Value::Null) }
 }
 
 fn position(a: Arguments<'_>, index: usize) -> SqlResult<Lsn> {
