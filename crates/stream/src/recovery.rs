@@ -73,7 +73,23 @@ impl Stream {
         }
         stream.remove_spools(&stale)?;
         stream.replay(saved.received)?;
+        stream.drop_spools_ahead(saved.resume)?;
         Ok(Some((stream, saved.resume)))
+    }
+
+    /// The stream's tip says nothing of a transaction whose `Begin` is not in the commit log. If the log has forked
+    /// meanwhile, another may now have its id. So its chunks are fetched again, unless a base backup had the first.
+    fn drop_spools_ahead(&self, resume: Lsn) -> Result<(), Fault> {
+        let mut table = self.spool_table();
+        let first = Xid(table.received);
+        let ahead = table.open.extract_if(first.., |_, spool| spool.late_origin().is_none());
+        let ahead: Vec<_> = ahead.map(|(_, spool)| spool).collect();
+        if ahead.is_empty() {
+            return Ok(());
+        }
+        table.discarded.extend(ahead);
+        drop(table);
+        self.checkpoint(RestartPositions { needed: Lsn::ZERO, resume })
     }
 
     fn replay(&self, from: Lsn) -> Result<(), Fault> {

@@ -47,7 +47,7 @@ impl Lifecycle {
                     node.trouble.report_full_disk(&fault);
                     node.stopping.run_until_cancelled(sleep(FULL_DISK_PAUSE)).await;
                 }
-                Err(damage) if is_damage(&damage) && self.known_voters().len() > 1 => {
+                Err(damage) if is_damage(&damage) && self.has_other_voters() => {
                     node.trouble.alarm(format!("this voter copies another's store, because {damage}"));
                     self.replace_store(None);
                     self.is_damaged = true;
@@ -151,7 +151,13 @@ impl Lifecycle {
     /// For a voter that cannot read its log.
     fn known_voters(&self) -> Vec<String> {
         let Node { env, options, .. } = &*self.node;
-        if options.voters.len() > 1 { options.voters.clone() } else { Wal::voters(env, &options.data) }
+        let named = if options.voters.len() > 1 { Vec::new() } else { Wal::voters(env, &options.data) };
+        if named.is_empty() { options.voters.clone() } else { named }
+    }
+
+    fn has_other_voters(&self) -> bool {
+        let known = self.known_voters();
+        known.len() > 1 || known == self.node.options.voters && known.iter().any(|it| *it != self.node.listening_at)
     }
 }
 

@@ -40,6 +40,7 @@ pub struct Voter {
 struct Node {
     env: Env,
     options: PrimaryOptions,
+    listening_at: String,
     group: Group,
     /// While it takes part.
     store: RwLock<Option<Store>>,
@@ -85,7 +86,7 @@ impl Voter {
     /// A fault goes to the receiver for as long as that is kept, and halts the node after.
     fn launch(env: &Env, options: PrimaryOptions, listening_at: String) -> (Voter, oneshot::Receiver<Fault>) {
         let group = GroupOptions {
-            listening_at,
+            listening_at: listening_at.clone(),
             voters: options.voters.clone(),
             election_timeout: options.election_timeout,
             cache_bytes: budget::entry_cache_bytes(&options),
@@ -93,6 +94,7 @@ impl Voter {
         let node = Arc::new(Node {
             env: env.clone(),
             options,
+            listening_at,
             group: Group::new(env, group),
             store: RwLock::default(),
             database: Mutex::default(),

@@ -155,9 +155,9 @@ impl Choice {
     }
 
     fn return_from(&mut self, current: usize) -> Option<usize> {
-        // Two replicas that prefer each other must not both return at once.
-        let stagger = Duration::from_millis(self.own.route_id.0 % 1000);
         let is_due = |upstream: &Upstream| {
+            // Two replicas that prefer each other must not both return at once, and if they do, not the next time too.
+            let stagger = Duration::from_millis(self.own.route_id.0.rotate_right(11 * upstream.returns) % 1000);
             let hold = RETURN_AFTER * (1 << upstream.returns.min(RETURN_DOUBLINGS_MAX)) + stagger;
             self.own.now >= upstream.faltered_at + hold
         };
