@@ -128,4 +128,17 @@ mod tests {
             assert!(matches!(Stream::open(&env, dir, options), Err(Fault::Damaged { .. })));
         });
     }
+
+    #[test]
+    fn a_spool_that_is_ahead_of_the_commit_log_does_not_outlast_a_restart() {
+        World::run(1, async |world| {
+            let (env, dir, xid) = (world.machine("decoder").env(), Path::new("/stream"), Xid(Lsn::FIRST + 5));
+            let options = StreamOptions { retain_bytes: 0, log: LogOptions { segment_bytes: 1024 } };
+            let stream = Stream::create(&env, dir, options, DatabaseId(1), &RecoveryPoint::at(Lsn::FIRST)).unwrap();
+            stream.spool(xid).unwrap();
+            stream.checkpoint(RestartPositions { needed: Lsn::FIRST, resume: Lsn::FIRST }).unwrap();
+            let (stream, _) = Stream::open(&env, dir, options).unwrap().unwrap();
+            assert!(stream.holdings().held.is_empty());
+        });
+    }
 }

@@ -7,9 +7,11 @@ mod failover;
 mod forks;
 mod group;
 mod lost_disks;
+mod members;
 mod nodes;
 mod regions;
 mod regressions;
+mod restore;
 mod seeds;
 
 use std::num::NonZero;

@@ -1,5 +1,5 @@
 //! The bugs that the simulator has found. Any change to the code gives a seed a different run, so
-//! each is pinned by its circumstances instead, and told with several seeds.
+//! each is pinned by its circumstances instead, and told with several seeds. The seeds that failed are run too.
 
 use std::time::Duration;
 
@@ -10,6 +10,15 @@ use crate::run;
 const DECODER: (&str, &[&str]) = ("d1", &["primary"]);
 /// Each of the two replicas can feed the other, and only the first can reach the decoder.
 const CYCLE: [(&str, &[&str]); 3] = [DECODER, ("r1", &["r2", "d1"]), ("r2", &["r1"])];
+
+/// Every seed that has failed, for whatever reason. The journal says what each showed.
+const ONCE_FAILED: &[u64] =
+    &[370, 392, 478, 683, 958, 961, 1185, 1503, 1650, 2633, 3586, 4120, 6972, 7766, 9_727_763, 9_728_526, 31_006_185];
+
+#[test]
+fn every_seed_that_has_ever_failed_passes() {
+    run(ONCE_FAILED.len() as u64, |index| Plan::draw(ONCE_FAILED[index as usize]));
+}
 
 fn scripted(at_seconds: u64, fault: FaultKind, host: &'static str, lasts_seconds: u64) -> ScriptedFault {
     ScriptedFault { at: Duration::from_secs(at_seconds), fault, host, lasts: Duration::from_secs(lasts_seconds) }

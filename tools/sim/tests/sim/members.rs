@@ -1,0 +1,106 @@
+//! Bugs that seeds have found in the voters, each told so that it does not depend on one.
+
+use std::path::Path;
+use std::time::Duration;
+
+use freshet_consensus::admin;
+use freshet_env::sim::World;
+use freshet_primary::PrimaryOptions;
+use tokio::time::{sleep, timeout};
+
+use crate::group::{Group, VOTERS};
+use crate::nodes::{addresses, eventually, launch_voter, voter_options};
+
+const SMALL_WAL_BYTES: u64 = 16 << 10;
+
+fn with_small_wal() -> PrimaryOptions {
+    PrimaryOptions { retain_bytes: SMALL_WAL_BYTES, ..voter_options(&VOTERS) }
+}
+
+#[test]
+fn a_voter_may_be_switched_off_as_soon_as_its_removal_has_returned() {
+    for seed in 0..20 {
+        World::run(seed, async |world| {
+            let mut group = Group::start(&world).await;
+            let [leader, other, removed] = group.roles().await;
+            admin::remove(&world.machine("operator").env(), &addresses(&VOTERS), &format!("{removed}:1"))
+                .await
+                .unwrap();
+            VOTERS.iter().for_each(|host| world.machine(host).power_cut());
+            [leader, other].into_iter().for_each(|host| group.restart_with(host, voter_options(&[leader, other])));
+            group.commit(1).await;
+        });
+    }
+}
+
+#[test]
+fn a_voter_that_is_elected_with_its_own_removal_in_its_log_steps_down() {
+    for seed in 0..5 {
+        World::run(seed, async |world| {
+            let mut group = Group::start(&world).await;
+            let [leader, other, removed] = group.roles().await;
+            world.cut(leader, other);
+            world.cut_one_way(removed, leader);
+            let (operator, via, address) =
+                (world.machine("operator").env(), addresses(&[leader]), format!("{removed}:1"));
+            timeout(Duration::from_millis(300), admin::remove(&operator, &via, &address)).await.unwrap_err();
+            world.machine(leader).power_cut();
+            let knows = || group.voters[removed].status().group.is_some_and(|group| group.voters.len() == 2);
+            eventually("the next leader commits the removal", knows).await;
+
+            world.heal_all();
+            group.restart(leader);
+            group.commit(1).await;
+            assert!(!group.leads(removed));
+        });
+    }
+}
+
+#[test]
+fn a_voter_that_never_catches_up_after_its_base_backup_does_not_hold_the_donors_wal_for_ever() {
+    World::run(0, async |world| {
+        let group = Group::start_with(&world, |_| with_small_wal()).await;
+        let (operator, via) = (world.machine("operator").env(), addresses(&VOTERS));
+        VOTERS.iter().for_each(|voter| world.delay(voter, "v4", Duration::from_millis(100)));
+        let newcomer = launch_voter(&world, "v4", with_small_wal());
+        tokio::select! {
+            _ = admin::add(&operator, &via, "v4:1") => panic!("it cannot have caught up yet"),
+            () = eventually("it has its base backup", || newcomer.status().totals.base_backups == 1) => {}
+        }
+        admin::remove(&operator, &via, "v4:1").await.unwrap();
+        sleep(Duration::from_secs(120)).await;
+        assert!(group.voters.values().all(|voter| voter.status().disk.log_bytes <= 2 * SMALL_WAL_BYTES));
+    });
+}
+
+#[test]
+fn a_session_that_outlasts_its_voters_store_does_no_harm() {
+    World::run(0, async |world| {
+        let group = Group::start_with(&world, |_| with_small_wal()).await;
+        let [_, follower, _] = group.roles().await;
+        let _session = group.voters[follower].sessions().open().unwrap();
+        let base_backups = || group.voters[follower].status().totals.base_backups;
+        let before = base_backups();
+        group.commit(1).await;
+        world.machine(follower).pause();
+        for key in 2..1000 {
+            group.commit(key).await;
+        }
+        sleep(Duration::from_secs(1)).await;
+        world.machine(follower).resume();
+        eventually("it takes a base backup", || base_backups() > before).await;
+        sleep(Duration::from_secs(30)).await;
+        assert_eq!(world.machine(follower).halted(), None);
+    });
+}
+
+#[test]
+fn a_voter_whose_control_file_is_damaged_needs_the_address_of_only_one_other() {
+    World::run(0, async |world| {
+        let mut group = Group::start(&world).await;
+        let [leader, damaged, _] = group.roles().await;
+        world.machine(damaged).flip_bit(Path::new("/data/voter"), 20, 0);
+        group.restart_with(damaged, voter_options(&[leader]));
+        group.until_whole().await;
+    });
+}
