@@ -73,7 +73,23 @@ impl Stream {
         }
         stream.remove_spools(&stale)?;
         stream.replay(saved.received)?;
+        stream.drop_spools_ahead(saved.resume)?;
         Ok(Some((stream, saved.resume)))
+    }
+
+    /// The stream's tip says nothing of a transaction whose `Begin` is not in the commit log. If the log has forked
+    /// meanwhile, another may now have its id. So its chunks are fetched again, unless a base backup had the first.
+    fn drop_spools_ahead(&self, resume: Lsn) -> Result<(), Fault> {
+        let mut table = self.spool_table();
+        let first = Xid(table.received);
+        let ahead = table.open.extract_if(first.., |_, spool| spool.late_origin().is_none());
+        let ahead: Vec<_> = ahead.map(|(_, spool)| spool).collect();
+        if ahead.is_empty() {
+            return Ok(());
+        }
+        table.discarded.extend(ahead);
+        drop(table);
+        self.checkpoint(RestartPositions { needed: Lsn::ZERO, resume })
     }
 
     fn replay(&self, from: Lsn) -> Result<(), Fault> {
@@ -110,6 +126,19 @@ mod tests {
             saved.spools[0].committed = Some((Lsn::ZERO, Progress::none(xid)));
             control::write(&env, &dir.join(FILE), &saved).unwrap();
             assert!(matches!(Stream::open(&env, dir, options), Err(Fault::Damaged { .. })));
+        });
+    }
+
+    #[test]
+    fn a_spool_that_is_ahead_of_the_commit_log_does_not_outlast_a_restart() {
+        World::run(1, async |world| {
+            let (env, dir, xid) = (world.machine("decoder").env(), Path::new("/stream"), Xid(Lsn::FIRST + 5));
+            let options = StreamOptions { retain_bytes: 0, log: LogOptions { segment_bytes: 1024 } };
+            let stream = Stream::create(&env, dir, options, DatabaseId(1), &RecoveryPoint::at(Lsn::FIRST)).unwrap();
+            stream.spool(xid).unwrap();
+            stream.checkpoint(RestartPositions { needed: Lsn::FIRST, resume: Lsn::FIRST }).unwrap();
+            let (stream, _) = Stream::open(&env, dir, options).unwrap().unwrap();
+            assert!(stream.holdings().held.is_empty());
         });
     }
 }
