@@ -131,6 +131,8 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [35](35-the-senders-limit.md) Where PostgreSQL's sender becomes the limit
 - [89](89-a-cheaper-sender.md) A cheaper sender
 - [90](90-two-delays-explained.md) Two delays explained; NaN, verifying, and planted bugs
+- [135](135-a-second-decoder.md) A second decoder that stands by
+- [136](136-the-sources-failover.md) The source's failover, and a standby as the source
 
 ## Security
 
