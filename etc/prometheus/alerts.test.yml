@@ -85,6 +85,18 @@ tests:
         exp_samples:
           - { value: 1, labels: '{alertname="FreshetSourceRetainsWal", instance="d1"}' }
 
+  - name: a standby decoder may restart, but not stay away
+    interval: 1m
+    input_series:
+      - { series: 'freshet_source_retained_bytes{instance="d1"}', values: 0x20 }
+      - { series: 'freshet_standby_in_sync{instance="d1"}', values: 1x9 0x10 }
+      - { series: 'freshet_standby_in_sync{instance="d3"}', values: 1x17 0x2 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - { value: 1, labels: '{alertname="FreshetNoStandbyDecoder", instance="d1"}' }
+
   - name: a table that is set aside is told of once, and a short copy not at all
     interval: 1m
     input_series:

@@ -103,6 +103,13 @@ groups:
         annotations:
           summary: "Tables have been waiting for a copy for half an hour. `freshet status` says which, and why."
 
+      - alert: FreshetNoStandbyDecoder
+        expr: freshet_standby_in_sync == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} reads PostgreSQL with no standby in sync. See the other decoder's status."
+
       - alert: FreshetSourceRetainsWal
         expr: freshet_source_retained_bytes > 10e9
         for: 10m

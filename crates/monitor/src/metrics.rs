@@ -1,6 +1,6 @@
 //! A node's status as Prometheus metrics. Nothing is counted here: each scrape reads one status.
 
-use freshet_net::status::{Limit, NodeStatus, TransactionStatus};
+use freshet_net::status::{Duty, Limit, NodeStatus, TransactionStatus};
 use prometheus_client::encoding::prometheus_text;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::family::Family;
@@ -29,10 +29,12 @@ pub fn encode(monitor: &Monitor) -> String {
     registry.register("limited", "1 for what is holding the node back, if anything is", limited);
 
     let retained_bytes = status.disk.source_retained_bytes.map(|bytes| bytes as f64);
+    let in_sync = status.duty.map(|duty| f64::from(duty != Duty::Alone));
     let optional = [
         ("lag_seconds", "The age of the newest heartbeat passed", status.lag_seconds),
         ("lag_worst_seconds", "The most that this has been in the last minute", monitor.worst_lag_seconds()),
         ("source_retained_bytes", "The WAL that a PostgreSQL source keeps for this decoder", retained_bytes),
+        ("standby_in_sync", "0 while the active one of two decoders behind PostgreSQL goes on alone", in_sync),
     ];
     for (name, help, value) in optional {
         value.into_iter().for_each(|value| registry.register(name, help, ConstGauge::new(value)));

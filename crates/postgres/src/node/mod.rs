@@ -49,6 +49,8 @@ use crate::{Interruption, Source};
 const SETUP_PAUSE_FACTOR: u32 = 5;
 const SETUP_PAUSE_MIN: Duration = Duration::from_secs(1);
 const SETUP_PAUSE_MAX: Duration = Duration::from_secs(600);
+/// A sender often waits for the source's standby. With this much lag, that is worth telling.
+const HELD_BACK_SECONDS: f64 = 3.0;
 
 struct Node {
     shell: Shell,
@@ -141,6 +143,9 @@ impl FrontEnd for Node {
                 status.base_backup = Some(progress);
                 let [copied, total] = [progress.copied_bytes, progress.total_bytes].map(|it| it.div_ceil(1_000_000));
                 Some(format!("copying the source: {copied} of {total} MB"))
+            }
+            Phase::Streaming if self.status.slot.is_held_back.load(Relaxed) && status.lag_seconds > Some(HELD_BACK_SECONDS) => {
+                Some("the source sends nothing until a standby has it; start that, or take it out of synchronized_standby_slots".into())
             }
             Phase::Streaming => None,
         };

@@ -7,7 +7,6 @@ pub(crate) mod copy;
 mod failover;
 pub(crate) mod gatherer;
 pub(crate) mod hosts;
-mod login;
 pub(crate) mod poller;
 pub(crate) mod position_limit;
 pub(crate) mod preflight;

@@ -6,7 +6,7 @@
 //! that has been inserted. The sender reads only what is flushed, so we flush what has been left for a while.
 
 use std::convert::Infallible;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use freshet_env::Env;
@@ -22,6 +22,8 @@ use super::{Connection, wal, wal_limit};
 use crate::{Result, Source};
 
 pub(crate) const PERIOD: Duration = Duration::from_millis(50);
+/// Between two looks at what the sender is waiting for.
+const SENDER_PERIOD: Duration = Duration::from_secs(1);
 /// The first warning is at this much, and each further one at twice the last.
 const RETAINED_BYTES_NOTABLE: u64 = 10_000_000_000;
 
@@ -37,6 +39,8 @@ pub(crate) struct Probe {
 pub(crate) struct SlotStatus {
     /// The WAL that it holds there.
     pub retained_bytes: AtomicU64,
+    /// Its sender was waiting for a server that is named in `synchronized_standby_slots`.
+    pub is_held_back: AtomicBool,
     /// It was ours at some moment after this.
     held_at: Mutex<Option<Instant>>,
 }
@@ -72,6 +76,7 @@ pub(crate) async fn run(
         name = escape_literal(&source.slot),
     );
     let (mut last_inserted, mut last_flushed, mut alarm) = (Lsn::ZERO, Lsn::ZERO, Alarm::default());
+    let mut sender_seen_at = Instant::now();
     loop {
         let (instant, time) = (Instant::now(), env.clock.now());
         let (inserted, flushed, retained, is_held): (String, String, Option<u64>, bool) = sql.ask(&query).await?;
@@ -87,6 +92,12 @@ pub(crate) async fn run(
             wal::push(&mut sql, 0).await?;
         }
         (last_inserted, last_flushed) = (inserted, flushed);
+        if instant - sender_seen_at > SENDER_PERIOD {
+            let wait = format!("SELECT to_json(wait_event) FROM pg_stat_get_activity({})", holder.unwrap_or(0));
+            let wait: Option<String> = sql.ask(&wait).await?;
+            slot.is_held_back.store(wait.is_some_and(|wait| wait == "WaitForStandbyConfirmation"), Relaxed);
+            sender_seen_at = instant;
+        }
         slot.retained_bytes.store(retained, Relaxed);
         wal_limit::check(source, retained)?;
         if alarm.rings_at(retained) {

@@ -152,3 +152,15 @@ async fn a_standby_is_followed_while_its_primary_is_idle_or_busy_and_once_it_is_
     trio.assert_same("accounts").await;
     assert_eq!(trio.copies().await, 1);
 }
+
+#[tokio::test]
+async fn the_decoder_says_so_when_the_source_waits_for_a_standby_that_is_down() {
+    let (trio, mut standby) = with_failover_slot().await;
+    trio.hold_back_what_the_standby_lacks().await;
+    standby.crash();
+    trio.run("INSERT INTO orders VALUES (1)").await;
+    trio.decoder.wait_until("says why", |it| it.cause.iter().any(|it| it.contains("synchronized_standby_slots"))).await;
+    assert!(sql(&trio.replica.connect().await, "SELECT id FROM orders").await.is_empty());
+    standby.restart().await;
+    trio.assert_same("orders").await;
+}

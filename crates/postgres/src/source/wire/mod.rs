@@ -1,6 +1,8 @@
 //! A connection to the source, for SQL or for replication. The usual client library cannot start the
 //! second kind, and the first needs no more than this: simple queries, whose rows are read as they come.
 
+mod login;
+
 use std::fmt::Display;
 use std::time::Duration;
 
@@ -13,13 +15,12 @@ use postgres_protocol::message::frontend;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use super::login;
 use crate::translate::Transcoder;
 use crate::translate::pgoutput::{self, Datum, data_row};
 use crate::{Interruption, Result};
 
 /// How long the source may take over something that waits for no lock.
-pub(super) const SILENCE_MAX: Duration = Duration::from_secs(30);
+pub(crate) const SILENCE_MAX: Duration = Duration::from_secs(30);
 const READ_BYTES: usize = 256 << 10;
 /// An update of the largest row: the old one and the new, both in hexadecimal.
 const MESSAGE_BYTES_MAX: usize = 4 * ROW_BYTES_MAX + (1 << 20);
@@ -56,12 +57,12 @@ impl Connection {
         Ok(connection)
     }
 
-    pub(super) fn over(socket: Box<dyn Socket>) -> Connection {
+    pub(crate) fn over(socket: Box<dyn Socket>) -> Connection {
         Connection { socket, input: BytesMut::new(), unwanted_bytes: 0, transcoder: None }
     }
 
     /// For a connection that is about to stream. [`Transcoder`] says why.
-    pub(super) async fn take_over_conversion(&mut self) -> Result<()> {
+    pub(crate) async fn take_over_conversion(&mut self) -> Result<()> {
         let encoding = "SELECT json_build_array(name, pg_encoding_max_length(pg_char_to_encoding(name)))
                         FROM current_setting('server_encoding') AS name";
         match self.ask::<(String, u8)>(encoding).await? {
@@ -136,7 +137,7 @@ impl Connection {
         }
     }
 
-    pub(super) async fn send(&mut self, write: impl FnOnce(&mut BytesMut) -> std::io::Result<()>) -> Result<()> {
+    pub(crate) async fn send(&mut self, write: impl FnOnce(&mut BytesMut) -> std::io::Result<()>) -> Result<()> {
         let mut out = BytesMut::new();
         write(&mut out)?;
         self.socket.write_all(&out).await?;
@@ -144,7 +145,7 @@ impl Connection {
     }
 
     /// A message's tag and body. After an error from the server, the connection is of no more use.
-    pub(super) async fn receive(&mut self) -> Result<(u8, Bytes)> {
+    pub(crate) async fn receive(&mut self) -> Result<(u8, Bytes)> {
         self.receive_any().await.and_then(unless_error)
     }
 
@@ -163,7 +164,7 @@ impl Connection {
     }
 
     /// The next message, if it has arrived whole.
-    pub(super) fn buffered(&mut self) -> Result<Option<(u8, Bytes)>> {
+    pub(crate) fn buffered(&mut self) -> Result<Option<(u8, Bytes)>> {
         self.buffered_any()?.map(unless_error).transpose()
     }
 
