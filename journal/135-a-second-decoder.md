@@ -37,5 +37,9 @@ of schema. So the source position that ends a frame carries a splice of the reco
 **Price.** A commit waits for a second sync and a round trip. A takeover is a reconnect, so the source sends every open job
 again, and small commits wait for that. And a decoder that stalls for 3 s is made to reconnect, even if its standby is down.
 
+**Measured.** On separate machines, at 10,000 transactions a second, destroying the active decoder cost 4.3 s of lag. With a
+job 35 s old it cost 12.6 s and 11.9 s. So the wait for the slot is the smaller part, and a shorter timeout would gain little.
+[The guide](../docs/postgres-failover.md#what-it-costs) has the setting.
+
 **Not covered.** Before a session streams, as during the first copy, only TCP's keepalives end it. A decoder that is paused
 just then keeps the slot until it is resumed or killed.
