@@ -22,20 +22,23 @@ type Bound<const N: usize> = [(scalar::Expr, Type); N];
 
 impl Binder<'_> {
     pub fn expr(&mut self, expr: &ast::Expr) -> SqlResult<Typed> {
-        self.derived(expr, |binder, value| binder.settle(value))
+        self.derived(|binder| binder.bind(expr), |binder, value| binder.settle(value))
     }
 
     /// An item of a select list.
     pub fn output(&mut self, expr: &ast::Expr) -> SqlResult<Typed> {
-        self.derived(expr, |binder, value| binder.oid_as_name(value).and_then(|value| binder.settle(value)))
+        self.derived(|binder| binder.bind(expr).and_then(|it| binder.oid_as_name(it)), |binder, it| binder.settle(it))
     }
 
     /// An expression that has the type `ty` unless it has one of its own.
     pub fn expr_or(&mut self, expr: &ast::Expr, ty: Type) -> SqlResult<Typed> {
-        self.derived(expr, |binder, value| {
-            let ty = value.ty.unwrap_or(unbounded(ty));
-            Ok((binder.coerce(value, ty, Coercion::Implicit)?, ty))
-        })
+        self.derived(
+            |binder| binder.bind(expr),
+            |binder, value| {
+                let ty = value.ty.unwrap_or(unbounded(ty));
+                Ok((binder.coerce(value, ty, Coercion::Implicit)?, ty))
+            },
+        )
     }
 
     pub fn condition(&mut self, expr: &ast::Expr, clause: &str) -> SqlResult<Expr> {
@@ -114,12 +117,12 @@ impl Binder<'_> {
     /// Binds an expression, leaves its type to `settle`, and keeps its collation.
     fn derived(
         &mut self,
-        expr: &ast::Expr,
+        bind: impl FnOnce(&mut scalar::Binder) -> SqlResult<scalar::Typed>,
         settle: impl FnOnce(&mut scalar::Binder, scalar::Typed) -> SqlResult<(scalar::Expr, Type)>,
     ) -> SqlResult<Typed> {
         let mut collation = Derivation::Default;
         let value = self.lowered(Vec::new(), |binder| {
-            let value = binder.bind(expr)?;
+            let value = bind(binder)?;
             collation = value.collation.clone();
             settle(binder, value)
         })?;

@@ -1,5 +1,7 @@
 //! Collations: of the database, of columns and of COLLATE clauses.
 
+use std::process::Command;
+
 use super::Shop;
 use crate::harness::{Postgres, assert_mentions, freshet, output_of, sql, wait_for};
 
@@ -78,6 +80,10 @@ async fn without_the_sources_locale_order_is_refused_until_the_operator_names_a_
         SELECT w FROM words ORDER BY w COLLATE "C"
         SELECT relname FROM pg_class WHERE relname ~ '^words' ORDER BY 1"#;
     sessions.assert_same(unaffected).await;
+    assert_mentions(
+        &output_of(Command::new("psql").args(["-X", "-c", r"\d+ words", &shop.replica.url()])),
+        &["sv-x-icu"],
+    );
     assert_mentions(&shop.replica.status().await.collations.concat(), &advice);
     assert_mentions(
         &output_of(freshet().args(["source", "check", "--source", &shop.url()]).env(nowhere.0, nowhere.1)),
