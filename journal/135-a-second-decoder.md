@@ -25,6 +25,10 @@ log before it ended, and a node that holds more starts over. All the rest is the
 - **Whoever takes the slot first fetches what its partner or any replica holds beyond its own log.** That also spares a lone
   decoder a copy when it starts on an old disk.
 
+At first a decoder that found the slot past its log, and its partner silent, waited 30 s with the slot in hand. But that
+partner may be well, and only reconnecting: a standby that could reach nothing but the source would have locked it out, and then
+copied everything. It now lets go between its attempts.
+
 Our first plan, while the standby is away, was to release a frame only once the slot was confirmed past it, so that a
 returning standby could tell that it was behind. We dropped it on paper. It adds a report and a probe, some 100 ms, to every
 commit. And it does not tell: heartbeats, a copy's rows and a table's state move our stream and not the slot, and the source

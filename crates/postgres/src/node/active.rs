@@ -16,12 +16,15 @@ use super::Node;
 use super::files::Files;
 use super::release_gate::Evidence;
 use super::released::Released;
+use super::takeover::Verdict;
 use crate::Interruption;
 use crate::session::{self, DELIVERIES_QUEUED_MAX, Delivery, Resumption};
 use crate::source::prober::PERIOD;
 
 /// A copy is kept this long whatever `--retain` says, for replicas that are between two requests for a base backup.
 const COPY_HOLD: Duration = Duration::from_secs(5);
+/// Long enough for a partner that wants the slot to get it.
+const MAKE_WAY_PAUSE: Duration = Duration::from_secs(1);
 
 type CopyHold = Option<(Instant, Arc<dyn Send + Sync>)>;
 
@@ -50,23 +53,29 @@ impl Node {
             let _ = end.send(interruption);
             Ok(())
         });
-        let storing = async {
-            let Ok(confirmed) = claimed.await else { return Ok(true) };
-            if !self.catch_up(files, confirmed, was_partner_silent).await? {
-                return Ok(false);
+        let storing = async move {
+            let Ok(confirmed) = claimed.await else { return Ok(Verdict::GoOn) };
+            match self.catch_up(files, confirmed, was_partner_silent).await? {
+                Verdict::GoOn => self.store_session(files, must_copy(files), resume).await.map(|()| Verdict::GoOn),
+                other => Ok(other),
             }
-            self.store_session(files, must_copy(files), resume).await.map(|()| true)
         };
         let replaced = async {
             self.wait_until_replaced().await;
             let _ = give_up.send(());
             std::future::pending().await
         };
-        if !tokio::select! { stored = storing => stored?, never = replaced => never } {
-            return Ok(None);
-        }
+        let verdict = tokio::select! { verdict = storing => verdict?, never = replaced => never };
         self.status.slot.note_lost();
-        ended.await.map(Some).map_err(|_| Fault::Stopping)
+        let interruption = ended.await.map_err(|_| Fault::Stopping)?;
+        Ok(match verdict {
+            Verdict::GoOn => Some(interruption),
+            Verdict::BeginFromPartner => None,
+            Verdict::MakeWay => {
+                sleep(self.shell.env.jittered(MAKE_WAY_PAUSE)).await;
+                Some(Interruption::Reconnect("the slot is past what this decoder holds; looking for the rest".into()))
+            }
+        })
     }
 
     /// A session whose link to the source is cut would take long to end by itself, and we should be standing by.

@@ -70,6 +70,10 @@ struct Node {
     /// How far the partner has synced, while it stands by.
     acknowledged: watch::Sender<Option<Lsn>>,
     gate: Mutex<ReleaseGate>,
+    /// Why the last rehearsal of a takeover failed.
+    takeover_problem: Mutex<Option<String>>,
+    /// Where the slot was when we found it past our stream, and since when.
+    slot_seen_ahead: Mutex<Option<(Option<Lsn>, Instant)>>,
     released: watch::Sender<Released>,
     /// Every commit that the source had made by this moment has been released.
     current_at: watch::Sender<Option<Instant>>,
@@ -98,6 +102,8 @@ pub fn start_decoder(
         followed: Mutex::default(),
         acknowledged: watch::Sender::default(),
         gate: Mutex::default(),
+        takeover_problem: Mutex::default(),
+        slot_seen_ahead: Mutex::default(),
         released: watch::Sender::default(),
         current_at: watch::Sender::default(),
         unmet: Mutex::default(),
@@ -132,10 +138,11 @@ impl FrontEnd for Node {
 
     fn describe(&self, status: &mut NodeStatus) {
         let (phase, followed) = (*self.status.phase.lock(), self.followed.lock().clone());
+        let is_held_back = self.status.slot.is_held_back.load(Relaxed);
         status.cause = match phase {
             Phase::Connecting if followed.is_some() => {
                 let filling = self.usable.lock().is_none().then(|| "taking the stream from its partner".into());
-                self.shell.trouble.latest().or(filling)
+                self.shell.trouble.latest().or(filling).or(self.takeover_problem.lock().clone())
             }
             Phase::Connecting => self.shell.trouble.latest().or(Some("connecting to the source".into())),
             Phase::AwaitingSnapshot => Some("a copy must wait for the source's open transactions to end".into()),
@@ -144,9 +151,11 @@ impl FrontEnd for Node {
                 let [copied, total] = [progress.copied_bytes, progress.total_bytes].map(|it| it.div_ceil(1_000_000));
                 Some(format!("copying the source: {copied} of {total} MB"))
             }
-            Phase::Streaming if self.status.slot.is_held_back.load(Relaxed) && status.lag_seconds > Some(HELD_BACK_SECONDS) => {
-                Some("the source sends nothing until a standby has it; start that, or take it out of synchronized_standby_slots".into())
-            }
+            Phase::Streaming if is_held_back && status.lag_seconds > Some(HELD_BACK_SECONDS) => Some(
+                "the source sends nothing until a standby has it; \
+                 start that, or take it out of synchronized_standby_slots"
+                    .into(),
+            ),
             Phase::Streaming => None,
         };
         status.duty = match &followed {
@@ -238,7 +247,10 @@ impl Node {
         let (after, began) = (files.stream.received(), Instant::now());
         let request = if end == Lsn::MAX { PartnerRequest::Follow { after } } else { PartnerRequest::Fetch { after } };
         (*self.followed.lock(), *self.gate.lock()) = (Some(address.clone()), ReleaseGate::default());
-        let ended = self.follow(files, &address, Request::Partner(request), end).await;
+        let ended = tokio::select! {
+            never = self.rehearse(files.stream.database()) => match never {},
+            ended = self.follow(files, &address, Request::Partner(request), end) => ended,
+        };
         *self.followed.lock() = None;
         self.report_break(&address, ended)?;
         sleep(RETRY_PAUSE.saturating_sub(began.elapsed())).await;

@@ -5,44 +5,56 @@
 //! more takes a new base backup; if the slot has let go of commits that we lack, the source is copied afresh. This
 //! only spares them that, after a takeover, or on an old disk.
 
+use std::convert::Infallible;
 use std::time::Duration;
 
 use freshet_net::peer::{self, Broken, Message, PartnerRequest, RETRY_PAUSE, Request, STALE_AFTER};
-use freshet_types::{Fault, Lsn};
+use freshet_types::{DatabaseId, Fault, Lsn};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
-use tracing::info;
+use tracing::{info, warn};
 
 use super::Node;
 use super::files::Files;
 use super::partner::{ANSWER_TIMEOUT, Partner};
+use crate::session;
 
 /// How long a partner may take to return, when a copy is all that is left without it.
 const PARTNER_PATIENCE: Duration = Duration::from_secs(30);
 /// Every living replica has called on a decoder that has been listening for this long.
 const CALLS_WITHIN: Duration = STALE_AFTER;
+const REHEARSAL_PAUSE: Duration = Duration::from_secs(60);
+const FAILED_REHEARSAL_PAUSE: Duration = Duration::from_secs(2);
+
+/// Whether a session should begin.
+pub(super) enum Verdict {
+    GoOn,
+    /// Our stream is empty, and the partner's is not.
+    BeginFromPartner,
+    /// The slot is past our stream, and the partner is silent. It may be well, and cut off only from us, so the slot is
+    /// left for it to take.
+    MakeWay,
+}
 
 impl Node {
     /// `confirmed` is the slot's position, if there is a slot. `was_partner_silent` is from just before we took it.
-    /// Returns false if our stream is empty and the partner's is not, so that we should begin from that.
     pub(super) async fn catch_up(
         &self,
         files: &mut Files,
         confirmed: Option<Lsn>,
         was_partner_silent: bool,
-    ) -> Result<bool, Fault> {
+    ) -> Result<Verdict, Fault> {
         let is_behind = |files: &Files| confirmed > Some(files.source_position.unwrap_or_default().passed);
         let is_first_start = confirmed.is_none() && !files.is_usable();
         if is_first_start || (self.decoders.is_empty() && !is_behind(files)) {
-            return Ok(true);
+            return Ok(Verdict::GoOn);
         }
-        let began = Instant::now();
         let mut partner = if was_partner_silent { None } else { self.ask_partner().await };
         loop {
             let have_all_called = self.started_at.elapsed() > CALLS_WITHIN;
             if let Some(Partner { address, received: Some(received), .. }) = &partner {
                 if !files.is_usable() {
-                    return Ok(false);
+                    return Ok(Verdict::BeginFromPartner);
                 }
                 let request = Request::Partner(PartnerRequest::Fetch { after: files.stream.received() });
                 self.report_break(address, self.fetch(files, address, request, *received).await)?;
@@ -51,19 +63,36 @@ impl Node {
                 self.fetch_from_replicas(files).await?;
             }
             let is_partner_away = !self.decoders.is_empty() && partner.is_none();
-            let has_asked_enough = match (is_behind(files), is_partner_away) {
-                (true, true) => began.elapsed() > PARTNER_PATIENCE,
-                (false, false) => true,
-                _ => have_all_called,
-            };
-            if has_asked_enough {
-                return Ok(true);
-            }
-            if is_behind(files) {
-                self.shell.trouble.report("the slot is past what this decoder holds; looking for the rest".into());
+            match (is_behind(files), is_partner_away) {
+                (false, false) => return Ok(Verdict::GoOn),
+                (true, true) if self.unread_for(confirmed) < PARTNER_PATIENCE => return Ok(Verdict::MakeWay),
+                _ if have_all_called => return Ok(Verdict::GoOn),
+                _ => {}
             }
             sleep(RETRY_PAUSE).await;
             partner = self.ask_partner().await;
+        }
+    }
+
+    /// How long the slot has stood at this position, since we first found it there.
+    fn unread_for(&self, confirmed: Option<Lsn>) -> Duration {
+        let mut last_seen = self.slot_seen_ahead.lock();
+        last_seen.take_if(|(seen, _)| *seen != confirmed);
+        last_seen.get_or_insert((confirmed, Instant::now())).1.elapsed()
+    }
+
+    /// While we stand by, finds out now and then whether we could take over. A wrong password should not come to
+    /// light only when the other decoder is lost.
+    pub(super) async fn rehearse(&self, database: DatabaseId) -> Infallible {
+        loop {
+            let problem = session::rehearse(&self.source, database).await.err().map(|why| why.to_string());
+            let pause = if problem.is_some() { FAILED_REHEARSAL_PAUSE } else { REHEARSAL_PAUSE };
+            let problem =
+                problem.map(|why| format!("it stands by, but could not take over: {}", why.replace('\n', "; ")));
+            if std::mem::replace(&mut *self.takeover_problem.lock(), problem.clone()) != problem {
+                problem.inspect(|problem| warn!("{problem}"));
+            }
+            sleep(pause).await;
         }
     }
 

@@ -26,7 +26,7 @@ use crate::source::poller::{CatalogPoller, Mailbox};
 use crate::source::position_limit::PositionLimit;
 use crate::source::prober::{Probe, SlotStatus};
 use crate::source::settings::SettingsWatch;
-use crate::source::slot::Slot;
+use crate::source::slot::{self, Slot};
 use crate::source::{Connection, hosts, in_time, preflight, prober, walsender};
 use crate::translate::pgoutput::Oid;
 use crate::translate::{Catalog, Sequencer, Translator, failover};
@@ -87,6 +87,25 @@ pub(crate) async fn identify(source: &Source) -> Result<(DatabaseId, Lsn)> {
     Ok((slot.database, position_limit.limit()))
 }
 
+/// Does all that a session would before it takes the slot.
+pub(crate) async fn rehearse(source: &Source, followed: DatabaseId) -> Result<()> {
+    let source = hosts::choose_host(source).await?;
+    preflight::check_server(&mut Connection::for_sql(&source.server).await?, &source).await?;
+    let mut replication = Connection::for_replication(&source.server).await?;
+    check_is_same(in_time(slot::identify(&mut replication, &source)).await?.0, followed)
+}
+
+fn check_is_same(database: DatabaseId, followed: DatabaseId) -> Result<()> {
+    if database == followed {
+        return Ok(());
+    }
+    Err(Interruption::Setup(
+        "it is not the database, or not the slot, that this decoder has followed; \
+         correct the settings, or empty the directories of the decoder and every replica"
+            .into(),
+    ))
+}
+
 async fn connect(source: &Source) -> Result<(Connection, Slot<'_>, PositionLimit)> {
     let mut sql = Connection::for_sql(&source.server).await?;
     preflight::check_server(&mut sql, source).await?;
@@ -107,13 +126,7 @@ pub(crate) async fn run<F: Future<Output = Option<Resumption>>>(
     let source = hosts::choose_host(source).await?;
     *status.host.lock() = Some(source.server.to_string());
     let (sql, mut slot, position_limit) = connect(&source).await?;
-    if slot.database != database {
-        return Err(Interruption::Setup(
-            "it is not the database, or not the slot, that this decoder has followed; \
-             correct the settings, or empty the directories of the decoder and every replica"
-                .into(),
-        ));
-    }
+    check_is_same(slot.database, database)?;
     if has_partner {
         in_time(slot.make_way_when_silent()).await?;
     }

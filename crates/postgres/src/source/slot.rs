@@ -37,10 +37,7 @@ impl<'a> Slot<'a> {
                 source.slot
             )));
         };
-        let [system, timeline, _, name] = fields(connection.execute("IDENTIFY_SYSTEM").await?)?;
-        // Two slots give the same commits different positions, so their followers must refuse each other.
-        let database = DatabaseId(xxh3_64(format!("{system} {} {name}", source.slot).as_bytes()));
-        let timeline = timeline.parse().map_err(|_| Malformed("a timeline is not a number"))?;
+        let (database, timeline) = identify(&mut connection, source).await?;
         Ok(Slot { source, connection, database, timeline, holder })
     }
 
@@ -176,6 +173,15 @@ impl SlotSnapshot {
             create_slot(&mut connection, &source, &format!("freshet_verify_{process}"), Lifetime::Temporary).await?;
         Ok(SlotSnapshot { lsn, snapshot, source, _connection: connection })
     }
+}
+
+/// Which database a replication connection is to, and on which timeline.
+pub(crate) async fn identify(connection: &mut Connection, source: &Source) -> Result<(DatabaseId, u32)> {
+    let [system, timeline, _, name] = fields(connection.execute("IDENTIFY_SYSTEM").await?)?;
+    // Two slots give the same commits different positions, so their followers must refuse each other.
+    let database = DatabaseId(xxh3_64(format!("{system} {} {name}", source.slot).as_bytes()));
+    let timeline = timeline.parse().map_err(|_| Malformed("a timeline is not a number"))?;
+    Ok((database, timeline))
 }
 
 enum Lifetime {

@@ -85,6 +85,12 @@ impl Pair {
         }
     }
 
+    /// Waits until the slot has let go of all that has been committed so far.
+    async fn wait_for_confirmation(&self) {
+        let written = &self.trio.run("SELECT pg_current_wal_lsn()").await[0];
+        self.trio.wait_on_source(&format!("confirmed_flush_lsn >= '{written}' FROM pg_replication_slots")).await;
+    }
+
     fn set_partner_links(&self, state: State) {
         self.links.iter().for_each(|links| links.partner.set(state));
     }
@@ -161,8 +167,7 @@ async fn a_standby_that_was_away_finds_the_rest_on_a_replica_changes_of_schema_i
     pair.standby.kill();
     pair.wait_until_alone().await;
     pair.change_schema().await;
-    let written = &pair.trio.run("SELECT pg_current_wal_lsn()").await[0];
-    pair.trio.wait_on_source(&format!("confirmed_flush_lsn >= '{written}' FROM pg_replication_slots")).await;
+    pair.wait_for_confirmation().await;
 
     pair.trio.decoder.wipe();
     pair.standby.start();
@@ -170,6 +175,36 @@ async fn a_standby_that_was_away_finds_the_rest_on_a_replica_changes_of_schema_i
     pair.trio.run("UPDATE orders SET total = id WHERE id < 10").await;
     assert_mentions(&pair.standby.log(), &[&format!("of the stream from {}", pair.trio.replica.peer_address)]);
     pair.finish().await;
+}
+
+#[tokio::test]
+async fn a_standby_that_reaches_only_the_source_leaves_the_slot_to_the_one_that_has_the_stream() {
+    let mut pair = Pair::start().await;
+    pair.set_partner_links(State::Cut);
+    pair.wait_until_alone().await;
+    pair.wait_for_confirmation().await;
+    pair.trio.replica.pause();
+    pair.trio.decoder.kill();
+    pair.standby.wait_until("is behind", |it| it.cause.iter().any(|it| it.contains("looking for the rest"))).await;
+    pair.trio.decoder.start();
+    pair.trio.decoder.wait_until("has the slot again", |status| status.duty == Some(Duty::Alone)).await;
+
+    pair.trio.replica.resume();
+    pair.set_partner_links(State::Open);
+    pair.settle().await;
+    pair.finish().await;
+}
+
+#[tokio::test]
+async fn a_standby_that_could_not_take_over_says_so_beforehand() {
+    let mut pair = Pair::start().await;
+    pair.standby.kill();
+    pair.standby.flags[1] = pair.standby.flags[1].replace("freshet@", "ann@");
+    pair.standby.start();
+    let status = pair.standby.wait_until("warns", |it| it.cause.iter().any(|it| it.contains("not take over"))).await;
+    assert_mentions(&status.cause.unwrap(), &["role \"ann\" does not exist"]);
+    pair.trio.run("CREATE ROLE ann LOGIN SUPERUSER").await;
+    pair.standby.wait_until("is ready", |status| status.ready).await;
 }
 
 #[tokio::test]
