@@ -69,6 +69,9 @@ impl Builder {
             DataType::Float64 => Builder::Float(Float64Builder::with_capacity(rows)),
             DataType::Utf8 => Builder::Text(StringBuilder::with_capacity(rows, rows)),
             DataType::FixedSizeBinary(width) => Builder::Fixed(FixedSizeBinaryBuilder::with_capacity(rows, width)),
+            _ if matches!(ty, Type::Numeric(_)) => {
+                Builder::Bytes(BinaryBuilder::with_capacity(rows, rows * NARROW_BYTES))
+            }
             _ => Builder::Bytes(BinaryBuilder::with_capacity(rows, rows)),
         }
     }
@@ -157,7 +160,7 @@ impl<'a> Reader<'a> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn field(self, row: usize) -> Field<'a> {
         match self {
             Reader::Bool(array) if array.is_valid(row) => Field::Bool(array.value(row)),
@@ -195,6 +198,7 @@ const WIDE_NEGATIVE: u8 = 0;
 const NARROW: u8 = 1;
 const WIDE_POSITIVE: u8 = 2;
 const BIG: u8 = 3;
+const NARROW_BYTES: usize = 10;
 
 #[inline(always)]
 fn pack(Numeric { digits, scale }: Numeric, array: &mut BinaryBuilder) {

@@ -58,7 +58,7 @@ impl Arithmetic {
         check_float(result, left.is_infinite() || right.is_infinite(), may_be_zero)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn on_numerics(self, left: Field<'_>, right: Field<'_>) -> SqlResult<Value> {
         match self {
             _ if numeric::special(left).is_some() || numeric::special(right).is_some() => {

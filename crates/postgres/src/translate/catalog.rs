@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::pgoutput::Oid;
 use super::schema::{ColumnNumber, Obstacle, TableSchema};
+use super::types::loses_modifier;
 
 /// Stands for the expression of a generated column. It does not parse, so a query that uses the column is refused.
 const UNREADABLE: &str = "not known here";
@@ -104,7 +105,10 @@ impl Replicated {
     /// As replicas have it, but for its children.
     pub fn table(&self) -> Table {
         let (schema, mut previous) = (&self.schema, 0);
-        let computed = schema.computed.iter().map(|(column, sql)| (column, Some(sql.as_deref().unwrap_or(UNREADABLE))));
+        let computed = schema.computed.iter().map(|(column, sql)| {
+            let is_exact = !loses_modifier(column.type_oid, column.type_modifier, &column.types);
+            (column, Some(sql.as_deref().filter(|_| is_exact).unwrap_or(UNREADABLE)))
+        });
         let mut shown: Vec<_> = schema.columns.iter().map(|column| (column, None)).chain(computed).collect();
         shown.retain(|(column, _)| !column.is_excluded);
         shown.sort_by_key(|(column, _)| column.number);

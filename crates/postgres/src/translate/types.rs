@@ -4,7 +4,7 @@
 //! [opaque](Type::Opaque). No type stands in for another, since it would compare differently.
 
 use freshet_types::{EnumType, Interned, OpaqueType, Times, Type, TypeName};
-use freshet_value::format::{type_of_oid, with_modifier};
+use freshet_value::format::{type_modifier, type_of_oid, with_modifier};
 use freshet_value::typing::{array_type, element_type};
 use serde::{Deserialize, Serialize};
 
@@ -69,6 +69,13 @@ fn opaque(it: &SourceType, within: &[SourceType]) -> OpaqueType {
         names_objects: within.iter().any(|it| NAMING_OBJECTS.contains(&it.name.oid)),
         times,
     }
+}
+
+/// Whether the source rounds or cuts values in a way that [`column_type`] does not show, as for a `timestamp(0)`. Stored
+/// values have been through that, but one that a replica computes has not.
+pub fn loses_modifier(oid: Oid, modifier: i32, within: &[SourceType]) -> bool {
+    let kept = type_modifier(column_type(oid, modifier, within));
+    within.iter().map(|it| it.modifier).chain([modifier]).any(|declared| declared != -1 && declared != kept)
 }
 
 /// The enum of a column that holds labels, or arrays of them.

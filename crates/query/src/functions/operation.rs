@@ -67,8 +67,13 @@ impl Operation {
         columns::scalar(&value, self.returns).ok().filter(|folded| folded.size() <= FOLDED_BYTES_MAX)
     }
 
-    #[inline]
+    #[inline(always)]
     fn evaluate(&self, row: &[Field<'_>]) -> SqlResult<Value> {
+        // Reports are full of these, and they need no copies of their operands.
+        if let (scalar::Expr::Arithmetic { operator, ty: Type::Numeric(_), .. }, &[left, right]) = (&self.node, row) {
+            let has_null = matches!(left, Field::Null) || matches!(right, Field::Null);
+            return if has_null { Ok(Value::Null) } else { operator.on_numerics(left, right) };
+        }
         self.node.value(&scalar::Scope { row, parameters: &[], sets: &[], context: &self.context })
     }
 }

@@ -83,7 +83,7 @@ fn overflow() -> SqlError {
 }
 
 /// The same value as a float, if it is NaN or infinite.
-#[inline]
+#[inline(always)]
 pub fn special(number: Field<'_>) -> Option<f64> {
     match number {
         Field::Numeric(number) if !number.is_finite() => number.to_special(),
@@ -110,20 +110,29 @@ pub fn scale(number: Field<'_>) -> i64 {
     }
 }
 
-#[inline]
+#[inline(always)]
 fn small(digits: i128, scale: i64) -> Option<Numeric> {
     let number = Numeric { digits, scale: scale as u8 };
     (number.is_finite() && scale <= Numeric::PRECISION_MAX.into()).then_some(number)
 }
 
+/// Checking a product of 128 bits is slow, and one of two 64-bit numbers needs no check.
+#[inline(always)]
+fn product(left: i128, right: i128) -> Option<i128> {
+    match (i64::try_from(left), i64::try_from(right)) {
+        (Ok(left), Ok(right)) => Some(i128::from(left) * i128::from(right)),
+        _ => left.checked_mul(right),
+    }
+}
+
 /// `digits * 10^places`.
-#[inline]
+#[inline(always)]
 fn shifted(digits: i128, places: i64) -> Option<i128> {
-    if places == 0 { Some(digits) } else { digits.checked_mul(*POWERS.get(usize::try_from(places).ok()?)?) }
+    if places == 0 { Some(digits) } else { product(digits, *POWERS.get(usize::try_from(places).ok()?)?) }
 }
 
 /// The digits of both at the larger of their scales, and that scale.
-#[inline]
+#[inline(always)]
 fn aligned(left: Numeric, right: Numeric) -> Option<(i128, i128, i64)> {
     let scale = left.scale.max(right.scale);
     let digits = |number: Numeric| shifted(number.digits, (scale - number.scale).into());
@@ -138,7 +147,7 @@ fn quotient(dividend: i128, divisor: i128, rounding: Rounding) -> i128 {
 }
 
 /// Both operands are finite.
-#[inline]
+#[inline(always)]
 fn operate(
     left: Field<'_>,
     right: Field<'_>,
@@ -150,7 +159,12 @@ fn operate(
     {
         return Ok(Value::Numeric(result));
     }
-    narrow(in_full(widen(left)?, widen(right)?))
+    operate_in_full(left, right, in_full)
+}
+
+#[cold]
+fn operate_in_full(left: Field<'_>, right: Field<'_>, operation: impl FnOnce(Big, Big) -> Big) -> SqlResult<Value> {
+    narrow(operation(widen(left)?, widen(right)?))
 }
 
 fn widen(number: Field<'_>) -> SqlResult<Big> {
@@ -161,7 +175,7 @@ fn narrow(number: Big) -> SqlResult<Value> {
     from_digits(number.is_negative(), number.magnitude().as_bytes(), -number.scale, number.scale.max(0))
 }
 
-#[inline]
+#[inline(always)]
 pub fn compare(left: Field<'_>, right: Field<'_>) -> Ordering {
     if let (Field::Numeric(left), Field::Numeric(right)) = (left, right)
         && (left.scale == right.scale || left.is_finite() && right.is_finite())
@@ -186,7 +200,7 @@ pub fn negate(number: Field<'_>) -> SqlResult<Value> {
 }
 
 /// `None` unless both are finite, and the sum fits.
-#[inline]
+#[inline(always)]
 pub fn add_small(left: Numeric, right: Numeric) -> Option<Numeric> {
     let (a, b, scale) = aligned(left, right).filter(|_| left.is_finite() && right.is_finite())?;
     small(a.checked_add(b)?, scale)
@@ -194,20 +208,20 @@ pub fn add_small(left: Numeric, right: Numeric) -> Option<Numeric> {
 
 // These five take only finite operands.
 
-#[inline]
+#[inline(always)]
 pub(crate) fn add(left: Field<'_>, right: Field<'_>) -> SqlResult<Value> {
     operate(left, right, add_small, Big::plus)
 }
 
-#[inline]
+#[inline(always)]
 pub(crate) fn subtract(left: Field<'_>, right: Field<'_>) -> SqlResult<Value> {
     let in_128_bits = |a, b: Numeric| add_small(a, Numeric { digits: -b.digits, ..b });
     operate(left, right, in_128_bits, |a, b| a.plus(b.negated()))
 }
 
-#[inline]
+#[inline(always)]
 pub(crate) fn multiply(left: Field<'_>, right: Field<'_>) -> SqlResult<Value> {
-    let in_128_bits = |a: Numeric, b: Numeric| small(a.digits.checked_mul(b.digits)?, i64::from(a.scale + b.scale));
+    let in_128_bits = |a: Numeric, b: Numeric| small(product(a.digits, b.digits)?, i64::from(a.scale + b.scale));
     operate(left, right, in_128_bits, |a, b| {
         let scale = (a.scale + b.scale).min(SCALE_MAX);
         a.times(b).rounded(scale, Rounding::Nearest)

@@ -152,3 +152,22 @@ async fn an_opaque_column_can_be_shown_and_tested_for_null_and_nothing_else() {
     let check = output_of(freshet().args(["source", "check", "--source", &trio.postgres.url(), "--slot", "trial"]));
     assert!(check.contains("odd.cash (money)") && check.contains("odd.pair (pair)"), "{check}");
 }
+
+#[tokio::test]
+async fn a_generated_column_is_never_shown_with_more_digits_than_its_type_keeps() {
+    let trio = Trio::start(
+        "CREATE DOMAIN tenths AS numeric(4,1);
+         CREATE TABLE clocks (
+             at timestamp PRIMARY KEY, n numeric, fine time GENERATED ALWAYS AS (at::time) STORED,
+             rough time(0) GENERATED ALWAYS AS (at::time) STORED, short tenths GENERATED ALWAYS AS (n) STORED
+         );
+         INSERT INTO clocks VALUES ('2024-01-01 01:00:00.7', 1.26)",
+    )
+    .await;
+    trio.assert_answers_alike("SELECT fine, short FROM clocks").await;
+    // From PostgreSQL 18 on, the source sends the value.
+    match trio.catch_up(&trio.replica).await.query_one("SELECT rough::text FROM clocks", &[]).await {
+        Ok(row) => assert_eq!(row.get::<_, &str>(0), "01:00:01"),
+        Err(error) => assert_eq!(error.code(), Some(&SqlState::FEATURE_NOT_SUPPORTED)),
+    }
+}
