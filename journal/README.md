@@ -90,6 +90,8 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [47](47-schemas-and-system-tables.md) Schemas, and tables for psql
 - [76](76-full-scans.md) Full scans, beside PostgreSQL
 - [94](94-zones.md) Not reading a row twice: zones, and a cache of their columns
+- [110](110-types-from-the-source.md) A column has the source's type, or is opaque
+- [111](111-numerics-of-any-size.md) Numerics of any size
 - [115](115-collations.md) Ordering text as the source does
 - [116](116-the-sources-time-zones.md) Time zones have the source's rules
 

@@ -132,3 +132,12 @@ fn a_row_from_before_add_column_reads_the_missing_value() {
     row::encode(&[Value::Int(2), Value::Int(3)], &mut bytes);
     assert!(table.decode_row(&bytes).is_err(), "a row cannot be newer than its table");
 }
+
+#[test]
+fn a_type_that_nests_arrays_without_end_is_an_error() {
+    let array = Type::array_of(Type::Bool);
+    let bytes = postcard::to_stdvec(&array).unwrap();
+    assert_eq!(postcard::from_bytes::<Type>(&bytes), Ok(array));
+    assert!(postcard::from_bytes::<Type>(&vec![bytes[0]; 1 << 20]).is_err());
+    assert_eq!(postcard::from_bytes::<Type>(&bytes), Ok(array), "the failure leaves nothing behind");
+}

@@ -18,6 +18,8 @@ pub enum Generic {
     BehindKey,
     /// Undoes [`Generic::BehindKey`].
     WithoutKey,
+    /// A citext as text, for an operator that the extension defines.
+    CitextOperand,
     /// GREATEST and LEAST: the first value that no other beats.
     Extreme(Comparison),
     NullIf,
@@ -76,6 +78,7 @@ impl Generic {
             _ if values.iter().any(Value::is_null) => Value::Null,
 
             (Generic::SortKey, _) => Value::Bytes(key()?),
+            (Generic::CitextOperand, [value]) => value.clone(),
             (Generic::BehindKey, [value]) => {
                 let mut bytes = key()?;
                 let key_length = bytes.len() as u32;

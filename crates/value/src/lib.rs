@@ -2,6 +2,13 @@
 //!
 //! Nothing here knows of statements, tables or sessions. Where we cannot give PostgreSQL's answer we give an error,
 //! never another answer.
+//!
+//! ```text
+//! format       text and binary forms, and names      typing, cast   how two types meet, and convert
+//! compare      the order of stored values            sort_key       bytes for the order of all others
+//! arithmetic   the five operators                    generic        functions of many types, such as arrays'
+//! numeric, interval, network, jsonb, array           locale         time zones and collations
+//! ```
 
 pub mod arithmetic;
 pub mod array;

@@ -24,9 +24,7 @@ inner_type (outer_type, inner_type) AS NOT MATERIALIZED (
             WHEN typtype = 'e' THEN 'enum'
             WHEN typtype = 'c' THEN 'composite'
             WHEN typinput = 'array_in'::regproc THEN 'array'
-            -- Outside the search path its operators are not found, and it is compared as text.
-            WHEN nspname = 'public' AND EXISTS (SELECT FROM pg_proc WHERE pg_proc.oid = typinput AND proname = 'citextin')
-                THEN 'citext'
+            WHEN (SELECT proname FROM pg_proc WHERE pg_proc.oid = typinput) = 'citextin' THEN 'citext'
             ELSE 'other'
         END,
         'inner', ARRAY(SELECT inner_type::int8 FROM inner_type WHERE outer_type = part ORDER BY 1),

@@ -5,7 +5,7 @@
 //! digests into one buffer; [`Expr::value`] does the rest. The binder bounds a tree's depth.
 
 use freshet_types::row::Field;
-use freshet_types::{SqlResult, Type, Value};
+use freshet_types::{SqlError, SqlResult, Type, Value};
 use freshet_value::arithmetic::Arithmetic;
 use freshet_value::cast::{Coercion, cast, output};
 use freshet_value::compare::{Comparison, ValueSet, compare};
@@ -164,6 +164,7 @@ impl Expr {
             },
             Expr::Generic(call, arguments) => {
                 let values: Vec<_> = arguments.iter().map(|value| value.value(scope)).collect::<SqlResult<_>>()?;
+                check_citext_is_visible(&call.types, scope.context)?;
                 let locale = &scope.context.locale;
                 let collation = call.collation.map(|number| locale.collations.numbered(number).ok_or_else(mistyped));
                 let keys = SortKeys { collation: collation.transpose()?, locale };
@@ -297,6 +298,18 @@ impl Expr {
             }
             Expr::Call(function, arguments) => function.volatility != Volatility::Volatile && all(arguments),
         }
+    }
+}
+
+/// PostgreSQL finds the extension's operators only in the search path, and otherwise takes those of text. Sessions with
+/// different paths share plans, so this cannot be settled while binding.
+fn check_citext_is_visible(types: &[Type], context: &Context) -> SqlResult<()> {
+    match types.first() {
+        Some(Type::Citext(name)) if context.search_path.named().all(|schema| schema != name.schema) => {
+            Err(SqlError::unsupported("comparing citext while its schema is not in the search path")
+                .with_hint(format!("Add {} to search_path, or cast the value to text.", name.schema)))
+        }
+        _ => Ok(()),
     }
 }
 

@@ -4,6 +4,8 @@
 //! in 128 bits, and done again in [`big`] numbers if that overflows.
 
 mod big;
+#[cfg(test)]
+mod tests;
 
 use std::cmp::Ordering;
 

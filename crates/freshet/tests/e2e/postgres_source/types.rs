@@ -76,6 +76,11 @@ async fn values_compare_and_print_as_they_do_on_the_source() {
     let all = "SELECT * FROM sales ORDER BY id";
     assert_eq!(in_binary(&replica, all).await.unwrap(), in_binary(&source, all).await.unwrap());
     trio.assert_refuses("SELECT strpos(email, 'a') FROM people; SELECT 1::price").await;
+    sql(&replica, "SET search_path = pg_catalog").await;
+    for condition in ["email = 'a'", "email LIKE 'a'"] {
+        let error = replica.simple_query(&format!("SELECT 1 FROM public.people WHERE {condition}")).await.unwrap_err();
+        assert_eq!(error.code(), Some(&SqlState::FEATURE_NOT_SUPPORTED), "the source would compare it as text");
+    }
     assert_eq!(trio.copies_of("sales"), 0);
 }
 

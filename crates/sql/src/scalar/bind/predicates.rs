@@ -71,7 +71,13 @@ impl Binder<'_> {
     ) -> SqlResult<Typed> {
         let (value, pattern) = (self.bind(value)?, self.bind(pattern)?);
         check_known([value.ty, pattern.ty].into_iter().flatten())?;
-        let symbol = if matches!(value.ty, Some(Type::Citext(_))) { "~~*" } else { symbol };
+        let (symbol, value) = match value.ty {
+            Some(ty @ Type::Citext(_)) => {
+                let collation = value.collation.clone();
+                ("~~*", Typed { collation, ..self.generic(Generic::CitextOperand, [(value, ty)], Type::Text, None)? })
+            }
+            _ => (symbol, value),
+        };
         if [value.ty, pattern.ty].into_iter().flatten().any(|ty| !is_string(ty) && !matches!(ty, Type::Citext(_))) {
             return Err(no_such_operator(&describe(&value, symbol, &pattern)));
         }
