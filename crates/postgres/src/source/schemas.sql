@@ -88,10 +88,7 @@ SELECT coalesce(json_agg(described ORDER BY oid), '[]') FROM (
             json_agg(attribute ORDER BY attnum) FILTER (WHERE is_sent) AS columns,
             json_agg(json_build_array(attribute, CASE WHEN NOT is_sent THEN ($EXPRESSION) END) ORDER BY attnum)
                 FILTER (WHERE NOT is_sent) AS computed
-        FROM pg_attribute LEFT JOIN LATERAL (
-            SELECT within, parts FROM source_types LEFT JOIN type_parts USING (type)
-            WHERE type = atttypid AND atttypid <> ALL ($BUILT_IN::oid[]) OFFSET 0
-        ) AS own_type ON true, LATERAL (
+        FROM pg_attribute, LATERAL (
             SELECT attgenerated = '' OR attgenerated = 's' AND (TABLE sends_generated) AS is_sent,
                    (attrelid, attname) IN (TABLE excluded_column)
                        OR attname IN (SELECT name FROM named_column WHERE is_anywhere) AS is_excluded
@@ -111,8 +108,8 @@ SELECT coalesce(json_agg(described ORDER BY oid), '[]') FROM (
             ) END,
             'is_excluded', is_excluded,
             'missing', CASE WHEN atthasmissing THEN array_to_string(attmissingval, '') END,
-            'types', coalesce(within, '[]'),
-            'type_parts', coalesce(parts, '[]')
+            'types', coalesce((TABLE source_types) -> atttypid::text, '[]'),
+            'type_parts', coalesce((TABLE type_parts) -> atttypid::text, '[]')
         ) AS attribute
         WHERE attrelid = candidate.oid AND attnum > 0 AND NOT attisdropped
     ) AS attributes

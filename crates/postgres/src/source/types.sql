@@ -13,7 +13,7 @@ inner_type (outer_type, inner_type) AS NOT MATERIALIZED (
     UNION
     SELECT type, inner_type FROM type_within, LATERAL (SELECT * FROM inner_type WHERE outer_type = part OFFSET 0) AS _
     WHERE inner_type <> ALL ($BUILT_IN::oid[])
-), source_types AS MATERIALIZED (
+), described_types AS (
     SELECT type, json_agg(json_build_object(
         'name', json_build_object(
             'oid', part::int8, 'array_oid', typarray::int8, 'schema', nspname, 'name', typname,
@@ -40,7 +40,7 @@ inner_type (outer_type, inner_type) AS NOT MATERIALIZED (
     ) ORDER BY part) AS within
     FROM type_within JOIN pg_type ON pg_type.oid = part JOIN pg_namespace ON pg_namespace.oid = typnamespace
     GROUP BY type
-), type_parts AS MATERIALIZED (
+), described_parts AS (
     SELECT type, json_agg(json_build_array(name, written_by::text::int8) ORDER BY name) AS parts
     FROM type_within JOIN pg_type ON pg_type.oid = part, LATERAL (
         SELECT 'label ' || oid, xmin FROM pg_enum WHERE enumtypid = part
@@ -48,4 +48,9 @@ inner_type (outer_type, inner_type) AS NOT MATERIALIZED (
         SELECT concat('field ', attrelid, ' ', attnum, ' of ', count(*) OVER ()), xmin
         FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0
     ) AS parts (name, written_by) GROUP BY type
+), source_types AS MATERIALIZED (
+    -- One object each, so that a column finds its type without a scan.
+    SELECT jsonb_object_agg(type, within) FROM described_types
+), type_parts AS MATERIALIZED (
+    SELECT jsonb_object_agg(type, parts) FROM described_parts
 )
