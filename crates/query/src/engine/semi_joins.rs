@@ -5,7 +5,7 @@
 //! the other, as in `b.k = a.k AND b.x > a.x`, the row holds the key's least and greatest `x`. Under any other condition there is
 //! a row for each distinct combination of what that reads.
 //!
-//! Where either side's keys are known not to repeat, there are no more pairs than rows, and the join is left as it is.
+//! That costs about as much as the join. So where either side's keys are known to repeat little, the join is left as it is.
 
 use std::sync::Arc;
 
@@ -17,8 +17,13 @@ use datafusion::functions_aggregate::min_max::{max, min};
 use datafusion::logical_expr::{
     BinaryExpr, Expr, ExprSchemable, Join, LogicalPlan, LogicalPlanBuilder, Operator, binary_expr,
 };
+use freshet_types::{KeyRange, SqlResult};
 
 use crate::scan::StoredTable;
+
+/// Of a key's leading column, this many rows are sampled, and must hold this many values.
+const SAMPLE_ROWS: usize = 256;
+const SAMPLE_VALUES_MIN: usize = 16;
 
 /// For a plan that has been optimised, in which each join knows its keys.
 pub fn reduce_semi_joins(plan: LogicalPlan) -> Result<LogicalPlan> {
@@ -35,8 +40,8 @@ pub fn reduce_semi_joins(plan: LogicalPlan) -> Result<LogicalPlan> {
 fn has_many_pairs(join: &Join) -> bool {
     let (left_keys, right_keys) = key_columns(join);
     matches!(join.join_type, JoinType::LeftSemi | JoinType::LeftAnti)
-        && !is_unique(&join.left, &left_keys)
-        && !is_unique(&join.right, &right_keys)
+        && !repeats_little(&join.left, &left_keys)
+        && !repeats_little(&join.right, &right_keys)
 }
 
 fn reduce(mut join: Join, new_column: &mut impl FnMut() -> Column) -> Result<Join> {
@@ -98,30 +103,52 @@ fn as_column(expr: &Expr) -> Option<Column> {
     expr.clone().unalias().try_as_col().cloned()
 }
 
-/// Whether no two rows agree in all of `columns`. A wrong guess costs time, and changes no answer.
-fn is_unique(plan: &LogicalPlan, columns: &[Column]) -> bool {
+/// Whether only a few rows agree in all of `columns`. A wrong guess costs time, and changes no answer.
+fn repeats_little(plan: &LogicalPlan, columns: &[Column]) -> bool {
     match plan {
         LogicalPlan::TableScan(scan) => source_as_provider(&scan.source).is_ok_and(|source| {
-            source.downcast_ref::<StoredTable>().is_some_and(|StoredTable { table, .. }| {
+            source.downcast_ref::<StoredTable>().is_some_and(|stored @ StoredTable { table, .. }| {
                 let is_given = |&index: &usize| columns.iter().any(|column| column.name == table.columns[index].name);
-                !table.primary_key.is_empty() && table.primary_key.iter().all(is_given)
+                table.primary_key.first().is_some_and(|first| {
+                    table.primary_key.iter().all(is_given)
+                        || is_given(first) && has_short_runs(stored, *first).unwrap_or(false)
+                })
             })
         }),
         LogicalPlan::Projection(projection) => {
             let outputs = projection.schema.columns().into_iter().zip(&projection.expr);
             let inputs = outputs.filter(|(id, _)| columns.contains(id)).filter_map(|(_, expr)| as_column(expr));
-            is_unique(&projection.input, &inputs.collect::<Vec<_>>())
+            repeats_little(&projection.input, &inputs.collect::<Vec<_>>())
         }
-        LogicalPlan::Filter(_) | LogicalPlan::Sort(_) | LogicalPlan::Limit(_) => is_unique(plan.inputs()[0], columns),
+        LogicalPlan::Filter(_) | LogicalPlan::Sort(_) | LogicalPlan::Limit(_) => {
+            repeats_little(plan.inputs()[0], columns)
+        }
         LogicalPlan::Aggregate(aggregate) => {
             aggregate.schema.columns()[..aggregate.group_expr.len()].iter().all(|key| columns.contains(key))
         }
         LogicalPlan::Join(join) => {
             let (left_keys, right_keys) = key_columns(join);
             let is_semi = matches!(join.join_type, JoinType::LeftSemi | JoinType::LeftAnti);
-            let keeps_left = is_unique(&join.left, columns) && (is_semi || is_unique(&join.right, &right_keys));
-            keeps_left || !is_semi && is_unique(&join.right, columns) && is_unique(&join.left, &left_keys)
+            let keeps_left =
+                repeats_little(&join.left, columns) && (is_semi || repeats_little(&join.right, &right_keys));
+            keeps_left || !is_semi && repeats_little(&join.right, columns) && repeats_little(&join.left, &left_keys)
         }
         _ => false,
     }
+}
+
+/// Whether a table's first rows show few for each value of its key's leading column, as an order has few lines.
+fn has_short_runs(stored @ StoredTable { view, table }: &StoredTable, leading: usize) -> SqlResult<bool> {
+    // Wide rows may be read only with memory that has been reserved for them.
+    if stored.row_bytes_max(&[KeyRange::default()]) > 0 {
+        return Ok(false);
+    }
+    let (mut scan, mut values) = (view.scan(table.id, &KeyRange::default())?, Vec::new());
+    while values.len() < SAMPLE_ROWS
+        && let Some((_, row)) = scan.next()?
+    {
+        values.push(table.decode_row(row)?.swap_remove(leading));
+    }
+    values.dedup();
+    Ok(values.len() >= SAMPLE_VALUES_MIN)
 }

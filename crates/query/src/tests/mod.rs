@@ -238,6 +238,19 @@ async fn a_search_among_repeated_values_does_not_visit_every_pair() {
     assert!(!by_key.concat().contains("searched#"), "keys do not repeat: {by_key:?}");
 }
 
+#[tokio::test]
+async fn a_search_by_the_first_column_of_a_key_is_reduced_only_if_that_repeats_much() {
+    let fixture = Fixture::new(64 * MB);
+    for (name, lines_per_order, is_reduced) in [("few", 4, false), ("many", 500, true)] {
+        let table = fixture.table(name, &[("o", Type::Int8), ("line", Type::Int8)], 2);
+        fixture.insert(&table, (0..1000).map(|line| vec![Value::Int(line / lines_per_order), Value::Int(line)]));
+        let sql = format!(
+            "EXPLAIN SELECT FROM {name} a WHERE EXISTS (SELECT FROM {name} b WHERE b.o = a.o AND b.line <> a.line)"
+        );
+        assert_eq!(fixture.query(&sql).await.concat().contains("searched#"), is_reduced, "{name}");
+    }
+}
+
 async fn wait_until(condition: impl Fn() -> bool) {
     let poll = async {
         while !condition() {
