@@ -89,6 +89,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [25](25-reports-as-postgresql.md) Making DataFusion answer as PostgreSQL does
 - [47](47-schemas-and-system-tables.md) Schemas, and tables for psql
 - [76](76-full-scans.md) Full scans, beside PostgreSQL
+- [120](120-repeated-values-and-heavy-neighbours.md) Values that repeat, and heavy reports beside light ones
 - [94](94-zones.md) Not reading a row twice: zones, and a cache of their columns
 - [110](110-types-from-the-source.md) A column has the source's type, or is opaque
 - [111](111-numerics-of-any-size.md) Numerics of any size
