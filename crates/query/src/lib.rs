@@ -9,12 +9,14 @@
 //!                   ↑ scan: its leaves, which read tables through the cache
 //!                   ↑ functions: its expressions and aggregates
 //!
-//! columns   how values lie in Arrow arrays      pool   the memory that all queries share
+//! columns        how values lie in Arrow arrays      pool   the memory that all queries share
+//! dependencies   keeps DataFusion from a false inference
 //! ```
 
 mod bind;
 mod cache;
 mod columns;
+mod dependencies;
 mod engine;
 mod error;
 mod functions;

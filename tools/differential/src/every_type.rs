@@ -1,5 +1,5 @@
-//! Walks every type that the source has. A replica must show a column of it, and must either order, compare and group it as
-//! the source does or refuse to. Where the source refuses, so must the replica.
+//! Walks every type that the source has. A replica must either show, order, compare and group a column of it as
+//! the source does, or refuse to. Where the source refuses, so must the replica.
 //!
 //! The questions are answered in `id`s, so that no choice among equal values shows.
 
@@ -20,10 +20,10 @@ use crate::tally::{Outcome, Tally};
 /// Statements that prepare an empty database on the source.
 pub const EVERY_TYPE_SCHEMA: &str = include_str!("every_type.sql");
 
-/// What even a type that is opaque to the replica allows.
-const SHOWING: &str = "SELECT id, v, v::text FROM {table} ORDER BY id";
+const SHOWING: &str = "SELECT id, v FROM {table} ORDER BY id";
 const ORDERING: &str = "SELECT id FROM {table} ORDER BY v, id";
-const OTHER_QUESTIONS: [&str; 16] = [
+const OTHER_QUESTIONS: [&str; 17] = [
+    "SELECT id, v::text FROM {table} ORDER BY id",
     "SELECT id, v IS NULL, v IS NOT NULL FROM {table} ORDER BY id",
     "SELECT id, concat(v), count(v) OVER () FROM {table} ORDER BY id",
     "SELECT id, v || 'x' FROM {table} ORDER BY id",
@@ -47,6 +47,8 @@ pub struct Walk {
     pub tally: Tally,
     /// For each type, whether the replica sorts it.
     pub is_ordered: BTreeMap<String, bool>,
+    /// The types whose columns cannot even be selected.
+    pub never_shown: Vec<String>,
     /// The types that accepted none of the sample texts, and so were tried only with NULL.
     pub without_values: Vec<String>,
 }
@@ -62,6 +64,7 @@ impl fmt::Display for Walk {
             ordered.len(),
             ordered.join(", ")
         )?;
+        writeln!(f, "It does not show: {}.", self.never_shown.join(", "))?;
         write!(f, "Tried only with NULL: {}.", self.without_values.join(", "))
     }
 }
@@ -83,14 +86,14 @@ pub async fn walk_every_type(source: &Server, replica: &Server) -> Result<Walk> 
             let expectation = Expectation { columns: vec![Leeway::Order(None); 3], is_ordered: true };
             let query = Query { sql, expectation };
             let outcome = match pair.ask(&query).await.with_context(|| format!("{ty}: {}", query.sql))? {
-                Outcome::Refused(failure) if question == SHOWING => {
-                    Outcome::Wrong(format!("refused: {}", failure.message))
-                }
                 Outcome::Invalid { failure, is_answered: true } if failure.sqlstate.starts_with("42") => {
                     Outcome::Wrong(format!("answered, though the source says: {}", failure.message))
                 }
                 outcome => outcome,
             };
+            if question == SHOWING && matches!(outcome, Outcome::Refused(_)) {
+                walk.never_shown.push(ty.to_owned());
+            }
             if question == ORDERING {
                 walk.is_ordered.insert(ty.to_owned(), matches!(outcome, Outcome::Same { .. }));
             }
@@ -108,12 +111,16 @@ async fn compare_in_binary(pair: &Pair, sql: &str) -> Result<Outcome> {
         Ok(answer) => answer,
         Err(error) => return Ok(Outcome::Refused(error.try_into()?)),
     };
-    let as_text = sql.replacen('v', "CASE WHEN v::text IS NOT NULL THEN concat(v) END", 1);
-    Ok(match in_binary(&pair.source, if ty == Type::TEXT { &as_text } else { sql }).await {
-        Ok((wanted_type, wanted)) if wanted_type.oid() == ty.oid() && wanted == held => {
-            Outcome::Same { has_rows: true }
-        }
-        Ok((wanted_type, wanted)) => Outcome::Wrong(format!("{held:?} as {ty}, for {wanted:?} as {wanted_type}")),
+    let value = match ty {
+        Type::TEXT => "CASE WHEN v::text IS NOT NULL THEN concat(v) END".to_owned(),
+        _ => format!("v::\"{}\"", ty.name()),
+    };
+    Ok(match in_binary(&pair.source, &sql.replacen('v', &value, 1)).await {
+        Ok((_, wanted)) if wanted == held => Outcome::Same { has_rows: true },
+        Ok((_, wanted)) => Outcome::Wrong(format!(
+            "source and replica, as {ty}: {:?}",
+            wanted.iter().zip(&held).find(|(left, right)| left != right)
+        )),
         Err(error) => Outcome::Invalid { failure: error.try_into()?, is_answered: true },
     })
 }

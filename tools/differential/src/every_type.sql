@@ -1,6 +1,7 @@
 -- Makes a table `sample.t<oid>` for every type that a column can have, in the server and in every extension at hand, and a table
 -- `sample.k<oid>` keyed by it if it is no array or row. Each gets those of the texts below that the type accepts.
 
+SET client_min_messages = warning;
 CREATE SCHEMA sample;
 CREATE TABLE sample.types (name text PRIMARY KEY, type text, literals text);
 
@@ -14,7 +15,7 @@ DECLARE
         '9', '10', '010', '-1', '0', '-0', '1', '1.5', '1.50', '100', 'NaN', '1e30', 'a', 'B', 'b', 'A', 'a ', '', 'é', 't', 'f',
         'sad', 'happy', 'Calm', '{happy}', '{sad,ok}', '{}', '{1,2,3}', '{10,2,3}', '\x00', '\xff', '1 2', '10 1', '9 1',
         '2024-02-01', '2024-02-01 00:00+00', '2024-01-31 19:00-05', '10000-01-01', '0044-03-15 BC', 'infinity',
-        '10:00', '9:00', '11:00+02', '09:00+00', '24:00', '1 day', '13 days', '9 days', '1 mon', '30 days', 'YES', 'NO',
+        '10:00', '9:00', '11:00+02', '09:00+00', '24:00', '1 day', '13 days', '9 days', '1 mon', '30 days', 'YES', 'NO', '(0,0,6378168)', '(0,6378168,0)',
         '10.0.0.9', '10.0.0.10', '10.0.0.9/8', '9.0.0.0/8', '::1', '08:00:2b:01:02:03', 'A8:00:2b:01:02:03', '0/9', '0/10', 'A/0',
         'a0000000-0000-4000-8000-000000000000', '90000000-0000-4000-8000-000000000000', '9:10:', '10:20:10,14',
         '(9,1)', '(10,1)', '(10,a)', '(9,B)', '(,)', '(1,)', '((0,0),(1,4))', '((0,0),(2,2))', '((0,0),(10,10))', '<(0,0),9>', '<(1,1),10>',
@@ -34,7 +35,7 @@ BEGIN
         BEGIN
             EXECUTE format('CREATE EXTENSION IF NOT EXISTS %I CASCADE', it.name);
         EXCEPTION WHEN OTHERS THEN
-            RAISE NOTICE 'without %: %', it.name, SQLERRM;
+            RAISE WARNING 'without %: %', it.name, SQLERRM;
         END;
     END LOOP;
 

@@ -23,6 +23,9 @@ enum Command {
         first_seed: u64,
         #[arg(long, default_value_t = 1)]
         seeds: u64,
+        /// Begin no seed after this long
+        #[arg(long, default_value = "1year")]
+        time_max: humantime::Duration,
         /// How many queries run at once
         #[arg(long, default_value_t = 4)]
         sessions: usize,
@@ -52,9 +55,13 @@ async fn main() -> ExitCode {
             print!("{}", if every_type { EVERY_TYPE_SCHEMA.to_owned() } else { schema() });
             return ExitCode::SUCCESS;
         }
-        Command::Run { sides: Sides { source, replica, reasons }, first_seed, seeds, sessions, stop } => {
+        Command::Run { sides: Sides { source, replica, reasons }, first_seed, seeds, time_max, sessions, stop } => {
             let seeds = first_seed..first_seed + seeds;
-            (run(&Options { source, replica, seeds, sessions, stops_when_wrong: stop }).await, reasons)
+            (
+                run(&Options { source, replica, seeds, time_max: time_max.into(), sessions, stops_when_wrong: stop })
+                    .await,
+                reasons,
+            )
         }
         Command::EveryType(sides) => {
             let walk = walk_every_type(&sides.source, &sides.replica).await;

@@ -4,6 +4,7 @@
 
 use std::cell::RefCell;
 use std::ops::Range;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use freshet_net::sql_client::Server;
@@ -26,6 +27,8 @@ pub struct Options {
     pub source: Server,
     pub replica: Server,
     pub seeds: Range<u64>,
+    /// No seed begins after this long.
+    pub time_max: Duration,
     /// How many queries run at once.
     pub sessions: usize,
     /// Ends after the first round with a wrong answer, and so leaves its rows in the tables.
@@ -36,7 +39,8 @@ pub async fn run(options: &Options) -> Result<Tally> {
     let pairs = try_join_all((0..options.sessions).map(|_| Pair::open(&options.source, &options.replica))).await?;
     // Its time zone stays the same, so a seed's rows do not depend on the seed before.
     let (writer, tally) = (Pair::open(&options.source, &options.replica).await?, RefCell::new(Tally::default()));
-    for seed in options.seeds.clone() {
+    let began = Instant::now();
+    for seed in options.seeds.clone().take_while(|_| began.elapsed() < options.time_max) {
         let dice = &mut StdRng::seed_from_u64(seed);
         let values = Values::draw(&writer.source, dice).await?;
         writer.write(&values.refill(dice)).await?;

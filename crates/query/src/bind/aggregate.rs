@@ -5,6 +5,8 @@
 
 use std::sync::Arc;
 
+use datafusion::common::Column;
+use datafusion::common::tree_node::TreeNode;
 use datafusion::functions_aggregate::{
     average, bit_and_or_xor, bool_and_or, count, min_max, stddev, string_agg, sum, variance,
 };
@@ -22,7 +24,7 @@ use sqlparser::ast::{self, DuplicateTreatment, FunctionArg, FunctionArgExpr, Fun
 
 use super::arguments::{no_such_function, positional};
 use super::relation::{Attribute, Typed};
-use super::scope::Clause;
+use super::scope::{Clause, columns_used};
 use super::window::{self, Window};
 use super::{Binder, refuse};
 use crate::columns::data_type;
@@ -66,10 +68,13 @@ struct Feed {
 
 impl Feed {
     /// An aggregate that names only an outer query's columns, even in FILTER or ORDER BY, is over that query's rows.
-    fn belongs_to_outer_query(&self, args: &[Typed]) -> bool {
+    fn belongs_to_outer_query(&self, args: &[Typed], own: &[Attribute]) -> bool {
         let args = args.iter().map(|arg| &arg.expr);
-        let mut exprs = args.chain(&self.filter).chain(self.order.iter().map(|sort| &sort.expr));
-        self.window.is_none() && exprs.clone().any(Expr::contains_outer) && !exprs.any(Expr::any_column_refs)
+        let exprs = args.chain(&self.filter).chain(self.order.iter().map(|sort| &sort.expr));
+        let names = |wanted: &dyn Fn(&Column) -> bool| {
+            exprs.clone().any(|expr| matches!(expr.exists(|part| Ok(columns_used(part).any(wanted))), Ok(true)))
+        };
+        self.window.is_none() && names(&|_| true) && !names(&|id| own.iter().any(|column| column.id == *id))
     }
 }
 
@@ -125,7 +130,10 @@ impl Binder<'_> {
                 }
                 args => positional(args)?.into_iter().map(|arg| binder.expr(arg)).collect::<SqlResult<_>>()?,
             };
-            refuse(feed.belongs_to_outer_query(&args), "aggregating an outer query's column")?;
+            refuse(
+                feed.belongs_to_outer_query(&args, &binder.scope().attributes),
+                "aggregating an outer query's column",
+            )?;
             let mut result = binder.aggregate(&name, &args, feed)?;
             if is_collatable(result.ty) {
                 result.collation = Derivation::of_all(args.iter().map(|arg| &arg.collation))?;

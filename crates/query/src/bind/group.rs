@@ -11,6 +11,7 @@ use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
 
 use super::keys::{GroupKeys, Key, ambiguous_key};
 use super::relation::{Attribute, Relation, build, extend};
+use super::scope::columns_used;
 use super::shared::{share, varies_anywhere};
 use super::window::row_number;
 use super::{Binder, refuse};
@@ -184,20 +185,13 @@ impl Grouping {
             if self.ambiguous.contains(&expr) {
                 return Err(external(ambiguous_key()));
             }
-            let used = match &expr {
-                Expr::ScalarSubquery(subquery) => &subquery.outer_ref_columns[..],
-                Expr::Exists(test) => &test.subquery.outer_ref_columns,
-                Expr::SetComparison(test) => &test.subquery.outer_ref_columns,
-                _ => std::slice::from_ref(&expr),
-            };
-            used.iter().try_for_each(|used| self.check(used)).map_err(external)?;
+            columns_used(&expr).try_for_each(|id| self.check(id)).map_err(external)?;
             Ok(Transformed::no(expr))
         });
         Ok(rewritten.explained()?.data)
     }
 
-    fn check(&self, expr: &Expr) -> SqlResult<()> {
-        let (Expr::Column(id) | Expr::OuterReferenceColumn(_, id)) = expr else { return Ok(()) };
+    fn check(&self, id: &Column) -> SqlResult<()> {
         let Some(column) = self.ungrouped.iter().rfind(|column| column.id == *id) else { return Ok(()) };
         let name = column.table.iter().chain([&column.name]).cloned().collect::<Vec<_>>().join(".");
         let message =

@@ -1,5 +1,6 @@
 //! The names that an expression can see, innermost query last.
 
+use datafusion::common::Column;
 use datafusion::logical_expr::Expr;
 use datafusion::logical_expr::expr_fn::out_ref_col;
 use freshet_sql::error::ambiguous_column;
@@ -100,6 +101,20 @@ impl Binder<'_> {
             None => SqlError::new(SqlState::UNDEFINED_COLUMN, format!("column \"{name}\" does not exist")),
         })
     }
+}
+
+/// The column that this one node is, or the outer columns that it uses if it is a subquery.
+pub fn columns_used(node: &Expr) -> impl Iterator<Item = &Column> {
+    let used = match node {
+        Expr::ScalarSubquery(subquery) => &subquery.outer_ref_columns[..],
+        Expr::Exists(test) => &test.subquery.outer_ref_columns,
+        Expr::SetComparison(test) => &test.subquery.outer_ref_columns,
+        _ => std::slice::from_ref(node),
+    };
+    used.iter().filter_map(|used| match used {
+        Expr::Column(id) | Expr::OuterReferenceColumn(_, id) => Some(id),
+        _ => None,
+    })
 }
 
 /// What `*` stands for.

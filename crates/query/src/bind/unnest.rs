@@ -24,6 +24,7 @@ use super::domain::{is_correlated, localize};
 use super::relation::{build, extend};
 use super::shared::{is_volatile, share, varies_anywhere};
 use super::{Binder, refuse};
+use crate::dependencies::erase_dependencies;
 use crate::error::{Explained, external};
 use crate::functions::only::only;
 
@@ -149,6 +150,7 @@ impl Binder<'_> {
         if !is_correlated(&inner) {
             return Ok(scalar_subquery(Arc::new(share(inner)?)));
         }
+        let inner = erase_dependencies(inner).explained()?.data;
         let value = only_column(&inner);
         let (first, rows) = (self.attribute("value", Type::Bool), self.attribute("rows", Type::Int8));
         if inner.max_rows().is_some_and(|rows| rows <= 1) {

@@ -12,6 +12,7 @@
 mod admission;
 mod cancel;
 mod estimate;
+mod orderings;
 mod runtimes;
 mod semi_joins;
 mod subquery_order;
@@ -38,10 +39,12 @@ use tokio::task::AbortHandle;
 use self::admission::Admission;
 use self::cancel::{Cancellation, yield_after_joins};
 use self::estimate::Estimate;
+use self::orderings::physical_rules;
 use self::runtimes::Runtimes;
 use self::semi_joins::reduce_semi_joins;
 use self::subquery_order::sequence_subqueries;
 use self::window_memory::charge_windows;
+use crate::dependencies::optimizer_rules;
 use crate::error::{Explained, panicked};
 use crate::pool::Pool;
 use crate::scan::reader::{BATCH_ROWS_MAX, BatchSizing};
@@ -269,5 +272,10 @@ fn template(resources: Arc<RuntimeEnv>, pool: Arc<Pool>, pool_bytes: usize) -> S
     options.optimizer.enable_join_dynamic_filter_pushdown = false;
     options.optimizer.enable_topk_dynamic_filter_pushdown = false;
     options.optimizer.enable_aggregate_dynamic_filter_pushdown = false;
-    SessionStateBuilder::new().with_config(config).with_runtime_env(resources).build()
+    SessionStateBuilder::new()
+        .with_optimizer_rules(optimizer_rules())
+        .with_physical_optimizer_rules(physical_rules())
+        .with_config(config)
+        .with_runtime_env(resources)
+        .build()
 }

@@ -1,6 +1,7 @@
 //! A real PostgreSQL as the source. Whatever happens, a replica's rows must be the source's.
 
 mod copies;
+mod differential;
 mod failover;
 mod harm;
 mod hosts;

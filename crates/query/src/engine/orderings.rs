@@ -1,0 +1,129 @@
+//! DataFusion skips a sort, or ends a group early, when it believes that the rows are in order. Two of its beliefs are hidden
+//! from it here, before it decides where to sort.
+//!
+//! - It takes a join's rows to be sorted by the order of the side that streams, and then by the order of the other side. That
+//!   is false wherever the first order has ties.
+//! - It takes rows that are sorted by a unique column to be sorted by any further columns. That is true, but a window that it
+//!   plans on those grounds refuses to run.
+
+use std::fmt;
+use std::sync::Arc;
+
+use datafusion::common::config::ConfigOptions;
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{Constraints, Result, Statistics};
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_optimizer::PhysicalOptimizerRule;
+use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
+use datafusion::physical_plan::execution_plan::{ChildrenPropertiesMode, ReplaceChildrenOptions};
+use datafusion::physical_plan::joins::SortMergeJoinExec;
+use datafusion::physical_plan::statistics::{ChildStats, StatisticsArgs};
+use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
+use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
+
+type Plan = Arc<dyn ExecutionPlan>;
+
+pub fn physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
+    let mut rules = PhysicalOptimizer::new().rules;
+    let places_sorts = rules.iter().position(|rule| rule.name() == "EnsureRequirements");
+    rules.insert(places_sorts.expect("DataFusion has this rule"), Arc::new(HideOrderings));
+    rules
+}
+
+#[derive(Debug)]
+struct HideOrderings;
+
+impl PhysicalOptimizerRule for HideOrderings {
+    fn optimize(&self, plan: Plan, _: &ConfigOptions) -> Result<Plan> {
+        Ok(plan.transform_up(hide)?.data)
+    }
+
+    fn name(&self) -> &str {
+        "HideOrderings"
+    }
+
+    fn schema_check(&self) -> bool {
+        true
+    }
+}
+
+fn hide(node: Plan) -> Result<Transformed<Plan>> {
+    let is_window = node.is::<BoundedWindowAggExec>() || node.is::<WindowAggExec>();
+    let children = match (&node.children()[..], &node.maintains_input_order()[..]) {
+        // It needs the order of both sides.
+        _ if node.is::<SortMergeJoinExec>() => return Ok(Transformed::yes(Unordered::over(&node))),
+        ([built, streamed], [false, true]) if node.name().ends_with("JoinExec") => {
+            vec![Unordered::over(built), Arc::clone(streamed)]
+        }
+        ([rows], _) if is_window && !rows.properties().eq_properties.constraints().is_empty() => {
+            vec![Unordered::over(rows)]
+        }
+        _ => return Ok(Transformed::no(node)),
+    };
+    node.replace_children(children, ReplaceChildrenOptions::new(ChildrenPropertiesMode::Recompute))
+        .map(Transformed::yes)
+}
+
+/// Its input's rows, with no claim to an order or to unique columns.
+#[derive(Debug)]
+struct Unordered {
+    input: Plan,
+    properties: Arc<PlanProperties>,
+}
+
+impl Unordered {
+    fn over(input: &Plan) -> Plan {
+        let mut claims = input.properties().eq_properties.clone().with_constraints(Constraints::default());
+        claims.clear_orderings();
+        let properties = Arc::new(PlanProperties::clone(input.properties()).with_eq_properties(claims));
+        Arc::new(Unordered { input: input.clone(), properties })
+    }
+}
+
+impl DisplayAs for Unordered {
+    fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.name())
+    }
+}
+
+impl ExecutionPlan for Unordered {
+    fn name(&self) -> &str {
+        "Unordered"
+    }
+
+    fn properties(&self) -> &Arc<PlanProperties> {
+        &self.properties
+    }
+
+    fn children(&self) -> Vec<&Plan> {
+        vec![&self.input]
+    }
+
+    fn with_new_children(self: Arc<Self>, children: Vec<Plan>) -> Result<Plan> {
+        Ok(Unordered::over(&children[0]))
+    }
+
+    fn benefits_from_input_partitioning(&self) -> Vec<bool> {
+        vec![false]
+    }
+
+    fn apply_expressions(
+        &self,
+        _: &mut dyn FnMut(&Arc<dyn PhysicalExpr>) -> Result<TreeNodeRecursion>,
+    ) -> Result<TreeNodeRecursion> {
+        Ok(TreeNodeRecursion::Continue)
+    }
+
+    fn child_stats_requests(&self, partition: Option<usize>) -> Vec<ChildStats> {
+        vec![ChildStats::At(partition)]
+    }
+
+    fn statistics_from_inputs(&self, inputs: &[Arc<Statistics>], _: &StatisticsArgs) -> Result<Arc<Statistics>> {
+        Ok(inputs[0].clone())
+    }
+
+    fn execute(&self, partition: usize, task: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
+        self.input.execute(partition, task)
+    }
+}
