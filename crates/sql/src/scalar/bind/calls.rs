@@ -137,7 +137,8 @@ impl Binder<'_> {
 
     /// The result has the first argument's type, if the comparison can leave that as it is.
     fn null_if(&mut self, mut arguments: Vec<Typed>) -> SqlResult<Typed> {
-        let ty = comparison_type(&arguments)?;
+        // A cidr is compared as an inet, and stays one.
+        let ty = comparison_type(&arguments).map(|ty| if ty == Type::Cidr { Type::Inet } else { ty })?;
         let collation = self.collation_for(Purpose::Equality, ty, &arguments)?;
         if needs_key(ty) {
             return self.generic(Generic::NullIf, arguments.into_iter().zip([ty; 2]), ty, collation);
