@@ -39,6 +39,8 @@ pub async fn run(options: &Options) -> Result<Tally> {
     let pairs = try_join_all((0..options.sessions).map(|_| Pair::open(&options.source, &options.replica))).await?;
     // Its time zone stays the same, so a seed's rows do not depend on the seed before.
     let (writer, tally) = (Pair::open(&options.source, &options.replica).await?, RefCell::new(Tally::default()));
+    let version =
+        writer.source.query_one("SELECT current_setting('server_version_num')::int / 10000", &[]).await?.get(0);
     let began = Instant::now();
     for seed in options.seeds.clone().take_while(|_| began.elapsed() < options.time_max) {
         let dice = &mut StdRng::seed_from_u64(seed);
@@ -46,7 +48,7 @@ pub async fn run(options: &Options) -> Result<Tally> {
         writer.write(&values.refill(dice)).await?;
         for (round, zone) in ZONES.into_iter().enumerate() {
             writer.write(&values.changes(dice)).await?;
-            let queries: Vec<_> = (0..QUERIES_PER_ROUND).map(|_| generate::query(&values, dice)).collect();
+            let queries: Vec<_> = (0..QUERIES_PER_ROUND).map(|_| generate::query(&values, version, dice)).collect();
             let (queries, place) =
                 (RefCell::new(queries.iter()), format!("seed {seed}, round {round}, time zone {zone}"));
             let ask_all = async |pair: &Pair| {

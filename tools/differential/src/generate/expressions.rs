@@ -104,7 +104,8 @@ impl Generator<'_> {
             }
             _ => format!("{}({first}, {second})", self.expand("«coalesce|coalesce|nullif|greatest|least»")),
         };
-        Expr { sql, family, is_chosen }
+        // If PostgreSQL's planner can tell which branch is taken, it sorts by that one's collation. An operator keeps the right one.
+        Expr { sql: if family.name == "text" { format!("({sql} || '')") } else { sql }, family, is_chosen }
     }
 
     pub(super) fn condition(&mut self, scope: &Scope, depth: u32) -> String {

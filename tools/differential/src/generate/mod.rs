@@ -34,6 +34,8 @@ struct Select {
     /// Named `x1`, `x2` and so on.
     columns: Vec<Expr>,
     is_ordered: bool,
+    /// The source cannot be trusted to sort it.
+    is_unsortable: bool,
 }
 
 /// What an expression may use.
@@ -49,12 +51,14 @@ struct Scope {
 struct Generator<'a> {
     dice: &'a mut StdRng,
     values: &'a Values,
+    source_version: i32,
     aliases: u32,
     common_tables: Vec<(String, Select)>,
 }
 
-pub fn query(values: &Values, dice: &mut StdRng) -> Query {
-    let mut generator = Generator { dice, values, aliases: 0, common_tables: Vec::new() };
+/// `source_version` is the major version of PostgreSQL, some of whose own faults are stepped around.
+pub fn query(values: &Values, source_version: i32, dice: &mut StdRng) -> Query {
+    let mut generator = Generator { dice, values, source_version, aliases: 0, common_tables: Vec::new() };
     let select = match generator.dice.random_range(0..100) {
         0..2 => return generator.statistics(),
         2..10 => generator.constants(),

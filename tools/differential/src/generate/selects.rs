@@ -43,6 +43,14 @@ impl Generator<'_> {
     /// A query that may use the columns of `outer`, and whose own are of the families `wanted`.
     pub(super) fn select(&mut self, outer: &Scope, wanted: Option<&[&'static Family]>) -> Select {
         let mut select = self.block(outer, wanted);
+        if select.is_unsortable {
+            return select;
+        }
+        if self.chance(4) && !select.sql.starts_with("SELECT DISTINCT") {
+            select.sql = select.sql.replacen("SELECT", "SELECT DISTINCT ON (1)", 1);
+            select.columns = select.columns.into_iter().map(Expr::chosen).collect();
+            return self.ordered(select, "");
+        }
         if self.chance(14) {
             let families: Vec<_> = select.columns.iter().map(|column| column.family).collect();
             let operator = self.expand("«UNION|INTERSECT|EXCEPT»«| ALL»");
@@ -77,7 +85,7 @@ impl Generator<'_> {
             (1..=select.columns.len()).map(|position| format!("{position}{}", self.direction())).collect();
         let sql = format!("{} ORDER BY {}{}", select.sql, keys.join(", "), self.expand(limit));
         let columns = select.columns.into_iter().map(|column| if limit.is_empty() { column } else { column.chosen() });
-        Select { sql, columns: columns.collect(), is_ordered: true }
+        Select { sql, columns: columns.collect(), is_ordered: true, is_unsortable: false }
     }
 
     /// One SELECT, up to its HAVING.
@@ -85,21 +93,26 @@ impl Generator<'_> {
         let (from, mut rows) = self.from(outer, wanted.map(|families| families[0]));
         rows.subqueries = outer.subqueries;
         let mut clauses = format!(" FROM {from}{}", self.filter(&rows, outer));
+        let mut is_unsortable = false;
         let mut columns = match (wanted, self.dice.random_range(0..100)) {
             (Some(families), _) => families.iter().map(|family| self.value(family, &rows, 1)).collect(),
             (None, 0..35) => {
                 let (columns, grouping) = self.grouped(&rows);
+                // Before version 18, PostgreSQL skips sorting by a key that seems constant, or equal to another, though a
+                // grouping set makes it NULL.
+                let has_sets = ["ROLLUP", "CUBE", "GROUPING SETS"].iter().any(|word| grouping.contains(word));
+                is_unsortable = has_sets && self.source_version < 18;
                 clauses += &grouping;
                 columns
             }
             (None, 35..50) => vec![self.any_value(&rows, 0), self.window(&rows)],
             (None, _) => self.several(3, |this| this.any_value(&rows, 2)),
         };
-        let is_distinct = self.chance(12);
+        let is_distinct = self.chance(12) && !is_unsortable;
         if is_distinct {
             columns = columns.into_iter().map(Expr::chosen).collect();
         }
-        select_of(columns, if is_distinct { "DISTINCT " } else { "" }, &clauses)
+        Select { is_unsortable, ..select_of(columns, if is_distinct { "DISTINCT " } else { "" }, &clauses) }
     }
 
     fn filter(&mut self, rows: &Scope, outer: &Scope) -> String {
@@ -123,7 +136,7 @@ impl Generator<'_> {
     fn from(&mut self, outer: &Scope, wanted: Option<&'static Family>) -> (String, Scope) {
         let wanted = wanted.or_else(|| (!outer.columns.is_empty()).then(|| self.family(outer)));
         let (mut sql, mut rows) = self.relation(outer.subqueries, wanted);
-        for percent in [22, 20] {
+        for percent in [28, 20] {
             if !self.chance(percent) {
                 break;
             }
@@ -154,7 +167,7 @@ impl Generator<'_> {
             0..60 if let Some((name, select)) = self.common_tables.choose(self.dice).cloned() => {
                 self.named(&name, &select)
             }
-            60..80 if subqueries > 0 => self.derived(&Scope { subqueries: subqueries - 1, ..Scope::default() }),
+            45..80 if subqueries > 0 => self.derived(&Scope { subqueries: subqueries - 1, ..Scope::default() }),
             80..83 => {
                 let constants = Scope { subqueries: subqueries.min(1), ..Scope::default() };
                 let family = wanted.unwrap_or_else(|| self.family(&constants));
@@ -200,5 +213,10 @@ impl Generator<'_> {
 
 fn select_of(columns: Vec<Expr>, quantifier: &str, clauses: &str) -> Select {
     let named: Vec<_> = columns.iter().enumerate().map(|(index, it)| format!("{} AS x{}", it.sql, index + 1)).collect();
-    Select { sql: format!("SELECT {quantifier}{}{clauses}", named.join(", ")), columns, is_ordered: false }
+    Select {
+        sql: format!("SELECT {quantifier}{}{clauses}", named.join(", ")),
+        columns,
+        is_ordered: false,
+        is_unsortable: false,
+    }
 }
