@@ -1,8 +1,9 @@
-//! DataFusion skips a sort, or ends a group early, when it believes that the rows are in order. Two of its beliefs are hidden
+//! DataFusion skips a sort, or ends a group early, when it believes that the rows are in order. Three of its beliefs are hidden
 //! from it here, before it decides where to sort.
 //!
 //! - It takes a join's rows to be sorted by the order of the side that streams, and then by the order of the other side. That
 //!   is false wherever the first order has ties.
+//! - It takes a running `max` to ascend with its NULLs last, though they come first. Nothing is believed of a window's results.
 //! - It takes rows that are sorted by a unique column to be sorted by any further columns. That is true, but a window that it
 //!   plans on those grounds refuses to run.
 
@@ -13,7 +14,8 @@ use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Constraints, Result, Statistics};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
-use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_expr::utils::collect_columns;
+use datafusion::physical_expr::{PhysicalExpr, PhysicalSortExpr};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 use datafusion::physical_plan::execution_plan::{ChildrenPropertiesMode, ReplaceChildrenOptions};
@@ -49,35 +51,45 @@ impl PhysicalOptimizerRule for HideOrderings {
 }
 
 fn hide(node: Plan) -> Result<Transformed<Plan>> {
+    let with_children = |children| {
+        node.clone().replace_children(children, ReplaceChildrenOptions::new(ChildrenPropertiesMode::Recompute))
+    };
     let is_window = node.is::<BoundedWindowAggExec>() || node.is::<WindowAggExec>();
-    let children = match (&node.children()[..], &node.maintains_input_order()[..]) {
-        // It needs the order of both sides.
-        _ if node.is::<SortMergeJoinExec>() => return Ok(Transformed::yes(Unordered::over(&node))),
+    Ok(Transformed::yes(match (&node.children()[..], &node.maintains_input_order()[..]) {
+        // It needs the order of both sides, so its own is hidden instead.
+        _ if node.is::<SortMergeJoinExec>() => Unordered::from_column(0, &node),
         ([built, streamed], [false, true]) if node.name().ends_with("JoinExec") => {
-            vec![Unordered::over(built), Arc::clone(streamed)]
+            with_children(vec![Unordered::from_column(0, built), Arc::clone(streamed)])?
         }
-        ([rows], _) if is_window && !rows.properties().eq_properties.constraints().is_empty() => {
-            vec![Unordered::over(rows)]
+        ([rows], _) if is_window => {
+            let has_unique_columns = !rows.properties().eq_properties.constraints().is_empty();
+            let window =
+                if has_unique_columns { with_children(vec![Unordered::from_column(0, rows)])? } else { node.clone() };
+            Unordered::from_column(rows.schema().fields().len(), &window)
         }
         _ => return Ok(Transformed::no(node)),
-    };
-    node.replace_children(children, ReplaceChildrenOptions::new(ChildrenPropertiesMode::Recompute))
-        .map(Transformed::yes)
+    }))
 }
 
-/// Its input's rows, with no claim to an order or to unique columns.
+/// Its input's rows, with no claim to unique columns, or to an order by any column from `first` on.
 #[derive(Debug)]
 struct Unordered {
     input: Plan,
+    first: usize,
     properties: Arc<PlanProperties>,
 }
 
 impl Unordered {
-    fn over(input: &Plan) -> Plan {
-        let mut claims = input.properties().eq_properties.clone().with_constraints(Constraints::default());
+    fn from_column(first: usize, input: &Plan) -> Plan {
+        let claimed = &input.properties().eq_properties;
+        let is_kept = |sort: &&PhysicalSortExpr| {
+            first > 0 && collect_columns(&sort.expr).iter().all(|column| column.index() < first)
+        };
+        let mut claims = claimed.clone().with_constraints(Constraints::default());
         claims.clear_orderings();
+        claims.add_orderings(claimed.oeq_class().iter().map(|order| order.iter().take_while(is_kept).cloned()));
         let properties = Arc::new(PlanProperties::clone(input.properties()).with_eq_properties(claims));
-        Arc::new(Unordered { input: input.clone(), properties })
+        Arc::new(Unordered { input: input.clone(), first, properties })
     }
 }
 
@@ -101,7 +113,7 @@ impl ExecutionPlan for Unordered {
     }
 
     fn with_new_children(self: Arc<Self>, children: Vec<Plan>) -> Result<Plan> {
-        Ok(Unordered::over(&children[0]))
+        Ok(Unordered::from_column(self.first, &children[0]))
     }
 
     fn benefits_from_input_partitioning(&self) -> Vec<bool> {

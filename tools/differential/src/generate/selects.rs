@@ -98,10 +98,12 @@ impl Generator<'_> {
             (Some(families), _) => families.iter().map(|family| self.value(family, &rows, 1)).collect(),
             (None, 0..35) => {
                 let (columns, grouping) = self.grouped(&rows);
-                // Before version 18, PostgreSQL skips sorting by a key that seems constant, or equal to another, though a
-                // grouping set makes it NULL.
+                // PostgreSQL skips sorting by a key that repeats another, though a grouping set makes just one of them NULL.
+                // Before version 18 it does the same with keys that seem constant, or equal.
+                let repeats =
+                    (1..columns.len()).any(|last| columns[..last].iter().any(|it| it.sql == columns[last].sql));
                 let has_sets = ["ROLLUP", "CUBE", "GROUPING SETS"].iter().any(|word| grouping.contains(word));
-                is_unsortable = has_sets && self.source_version < 18;
+                is_unsortable = has_sets && (repeats || self.source_version < 18);
                 clauses += &grouping;
                 columns
             }
