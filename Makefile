@@ -7,7 +7,7 @@ override RUSTFLAGS += --cfg tokio_unstable
 export RUSTFLAGS
 endif
 
-.PHONY: build test deny simulate faults upheaval fuzz demo
+.PHONY: build test deny simulate faults differential upheaval fuzz demo
 
 ## Leaves the binary at target/release/freshet.
 build:
@@ -48,6 +48,12 @@ faults: build
 MINUTES ?= 10
 upheaval: build
 	UPHEAVAL_MINUTES=$(MINUTES) UPHEAVAL_SEED=$(SEED) cargo test $(CARGO_FLAGS) --test e2e upheaval -- --nocapture
+
+## Random queries on a PostgreSQL source and its replica, 4,000 for each seed: make differential QUERY_SEEDS=1000..1300
+QUERY_SEEDS ?= $(SEED)..$(shell expr $(SEED) + 25)
+differential: build
+	@scripts/install-dependencies test
+	QUERY_SEEDS=$(QUERY_SEEDS) cargo test $(CARGO_FLAGS) --test e2e differential::random -- --nocapture
 
 ## Every parser of bytes under libFuzzer: make fuzz FUZZ_SECONDS=60 TARGETS="frame sql"
 FUZZ_SECONDS ?= 600

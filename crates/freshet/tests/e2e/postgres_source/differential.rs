@@ -1,0 +1,84 @@
+//! Right or refused: a replica gives its source's answer to a query, or an error. `make differential` asks many more.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use freshet_differential::{EVERY_TYPE_SCHEMA, Options, run, schema, walk_every_type};
+use freshet_net::status::Role;
+
+use crate::harness::{Node, Postgres, connect, sql};
+
+/// Refusing is right, but a replica that refused everything would be no use, and would pass.
+const REFUSED_PERCENT_MAX: f64 = 25.0;
+
+/// A database with a decoder and a replica.
+struct Followed {
+    options: Options,
+    _nodes: [Node; 2],
+    _postgres: Postgres,
+}
+
+async fn follow(locale: &str, zone: &str, schema: &str) -> Followed {
+    let postgres = Postgres::start_with(&["wal_level=logical", "max_locks_per_transaction=1000"]).await;
+    let admin = postgres.connect().await;
+    sql(&admin, &format!("CREATE DATABASE reports TEMPLATE template0 LOCALE '{locale}'")).await;
+    sql(&admin, &format!("ALTER DATABASE reports SET TimeZone = '{zone}'")).await;
+    let url = format!("postgres://freshet@{}/reports", postgres.address);
+    sql(&connect(&url).await.unwrap(), schema).await;
+
+    let mut decoder = Node::new(Role::Decoder, &["--source", &url]);
+    decoder.restart().await;
+    let replica = Node::replica(&[&decoder], &[]).await;
+    let options = Options {
+        source: url.parse().unwrap(),
+        replica: replica.url().parse().unwrap(),
+        seeds: seeds(),
+        time_max: Duration::MAX,
+        sessions: std::env::var("QUERY_SESSIONS").map_or(4, |sessions| sessions.parse().unwrap()),
+        stops_when_wrong: false,
+    };
+    Followed { options, _nodes: [replica, decoder], _postgres: postgres }
+}
+
+fn seeds() -> Range<u64> {
+    let range = std::env::var("QUERY_SEEDS").unwrap_or("0..2".into());
+    let (first, end) = range.split_once("..").expect("QUERY_SEEDS is a range, such as 7..8");
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
+async fn ask_random_queries(options: &Options) {
+    let tally = run(options).await.unwrap();
+    println!("{}seeds {:?}: {tally}", tally.reasons(), options.seeds);
+    assert_eq!(tally.wrong, 0);
+    assert!(tally.refused_percent() < REFUSED_PERCENT_MAX);
+    assert!(tally.invalid < tally.valid() / 5 && tally.same_with_rows > tally.same / 2, "the queries ask too little");
+}
+
+#[tokio::test]
+async fn random_queries_in_the_c_locale_and_utc() {
+    ask_random_queries(&follow("C", "UTC", &schema()).await.options).await;
+}
+
+#[tokio::test]
+async fn random_queries_in_english_and_new_york() {
+    const OTHER_SEEDS: u64 = 1 << 32;
+    let mut followed = follow("en_US.UTF-8", "America/New_York", &schema()).await;
+    followed.options.seeds = seeds().start + OTHER_SEEDS..seeds().end + OTHER_SEEDS;
+    ask_random_queries(&followed.options).await;
+}
+
+#[tokio::test]
+async fn every_type_orders_compares_and_groups_as_on_the_source_or_is_refused() {
+    let followed = follow("en_US.UTF-8", "America/New_York", EVERY_TYPE_SCHEMA).await;
+    let walk = walk_every_type(&followed.options.source, &followed.options.replica).await.unwrap();
+    println!("{walk}\n{}", walk.tally);
+    assert_eq!(walk.tally.wrong, 0);
+    assert!(walk.is_ordered.len() > 500, "the walk missed types");
+    for ty in ["money", "point", "tsvector", "int4range", "hstore", "ltree", "pair", "bit varying", "xml"] {
+        assert!(!walk.never_shown.iter().any(|hidden| hidden == ty), "{ty} cannot be selected");
+    }
+    for ty in ["text", "numeric as a key", "mood", "interval", "time without time zone", "integer[]", "citext", "inet"]
+    {
+        assert!(walk.is_ordered[ty], "{ty} is refused");
+    }
+}
