@@ -20,6 +20,9 @@ use crate::tally::{Outcome, Tally};
 /// Statements that prepare an empty database on the source.
 pub const EVERY_TYPE_SCHEMA: &str = include_str!("every_type.sql");
 
+/// The replica has this whatever its source's version.
+const ADDED_IN_18: &str = "function max(bytea) does not exist";
+
 const SHOWING: &str = "SELECT id, v FROM {table} ORDER BY id";
 const ORDERING: &str = "SELECT id FROM {table} ORDER BY v, id";
 const OTHER_QUESTIONS: [&str; 17] = [
@@ -86,7 +89,9 @@ pub async fn walk_every_type(source: &Server, replica: &Server) -> Result<Walk> 
             let expectation = Expectation { columns: vec![Leeway::Order(None); 3], is_ordered: true };
             let query = Query { sql, expectation };
             let outcome = match pair.ask(&query).await.with_context(|| format!("{ty}: {}", query.sql))? {
-                Outcome::Invalid { failure, is_answered: true } if failure.sqlstate.starts_with("42") => {
+                Outcome::Invalid { failure, is_answered: true }
+                    if failure.sqlstate.starts_with("42") && failure.message != ADDED_IN_18 =>
+                {
                     Outcome::Wrong(format!("answered, though the source says: {}", failure.message))
                 }
                 outcome => outcome,
