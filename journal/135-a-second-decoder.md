@@ -29,6 +29,10 @@ At first a decoder that found the slot past its log, and its partner silent, wai
 partner may be well, and only reconnecting: a standby that could reach nothing but the source would have locked it out, and then
 copied everything. It now lets go between its attempts.
 
+A test on a busy machine found another hole. A decoder with an empty disk offered its new, empty stream while it waited for its
+partner. It told a replica five times that it was too far behind, and the replica threw its store away. Now a stream is offered
+only once a session could go on from it.
+
 Our first plan, while the standby is away, was to release a frame only once the slot was confirmed past it, so that a
 returning standby could tell that it was behind. We dropped it on paper. It adds a report and a probe, some 100 ms, to every
 commit. And it does not tell: heartbeats, a copy's rows and a table's state move our stream and not the slot, and the source

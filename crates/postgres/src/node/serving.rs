@@ -39,7 +39,12 @@ impl Service for Node {
     }
 
     async fn answer(&self, request: Request, link: &mut Link) -> Result<(), Broken> {
-        let stream = || self.shell.stream();
+        // A stream that has only just been begun would tell replicas that they are too far behind, when our partner may
+        // be about to give us all that they need.
+        let stream = || match self.usable.lock().is_some() {
+            true => self.shell.stream(),
+            false => Err(Broken::Peer("it is filling itself".into())),
+        };
         let followed = self.followed.lock().clone();
         match request {
             Request::Partner(request) => self.answer_partner(request, link).await,

@@ -222,6 +222,7 @@ async fn a_decoder_with_an_empty_or_old_disk_fills_itself_from_its_partner() {
     pair.trio.decoder.wipe();
     pair.trio.decoder.start();
     pair.trio.decoder.wait_until("waits", |it| it.cause.iter().any(|it| it.contains("looking for the rest"))).await;
+    assert!(!pair.trio.replica.log().contains("back that far"), "it has turned the replica away");
     pair.standby.start();
     pair.settle().await;
     sql(&job, "COMMIT").await;
