@@ -2,7 +2,7 @@
 
 use std::mem::swap;
 
-use freshet_net::status::Role;
+use freshet_net::status::{Duty, Role};
 
 use super::load::{ACCOUNTS, Load};
 use super::{ORDERS, Trio, decoder_at, many_orders};
@@ -144,6 +144,8 @@ async fn a_standby_is_followed_while_its_primary_is_idle_or_busy_and_once_it_is_
     load.flows().await;
     sql(&job, "COMMIT").await;
     trio.assert_same("orders").await;
+    trio.run("ALTER TABLE orders ADD luck float8 DEFAULT random()").await;
+    trio.assert_returns("orders").await;
 
     trio.postgres.crash();
     trio.promote(&mut other).await;
@@ -163,4 +165,48 @@ async fn the_decoder_says_so_when_the_source_waits_for_a_standby_that_is_down() 
     assert!(sql(&trio.replica.connect().await, "SELECT id FROM orders").await.is_empty());
     standby.restart().await;
     trio.assert_same("orders").await;
+}
+
+#[tokio::test]
+async fn a_standby_can_be_followed_with_no_way_to_its_primary_while_that_writes() {
+    let (primary, standby) = servers(16).await;
+    let mut decoder = decoder_at(&standby.address, &["--publication", "reports"]);
+    decoder.start();
+    let source = primary.connect().await;
+    wait_for("the decoder to be ready", async || {
+        sql(&source, "UPDATE accounts SET transfers = transfers + 1; SELECT pg_log_standby_snapshot()").await;
+        decoder.status().await.ready.then_some(())
+    })
+    .await;
+    let trio = Trio { replica: Node::replica(&[&decoder], &[]).await, decoder, postgres: primary };
+    trio.run(&many_orders(0)).await;
+    trio.assert_same("orders").await;
+    trio.assert_same("accounts").await;
+}
+
+#[tokio::test]
+async fn both_decoders_find_the_new_primary_and_copy_it_only_if_it_has_no_slot() {
+    for has_slot in [true, false] {
+        let (mut trio, mut other) = with_failover_slot().await;
+        trio.hold_back_what_the_standby_lacks().await;
+        let mut second = decoder_at(&hosts(&trio.postgres, &other), &["--decoders", &trio.decoder.peer_address]);
+        trio.decoder.flags.extend(["--decoders".into(), second.peer_address.clone()]);
+        trio.decoder.restart().await;
+        second.start();
+        trio.decoder.wait_until("has a standby", |status| status.duty == Some(Duty::Active)).await;
+
+        let mut load = Load::start(&hosts(&trio.postgres, &other), &trio.replica, 1);
+        load.flows().await;
+        trio.postgres.crash();
+        [&trio.decoder, &second].iter().for_each(|decoder| decoder.pause());
+        trio.promote(&mut other).await;
+        if !has_slot {
+            trio.run("SELECT pg_drop_replication_slot('freshet')").await;
+        }
+        [&trio.decoder, &second].iter().for_each(|decoder| decoder.resume());
+        load.stop().await;
+        trio.assert_same("accounts").await;
+        assert_eq!(trio.copies().await + second.status().await.totals.base_backups, u64::from(!has_slot));
+        assert_eq!(trio.replica.status().await.totals.base_backups, 1);
+    }
 }
