@@ -1,5 +1,7 @@
 //! Reads the source's catalog: which tables are chosen, and their schemas. It takes no lock on any of them.
 
+use std::collections::BTreeMap;
+
 use freshet_types::TableName;
 use freshet_value::format::{array_oid, type_oid, types};
 use postgres_protocol::escape::{escape_identifier, escape_literal};
@@ -15,6 +17,20 @@ pub(super) const SNAPSHOT: &str = "json_build_object('next', pg_snapshot_xmax(pg
 
 /// The chosen tables, whether or not they can be followed.
 pub(crate) async fn schemas(sql: &mut Connection, source: &Source) -> Result<Vec<TableSchema>> {
+    Ok(schemas_since(sql, source, &Digests::new()).await?.1)
+}
+
+/// For each chosen table, a digest of the catalog rows that describe it.
+pub(super) type Digests = BTreeMap<Oid, i64>;
+
+/// The digests as they are now, and the schemas of at least those tables that have changed since `known`.
+pub(super) async fn schemas_since(
+    sql: &mut Connection,
+    source: &Source,
+    known: &Digests,
+) -> Result<(Digests, Vec<TableSchema>)> {
+    // Which columns are excluded depends on other tables too.
+    let known = known.values().filter(|_| source.excluded_columns.is_empty());
     let is_chosen = match &source.selection {
         Selection::All => "true".to_owned(),
         Selection::Tables(names) => is_among(names),
@@ -24,6 +40,8 @@ pub(crate) async fn schemas(sql: &mut Connection, source: &Source) -> Result<Vec
         .replace("$OBSTACLE", &without_comments(include_str!("obstacle.sql")))
         .replace("$EXPRESSION", &without_comments(include_str!("expression.sql")))
         .replace("$TYPES", &without_comments(include_str!("types.sql")))
+        .replace("$SHARED_ROWS", &without_comments(include_str!("shared-rows.sql")))
+        .replace("$KNOWN", &array(known))
         .replace("$BUILT_IN", &array(types().flat_map(|ty| [type_oid(ty), array_oid(ty)])))
         .replace("$IS_OURS", &source.owns_publication().to_string())
         .replace("$ALLOWS_ROW_SECURITY", &source.ignores_row_security.to_string())
@@ -38,6 +56,7 @@ pub(crate) async fn schemas(sql: &mut Connection, source: &Source) -> Result<Vec
 /// Prepares the statement `fingerprint`, whose answer changes whenever [`schemas`] may have another.
 pub(super) async fn prepare_fingerprint(sql: &mut Connection, tables: impl Iterator<Item = Oid>) -> Result<()> {
     let prepare = without_comments(include_str!("fingerprint.sql"))
+        .replace("$SHARED_ROWS", &without_comments(include_str!("shared-rows.sql")))
         .replace("$SNAPSHOT", SNAPSHOT)
         .replace("$TABLES", &array(tables))
         .replace("$LISTED_SCHEMAS", listed_schemas(sql).await?);

@@ -11,11 +11,8 @@ FROM (
     UNION ALL SELECT indexrelid, xmin FROM pg_index WHERE indisunique AND indrelid = ANY ($TABLES::oid[])
     UNION ALL SELECT inhrelid, xmin FROM pg_inherits
     UNION ALL SELECT oid, xmin FROM pg_enum
-    UNION ALL SELECT oid, xmin FROM pg_namespace
-    UNION ALL SELECT oid, xmin FROM pg_publication
+    UNION ALL SELECT oid, xmin FROM pg_type WHERE oid >= 16384 AND typrelid = 0 AND typelem = 0
     UNION ALL SELECT oid, xmin FROM pg_publication_rel
     UNION ALL SELECT oid, xmin FROM $LISTED_SCHEMAS AS listed
-    UNION ALL SELECT roleid, xmin FROM pg_auth_members
-    UNION ALL SELECT oid, (rolsuper::int + 2 * rolbypassrls::int + 4 * rolinherit::int)::text::xid
-        FROM pg_roles WHERE rolname = current_user
+    UNION ALL $SHARED_ROWS
 ) AS versions (id, version)

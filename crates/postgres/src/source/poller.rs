@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
+use super::catalog::Digests;
 use super::{Connection, catalog, publication, wal};
 use crate::translate::pgoutput::Oid;
 use crate::translate::schema::TableSchema;
@@ -50,6 +51,7 @@ pub(crate) struct CatalogPoller<'a> {
     publication: Oid,
     /// As of the last reading.
     schemas: watch::Sender<BTreeMap<Oid, TableSchema>>,
+    digests: Digests,
     fingerprint: String,
     moment: Moment,
 }
@@ -59,9 +61,17 @@ impl<'a> CatalogPoller<'a> {
     pub async fn start(source: &'a Source, known: &Catalog, mailbox: &'a Mailbox) -> Result<CatalogPoller<'a>> {
         let kept = known.tables.iter().filter(|(_, table)| table.transition.as_ref().is_none_or(|it| !it.is_drop));
         let schemas = watch::Sender::new(kept.map(|(&oid, table)| (oid, table.schema.clone())).collect());
-        let (sql, (fingerprint, moment)) = (Connection::for_sql(&source.server).await?, Default::default());
-        let mut poller =
-            CatalogPoller { source, sql, mailbox, publication: known.publication, schemas, fingerprint, moment };
+        let (sql, (digests, fingerprint, moment)) = (Connection::for_sql(&source.server).await?, Default::default());
+        let mut poller = CatalogPoller {
+            source,
+            sql,
+            mailbox,
+            publication: known.publication,
+            schemas,
+            digests,
+            fingerprint,
+            moment,
+        };
         let flushed = wal::flushed(&mut poller.sql).await?;
         poller.read_schemas(flushed).await?;
         Ok(poller)
@@ -97,16 +107,18 @@ impl<'a> CatalogPoller<'a> {
         if publication::oid(sql, source).await? != self.publication {
             return Err(Interruption::Recopy("the publication has been dropped".into()));
         }
-        let schemas = catalog::schemas(sql, source).await?;
-        catalog::prepare_fingerprint(sql, schemas.iter().map(|schema| schema.oid)).await?;
+        let (digests, read) = catalog::schemas_since(sql, source, &self.digests).await?;
+        catalog::prepare_fingerprint(sql, digests.keys().copied()).await?;
         let (fingerprint, snapshot): (String, SourceSnapshot) = sql.ask("EXECUTE fingerprint; COMMIT").await?;
-        self.fingerprint = fingerprint;
+        let changed = differences(&self.schemas.borrow(), &digests, read);
+        (self.digests, self.fingerprint) = (digests, fingerprint);
 
-        let schemas: BTreeMap<Oid, TableSchema> = schemas.into_iter().map(|schema| (schema.oid, schema)).collect();
-        let changed = differences(&self.schemas.borrow(), &schemas);
         let mut change = None;
         if !changed.is_empty() {
-            self.schemas.send_replace(schemas);
+            self.schemas.send_modify(|schemas| {
+                schemas.retain(|oid, _| !changed.contains_key(oid));
+                schemas.extend(changed.values().flatten().map(|schema| (schema.oid, schema.clone())));
+            });
             let until = wal::inserted(sql).await?;
             wal::push(sql, 0).await?;
             change = Some(SchemaChange { since: self.moment.clone(), until, schemas: changed });
@@ -127,8 +139,10 @@ impl<'a> CatalogPoller<'a> {
 
 fn differences(
     old: &BTreeMap<Oid, TableSchema>,
-    new: &BTreeMap<Oid, TableSchema>,
+    chosen: &Digests,
+    read: Vec<TableSchema>,
 ) -> BTreeMap<Oid, Option<TableSchema>> {
-    let changed = old.keys().chain(new.keys()).filter(|oid| old.get(oid) != new.get(oid));
-    changed.map(|oid| (*oid, new.get(oid).cloned())).collect()
+    let gone = old.keys().filter(|oid| !chosen.contains_key(oid)).map(|&oid| (oid, None));
+    let changed = read.into_iter().filter(|schema| old.get(&schema.oid) != Some(schema));
+    gone.chain(changed.map(|schema| (schema.oid, Some(schema)))).collect()
 }

@@ -50,7 +50,7 @@ pub(crate) async fn create(sql: &mut Connection, source: &Source, tables: &BTree
         let options = if sends_generated { "WITH (publish_generated_columns = stored)" } else { "" };
         sql.execute(&format!("CREATE PUBLICATION {name} {options}; COMMENT ON PUBLICATION {name} IS {comment}"))
             .await?;
-        for statements in alterations(sql, source, tables).await? {
+        for statements in alterations(source, &BTreeMap::new(), tables) {
             alter(sql, &statements).await?;
         }
     }
@@ -67,9 +67,10 @@ pub(super) async fn maintain(
     }
     let (mut sql, mut pause) = (Connection::for_sql(&source.server).await?, PAUSE_MIN);
     loop {
-        let wanted = tables.borrow_and_update().clone();
-        let mut is_done = true;
-        for statements in alterations(&mut sql, source, &wanted).await? {
+        tables.mark_unchanged();
+        let listed = listed(&mut sql, source).await?;
+        let (alterations, mut is_done) = (alterations(source, &listed, &tables.borrow()), true);
+        for statements in alterations {
             is_done &= alter(&mut sql, &statements).await?;
         }
         tokio::select! {
@@ -80,19 +81,18 @@ pub(super) async fn maintain(
     }
 }
 
-/// Withdrawals come first, since the source may be refusing updates until they are done.
-async fn alterations(
-    sql: &mut Connection,
-    source: &Source,
-    tables: &BTreeMap<Oid, TableSchema>,
-) -> Result<Vec<String>> {
-    let listed: BTreeMap<Oid, String> = sql
-        .ask(&format!(
-            "SELECT coalesce(json_object_agg(prrelid, prrelid::regclass), '{{}}')
+/// The tables that it lists, with their names.
+async fn listed(sql: &mut Connection, source: &Source) -> Result<BTreeMap<Oid, String>> {
+    sql.ask(&format!(
+        "SELECT coalesce(json_object_agg(prrelid, prrelid::regclass), '{{}}')
              FROM pg_publication_rel JOIN pg_publication ON pg_publication.oid = prpubid WHERE pubname = {}",
-            escape_literal(source.publication())
-        ))
-        .await?;
+        escape_literal(source.publication())
+    ))
+    .await
+}
+
+/// Withdrawals come first, since the source may be refusing updates until they are done.
+fn alterations(source: &Source, listed: &BTreeMap<Oid, String>, tables: &BTreeMap<Oid, TableSchema>) -> Vec<String> {
     let alter = format!("{LOCK_TIMEOUT}; ALTER PUBLICATION {}", escape_identifier(source.publication()));
     // Once the table is locked, this undoes the change if the table is not what it was when it was read.
     let provided = |oid: Oid, name: &str, condition: &str| {
@@ -108,7 +108,7 @@ async fn alterations(
         let name = sql_name(table);
         format!("{alter} ADD TABLE ONLY {name}; {}", provided(table.oid, &name, HAS_IDENTITY))
     });
-    Ok(withdrawals.chain(additions).collect())
+    withdrawals.chain(additions).collect()
 }
 
 fn is_wanted(table: &TableSchema, tables: &BTreeMap<Oid, TableSchema>) -> bool {

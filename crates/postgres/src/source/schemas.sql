@@ -1,5 +1,5 @@
--- The schemas of the tables for which $IS_CHOSEN holds, and of those beneath them. It reads only catalogs, and so
--- waits for no lock.
+-- The tables for which $IS_CHOSEN holds and those beneath them: a digest of each one's catalog rows, and its schema
+-- unless that digest is among $KNOWN. It reads only catalogs, and so waits for no lock.
 WITH RECURSIVE publication AS (
     SELECT oid, xmin, to_jsonb(pg_publication) AS settings, pubname, puballtables, pubviaroot,
            pubinsert AND pubupdate AND pubdelete AND pubtruncate AS is_complete
@@ -57,8 +57,23 @@ WITH RECURSIVE publication AS (
     SELECT parent AS oid, json_agg(json_build_array(child::int8, xmin::text::int8) ORDER BY child) AS children,
            min(child::regclass::text) FILTER (WHERE child IN (TABLE excluded)) AS excluded_child
     FROM link GROUP BY parent
+), digests AS (
+    SELECT oid, has_own_types, hashtextextended(concat_ws(' ',
+        candidate.xmin, attributes, ways, children, excluded_child,
+        (SELECT sum(hashint8extended(xmin::text::int8, indexrelid::int8)) FROM pg_index WHERE indrelid = oid),
+        (SELECT sum(hashint8extended(version::text::int8, id::int8)) FROM ($SHARED_ROWS) AS shared (id, version))
+    ), oid::int8) AS digest
+    FROM chosen JOIN candidate USING (oid) LEFT JOIN memberships USING (oid) LEFT JOIN children USING (oid), LATERAL (
+        SELECT sum(hashint8extended(xmin::text::int8, attnum)) AS attributes, bool_or(atttypid >= 16384) AS has_own_types
+        FROM pg_attribute WHERE attrelid = oid AND attnum > 0
+    ) AS _
+), asked AS (
+    -- The digest does not cover the types that the database has made for itself.
+    SELECT oid FROM digests WHERE has_own_types OR digest NOT IN (SELECT unnest($KNOWN::int8[]))
 ), $TYPES
-SELECT coalesce(json_agg(described ORDER BY oid), '[]') FROM (
+SELECT json_build_array(
+    (SELECT coalesce(json_object_agg(oid, digest), '{}') FROM digests), coalesce(json_agg(described ORDER BY oid), '[]')
+) FROM (
     SELECT
         oid::int8,
         nspname AS schema,
@@ -76,7 +91,7 @@ SELECT coalesce(json_agg(described ORDER BY oid), '[]') FROM (
         coalesce(is_listed, false) AS is_listed,
         pg_has_role(relowner, 'USAGE') AS is_owned,
         ($OBSTACLE) AS obstacle
-    FROM chosen JOIN candidate USING (oid) LEFT JOIN memberships USING (oid) LEFT JOIN children USING (oid)
+    FROM asked JOIN candidate USING (oid) LEFT JOIN memberships USING (oid) LEFT JOIN children USING (oid)
     CROSS JOIN LATERAL (
         SELECT
             array_agg(attnum) FILTER (WHERE is_sent) AS numbers,

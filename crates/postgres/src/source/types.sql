@@ -1,4 +1,4 @@
--- A part of schemas.sql. For each type of a chosen column, but for those in $BUILT_IN: the types within it, and the
+-- A part of schemas.sql. For each type of a column that is asked about, but for those in $BUILT_IN: the types within it, and the
 -- catalog rows that say how its values print.
 inner_type (outer_type, inner_type) AS NOT MATERIALIZED (
     SELECT oid, typbasetype FROM pg_type WHERE typtype = 'd'
@@ -8,7 +8,7 @@ inner_type (outer_type, inner_type) AS NOT MATERIALIZED (
     UNION ALL SELECT pg_type.oid, atttypid FROM pg_type JOIN pg_attribute ON attrelid = typrelid
         WHERE attnum > 0 AND NOT attisdropped
 ), type_within (type, part) AS (
-    SELECT DISTINCT atttypid, atttypid FROM chosen JOIN pg_attribute ON attrelid = oid
+    SELECT DISTINCT atttypid, atttypid FROM asked JOIN pg_attribute ON attrelid = oid
     WHERE attnum > 0 AND NOT attisdropped AND atttypid <> ALL ($BUILT_IN::oid[])
     UNION
     SELECT type, inner_type FROM type_within, LATERAL (SELECT * FROM inner_type WHERE outer_type = part OFFSET 0) AS _

@@ -138,8 +138,12 @@ impl Tables {
             if is_drop {
                 log.catalog_mut().tables.remove(&oid);
             } else {
-                table_mut(log, oid).transition = None;
-                report(&log.catalog().tables[&oid]);
+                let table = table_mut(log, oid);
+                let from = table.transition.take().and_then(|transition| transition.from);
+                // Being published is no news about a new table.
+                if from.is_none_or(|from| from.can_stream() || from.obstacle != table.schema.obstacle) {
+                    report(table);
+                }
             }
         }
     }
