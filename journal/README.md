@@ -130,6 +130,10 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [34](34-schema-changes.md) Noticing a change of schema
 - [79](79-a-source-that-was-put-back.md) A source that was restored from a backup
 - [80](80-a-sentry-for-the-catalog.md) A sentry for the catalog
+- [125](125-a-state-for-each-table.md) A state for each table, and where DDL lies in the stream
+- [126](126-columns-by-number.md) Columns by number: a guess, and its proof
+- [127](127-copying-one-table.md) Copying one table, and never holding its lock
+- [128](128-partitions.md) Publishing partitions, and tomorrow's from its first row
 - [132](132-generated-columns-and-bad-bytes.md) Generated columns, excluded columns and bad bytes
 - [35](35-the-senders-limit.md) Where PostgreSQL's sender becomes the limit
 - [89](89-a-cheaper-sender.md) A cheaper sender

@@ -66,15 +66,23 @@ async fn copy_tables(
     settings: Option<DatabaseSettings>,
 ) -> Result<()> {
     *status.phase.lock() = Phase::AwaitingSnapshot;
+    // The slot waits for the writers of a table only if that was published before it began to wait.
+    let published = catalog::schemas(&mut outlet.sql, source).await?;
+    let published: BTreeMap<_, _> = published.into_iter().map(|schema| (schema.oid, schema)).collect();
     let (start, snapshot) = outlet.meanwhile(log, slot.create()).await??;
     let schemas = catalog::schemas(&mut connect_at(source, &snapshot).await?, source).await?;
     let replicated = |schema: TableSchema| {
-        let rows =
-            if schema.can_stream() { Rows::Current } else { Rows::Stale("it has only now been published".into()) };
+        let is_published = published.get(&schema.oid).is_some_and(|it| it.stays_published_until(&schema));
+        let rows = if is_published && schema.can_stream() {
+            Rows::Current
+        } else {
+            Rows::Stale("it has only now been published".into())
+        };
         (schema.oid, Replicated::new(log.new_table_id(), schema, rows))
     };
     let mut tables: BTreeMap<_, _> = schemas.into_iter().map(replicated).collect();
-    let readable = tables.values().filter(|table| table.schema.can_stream());
+    drop(published);
+    let readable = tables.values().filter(|table| table.rows == Rows::Current && table.schema.file.is_some());
     let targets = readable.map(|table| Target::new(table.id, table.schema.clone())).collect();
 
     let mut copier = Copier::start(env, source, &snapshot, targets, READERS);

@@ -101,9 +101,8 @@ impl Streaming<'_> {
             }
             Question::Catalog => self.await_reading().await?,
             Question::Table(oid) => {
-                let (is_known, fresh) =
-                    (translator.log.catalog().tables.contains_key(&oid), self.mailbox.first_to_come());
-                while !is_known && self.translator.tables.readings.latest.number < fresh {
+                let fresh = self.mailbox.first_to_come();
+                while self.translator.tables.readings.latest.number < fresh {
                     self.await_reading().await?;
                 }
                 self.translator.tables.advance_to_table(&mut self.translator.log, oid);

@@ -24,7 +24,8 @@ use crate::{Result, Source};
 
 /// Marks a publication as ours to drop.
 pub(super) const COMMENT: &str = "Made by Freshet. `freshet source remove` drops it.";
-const LOCK_TIMEOUT: &str = "SET LOCAL lock_timeout = '20ms'";
+/// The lock is not held while the commit is flushed. Nothing rests on that commit until the stream has passed it.
+const BRIEFLY: &str = "SET LOCAL lock_timeout = '20ms'; SET LOCAL synchronous_commit = off";
 /// Between two tries at a table that somebody has locked. It doubles.
 const PAUSE_MIN: Duration = Duration::from_millis(20);
 const PAUSE_MAX: Duration = Duration::from_secs(2);
@@ -93,7 +94,7 @@ async fn listed(sql: &mut Connection, source: &Source) -> Result<BTreeMap<Oid, S
 
 /// Withdrawals come first, since the source may be refusing updates until they are done.
 fn alterations(source: &Source, listed: &BTreeMap<Oid, String>, tables: &BTreeMap<Oid, TableSchema>) -> Vec<String> {
-    let alter = format!("{LOCK_TIMEOUT}; ALTER PUBLICATION {}", escape_identifier(source.publication()));
+    let alter = format!("{BRIEFLY}; ALTER PUBLICATION {}", escape_identifier(source.publication()));
     // Once the table is locked, this undoes the change if the table is not what it was when it was read.
     let provided = |oid: Oid, name: &str, condition: &str| {
         let is_same = format!("oid = {}::regclass AND {condition}", escape_literal(name));

@@ -3,7 +3,7 @@
 //!
 //! Invariant: the replicas' catalog is [`Catalog::definitions`]. Nothing else writes it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_types::{Column, Lsn, Table, TableId, TableState, Value};
 use serde::{Deserialize, Serialize};
@@ -35,6 +35,9 @@ pub struct Replicated {
     pub version: u64,
     /// For columns that are newer than some of the rows. The source forgets these when it rewrites the table.
     pub missing: BTreeMap<ColumnNumber, Value>,
+    /// Names that the labels of its enums have had since it was last copied. A transaction that was open then sends
+    /// its rows under those.
+    pub former_labels: BTreeSet<String>,
     pub rows: Rows,
     pub transition: Option<Transition>,
 }
@@ -83,7 +86,15 @@ impl Catalog {
 impl Replicated {
     pub fn new(id: TableId, schema: TableSchema, rows: Rows) -> Replicated {
         let rows = if schema.file.is_some() { rows } else { Rows::Current };
-        Replicated { id, schema, version: 0, missing: BTreeMap::new(), rows, transition: None }
+        Replicated {
+            id,
+            schema,
+            version: 0,
+            missing: BTreeMap::new(),
+            former_labels: BTreeSet::new(),
+            rows,
+            transition: None,
+        }
     }
 
     /// The name under which replicas know its rows. It changes only when a transition ends.

@@ -63,8 +63,8 @@ pub enum Question {
     Outcome { xid: SourceXid, subxids: Vec<SourceXid> },
     /// What does the catalog say now? For [`Translator::learn_catalog`].
     Catalog,
-    /// A job is about to write a table that may be a new partition. Can its copy begin first? Then the job's rows
-    /// need not be read again.
+    /// What is this table like now? A job is writing it, and we know too little. If it is a new partition, its copy
+    /// should begin first, so that the job's rows need not be read again.
     Table(Oid),
 }
 
@@ -256,6 +256,11 @@ impl Translator {
             Edit::Truncate(_) => unreachable!("it has no rows"),
         };
         if let Err(why) = encoded {
+            // The row may have a label that was added to its enum a moment ago.
+            if *is_streamed && transaction.asked_about.insert(oid) {
+                transaction.relations.entry(oid).and_modify(|relation| relation.reader = None);
+                return Ok(Some(Question::Table(oid)));
+            }
             transaction.note(TableEvent::Spoiled(oid, why.to_string()));
         }
         Ok(None)

@@ -28,6 +28,7 @@ use super::readings::{CopySnapshot, Moment, Readings, SchemaChange};
 use super::schema::{Obstacle, TableSchema};
 use super::sequencer::Sequencer;
 use super::transaction::Transaction;
+use super::types::enum_of;
 
 pub struct Tables {
     pub readings: Readings,
@@ -208,6 +209,7 @@ impl Tables {
         let (id, table) = (log.new_table_id(), table_mut(log, oid));
         table.id = id;
         table.missing.clear();
+        table.former_labels.clear();
         id
     }
 
@@ -296,7 +298,16 @@ fn adopt(table: &mut Replicated, schema: TableSchema) -> Option<String> {
         }
     }
     table.missing.retain(|&number, _| after.column(number).is_some());
+    let (old_labels, new_labels) = (labels(&before), labels(after));
+    if new_labels.difference(&old_labels).any(|(_, name)| table.former_labels.contains(name)) {
+        return Some("the name of an enum's label has passed to another".into());
+    }
+    table.former_labels.extend(old_labels.difference(&new_labels).map(|(_, name)| name.clone()));
     proof::doubt(&before, after)
+}
+
+fn labels(schema: &TableSchema) -> BTreeSet<&'static (Oid, String)> {
+    schema.columns.iter().filter_map(|column| enum_of(column.ty())).flat_map(|it| &it.labels).collect()
 }
 
 pub(super) fn table_mut(log: &mut Sequencer, oid: Oid) -> &mut Replicated {

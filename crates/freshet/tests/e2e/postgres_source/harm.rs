@@ -66,3 +66,21 @@ async fn a_slot_that_holds_too_much_wal_is_given_up() {
     trio.assert_returns("orders").await;
     assert_eq!(trio.copies().await, 2);
 }
+
+/// The copy needs the index only to plan its query. If it waited for that with the table locked, this would deadlock.
+#[tokio::test]
+async fn a_copy_that_meets_a_locked_index_lets_go_of_the_table() {
+    let trio = Trio::start(&format!("{ORDERS} {}", many_orders(0))).await;
+    trio.decoder.pause();
+    trio.run("ALTER TABLE orders ALTER id TYPE bigint").await;
+    let migration = trio.begin("REINDEX INDEX orders_pkey").await;
+    trio.decoder.resume();
+    wait_for("the copy to ask for a single row", async || {
+        let queries = trio.run("SELECT query FROM pg_stat_activity WHERE application_name = 'freshet'").await;
+        queries.iter().any(|query| query.contains("LIMIT 1;")).then_some(())
+    })
+    .await;
+    sql(&migration, "ALTER TABLE orders ADD paid bool; COMMIT").await;
+    trio.assert_returns("orders").await;
+    assert!(!trio.decoder.log().contains("deadlock"));
+}

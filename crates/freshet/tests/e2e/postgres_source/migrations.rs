@@ -168,3 +168,33 @@ async fn a_renamed_label_changes_the_rows_and_keys_that_have_it() {
     trio.assert_returns("ships").await;
     trio.assert_returns("fleets").await;
 }
+
+/// The source sends a row with the name that its label had when the row was written.
+#[tokio::test]
+async fn a_row_keeps_its_label_though_the_name_passes_to_another_before_it_commits() {
+    let trio = Trio::start(SHIPS).await;
+    let writer = trio.begin("UPDATE ships SET rig = 'sloop' WHERE id = 1").await;
+    for change in ["RENAME VALUE 'sloop' TO 'cutter'", "ADD VALUE 'sloop'"] {
+        trio.run(&format!("ALTER TYPE rig {change}")).await;
+        trio.catch_up(&trio.replica).await;
+    }
+    sql(&writer, "COMMIT").await;
+    trio.assert_returns("ships").await;
+}
+
+#[tokio::test]
+async fn a_job_may_use_a_label_that_was_added_while_it_ran() {
+    let trio = Trio::start(SHIPS).await;
+    let launch = |first: u32, rig| {
+        format!("INSERT INTO ships (id, rig) SELECT g, '{rig}' FROM generate_series({first}, {first} + 20000) g")
+    };
+    let job = trio.begin(&launch(1000, "ketch")).await;
+    trio.wait_for_staging().await;
+    trio.decoder.pause();
+    trio.run("ALTER TYPE rig ADD VALUE 'brig'").await;
+    sql(&job, &launch(100_000, "brig")).await;
+    trio.decoder.resume();
+    sql(&job, "COMMIT").await;
+    trio.assert_returns("ships").await;
+    assert_eq!(trio.copies_of("ships"), 0);
+}

@@ -9,6 +9,8 @@
 //! Between two queries anything may happen to the table. A snapshot sees no rows in one that has been rewritten,
 //! and names are looked up as they are now. So each query checks the table's file, and the columns that it got.
 
+use std::time::Duration;
+
 use freshet_types::wire::Cursor;
 use freshet_types::{Malformed, Run};
 use postgres_protocol::escape::{escape_identifier, escape_literal};
@@ -29,6 +31,10 @@ const ROWS_FIRST: usize = 16;
 const KEPT_BYTES_MAX: usize = 4 * ANSWER_BYTES;
 /// Ends a query that is slower than expected. One for a single row has no limit, so that each row is read at last.
 const STATEMENT_TIMEOUT: &str = "SET LOCAL statement_timeout = '100ms'";
+/// With the table locked, we must not wait for one of its indexes.
+const LOCK_TIMEOUT: &str = "SET LOCAL lock_timeout = '20ms'";
+const LOCK_PAUSE: Duration = Duration::from_millis(500);
+const LOCK_NOT_AVAILABLE: &str = "55P03";
 const UNLOCK: &str = "ROLLBACK TO SAVEPOINT unlocked";
 const QUERY_CANCELED: &str = "57014";
 
@@ -107,7 +113,7 @@ impl<'a> Reader<'a> {
     async fn ask(&mut self, target: &Target, query: &str) -> Result<Result<Answer, Failure>> {
         let name = escape_literal(&sql_name(&target.schema));
         let statements = format!(
-            "LOCK TABLE ONLY {} IN ACCESS SHARE MODE; \
+            "LOCK TABLE ONLY {} IN ACCESS SHARE MODE; {LOCK_TIMEOUT}; \
              SELECT json_build_array(pg_relation_filenode({name})::int8, pg_relation_size({name})); {query}; {UNLOCK}",
             sql_name(&target.schema)
         );
@@ -126,6 +132,10 @@ impl<'a> Reader<'a> {
             self.sql.execute(UNLOCK).await?;
             match code.as_bytes() {
                 _ if code == QUERY_CANCELED => answer.is_cut_short = true,
+                _ if code == LOCK_NOT_AVAILABLE => {
+                    answer.is_cut_short = true;
+                    tokio::time::sleep(LOCK_PAUSE).await;
+                }
                 // The classes of a missing object or privilege, and then of bad data and of a limit.
                 [b'4', b'2', ..] | [b'3', b'F', ..] => answer.fail(Failure::Altered(message)),
                 [b'2', b'2', ..] | [b'X', b'X', ..] | [b'5', b'4', ..] => answer.fail(unfit(message)),
