@@ -130,7 +130,12 @@ fn a_row_from_before_add_column_reads_the_missing_value() {
     row::encode(&[Value::Int(1)], &mut bytes);
     assert_eq!(table.decode_row(&bytes), Ok(vec![Value::Int(1), Value::Int(7)]));
     row::encode(&[Value::Int(2), Value::Int(3)], &mut bytes);
-    assert!(table.decode_row(&bytes).is_err(), "a row cannot be newer than its table");
+    assert_eq!(table.decode_row(&bytes), Ok(vec![Value::Int(1), Value::Int(2)]), "the third column has been dropped");
+    let mut table = table;
+    table.columns[1].gap = 1;
+    assert_eq!(table.decode_row(&bytes), Ok(vec![Value::Int(1), Value::Int(3)]), "the second has");
+    table.columns[1].gap = 2;
+    assert_eq!(table.decode_row(&bytes), Ok(vec![Value::Int(1), Value::Int(7)]), "both have, and another been added");
 }
 
 #[test]

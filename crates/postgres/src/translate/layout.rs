@@ -145,3 +145,67 @@ impl Layout {
         ways[count] == (true, false)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NAMES: [&str; 3] = ["a", "b", "c"];
+
+    /// Every schema that one statement can make of this one. The first column is the key, and is left alone.
+    fn successors(schema: &TableSchema, altered_by: u32) -> Vec<TableSchema> {
+        let mut all = Vec::new();
+        let mut alter = |change: &dyn Fn(&mut TableSchema)| {
+            all.push(schema.clone());
+            change(all.last_mut().unwrap());
+        };
+        for name in NAMES.into_iter().filter(|name| schema.columns.iter().all(|column| column.name != *name)) {
+            let column = |number| Attribute { number, name: name.into(), altered_by, ..Attribute::default() };
+            alter(&|schema| {
+                schema.columns_numbered += 1;
+                schema.columns.push(column(schema.columns_numbered));
+            });
+            for index in 1..schema.columns.len() {
+                alter(&|schema| schema.columns[index] = column(schema.columns[index].number));
+            }
+        }
+        (1..schema.columns.len()).for_each(|index| alter(&|schema| drop(schema.columns.remove(index))));
+        all
+    }
+
+    #[test]
+    fn whatever_was_done_between_two_schemas_a_proved_guess_is_right() {
+        let column = |number, name: &str| Attribute { number, name: name.into(), ..Attribute::default() };
+        let columns = vec![column(1, "id"), column(2, "a"), column(3, "b")];
+        let mut histories =
+            vec![vec![TableSchema { columns, columns_numbered: 3, key: vec![1], ..Default::default() }]];
+        let (mut proved, mut wrong) = (0, 0);
+        for statement in 1..=5 {
+            let longer = |history: &Vec<_>| {
+                let next = successors(history.last().unwrap(), statement);
+                next.into_iter().map(|next| [history.clone(), vec![next]].concat()).collect::<Vec<_>>()
+            };
+            histories = histories.iter().flat_map(longer).collect();
+            for (history, written) in histories.iter().flat_map(|it| it.iter().map(move |written| (it, written))) {
+                let (before, after) = (&history[0], history.last().unwrap());
+                let described =
+                    |it: &Attribute| DescribedColumn { name: it.name.clone(), type_oid: 0, type_modifier: 0 };
+                let columns = written.columns.iter().map(described).collect();
+                let description = Description { oid: 0, columns, identity: vec![0] };
+                for known in [&[before][..], &[after, before]] {
+                    let layout = Layout::new(&description, &Layout::guess(&description, known, None), known).unwrap();
+                    let places = |numbers: Vec<ColumnNumber>| {
+                        let place = |it: &Attribute| numbers.iter().position(|&number| number == it.number);
+                        after.columns.iter().map(place).collect::<Vec<_>>()
+                    };
+                    let is_right = places(layout.numbers()) == places(Layout::of(written).numbers());
+                    let is_proved = layout.is_proved(&description, before, after);
+                    assert!(is_right || !is_proved, "{layout:?} for {written:?} in {history:?}");
+                    assert!(is_proved || statement > 1, "one statement is always proved: {history:?}");
+                    (proved, wrong) = (proved + u32::from(is_proved), wrong + u32::from(!is_right));
+                }
+            }
+        }
+        assert!(proved > 1000 && wrong > 1000, "{proved} proved and {wrong} wrong");
+    }
+}

@@ -15,9 +15,11 @@ async fn a_migration_does_not_wait_for_a_copy_which_then_goes_on() {
     let mut decoder = decoder_at(&tap.address, &[]);
     decoder.start();
     tap.allow(5_000_000);
-    decoder.wait_until("copies", |status| status.disk.spool_bytes > 100_000).await;
+    let source = postgres.connect().await;
+    let readers = "SELECT FROM pg_stat_activity WHERE application_name = 'freshet' AND query LIKE '%orders%ctid%'";
+    wait_for("the copy to reach orders", async || sql(&source, readers).await.pop()).await;
     let migration = "ALTER TABLE users RENAME name TO login; ALTER TABLE orders ADD paid bool DEFAULT true";
-    sql(&postgres.connect().await, &format!("SET lock_timeout = '30s'; {migration}")).await;
+    sql(&source, &format!("SET lock_timeout = '30s'; {migration}")).await;
     assert_eq!(decoder.status().await.totals.base_backups, 0);
 
     tap.allow(1 << 30);
