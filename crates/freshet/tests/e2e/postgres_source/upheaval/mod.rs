@@ -11,34 +11,33 @@
 
 mod archive;
 mod locks;
+mod nodes;
 mod readers;
 mod record;
 mod statements;
 mod writers;
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use rand::prelude::*;
-use tokio::time::sleep;
 
+use self::nodes::Nodes;
 use self::record::{Record, Rows};
 use self::statements::{Identity, TABLES};
 use super::Trio;
-use crate::harness::{Node, freshet, output_of, sql, wait_for};
+use crate::harness::{Node, sql, wait_for};
 
 const WRITERS: u64 = 4;
 /// Of the run in `make test`.
 const COMMITS: u64 = 400;
-const RETAIN: &str = "256MB";
 const LOCK_WAIT_MAX: Duration = Duration::from_millis(200);
 
 /// What all the parts of one run share. They take turns on one thread.
 struct Run {
     record: RefCell<Record>,
     deadline: Option<Instant>,
-    faults: Cell<u64>,
 }
 
 impl Run {
@@ -51,90 +50,53 @@ impl Run {
 
 #[tokio::test]
 async fn random_migrations_and_faults_give_no_wrong_answer_and_do_no_harm() {
+    play(1).await;
+}
+
+#[tokio::test]
+async fn nor_do_they_with_a_second_decoder() {
+    play(2).await;
+}
+
+async fn play(decoders: u64) {
     let setting = |name| std::env::var(name).ok().map(|value| value.parse::<u64>().expect(name));
     let (seed, minutes) = (setting("UPHEAVAL_SEED").unwrap_or(1), setting("UPHEAVAL_MINUTES"));
     println!("seed {seed}");
-    let dice = |part: u64| StdRng::seed_from_u64(seed * 100 + part);
+    let dice = |part: u64| StdRng::seed_from_u64(seed * 1000 + decoders * 100 + part);
 
-    let tables =
-        TABLES.iter().zip(Identity::ALL.iter().cycle()).map(|(name, kind)| statements::create(name, *kind, 500));
-    let schema = "CREATE TABLE clock (id int PRIMARY KEY, tick bigint); INSERT INTO clock VALUES (1, 0);";
-    let schema: String =
-        [schema.to_owned(), statements::types(), archive::create()].into_iter().chain(tables).collect();
-    let mut trio = Trio::start_with(&schema, &["--retain", RETAIN]).await;
-    trio.replica.flags.extend(["--retain", RETAIN].map(str::to_owned));
-    // It has staged nothing of a copy by its commit, and so always defers that.
-    let mut second = Node::replica(&[&trio.decoder], &["--apply", "at-commit", "--retain", RETAIN]).await;
-    let (source, replicas) = (trio.postgres.url(), [trio.replica.url(), second.url()]);
+    let clock = "CREATE TABLE clock (id int PRIMARY KEY, tick bigint); INSERT INTO clock VALUES (1, 0);".to_owned();
+    let tables = TABLES.iter().zip(Identity::ALL.iter().cycle()).map(|(name, kind)| statements::create(name, *kind));
+    let schema: String = [clock, statements::types(), archive::create()].into_iter().chain(tables).collect();
+    let mut nodes = Nodes::start(&schema, decoders).await;
+    let (source, replicas) = (nodes.trio.postgres.url(), nodes.replicas().map(Node::url));
+    let (client, any_node) = (nodes.trio.postgres.connect().await, nodes.trio.decoder.http_address.clone());
+    let (record, totals) = (Record::begin(&client).await, Rows::of(&client, archive::TOTALS).await.unwrap());
 
     let deadline = minutes.map(|minutes| Instant::now() + Duration::from_secs(60 * minutes));
-    let run =
-        Run { record: RefCell::new(Record::begin(&trio.postgres.connect().await).await), deadline, faults: 0.into() };
-    let (decoder, totals) =
-        (trio.decoder.http_address.clone(), Rows::of(&trio.postgres.connect().await, archive::TOTALS).await.unwrap());
-    let (.., longest_wait) = tokio::join!(
+    let run = Run { record: RefCell::new(record), deadline };
+    let (.., faults, longest_wait) = tokio::join!(
         join_all((0..WRITERS).map(|writer| writers::write(&run, &source, writer, dice(writer)))),
         join_all((10..).zip(&replicas).map(|(part, url)| readers::read_in_snapshots(&run, url, dice(part)))),
         readers::read_patiently(&run, &replicas[0], dice(20)),
-        archive::write(&run, &source, &decoder, dice(21)),
+        archive::write(&run, &source, &any_node, dice(21)),
         join_all(replicas.iter().map(|url| archive::read(&run, url, &totals))),
-        break_things(&run, &mut trio, &mut second, dice(30)),
+        nodes.break_things(&run, dice(30)),
         locks::longest_wait(&run, &source),
     );
-    println!("{}, {} faults; the longest wait for Freshet was {longest_wait:?}", run.record.borrow(), run.faults.get());
-    let [copies, failures] = ["has been copied", "sender has failed"].map(|it| trio.decoder.log().matches(it).count());
+    println!("{}, {faults} faults; the longest wait for Freshet was {longest_wait:?}", run.record.borrow());
+    let [copies, failures] = ["has been copied", "sender has failed"].map(|line| nodes.count_in_decoders_logs(line));
     println!("{copies} copies of one table, {failures} failures of the source's sender");
     run.record.borrow().check();
 
-    for replica in [&trio.replica, &second] {
-        await_every_table(&run, &trio, replica).await;
+    for replica in nodes.replicas() {
+        await_every_table(&run, &nodes.trio, replica).await;
+        assert_eq!(replica.log().matches("copying a base backup").count(), 1, "a new start would hide a mistake");
     }
     run.record.borrow().check();
-    let nodes = [&trio.decoder, &trio.replica, &second].map(|node| &node.http_address);
-    output_of(freshet().arg("verify").args(nodes));
-    assert_eq!(trio.decoder.log().matches("the copy is whole").count(), 1, "a whole copy would hide a mistake");
-    for replica in [&trio.replica, &second] {
-        assert_eq!(replica.log().matches("copying a base backup").count(), 1, "so would a replica that began again");
-    }
+    nodes.verify().await;
+    assert_eq!(nodes.count_in_decoders_logs("the copy is whole"), 1, "a whole copy would hide a mistake");
     if minutes.is_some() {
         assert!(longest_wait.0 <= LOCK_WAIT_MAX, "{longest_wait:?}");
-    }
-}
-
-/// The pause is counted in commits, so that a slow machine gets as much done between faults as a fast one.
-async fn break_things(run: &Run, trio: &mut Trio, second: &mut Node, mut dice: StdRng) {
-    let commits_pass = async |commits| {
-        let target = run.record.borrow().commits() + commits;
-        while run.record.borrow().commits() < target && !run.is_over() {
-            sleep(Duration::from_millis(10)).await;
-        }
-    };
-    let end_sessions = |which| format!("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE {which}");
-    while !run.is_over() {
-        commits_pass(dice.random_range(20..80)).await;
-        match dice.random_range(0..8) {
-            0 => drop(trio.run(&end_sessions("backend_type = 'walsender'")).await),
-            1 => drop(trio.run(&end_sessions("application_name = 'freshet' AND random() < 0.4")).await),
-            2 => trio.decoder.restart().await,
-            3 => trio.replica.restart().await,
-            4 => second.restart().await,
-            5 => {
-                trio.decoder.kill();
-                commits_pass(dice.random_range(10..100)).await;
-                trio.decoder.restart().await;
-            }
-            6 => {
-                trio.decoder.pause();
-                commits_pass(20).await;
-                trio.decoder.resume();
-            }
-            _ => {
-                second.pause();
-                commits_pass(20).await;
-                second.resume();
-            }
-        }
-        run.faults.set(run.faults.get() + 1);
     }
 }
 

@@ -10,6 +10,7 @@ pub const TABLES: [&str; 8] = ["t0", "t1", "t2", "t3", "t4", "t5", "t6", "t7"];
 /// A row keeps to its writer's range of ids.
 const IDS_PER_WRITER: u64 = 2000;
 const IDS: u64 = WRITERS * IDS_PER_WRITER;
+const MOODS_MAX: usize = 20;
 const OTHER_COLUMNS: [&str; 4] = ["a", "b", "c", "d"];
 
 /// How the source identifies a table's rows.
@@ -65,7 +66,8 @@ pub async fn describe(client: &Client, table: &str) -> Option<Description> {
 }
 
 pub fn types() -> String {
-    TABLES.iter().map(|table| format!("CREATE TYPE {table}_mood AS ENUM ('low', 'high');")).collect()
+    let types = TABLES.iter().map(|table| format!("CREATE TYPE {table}_mood AS ENUM ('low', 'high');"));
+    types.chain(["CREATE SCHEMA elsewhere;".into()]).collect()
 }
 
 /// Rows for the ids `g`. One in ten has a body that is stored out of line.
@@ -83,8 +85,8 @@ fn fill(table: &str, into: &str, rows: u64) -> String {
     )
 }
 
-pub fn create(table: &str, identity: Identity, rows: u64) -> String {
-    create_as(table, table, identity, rows, 0)
+pub fn create(table: &str, identity: Identity) -> String {
+    create_as(table, table, identity, 500, 0)
 }
 
 pub fn create_any(table: &str, dice: &mut StdRng) -> String {
@@ -165,7 +167,7 @@ pub fn migration(table: &str, found: &Description, dice: &mut StdRng) -> String 
     let (ty, serial) =
         (["int", "bigint", "text", "varchar(20)", "numeric(12, 2)"].choose(dice).unwrap(), dice.random::<u32>());
     let alter = format!("ALTER TABLE {table}");
-    match (dice.random_range(0..22), new, old) {
+    match (dice.random_range(0..25), new, old) {
         (0, Some(new), _) => format!("{alter} ADD {new} {ty}"),
         (1, Some(new), _) => format!("{alter} ADD {new} {ty} DEFAULT '{}'", serial % 100),
         (2, Some(new), _) => format!("{alter} ADD {new} int DEFAULT (random() * 100)::int"),
@@ -188,6 +190,11 @@ pub fn migration(table: &str, found: &Description, dice: &mut StdRng) -> String 
         (14, ..) => format!("DROP TABLE {table}"),
         (15, ..) => format!("ALTER TYPE {table}_mood RENAME VALUE '{}' TO 'm{serial}'", found.moods.choose(dice).unwrap()),
         (16, ..) => format!("{alter} RENAME TO {table}_away; UPDATE {table}_away SET n = -n; ALTER TABLE {table}_away RENAME TO {table}"),
+        (20, Some(new), _) => {
+            let long: String = (0..300).map(|_| format!("{:08x}", dice.random::<u32>())).collect();
+            format!("DELETE FROM {table} WHERE id % 16 > 0; {alter} ADD {new} text DEFAULT '{long}'")
+        }
+        (21, ..) => format!("{alter} SET SCHEMA elsewhere; DELETE FROM elsewhere.{table} WHERE id % 7 = 0; ALTER TABLE elsewhere.{table} SET SCHEMA public"),
         (17..20, ..) if found.identity == Identity::Partitioned => change_partition(table, serial, dice),
         (17 | 18, ..) => format!(
             "DO $$ DECLARE key name; BEGIN
@@ -202,6 +209,18 @@ pub fn migration(table: &str, found: &Description, dice: &mut StdRng) -> String 
             Some(column) => format!("{alter} DROP {column}"),
             None => format!("{alter} ALTER n SET STATISTICS {}", serial % 100),
         },
+    }
+}
+
+/// What cannot share a transaction with writes to the table.
+pub fn maintenance(table: &str, found: &Description, dice: &mut StdRng) -> String {
+    match dice.random_range(0..4) {
+        0 if found.moods.len() < MOODS_MAX => {
+            let (new, old) = (dice.random::<u32>(), found.moods.choose(dice).unwrap());
+            format!("ALTER TYPE {table}_mood ADD VALUE 'm{new}' BEFORE '{old}'")
+        }
+        1 => format!("REINDEX TABLE {table}"),
+        _ => format!("VACUUM FULL {table}"),
     }
 }
 

@@ -1,8 +1,9 @@
 //! The application. Its statements cannot fail by themselves, so whatever fails is Freshet's doing.
 //!
-//! A transaction locks one table first, in the strongest mode that it will need, keeps to its writer's own range of ids
-//! unless it has the table to itself, and takes the clock last. So there is no deadlock and no duplicate key.
+//! A transaction locks its tables first, in order and in the strongest mode that it will need, keeps to its writer's own range of ids
+//! unless it has them to itself, and takes the clock last. So there is no deadlock and no duplicate key.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::prelude::*;
@@ -31,24 +32,30 @@ pub async fn write(run: &Run, source: &str, writer: u64, mut dice: StdRng) {
     let client = connect(source).await.unwrap();
     while !run.is_over() {
         let mut transaction = Transaction { client: &client, statements: Vec::new() };
-        if let Err(error) = transact(run, &mut transaction, writer, &mut dice).await {
+        let outcome = match dice.random_ratio(1, 40) {
+            true => maintain(&mut transaction, &mut dice).await,
+            false => transact(run, &mut transaction, writer, &mut dice).await,
+        };
+        if let Err(error) = outcome {
             let statements = transaction.statements.join("; ");
             run.record.borrow_mut().note_failure(format!("the source refused the last of {statements}: {error:?}"));
             client.batch_execute("ROLLBACK").await.unwrap();
         }
+        client.batch_execute("SELECT pg_advisory_unlock_all()").await.unwrap();
         sleep(Duration::from_millis(dice.random_range(0..40))).await;
     }
 }
 
 async fn transact(run: &Run, transaction: &mut Transaction<'_>, writer: u64, dice: &mut StdRng) -> Result<(), Error> {
-    let (client, number) = (transaction.client, dice.random_range(0..TABLES.len()));
-    let (table, migrates, is_job) = (TABLES[number], dice.random_ratio(1, 8), dice.random_ratio(1, 6));
-    // The advisory lock stands for the table's name, which may have no table.
+    let (client, migrates, is_job) = (transaction.client, dice.random_ratio(1, 8), dice.random_ratio(1, 6));
+    let numbers: BTreeSet<_> = (0..dice.random_range(1..=2)).map(|_| dice.random_range(0..TABLES.len())).collect();
+    // An advisory lock stands for a table's name, which may have no table.
     let lock = if migrates { "pg_advisory_xact_lock" } else { "pg_advisory_xact_lock_shared" };
-    client.batch_execute(&format!("BEGIN; SELECT {lock}({number})")).await?;
+    let locks: String = numbers.iter().map(|number| format!("SELECT {lock}({number});")).collect();
+    client.batch_execute(&format!("BEGIN; {locks}")).await?;
 
-    for _ in 0..dice.random_range(1..if migrates || is_job { 5 } else { 3 }) {
-        let is_rolled_back = dice.random_ratio(1, 8);
+    for _ in 0..dice.random_range(1..if migrates || is_job { 6 } else { 3 }) {
+        let (table, is_rolled_back) = (TABLES[*numbers.iter().choose(dice).unwrap()], dice.random_ratio(1, 8));
         if is_rolled_back || dice.random_ratio(1, 4) {
             transaction.run("SAVEPOINT step".into()).await?;
         }
@@ -70,24 +77,23 @@ async fn transact(run: &Run, transaction: &mut Transaction<'_>, writer: u64, dic
         return client.batch_execute("ROLLBACK").await;
     }
 
-    // Whoever had the clock before has committed, so from here on the table is as this commit will leave it.
-    let exists = statements::describe(client, table).await.is_some();
-    if exists {
-        transaction.run(format!("LOCK {table} IN ACCESS SHARE MODE")).await?;
-    }
+    // Whoever had the clock before has committed, so from here on the tables are as this commit will leave them.
     let tick = Rows::of(client, "UPDATE clock SET tick = tick + 1 RETURNING tick").await?.rows[0][0].clone().unwrap();
-    let contents = match exists {
-        true => Some(Digest::of(&Rows::of(client, &format!("SELECT * FROM {table}")).await?)),
-        false => None,
-    };
-    run.record.borrow_mut().note_commit(table, tick.parse().unwrap(), contents, transaction.statements.join("; "));
-    transaction.run("COMMIT".into()).await?;
-    if exists && dice.random_ratio(1, 60) {
-        client.batch_execute(&format!("SELECT pg_advisory_lock({number})")).await?;
-        if statements::describe(client, table).await.is_some() {
-            transaction.run(format!("VACUUM FULL {table}")).await?;
-        }
-        client.batch_execute("SELECT pg_advisory_unlock_all()").await?;
+    for table in numbers.iter().map(|&number| TABLES[number]) {
+        let contents = match statements::describe(client, table).await {
+            Some(_) => Some(Digest::of(&Rows::of(client, &format!("SELECT * FROM {table}")).await?)),
+            None => None,
+        };
+        run.record.borrow_mut().note_commit(table, tick.parse().unwrap(), contents, transaction.statements.join("; "));
+    }
+    transaction.run("COMMIT".into()).await
+}
+
+async fn maintain(transaction: &mut Transaction<'_>, dice: &mut StdRng) -> Result<(), Error> {
+    let (client, number) = (transaction.client, dice.random_range(0..TABLES.len()));
+    client.batch_execute(&format!("SELECT pg_advisory_lock({number})")).await?;
+    if let Some(found) = statements::describe(client, TABLES[number]).await {
+        transaction.run(statements::maintenance(TABLES[number], &found, dice)).await?;
     }
     Ok(())
 }
