@@ -46,8 +46,8 @@ const BEHIND_PAUSE: Duration = Duration::from_millis(50);
 
 pub async fn vacuum(access: &TaskAccess) -> Result<(), Fault> {
     let bounds = access.with(|shared| Ok(shared.visibility.bounds()))?;
-    for table in access.with(dropped_tables)? {
-        remove_table(access, table).await?;
+    for neighbours in access.with(dropped_tables)? {
+        remove_tables(access, &neighbours).await?;
     }
     retire(access).await?;
     let copying = access.with(|shared| tables_being_copied(shared, bounds.horizon))?;
@@ -215,20 +215,21 @@ fn tables_being_copied(shared: &Shared, horizon: Lsn) -> Result<BTreeSet<TableId
     Ok(copying)
 }
 
-/// The tables that hold versions which nobody can reach again.
+/// The tables that hold versions which nobody can reach again, in groups that have no other table's rows between them.
 ///
 /// A table's rows may be written before its definition is. So a table counts as dropped only if one
 /// of its rows committed before every reader: its creation did too, and would be in the catalog.
-fn dropped_tables(shared: &Shared) -> Result<Vec<TableId>, Fault> {
+fn dropped_tables(shared: &Shared) -> Result<Vec<Vec<TableId>>, Fault> {
     let bounds = shared.visibility.bounds();
     let mut wanted = named_tables(shared)?;
     wanted.append(&mut shared.metadata_writer().tables_in_use(&bounds));
 
-    let mut dropped = Vec::new();
+    let mut tables = Vec::new();
     let mut reading = shared.read(Access::Bulk(&layout::versions_span().end));
     // Lower ids are reserved, and need no definition.
     reading.cursor.seek(&layout::table_span(TableId(Lsn::FIRST.0)).start);
     while let Some(table) = reading.cursor.entry()?.and_then(|(key, _)| layout::table_of(key)) {
+        let mut is_dropped = false;
         for _ in (0..STEP_ENTRIES).take_while(|_| !wanted.contains(&table)) {
             let Some(entry) = reading.cursor.entry()?.filter(|(key, _)| layout::table_of(key) == Some(table)) else {
                 break;
@@ -236,14 +237,16 @@ fn dropped_tables(shared: &Shared) -> Result<Vec<TableId>, Fault> {
             if let VersionStatus::Committed(at) | VersionStatus::Retired(at) =
                 reading.statuses.of(&Stored::decode(entry)?)
             {
-                dropped.extend((at <= bounds.oldest()).then_some(table));
+                is_dropped = at <= bounds.oldest();
                 break;
             }
             reading.cursor.step();
         }
+        tables.push((table, is_dropped));
         reading.cursor.seek(&layout::table_span(table).end);
     }
-    Ok(dropped)
+    let groups = tables.split(|&(_, is_dropped)| !is_dropped).filter(|group| !group.is_empty());
+    Ok(groups.map(|group| group.iter().map(|&(table, _)| table).collect()).collect())
 }
 
 /// The tables that some version of the catalog names, other than garbage.
@@ -263,13 +266,17 @@ fn named_tables(shared: &Shared) -> Result<BTreeSet<TableId>, Fault> {
     Ok(named)
 }
 
-async fn remove_table(access: &TaskAccess, table: TableId) -> Result<(), Fault> {
-    let span = layout::table_span(table);
-    let slices = access.with(|shared| split::slices(&*shared.engine, &span, SLICE_BYTES))?;
-    access.with(|shared| shared.engine.delete_span(&span))?;
+/// One compaction serves them all: each copy of a table leaves one behind, and a compaction each would not keep up.
+/// They are deleted one by one, since a table between them may be about to get its first row.
+async fn remove_tables(access: &TaskAccess, tables: &[TableId]) -> Result<(), Fault> {
+    let [first, last] = [0, tables.len() - 1].map(|index| layout::table_span(tables[index]));
+    let slices = access.with(|shared| split::slices(&*shared.engine, &(first.start..last.end), SLICE_BYTES))?;
+    for &table in tables {
+        access.with(|shared| shared.engine.delete_span(&layout::table_span(table)))?;
+    }
     for slice in slices {
         step(access, |shared| shared.engine.compact(&slice)).await?;
     }
-    tracing::debug!(table = table.0, "removed a dropped table");
+    tracing::debug!(?tables, "removed dropped tables");
     Ok(())
 }
