@@ -6,11 +6,11 @@ use freshet_net::status::Duty;
 use rand::prelude::*;
 use tokio::time::sleep;
 
-use super::super::{Trio, decoder_at, source_with};
+use super::super::{Trio, decoder_at};
 use super::Run;
-use crate::harness::{Node, freshet, output_of, wait_for};
+use crate::harness::{Node, Postgres, freshet, output_of, sql, wait_for};
 
-const RETAIN: [&str; 2] = ["--retain", "256MB"];
+const RETAIN: [&str; 2] = ["--retain", "128MB"];
 
 pub struct Nodes {
     pub trio: Trio,
@@ -21,7 +21,8 @@ pub struct Nodes {
 
 impl Nodes {
     pub async fn start(schema: &str, decoders: u64) -> Nodes {
-        let postgres = source_with(schema).await;
+        let postgres = Postgres::start_with(&["wal_level=logical", "max_wal_size=256MB"]).await;
+        sql(&postgres.connect().await, schema).await;
         let mut decoders: Vec<_> = (0..decoders).map(|_| decoder_at(&postgres.address, &RETAIN)).collect();
         if let [one, other] = &mut decoders[..] {
             let both = format!("{},{}", one.peer_address, other.peer_address);
