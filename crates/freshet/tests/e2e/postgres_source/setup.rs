@@ -59,12 +59,19 @@ async fn the_check_lists_all_that_must_change_and_changes_nothing() {
 /// What PostgreSQL lets a published table do depends on its version.
 #[tokio::test]
 async fn a_table_passes_the_check_only_if_publishing_it_leaves_it_writable() {
-    let table = "CREATE TABLE sums (id int PRIMARY KEY, n int, twice int GENERATED ALWAYS AS (2 * n) STORED)";
-    let postgres = source_with(&format!("{table}; ALTER TABLE sums REPLICA IDENTITY FULL")).await;
-    let passes = !output_of(freshet().args(["source", "check", "--source", &postgres.url()])).contains("set aside");
-    let source = postgres.connect().await;
-    sql(&source, "CREATE PUBLICATION trial FOR TABLE sums").await;
-    assert_eq!(passes, source.simple_query("UPDATE sums SET n = 1").await.is_ok());
+    let trio = Trio::start(ORDERS).await;
+    let has_virtual = trio.run("SELECT current_setting('server_version_num')::int >= 180000").await == ["t"];
+    for kind in ["STORED"].into_iter().chain(has_virtual.then_some("VIRTUAL")) {
+        let columns = format!("id int PRIMARY KEY, n int, twice int GENERATED ALWAYS AS (2 * n) {kind}");
+        trio.run(&format!("CREATE TABLE sums ({columns}); ALTER TABLE sums REPLICA IDENTITY FULL")).await;
+        let check = output_of(freshet().args(["source", "check", "--source", &trio.postgres.url()]));
+        assert_eq!(check.contains("set aside"), kind == "VIRTUAL", "{check}");
+        match kind {
+            "STORED" => trio.assert_returns("sums").await,
+            _ => drop(trio.wait_until_set_aside("sums").await),
+        }
+        trio.run("UPDATE sums SET n = 1; DROP TABLE sums").await;
+    }
 }
 
 #[tokio::test]
