@@ -39,8 +39,13 @@ async fn values_compare_and_print_as_they_do_on_the_source() {
         CREATE TYPE stage AS ENUM ('new', 'paid', 'shipped', 'closed');
         CREATE TABLE sales (
             id numeric PRIMARY KEY, price price, stage stage, stages stage[], email citext, took interval, at time,
-            host inet, net cidr, body jsonb, tags varchar(9)[], huge numeric(80,45), round numeric(3,-2)
+            host inet, net cidr, body jsonb, tags varchar(9)[], huge numeric(80,45), round numeric
         );
+        DO $$ BEGIN
+            IF current_setting('server_version_num')::int >= 150000 THEN
+                EXECUTE 'ALTER TABLE sales ALTER round TYPE numeric(3,-2)';
+            END IF;
+        END $$;
         CREATE TABLE people (email citext, stage stage, PRIMARY KEY (email, stage));
         CREATE TABLE stages (stage stage PRIMARY KEY);";
     let rows = r#"

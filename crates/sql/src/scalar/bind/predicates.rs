@@ -156,6 +156,7 @@ pub fn comparison_type<'v>(values: impl IntoIterator<Item = &'v Typed>) -> SqlRe
     match common {
         Type::Json => Err(no_such_operator("json = json")),
         Type::Varchar(_) => Ok(Type::Text),
+        Type::Cidr => Ok(Type::Inet),
         ty => check_comparable(ty).map(|()| unbounded(ty)),
     }
 }
