@@ -89,7 +89,10 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [25](25-reports-as-postgresql.md) Making DataFusion answer as PostgreSQL does
 - [47](47-schemas-and-system-tables.md) Schemas, and tables for psql
 - [76](76-full-scans.md) Full scans, beside PostgreSQL
+- [120](120-repeated-values-and-heavy-neighbours.md) Values that repeat, and heavy reports beside light ones
 - [94](94-zones.md) Not reading a row twice: zones, and a cache of their columns
+- [110](110-types-from-the-source.md) A column has the source's type, or is opaque
+- [111](111-numerics-of-any-size.md) Numerics of any size
 - [115](115-collations.md) Ordering text as the source does
 - [116](116-the-sources-time-zones.md) Time zones have the source's rules
 
@@ -128,10 +131,16 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [34](34-schema-changes.md) Noticing a change of schema
 - [79](79-a-source-that-was-put-back.md) A source that was restored from a backup
 - [80](80-a-sentry-for-the-catalog.md) A sentry for the catalog
+- [125](125-a-state-for-each-table.md) A state for each table, and where DDL lies in the stream
+- [126](126-columns-by-number.md) Columns by number: a guess, and its proof
+- [127](127-copying-one-table.md) Copying one table, and never holding its lock
+- [128](128-partitions.md) Publishing partitions, and tomorrow's from its first row
 - [132](132-generated-columns-and-bad-bytes.md) Generated columns, excluded columns and bad bytes
 - [35](35-the-senders-limit.md) Where PostgreSQL's sender becomes the limit
 - [89](89-a-cheaper-sender.md) A cheaper sender
 - [90](90-two-delays-explained.md) Two delays explained; NaN, verifying, and planted bugs
+- [135](135-a-second-decoder.md) A second decoder that stands by
+- [136](136-the-sources-failover.md) The source's failover, and a standby as the source
 
 ## Security
 

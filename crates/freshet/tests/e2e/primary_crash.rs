@@ -157,8 +157,15 @@ async fn a_torn_tail_is_cut_off() {
 #[tokio::test]
 async fn damage_before_the_tail_stops_the_node_and_says_where() {
     let (mut primary, segment, frames) = killed_after_twenty_orders().await;
-    let is_commit =
-        |frame: &Frame| frame.records().unwrap().iter().any(|at| matches!(at.record, Record::Commit { .. }));
+    let is_commit = |stored: &Frame| {
+        freshet_consensus::Entry::decode(stored)
+            .unwrap()
+            .frame
+            .records()
+            .unwrap()
+            .iter()
+            .any(|at| matches!(at.record, Record::Commit { .. }))
+    };
     let (victim, _) = frames.iter().enumerate().filter(|(_, (_, frame))| is_commit(frame)).nth(10).unwrap();
     let (offset, last_byte) = (frames[victim].0, frames[victim + 1].0 as usize - 1);
     let mut bytes = fs::read(&segment).unwrap();

@@ -24,7 +24,8 @@ use crate::{Result, Source};
 
 /// Marks a publication as ours to drop.
 pub(super) const COMMENT: &str = "Made by Freshet. `freshet source remove` drops it.";
-const LOCK_TIMEOUT: &str = "SET LOCAL lock_timeout = '20ms'";
+/// The lock is not held while the commit is flushed. Nothing rests on that commit until the stream has passed it.
+const BRIEFLY: &str = "SET LOCAL lock_timeout = '20ms'; SET LOCAL synchronous_commit = off";
 /// Between two tries at a table that somebody has locked. It doubles.
 const PAUSE_MIN: Duration = Duration::from_millis(20);
 const PAUSE_MAX: Duration = Duration::from_secs(2);
@@ -50,7 +51,7 @@ pub(crate) async fn create(sql: &mut Connection, source: &Source, tables: &BTree
         let options = if sends_generated { "WITH (publish_generated_columns = stored)" } else { "" };
         sql.execute(&format!("CREATE PUBLICATION {name} {options}; COMMENT ON PUBLICATION {name} IS {comment}"))
             .await?;
-        for statements in alterations(sql, source, tables).await? {
+        for statements in alterations(source, &BTreeMap::new(), tables) {
             alter(sql, &statements).await?;
         }
     }
@@ -67,9 +68,10 @@ pub(super) async fn maintain(
     }
     let (mut sql, mut pause) = (Connection::for_sql(&source.server).await?, PAUSE_MIN);
     loop {
-        let wanted = tables.borrow_and_update().clone();
-        let mut is_done = true;
-        for statements in alterations(&mut sql, source, &wanted).await? {
+        tables.mark_unchanged();
+        let listed = listed(&mut sql, source).await?;
+        let (alterations, mut is_done) = (alterations(source, &listed, &tables.borrow()), true);
+        for statements in alterations {
             is_done &= alter(&mut sql, &statements).await?;
         }
         tokio::select! {
@@ -80,20 +82,19 @@ pub(super) async fn maintain(
     }
 }
 
-/// Withdrawals come first, since the source may be refusing updates until they are done.
-async fn alterations(
-    sql: &mut Connection,
-    source: &Source,
-    tables: &BTreeMap<Oid, TableSchema>,
-) -> Result<Vec<String>> {
-    let listed: BTreeMap<Oid, String> = sql
-        .ask(&format!(
-            "SELECT coalesce(json_object_agg(prrelid, prrelid::regclass), '{{}}')
+/// The tables that it lists, with their names.
+async fn listed(sql: &mut Connection, source: &Source) -> Result<BTreeMap<Oid, String>> {
+    sql.ask(&format!(
+        "SELECT coalesce(json_object_agg(prrelid, prrelid::regclass), '{{}}')
              FROM pg_publication_rel JOIN pg_publication ON pg_publication.oid = prpubid WHERE pubname = {}",
-            escape_literal(source.publication())
-        ))
-        .await?;
-    let alter = format!("{LOCK_TIMEOUT}; ALTER PUBLICATION {}", escape_identifier(source.publication()));
+        escape_literal(source.publication())
+    ))
+    .await
+}
+
+/// Withdrawals come first, since the source may be refusing updates until they are done.
+fn alterations(source: &Source, listed: &BTreeMap<Oid, String>, tables: &BTreeMap<Oid, TableSchema>) -> Vec<String> {
+    let alter = format!("{BRIEFLY}; ALTER PUBLICATION {}", escape_identifier(source.publication()));
     // Once the table is locked, this undoes the change if the table is not what it was when it was read.
     let provided = |oid: Oid, name: &str, condition: &str| {
         let is_same = format!("oid = {}::regclass AND {condition}", escape_literal(name));
@@ -108,7 +109,7 @@ async fn alterations(
         let name = sql_name(table);
         format!("{alter} ADD TABLE ONLY {name}; {}", provided(table.oid, &name, HAS_IDENTITY))
     });
-    Ok(withdrawals.chain(additions).collect())
+    withdrawals.chain(additions).collect()
 }
 
 fn is_wanted(table: &TableSchema, tables: &BTreeMap<Oid, TableSchema>) -> bool {

@@ -3,13 +3,14 @@
 //!
 //! Invariant: the replicas' catalog is [`Catalog::definitions`]. Nothing else writes it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_types::{Column, Lsn, Table, TableId, TableState, Value};
 use serde::{Deserialize, Serialize};
 
 use super::pgoutput::Oid;
 use super::schema::{ColumnNumber, Obstacle, TableSchema};
+use super::types::loses_modifier;
 
 /// Stands for the expression of a generated column. It does not parse, so a query that uses the column is refused.
 const UNREADABLE: &str = "not known here";
@@ -34,6 +35,9 @@ pub struct Replicated {
     pub version: u64,
     /// For columns that are newer than some of the rows. The source forgets these when it rewrites the table.
     pub missing: BTreeMap<ColumnNumber, Value>,
+    /// Names that the labels of its enums have had since it was last copied. A transaction that was open then sends
+    /// its rows under those.
+    pub former_labels: BTreeSet<String>,
     pub rows: Rows,
     pub transition: Option<Transition>,
 }
@@ -82,7 +86,15 @@ impl Catalog {
 impl Replicated {
     pub fn new(id: TableId, schema: TableSchema, rows: Rows) -> Replicated {
         let rows = if schema.file.is_some() { rows } else { Rows::Current };
-        Replicated { id, schema, version: 0, missing: BTreeMap::new(), rows, transition: None }
+        Replicated {
+            id,
+            schema,
+            version: 0,
+            missing: BTreeMap::new(),
+            former_labels: BTreeSet::new(),
+            rows,
+            transition: None,
+        }
     }
 
     /// The name under which replicas know its rows. It changes only when a transition ends.
@@ -104,7 +116,10 @@ impl Replicated {
     /// As replicas have it, but for its children.
     pub fn table(&self) -> Table {
         let (schema, mut previous) = (&self.schema, 0);
-        let computed = schema.computed.iter().map(|(column, sql)| (column, Some(sql.as_deref().unwrap_or(UNREADABLE))));
+        let computed = schema.computed.iter().map(|(column, sql)| {
+            let is_exact = !loses_modifier(column.type_oid, column.type_modifier, &column.types);
+            (column, Some(sql.as_deref().filter(|_| is_exact).unwrap_or(UNREADABLE)))
+        });
         let mut shown: Vec<_> = schema.columns.iter().map(|column| (column, None)).chain(computed).collect();
         shown.retain(|(column, _)| !column.is_excluded);
         shown.sort_by_key(|(column, _)| column.number);

@@ -2,11 +2,11 @@
 
 use std::{fs, io};
 
-use rustix::process::Pid;
+use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
-use tokio::task::{JoinSet, spawn_blocking};
+use tokio::task::JoinSet;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum State {
@@ -52,26 +52,27 @@ impl Link {
 async fn carry(mut follower: TcpStream, upstream: String, mut state: watch::Receiver<State>) -> io::Result<()> {
     let mut upstream = TcpStream::connect(upstream).await?;
     follower.set_nodelay(true).and(upstream.set_nodelay(true))?;
-    let ports = (follower.peer_addr()?.port(), follower.local_addr()?.port());
+    let port = follower.peer_addr()?.port();
     let ((from_follower, to_follower), (from_upstream, to_upstream)) = (follower.split(), upstream.split());
-    let up = one_way(from_follower, to_upstream, state.clone(), State::CutUpwards, ports);
-    let down = one_way(from_upstream, to_follower, state.clone(), State::CutDownwards, ports);
+    let up = one_way(from_follower, to_upstream, state.clone(), State::CutUpwards, port);
+    let down = one_way(from_upstream, to_follower, state.clone(), State::CutDownwards, port);
     tokio::select! {
         ended = async { tokio::try_join!(up, down) } => ended.map(drop),
         _ = state.wait_for(|&state| state == State::Reset) => Ok(()),
     }
 }
 
-/// Whether the process has the connection from the one local port to the other.
-fn has_socket(pid: Pid, (from, to): (u16, u16)) -> bool {
-    let (sockets, ends) = (fs::read_to_string("/proc/net/tcp").unwrap(), format!(":{from:04X} 0100007F:{to:04X} "));
-    // Nobody has one that is closed already, and what is left of it is best held back.
-    let line = sockets.lines().find(|line| line.contains(&ends));
-    let Some(inode) = line.and_then(|line| line.split_whitespace().nth(9)).filter(|&inode| inode != "0") else {
-        return true;
+/// Whether that child of ours has a socket at this local port. Where a sandbox forbids the look, the answer is no.
+/// `/proc/net/tcp` would tell too, but on a busy machine it is so slow that connections pile up behind it.
+fn has_socket(pid: Pid, port: u16) -> bool {
+    let Ok(process) = pidfd_open(pid, PidfdFlags::empty()) else { return false };
+    let local_port = |file: fs::DirEntry| {
+        fs::read_link(file.path()).ok()?.to_str()?.strip_prefix("socket:")?;
+        let socket = pidfd_getfd(&process, file.file_name().to_str()?.parse().ok()?, PidfdGetfdFlags::empty()).ok()?;
+        Some(std::net::TcpStream::from(socket).local_addr().ok()?.port())
     };
-    let mut files = fs::read_dir(format!("/proc/{}/fd", pid.as_raw_nonzero())).into_iter().flatten().flatten();
-    files.any(|file| fs::read_link(file.path()).is_ok_and(|target| target.as_os_str() == &*format!("socket:[{inode}]")))
+    let files = fs::read_dir(format!("/proc/{}/fd", pid.as_raw_nonzero())).into_iter().flatten().flatten();
+    files.filter_map(local_port).any(|local| local == port)
 }
 
 async fn one_way(
@@ -79,7 +80,7 @@ async fn one_way(
     mut to: impl AsyncWrite + Unpin,
     mut state: watch::Receiver<State>,
     direction: State,
-    ports: (u16, u16),
+    port: u16,
 ) -> io::Result<()> {
     let (mut buffer, mut passes_in) = ([0; 4096], State::Open);
     loop {
@@ -87,8 +88,7 @@ async fn one_way(
         while *state.borrow() != passes_in {
             let now = *state.borrow_and_update();
             let is_cut = match now {
-                // The kernel takes a while to list a busy machine's sockets, and no other link must wait for that.
-                State::CutFrom(pid) => spawn_blocking(move || has_socket(pid, ports)).await?,
+                State::CutFrom(pid) => has_socket(pid, port),
                 _ => now == State::Cut || now == direction,
             };
             match is_cut {

@@ -39,8 +39,13 @@ async fn values_compare_and_print_as_they_do_on_the_source() {
         CREATE TYPE stage AS ENUM ('new', 'paid', 'shipped', 'closed');
         CREATE TABLE sales (
             id numeric PRIMARY KEY, price price, stage stage, stages stage[], email citext, took interval, at time,
-            host inet, net cidr, body jsonb, tags varchar(9)[], huge numeric(80,45), round numeric(3,-2)
+            host inet, net cidr, body jsonb, tags varchar(9)[], huge numeric(80,45), round numeric
         );
+        DO $$ BEGIN
+            IF current_setting('server_version_num')::int >= 150000 THEN
+                EXECUTE 'ALTER TABLE sales ALTER round TYPE numeric(3,-2)';
+            END IF;
+        END $$;
         CREATE TABLE people (email citext, stage stage, PRIMARY KEY (email, stage));
         CREATE TABLE stages (stage stage PRIMARY KEY);";
     let rows = r#"
@@ -76,6 +81,11 @@ async fn values_compare_and_print_as_they_do_on_the_source() {
     let all = "SELECT * FROM sales ORDER BY id";
     assert_eq!(in_binary(&replica, all).await.unwrap(), in_binary(&source, all).await.unwrap());
     trio.assert_refuses("SELECT strpos(email, 'a') FROM people; SELECT 1::price").await;
+    sql(&replica, "SET search_path = pg_catalog").await;
+    for condition in ["email = 'a'", "email LIKE 'a'"] {
+        let error = replica.simple_query(&format!("SELECT 1 FROM public.people WHERE {condition}")).await.unwrap_err();
+        assert_eq!(error.code(), Some(&SqlState::FEATURE_NOT_SUPPORTED), "the source would compare it as text");
+    }
     assert_eq!(trio.copies_of("sales"), 0);
 }
 
@@ -151,4 +161,23 @@ async fn an_opaque_column_can_be_shown_and_tested_for_null_and_nothing_else() {
 
     let check = output_of(freshet().args(["source", "check", "--source", &trio.postgres.url(), "--slot", "trial"]));
     assert!(check.contains("odd.cash (money)") && check.contains("odd.pair (pair)"), "{check}");
+}
+
+#[tokio::test]
+async fn a_generated_column_is_never_shown_with_more_digits_than_its_type_keeps() {
+    let trio = Trio::start(
+        "CREATE DOMAIN tenths AS numeric(4,1);
+         CREATE TABLE clocks (
+             at timestamp PRIMARY KEY, n numeric, fine time GENERATED ALWAYS AS (at::time) STORED,
+             rough time(0) GENERATED ALWAYS AS (at::time) STORED, short tenths GENERATED ALWAYS AS (n) STORED
+         );
+         INSERT INTO clocks VALUES ('2024-01-01 01:00:00.7', 1.26)",
+    )
+    .await;
+    trio.assert_answers_alike("SELECT fine, short FROM clocks").await;
+    // From PostgreSQL 18 on, the source sends the value.
+    match trio.catch_up(&trio.replica).await.query_one("SELECT rough::text FROM clocks", &[]).await {
+        Ok(row) => assert_eq!(row.get::<_, &str>(0), "01:00:01"),
+        Err(error) => assert_eq!(error.code(), Some(&SqlState::FEATURE_NOT_SUPPORTED)),
+    }
 }
