@@ -17,7 +17,7 @@ costs nobody anything.
 | **Keep what the furthest replica lacks** | Chosen. |
 
 Each replica tells the decoders that it watches how far its own disk holds the database. A decoder
-[keeps](../crates/decoder/src/custody.rs) everything after the furthest, so one replica of twelve that keeps up frees it
+keeps everything after the furthest, so one replica of twelve that keeps up frees it
 of the other eleven. Nothing is added to the path of a commit.
 
 - **A replica that is running is waited for without limit.** If that fills the decoders' disks, commits wait. That costs
