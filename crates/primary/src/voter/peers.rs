@@ -21,7 +21,11 @@ async fn answer_from(node: &Node, store: Store, request: Request, link: &mut Lin
         Request::Wal(decoder) => send_wal(node, &store, decoder, link).await,
         Request::WatchVoter => {
             let ((_, committed, _), group) = (node.group.committed_log()?, &node.group);
-            let report = || VoterReport { committed: *committed.borrow(), is_leader: group.is_leader() };
+            let report = || {
+                // Not while `committed` is borrowed: the group moves that under locks which this call takes.
+                let is_leader = group.is_leader();
+                VoterReport { committed: *committed.borrow(), is_leader }
+            };
             lanes::send_reports(link, || Message::VoterReport(report())).await
         }
         Request::Position { tip, .. } => link.sender.send(&Message::Tip(position(node, &store, tip).await?)).await,
