@@ -158,7 +158,7 @@ impl Service for Node {
                 Err(Broken::Peer("it is a decoder of voters, and not of PostgreSQL".into()))
             }
             Request::Verify => Err(Broken::Peer("it is a decoder, and holds no rows".into())),
-            _ => Err(Broken::Peer("it is a decoder, and not a voter; correct the address".into())),
+            _ => Err(Broken::Peer("it is a decoder; --source must name the primary's voters".into())),
         }
     }
 }

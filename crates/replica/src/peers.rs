@@ -49,7 +49,7 @@ impl Service for Node {
                 let horizon_pin = self.parts.read().store.as_ref().map(Store::horizon_pin).ok_or_else(empty)?;
                 verify::answer(&self.env, link, horizon_pin.earliest(), |at| horizon_pin.snapshot_at(at)).await
             }
-            _ => Err(Broken::Peer("it is a replica, and not a voter; correct the address".into())),
+            _ => Err(Broken::Peer("it is a replica; --source must name the primary's voters".into())),
         }
     }
 }

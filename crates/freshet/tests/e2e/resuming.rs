@@ -239,9 +239,10 @@ async fn a_peer_of_another_version_or_a_damaged_message_is_refused_in_plain_word
             loop {
                 let (mut near, _) = middle.accept().await.unwrap();
                 let mut far = tokio::net::TcpStream::connect(&primary.peer_address).await.unwrap();
-                let (mut hello, mut welcome) = ([0; 20], [0; 20]);
-                if near.read_exact(&mut hello).await.is_ok() {
-                    far.write_all(&hello).await.unwrap();
+                // The shortest hello is 19 bytes, and a welcome comes only once the whole of it has passed.
+                let (mut hello, mut welcome) = ([0; 256], [0; 20]);
+                if let Ok(length @ 19..) = near.read(&mut hello).await {
+                    far.write_all(&hello[..length]).await.unwrap();
                     far.read_exact(&mut welcome).await.unwrap();
                     welcome[byte] ^= 4;
                     let _ = near.write_all(&welcome).await;
