@@ -154,6 +154,8 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [45](45-naming-the-cause.md) Naming the cause of lag
 - [46](46-one-node-shows-all.md) How one node shows the whole cluster
 - [48](48-when-a-decoder-is-healthy.md) When a decoder is healthy
+- [145](145-finding-the-leader.md) Finding the leader, in four drivers
+- [146](146-restoring.md) Restoring from a voter or a replica
 - [140](140-derived-nodes-and-forks.md) Decoders and replicas that count for nothing, and how they tell a fork
 - [62](62-a-full-disk.md) A full disk
 - [63](63-a-damaged-store.md) A damaged store
@@ -168,6 +170,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [52](52-planted-bugs.md) Planted bugs: can the simulator fail?
 - [53](53-postgres-as-oracle.md) PostgreSQL as the oracle for concurrent sessions
 - [60](60-judging-from-outside.md) Judging real processes from outside
+- [147](147-three-voters-under-real-faults.md) Three voters under real faults, and a deadlock
 - [83](83-checking-every-promise.md) Checking every promise from outside
 - [97](97-the-last-check.md) The last check
 - [85](85-the-last-check-apart.md) The last check, on separate machines

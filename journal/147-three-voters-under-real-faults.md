@@ -1,0 +1,20 @@
+# 147. Three voters under real faults
+
+The simulator runs every task on one thread, so it cannot see a race between threads. The fault suite now runs three real voters,
+and strikes whichever leads: kills, pauses, cuts, old, empty and damaged disks, hand-overs and replacements. The audit writes through
+the URL that finds the leader, and holds every read through that URL to all commits acknowledged before it began.
+
+**It found a deadlock.** A leader hung for good, without stepping down, just as another voter restarted. Three threads held a lock each:
+
+- one that was telling a decoder how far the log was had borrowed that position, and in the same expression asked whether the voter
+  led, which takes the group's stage;
+- one that was answering the restarted voter held the stage, and wanted Raft's lock;
+- one that held Raft's lock wanted to move the position.
+
+The borrow lived to the end of its statement. The two are now separate statements. We found it by reading, from a log that ended at "this
+voter leads"; no test brings the three together at will.
+
+**A wrong turn.** All voters must know one voter by one address, so a proxy in front of each must find out who is calling in order to cut
+one off in both directions. It first read `/proc/net/tcp`, which took 30 ms with 10,000 sockets on the machine. Slow connections are
+retried, so the reads piled up until no link passed anything. On threads of their own they took the whole machine instead. The proxy
+now looks through the one process's sockets. That stall also nearly hid the deadlock, whose run we first blamed on the proxy.
