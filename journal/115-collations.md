@@ -47,3 +47,11 @@ The last rule also gave no swaps in `sv_SE`, `fr_CA`, `cs_CZ`, `tr_TR` and `ja_J
 `strcoll` on 4,096 strings, with and without the correction, and if neither agrees the collation is refused.
 
 We also guessed that a column of `JOIN … USING` has both sides' collations, merged. PostgreSQL gives it that of the side that it shows.
+
+## Against PostgreSQL
+
+Two tables of 200,000 random strings came out in the source's order under `en_US`, `tr_TR`, `C.UTF-8`, two of ICU's locales and the built-in ones, behind
+PostgreSQL 15 or 19. So did the case, and 13 classes, of every character below 200,000, but for one thing. Under the built-in locales `[:graph:]` took in characters
+that the source does not know, because the crate that we asked has a newer Unicode than the standard library, which the probe checks. Those classes are now refused.
+
+The same run showed a query with several patterns compiling each for every row, at milliseconds a time. A node now keeps the last sixteen.

@@ -3,17 +3,20 @@
 
 use std::cell::RefCell;
 use std::fmt::Write;
+use std::sync::Arc;
 
 use freshet_types::Type::{Bool, Int4, Text};
 use freshet_types::{SqlError, SqlResult, Value};
 use freshet_value::locale::{CharacterClass, Collation};
+use parking_lot::RwLock;
 use regex::{Regex, RegexBuilder};
 
 use super::{Arguments, Function, immutable};
 
 const COMPILED_BYTES_MAX: usize = 256 << 10;
 /// A class of all Unicode's letters takes about 50 kB.
-const COMPILED_WITH_CLASSES_BYTES_MAX: usize = 4 << 20;
+const COMPILED_WITH_CLASSES_BYTES_MAX: usize = 2 << 20;
+const KEPT_MAX: usize = 16;
 
 pub(super) static FUNCTIONS: &[Function] = &[
     immutable("~", &[Text, Text], Bool, |a| matches(a, None)),
@@ -27,9 +30,12 @@ struct Compiled {
     uses_collation: bool,
 }
 
+/// Newest last. A statement may try several patterns on each row, and one with classes takes milliseconds to compile.
+static KEPT: RwLock<Vec<Arc<Compiled>>> = RwLock::new(Vec::new());
+
 thread_local! {
     /// Most statements try one pattern on many rows.
-    static LAST: RefCell<Option<Compiled>> = const { RefCell::new(None) };
+    static LAST: RefCell<Option<Arc<Compiled>>> = const { RefCell::new(None) };
 }
 
 /// With no collation, only ASCII has classes.
@@ -37,14 +43,32 @@ fn matches(a: Arguments<'_>, collation: Option<&Collation>) -> SqlResult<Value> 
     let (text, pattern) = (a.text(0)?, a.text(1)?);
     LAST.with_borrow_mut(|last| {
         let compiled = match last {
-            Some(last) if last.pattern == pattern && last.collation == collation.map(Collation::id) => last,
-            _ => last.insert(compile(pattern, collation)?),
+            Some(last) if last.is(pattern, collation) => last,
+            _ => last.insert(find_or_compile(pattern, collation)?),
         };
         if let Some(collation) = collation.filter(|_| compiled.uses_collation) {
             collation.check_classes(text)?;
         }
         Ok(Value::Bool(compiled.regex.is_match(text)))
     })
+}
+
+impl Compiled {
+    fn is(&self, pattern: &str, collation: Option<&Collation>) -> bool {
+        self.pattern == pattern && self.collation == collation.map(Collation::id)
+    }
+}
+
+fn find_or_compile(pattern: &str, collation: Option<&Collation>) -> SqlResult<Arc<Compiled>> {
+    if let Some(kept) = KEPT.read().iter().find(|kept| kept.is(pattern, collation)) {
+        return Ok(kept.clone());
+    }
+    let (compiled, mut kept) = (Arc::new(compile(pattern, collation)?), KEPT.write());
+    if kept.len() == KEPT_MAX {
+        kept.remove(0);
+    }
+    kept.push(compiled.clone());
+    Ok(compiled)
 }
 
 fn compile(pattern: &str, collation: Option<&Collation>) -> SqlResult<Compiled> {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use freshet_types::settings::{CollationDefinition, CollationProvider};
 use icu_properties::CodePointMapData;
-use icu_properties::props::{GeneralCategory, GeneralCategoryGroup};
+use icu_properties::props::GeneralCategory;
 
 use super::libraries::{is_c, open_icu};
 use super::native::{IcuLocale, LibcLocale};
@@ -73,11 +73,12 @@ impl Characters {
         }
     }
 
+    /// `None` for ASCII, whose classes a regular expression has already.
     pub fn class(&self, class: CharacterClass) -> Option<Box<dyn Fn(char) -> bool + '_>> {
         Some(match self {
-            Characters::Ascii => Box::new(move |it| it.is_ascii() && in_unicode_class(it, class, true)),
-            Characters::SimpleUnicode => Box::new(move |it| in_unicode_class(it, class, true)),
-            Characters::FullUnicode => Box::new(move |it| in_unicode_class(it, class, false)),
+            Characters::Ascii => return None,
+            Characters::SimpleUnicode => unicode_class(class, true)?,
+            Characters::FullUnicode => unicode_class(class, false)?,
             Characters::Libc(locale) => Box::new(locale.class(class.name())),
             Characters::Icu(locale) => Box::new(locale.class(class.name())?),
         })
@@ -105,24 +106,18 @@ fn simple_upper(character: char) -> char {
     }
 }
 
-/// As Unicode's technical standard 18 defines them, in its standard variant or in the one for POSIX.
-fn in_unicode_class(character: char, class: CharacterClass, is_posix: bool) -> bool {
-    use GeneralCategory::{Control, DecimalNumber, SpaceSeparator, Unassigned};
-    let category = CodePointMapData::<GeneralCategory>::new().get(character);
-    let is = |class| in_unicode_class(character, class, is_posix);
-    match class {
-        CharacterClass::Alnum => is(CharacterClass::Alpha) || is(CharacterClass::Digit),
-        CharacterClass::Alpha => character.is_alphabetic(),
-        CharacterClass::Digit => category == DecimalNumber && (character.is_ascii() || !is_posix),
-        CharacterClass::Graph => !matches!(category, Control | Unassigned) && !character.is_whitespace(),
-        CharacterClass::Lower => character.is_lowercase(),
-        CharacterClass::Print => is(CharacterClass::Graph) || category == SpaceSeparator,
-        CharacterClass::Punct if !is_posix => GeneralCategoryGroup::Punctuation.contains(category),
-        CharacterClass::Punct => {
-            let group = GeneralCategoryGroup::Punctuation.union(GeneralCategoryGroup::Symbol);
-            group.contains(category) && !character.is_alphabetic()
-        }
-        CharacterClass::Space => character.is_whitespace(),
-        CharacterClass::Upper => character.is_uppercase(),
-    }
+/// As Unicode's technical standard 18 defines it, in its standard variant or in the one for POSIX. `None` for a class
+/// that we cannot tell from the standard library, whose edition of Unicode is the one that the probe has checked.
+fn unicode_class(class: CharacterClass, is_posix: bool) -> Option<Box<dyn Fn(char) -> bool>> {
+    let is_decimal = |it| CodePointMapData::<GeneralCategory>::new().get(it) == GeneralCategory::DecimalNumber;
+    let is_digit = move |it: char| it.is_ascii_digit() || (!is_posix && it.is_numeric() && is_decimal(it));
+    Some(match class {
+        CharacterClass::Alnum => Box::new(move |it| it.is_alphabetic() || is_digit(it)),
+        CharacterClass::Alpha => Box::new(char::is_alphabetic),
+        CharacterClass::Digit => Box::new(is_digit),
+        CharacterClass::Lower => Box::new(char::is_lowercase),
+        CharacterClass::Space => Box::new(char::is_whitespace),
+        CharacterClass::Upper => Box::new(char::is_uppercase),
+        CharacterClass::Graph | CharacterClass::Print | CharacterClass::Punct => return None,
+    })
 }

@@ -210,7 +210,9 @@ impl Collation {
     /// The members of a class. Ask [`Collation::check_classes`] before using it on a text.
     pub fn class(&self, class: CharacterClass) -> SqlResult<&[RangeInclusive<char>]> {
         let checked = self.characters()?;
-        let is_member = checked.characters.class(class).ok_or_else(|| SqlError::unsupported(class.name()))?;
+        let is_member = checked.characters.class(class).ok_or_else(|| {
+            SqlError::unsupported(format_args!("[:{}:] under the collation \"{}\"", class.name(), self.definition.name))
+        })?;
         Ok(checked.classes[class as usize].get_or_init(|| {
             let mut ranges: Vec<RangeInclusive<char>> = Vec::new();
             for member in ('\u{1}'..=char::MAX).filter(|&it| is_member(it)) {

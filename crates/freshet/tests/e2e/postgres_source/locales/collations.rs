@@ -53,8 +53,10 @@ async fn a_database_in_postgresqls_own_unicode_locales() {
     let queries = r#"
         SELECT upper(w), lower(w), upper(w COLLATE pg_unicode_fast), lower(w COLLATE pg_unicode_fast) FROM words ORDER BY w
         SELECT count(*) FROM words WHERE w ILIKE 'É%' AND w > 'B'
-        SELECT w ~ '^\w+$', w ~ '[[:punct:]]', w COLLATE pg_unicode_fast ~ '[[:punct:]]' FROM words WHERE octet_length(w) = length(w) ORDER BY w"#;
-    shop.sessions().await.assert_same(queries).await;
+        SELECT w ~ '^\w+$', w ~ '[[:upper:]]', w COLLATE pg_unicode_fast ~ '\d' FROM words WHERE octet_length(w) = length(w) ORDER BY w"#;
+    let sessions = shop.sessions().await;
+    sessions.assert_same(queries).await;
+    sessions.assert_refused("SELECT w ~ '[[:punct:]]' FROM words").await;
 }
 
 #[tokio::test]
