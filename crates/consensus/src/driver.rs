@@ -1,7 +1,7 @@
 //! Runs a [`Machine`]. It has no thread of its own: whichever task has an event takes the lock, hands the event in,
 //! and passes on what comes out. So a commit is acknowledged by the very thread that learns of it.
 //!
-//! The lock is never held across a call to a disk or a socket.
+//! The lock is never held across a call to a disk or a socket, nor while a position is published.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -72,6 +72,8 @@ pub(crate) struct State {
     pub queues: BTreeMap<VoterId, Arc<Queue>>,
     /// The one connection from each voter whose messages count, and the address at which it takes replies.
     pub callers: BTreeMap<VoterId, (u64, String)>,
+    /// The committed position that was last passed on.
+    passed_on: Lsn,
 }
 
 pub(crate) struct Driver {
@@ -90,7 +92,13 @@ impl Driver {
     pub fn new(machine: Machine, log: LogHandle) -> Driver {
         Driver {
             committed: watch::Sender::new(machine.committed().lsn),
-            state: Mutex::new(State { machine, proposer: None, queues: BTreeMap::new(), callers: BTreeMap::new() }),
+            state: Mutex::new(State {
+                machine,
+                proposer: None,
+                queues: BTreeMap::new(),
+                callers: BTreeMap::new(),
+                passed_on: Lsn::ZERO,
+            }),
             log,
             has_work: Arc::default(),
             confirmed: watch::Sender::default(),
@@ -112,7 +120,7 @@ impl Driver {
     pub fn drive<T>(&self, event: impl FnOnce(&mut State) -> T) -> T {
         let mut state = self.state.lock();
         let outcome = event(&mut state);
-        let State { machine, proposer, queues, callers } = &mut *state;
+        let State { machine, proposer, queues, callers, passed_on } = &mut *state;
         for (to, message) in machine.take_messages() {
             queues.get(&to).into_iter().zip([message]).for_each(|(queue, message)| queue.push(message));
         }
@@ -133,14 +141,15 @@ impl Driver {
         // What is committed from here on is another leader's, at positions that this one may have given out.
         let deposed = proposer.take_if(|(led, _)| Some(*led) != term);
         let (committed, confirmed) = (machine.committed().lsn, machine.confirmed());
-        let has_moved = committed > *self.committed.borrow();
+        let has_moved = std::mem::replace(passed_on, committed) < committed;
         let proposer = proposer.as_ref().filter(|_| has_moved).map(|(_, proposer)| proposer.clone());
-        self.committed.send_if_modified(|published| std::mem::replace(published, committed) != committed);
         drop(state);
 
-        // These wake sessions, which may run at once, on this thread.
+        // These wake sessions, which may run at once, on this thread; and they take locks that their readers hold.
         deposed.into_iter().for_each(|(_, proposer)| proposer.on_deposed());
         proposer.into_iter().for_each(|proposer| proposer.on_commit(committed));
+        self.committed
+            .send_if_modified(|published| std::mem::replace(published, committed.max(*published)) < committed);
         self.confirmed.send_if_modified(|published| {
             let is_newer = confirmed.question > published.question;
             *published = if is_newer { confirmed } else { *published };

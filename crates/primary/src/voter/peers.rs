@@ -22,7 +22,6 @@ async fn answer_from(node: &Node, store: Store, request: Request, link: &mut Lin
         Request::WatchVoter => {
             let ((_, committed, _), group) = (node.group.committed_log()?, &node.group);
             let report = || {
-                // Not while `committed` is borrowed: the group moves that under locks which this call takes.
                 let is_leader = group.is_leader();
                 VoterReport { committed: *committed.borrow(), is_leader }
             };
