@@ -14,6 +14,13 @@ the URL that finds the leader, and holds every read through that URL to all comm
 The borrow lived to the end of its statement. The two are now separate statements. We found it by reading, from a log that ended at "this
 voter leads"; no test brings the three together at will.
 
+**An outside checker,** with its own load, model and faults, then made three runs on three voters, two decoders and two replicas: 220
+faults and 62,000 acknowledged commits. Two runs also handed the lead over every few seconds, and one removed a voter and added it
+again. It found nothing. All of that was on one machine, where a kill keeps the page cache.
+
+On that machine, with four writers, a rolling restart of all six nodes paused writes for at most 0.08 s, in three runs. A leader whose
+followers were both paused failed `/health` after 0.77 s, and closed its sessions after 1.1 to 1.4 s.
+
 **A wrong turn.** All voters must know one voter by one address, so a proxy in front of each must find out who is calling in order to cut
 one off in both directions. It first read `/proc/net/tcp`, which took 30 ms with 10,000 sockets on the machine. Slow connections are
 retried, so the reads piled up until no link passed anything. On threads of their own they took the whole machine instead. The proxy

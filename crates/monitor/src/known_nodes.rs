@@ -10,6 +10,8 @@ use freshet_net::status_report::{ReceivedReport, StatusReport};
 
 const NODES_MAX: usize = 512;
 const SILENT_AFTER: Duration = Duration::from_secs(8);
+/// Sooner, so that a leader which has died is not shown as one for long.
+const VOTER_SILENT_AFTER: Duration = Duration::from_secs(4);
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(3600);
 
 #[derive(Clone, Copy, PartialEq)]
@@ -34,7 +36,8 @@ impl Entry {
 
     fn heard(&self, now: Instant) -> ReceivedReport {
         let age = self.age(now);
-        ReceivedReport { age_ms: age.as_millis() as u32, is_silent: age > SILENT_AFTER, report: self.report.clone() }
+        let is_silent = age > if self.report.status.group.is_some() { VOTER_SILENT_AFTER } else { SILENT_AFTER };
+        ReceivedReport { age_ms: age.as_millis() as u32, is_silent, report: self.report.clone() }
     }
 }
 

@@ -28,7 +28,8 @@ Decoders and replicas that are not ahead of it follow it; those that are stop, a
 
 Examples:
   freshet restore --from /var/lib/freshet/replica --data /var/lib/freshet/primary
-  freshet primary --config primary.toml";
+  freshet primary --data /var/lib/freshet/primary --listen w1:7400 --peer-listen w1:7500 --http w1:7600 \\
+      --credentials secrets";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -60,7 +61,7 @@ pub async fn run(Args { from, data }: Args) -> anyhow::Result<()> {
     shortfall.iter().for_each(|why| println!("Its log goes further, but {why}."));
     let rows = contents.tables.into_iter().map(|(name, rows)| vec![name, rows.to_string()]);
     println!("\n{}", table(&["TABLE", "ROWS"], rows));
-    println!("Start it with `freshet primary --data {} ...`, and then add voters.", data.display());
+    println!("Start it with `freshet primary --data {} ...`, without --voters, and then add voters.", data.display());
     Ok(())
 }
 

@@ -90,7 +90,15 @@ async fn a_browser_draws_the_cluster_and_takes_no_name_for_markup() {
     browser.args(["--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--virtual-time-budget=500"]);
     browser.arg(format!("--user-data-dir={}", profile.path().display()));
     browser.args(["--dump-dom", &format!("http://{}/", tree.left.http_address)]);
-    let parts = ["as seen from left", "<canvas", " decoded<", " staged of ", "&lt;img src=x&gt;"];
+    let parts = [
+        "as seen from left",
+        "<canvas",
+        " decoded<",
+        " staged of ",
+        "&lt;img src=x&gt;",
+        "voter, leader",
+        "loses commits",
+    ];
     let is_whole = |page: &String| parts.iter().all(|part| page.contains(part));
     let page = wait_for("the page to show every part", async || Some(output_of(&mut browser)).filter(is_whole)).await;
     assert!(!page.contains(MARKUP) && !page.contains("undefined") && !page.contains("NaN"), "{page}");

@@ -3,12 +3,12 @@
 use std::path::Path;
 use std::process::Command;
 
-use freshet_net::status::Role;
+use freshet_net::status::{NodeStatus, Role};
 use tokio_postgres::error::SqlState;
 
 use super::orders::{Orders, Taken, execute, shown_by};
 use super::{Cluster, OPEN_JOB, run};
-use crate::harness::{Node, assert_mentions, connect, error_of, freshet, sql, wait_for};
+use crate::harness::{Node, assert_mentions, connect, error_of, freshet, sql, wait_for, write_url};
 
 const BILLING: &str = "DROP TABLE IF EXISTS invoices; CREATE TABLE invoices (id int PRIMARY KEY, note text);
     INSERT INTO invoices SELECT g, 'billed' FROM generate_series(1, 30000) g;
@@ -20,6 +20,10 @@ fn restore(from: &Path, data: &Path) -> Command {
     let mut command = freshet();
     command.arg("restore").arg("--from").arg(from).arg("--data").arg(data);
     command
+}
+
+fn has_three_voters(status: &NodeStatus) -> bool {
+    status.group.iter().flat_map(|group| &group.voters).filter(|voter| !voter.is_learner).count() == 3
 }
 
 async fn until_it_has_stopped_at_the_fork(replica: &Node) {
@@ -119,6 +123,24 @@ async fn the_home_region_is_lost_and_a_far_replica_becomes_the_primary() {
     ahead.start();
     later.are_all_on(&ahead).await;
     assert!(!wait_for("its rows", async || shown_by(&ahead).await).await.contains(&unseen.last));
+
+    // With two more voters, the restored one may be lost in its turn.
+    let mut newcomers = [(); 2].map(|()| Node::new(Role::Primary, &["--voters", &primary.peer_address]));
+    for newcomer in &mut newcomers {
+        newcomer.start();
+        let mut add = freshet();
+        add.args(["voters", "add", &newcomer.peer_address, "--voters", &primary.peer_address]);
+        run(add).await;
+    }
+    for newcomer in &newcomers {
+        newcomer.wait_until("is one of three", |status| status.ready && has_three_voters(status)).await;
+    }
+    primary.wipe();
+    let last = Taken::one(&write_url(&newcomers)).await;
+    for newcomer in &newcomers {
+        last.are_all_on(newcomer).await;
+        kept.are_all_on(newcomer).await;
+    }
 }
 
 #[tokio::test]
