@@ -71,7 +71,7 @@ async fn main() -> ExitCode {
     match tally {
         Ok(tally) => {
             println!("{}{tally}", if shows_reasons { tally.reasons() } else { String::new() });
-            ExitCode::from(u8::from(tally.wrong > 0))
+            ExitCode::from(u8::from(!tally.passes()))
         }
         Err(error) => {
             eprintln!("error: {error:#}");

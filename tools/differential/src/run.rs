@@ -60,7 +60,7 @@ pub async fn run(options: &Options) -> Result<Tally> {
                 anyhow::Ok(())
             };
             try_join_all(pairs.iter().map(ask_all)).await?;
-            if options.stops_when_wrong && tally.borrow().wrong > 0 {
+            if options.stops_when_wrong && !tally.borrow().passes() {
                 return Ok(tally.into_inner());
             }
         }

@@ -46,7 +46,9 @@ pub struct Tally {
     pub same_with_rows: u64,
     pub refused: u64,
     pub invalid: u64,
-    /// Other rows than the source's, an internal error, or no answer in minutes.
+    /// An internal error, or no answer in minutes.
+    pub broken: u64,
+    /// Other rows than the source's.
     pub wrong: u64,
     examples: Vec<(usize, String)>,
     refusals: Reasons,
@@ -66,9 +68,13 @@ impl Tally {
                 self.same += 1;
                 self.same_with_rows += u64::from(has_rows);
             }
-            Outcome::Wrong(detail) => self.count_wrong(sql, place, detail),
+            Outcome::Wrong(detail) => {
+                self.wrong += 1;
+                self.keep_example(sql, place, detail);
+            }
             Outcome::Refused(failure) if failure.sqlstate.starts_with("XX") || failure.sqlstate == TIMED_OUT => {
-                self.count_wrong(sql, place, format!("replica: {}", failure.message));
+                self.broken += 1;
+                self.keep_example(sql, place, format!("replica: {}", failure.message));
             }
             Outcome::Refused(failure) => {
                 self.refused += 1;
@@ -83,8 +89,7 @@ impl Tally {
         }
     }
 
-    fn count_wrong(&mut self, sql: &str, place: &str, detail: String) {
-        self.wrong += 1;
+    fn keep_example(&mut self, sql: &str, place: &str, detail: String) {
         self.examples.push((sql.len(), format!("{place}\n  {sql}\n  {detail}")));
         self.examples.sort();
         self.examples.truncate(EXAMPLES_MAX);
@@ -92,7 +97,11 @@ impl Tally {
 
     /// How many queries the source answered.
     pub fn valid(&self) -> u64 {
-        self.same + self.refused + self.wrong
+        self.same + self.refused + self.broken + self.wrong
+    }
+
+    pub fn passes(&self) -> bool {
+        self.wrong == 0 && self.broken == 0
     }
 
     pub fn refused_percent(&self) -> f64 {
@@ -129,9 +138,9 @@ impl fmt::Display for Reasons {
 impl fmt::Display for Tally {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.examples.iter().try_for_each(|(_, example)| writeln!(f, "{example}"))?;
-        let Tally { same, same_with_rows, refused, invalid, wrong, .. } = self;
+        let Tally { same, same_with_rows, refused, invalid, broken, wrong, .. } = self;
         write!(f, "The source answered {} queries, and failed {invalid} more. ", self.valid())?;
         write!(f, "The replica answered {same} alike ({same_with_rows} with rows), ")?;
-        write!(f, "refused {refused} ({:.1}%), and got {wrong} wrong.", self.refused_percent())
+        write!(f, "refused {refused} ({:.1}%), broke on {broken}, and got {wrong} wrong.", self.refused_percent())
     }
 }

@@ -32,7 +32,7 @@ use crate::error::Explained;
 use crate::functions::comparable::comparable;
 use crate::functions::exact::Fold;
 use crate::functions::ordinal::{from_ordinal, to_ordinal};
-use crate::functions::sliding::sliding;
+use crate::functions::sliding::{retracts, sliding};
 
 const NUMERIC: Type = Type::Numeric(None);
 
@@ -278,9 +278,8 @@ impl Binder<'_> {
     fn fold(&mut self, function: Arc<AggregateUDF>, args: Vec<Expr>, ty: Type, feed: &Feed) -> Typed {
         let filter = feed.filter.clone().map(Box::new);
         if let Some(window) = &feed.window {
-            let retracts =
-                matches!(function.name(), "count" | "exact_sum" | "min" | "max" | "sum") && ty != Type::Float8;
-            let function = if window.slides() && !retracts { sliding(function) } else { function };
+            let function =
+                if window.slides() && !retracts(&function, &data_type(ty)) { sliding(function) } else { function };
             return self.result_of(window.call(function.into(), args, filter), ty);
         }
         let order = if function.name() == "string_agg" { feed.order.clone() } else { Vec::new() };

@@ -268,6 +268,8 @@ fn template(resources: Arc<RuntimeEnv>, pool: Arc<Pool>, pool_bytes: usize) -> S
     options.explain.physical_plan_only = true;
     // Its two planners can disagree on whether a CASE may be NULL.
     options.execution.skip_physical_aggregate_schema_check = true;
+    // It may interleave a UNION's inputs, and then change their partitions.
+    options.optimizer.prefer_existing_union = true;
     // A scan here could do nothing with them.
     options.optimizer.enable_join_dynamic_filter_pushdown = false;
     options.optimizer.enable_topk_dynamic_filter_pushdown = false;

@@ -1,11 +1,14 @@
-//! DataFusion skips a sort, or ends a group early, when it believes that the rows are in order. Three of its beliefs are hidden
-//! from it here, before it decides where to sort.
+//! DataFusion skips a sort, or ends a group early, when it believes that the rows are in order. Some of what it
+//! believes is hidden from it here, before it decides where to sort.
 //!
 //! - It takes a join's rows to be sorted by the order of the side that streams, and then by the order of the other side. That
 //!   is false wherever the first order has ties.
 //! - It takes a running `max` to ascend with its NULLs last, though they come first. Nothing is believed of a window's results.
 //! - It takes rows that are sorted by a unique column to be sorted by any further columns. That is true, but a window that it
 //!   plans on those grounds refuses to run.
+//! - It runs a window backwards over rows that come in the opposite order. A running aggregate must then take values back out,
+//!   which only some can.
+//! - It loses track of a UNION's order when one column repeats another, and then rejects its own plan.
 
 use std::fmt;
 use std::sync::Arc;
@@ -15,14 +18,18 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Constraints, Result, Statistics};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::utils::collect_columns;
+use datafusion::physical_expr::window::{PlainAggregateWindowExpr, WindowExpr};
 use datafusion::physical_expr::{PhysicalExpr, PhysicalSortExpr};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 use datafusion::physical_plan::execution_plan::{ChildrenPropertiesMode, ReplaceChildrenOptions};
 use datafusion::physical_plan::joins::SortMergeJoinExec;
 use datafusion::physical_plan::statistics::{ChildStats, StatisticsArgs};
+use datafusion::physical_plan::union::UnionExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
+
+use crate::functions::sliding::retracts;
 
 type Plan = Arc<dyn ExecutionPlan>;
 
@@ -54,21 +61,31 @@ fn hide(node: Plan) -> Result<Transformed<Plan>> {
     let with_children = |children| {
         node.clone().replace_children(children, ReplaceChildrenOptions::new(ChildrenPropertiesMode::Recompute))
     };
-    let is_window = node.is::<BoundedWindowAggExec>() || node.is::<WindowAggExec>();
     Ok(Transformed::yes(match (&node.children()[..], &node.maintains_input_order()[..]) {
         // It needs the order of both sides, so its own is hidden instead.
         _ if node.is::<SortMergeJoinExec>() => Unordered::from_column(0, &node),
         ([built, streamed], [false, true]) if node.name().ends_with("JoinExec") => {
             with_children(vec![Unordered::from_column(0, built), Arc::clone(streamed)])?
         }
-        ([rows], _) if is_window => {
-            let has_unique_columns = !rows.properties().eq_properties.constraints().is_empty();
-            let window =
-                if has_unique_columns { with_children(vec![Unordered::from_column(0, rows)])? } else { node.clone() };
+        _ if node.is::<UnionExec>() => Unordered::from_column(0, &node),
+        ([rows], _) if let Some(calls) = window_calls(&node) => {
+            let may_trust =
+                rows.properties().eq_properties.constraints().is_empty() && calls.iter().all(can_run_backwards);
+            let window = if !may_trust { with_children(vec![Unordered::from_column(0, rows)])? } else { node.clone() };
             Unordered::from_column(rows.schema().fields().len(), &window)
         }
         _ => return Ok(Transformed::no(node)),
     }))
+}
+
+fn window_calls(node: &Plan) -> Option<&[Arc<dyn WindowExpr>]> {
+    let bounded = node.downcast_ref::<BoundedWindowAggExec>().map(BoundedWindowAggExec::window_expr);
+    bounded.or(node.downcast_ref::<WindowAggExec>().map(WindowAggExec::window_expr))
+}
+
+fn can_run_backwards(call: &Arc<dyn WindowExpr>) -> bool {
+    let running = call.as_any().downcast_ref::<PlainAggregateWindowExpr>().map(|call| call.get_aggregate_expr());
+    running.is_none_or(|aggregate| retracts(aggregate.fun(), aggregate.field().data_type()))
 }
 
 /// Its input's rows, with no claim to unique columns, or to an order by any column from `first` on.

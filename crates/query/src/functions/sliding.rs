@@ -11,6 +11,11 @@ use datafusion::logical_expr::function::AccumulatorArgs;
 use datafusion::logical_expr::{Accumulator, AggregateUDF, AggregateUDFImpl, Signature, Volatility};
 use datafusion::physical_expr::aggregate::{AggregateExprBuilder, AggregateFunctionExpr};
 
+/// Whether the function can take a value back out by itself, and exactly.
+pub fn retracts(function: &AggregateUDF, returns: &DataType) -> bool {
+    matches!(function.name(), "count" | "exact_sum" | "min" | "max" | "sum") && !returns.is_floating()
+}
+
 pub fn sliding(function: Arc<AggregateUDF>) -> Arc<AggregateUDF> {
     Arc::new(Sliding { function, signature: Signature::variadic_any(Volatility::Immutable) }.into())
 }

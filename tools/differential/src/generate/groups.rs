@@ -3,7 +3,7 @@
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use super::{Expr, Generator, Query, Scope, list};
+use super::{Expr, Generator, Query, Scope, Select, list};
 use crate::answers::{Expectation, Leeway};
 use crate::families::{FAMILIES, Family, family};
 
@@ -110,6 +110,14 @@ impl Generator<'_> {
 
     pub(super) fn direction(&mut self) -> String {
         self.expand("«|| DESC»«|||| NULLS FIRST| NULLS LAST»")
+    }
+
+    /// A sum of any floats is exact to the last digit if a window says in what order they are added.
+    pub(super) fn running_sum(&mut self) -> Select {
+        let (table, rows) = self.table(Some(family("float")));
+        let over = "OVER (ORDER BY id«| DESC» ROWS BETWEEN «UNBOUNDED|UNBOUNDED|1» PRECEDING AND CURRENT ROW)";
+        let sum = Expr::exact(self.form(&format!("sum(({{float}})::float8 + 0) {over}"), &rows, 0), family("float"));
+        Select::of(vec![rows.columns[0].clone(), sum], "", &format!(" FROM {table}"))
     }
 
     /// Aggregates of floats whose last digits depend on the order of the rows. Nothing may be built on them.

@@ -61,7 +61,8 @@ pub fn query(values: &Values, source_version: i32, dice: &mut StdRng) -> Query {
     let mut generator = Generator { dice, values, source_version, aliases: 0, common_tables: Vec::new() };
     let select = match generator.dice.random_range(0..100) {
         0..2 => return generator.statistics(),
-        2..10 => generator.constants(),
+        2..3 => generator.running_sum(),
+        3..10 => generator.constants(),
         10..22 => generator.read_by_key(),
         22..65 => generator.select(&Scope::default(), None),
         65..90 => generator.select(&Scope { subqueries: 1, ..Scope::default() }, None),
@@ -105,6 +106,19 @@ impl Expr {
 
     fn chosen(self) -> Expr {
         Expr { is_chosen: self.family.twins.is_some(), ..self }
+    }
+}
+
+impl Select {
+    fn of(columns: Vec<Expr>, quantifier: &str, clauses: &str) -> Select {
+        let named: Vec<_> =
+            columns.iter().enumerate().map(|(index, it)| format!("{} AS x{}", it.sql, index + 1)).collect();
+        Select {
+            sql: format!("SELECT {quantifier}{}{clauses}", named.join(", ")),
+            columns,
+            is_ordered: false,
+            is_unsortable: false,
+        }
     }
 }
 

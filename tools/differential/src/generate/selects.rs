@@ -10,7 +10,7 @@ use crate::tables::{TABLES, Table};
 impl Generator<'_> {
     pub(super) fn constants(&mut self) -> Select {
         let columns = self.several(2, |this| this.any_value(&Scope::default(), 2));
-        select_of(columns, "", "")
+        Select::of(columns, "", "")
     }
 
     /// A query that a replica may answer from the order of its keys.
@@ -25,11 +25,11 @@ impl Generator<'_> {
         }
         if self.chance(20) {
             let extreme = Expr { sql: format!("{}({})", self.expand("«min|max»"), key.sql), ..key };
-            return select_of(vec![extreme.chosen()], "", &clauses);
+            return Select::of(vec![extreme.chosen()], "", &clauses);
         }
         let order = self.expand("«| ORDER BY 1| ORDER BY 1, 2| ORDER BY 1 DESC, 2 DESC| ORDER BY 1, 2 LIMIT 3| ORDER BY 1 DESC, 2 DESC LIMIT 2»");
         let columns = if order.ends_with('1') { vec![key] } else { vec![key, id] };
-        Select { is_ordered: !order.is_empty(), ..select_of(columns, "", &(clauses + &order)) }
+        Select { is_ordered: !order.is_empty(), ..Select::of(columns, "", &(clauses + &order)) }
     }
 
     pub(super) fn with(&mut self) -> Select {
@@ -77,7 +77,7 @@ impl Generator<'_> {
         }
         let (from, rows) = self.table(Some(family));
         let filter = self.filter(&rows, outer);
-        select_of(vec![self.aggregate(Some(family), &rows, false)], "", &format!(" FROM {from}{filter}"))
+        Select::of(vec![self.aggregate(Some(family), &rows, false)], "", &format!(" FROM {from}{filter}"))
     }
 
     fn ordered(&mut self, select: Select, limit: &str) -> Select {
@@ -98,10 +98,12 @@ impl Generator<'_> {
             (Some(families), _) => families.iter().map(|family| self.value(family, &rows, 1)).collect(),
             (None, 0..35) => {
                 let (columns, grouping) = self.grouped(&rows);
-                // PostgreSQL skips sorting by a key that repeats another, though a grouping set makes just one of them NULL.
+                // PostgreSQL skips sorting by a key that repeats another, cast or not, though a grouping set makes just one of them NULL.
                 // Before version 18 it does the same with keys that seem constant, or equal.
+                let overlap =
+                    |left: &Expr, right: &Expr| left.sql.contains(&right.sql) || right.sql.contains(&left.sql);
                 let repeats =
-                    (1..columns.len()).any(|last| columns[..last].iter().any(|it| it.sql == columns[last].sql));
+                    (1..columns.len()).any(|last| columns[..last].iter().any(|it| overlap(it, &columns[last])));
                 let has_sets = ["ROLLUP", "CUBE", "GROUPING SETS"].iter().any(|word| grouping.contains(word));
                 is_unsortable = has_sets && (repeats || self.source_version < 18);
                 clauses += &grouping;
@@ -114,7 +116,7 @@ impl Generator<'_> {
         if is_distinct {
             columns = columns.into_iter().map(Expr::chosen).collect();
         }
-        Select { is_unsortable, ..select_of(columns, if is_distinct { "DISTINCT " } else { "" }, &clauses) }
+        Select { is_unsortable, ..Select::of(columns, if is_distinct { "DISTINCT " } else { "" }, &clauses) }
     }
 
     fn filter(&mut self, rows: &Scope, outer: &Scope) -> String {
@@ -177,7 +179,7 @@ impl Generator<'_> {
                 let rows: Vec<_> = cells.iter().map(|cell| format!("({})", cell.sql)).collect();
                 let column = Expr { sql: String::new(), family, is_chosen: cells.iter().any(|cell| cell.is_chosen) };
                 let (sql, scope) =
-                    self.named(&format!("(VALUES {})", rows.join(", ")), &select_of(vec![column], "", ""));
+                    self.named(&format!("(VALUES {})", rows.join(", ")), &Select::of(vec![column], "", ""));
                 (sql + " (x1)", scope)
             }
             _ => self.table(wanted),
@@ -210,15 +212,5 @@ impl Generator<'_> {
         let columns = table.names_and_families().map(|(name, family)| Expr::exact(format!("{alias}.{name}"), family));
         let scope = Scope { columns: columns.collect(), unique: Some(vec![format!("{alias}.id")]), subqueries: 0 };
         (format!("{} {alias}", table.name), scope)
-    }
-}
-
-fn select_of(columns: Vec<Expr>, quantifier: &str, clauses: &str) -> Select {
-    let named: Vec<_> = columns.iter().enumerate().map(|(index, it)| format!("{} AS x{}", it.sql, index + 1)).collect();
-    Select {
-        sql: format!("SELECT {quantifier}{}{clauses}", named.join(", ")),
-        columns,
-        is_ordered: false,
-        is_unsortable: false,
     }
 }

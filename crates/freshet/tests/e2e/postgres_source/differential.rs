@@ -49,7 +49,7 @@ fn seeds() -> Range<u64> {
 async fn ask_random_queries(options: &Options) {
     let tally = run(options).await.unwrap();
     println!("{}seeds {:?}: {tally}", tally.reasons(), options.seeds);
-    assert_eq!(tally.wrong, 0);
+    assert!(tally.passes());
     assert!(tally.refused_percent() < REFUSED_PERCENT_MAX);
     assert!(tally.invalid < tally.valid() / 5 && tally.same_with_rows > tally.same / 2, "the queries ask too little");
 }
@@ -72,7 +72,7 @@ async fn every_type_orders_compares_and_groups_as_on_the_source_or_is_refused() 
     let followed = follow("en_US.UTF-8", "America/New_York", EVERY_TYPE_SCHEMA).await;
     let walk = walk_every_type(&followed.options.source, &followed.options.replica).await.unwrap();
     println!("{walk}\n{}", walk.tally);
-    assert_eq!(walk.tally.wrong, 0);
+    assert!(walk.tally.passes());
     assert!(walk.is_ordered.len() > 500, "the walk missed types");
     for ty in ["money", "point", "tsvector", "int4range", "hstore", "ltree", "pair", "bit varying", "xml"] {
         assert!(!walk.never_shown.iter().any(|hidden| hidden == ty), "{ty} cannot be selected");
