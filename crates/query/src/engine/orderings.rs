@@ -9,6 +9,7 @@
 //! - It runs a window backwards over rows that come in the opposite order. A running aggregate must then take values back out,
 //!   which only some can.
 //! - It loses track of a UNION's order when one column repeats another, and then rejects its own plan.
+//! - It moves a sort of an aggregate's only row beneath the aggregate, where the columns are others.
 
 use std::fmt;
 use std::sync::Arc;
@@ -19,9 +20,10 @@ use datafusion::common::{Constraints, Result, Statistics};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::utils::collect_columns;
 use datafusion::physical_expr::window::{PlainAggregateWindowExpr, WindowExpr};
-use datafusion::physical_expr::{PhysicalExpr, PhysicalSortExpr};
+use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr, PhysicalSortExpr};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
+use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::execution_plan::{ChildrenPropertiesMode, ReplaceChildrenOptions};
 use datafusion::physical_plan::joins::SortMergeJoinExec;
 use datafusion::physical_plan::statistics::{ChildStats, StatisticsArgs};
@@ -67,7 +69,7 @@ fn hide(node: Plan) -> Result<Transformed<Plan>> {
         ([built, streamed], [false, true]) if node.name().ends_with("JoinExec") => {
             with_children(vec![Unordered::from_column(0, built), Arc::clone(streamed)])?
         }
-        _ if node.is::<UnionExec>() => Unordered::from_column(0, &node),
+        _ if node.is::<UnionExec>() || is_one_total(&node) => Unordered::from_column(0, &node),
         ([rows], _) if let Some(calls) = window_calls(&node) => {
             let may_trust =
                 rows.properties().eq_properties.constraints().is_empty() && calls.iter().all(can_run_backwards);
@@ -76,6 +78,11 @@ fn hide(node: Plan) -> Result<Transformed<Plan>> {
         }
         _ => return Ok(Transformed::no(node)),
     }))
+}
+
+fn is_one_total(node: &Plan) -> bool {
+    node.downcast_ref::<AggregateExec>()
+        .is_some_and(|it| it.group_expr().is_empty() && *it.mode() != AggregateMode::Partial)
 }
 
 fn window_calls(node: &Plan) -> Option<&[Arc<dyn WindowExpr>]> {
@@ -88,7 +95,8 @@ fn can_run_backwards(call: &Arc<dyn WindowExpr>) -> bool {
     running.is_none_or(|aggregate| retracts(aggregate.fun(), aggregate.field().data_type()))
 }
 
-/// Its input's rows, with no claim to unique columns, or to an order by any column from `first` on.
+/// Its input's rows, with no claim to unique columns, or to an order by any column from `first` on. If that is the first, nothing is
+/// claimed of them at all.
 #[derive(Debug)]
 struct Unordered {
     input: Plan,
@@ -98,13 +106,15 @@ struct Unordered {
 
 impl Unordered {
     fn from_column(first: usize, input: &Plan) -> Plan {
-        let claimed = &input.properties().eq_properties;
-        let is_kept = |sort: &&PhysicalSortExpr| {
-            first > 0 && collect_columns(&sort.expr).iter().all(|column| column.index() < first)
-        };
-        let mut claims = claimed.clone().with_constraints(Constraints::default());
-        claims.clear_orderings();
-        claims.add_orderings(claimed.oeq_class().iter().map(|order| order.iter().take_while(is_kept).cloned()));
+        let is_kept =
+            |sort: &&PhysicalSortExpr| collect_columns(&sort.expr).iter().all(|column| column.index() < first);
+        let mut claims = EquivalenceProperties::new(input.schema());
+        if first > 0 {
+            claims = input.properties().eq_properties.clone().with_constraints(Constraints::default());
+            claims.clear_orderings();
+            let claimed = input.properties().eq_properties.oeq_class();
+            claims.add_orderings(claimed.iter().map(|order| order.iter().take_while(is_kept).cloned()));
+        }
         let properties = Arc::new(PlanProperties::clone(input.properties()).with_eq_properties(claims));
         Arc::new(Unordered { input: input.clone(), first, properties })
     }
