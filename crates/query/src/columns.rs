@@ -8,9 +8,11 @@ use std::sync::Arc;
 
 use datafusion::arrow::array::{
     Array, ArrayRef, AsArray, BinaryArray, BinaryBuilder, BooleanArray, BooleanBuilder, FixedSizeBinaryArray,
-    FixedSizeBinaryBuilder, Float64Array, Float64Builder, Int64Array, Int64Builder, StringArray, StringBuilder,
+    FixedSizeBinaryBuilder, Float64Array, Float64Builder, Int64Array, Int64Builder, RecordBatch, RecordBatchOptions,
+    StringArray, StringBuilder,
 };
-use datafusion::arrow::datatypes::DataType;
+use datafusion::arrow::datatypes::{DataType, SchemaRef};
+use datafusion::arrow::error::ArrowError;
 use datafusion::common::ScalarValue;
 use freshet_types::row::Field;
 use freshet_types::{Interval, Malformed, Numeric, SqlResult, Type, Value};
@@ -43,6 +45,12 @@ pub fn data_type(ty: Type) -> DataType {
         Type::Numeric(_) | Type::Bytea | Type::Inet | Type::Cidr | Type::Array(_) => DataType::Binary,
         Type::Uuid | Type::Interval => DataType::FixedSizeBinary(FIXED_BYTES),
     }
+}
+
+/// The same columns, under other names or with another word on whether they may be NULL.
+pub fn under_schema(batch: RecordBatch, schema: &SchemaRef) -> Result<RecordBatch, ArrowError> {
+    let (_, columns, rows) = batch.into_parts();
+    RecordBatch::try_new_with_options(schema.clone(), columns, &RecordBatchOptions::new().with_row_count(Some(rows)))
 }
 
 /// The makings of a batch.

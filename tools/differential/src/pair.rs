@@ -18,6 +18,8 @@ impl Pair {
     pub async fn open(source: &Server, replica: &Server) -> Result<Pair> {
         let source = source.connect().await.context("cannot reach the source")?.0;
         let replica = replica.connect().await.context("cannot reach the replica")?.0;
+        // PostgreSQL may take grouping sets for sorted when they are not, and then loses rows in a merge join.
+        source.batch_execute("SET enable_mergejoin = off").await?;
         replica.batch_execute("SET statement_timeout = '120s'").await?;
         Ok(Pair { source, replica })
     }

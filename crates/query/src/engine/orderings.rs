@@ -27,16 +27,21 @@ use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::execution_plan::{ChildrenPropertiesMode, ReplaceChildrenOptions};
 use datafusion::physical_plan::joins::SortMergeJoinExec;
 use datafusion::physical_plan::statistics::{ChildStats, StatisticsArgs};
+use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::union::UnionExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
+use futures::StreamExt;
 
+use crate::columns::under_schema;
 use crate::functions::sliding::retracts;
 
 type Plan = Arc<dyn ExecutionPlan>;
 
 pub fn physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
     let mut rules = PhysicalOptimizer::new().rules;
+    // It answers an aggregate from statistics, which no table here has, and may take an inner aggregate for the outer one.
+    rules.retain(|rule| rule.name() != "aggregate_statistics");
     let places_sorts = rules.iter().position(|rule| rule.name() == "EnsureRequirements");
     rules.insert(places_sorts.expect("DataFusion has this rule"), Arc::new(HideOrderings));
     rules
@@ -162,7 +167,10 @@ impl ExecutionPlan for Unordered {
         Ok(inputs[0].clone())
     }
 
+    /// A UNION's batches have the schemas of its inputs, which a nested loop above it may refuse to mix.
     fn execute(&self, partition: usize, task: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        self.input.execute(partition, task)
+        let schema = self.schema();
+        let batches = self.input.execute(partition, task)?.map(move |batch| Ok(under_schema(batch?, &schema)?));
+        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
     }
 }

@@ -8,7 +8,6 @@ use std::fmt;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use datafusion::arrow::array::{RecordBatch, RecordBatchOptions};
 use datafusion::arrow::datatypes::{Schema, SchemaRef};
 use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::tree_node::TreeNodeRecursion;
@@ -25,6 +24,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::StoredTable;
 use super::table::{TableScan, guess_statistics};
+use crate::columns::under_schema;
 
 #[derive(Debug)]
 pub struct Hierarchy {
@@ -173,11 +173,9 @@ impl ExecutionPlan for HierarchyScan {
         let parts: Vec<_> = self.parts.iter().skip(partition).step_by(self.width()).cloned().collect();
         let batches = stream::iter(parts).map(move |(scan, part)| scan.execute(part, task.clone())).try_flatten();
         let schema = self.schema();
-        let as_parent = move |batch: Result<RecordBatch>| {
-            let (_, columns, rows) = batch?.into_parts();
-            let options = RecordBatchOptions::new().with_row_count(Some(rows));
-            Ok(RecordBatch::try_new_with_options(schema.clone(), columns, &options)?)
-        };
-        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches.map(as_parent))))
+        Ok(Box::pin(RecordBatchStreamAdapter::new(
+            self.schema(),
+            batches.map(move |batch| Ok(under_schema(batch?, &schema)?)),
+        )))
     }
 }
