@@ -175,6 +175,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [97](97-the-last-check.md) The last check
 - [85](85-the-last-check-apart.md) The last check, on separate machines
 - [87](87-reading-the-sql-front.md) Reading the SQL front with fresh eyes
+- [121](121-random-queries.md) Random queries on a source and its replica, and what DataFusion wrongly believes
 - [98](98-computing-shared-rows-once.md) Computing shared rows once
 - [88](88-reading-the-core.md) Reading the core, and following the README as a stranger
 - [08](08-what-separate-machines-found.md) What separate machines found
