@@ -47,4 +47,13 @@ Five kinds of difference were PostgreSQL's faults. The generator steps around th
 
 ## Result
 
-RESULT
+Queries that nobody here wrote, on a replica behind PostgreSQL 18, counting those that the source answers:
+
+| | Same | Refused | Different |
+|---|--:|--:|---|
+| Its regression SELECTs, 17 relational files | 914 | 460 | 20: the aggregate above, 3 in a variance's last digits, and 16 that leave the order of rows open |
+| The same, 32 files on types and functions | 1,452 | 3,124 | 9, all in the order of ties |
+| A published set of exercises on Chinook | 126 | 0 | 13, all in the order of ties |
+| pagila's views, and two reports | 7 | 3 | 0 |
+
+The replica also answered 20 of the regression queries that PostgreSQL rejects, such as a recursive query inside an outer join.
