@@ -96,8 +96,8 @@ tests:
     interval: 1m
     input_series:
       - { series: 'freshet_source_retained_bytes{instance="d1"}', values: 0x20 }
-      - { series: 'freshet_standby_in_sync{instance="d1"}', values: 1x9 0x10 }
-      - { series: 'freshet_standby_in_sync{instance="d3"}', values: 1x17 0x2 }
+      - { series: 'freshet_source_standby_in_sync{instance="d1"}', values: 1x9 0x10 }
+      - { series: 'freshet_source_standby_in_sync{instance="d3"}', values: 1x17 0x2 }
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 20m

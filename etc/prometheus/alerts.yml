@@ -107,7 +107,7 @@ groups:
           summary: "Tables have been waiting for a copy for half an hour. `freshet status` says which, and why."
 
       - alert: FreshetNoStandbyDecoder
-        expr: freshet_standby_in_sync == 0
+        expr: freshet_source_standby_in_sync == 0
         for: 5m
         labels: { severity: warning }
         annotations:

@@ -42,7 +42,7 @@ pub fn encode(monitor: &Monitor) -> String {
         ("lag_seconds", "The age of the newest heartbeat passed", status.lag_seconds),
         ("lag_worst_seconds", "The most that this has been in the last minute", monitor.worst_lag_seconds()),
         ("source_retained_bytes", "The WAL that a PostgreSQL source keeps for this decoder", retained_bytes),
-        ("standby_in_sync", "0 while the active one of two decoders behind PostgreSQL goes on alone", in_sync),
+        ("source_standby_in_sync", "0 while the active one of two decoders behind PostgreSQL goes on alone", in_sync),
     ];
     for (name, help, value) in optional {
         value.into_iter().for_each(|value| registry.register(name, help, ConstGauge::new(value)));
