@@ -119,12 +119,13 @@ impl Driver {
 
     pub fn drive<T>(&self, event: impl FnOnce(&mut State) -> T) -> T {
         let mut state = self.state.lock();
+        let took_proposals = state.machine.takes_proposals();
         let outcome = event(&mut state);
         let State { machine, proposer, queues, callers, passed_on } = &mut *state;
         for (to, message) in machine.take_messages() {
             queues.get(&to).into_iter().zip([message]).for_each(|(queue, message)| queue.push(message));
         }
-        if machine.has_writes() {
+        if machine.has_writes() || machine.takes_proposals() && !took_proposals {
             self.has_work.notify_one();
         }
         if let Some((_, address)) = machine.too_far_behind.take().and_then(|leader| callers.get(&leader)) {

@@ -102,9 +102,21 @@ impl Round<'_> {
             me,
             address: self.listed.iter().chain(self.answers.keys()).find(|address| self.is_self(address)).cloned(),
             term: peers.iter().map(|(_, peer)| peer.term).max().unwrap_or(0),
-            floor: peers.iter().map(|(_, peer)| peer.last).max().unwrap_or_default(),
+            floor: peers.iter().map(|(address, peer)| self.floor_from(address, peer)).max().unwrap_or_default(),
             donors: peers.into_iter().map(|(address, _)| address.clone()).collect(),
         })
+    }
+
+    /// Only a node that can be elected may hold up an election with entries that it does not know to be committed. Those
+    /// of a learner or of a removed voter have counted for no commit, or a quorum of the voters has them too.
+    fn floor_from(&self, address: &str, peer: &Summary) -> Point {
+        let own = peer.outline.members_at(peer.committed);
+        let id = peer.me.or(own.at(address).map(|member| member.id));
+        let votes_in = |members: &Members| members.voters().any(|voter| Some(voter.id) == id);
+        if votes_in(own) && self.memberships().into_iter().any(votes_in) {
+            return peer.last;
+        }
+        Point { term: peer.outline.term_at(peer.committed).unwrap_or(0), index: peer.committed, ..Point::default() }
     }
 
     fn verdict_without_a_log(&self) -> Verdict {

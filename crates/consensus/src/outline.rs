@@ -48,6 +48,11 @@ impl Outline {
         self.members[first..].iter().map(|(_, members)| members)
     }
 
+    /// The index of the last entry that changes the members.
+    pub fn last_change(&self) -> u64 {
+        self.members.last().expect("an outline names members").0
+    }
+
     pub fn members_at(&self, index: u64) -> &Members {
         self.members_from(index).next().expect("an outline names members")
     }

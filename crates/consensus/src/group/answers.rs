@@ -18,10 +18,11 @@ impl Group {
                 link.sender.send(&message::wrap(&self.report()?)).await
             }
             Call::Replicate { from, to, address, report } => {
-                let links = self.links()?;
-                if links.driver.read(|state| state.machine.me) != to || from == to {
-                    return Err(Broken::Peer("it is not the member that was called".into()));
-                }
+                let is_called = |links: &Links| links.driver.read(|state| state.machine.me) == to && from != to;
+                let Some(links) = self.links().ok().filter(is_called) else {
+                    *self.0.last_caller.lock() = Some(address);
+                    return Err(Broken::Peer("it has not joined its group as the member that was called".into()));
+                };
                 links.answer(from, address, report, link).await
             }
             Call::Administer { change, reached_at } => {

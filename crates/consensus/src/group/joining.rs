@@ -135,7 +135,9 @@ impl Group {
             if matches!(verdict, Verdict::Admitted(_)) {
                 return (verdict, round.me());
             }
-            for address in round.addresses() {
+            // Every member that its own log and its list name may have been replaced while it was away.
+            let caller = self.0.last_caller.lock().clone().filter(|_| asking.is_empty() && own.summary().is_some());
+            for address in round.addresses().into_iter().chain(caller.filter(|_| !asked.is_empty())) {
                 if !asked.contains(&address) {
                     asked.push(address.clone());
                     asking.push(ask(address));

@@ -50,6 +50,8 @@ struct Shared {
     options: GroupOptions,
     stage: Mutex<Stage>,
     starts: Arc<Mutex<Starts>>,
+    /// The last voter that called and was turned away. It may be the only one of the group that is still within reach.
+    last_caller: Mutex<Option<String>>,
     /// What keeps it from joining, or from finding a leader.
     obstacle: Mutex<Option<String>>,
     /// The WAL is kept after each of these, for as long as the base backup that starts there is in use.
@@ -72,8 +74,16 @@ pub struct Participation {
 
 impl Group {
     pub fn new(env: &Env, options: GroupOptions) -> Group {
-        let (starts, obstacle, pins) = Default::default();
-        Group(Arc::new(Shared { env: env.clone(), options, stage: Mutex::new(Stage::Opening), starts, obstacle, pins }))
+        let (starts, last_caller, obstacle, pins) = Default::default();
+        Group(Arc::new(Shared {
+            env: env.clone(),
+            options,
+            stage: Mutex::new(Stage::Opening),
+            starts,
+            last_caller,
+            obstacle,
+            pins,
+        }))
     }
 
     /// Runs Raft on the WAL. The admission must be from the last [`Group::join`].

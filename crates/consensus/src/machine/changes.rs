@@ -2,6 +2,12 @@
 //! more to do. So it keeps no state, and whoever asks can go on with the next leader.
 //!
 //! A new member is a learner until it has caught up. No step is taken that would leave less than a quorum in contact.
+//!
+//! Raft counts a change, and what follows it, among the members before it. That is not enough where a disk may be lost:
+//! the only copy left could be on a node that can no longer be elected, or not yet. So there are two more rules.
+//!
+//! - A change commits only once a quorum of the *new* members has it too. So a removed voter is never needed.
+//! - Nothing is proposed after a change until it has committed. So whoever holds a later entry knows who votes.
 
 use raft::StateRole;
 use raft::eraftpb::{ConfChange, ConfChangeType};
@@ -20,7 +26,7 @@ impl Machine {
         if self.leadership().is_none() {
             return Outcome::Blocked("there is no leader".into());
         }
-        if !self.takes_proposals() || self.next_members.is_some() || *self.newest_members() != self.members {
+        if !self.takes_proposals() || self.next_members.is_some() {
             return Outcome::Working;
         }
         // Until then a voter that restarts must hear from the members before the change too, so none may be switched off.
@@ -93,6 +99,26 @@ impl Machine {
         }
         self.next_members = Some(next);
         Outcome::Working
+    }
+
+    pub(super) fn is_changing_members(&self) -> bool {
+        self.storage().control.outline.last_change() > self.raft.raft.raft_log.committed
+    }
+
+    /// How much of a follower's acknowledgement Raft may count yet. It asks for the rest again at each heartbeat.
+    pub(super) fn countable_index(&mut self, from: VoterId, acknowledged: u64) -> u64 {
+        let change @ (_, index) = (self.raft.raft.term, self.storage().control.outline.last_change());
+        if !self.is_changing_members() || acknowledged < index {
+            return acknowledged;
+        }
+        self.acknowledged_changes.retain(|_, known| *known == change);
+        self.acknowledged_changes.insert(from, change);
+        let has_it = |voter: &&Member| match voter.id == self.me {
+            true => self.raft.raft.raft_log.persisted >= index,
+            false => self.acknowledged_changes.contains_key(&voter.id),
+        };
+        let next = self.newest_members();
+        if next.voters().filter(has_it).count() >= next.quorum() { acknowledged } else { index - 1 }
     }
 
     /// Tells Raft of each change that is committed, one member at a time.

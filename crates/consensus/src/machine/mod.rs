@@ -64,6 +64,8 @@ pub struct Machine {
     members: Members,
     /// Goes out with the next proposal.
     next_members: Option<Members>,
+    /// The term and index of the last change that each voter has acknowledged to us.
+    acknowledged_changes: BTreeMap<VoterId, (u64, u64)>,
     reads: Reads,
     contacts: BTreeMap<VoterId, Contact>,
     /// How far this voter's store has come.
@@ -123,6 +125,7 @@ impl Machine {
             me,
             members,
             next_members: None,
+            acknowledged_changes: BTreeMap::new(),
             reads: Reads::new(settings.random.next_u64(), settings.tick * ELECTION_TICKS as u32 * 8 / 10),
             settings,
             contacts: BTreeMap::new(),
@@ -172,7 +175,14 @@ impl Machine {
                 message.commit = 0;
                 true
             }
-            MessageType::MsgAppendResponse => message.reject || message.index <= log.last_index(),
+            MessageType::MsgAppendResponse if message.reject => true,
+            MessageType::MsgAppendResponse => {
+                let is_possible = message.index <= log.last_index();
+                if is_possible && self.is_leader() && message.term == self.raft.raft.term {
+                    message.index = self.countable_index(from, message.index);
+                }
+                is_possible
+            }
             _ => true,
         };
         if is_for_raft {
@@ -213,9 +223,9 @@ impl Machine {
         self.advance();
     }
 
-    /// Not while it hands over.
+    /// Not while it hands over, nor while the members change: see [`changes`].
     pub fn takes_proposals(&self) -> bool {
-        self.leadership().is_some() && self.raft.raft.lead_transferee.is_none()
+        self.leadership().is_some() && self.raft.raft.lead_transferee.is_none() && !self.is_changing_members()
     }
 
     /// The frames go on from the end of the log.
@@ -225,8 +235,10 @@ impl Machine {
             return;
         }
         let (term, committed) = (self.raft.raft.term, self.raft.raft.raft_log.committed);
+        let last = self.storage().last.index + frames.len() as u64;
         let entries = frames.iter().zip(self.storage().last.index + 1..).map(|(frame, index)| {
-            let header = Header { index, term, committed, term_id: None, members: self.next_members.take() };
+            let header =
+                Header { index, term, committed, term_id: None, members: self.next_members.take_if(|_| index == last) };
             eraftpb::Entry { data: Entry::encode(&header, frame), ..Default::default() }
         });
         let entries = Vec::from_iter(entries).into();
@@ -239,6 +251,7 @@ impl Machine {
     pub fn forget(&mut self, voter: VoterId) {
         assert_ne!(voter, self.me, "a voter knows its own disk");
         self.contacts.remove(&voter);
+        self.acknowledged_changes.remove(&voter);
         if let Some(progress) = self.raft.raft.mut_prs().get_mut(voter.0) {
             progress.matched = 0;
         }
