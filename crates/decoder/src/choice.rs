@@ -69,6 +69,11 @@ impl Choice {
         audible.clone().any(|voter| voter.report.is_leader && voter.has_trimmed) && !audible.any(could_serve)
     }
 
+    /// The voters that had trimmed their logs are the very ones to start again from.
+    pub fn on_refill(&mut self) {
+        self.voters.iter_mut().for_each(|voter| (voter.failed_at, voter.has_trimmed) = (None, false));
+    }
+
     /// Whom to ask for the primary's position or a base backup, even if it will not give us its log.
     pub fn best_informed(&self) -> Option<usize> {
         self.audible().max_by_key(|&index| self.rank(index))

@@ -105,7 +105,12 @@ impl Voters {
     /// Returns whether only a refill can help a decoder whose commit log ends at `received`.
     pub fn on_link_broken(&self, index: usize, broken: &Broken, received: Lsn) -> bool {
         self.update(|choice| choice.on_link_broken(index, matches!(broken, Broken::TooOld(_))));
-        self.choice.lock().must_refill(received)
+        let mut choice = self.choice.lock();
+        let must_refill = choice.must_refill(received);
+        if must_refill {
+            choice.on_refill();
+        }
+        must_refill
     }
 
     fn update(&self, change: impl FnOnce(&mut Choice)) {

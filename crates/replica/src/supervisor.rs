@@ -58,8 +58,8 @@ pub(crate) async fn run(node: Arc<Node>) -> Result<(), Fault> {
             Broken::Local(
                 fault @ (Fault::Damaged { .. } | Fault::DamagedStore(_) | Fault::Inconsistent(_) | Fault::Diverged(_)),
             ) => {
-                // While the store waits to be replaced, the fault can only be in what was to replace it.
-                if node.outdated.lock().is_none() {
+                // While the store waits to be replaced it is closed, so the fault is elsewhere.
+                if node.outdated.lock().is_none() || node.directory.current_store().is_err() {
                     close_store().iter().for_each(Store::retire);
                     node.directory.disown()?;
                 }

@@ -27,6 +27,10 @@ impl Stream {
         node.history.tip(received.max(node.store_end))
     }
 
+    pub(crate) fn tip_at(&self, lsn: Lsn) -> Tip {
+        self.0.history.lock().history.tip(lsn)
+    }
+
     pub fn compare(&self, theirs: Tip) -> Comparison {
         let end = self.tip().lsn;
         self.0.history.lock().history.compare(end, theirs)

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use freshet_env::{Priority, Task};
 use freshet_net::peer;
-use freshet_net::peer::{Broken, RETRY_PAUSE};
+use freshet_net::peer::{Broken, ProgressReport, RETRY_PAUSE};
 use freshet_stream::Stream;
 use freshet_stream::base_backup::Incoming;
 use freshet_stream::lanes::Follower;
@@ -67,7 +67,9 @@ async fn steer(node: &Node, stream: &Stream, follower: &Arc<Follower>, choice: &
     let mut left: Option<(Lane, Instant)> = None;
     loop {
         let elapsed = std::mem::replace(&mut ticked, Instant::now()).elapsed();
-        let switch = choice.lock().tick(elapsed, &stream.progress_report());
+        // An upstream has nothing for us until it has passed our store too.
+        let ours = ProgressReport { commits: stream.tip().lsn, ..stream.progress_report() };
+        let switch = choice.lock().tick(elapsed, &ours);
         if let Some(switch) = switch {
             let address = &node.options.upstreams[switch.to];
             if let Some(Lanes { commits, spools, address: from }) = lanes.take() {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use freshet_net::peer::{Broken, Link, Message, PING_INTERVAL, ProgressReport, Receiver, Request, STALE_AFTER, dial};
 use freshet_types::frame::FRAME_BYTES_MAX;
-use freshet_types::{Frame, Lsn};
+use freshet_types::{Comparison, Fault, Frame, Lsn, Record, Term, Tip};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -43,17 +43,16 @@ impl Follower {
 
     /// The commit lane. Several may run at once, and each record is taken from the first to bring it.
     pub async fn commits(&self, address: &str) -> Ended {
-        let mut held = self.stream.received();
-        let request = Request::Commits { after: held, tip: self.stream.tip(), follower: self.consumer.address() };
+        let mut held = self.stream.tip_at(self.stream.received());
+        let request = Request::Commits { after: held.lsn, tip: self.stream.tip(), follower: self.consumer.address() };
         let mut link = self.dial(address, request).await?;
         let receiving = async {
             loop {
                 while !self.consumer.has_room_for_commits() {
                     sleep(PING_INTERVAL).await;
                 }
-                let frames = receive_frames(&mut link.receiver, held).await?;
-                held = frames.last().map_or(held, |frame| frame.end);
-                self.append(frames)?;
+                let frames = receive_frames(&mut link.receiver, held.lsn).await?;
+                held = self.append(held, frames)?;
             }
         };
         tokio::select! {
@@ -91,18 +90,31 @@ impl Follower {
         Ok(dial(&self.stream.0.env, address, Some(self.stream.database()), request).await?.0)
     }
 
-    fn append(&self, mut frames: Vec<Frame>) -> Result<(), Broken> {
+    /// The frames go on from `held`, the tip of what their lane has brought. Returns the lane's new tip.
+    fn append(&self, mut held: Tip, mut frames: Vec<Frame>) -> Result<Tip, Broken> {
+        let Some(end) = frames.last().map(|last| last.end) else { return Ok(held) };
         let bytes = |frames: &[Frame]| frames.iter().map(|frame| frame.payload.len() as u64).sum::<u64>();
         self.stream.count(|totals| totals.received_bytes += bytes(&frames));
         let _turn = self.appending.lock();
         let received = self.stream.received();
+        // Another lane has been here first, and its upstream may be on another history.
+        for frame in frames.iter().take_while(|frame| frame.start < received) {
+            for located in frame.records().map_err(Fault::from)? {
+                if let (Record::Term { id }, true) = (located.record, located.start < received) {
+                    held.term = Some(Term { start: located.start, id });
+                }
+            }
+        }
+        if self.stream.compare(Tip { lsn: end.min(received), ..held }) == Comparison::Forked {
+            return Err(Broken::Forked);
+        }
         frames.retain(|frame| frame.end > received);
-        let Some(first) = frames.first_mut() else { return Ok(()) };
+        let Some(first) = frames.first_mut() else { return Ok(self.stream.tip_at(end)) };
         *first = continuing(received, first.clone())?;
         self.stream.append_commits(&frames)?;
         self.consumer.on_commits(bytes(&frames));
         self.stream.release();
-        Ok(())
+        Ok(self.stream.tip_at(end))
     }
 }
 
