@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use freshet_net::status::VoterState;
 use tokio::time::sleep;
+use tracing::info;
 
 use crate::checks::elections::Leaders;
 use crate::checks::{Verdict, budgets, refetch};
@@ -97,7 +98,12 @@ impl Cluster {
         loop {
             self.tick().await?;
             let verdict = holds(self);
-            if verdict.is_ok() || self.scene.now() > deadline {
+            if verdict.is_ok() {
+                return verdict;
+            } else if self.scene.now() > deadline {
+                for (host, status) in self.nodes.iter().filter_map(|node| Some((&node.plan.host, node.status()?))) {
+                    info!("{host} is at {}: {:?}; {:?}", status.position, status.cause, status.group);
+                }
                 return verdict;
             }
         }

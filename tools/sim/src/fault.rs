@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+/// The longest that a task is stalled, or a link slow. One such wait may outlast its fault.
+pub const DELAY_MAX: Duration = Duration::from_secs(1);
 /// A doomed process dies within this many writes to its disk.
 pub const DOOM_WRITES_MAX: u64 = 40;
 

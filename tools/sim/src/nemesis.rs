@@ -9,7 +9,7 @@ use freshet_net::status::Role;
 use tracing::info;
 
 use crate::cluster::Cluster;
-use crate::fault::{DOOM_WRITES_MAX, FaultKind};
+use crate::fault::{DELAY_MAX, DOOM_WRITES_MAX, FaultKind};
 use crate::hosts::{DATA, files};
 use crate::node::Node;
 use crate::scene::Scene;
@@ -150,7 +150,7 @@ impl Nemesis {
                 return Some(Remedy::Resume(machine));
             }
             FaultKind::Stall => {
-                machine.stall_tasks(Duration::from_millis(scene.pick(&[100, 1000])));
+                machine.stall_tasks(scene.pick(&[DELAY_MAX / 10, DELAY_MAX]));
                 return Some(Remedy::Unstall(machine));
             }
             FaultKind::ClockJump => machine.jump_clock(scene.pick(&[-86_400, -5, 5, 86_400])),
@@ -221,7 +221,7 @@ fn strike_link(scene: &Scene, fault: FaultKind, (a, b): (String, String)) -> Opt
     match fault {
         FaultKind::Cut => world.cut(&a, &b),
         FaultKind::OneWayCut => world.cut_one_way(&a, &b),
-        FaultKind::SlowLink => world.delay(&a, &b, scene.up_to(Duration::from_secs(1))),
+        FaultKind::SlowLink => world.delay(&a, &b, scene.up_to(DELAY_MAX)),
         FaultKind::ThinLink => world.cap(&a, &b, Some(scene.pick(&[500, 3000, 20_000]))),
         _ => {
             world.reset(&a, &b);

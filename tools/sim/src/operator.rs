@@ -117,12 +117,19 @@ impl Operator {
             } else if status.as_ref().is_some_and(is_forked) && (!is_fault_phase || self.scene.chance(0.1)) {
                 info!("the operator empties {}, which is on a lost history", node.plan.host);
                 node.wipe();
-            } else if status.as_ref().is_some_and(is_only_copy_and_damaged) && self.scene.history.lock().term == 0 {
-                info!("the operator empties {}, which was damaged before the group had ever been led", node.plan.host);
+            } else if status.as_ref().is_some_and(|status| self.is_misfounded(node, status)) {
+                info!("the operator empties {}, as it says", node.plan.host);
                 node.wipe();
             }
         }
         self.look_at_bad_disk(nodes, statuses);
+    }
+
+    /// The bad disk holds a database that no other voter ever copied: it was lost or damaged just after `--init`.
+    fn is_misfounded(&self, node: &Node, status: &NodeStatus) -> bool {
+        let says = |words| status.cause.as_ref().is_some_and(|cause| cause.contains(words));
+        self.bad_disk.as_ref().is_some_and(|bad| bad.host == node.plan.host)
+            && (says("it holds database") || says("no other has a copy") && self.scene.history.lock().term == 0)
     }
 
     fn look_at_bad_disk(&mut self, nodes: &[Node], statuses: &[Option<NodeStatus>]) {
@@ -204,8 +211,4 @@ impl Operator {
         });
         self.commands.insert(host.to_owned(), Command { change, task, last_error });
     }
-}
-
-fn is_only_copy_and_damaged(status: &NodeStatus) -> bool {
-    status.cause.as_ref().is_some_and(|cause| cause.contains("no other has a copy"))
 }

@@ -7,6 +7,7 @@ use tracing::info;
 
 use crate::checks::{Verdict, budgets, convergence, delivery, freshness, preference};
 use crate::cluster::Cluster;
+use crate::fault::DELAY_MAX;
 use crate::nemesis::Nemesis;
 use crate::scene::Scene;
 use crate::{Outcome, Plan};
@@ -23,10 +24,15 @@ pub async fn tell(world: World, plan: Plan) -> Verdict<Outcome> {
 
     info!("all is healed");
     nemesis.heal(&mut cluster);
+    let healed_at = scene.now();
+    while scene.now() < healed_at + DELAY_MAX {
+        cluster.tick().await?;
+    }
     convergence::check_operator_finishes(&mut cluster).await?;
     convergence::check_all_catch_up(&mut cluster).await?;
 
     info!("all have caught up");
+    cluster.tick().await?;
     let since = *scene.healthy_since.get_or_init(|| scene.now());
     while scene.now() < freshness::recovered_at(&scene, since) + scene.plan.calm {
         cluster.tick().await?;

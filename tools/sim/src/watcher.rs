@@ -5,7 +5,7 @@ use std::path::Path;
 
 use freshet_env::sim::Machine;
 use freshet_net::status::{NodeStatus, Role, VoterState};
-use freshet_types::Xid;
+use freshet_types::{Lsn, Xid};
 
 use crate::coverage::Event;
 use crate::hosts::{DATA, address};
@@ -16,6 +16,8 @@ pub struct Watcher {
     /// Over all the node's lives.
     pub base_backups: u64,
     pub refills: u64,
+    /// It has joined as a voter from a base backup that was not of the empty database, and has no log from before that.
+    pub has_late_wal: bool,
     last: NodeStatus,
     /// The last upstream that it received from.
     source: Option<String>,
@@ -32,6 +34,7 @@ impl Watcher {
                 _ => Event::LaterBaseBackup,
             });
             self.base_backups += 1;
+            self.has_late_wal |= status.role == Role::Primary && wal_start(machine) != Some(Lsn::FIRST.0);
             if open.iter().any(|open| stream_start(machine).is_some_and(|start| open.xid.0.0 < start)) {
                 scene.count(Event::BaseBackupMidTransaction);
             }
@@ -97,8 +100,17 @@ pub fn is_forked(status: &NodeStatus) -> bool {
     status.cause.as_ref().is_some_and(|cause| cause.contains("give those"))
 }
 
-/// A segment of the commit log is named after its first position.
 fn stream_start(machine: &Machine) -> Option<u64> {
-    let names = machine.env().disk.list(&Path::new(DATA).join("stream/commits")).ok()?;
+    log_start(machine, "stream/commits")
+}
+
+fn wal_start(machine: &Machine) -> Option<u64> {
+    let names = machine.env().disk.list(Path::new(DATA)).ok()?;
+    names.iter().filter(|name| name.starts_with("wal")).filter_map(|name| log_start(machine, name)).max()
+}
+
+/// A segment of a log is named after its first position.
+fn log_start(machine: &Machine, dir: &str) -> Option<u64> {
+    let names = machine.env().disk.list(&Path::new(DATA).join(dir)).ok()?;
     names.iter().find_map(|name| u64::from_str_radix(name.strip_suffix(".log")?, 16).ok())
 }

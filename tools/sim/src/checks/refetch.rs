@@ -15,8 +15,7 @@ use crate::scene::Scene;
 use crate::watcher::is_forked;
 
 pub fn check(scene: &Scene, nodes: &[Node], has_lost_data: bool) -> Verdict {
-    // A voter that joined from a base backup has no log from before that.
-    let has_late_log = nodes.iter().any(|node| node.plan.is_spare && node.watcher.base_backups > 0);
+    let has_late_log = nodes.iter().any(|node| node.watcher.has_late_wal);
     if scene.plan.retention == Retention::Default && !has_lost_data && !has_late_log {
         for Node { plan, watcher, .. } in nodes {
             ensure!(watcher.refills == 0, "{} threw its stream away for no reason", plan.host);

@@ -112,3 +112,34 @@ fn emptying_its_directory_gives_the_lost_commits_up() {
         shows(&start_replica(&world, "r2", &["d2", "d1"]).await, &[1, 3]).await;
     });
 }
+
+/// A replica that changes upstream keeps the old commit lane for a while, and takes each record from the first to bring it.
+#[test]
+fn two_lanes_that_bring_different_histories_are_not_spliced() {
+    for seed in 0..5 {
+        World::run(seed, async |world| {
+            let (primary, machine) = (start_primary(&world).await, world.machine("primary"));
+            let _decoders = ["d1", "d2"].map(|host| start_decoder(&world, host, &["primary"]));
+            let replica = start_replica(&world, "r1", &["d2", "d1"]).await;
+            sleep(Duration::from_secs(8)).await;
+            world.cut("d1", "primary");
+            world.cut_one_way("d2", "r1");
+            sleep(Duration::from_millis(20)).await;
+            let old_disk = machine.save_disk();
+            commit(&world, &primary, 2).await.unwrap();
+            eventually("it turns", || replica.status().upstream.as_deref() == Some("d1:1")).await;
+            sleep(Duration::from_millis(100)).await;
+            world.heal("d2", "r1");
+            shows(&replica, &[2]).await;
+
+            machine.restore_disk(&old_disk);
+            world.reset("d1", "primary");
+            world.heal("d1", "primary");
+            let primary = start_primary(&world).await;
+            primary.primary().unwrap().skip_positions(1000);
+            commit(&world, &primary, 3).await.unwrap();
+            eventually("it stops", || says_forked(replica.status().cause)).await;
+            assert!(replica.status().position < primary.status().position);
+        });
+    }
+}

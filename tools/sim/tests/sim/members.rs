@@ -104,3 +104,27 @@ fn a_voter_whose_control_file_is_damaged_needs_the_address_of_only_one_other() {
         group.until_whole().await;
     });
 }
+
+#[test]
+fn a_removal_does_not_commit_while_it_would_leave_the_log_on_one_remaining_disk() {
+    for seed in 0..5 {
+        World::run(seed, async |world| {
+            let mut group = Group::start(&world).await;
+            let [leader, lagging, removed] = group.roles().await;
+            world.cut_one_way(leader, lagging);
+            group.commit(1).await;
+            let (operator, via, address) =
+                (world.machine("operator").env(), addresses(&[leader]), format!("{removed}:1"));
+            timeout(Duration::from_millis(500), admin::remove(&operator, &via, &address)).await.unwrap_err();
+
+            world.machine(leader).wipe();
+            world.reset(leader, lagging);
+            world.heal_all();
+            group.restart(leader);
+            group.replicas_show(&[1]).await;
+            sleep(Duration::from_secs(10)).await;
+            group.commit(2).await;
+            group.replicas_show(&[1, 2]).await;
+        });
+    }
+}
