@@ -35,8 +35,10 @@ A replica writes commits before it publishes them, and its stream is synced apar
 may so hold commits that neither `applied` nor the stream knows of. It now notes how far it is about to write, with one small row
 for each batch, and presents that as its tip.
 
-The bulk lane does not wait for the tip. An upstream may have the rows that a replica lacks and be a heartbeat behind it, and
-a chunk of another history fails the checksum in its commit.
+Two guesses were wrong, and the simulator showed both. I let the bulk lane skip the wait for the tip, since a chunk of another
+history fails the checksum in its commit; but the replica then took itself for damaged, and gave up the very store that it should
+have kept. And checking each lane when it opens is not enough: a replica runs two commit lanes for a while after it changes upstream,
+and took records from both histories in turn. Each lane now carries its own tip, which is compared whenever another has overtaken it.
 
 ## Deleting a store
 

@@ -60,7 +60,11 @@ pub(crate) async fn run(node: Arc<Node>) -> Result<(), Fault> {
             ) => {
                 // While the store waits to be replaced it is closed, so the fault is elsewhere.
                 if node.outdated.lock().is_none() || node.directory.current_store().is_err() {
-                    close_store().iter().for_each(Store::retire);
+                    let store = close_store().inspect(Store::retire);
+                    // Even a store that is wrong gives way to no other history: it may have the last of those commits.
+                    if let Some(tip) = store.map(|store| store.tip()).filter(|tip| tip.term.is_some()) {
+                        *node.outdated.lock() = Some(tip);
+                    }
                     node.directory.disown()?;
                 }
                 format!("taking a new base backup after this error: {fault}")

@@ -109,7 +109,7 @@ impl Reader {
         let (scene, host) = (&self.scene, &self.host);
         let (acknowledged, forks) = {
             let history = scene.history.lock();
-            (history.last_acknowledged(), history.abandoned.len())
+            (history.last_acknowledged(), history.abandoned.len() - usize::from(history.is_forking))
         };
         let mut floor = scene.floors.lock().of(host);
         let reading = async {

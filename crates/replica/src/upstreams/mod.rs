@@ -14,11 +14,11 @@ use std::time::Duration;
 
 use freshet_env::{Priority, Task};
 use freshet_net::peer;
-use freshet_net::peer::{Broken, ProgressReport, RETRY_PAUSE};
+use freshet_net::peer::{Broken, Manifest, ProgressReport, RETRY_PAUSE};
 use freshet_stream::Stream;
 use freshet_stream::base_backup::Incoming;
 use freshet_stream::lanes::Follower;
-use freshet_types::{Comparison, DatabaseId, Fault, RecoveryPoint, Tip};
+use freshet_types::{Comparison, DatabaseId, Fault, Tip};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -161,7 +161,7 @@ pub(crate) async fn request_base_backup(node: &Node) -> (Incoming, usize) {
         for (index, address) in node.options.upstreams.iter().enumerate() {
             let database = *node.database.lock();
             let why = match Incoming::request(&node.env, address, database).await {
-                Ok(incoming) => match outdated.map_or(Ok(()), |ours| check_replaces(&incoming.manifest.point, ours)) {
+                Ok(incoming) => match outdated.map_or(Ok(()), |ours| check_replaces(&incoming.manifest, ours)) {
                     Ok(()) => return (incoming, index),
                     Err(why) => {
                         pause = UNFIT_PAUSE;
@@ -176,12 +176,14 @@ pub(crate) async fn request_base_backup(node: &Node) -> (Incoming, usize) {
     }
 }
 
-fn check_replaces(theirs: &RecoveryPoint, ours: Tip) -> Result<(), &'static str> {
+fn check_replaces(manifest: &Manifest, ours: Tip) -> Result<(), &'static str> {
+    let theirs = &manifest.point;
     match theirs.history.compare(theirs.applied, ours) {
         Comparison::Forked => {
             Err("it lacks commits that this replica holds; to give those up, empty this data directory")
         }
-        _ if theirs.applied <= ours.lsn => Err("its store is no newer than this replica's"),
+        // Behind PostgreSQL, an empty store is followed by a copy of the source.
+        _ if theirs.applied <= ours.lsn && !manifest.is_empty() => Err("its store is no newer than this replica's"),
         _ => Ok(()),
     }
 }

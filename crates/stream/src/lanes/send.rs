@@ -90,16 +90,13 @@ pub async fn send_commits(stream: &Stream, after: Lsn, tip: Tip, link: &mut Link
     .await
 }
 
-/// The bulk lane. It does not wait for the follower's tip: a chunk of another history can never show, since its
-/// transaction would fail the checksum in its commit.
+/// The bulk lane.
 pub async fn send_spools(stream: &Stream, holdings: Holdings, tip: Tip, link: &mut Link) -> Result<(), Broken> {
-    if stream.compare(tip) == Comparison::Forked {
-        return Err(Broken::Forked);
-    }
-    let mut pieces = Pieces { feed: Feed::new(stream, holdings, FeedScope::All), rest: None };
-    let mut spools = stream.watch_spools();
-    let (mut window, mut pinged) = (Window::new(), Instant::now());
     while_served(stream, async {
+        await_tip(tip, stream.watch_released(), |tip| stream.compare(tip), &mut link.sender).await?;
+        let mut pieces = Pieces { feed: Feed::new(stream, holdings, FeedScope::All), rest: None };
+        let mut spools = stream.watch_spools();
+        let (mut window, mut pinged) = (Window::new(), Instant::now());
         loop {
             spools.mark_unchanged();
             while window.has_room()
