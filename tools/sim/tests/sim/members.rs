@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use freshet_consensus::admin;
 use freshet_env::sim::World;
+use freshet_net::status::VoterState;
 use freshet_primary::PrimaryOptions;
 use tokio::time::{sleep, timeout};
 
@@ -45,11 +46,12 @@ fn a_voter_that_is_elected_with_its_own_removal_in_its_log_steps_down() {
                 (world.machine("operator").env(), addresses(&[leader]), format!("{removed}:1"));
             timeout(Duration::from_millis(300), admin::remove(&operator, &via, &address)).await.unwrap_err();
             world.machine(leader).power_cut();
-            let knows = || group.voters[removed].status().group.is_some_and(|group| group.voters.len() == 2);
-            eventually("the next leader commits the removal", knows).await;
+            let own = |group: &Group| group.voters[removed].status().group.unwrap();
+            eventually("it is elected", || own(&group).state == VoterState::Leader).await;
 
             world.heal_all();
             group.restart(leader);
+            eventually("it commits its removal", || own(&group).voters.len() == 2).await;
             group.commit(1).await;
             assert!(!group.leads(removed));
         });
