@@ -23,6 +23,8 @@ pub struct Catalog {
     pub timeline: Option<u32>,
     /// The one that the slot has been read through since then.
     pub publication: Oid,
+    /// Of the source's settings, as replicas have them.
+    pub settings_digest: u64,
     pub tables: BTreeMap<Oid, Replicated>,
 }
 

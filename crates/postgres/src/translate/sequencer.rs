@@ -149,8 +149,11 @@ impl Sequencer {
         self.append(Record::Commit { changes: changes.into() })
     }
 
-    /// As a large transaction, since they are too much for a small one.
+    /// As a large transaction, since they are too much for a small one. Does nothing if replicas have them already.
     pub fn commit_settings(&mut self, settings: &DatabaseSettings) {
+        if digest(&settings.to_changes()) == self.catalog.settings_digest {
+            return;
+        }
         let xid = self.begin();
         self.add_settings(xid, settings);
         self.commit(xid);
@@ -158,7 +161,9 @@ impl Sequencer {
 
     pub fn add_settings(&mut self, xid: Xid, settings: &DatabaseSettings) {
         const ROWS_OF_A_RUN: usize = 100;
-        let runs: Vec<_> = settings.to_changes().chunks(ROWS_OF_A_RUN).map(<[_]>::concat).collect();
+        let changes = settings.to_changes();
+        self.catalog_mut().settings_digest = digest(&changes);
+        let runs: Vec<_> = changes.chunks(ROWS_OF_A_RUN).map(<[_]>::concat).collect();
         self.add_changes(xid, &runs);
     }
 
@@ -233,4 +238,8 @@ impl Sequencer {
         self.frame.place(&located);
         replace(&mut self.next, located.end())
     }
+}
+
+fn digest(changes: &[Vec<u8>]) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(&changes.concat())
 }
