@@ -33,6 +33,11 @@ A test on a busy machine found another hole. A decoder with an empty disk offere
 partner. It told a replica five times that it was too far behind, and the replica threw its store away. Now a stream is offered
 only once a session could go on from it.
 
+Two more came from faults that overlapped. A decoder that was still opening its files told its partner that it had none, and
+the partner, which was empty, copied the source. And one on an old disk, whose log ended on a branch that nobody else had,
+went on from there after a crash of the source had put the slot back, though it had seen that the replicas were further. The
+first now says nothing until it has looked, and the second makes way.
+
 Our first plan, while the standby is away, was to release a frame only once the slot was confirmed past it, so that a
 returning standby could tell that it was behind. We dropped it on paper. It adds a report and a probe, some 100 ms, to every
 commit. And it does not tell: heartbeats, a copy's rows and a table's state move our stream and not the slot, and the source

@@ -73,7 +73,7 @@ impl Node {
             Verdict::BeginFromPartner => None,
             Verdict::MakeWay => {
                 sleep(self.shell.env.jittered(MAKE_WAY_PAUSE)).await;
-                Some(Interruption::Reconnect("the slot is past what this decoder holds; looking for the rest".into()))
+                Some(Interruption::Reconnect("this decoder lacks the end of the stream; looking for the rest".into()))
             }
         })
     }

@@ -24,7 +24,7 @@ mod takeover;
 mod verify;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -65,6 +65,8 @@ struct Node {
     synced: watch::Sender<Lsn>,
     /// The same with the catalog that holds there, if the stream is usable.
     usable: Mutex<Option<CatalogVersion>>,
+    /// We have yet to see what is on our disk, so the partner must not be told that it is nothing.
+    is_opening: AtomicBool,
     /// The partner's address, while we stand by.
     followed: Mutex<Option<String>>,
     /// How far the partner has synced, while it stands by.
@@ -99,6 +101,7 @@ pub fn start_decoder(
         status: Arc::default(),
         synced: watch::Sender::default(),
         usable: Mutex::default(),
+        is_opening: AtomicBool::new(true),
         followed: Mutex::default(),
         acknowledged: watch::Sender::default(),
         gate: Mutex::default(),
@@ -125,7 +128,9 @@ impl FrontEnd for Node {
                 Err(fault) => return fault.into(),
             };
             self.note_synced(&files);
+            self.is_opening.store(false, Relaxed);
             let is_to_begin_again = self.shell.while_good(&files.stream.clone(), self.run(&mut files)).await.is_some();
+            self.is_opening.store(true, Relaxed);
             (*self.status.phase.lock(), *self.usable.lock(), *self.followed.lock()) = Default::default();
             self.status.slot.note_lost();
             match self.shell.close(files.sorter).await {
@@ -187,6 +192,7 @@ impl Node {
             return Ok(files);
         }
         self.released.send_replace(Released::default());
+        self.is_opening.store(false, Relaxed);
         loop {
             if let Some(partner) = self.ask_partner().await.filter(|partner| partner.received.is_some()) {
                 match self.begin_from(&partner).await {

@@ -1,6 +1,7 @@
 //! What two decoders of one slot ask each other. Neither is ever told to lead: whoever holds the slot is active.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use freshet_net::peer::{self, Broken, Link, Message, PartnerReply, PartnerRequest, Request, SILENCE_MAX};
@@ -65,6 +66,9 @@ impl Node {
     pub(super) async fn answer_partner(&self, request: PartnerRequest, link: &mut Link) -> Result<(), Broken> {
         let unusable = || Broken::Peer("it is filling itself".into());
         let reply = match request {
+            PartnerRequest::State if self.is_opening.load(Relaxed) => {
+                return Err(Broken::Peer("it is starting".into()));
+            }
             PartnerRequest::State => {
                 let received = self.usable.lock().as_ref().map(|&(end, _)| end);
                 PartnerReply::State { id: self.id, is_active: self.status.slot.is_held(), received }

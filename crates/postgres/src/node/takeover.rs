@@ -31,7 +31,7 @@ pub(super) enum Verdict {
     GoOn,
     /// Our stream is empty, and the partner's is not.
     BeginFromPartner,
-    /// The slot is past our stream, and the partner is silent. It may be well, and cut off only from us, so the slot is
+    /// The slot or a replica is past our stream, and the partner is silent. It may be well, and cut off only from us, so the slot is
     /// left for it to take.
     MakeWay,
 }
@@ -59,11 +59,9 @@ impl Node {
                 let request = Request::Partner(PartnerRequest::Fetch { after: files.stream.received() });
                 self.report_break(address, self.fetch(files, address, request, *received).await)?;
             }
-            if files.is_usable() {
-                self.fetch_from_replicas(files).await?;
-            }
+            let furthest = if files.is_usable() { self.fetch_from_replicas(files).await? } else { Lsn::ZERO };
             let is_partner_away = !self.decoders.is_empty() && partner.is_none();
-            match (is_behind(files), is_partner_away) {
+            match (is_behind(files) || furthest > files.stream.received(), is_partner_away) {
                 (false, false) => return Ok(Verdict::GoOn),
                 (true, true) if self.unread_for(confirmed) < PARTNER_PATIENCE => return Ok(Verdict::MakeWay),
                 _ if have_all_called => return Ok(Verdict::GoOn),
@@ -96,12 +94,14 @@ impl Node {
         }
     }
 
-    /// A replica that cannot continue our log is no reason to give that up.
-    async fn fetch_from_replicas(&self, files: &mut Files) -> Result<(), Fault> {
+    /// A replica that cannot continue our log is no reason to give that up. Returns the furthest that any holds.
+    async fn fetch_from_replicas(&self, files: &mut Files) -> Result<Lsn, Fault> {
         let replicas = self.shell.followers.all();
         let ends = join_all(replicas.iter().map(|replica| timeout(ANSWER_TIMEOUT, self.ask_end(replica)))).await;
+        let mut furthest = Lsn::ZERO;
         for (replica, end) in replicas.iter().zip(ends) {
             let Ok(Some(end)) = end else { continue };
+            furthest = furthest.max(end);
             let after = files.stream.received();
             let request = Request::Commits { after, tip: Tip { lsn: after, term: None }, follower: String::new() };
             match self.fetch(files, replica, request, end).await {
@@ -110,7 +110,7 @@ impl Node {
                 Ok(()) => {}
             }
         }
-        Ok(())
+        Ok(furthest)
     }
 
     async fn ask_end(&self, replica: &str) -> Option<Lsn> {
