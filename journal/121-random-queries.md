@@ -17,7 +17,7 @@ queries had found no wrong answer, so we took the engine to be sound and expecte
 Equal values may look different, and a group may show either. The generator knows which results are such a choice, never computes from
 them, and [compares](../tools/differential/src/answers.rs) only those loosely. Before the new types existed it found 70 wrong answers in its first 2,000 queries.
 
-Tables so small are read in one partition. So half of the long runs used a private build that split every scan in two, and drew the width, the
+Tables so small are read in one partition. So some of the long runs used a private build that split every scan in two, and drew the width, the
 batch size (2, 5 or 4,096 rows) and the kind of join at random. That build is not kept, so `make differential` does not try parallel plans.
 
 ## What it found
@@ -46,6 +46,25 @@ Five kinds of difference were PostgreSQL's faults. The generator steps around th
 - Version 15 loses rows when it runs a window again with another bound on `dense_rank`. With `MATERIALIZED` it agreed with us.
 
 ## Result
+
+From new seeds, with both databases (C and UTC; en_US.UTF-8 and New York), and London and Lord Howe Island as the session's zone in half the rounds:
+
+| | The source answered | Refused | Internal errors | Different |
+|---|--:|--:|--:|--:|
+| Behind PostgreSQL 15 and 18 | 1,257,150 | 8.8% | 6 | 1 |
+| In split scans, behind 15 | 389,236 | 8.8% | 2 | 1 |
+
+By reading, both differences are the source's: it folded a CASE, and then sorted an array by the remaining branch's collation, or gave two outputs of one key
+different values. The generator does not yet step around those two forms. Most refusals are functions that we lack (`array_agg`, `to_jsonb`) and opaque types,
+which it asks for on purpose.
+
+Two internal errors remain, each about once in 400,000 queries, so a long `make differential` can fail: "Expects PARTITION BY expression to be ordered", for a window
+over a condition such as `f(x) = x`, and "LogicalBatch input batches must have the same schema". We guessed that a UNION caused the second, and mended that; it has another cause too.
+One more run was lost when the generator ran out of memory, and it now gives up on huge answers.
+
+TPC-H at scale 1, on four idle cores with 4 GB, as the geometric mean of the replica's processor time in three runs: 1.05, 1.03 and 1.03 times that of the build before types
+and collations (Q7, Q13 and Q22 1.2; Q1 0.75). Under en_US.UTF-8 it takes 1.00, 1.01 and 1.03 times what it does under C, since it orders little text. Sorting
+1.5 million comments takes 10.6 s of processor time there against 0.42 s, and a range over them 0.73 s against 0.026.
 
 Queries that nobody here wrote, on a replica behind PostgreSQL 18, counting those that the source answers:
 

@@ -1,12 +1,18 @@
 //! The source and its replica, asked side by side.
 
+use std::pin::pin;
+
 use anyhow::{Context, Result};
 use freshet_net::sql_client::Server;
+use futures::TryStreamExt;
 use tokio_postgres::{Client, SimpleQueryMessage};
 
 use crate::answers::Row;
 use crate::generate::Query;
-use crate::tally::{Failure, Outcome};
+use crate::tally::{Failure, Outcome, TIMED_OUT};
+
+/// Joins of joins can give billions of rows. No more than these are kept.
+const ROWS_MAX: usize = 1_000_000;
 
 /// A session on each side.
 pub struct Pair {
@@ -32,15 +38,19 @@ impl Pair {
         self.replica.batch_execute(&wait).await.context("the replica did not catch up")
     }
 
-    pub async fn set_time_zone(&self, zone: &str) -> Result<()> {
+    /// Also limits the source's time for each query.
+    pub async fn begin_round(&self, zone: &str) -> Result<()> {
         let set = format!("SET TIME ZONE {zone}");
         self.replica.batch_execute(&set).await.context("the replica refused a time zone")?;
-        Ok(self.source.batch_execute(&set).await?)
+        Ok(self.source.batch_execute(&format!("{set}; SET statement_timeout = '10s'")).await?)
     }
 
     pub async fn ask(&self, query: &Query) -> Result<Outcome> {
-        let (source, replica) = tokio::try_join!(answer(&self.source, &query.sql), answer(&self.replica, &query.sql))?;
-        Ok(match (source, replica) {
+        let source = answer(&self.source, &query.sql).await?;
+        if source.as_ref().map_or_else(|failure| failure.sqlstate == TIMED_OUT, |rows| rows.len() > ROWS_MAX) {
+            return Ok(Outcome::TooLarge);
+        }
+        Ok(match (source, answer(&self.replica, &query.sql).await?) {
             (Err(failure), replica) => Outcome::Invalid { failure, is_answered: replica.is_ok() },
             (Ok(_), Err(failure)) => Outcome::Refused(failure),
             (Ok(source), Ok(replica)) => match query.expectation.first_difference(&source, &replica) {
@@ -61,8 +71,15 @@ async fn answer(client: &Client, sql: &str) -> Result<Result<Vec<Row>, Failure>>
         SimpleQueryMessage::Row(row) => Some((0..row.len()).map(|index| row.get(index).map(str::to_owned)).collect()),
         _ => None,
     };
-    match client.simple_query(sql).await {
-        Ok(messages) => Ok(Ok(messages.into_iter().filter_map(row).collect())),
+    let rows = async {
+        let (mut messages, mut rows) = (pin!(client.simple_query_raw(sql).await?), Vec::new());
+        while let Some(message) = messages.try_next().await? {
+            rows.extend(row(message).filter(|_| rows.len() <= ROWS_MAX));
+        }
+        Ok::<_, tokio_postgres::Error>(rows)
+    };
+    match rows.await {
+        Ok(rows) => Ok(Ok(rows)),
         Err(error) => Ok(Err(error.try_into()?)),
     }
 }

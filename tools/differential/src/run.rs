@@ -52,7 +52,7 @@ pub async fn run(options: &Options) -> Result<Tally> {
             let (queries, place) =
                 (RefCell::new(queries.iter()), format!("seed {seed}, round {round}, time zone {zone}"));
             let ask_all = async |pair: &Pair| {
-                pair.set_time_zone(zone).await?;
+                pair.begin_round(zone).await?;
                 while let Some(query) = { queries.borrow_mut().next() } {
                     let outcome = pair.ask(query).await.with_context(|| format!("{place}: {}", query.sql))?;
                     tally.borrow_mut().count(outcome, &query.sql, &place);

@@ -6,7 +6,7 @@ use std::fmt;
 /// Of each kind of finding, only the shortest queries are kept: they say the most.
 const EXAMPLES_MAX: usize = 25;
 const REASONS_SHOWN: usize = 40;
-const TIMED_OUT: &str = "57014";
+pub const TIMED_OUT: &str = "57014";
 
 pub struct Failure {
     pub sqlstate: String,
@@ -36,6 +36,8 @@ pub enum Outcome {
         failure: Failure,
         is_answered: bool,
     },
+    /// The source took too long or gave too many rows, so the replica was not asked.
+    TooLarge,
     Wrong(String),
 }
 
@@ -46,6 +48,7 @@ pub struct Tally {
     pub same_with_rows: u64,
     pub refused: u64,
     pub invalid: u64,
+    pub too_large: u64,
     /// An internal error, or no answer in minutes.
     pub broken: u64,
     /// Other rows than the source's.
@@ -68,6 +71,7 @@ impl Tally {
                 self.same += 1;
                 self.same_with_rows += u64::from(has_rows);
             }
+            Outcome::TooLarge => self.too_large += 1,
             Outcome::Wrong(detail) => {
                 self.wrong += 1;
                 self.keep_example(sql, place, detail);
@@ -138,8 +142,12 @@ impl fmt::Display for Reasons {
 impl fmt::Display for Tally {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.examples.iter().try_for_each(|(_, example)| writeln!(f, "{example}"))?;
-        let Tally { same, same_with_rows, refused, invalid, broken, wrong, .. } = self;
-        write!(f, "The source answered {} queries, and failed {invalid} more. ", self.valid())?;
+        let Tally { same, same_with_rows, refused, invalid, too_large, broken, wrong, .. } = self;
+        write!(
+            f,
+            "The source answered {} queries; it failed {invalid} more, and {too_large} were too large. ",
+            self.valid()
+        )?;
         write!(f, "The replica answered {same} alike ({same_with_rows} with rows), ")?;
         write!(f, "refused {refused} ({:.1}%), broke on {broken}, and got {wrong} wrong.", self.refused_percent())
     }

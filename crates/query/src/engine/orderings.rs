@@ -9,7 +9,7 @@
 //! - It runs a window backwards over rows that come in the opposite order. A running aggregate must then take values back out,
 //!   which only some can.
 //! - It loses track of a UNION's order when one column repeats another, and then rejects its own plan.
-//! - It moves a sort of an aggregate's only row beneath the aggregate, where the columns are others.
+//! - It takes the columns of an aggregate's only row for constants, and may then plan a sort by nothing.
 
 use std::fmt;
 use std::sync::Arc;
