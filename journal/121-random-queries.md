@@ -60,7 +60,7 @@ which it asks for on purpose.
 
 Two internal errors remain, each about once in 400,000 queries, so a long `make differential` can fail: "Expects PARTITION BY expression to be ordered", for a window
 over a condition such as `f(x) = x`, and "LogicalBatch input batches must have the same schema". We guessed that a UNION caused the second, and mended that; it has another cause too.
-One more run was lost when the generator ran out of memory, and it now gives up on huge answers.
+One more run was lost when an answer filled the generator's memory. It now gives up on huge ones, and those seeds then gave 264,662 answers, none different, and one internal error.
 
 TPC-H at scale 1, on four idle cores with 4 GB, as the geometric mean of the replica's processor time in three runs: 1.05, 1.03 and 1.03 times that of the build before types
 and collations (Q7, Q13 and Q22 1.2; Q1 0.75). Under en_US.UTF-8 it takes 1.00, 1.01 and 1.03 times what it does under C, since it orders little text. Sorting
