@@ -18,6 +18,7 @@ pub struct Column {
     pub missing: Value,
     /// In a stored row, how many values of no column lie just before this one's. Dropping a column rewrites no row.
     pub gap: u16,
+    pub is_generated: bool,
     /// The expression, as SQL, of a generated column that the source does not send. Its stored value means nothing.
     pub computed: Option<String>,
     /// The [name](crate::settings::CollationDefinition::name) of its collation, unless that is the database's.
@@ -34,6 +35,7 @@ impl Column {
             default: None,
             missing: Value::Null,
             gap: 0,
+            is_generated: false,
             computed: None,
             collation: None,
         }

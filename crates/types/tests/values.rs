@@ -112,6 +112,7 @@ fn a_row_from_before_add_column_reads_the_missing_value() {
         default: None,
         missing,
         gap: 0,
+        is_generated: false,
         computed: None,
         collation: None,
     };

@@ -102,6 +102,7 @@ fn sample_table() -> Table {
         default: Some("1".into()),
         missing: Value::Int(1),
         gap: 0,
+        is_generated: false,
         computed: None,
         collation: None,
     };

@@ -99,6 +99,7 @@ impl Session {
                     default: None,
                     missing: Value::Null,
                     gap: 0,
+                    is_generated: false,
                     computed: None,
                     collation: None,
                 };

@@ -121,6 +121,7 @@ SELECT json_build_array(
             'default_oid', CASE WHEN atthasdef THEN (
                 SELECT pg_attrdef.oid::int8 FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum
             ) END,
+            'is_generated', attgenerated <> '',
             'is_excluded', is_excluded,
             'missing', CASE WHEN atthasmissing THEN array_to_string(attmissingval, '') END,
             'types', coalesce((TABLE source_types) -> atttypid::text, '[]'),

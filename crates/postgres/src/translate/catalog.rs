@@ -130,6 +130,7 @@ impl Replicated {
             not_null: schema.key.contains(&column.number),
             missing: self.missing.get(&column.number).cloned().unwrap_or(Value::Null),
             gap: column.number - std::mem::replace(&mut previous, column.number) - 1,
+            is_generated: column.is_generated,
             computed: sql.map(str::to_owned),
             ..Column::new(&column.name, column.ty())
         });

@@ -61,6 +61,7 @@ pub struct Attribute {
     pub altered_by: SourceXid,
     /// Of its DEFAULT, which `ALTER COLUMN TYPE` always replaces.
     pub default_oid: Option<Oid>,
+    pub is_generated: bool,
     /// The operator keeps it off the replicas. The source still sends it, since a publication with a list of columns
     /// would make some updates and migrations fail.
     pub is_excluded: bool,

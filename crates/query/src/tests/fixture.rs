@@ -74,6 +74,7 @@ impl Fixture {
             default: None,
             missing: Value::Null,
             gap: 0,
+            is_generated: false,
             computed: None,
             collation: None,
         };

@@ -119,7 +119,7 @@ pub async fn copy_to(
     let mut writer = CopyWriter { replies, options: &copy.options, locale: &context.locale, encoder };
     let work = async {
         if let Some(table) = &copy.table {
-            plan::refuse_copy_of_parent(table, transaction, context).await?;
+            plan::check_copy_of_table(table, &copy.columns, transaction, context).await?;
         }
         plan::run(&copy.query, transaction, context, &mut writer).await
     };

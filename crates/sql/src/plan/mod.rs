@@ -55,7 +55,7 @@ use self::execution::Execution;
 pub use self::helpers::Helpers;
 pub use self::shared::Plans;
 use self::target::Subject;
-pub use self::target::refuse_copy_of_parent;
+pub use self::target::check_copy_of_table;
 pub use self::templated::Templated;
 use crate::error::no_parameter;
 use crate::statement::{Context, RowSink, Signature};

@@ -4,12 +4,13 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use freshet_types::database::{TableLock, Transaction};
-use freshet_types::{SqlError, SqlResult, SqlState, Table, TableName};
+use freshet_types::{Column, SqlError, SqlResult, SqlState, Table, TableName};
 use sqlparser::ast::{self, Ident, ObjectName, Statement};
 
 use super::execution::{Execution, changes_system_table};
 use super::simple_query::{Named, Origin, SimpleQuery};
 use crate::namespace::{Found, Reference};
+use crate::quote::quote_name;
 use crate::scalar::{Relation, identifier};
 use crate::statement::Context;
 
@@ -93,15 +94,17 @@ impl<'a> Subject<'a> {
 }
 
 /// PostgreSQL's COPY leaves out the tables that inherit from this one but not its partitions, and we do not tell them apart.
-pub async fn refuse_copy_of_parent(
+/// It leaves out generated columns too, which the query that stands for it here would not.
+pub async fn check_copy_of_table(
     name: &ObjectName,
+    columns: &[Ident],
     transaction: &mut dyn Transaction,
     context: &Context,
 ) -> SqlResult<()> {
     let view = Execution::new(transaction, context).view().await?;
     for candidate in Reference::of(name)?.candidates(&context.search_path) {
         match view.table(&candidate.spelled())? {
-            Some(table) if table.children.is_empty() => break,
+            Some(table) if table.children.is_empty() => return refuse_copy_of_generated(&table, name, columns),
             Some(_) => {
                 let hint = format!("Write COPY (SELECT * FROM {name}), or COPY (SELECT * FROM ONLY {name}).");
                 return Err(SqlError::unsupported("COPY of a table with partitions or children").with_hint(hint));
@@ -110,6 +113,16 @@ pub async fn refuse_copy_of_parent(
         }
     }
     Ok(())
+}
+
+fn refuse_copy_of_generated(table: &Table, name: &ObjectName, columns: &[Ident]) -> SqlResult<()> {
+    let is_copied = |column: &&Column| columns.is_empty() || columns.iter().any(|it| identifier(it) == column.name);
+    if !table.columns.iter().filter(is_copied).any(|column| column.is_generated) {
+        return Ok(());
+    }
+    let others: Vec<_> = table.columns.iter().filter(|it| !it.is_generated).map(|it| quote_name(&it.name)).collect();
+    let hint = format!("Write COPY {name} ({}), or COPY (SELECT * FROM {name}).", others.join(", "));
+    Err(SqlError::unsupported("COPY of a table with its generated columns").with_hint(hint))
 }
 
 pub fn relation<'a>(table: &'a Table, alias: Option<&'a Ident>) -> Relation<'a> {

@@ -12,7 +12,7 @@ use crate::syntax::copy_options::{Argument, Columns, Direction, Options};
 
 /// Reads what follows the word COPY.
 pub fn parse(words: &mut Words) -> SqlResult<Command> {
-    let mut copied_table = None;
+    let (mut copied_table, mut copied_columns) = (None, Vec::new());
     let query = if words.take_token(Token::LParen) {
         let query = words.statement()?;
         words.expect_token(Token::RParen)?;
@@ -26,10 +26,16 @@ pub fn parse(words: &mut Words) -> SqlResult<Command> {
             }
             return Ok(Command::CopyFrom(Box::new(CopyFrom { table, columns, options })));
         }
-        select(copied_table.insert(table), &columns)?
+        copied_columns = columns;
+        select(copied_table.insert(table), &copied_columns)?
     };
     words.expect("to")?;
-    Ok(Command::CopyTo(Box::new(CopyTo { query, table: copied_table, options: options(words, Direction::To)? })))
+    Ok(Command::CopyTo(Box::new(CopyTo {
+        query,
+        table: copied_table,
+        columns: copied_columns,
+        options: options(words, Direction::To)?,
+    })))
 }
 
 fn select(table: &ast::ObjectName, columns: &[ast::Ident]) -> SqlResult<Arc<ast::Statement>> {

@@ -81,6 +81,8 @@ pub struct CopyTo {
     pub query: Arc<ast::Statement>,
     /// If the statement names a table, and so `query` is ours.
     pub table: Option<ast::ObjectName>,
+    /// With that table.
+    pub columns: Vec<ast::Ident>,
     pub options: Options,
 }
 

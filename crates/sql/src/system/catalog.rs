@@ -216,6 +216,7 @@ fn definition(table: &SystemTable) -> Table {
         default: None,
         missing: Value::Null,
         gap: 0,
+        is_generated: false,
         computed: None,
         collation: is_string(ty).then(|| "C".to_owned()),
     };

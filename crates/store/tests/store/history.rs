@@ -37,6 +37,7 @@ pub fn define(name: &str, id: Option<TableId>) -> Vec<u8> {
         default: None,
         missing: Value::Null,
         gap: 0,
+        is_generated: false,
         computed: None,
         collation: None,
     };

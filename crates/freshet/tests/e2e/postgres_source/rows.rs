@@ -91,6 +91,9 @@ async fn generated_columns_have_the_sources_values_and_never_make_an_update_fail
     trio.run("UPDATE documents SET views = id, title = 'It''s ' || id").await;
     trio.assert_same("documents").await;
 
+    let copy = trio.replica.connect().await.simple_query("COPY documents TO STDOUT").await.unwrap_err();
+    assert_mentions(&format!("{copy:?}"), &["Write COPY documents (id, views, body, draft, title)"]);
+
     trio.run("ALTER TABLE documents ADD loud text GENERATED ALWAYS AS (upper(title) || '!') STORED").await;
     trio.run("UPDATE documents SET views = views + 1; ALTER TABLE documents RENAME title TO heading").await;
     trio.assert_same("documents").await;
