@@ -174,6 +174,8 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [83](83-checking-every-promise.md) Checking every promise from outside
 - [97](97-the-last-check.md) The last check
 - [85](85-the-last-check-apart.md) The last check, on separate machines
+- [153](153-drivers-look-up-types.md) Drivers look up the types that they do not know
+- [154](154-right-or-refused-by-hand.md) Right or refused, tried by hand
 - [87](87-reading-the-sql-front.md) Reading the SQL front with fresh eyes
 - [121](121-random-queries.md) Random queries on a source and its replica, and what DataFusion wrongly believes
 - [98](98-computing-shared-rows-once.md) Computing shared rows once

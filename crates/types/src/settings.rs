@@ -55,7 +55,6 @@ impl DatabaseSettings {
             "extra_float_digits" if !matches!(value, "1" | "2" | "3") => "1",
             "IntervalStyle" => "postgres",
             "array_nulls" | "standard_conforming_strings" => "on",
-            "bytea_output" => "hex",
             "timezone_abbreviations" => "Default",
             "transform_null_equals" => "off",
             _ => value,

@@ -54,7 +54,9 @@ pub fn is_string(ty: Type) -> bool {
 /// Whether its values have a collation.
 pub fn is_collatable(ty: Type) -> bool {
     let ty = element_type(ty).unwrap_or(ty);
-    is_string(ty) || matches!(ty, Type::Citext(_))
+    // A `name`, or an array of them, keeps its collation when it is cast to text.
+    let is_name = matches!(ty, Type::Opaque(it) if [19, 1003].contains(&it.name.oid));
+    is_string(ty) || matches!(ty, Type::Citext(_)) || is_name
 }
 
 pub fn is_integer(ty: Type) -> bool {

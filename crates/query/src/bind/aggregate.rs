@@ -167,10 +167,10 @@ impl Binder<'_> {
             ("sum", Int2 | Int4, []) => native(sum::sum_udaf(), Int8),
             ("sum", Int8 | Numeric(_), []) => native(Fold::Sum.function(), NUMERIC),
             ("sum", Float4 | Float8, []) => {
-                let total = native(sum::sum_udaf(), Float8)?;
+                let total = self.fold_floats(sum::sum_udaf(), value, &feed)?;
                 Ok(Typed::new(self.cast(total, ty)?, ty))
             }
-            ("avg", Float4 | Float8, []) => native(average::avg_udaf(), Float8),
+            ("avg", Float4 | Float8, []) => self.fold_floats(average::avg_udaf(), value, &feed),
             ("avg", Int2 | Int4 | Int8 | Numeric(_), []) => {
                 let (total, count) = (native(Fold::Sum.function(), NUMERIC)?, native(count::count_udaf(), Int8)?);
                 self.arithmetic(total, Arithmetic::Divide, count)
@@ -208,9 +208,9 @@ impl Binder<'_> {
             ("bool_or", Bool, []) => native(bool_and_or::bool_or_udaf(), Bool),
             ("bit_and", Int2 | Int4 | Int8, []) => native(bit_and_or_xor::bit_and_udaf(), ty),
             ("bit_or", Int2 | Int4 | Int8, []) => native(bit_and_or_xor::bit_or_udaf(), ty),
-            ("variance" | "var_samp", Float4 | Float8, []) => native(variance::var_samp_udaf(), Float8),
+            ("variance" | "var_samp", Float4 | Float8, []) => self.fold_floats(variance::var_samp_udaf(), value, &feed),
             ("var_pop", Float4 | Float8, []) => self.population(variance::var_pop_udaf(), value, &feed),
-            ("stddev" | "stddev_samp", Float4 | Float8, []) => native(stddev::stddev_udaf(), Float8),
+            ("stddev" | "stddev_samp", Float4 | Float8, []) => self.fold_floats(stddev::stddev_udaf(), value, &feed),
             ("stddev_pop", Float4 | Float8, []) => self.population(stddev::stddev_pop_udaf(), value, &feed),
             ("variance" | "var_samp" | "var_pop", Int2 | Int4 | Int8 | Numeric(_), []) => {
                 self.exact_variance(value, name == "var_pop", &feed)
@@ -249,10 +249,23 @@ impl Binder<'_> {
 
     /// DataFusion says that one float has no spread without looking at it. But a NaN or an infinity has a spread of NaN.
     fn population(&mut self, spread: Arc<AggregateUDF>, value: &Typed, feed: &Feed) -> SqlResult<Typed> {
-        let spread = self.fold(spread, vec![value.expr.clone()], Type::Float8, feed);
-        let zero_unless_nan =
-            self.fold(sum::sum_udaf(), vec![value.expr.clone() - value.expr.clone()], Type::Float8, feed);
-        Ok(Typed { expr: spread.expr + zero_unless_nan.expr, ..spread })
+        let spread = self.fold_floats(spread, value, feed)?;
+        Ok(Typed { expr: spread.expr + self.zero_if_all_finite(value, feed).expr, ..spread })
+    }
+
+    /// Fails if finite values give a result that is not.
+    fn fold_floats(&mut self, function: Arc<AggregateUDF>, value: &Typed, feed: &Feed) -> SqlResult<Typed> {
+        let result = self.fold(function, vec![value.expr.clone()], Type::Float8, feed);
+        let operands = vec![result, self.zero_if_all_finite(value, feed)];
+        let check = scalar::Function::resolve("check overflow", &[Some(Type::Float8); 2])?;
+        self.lowered(operands, |_| {
+            Ok((scalar::Expr::Call(check, (0..2).map(scalar::Expr::Column).collect()), Type::Float8))
+        })
+    }
+
+    /// Otherwise it is NaN.
+    fn zero_if_all_finite(&mut self, value: &Typed, feed: &Feed) -> Typed {
+        self.fold(sum::sum_udaf(), vec![value.expr.clone() - value.expr.clone()], Type::Float8, feed)
     }
 
     /// (n Σx² − (Σx)²) / n (n − 1), or over n² for a whole population.

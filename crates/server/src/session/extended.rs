@@ -8,6 +8,7 @@ use freshet_sql::memory::Claim;
 use freshet_sql::plan::Plan;
 use freshet_sql::statement::Signature;
 use freshet_sql::syntax::{self, Command, Wording};
+use freshet_sql::system::TypeLookup;
 use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::format::{type_of_oid, type_oid};
 use pgwire::messages::data::{NoData, ParameterDescription};
@@ -35,7 +36,11 @@ impl Session<'_> {
         }
         let _parsing = self.room_to_parse(&query).await?;
         let declared = type_oids.into_iter().map(declared_type).collect::<SqlResult<_>>()?;
-        let wording = Wording { text: query, declared };
+        let lookup = TypeLookup::recognize(&query);
+        let wording = match lookup {
+            Some(lookup) => Wording { text: lookup.equivalent.to_owned(), declared: Default::default() },
+            None => Wording { text: query, declared },
+        };
         let command = match self.context.plans.get(&wording) {
             Some(plan) => Some(Command::Data(plan.statement())),
             None => only_command(&wording.text)?,
@@ -49,8 +54,16 @@ impl Session<'_> {
             return Err(SqlError::new(SqlState::DUPLICATE_PREPARED_STATEMENT, message));
         }
         check_room(self.statements.len(), STATEMENTS_MAX, "prepared statements")?;
-        let _claim = self.client.requests.memory.for_prepared(&wording.text, name.is_given())?;
-        self.statements.insert(name, Arc::new(Prepared { body, _claim }));
+        let claim = self.client.requests.memory.for_prepared(&wording.text, name.is_given())?;
+        let prepared = Prepared {
+            lookup_signature: lookup.map(|lookup| lookup.signature(body.signature())),
+            zone: self.context.locale.zone.clone(),
+            wording: body.has_enum().then_some(wording),
+            has_called_opaque_text: false.into(),
+            claim: claim.into(),
+            body,
+        };
+        self.statements.insert(name, Arc::new(prepared));
         self.client.replies.send(ParseComplete::new());
         Ok(())
     }
@@ -72,6 +85,27 @@ impl Session<'_> {
             Some(command) => Body::Other(command, signature),
             None => Body::Empty(signature),
         })
+    }
+
+    pub(super) fn binds_enum(&self, bind: &Bind) -> bool {
+        self.settings.now().source().is_some()
+            && self.statements.get(&Name::new(bind.statement)).is_some_and(|statement| statement.wording.is_some())
+    }
+
+    /// An enum's labels are a part of its type here, and no part of what a client is told. So a statement follows them.
+    pub(super) async fn bind_to_present_labels(&mut self, bind: Bind<'_>) -> SqlResult<()> {
+        let name = Name::new(bind.statement);
+        let statement = self.statement(&name)?.clone();
+        if let (Body::Planned(plan), Some(wording)) = (&statement.body, &statement.wording) {
+            self.start_statement();
+            self.enter(false)?;
+            if let Body::Planned(plan) = self.prepare(Some(Command::Data(plan.statement())), wording).await?
+                && let Some(statement) = statement.with_plan(plan)
+            {
+                self.statements.insert(name, Arc::new(statement));
+            }
+        }
+        self.bind(bind)
     }
 
     pub(super) fn bind(&mut self, bind: Bind) -> SqlResult<()> {
@@ -116,6 +150,8 @@ impl Session<'_> {
         self.enter(portal.statement.ends_failure())?;
         let outcome = match &portal.statement.body {
             Body::Planned(_) => {
+                let (locale, zone) = (&mut self.context.locale, &portal.statement.zone);
+                locale.prepared_in = (*zone != locale.zone).then(|| zone.clone());
                 let limit = u64::try_from(execute.max_rows).ok().filter(|&limit| limit > 0);
                 self.run_portal(&mut portal, limit).await?
             }
@@ -140,11 +176,11 @@ impl Session<'_> {
     pub(super) fn describe(&mut self, describe: Describe) -> SqlResult<()> {
         let name = Name::from(describe.name);
         let (statement, formats) = match describe.target_type {
-            b'S' => (self.statement(&name)?, Formats::text()),
+            b'S' => (self.statement(&name)?, None),
             b'P' => self
                 .portals
                 .get(&name)
-                .map(|portal| (&portal.statement, &portal.formats))
+                .map(|portal| (&portal.statement, Some(&portal.formats)))
                 .ok_or_else(|| no_portal(&name))?,
             other => return Err(protocol_violation(format!("invalid DESCRIBE message subtype {other}"))),
         };
@@ -156,7 +192,9 @@ impl Session<'_> {
             self.client.replies.send(ParameterDescription::new(parameters.iter().copied().map(type_oid).collect()));
         }
         match columns {
-            Some(columns) => self.client.replies.send(description(columns, formats)),
+            Some(_) => {
+                self.client.replies.send(description(&statement.describe(formats), formats.unwrap_or(Formats::text())))
+            }
             None => self.client.replies.send(NoData::new()),
         }
         Ok(())

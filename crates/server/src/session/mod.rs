@@ -127,7 +127,10 @@ impl<'a> Session<'a> {
             Box::pin(self.refresh_collations()).await;
         }
         let outcome = match request {
-            Request::Bind(body) => Bind::read(&body).and_then(|bind| self.bind(bind)),
+            Request::Bind(body) => match Bind::read(&body) {
+                Ok(bind) if self.binds_enum(&bind) => Box::pin(self.bind_to_present_labels(bind)).await,
+                bind => bind.and_then(|bind| self.bind(bind)),
+            },
             Request::Message(Frontend::Execute(execute)) => self.execute(execute).await,
             Request::Message(Frontend::Sync(_)) => self.commit_implicit().await,
             Request::Message(Frontend::Query(query)) => self.query(&query.query).await,
@@ -192,6 +195,8 @@ impl<'a> Session<'a> {
         self.context.statement_time = self.clock.now();
         self.context.search_path = self.settings.now().search_path().clone();
         self.context.locale.zone = self.settings.now().zone().clone();
+        self.context.locale.escapes_bytea = self.settings.now().escapes_bytea();
+        self.context.locale.prepared_in = None;
         self.context.unfollowed_setting = self.settings.now().unfollowed().cloned();
         self.context.in_transaction = self.has_queried();
         self.context.max_staleness = self.settings.now().max_staleness();

@@ -67,10 +67,11 @@ impl Session<'_> {
         let Body::Planned(plan) = &statement.body else { unreachable!("the caller has checked") };
         let Client { requests, replies } = &mut *self.client;
         let (transaction, context) = (Block::query(&mut self.block), &self.context);
+        let substitute = statement.formats_in_place_of(formats);
         let mut sink = RowWriter::described(
             replies,
             statement.columns(),
-            formats,
+            substitute.as_ref().unwrap_or(formats),
             self.settings.now().wants_notices(),
             &self.context.locale,
         );

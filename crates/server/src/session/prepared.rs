@@ -1,15 +1,34 @@
 //! A statement that a client has had parsed, and may bind any number of times.
+//!
+//! Most opaque types have no binary form here, and a driver chooses formats by the types that a statement is said to
+//! have. So where it may yet ask for binary, such a column is described as `text`, whose two forms are the same bytes.
 
+use std::borrow::Cow;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use freshet_sql::memory::Claim;
 use freshet_sql::plan::Plan;
 use freshet_sql::statement::{OutputColumn, Signature};
-use freshet_sql::syntax::Command;
+use freshet_sql::syntax::{Command, Wording};
+use freshet_types::Type;
+use freshet_value::format::{Format, has_binary_form, type_modifier, type_oid};
+use freshet_value::locale::TimeZone;
+use freshet_value::typing::element_type;
+
+use super::rows::Formats;
 
 pub struct Prepared {
     pub body: Body,
-    pub _claim: Claim,
+    /// What the client is told, if the body stands in for its [lookup of a type](freshet_sql::system::TypeLookup).
+    pub lookup_signature: Option<Signature>,
+    /// The session's when it was parsed.
+    pub zone: TimeZone,
+    /// Kept if the signature has an enum, since a change of its labels calls for a new plan.
+    pub wording: Option<Wording>,
+    pub has_called_opaque_text: AtomicBool,
+    pub claim: Arc<Claim>,
 }
 
 pub enum Body {
@@ -18,12 +37,22 @@ pub enum Body {
     Other(Command, Signature),
 }
 
-impl Prepared {
+impl Body {
     pub fn signature(&self) -> &Signature {
-        match &self.body {
+        match self {
             Body::Planned(plan) => plan.signature(),
             Body::Empty(signature) | Body::Other(_, signature) => signature,
         }
+    }
+
+    pub fn has_enum(&self) -> bool {
+        types_of(self.signature()).any(|ty| matches!(element_type(ty).unwrap_or(ty), Type::Enum(_)))
+    }
+}
+
+impl Prepared {
+    pub fn signature(&self) -> &Signature {
+        self.lookup_signature.as_ref().unwrap_or_else(|| self.body.signature())
     }
 
     pub fn columns(&self) -> &[OutputColumn] {
@@ -33,4 +62,46 @@ impl Prepared {
     pub fn ends_failure(&self) -> bool {
         matches!(&self.body, Body::Other(command, _) if command.ends_failure())
     }
+
+    /// The columns as the client is to be told them. `formats` is `None` while it has not chosen any.
+    pub fn describe(&self, formats: Option<&Formats>) -> Cow<'_, [OutputColumn]> {
+        let mut columns = Cow::Borrowed(self.columns());
+        for (index, column) in self.columns().iter().enumerate() {
+            if !has_binary_form(column.ty) && formats.is_none_or(|formats| formats.of(index) == Format::Binary) {
+                columns.to_mut()[index].ty = Type::Text;
+                self.has_called_opaque_text.store(true, Relaxed);
+            }
+        }
+        columns
+    }
+
+    /// The formats in which to write rows, if they are not those that the client has asked for.
+    pub fn formats_in_place_of(&self, asked: &Formats) -> Option<Formats> {
+        let format = |(index, column): (usize, &OutputColumn)| {
+            if has_binary_form(column.ty) { asked.of(index) } else { Format::Text }
+        };
+        let formats = || Formats::Each(self.columns().iter().enumerate().map(format).collect());
+        self.has_called_opaque_text.load(Relaxed).then(formats)
+    }
+
+    /// `None` if the plan is no news, or if the client could tell its signature from the one that it knows.
+    pub fn with_plan(&self, plan: Arc<Plan>) -> Option<Prepared> {
+        let as_described = |signature| types_of(signature).map(|ty| (type_oid(ty), type_modifier(ty)));
+        let (old, new) = (self.signature(), plan.signature());
+        let new_names = new.columns.iter().flatten().map(|column| &column.name);
+        let looks_the_same =
+            as_described(old).eq(as_described(new)) && self.columns().iter().map(|column| &column.name).eq(new_names);
+        (old != new && looks_the_same).then(|| Prepared {
+            body: Body::Planned(plan),
+            lookup_signature: None,
+            zone: self.zone.clone(),
+            wording: self.wording.clone(),
+            has_called_opaque_text: self.has_called_opaque_text.load(Relaxed).into(),
+            claim: self.claim.clone(),
+        })
+    }
+}
+
+fn types_of(Signature { parameters, columns }: &Signature) -> impl Iterator<Item = Type> {
+    parameters.iter().copied().chain(columns.iter().flatten().map(|column| column.ty))
 }

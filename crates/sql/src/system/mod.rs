@@ -26,12 +26,14 @@ macro_rules! table {
 
 mod catalog;
 mod cluster;
+mod drivers;
 mod information_schema;
 mod pg_catalog;
 mod roles;
 mod vacant;
 
 pub use catalog::{Catalog, Kind, LazyCatalog, Relation};
+pub use drivers::TypeLookup;
 use freshet_types::{SqlResult, TableName, Type, Value};
 pub use roles::read_users;
 pub use vacant::is_vacant;
@@ -42,6 +44,7 @@ use crate::statement::Context;
 pub const SERVER_VERSION: &str = concat!("15.0 (Freshet ", env!("CARGO_PKG_VERSION"), ")");
 pub const DATABASE: &str = "freshet";
 pub const PG_CATALOG: &str = "pg_catalog";
+pub const ARRAY_INPUT: &str = "array_in";
 /// Objects have no owners of their own, so all show this one.
 pub const OWNER: (i64, &str) = (10, "freshet");
 

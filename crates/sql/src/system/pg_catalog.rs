@@ -9,7 +9,7 @@ use freshet_value::locale::Derivation;
 use freshet_value::typing::{element_type, is_collatable};
 
 use super::catalog::type_schema;
-use super::{DATABASE, Kind, OWNER, Relation, SystemTable};
+use super::{ARRAY_INPUT, DATABASE, Kind, OWNER, Relation, SystemTable};
 use crate::statement::Context;
 
 const PG_CATALOG: i64 = 11;
@@ -124,9 +124,11 @@ pub static TABLES: &[SystemTable] = &[
         typnamespace: Int8 = catalog.schemas[type_schema(ty)],
         typlen: Int2 = i64::from(type_size(ty)),
         typtype: Text = if matches!(ty, Enum(_)) { "e" } else { "b" },
+        typdelim: Text = if catalog_name(ty) == "box" { ";" } else { "," },
         typrelid: Int8 = 0,
         typelem: Int8 = i64::from(element_type(ty).map_or(0, type_oid)),
         typarray: Int8 = i64::from(array_oid(ty)),
+        typinput: Text = element_type(ty).map(|_| ARRAY_INPUT),
         typnotnull: Bool = false,
         typbasetype: Int8 = 0,
         typtypmod: Int4 = -1,

@@ -2,7 +2,7 @@
 
 use freshet_types::{Interval, SqlResult, Type, Value};
 
-use super::{Format, array, invalid_binary, network, numeric, parse_text, utf8, write_text};
+use super::{Format, array, invalid_binary, network, numeric, opaque_binary, parse_text, utf8, write_text};
 use crate::calendar;
 use crate::locale::Locale;
 
@@ -22,13 +22,10 @@ pub fn parse_binary(bytes: &[u8], ty: Type) -> SqlResult<Value> {
         Type::Float4 => Value::Float(f32::from_be_bytes(exactly(bytes, ty)?).into()),
         Type::Float8 => Value::Float(f64::from_be_bytes(exactly(bytes, ty)?)),
         Type::Numeric(_) => numeric::parse_binary(bytes)?,
-        Type::Text
-        | Type::Varchar(_)
-        | Type::Char(_)
-        | Type::Json
-        | Type::Citext(_)
-        | Type::Enum(_)
-        | Type::Opaque(_) => parse_text(utf8(bytes)?, ty, Locale::c())?,
+        Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Json | Type::Citext(_) | Type::Enum(_) => {
+            parse_text(utf8(bytes)?, ty, Locale::c())?
+        }
+        Type::Opaque(_) => opaque_binary::parse(bytes, ty)?,
         Type::Jsonb => {
             parse_text(utf8(bytes.strip_prefix(&[JSONB_VERSION]).ok_or_else(|| invalid_binary(ty))?)?, ty, Locale::c())?
         }
@@ -70,6 +67,9 @@ pub fn write_binary(value: &Value, ty: Type, out: &mut Vec<u8>) {
             let counted =
                 |value: &Value, out: &mut Vec<u8>| Format::Binary.write_counted(value, *element, out, Locale::c());
             array::write_binary(value, *element, &counted, out);
+        }
+        (Value::Text(text), Type::Opaque(it)) => {
+            opaque_binary::write(text, &it, out).expect("the type is writable, and the source has printed the text");
         }
         (Value::Text(text), _) => {
             out.extend((ty == Type::Jsonb).then_some(JSONB_VERSION));

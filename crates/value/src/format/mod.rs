@@ -11,6 +11,7 @@ mod interval;
 mod network;
 pub(crate) mod numeric;
 mod opaque;
+mod opaque_binary;
 mod text;
 mod time;
 mod time_of_day;
@@ -21,6 +22,7 @@ pub use identity::{
     array_oid, catalog_name, source_name, type_modifier, type_name, type_of_oid, type_oid, type_size, types,
     with_modifier,
 };
+pub use opaque_binary::{CatalogType, has_binary_form};
 pub use text::{parse_printed, parse_text, utf8, write_text};
 
 pub use crate::calendar::{
@@ -45,7 +47,7 @@ impl Format {
 
     /// Call this before writing values of the type. Only an opaque one can fail.
     pub fn check_writable(self, ty: Type, locale: &Locale) -> SqlResult<()> {
-        if let Type::Opaque(ty) = ty { opaque::check_writable(&ty, self, &locale.zone) } else { Ok(()) }
+        if let Type::Opaque(ty) = ty { opaque::check_writable(ty, self, locale) } else { Ok(()) }
     }
 
     /// Writes a value behind its length, as rows and binary COPY have it. NULL is a length of -1.

@@ -2,18 +2,21 @@
 
 use std::sync::LazyLock;
 
-use freshet_types::{OpaqueType, SqlError, SqlResult, Times, Type};
+use freshet_types::{Interned, OpaqueType, SqlError, SqlResult, Times, Type};
 use regex::Regex;
 
-use super::{Format, time};
-use crate::locale::TimeZone;
+use super::{Format, has_binary_form, time};
+use crate::locale::{Locale, TimeZone};
+
+/// No opaque type of PostgreSQL's own holds a bytea.
+const FIRST_USER_OID: u32 = 16_384;
 
 static TIME: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r"\d{4,}-\d\d-\d\d \d\d:\d\d:[\d.]+\+00( BC)?").expect("a valid pattern"));
 
-pub fn check_writable(ty: &OpaqueType, format: Format, zone: &TimeZone) -> SqlResult<()> {
-    let name = &ty.name.spelled;
-    if format == Format::Binary {
+pub fn check_writable(ty: Interned<OpaqueType>, format: Format, locale: &Locale) -> SqlResult<()> {
+    let (name, zone) = (&ty.name.spelled, &locale.zone);
+    if format == Format::Binary && !has_binary_form(Type::Opaque(ty)) {
         return Err(SqlError::unsupported(format_args!("the binary format of type {name}"))
             .with_hint("A replica has only the text of its values. Ask for the text format, or cast them to text."));
     }
@@ -25,6 +28,10 @@ pub fn check_writable(ty: &OpaqueType, format: Format, zone: &TimeZone) -> SqlRe
     if ty.times == Times::Mixed && !zone.is_utc() {
         return Err(SqlError::unsupported(format_args!("showing type {name} in the time zone {}", zone.name()))
             .with_hint("A replica has only the text of its values, in UTC. Run SET TIME ZONE 'UTC' first."));
+    }
+    if locale.escapes_bytea && ty.name.oid >= FIRST_USER_OID {
+        return Err(SqlError::unsupported(format_args!("showing type {name} while bytea_output is escape"))
+            .with_hint("It may hold a bytea, which a replica has in hex. Run SET bytea_output = hex first."));
     }
     Ok(())
 }

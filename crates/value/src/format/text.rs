@@ -76,6 +76,7 @@ pub fn write_text(value: &Value, ty: Type, out: &mut Vec<u8>, locale: &Locale) {
         Value::Float(value) => float::write(*value, ty, out),
         Value::Numeric(value) => numeric::write(*value, out),
         Value::Text(text) | Value::BigNumeric(text) => out.extend_from_slice(text.as_bytes()),
+        Value::Bytes(bytes) if locale.escapes_bytea => write_escaped(bytes, out),
         Value::Bytes(bytes) => {
             out.extend(b"\\x");
             write_hex(bytes, out);
@@ -165,6 +166,16 @@ fn take_hex_pair(rest: &mut &[u8]) -> Option<u8> {
     let (&[high, low], after) = rest.split_first_chunk()?;
     *rest = after;
     Some((char::from(high).to_digit(16)? << 4 | char::from(low).to_digit(16)?) as u8)
+}
+
+fn write_escaped(bytes: &[u8], out: &mut Vec<u8>) {
+    for &byte in bytes {
+        match byte {
+            b'\\' => out.extend(br"\\"),
+            b' '..=b'~' => out.push(byte),
+            _ => super::put(out, format_args!("\\{byte:03o}")),
+        }
+    }
 }
 
 fn write_hex(bytes: &[u8], out: &mut Vec<u8>) {

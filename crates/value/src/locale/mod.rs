@@ -24,6 +24,10 @@ pub use self::zone_names::known_changes;
 pub struct Locale {
     pub zone: TimeZone,
     pub collations: Arc<Collations>,
+    /// Whether `bytea_output` is `escape`.
+    pub escapes_bytea: bool,
+    /// The zone in which the running statement was prepared, if that was another.
+    pub prepared_in: Option<TimeZone>,
 }
 
 impl Locale {

@@ -80,13 +80,15 @@ async fn pgbench_balances_add_up_in_every_protocol() {
     }
 }
 
-/// One that has psycopg.
+/// One that has psycopg and asyncpg.
 pub fn python() -> Command {
-    let has_psycopg = |python: &&str| {
-        Command::new(python).args(["-c", "import psycopg"]).output().is_ok_and(|run| run.status.success())
+    let has_drivers = |python: &&str| {
+        Command::new(python).args(["-c", "import psycopg, asyncpg"]).output().is_ok_and(|run| run.status.success())
     };
-    let python = ["python3", "/usr/bin/python3"].into_iter().find(has_psycopg);
-    Command::new(python.expect("this test needs psycopg 3: apt-get install python3-psycopg"))
+    let python = ["python3", "/usr/bin/python3"].into_iter().find(has_drivers);
+    Command::new(
+        python.expect("this test needs psycopg 3 and asyncpg: apt-get install python3-psycopg python3-asyncpg"),
+    )
 }
 
 /// A script that uses a primary as an application would.

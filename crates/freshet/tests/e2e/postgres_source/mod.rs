@@ -2,6 +2,7 @@
 
 mod copies;
 mod differential;
+mod drivers;
 mod failover;
 mod harm;
 mod hosts;

@@ -150,10 +150,9 @@ async fn an_opaque_column_can_be_shown_and_tested_for_null_and_nothing_else() {
     )
     .await;
 
-    let (source, replica) = (trio.postgres.connect().await, trio.catch_up(&trio.replica).await);
-    let type_of_cash =
-        async |client: &Client| client.prepare("SELECT cash FROM odd").await.unwrap().columns()[0].type_().oid();
-    assert_eq!(type_of_cash(&replica).await, type_of_cash(&source).await);
+    let replica = trio.catch_up(&trio.replica).await;
+    // This driver asks for the binary format, so it is told of text. Others are told the source's type.
+    assert_eq!(replica.prepare("SELECT cash FROM odd").await.unwrap().columns()[0].type_().name(), "text");
     let in_other_zone = replica.simple_query("SET TIME ZONE 'Asia/Tokyo'; SELECT event FROM odd").await;
     for error in [in_other_zone.unwrap_err(), in_binary(&replica, "SELECT cash FROM odd").await.unwrap_err()] {
         assert_eq!(error.code(), Some(&SqlState::FEATURE_NOT_SUPPORTED));

@@ -5,7 +5,9 @@ use freshet_sql::system::SERVER_VERSION;
 use freshet_types::{SqlError, SqlResult, SqlState};
 use freshet_value::locale::TimeZone;
 
-use super::values::{date_style, encoding, float_digits, isolation_level, message_level, on_or_off, search_path};
+use super::values::{
+    bytea_output, date_style, encoding, float_digits, isolation_level, message_level, on_or_off, search_path,
+};
 
 enum Accepts {
     Nothing,
@@ -45,7 +47,7 @@ const ANY_SWITCH: Accepts = Checked(|value| Ok(on_or_off(switch(value)?).to_owne
 pub static SETTINGS: &[Setting] = &[
     reported("application_name", "", Checked(|value| Ok(value.chars().take(63).collect()))),
     setting("array_nulls", "on", ON),
-    setting("bytea_output", "hex", Only(&["hex"])),
+    setting("bytea_output", "hex", Checked(bytea_output)),
     reported("client_encoding", "UTF8", Checked(encoding)),
     setting("client_min_messages", "notice", Checked(|value| message_level(value).map(|_| value.to_ascii_lowercase()))),
     reported("DateStyle", "ISO, MDY", Amended(date_style)),

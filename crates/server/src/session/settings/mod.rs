@@ -44,6 +44,7 @@ struct Values {
     least_message: Option<Severity>,
     search_path: Arc<SearchPath>,
     zone: TimeZone,
+    escapes_bytea: bool,
     unfollowed: Option<Arc<SqlError>>,
 }
 
@@ -96,6 +97,7 @@ impl Settings {
                 .into(),
             unfollowed: unfollowed.map(|problem| Arc::new(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, problem))),
             zone: utc.for_session(texts.get("TimeZone")).unwrap_or(utc),
+            escapes_bytea: texts.get("bytea_output").eq_ignore_ascii_case("escape"),
             ..Arc::unwrap_or_clone(texts.0)
         }))
     }
@@ -166,6 +168,10 @@ impl Settings {
 
     pub fn zone(&self) -> &TimeZone {
         &self.0.zone
+    }
+
+    pub fn escapes_bytea(&self) -> bool {
+        self.0.escapes_bytea
     }
 
     pub fn source(&self) -> Option<&Arc<SourceDefaults>> {

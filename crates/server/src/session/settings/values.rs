@@ -67,6 +67,11 @@ pub fn date_style(value: &str, present: &str) -> SqlResult<String> {
     }
 }
 
+pub fn bytea_output(value: &str) -> SqlResult<String> {
+    let known = ["hex", "escape"].into_iter().find(|known| known.eq_ignore_ascii_case(value));
+    known.map(str::to_owned).ok_or_else(|| invalid(value, "parameter \"bytea_output\""))
+}
+
 /// Any positive value asks for the shortest exact digits.
 pub fn float_digits(value: &str) -> SqlResult<String> {
     match value {

@@ -41,6 +41,10 @@ impl Binder<'_> {
             ("least", 1..) => self.extreme("LEAST", Comparison::Less, arguments),
             ("nullif", 2) => self.null_if(arguments),
             ("concat", 1..) => self.concat(arguments),
+            ("current_schemas", 1) => {
+                let (text, ty) = (self.call(&name, arguments)?, Type::array_of(Type::Text));
+                Ok(Typed::new(self.coerce(text, ty, Coercion::Explicit)?, ty))
+            }
             ("format_type", 2) => self.format_type(arguments),
             _ if let Some(ty @ Type::Array(_)) = arguments.first().and_then(|first| first.ty) => {
                 self.array_function(&name, ty, arguments)
@@ -87,6 +91,7 @@ impl Binder<'_> {
         if self.resolver.is_none() && function.reads_catalog() {
             return Err(SqlError::unsupported(format_args!("{name} outside a query")));
         }
+        self.derive_collation_of_name(name);
         let collations: Vec<_> = arguments.iter().map(|argument| argument.collation.clone()).collect();
         let pairs = arguments.into_iter().zip(function.arguments);
         let mut arguments =

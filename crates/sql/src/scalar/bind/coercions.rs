@@ -3,6 +3,7 @@
 use freshet_types::{Column, SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::cast::{Coercion, can_cast, cannot_cast, cast, changes_nothing};
 use freshet_value::format::{parse_text, type_name};
+use freshet_value::locale::Locale;
 use freshet_value::typing::{array_type, element_type, is_string, unbounded};
 use sqlparser::ast;
 
@@ -54,6 +55,7 @@ impl Binder<'_> {
             }
             Typed { expr: Expr::Constant(Value::Text(text)), .. } if to != Type::Text => {
                 if element_type(to).unwrap_or(to) == Type::TimestampTz {
+                    self.check_zone_of_literal(&text, to)?;
                     self.zoned_literals.push(text.clone());
                 }
                 (Expr::Constant(parse_text(&text, to, self.locale)?), unbounded(to))
@@ -76,6 +78,22 @@ impl Binder<'_> {
             return Ok(Expr::Constant(value));
         }
         Ok(Expr::Cast { value: Box::new(expr), from, to, coercion })
+    }
+
+    /// PostgreSQL reads a prepared statement's literal in the zone of its first plan, until something makes it plan
+    /// again. So if the zone has changed since, and matters, there is no one right answer.
+    fn check_zone_of_literal(&self, text: &str, ty: Type) -> SqlResult<()> {
+        let Some(zone) = &self.locale.prepared_in else { return Ok(()) };
+        if parse_text(text, ty, &Locale { zone: zone.clone(), ..self.locale.clone() })?
+            == parse_text(text, ty, self.locale)?
+        {
+            return Ok(());
+        }
+        let (then, now) = (zone.name(), self.locale.zone.name());
+        Err(SqlError::unsupported(format_args!(
+            "running in time zone {now} a statement with '{text}' that was prepared in {then}"
+        ))
+        .with_hint("Prepare the statement again, give the time an offset, or pass it as a parameter."))
     }
 
     /// A value that is to be stored in `column`.

@@ -2,7 +2,7 @@
 //! plainly such a value that is selected or made into text, its name is put in its place. Like all
 //! names in system tables, it sorts by its bytes, so psql works whatever the collation of the database.
 
-use freshet_types::{SqlResult, Type};
+use freshet_types::{SqlError, SqlResult, Type, Value};
 use freshet_value::cast::Coercion;
 use freshet_value::locale::Derivation;
 use sqlparser::ast::DataType;
@@ -10,33 +10,40 @@ use sqlparser::ast::DataType;
 use super::{Binder, Typed};
 use crate::scalar::Expr;
 use crate::scalar::names::system_type_name;
+use crate::system::ARRAY_INPUT;
 
 const OID_TYPES: [&str; 3] = ["regclass", "regnamespace", "regtype"];
+const GIVE_NAMES: [&str; 8] = [
+    "name",
+    "user",
+    "current_user",
+    "session_user",
+    "current_database",
+    "current_catalog",
+    "current_schema",
+    "current_schemas",
+];
 
 impl Binder<'_> {
     /// `None` unless the type is one that only system tables have.
     pub(super) fn catalog_cast(&mut self, value: &Typed, data_type: &DataType) -> SqlResult<Option<Typed>> {
-        let ty = match system_type_name(data_type).as_deref() {
-            Some("oid") => Type::Int8,
-            Some("name") => {
-                if self.operand_collations == Derivation::Default {
-                    self.operand_collations = Derivation::implicit("C");
-                }
-                Type::Text
-            }
-            Some(name) if OID_TYPES.contains(&name) => return self.call(name, vec![value.clone()]).map(Some),
+        let Some(name) = system_type_name(data_type) else { return Ok(None) };
+        let ty = match &*name {
+            "oid" => Type::Int8,
+            "name" => Type::Text,
+            "regproc" => return array_input(value).map(Some),
+            name if OID_TYPES.contains(&name) => return self.call(name, vec![value.clone()]).map(Some),
             _ => return Ok(None),
         };
-        // Wrapped up, it is no longer plainly a `regclass`, and shows as a number.
-        let value = match value.clone() {
-            Typed { expr: Expr::Call(function, arguments), .. }
-                if ty == Type::Int8 && OID_TYPES.contains(&function.name) =>
-            {
-                Expr::Coalesce(vec![Expr::Call(function, arguments)])
-            }
-            value => self.coerce(value, ty, Coercion::Explicit)?,
-        };
-        Ok(Some(Typed::new(value, ty)))
+        let value = Typed::new(self.coerce(value.clone(), ty, Coercion::Explicit)?, ty);
+        self.call(&name, vec![value]).map(Some)
+    }
+
+    /// In PostgreSQL some functions give a `name`, whose collation is C.
+    pub(super) fn derive_collation_of_name(&mut self, function: &str) {
+        if GIVE_NAMES.contains(&function) && self.operand_collations == Derivation::Default {
+            self.operand_collations = Derivation::implicit("C");
+        }
     }
 
     /// Any other value is left as it is.
@@ -50,5 +57,15 @@ impl Binder<'_> {
             }
             _ => Ok(value),
         }
+    }
+}
+
+/// The one `regproc` that we know. Drivers tell an array by its input function.
+fn array_input(name: &Typed) -> SqlResult<Typed> {
+    match &name.expr {
+        Expr::Constant(Value::Text(name)) if name.trim_start_matches("pg_catalog.") == ARRAY_INPUT => {
+            Ok(Typed::constant(Value::Text(ARRAY_INPUT.to_owned()), Type::Text))
+        }
+        _ => Err(SqlError::unsupported("type regproc")),
     }
 }

@@ -10,6 +10,7 @@ use sqlparser::ast::{self, BinaryOperator, UnaryOperator};
 use super::errors::{ambiguous, describe, no_such_operator};
 use super::positions::is_position;
 use super::{Binder, Typed, condition, number};
+use crate::scalar::names::unparenthesized;
 use crate::scalar::{Expr, Function};
 
 impl Binder<'_> {
@@ -20,10 +21,12 @@ impl Binder<'_> {
             (UnaryOperator::Minus, ast::Expr::BinaryOp { op: BinaryOperator::PGExp, .. }) => {
                 Err(SqlError::unsupported("-a ^ b without parentheses"))
             }
-            (
-                UnaryOperator::Minus,
-                ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), .. }),
-            ) => number(&format!("-{digits}")),
+            (UnaryOperator::Minus, _)
+                if let ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), .. }) =
+                    unparenthesized(value) =>
+            {
+                number(&format!("-{digits}"))
+            }
             (UnaryOperator::Minus | UnaryOperator::Plus, _) => match self.bind(value)? {
                 value if value.ty.is_none() => Err(ambiguous(&format!("{operator} unknown"))),
                 value if let Err(refusal) = check_known(value.ty) => Err(refusal),

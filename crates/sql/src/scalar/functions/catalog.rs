@@ -3,13 +3,16 @@
 use freshet_types::Type::{self, Bool, Int4, Int8, Text};
 use freshet_types::name::split_names;
 use freshet_types::{SqlError, SqlResult, SqlState, Value};
+use freshet_value::array::Array;
+use freshet_value::cast::output;
 use freshet_value::format::{catalog_name, type_name, type_of_oid, type_oid, with_modifier};
 use freshet_value::typing::unbounded;
 
 use super::{Arguments, Body, Function, Volatility, immutable, text};
 use crate::namespace::Reference;
 use crate::quote::quote_name;
-use crate::system::{Catalog, Cell, Kind, OWNER, Relation};
+use crate::scalar::names::truncated;
+use crate::system::{Catalog, Cell, Kind, OWNER, PG_CATALOG, Relation};
 
 const fn of_catalog(name: &'static str, arguments: &'static [Type], returns: Type, body: Body) -> Function {
     Function { name, arguments, returns, volatility: Volatility::Stable, body: Some(body) }
@@ -21,6 +24,7 @@ const NOTHING: Body = |_| Ok(Value::Null);
 /// These read the catalog, which only an analytical query has.
 pub(super) static READERS: &[Function] = &[
     of_catalog("current_schema", &[], Text, current_schema),
+    of_catalog("current_schemas", &[Bool], Text, current_schemas),
     of_catalog("regclass", &[Int8], Int8, first),
     of_catalog("regclass", &[Text], Int8, |a| relation_oid(a).map(Value::Int)),
     of_catalog("to_regclass", &[Text], Int8, |a| Ok(relation_oid(a).ok().value())),
@@ -35,6 +39,7 @@ pub(super) static READERS: &[Function] = &[
     }),
     of_catalog("regtype", &[Int8], Int8, first),
     of_catalog("regtype", &[Text], Int8, named_type_oid),
+    of_catalog("to_regtype", &[Text], Int8, named_type_oid),
     of_catalog("name of regtype", &[Int8], Text, |a| named(a, type_at(a)?.map(type_name).value())),
     of_catalog("format_type", &[Int8, Int4], Text, |a| {
         let modifier = a.integer(1)? as i32;
@@ -57,6 +62,11 @@ pub(super) static READERS: &[Function] = &[
 ];
 
 pub(super) static FUNCTIONS: &[Function] = &[
+    immutable("name", &[Text], Text, |a| text(truncated(a.text(0)?))),
+    immutable("oid", &[Int8], Int8, |a| match a.integer(0)? {
+        ..0 => Err(SqlError::unsupported("a negative oid")),
+        oid => Ok(Value::Int(oid)),
+    }),
     immutable("pg_get_expr", &[Text, Int8], Text, first),
     immutable("pg_get_expr", &[Text, Int8, Bool], Text, first),
     immutable("pg_get_userbyid", &[Int8], Text, |a| match a.integer(0)? {
@@ -93,6 +103,20 @@ fn first(a: Arguments<'_>) -> SqlResult<Value> {
 fn current_schema(a: Arguments<'_>) -> SqlResult<Value> {
     let schemas = &a.context.catalog()?.schemas;
     Ok(a.context.search_path.named().find(|&schema| schemas.contains_key(schema)).value())
+}
+
+/// The text of an array, since the table of functions can name no type of array.
+fn current_schemas(a: Arguments<'_>) -> SqlResult<Value> {
+    let (schemas, path) = (&a.context.catalog()?.schemas, &a.context.search_path);
+    let has_implicit = a.values[0] == Value::Bool(true) && !path.named().any(|schema| schema == PG_CATALOG);
+    let mut found = Vec::from_iter(has_implicit.then(|| PG_CATALOG.value()));
+    for schema in path.named().filter(|&schema| schemas.contains_key(schema)).map(Cell::value) {
+        if !found.contains(&schema) {
+            found.push(schema);
+        }
+    }
+    let array = Array::list(found.iter().map(Into::into).collect()).to_value()?;
+    text(output(&array, Type::array_of(Text), &a.context.locale)?)
 }
 
 /// The first argument is an oid, or a name as SQL spells it.
