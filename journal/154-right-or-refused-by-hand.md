@@ -6,6 +6,7 @@ of eleven types of key, shared plans across zones, and 20 binary parameters gave
 | Found | Now |
 |---|---|
 | A prepared `at >= '2024-01-01'` counted 3 rows for 2 after `SET TIME ZONE` | Refused |
+| With `search_path = tenant, public`, a view or an unreplicated table in `tenant` was passed over, and the table of that name in `public` was read | Refused. The decoder lists such namesakes beside the settings, for one more scan of `pg_class` a second |
 | After `ADD VALUE`, every prepared statement that took or gave the enum failed for good | It is planned again at each Bind |
 | A `name` column cast to text, and `current_user`, compared under the database's collation and not `C` | Mended |
 | `::name` did not cut to 63 bytes; `(-1)::oid` was -1; `-(2147483648)` was a `bigint` | Mended, refused, mended |

@@ -174,6 +174,7 @@ impl Server {
             max_staleness: None,
             search_path: Arc::default(),
             locale: Locale::default(),
+            namesakes: Arc::default(),
             unfollowed_setting: None,
             catalog: None,
         }

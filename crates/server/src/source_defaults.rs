@@ -1,12 +1,13 @@
 //! What a session behind PostgreSQL starts with: the source's settings, its time zones and its collations.
 //!
 //! The node reads them from its store once for all its sessions, and again only when their main row has changed.
-//! As on the source, a changed setting reaches only sessions that log in afterwards. A new collation reaches all.
+//! As on the source, a changed setting reaches only sessions that log in afterwards. A new collation or namesake reaches all.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_sql::namespace::Namesakes;
 use freshet_types::database::{Database, Isolation, View};
 use freshet_types::settings::DatabaseSettings;
 use freshet_types::{Lsn, SqlResult};
@@ -23,6 +24,7 @@ pub struct SourceDefaults {
     /// Through which the source's zones are found.
     pub utc: TimeZone,
     pub collations: Arc<Collations>,
+    pub namesakes: Arc<Namesakes>,
     row: Vec<u8>,
 }
 
@@ -51,6 +53,7 @@ impl SourceDefaults {
     fn read(row: Vec<u8>, view: &dyn View) -> SqlResult<SourceDefaults> {
         let DatabaseSettings { defaults: settings, collations, .. } = DatabaseSettings::from_main_row(&row)?;
         let utc = TimeZone::utc_among(DatabaseSettings::read_zones(view)?);
-        Ok(SourceDefaults { settings, utc, collations: Collations::of_source(&collations).into(), row })
+        let namesakes = Arc::new(Namesakes::new(DatabaseSettings::read_namesakes(view)?));
+        Ok(SourceDefaults { settings, utc, namesakes, collations: Collations::of_source(&collations).into(), row })
     }
 }

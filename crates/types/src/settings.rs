@@ -16,6 +16,10 @@ const UNREADABLE: Malformed = Malformed("the source's settings do not decode");
 pub struct DatabaseSettings {
     /// What a new session starts with, by the names that SHOW uses. `None` if the source would not say.
     pub defaults: BTreeMap<String, Option<String>>,
+    /// The schema and name of each relation that replicas may lack, and that could hide one of their tables along a
+    /// search path. Together they are a row of their own.
+    #[serde(skip)]
+    pub namesakes: Vec<(String, String)>,
     /// By name. Each is a row of its own, and all else is one row.
     #[serde(skip)]
     pub zones: BTreeMap<String, ZoneHistory>,
@@ -27,6 +31,7 @@ impl DatabaseSettings {
     pub const TABLE: TableId = TableId(3);
     /// Of the main row, which changes whenever any other does. A zone's key is its name.
     pub const KEY: &[u8] = &[0];
+    const NAMESAKES_KEY: &[u8] = &[1];
     /// The settings that change what a query means, or how its answer is written.
     pub const FOLLOWED: [&str; 10] = [
         "DateStyle",
@@ -76,19 +81,27 @@ impl DatabaseSettings {
         };
         let zones = self.zones.iter().map(|(name, history)| change(name.as_bytes(), postcard::to_stdvec(history)));
         let mut changes: Vec<_> = zones.collect();
+        changes.push(change(DatabaseSettings::NAMESAKES_KEY, postcard::to_stdvec(&self.namesakes)));
         changes.push(change(DatabaseSettings::KEY, postcard::to_stdvec(&(self, crc32c(&[&changes.concat()])))));
         changes
     }
 
-    /// It has no zones.
+    /// It has no zones and no namesakes.
     pub fn from_main_row(row: &[u8]) -> Result<DatabaseSettings, Malformed> {
         postcard::from_bytes(row).map(|(settings, _): (_, u32)| settings).map_err(|_| UNREADABLE)
+    }
+
+    pub fn read_namesakes(view: &dyn View) -> SqlResult<Vec<(String, String)>> {
+        let Some(row) = view.get(DatabaseSettings::TABLE, DatabaseSettings::NAMESAKES_KEY)? else {
+            return Ok(Vec::new());
+        };
+        Ok(postcard::from_bytes(&row).map_err(|_| UNREADABLE)?)
     }
 
     pub fn read_zones(view: &dyn View) -> SqlResult<BTreeMap<String, ZoneHistory>> {
         let (mut scan, mut zones) = (view.scan(DatabaseSettings::TABLE, &KeyRange::default())?, BTreeMap::new());
         while let Some((key, row)) = scan.next()? {
-            if key != DatabaseSettings::KEY {
+            if key != DatabaseSettings::KEY && key != DatabaseSettings::NAMESAKES_KEY {
                 zones.insert(String::from_utf8_lossy(key).into(), postcard::from_bytes(row).map_err(|_| UNREADABLE)?);
             }
         }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use freshet_types::settings::{CollationDefinition, DatabaseSettings};
 use freshet_value::locale::Collations;
+use postgres_protocol::escape::escape_literal;
 use tokio::sync::mpsc;
 
 use super::{Connection, catalog, collations, zones};
@@ -16,26 +17,28 @@ use crate::{Result, Source};
 
 const PAUSE: Duration = Duration::from_secs(1);
 
-/// Of the defaults, the collations and the zones. The source's machine may get new libraries and rules at any time, so
+/// Of the defaults, the collations, the zones and the namesakes. The source's machine may get new libraries and rules at any time, so
 /// those are read every day.
 const FINGERPRINTS: &str = "
     SELECT json_build_array(
         (SELECT concat_ws(' ', pg_conf_load_time(), count(*), sum(hashint8(xmin::text::int8))) FROM pg_db_role_setting),
         (SELECT concat_ws(' ', current_date, count(*), sum(hashint8(xmin::text::int8))) FROM pg_collation),
-        current_date)";
+        current_date,
+        (SELECT hashtextextended(namesakes::text, 0)::text FROM ($NAMESAKES) AS listed))";
 
 type Defaults = BTreeMap<String, Option<String>>;
 
 #[derive(Default)]
 pub(crate) struct SettingsWatch {
-    fingerprints: [String; 3],
+    fingerprints: [String; 4],
     settings: DatabaseSettings,
 }
 
 impl SettingsWatch {
     /// The settings, the first time and whenever they have changed.
     pub async fn look(&mut self, sql: &mut Connection, source: &Source) -> Result<Option<DatabaseSettings>> {
-        let fingerprints: [String; 3] = sql.ask(FINGERPRINTS).await?;
+        let namesakes = include_str!("namesakes.sql").replace("$PUBLICATION", &escape_literal(&source.slot));
+        let fingerprints: [String; 4] = sql.ask(&FINGERPRINTS.replace("$NAMESAKES", &namesakes)).await?;
         if fingerprints == self.fingerprints {
             return Ok(None);
         }
@@ -55,7 +58,7 @@ impl SettingsWatch {
             }
         };
         let (collations, zones) = tokio::try_join!(collations, zones)?;
-        let settings = DatabaseSettings { defaults, zones, collations };
+        let settings = DatabaseSettings { defaults, zones, collations, namesakes: sql.ask(&namesakes).await? };
         let is_new = settings != self.settings;
         *self = SettingsWatch { fingerprints, settings };
         Ok(is_new.then(|| self.settings.clone()))

@@ -76,7 +76,8 @@ impl Binder<'_> {
                         relation.named(None, &table.table)
                     }
                     None => {
-                        match table.find(&self.context.search_path, &*self.view)?.ok_or_else(|| table.undefined())? {
+                        let found = table.find(&self.context.search_path, &self.context.namesakes, &*self.view)?;
+                        match found.ok_or_else(|| table.undefined())? {
                             Found::Stored(table) => self.stored(table, is_only(name))?,
                             Found::System(table) => self.system_table(table)?.named(Some(table.schema), table.name),
                         }

@@ -59,6 +59,7 @@ impl Fixture {
             max_staleness: None,
             search_path: Arc::default(),
             locale: Locale::default(),
+            namesakes: Arc::default(),
             unfollowed_setting: None,
             catalog: None,
         };

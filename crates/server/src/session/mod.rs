@@ -61,7 +61,9 @@ impl<'a> Session<'a> {
         clock: Arc<dyn Clock>,
         source_defaults: &'a SourceDefaultsCache,
     ) -> Session<'a> {
-        settings.source().inspect(|source| context.locale.collations = source.collations.clone());
+        if let Some(source) = settings.source() {
+            (context.locale.collations, context.namesakes) = (source.collations.clone(), source.namesakes.clone());
+        }
         Session {
             client,
             clock,
@@ -124,7 +126,7 @@ impl<'a> Session<'a> {
             _ => false,
         };
         if self.block.is_none() && self.next_refresh.is_some_and(|due| due <= Instant::now()) {
-            Box::pin(self.refresh_collations()).await;
+            Box::pin(self.refresh_from_source()).await;
         }
         let outcome = match request {
             Request::Bind(body) => match Bind::read(&body) {
@@ -154,9 +156,10 @@ impl<'a> Session<'a> {
     }
 
     /// If the node is not ready, the statement that follows will say so.
-    async fn refresh_collations(&mut self) {
+    async fn refresh_from_source(&mut self) {
         if let Ok(Some(source)) = self.source_defaults.get(&*self.context.database, REFRESH_PERIOD).await {
             self.context.locale.collations = source.collations.clone();
+            self.context.namesakes = source.namesakes.clone();
             self.next_refresh = Some(Instant::now() + REFRESH_PERIOD);
         }
     }

@@ -70,7 +70,14 @@ impl<'a> Subject<'a> {
             // Even a query of no table fixes the snapshot of a REPEATABLE READ transaction.
             Subject::Read(None) => execution.view().await.map(|_| None),
             Subject::Read(Some(table)) | Subject::Write { table, .. } => {
-                match (table.find(&execution.context.search_path, &*execution.view().await?)?, self) {
+                match (
+                    table.find(
+                        &execution.context.search_path,
+                        &execution.context.namesakes,
+                        &*execution.view().await?,
+                    )?,
+                    self,
+                ) {
                     // Only the engine for analytical queries computes generated columns.
                     (Some(Found::Stored(table)), Subject::Read(_)) if table.has_computed_columns() => Ok(None),
                     (Some(Found::Stored(table)), _) => Ok(Some(table)),

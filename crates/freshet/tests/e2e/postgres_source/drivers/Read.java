@@ -6,8 +6,8 @@ import java.util.Arrays;
 public class Read {
     public static void main(String[] arguments) throws Exception {
         try (var connection = DriverManager.getConnection(arguments[0])) {
-            for (var table : new String[] {"known", "converted", "opaque"}) {
-                var statement = connection.prepareStatement("SELECT * FROM " + table + " ORDER BY id");
+            for (var table : new String[] {"known", "converted ORDER BY key", "opaque"}) {
+                var statement = connection.prepareStatement("SELECT * FROM " + table);
                 for (int run = 0; run < 7; run++) {
                     var rows = statement.executeQuery();
                     var columns = rows.getMetaData();

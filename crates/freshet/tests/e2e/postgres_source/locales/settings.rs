@@ -1,6 +1,6 @@
 //! The source's time zone, and its other defaults.
 
-use super::Shop;
+use super::{Shop, answer};
 use crate::harness::{Postgres, assert_mentions, connect, freshet, output_of, sql, wait_for};
 
 /// Instants around changes of the clocks, before zones were made, and after the rules that are written out.
@@ -51,6 +51,26 @@ async fn times_are_the_sources_in_its_own_zone_and_in_any_that_a_session_sets() 
     let query = "SELECT at FROM events WHERE at >= '2024-02-01' ORDER BY at LIMIT 1";
     assert_eq!(sql(&in_tokyo, query).await, ["2024-02-01 00:00:00+09"]);
     assert_eq!(sql(&sessions.replica, query).await, ["2024-02-01 00:00:00-05"]);
+}
+
+#[tokio::test]
+async fn a_name_never_passes_over_a_relation_that_only_the_source_has() {
+    let schema = "CREATE SCHEMA tenant; CREATE TABLE orders (id int PRIMARY KEY); INSERT INTO orders VALUES (1), (2);
+        CREATE TABLE secrets (id int PRIMARY KEY); CREATE TABLE tenant.secrets (id int PRIMARY KEY);
+        ALTER DATABASE shop SET search_path = tenant, public";
+    let postgres = Postgres::start_with(&["wal_level=logical"]).await;
+    let shop = Shop::start(postgres, "", schema, &["--exclude", "tenant.secrets"]).await;
+    let sessions = shop.sessions().await;
+    let refusal = async |query| answer(&sessions.replica, query).await.err();
+    assert_mentions(&refusal("SELECT count(*) FROM secrets").await.unwrap(), &["42P01", "tenant.secrets"]);
+
+    let by_key = "SELECT * FROM orders WHERE id = 1";
+    sessions.assert_same(by_key).await;
+    sql(&sessions.source, "CREATE VIEW tenant.orders AS SELECT * FROM public.orders WHERE id = 2").await;
+    assert_mentions(&wait_for("a refusal", async || refusal(by_key).await).await, &["tenant.orders"]);
+    sessions.assert_same("SELECT count(*) FROM public.orders").await;
+    sql(&sessions.source, "DROP VIEW tenant.orders").await;
+    wait_for("an answer", async || answer(&sessions.replica, by_key).await.ok()).await;
 }
 
 /// That server brings rules of its own, which are seldom this machine's.
