@@ -46,7 +46,7 @@ static LOOKUPS: [TypeLookup; 4] = [
         parameter: None,
         columns: &[],
     },
-    // Our pg_type has no domain, range or composite type, so only an array leads to another type.
+    // It is told of no domain, range or composite type, so only an array leads to another type.
     TypeLookup {
         phrases: &[
             "WITH RECURSIVE typeinfo_tree( oid, ns, name, kind, basetype, elemtype, elemdelim, range_subtype,",

@@ -123,7 +123,7 @@ pub static TABLES: &[SystemTable] = &[
         typname: Text = catalog_name(ty),
         typnamespace: Int8 = catalog.schemas[type_schema(ty)],
         typlen: Int2 = i64::from(type_size(ty)),
-        typtype: Text = if matches!(ty, Enum(_)) { "e" } else { "b" },
+        typtype: Text = kind_of_type(ty),
         typdelim: Text = if catalog_name(ty) == "box" { ";" } else { "," },
         typrelid: Int8 = 0,
         typelem: Int8 = i64::from(element_type(ty).map_or(0, type_oid)),
@@ -167,6 +167,14 @@ fn by_kind<T>(relation: &Relation, [table, index, view]: [T; 3]) -> T {
         Kind::Table => table,
         Kind::Index => index,
         Kind::View => view,
+    }
+}
+
+fn kind_of_type(ty: Type) -> &'static str {
+    match ty {
+        Enum(_) => "e",
+        Type::Opaque(it) if it.is_composite => "c",
+        _ => "b",
     }
 }
 
