@@ -1,7 +1,7 @@
 # 154. Right or refused, tried by hand
 
-Some 170 queries and 35 prepared statements, written for places that the random generator does not reach, were put to PostgreSQL 15 and its replica. Reads by key
-of eleven types of key, shared plans across zones, and 20 binary parameters gave no wrong answer. These did not hold:
+Some 170 queries and 30 prepared statements, written for places that the random generator does not reach, were put to PostgreSQL 15 and its replica. Reads by key
+of a dozen types of key, shared plans across zones, and 20 binary parameters gave no wrong answer. These did not hold:
 
 | Found | Now |
 |---|---|
@@ -21,3 +21,4 @@ PostgreSQL gives two as well.
 
 **Still different.** A function of the source's that overloads a built-in one is not seen. `sum(real)` is more exact than PostgreSQL's, whose digits depend on the
 order of its heap, as does which of two equal values stands for a group. A subquery's order is lost through a join. A `regclass` inside `coalesce` shows as a number.
+A prepared statement's literal label is read again after a rename, where PostgreSQL may keep the label that it first meant.
