@@ -136,6 +136,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [127](127-copying-one-table.md) Copying one table, and never holding its lock
 - [128](128-partitions.md) Publishing partitions, and tomorrow's from its first row
 - [132](132-generated-columns-and-bad-bytes.md) Generated columns, excluded columns and bad bytes
+- [133](133-random-migrations.md) Random migrations, checked from recorded reads
 - [35](35-the-senders-limit.md) Where PostgreSQL's sender becomes the limit
 - [89](89-a-cheaper-sender.md) A cheaper sender
 - [90](90-two-delays-explained.md) Two delays explained; NaN, verifying, and planted bugs
