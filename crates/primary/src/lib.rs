@@ -49,7 +49,7 @@ use freshet_log::{LogHandle, LogOptions};
 use freshet_net::peer::Service;
 use freshet_store::{EngineKind, Store};
 use freshet_types::database::{Database, Isolation, Transaction};
-use freshet_types::{DatabaseId, Fault, Lsn, SqlResult};
+use freshet_types::{DatabaseId, Fault, Lsn, SqlError, SqlResult, SqlState};
 use futures::future::BoxFuture;
 pub use pace::PacedLink;
 use parking_lot::Mutex;
@@ -104,6 +104,7 @@ impl PrimaryOptions {
 #[derive(Clone)]
 pub struct Primary {
     node: Arc<Node>,
+    group: Group,
     tasks: Arc<Mutex<Vec<Task>>>,
     /// If it was started by itself. That voter ends when the last clone is dropped.
     own_voter: Arc<Mutex<Option<Voter>>>,
@@ -153,7 +154,7 @@ impl Primary {
             spawn("applier", Box::pin(applier::apply_groups(node.running(), groups))),
             spawn("stager", Box::pin(stager::stage_batches(node.running(), jobs))),
         ];
-        Ok(Primary { node, tasks: Arc::new(Mutex::new(tasks)), own_voter: Arc::default() })
+        Ok(Primary { node, group: group.clone(), tasks: Arc::new(Mutex::new(tasks)), own_voter: Arc::default() })
     }
 
     /// Refuses new commits, and waits for those in the log.
@@ -221,7 +222,13 @@ impl Database for Primary {
         Ok(self.node.durable.reached(lsn).await?)
     }
 
+    /// It asks a quorum, since the lease rests on clocks.
     async fn await_fresh(&self, _: Duration) -> SqlResult<()> {
+        self.group.confirm().await.map_err(|why| {
+            SqlError::new(SqlState::CANNOT_CONNECT_NOW, "this leader may be staler than max_staleness allows")
+                .with_detail(format!("Another voter may have been elected: {why}."))
+                .with_hint("Try again shortly, or use another node. `freshet status` shows which is the leader.")
+        })?;
         Ok(self.node.await_lease().await?)
     }
 
