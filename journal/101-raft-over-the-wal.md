@@ -54,3 +54,15 @@ has the cure. Writing it down showed four holes in the first design, all before 
 **Reads.** No commit depends on a clock. But a leader that was paused would answer reads until it noticed, so each statement
 checks a lease of 0.8 election timeouts. That is why followers wait out the whole timeout even when they see the leader's
 connection close, and why a voter does not vote just after its start.
+
+## What it cost, and what we had got wrong
+
+[The figures](../docs/benchmarks.md#voters): writes return 0.9 to 1.4 s after the leader is lost, and three voters commit 95% as fast
+as two copies did. We had hoped for no higher latency, and on one machine missed that by 5%. We did not profile it.
+
+- **The lock had a price.** The committed position was published under it. A decoder's watcher held that position while it asked
+  who led, and a restarting voter's question closed the circle: the leader hung for good. The simulator has one thread and could not see
+  it; real processes under faults did. Positions are now published after the lock is let go.
+- **One voter at a time was not enough,** once a disk may be lost: see [`changes.rs`](../crates/consensus/src/machine/changes.rs).
+  The simulator found that, and that a learner's unsynced tail could set a floor that nobody reached.
+- **The lease was used for `max_staleness` too.** That bound may be shorter than the lease, so such a session now asks a quorum.
