@@ -14,7 +14,7 @@ the URL that finds the leader, and holds every read through that URL to all comm
 The borrow lived to the end of its statement. The two are now separate statements. We found it by reading, from a log that ended at "this
 voter leads"; no test brings the three together at will.
 
-**An outside checker,** with its own load, model and faults, then made three runs on three voters, two decoders and two replicas: 220
+**An outside checker,** which is not in this repository and has its own load, model and faults, then made three runs on three voters, two decoders and two replicas: 220
 faults and 62,000 acknowledged commits. Two runs also handed the lead over every few seconds, and one removed a voter and added it
 again. It found nothing. All of that was on one machine, where a kill keeps the page cache.
 

@@ -114,7 +114,13 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 
 ## Losing the primary
 
-- [101](101-raft-over-the-wal.md) Raft over the WAL, in place of the protocol of the entries below 100
+- [101](101-raft-over-the-wal.md) Raft over the WAL
+- [140](140-derived-nodes-and-forks.md) Decoders and replicas that count for nothing, and how they tell a fork
+- [145](145-finding-the-leader.md) Finding the leader, in four drivers
+- [146](146-restoring.md) Restoring from a voter or a replica
+
+The protocol that Raft replaced, whose code is gone:
+
 - [65](65-two-copies.md) Two copies of each commit
 - [66](66-epochs.md) Epochs are ranges of positions
 - [67](67-promotion.md) One procedure for a start, a return and a promotion
@@ -155,9 +161,6 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [45](45-naming-the-cause.md) Naming the cause of lag
 - [46](46-one-node-shows-all.md) How one node shows the whole cluster
 - [48](48-when-a-decoder-is-healthy.md) When a decoder is healthy
-- [145](145-finding-the-leader.md) Finding the leader, in four drivers
-- [146](146-restoring.md) Restoring from a voter or a replica
-- [140](140-derived-nodes-and-forks.md) Decoders and replicas that count for nothing, and how they tell a fork
 - [62](62-a-full-disk.md) A full disk
 - [63](63-a-damaged-store.md) A damaged store
 - [64](64-verify.md) Verifying replicas at one commit
