@@ -2,7 +2,7 @@
 
 use tokio_postgres::{Client, NoTls};
 
-use crate::harness::{Group, Node, connect, sql, wait_for};
+use crate::harness::{Group, Node, connect, sql, wait_for, write_url};
 
 const NEVER: &str = "FFFF/0";
 
@@ -89,23 +89,26 @@ async fn a_wait_that_cannot_succeed_says_why_and_can_be_cancelled() {
 }
 
 #[tokio::test]
-async fn a_voter_that_has_lost_its_quorum_does_not_answer_the_sessions_that_mind() {
-    let mut group = Group::start(3, &[]).await;
+async fn a_voter_that_misses_a_commit_does_not_answer_the_sessions_that_mind() {
+    const COUNT: &str = "SELECT count(*) FROM pg_class";
+    let group = Group::start(3, &[]).await;
     let strict = async |voter: &Node| {
         let client = connect(&voter.url()).await.ok()?;
-        let read = "SET max_staleness = '100ms'; SELECT count(*) FROM pg_class";
-        client.simple_query(read).await.ok().map(|_| client)
+        client.simple_query(&format!("SET max_staleness = '100ms'; {COUNT}")).await.ok().map(|_| client)
     };
-    for survivor in [0, 1] {
+    // First the leader, and then a follower.
+    for place in [0, 1] {
         group.until_ready().await;
-        let roles = group.roles().await;
-        let client = wait_for("an answer", async || strict(&group.voters[roles[survivor]]).await).await;
-        let others = || roles.into_iter().filter(|&voter| voter != roles[survivor]);
-        others().for_each(|voter| group.voters[voter].kill());
-        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
-        let error = client.simple_query("SELECT count(*) FROM pg_class").await.unwrap_err();
+        let cut_off = group.roles().await[place];
+        let client = wait_for("an answer", async || strict(&group.voters[cut_off]).await).await;
+        group.isolate(cut_off);
+        let others = write_url((0..3).filter(|&voter| voter != cut_off).map(|voter| &group.voters[voter]));
+        let commit = format!("CREATE TABLE IF NOT EXISTS missed_{place} (id int); COMMIT; SELECT pg_sleep(0.1)");
+        wait_for("a commit", async || connect(&others).await.ok()?.simple_query(&commit).await.ok()).await;
+
+        let error = client.simple_query(COUNT).await.unwrap_err();
         assert!(error.code().is_none_or(|state| ["57P01", "57P03"].contains(&state.code())), "{error:?}");
-        others().for_each(|voter| group.voters[voter].start());
+        group.heal();
     }
 }
 
