@@ -4,6 +4,9 @@
 //! altered it again later. It can send the same transaction whole, once that has committed. So after an internal error
 //! the decoder asks for whole transactions, until those that were open have ended. Large ones lag meanwhile. If that
 //! fails too, only a new slot can pass the place.
+//!
+//! So it is, too, with a row of over 1 GB, and before 18 with one that was written while the publication had another
+//! name: the sender looks that up as it was then, so no person can mend it.
 
 use std::convert::Infallible;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -34,7 +37,7 @@ impl SenderFailures {
 
     /// Given how the sender ended, says how the session does.
     pub fn note(&self, ended: Interruption) -> Interruption {
-        let Interruption::ServerBug(message) = ended else { return ended };
+        let (Interruption::ServerBug(message) | Interruption::Setup(message)) = ended else { return ended };
         if self.0.fetch_add(1, Relaxed) + 1 >= FAILURES_MAX {
             self.0.store(0, Relaxed);
             return Interruption::Recopy(format!("its sender keeps failing: {message}"));

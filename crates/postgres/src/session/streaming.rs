@@ -91,7 +91,7 @@ impl Streaming<'_> {
         match question {
             Question::Statuses(mut subxids) => {
                 subxids.extend(
-                    to_come.iter().filter_map(|it| if let Message::Change(subxid, _) = it { *subxid } else { None }),
+                    to_come.iter().filter_map(|it| if let Message::Change(subxid, ..) = it { *subxid } else { None }),
                 );
                 subxids.dedup();
                 translator.learn_statuses(xact_status::so_far(&mut outlet.sql, &subxids).await?);

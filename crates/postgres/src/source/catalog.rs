@@ -7,6 +7,7 @@ use freshet_value::format::{array_oid, type_oid, types};
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 
 use super::{Connection, array};
+use crate::translate::NAMING_OBJECTS;
 use crate::translate::pgoutput::Oid;
 use crate::translate::schema::TableSchema;
 use crate::{ColumnName, Result, Selection, Source};
@@ -41,6 +42,7 @@ pub(super) async fn schemas_since(
         .replace("$EXPRESSION", &without_comments(include_str!("expression.sql")))
         .replace("$TYPES", &without_comments(include_str!("types.sql")))
         .replace("$SHARED_ROWS", &without_comments(include_str!("shared-rows.sql")))
+        .replace("$NAMING_OBJECTS", &array(NAMING_OBJECTS.iter()))
         .replace("$KNOWN", &array(known))
         .replace("$BUILT_IN", &array(types().flat_map(|ty| [type_oid(ty), array_oid(ty)])))
         .replace("$IS_OURS", &source.owns_publication().to_string())

@@ -88,5 +88,9 @@ FROM (SELECT) AS one LEFT JOIN publication ON true, LATERAL (VALUES (
     18, EXISTS (SELECT FROM named_column WHERE oid IS NULL AND name = ANY (shown_names)),
     '--exclude-columns names a table that does not exist, and this one has such a column',
     'correct --exclude-columns, and restart the decoder'
+), (
+    19, relkind = 'r' AND coalesce(key, numbers) && naming_numbers,
+    'its rows are known by a column such as a regclass, whose text changes when another object is renamed',
+    'give it a primary key without that column, or exclude the table'
 )) AS checks (rank, has_failed, reason, remedy)
 WHERE has_failed ORDER BY rank LIMIT 1

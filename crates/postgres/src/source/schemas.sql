@@ -97,6 +97,10 @@ SELECT json_build_array(
             array_agg(attnum) FILTER (WHERE is_sent) AS numbers,
             array_agg(attnum) FILTER (WHERE attnotnull) AS not_null,
             array_agg(attnum) FILTER (WHERE is_excluded) AS excluded_numbers,
+            array_agg(attnum) FILTER (WHERE is_sent AND NOT is_excluded AND EXISTS (
+                SELECT FROM jsonb_array_elements((TABLE source_types) -> atttypid::text)
+                WHERE (value #>> '{name,oid}')::oid = ANY ($NAMING_OBJECTS::oid[])
+            )) AS naming_numbers,
             array_agg(attname) AS names,
             array_agg(attname) FILTER (WHERE NOT is_excluded) AS shown_names,
             bool_or(attgenerated = 'v') AS has_virtual,

@@ -32,6 +32,11 @@ inner_type (outer_type, inner_type) AS NOT MATERIALIZED (
         'labels', ARRAY(
             SELECT json_build_array(oid::int8, enumlabel) FROM pg_enum WHERE enumtypid = part ORDER BY enumsortorder
         ),
+        -- No other statement writes two labels.
+        'first_labels', ARRAY(
+            SELECT unnest(array_agg(oid::int8)) FROM pg_enum WHERE enumtypid = part
+            GROUP BY xmin::text, cmin::text HAVING count(*) > 1 ORDER BY 1
+        ),
         -- An xml value is printed without its declaration, and cast with it.
         'has_own_cast', part = 'xml'::regtype OR part NOT IN ('name'::regtype, '"char"'::regtype) AND EXISTS (
             SELECT FROM pg_cast WHERE castsource = part AND castmethod = 'f'

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::pgoutput::Oid;
 use super::schema::{ColumnNumber, Obstacle, TableSchema};
+use super::type_parts::WrittenParts;
 use super::types::loses_modifier;
 
 /// Stands for the expression of a generated column. It does not parse, so a query that uses the column is refused.
@@ -33,13 +34,14 @@ pub struct Replicated {
     /// A new one is taken whenever the rows are given up, so that replicas can drop them.
     pub id: TableId,
     pub schema: TableSchema,
-    /// Counts the changes of `schema`.
+    /// Counts the changes of `schema`, and the ends of transitions.
     pub version: u64,
     /// For columns that are newer than some of the rows. The source forgets these when it rewrites the table.
     pub missing: BTreeMap<ColumnNumber, Value>,
     /// Names that the labels of its enums have had since it was last copied. A transaction that was open then sends
     /// its rows under those.
     pub former_labels: BTreeSet<String>,
+    pub written_parts: WrittenParts,
     pub rows: Rows,
     pub transition: Option<Transition>,
 }
@@ -94,6 +96,7 @@ impl Replicated {
             version: 0,
             missing: BTreeMap::new(),
             former_labels: BTreeSet::new(),
+            written_parts: WrittenParts::default(),
             rows,
             transition: None,
         }

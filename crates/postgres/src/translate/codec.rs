@@ -13,11 +13,12 @@
 use freshet_types::change::{KEY_BYTES_MAX, ROW_BYTES_MAX};
 use freshet_types::partial::PartialRow;
 use freshet_types::row::Field;
-use freshet_types::{Change, Op, TableId, Value, key};
+use freshet_types::{Change, Op, TableId, Type, Value, key};
 use freshet_value::format::parse_printed;
 
 use super::layout::{Layout, SentColumn};
-use super::pgoutput::{Datum, Row};
+use super::pgoutput::{Datum, Oid, Row};
+use super::type_parts::TypeUse;
 use crate::{Interruption, Result};
 
 /// Of the digest that stands for a key. Rows that differ must never share one, whoever chooses them.
@@ -37,6 +38,8 @@ pub struct Scratch {
     old_key: Vec<u8>,
     row: Vec<u8>,
     partial_row: Vec<u8>,
+    /// Those of the rows since it was last emptied.
+    pub(super) uses: Vec<TypeUse>,
 }
 
 impl Codec {
@@ -45,6 +48,7 @@ impl Codec {
     }
 
     pub fn copied(&self, table: TableId, row: &Row, scratch: &mut Scratch, out: &mut Vec<u8>) -> Result<()> {
+        scratch.uses.clear();
         self.add(Op::Copied, table, row, scratch, out)
     }
 
@@ -53,8 +57,8 @@ impl Codec {
     }
 
     fn add(&self, op: Op, table: TableId, new: &Row, scratch: &mut Scratch, out: &mut Vec<u8>) -> Result<()> {
-        let Scratch { key, row, .. } = scratch;
-        if !self.encode(new, key, row)?.is_empty() {
+        let Scratch { key, row, uses, .. } = scratch;
+        if !self.encode(new, key, row, uses)?.is_empty() {
             return Err(unfit("a new row came without one of its values".into()));
         }
         Change { op: if self.key.is_empty() { Op::Increment } else { op }, table, key, row }.encode(out);
@@ -82,8 +86,8 @@ impl Codec {
             }
         }
         old.iter().try_for_each(|old| self.encode_old_key(old, scratch))?;
-        let Scratch { key, old_key, row, partial_row } = scratch;
-        let unchanged = self.encode(&new, key, row)?;
+        let Scratch { key, old_key, row, partial_row, uses } = scratch;
+        let unchanged = self.encode(&new, key, row, uses)?;
         if self.key.is_empty() {
             if old.is_none() {
                 return Err(unfit("an update came without the row that it replaces".into()));
@@ -105,12 +109,22 @@ impl Codec {
         Ok(())
     }
 
-    fn encode_old_key(&self, old: &Row, Scratch { old_key, row, .. }: &mut Scratch) -> Result<()> {
-        if self.key.is_empty() { self.encode(old, old_key, row).map(drop) } else { self.encode_key(old, old_key) }
+    fn encode_old_key(&self, old: &Row, Scratch { old_key, row, uses, .. }: &mut Scratch) -> Result<()> {
+        if self.key.is_empty() {
+            self.encode(old, old_key, row, uses).map(drop)
+        } else {
+            self.encode_key(old, old_key, uses)
+        }
     }
 
     /// Returns the places of the columns that are as before.
-    fn encode(&self, values: &Row, key: &mut Vec<u8>, row: &mut Vec<u8>) -> Result<Vec<usize>> {
+    fn encode(
+        &self,
+        values: &Row,
+        key: &mut Vec<u8>,
+        row: &mut Vec<u8>,
+        uses: &mut Vec<TypeUse>,
+    ) -> Result<Vec<usize>> {
         self.check_width(values)?;
         row.clear();
         let (mut place, mut unchanged, mut significant_bytes) = (0, Vec::new(), 0);
@@ -125,14 +139,17 @@ impl Codec {
             };
             if column.ty.is_stored_as_text() {
                 Field::Text(utf8(column, text)?.as_bytes()).encode(row);
+                uses.extend(type_use(column, None));
             } else {
-                Field::from(&parse(column, text)?).encode(row);
+                let value = parse(column, text)?;
+                Field::from(&value).encode(row);
+                uses.extend(type_use(column, Some(&value)));
             }
             significant_bytes = row.len();
         }
         check_size("row", row, ROW_BYTES_MAX)?;
         if !self.key.is_empty() {
-            self.encode_key(values, key)?;
+            self.encode_key(values, key, uses)?;
         } else if unchanged.is_empty() {
             // Without the NULLs at the end, so that a row keeps its digest when its table gains a column.
             blake3::hash(&row[..significant_bytes]).as_bytes()[..DIGEST_BYTES].clone_into(key);
@@ -142,14 +159,16 @@ impl Codec {
         Ok(unchanged)
     }
 
-    fn encode_key(&self, values: &Row, key: &mut Vec<u8>) -> Result<()> {
+    fn encode_key(&self, values: &Row, key: &mut Vec<u8>, uses: &mut Vec<TypeUse>) -> Result<()> {
         self.check_width(values)?;
         key.clear();
         for &index in &self.key {
             let (column, Datum::Text(text)) = (&self.columns[index], values[index]) else {
                 return Err(unfit("a row came without its key".into()));
             };
-            key::encode(&parse(column, text)?, column.ty, key);
+            let value = parse(column, text)?;
+            key::encode(&value, column.ty, key);
+            uses.extend(type_use(column, Some(&value)));
         }
         check_size("key", key, KEY_BYTES_MAX)
     }
@@ -157,6 +176,15 @@ impl Codec {
     fn check_width(&self, values: &Row) -> Result<()> {
         if values.len() == self.columns.len() { Ok(()) } else { Err(unfit("a row came with other columns".into())) }
     }
+}
+
+#[inline]
+fn type_use(column: &SentColumn, value: Option<&Value>) -> Option<TypeUse> {
+    let label = || match (column.ty, value) {
+        (Type::Enum(_), Some(&Value::Int(label))) => Some(label as Oid),
+        _ => None,
+    };
+    column.has_own_type.then(|| TypeUse { column: column.number, label: label() })
 }
 
 fn unfit(reason: String) -> Interruption {

@@ -8,9 +8,12 @@
 use super::types::{column_type, with_labels_of};
 use freshet_types::Type;
 
-use super::pgoutput::{DescribedColumn, Description};
+use super::pgoutput::{DescribedColumn, Description, Oid};
 use super::proof::{is_stored_alike, prints_alike};
 use super::schema::{Attribute, ColumnNumber, TableSchema};
+
+/// Those below it are PostgreSQL's.
+const FIRST_OWN_OID: Oid = 16384;
 
 #[derive(Clone, Debug)]
 pub struct Layout {
@@ -28,6 +31,8 @@ pub struct SentColumn {
     pub ty: Type,
     /// Its values are dropped here.
     pub is_excluded: bool,
+    /// The database has made its type, and may alter it.
+    pub has_own_type: bool,
 }
 
 impl Layout {
@@ -38,6 +43,7 @@ impl Layout {
             number: it.number,
             ty: it.ty(),
             is_excluded: it.is_excluded,
+            has_own_type: it.type_oid >= FIRST_OWN_OID,
         };
         Layout::keyed(schema, schema.columns.iter().map(sent).collect()).expect("a table's key is among its columns")
     }
@@ -51,7 +57,7 @@ impl Layout {
             let ty = with_labels_of(types.next().unwrap_or_else(|| column_type(type_oid, type_modifier, &[])), types);
             let mut excluded = schemas.iter().flat_map(|schema| &schema.columns).filter(|column| column.is_excluded);
             let is_excluded = excluded.any(|column| column.number == number || column.name == name);
-            SentColumn { name, number, ty, is_excluded }
+            SentColumn { name, number, ty, is_excluded, has_own_type: type_oid >= FIRST_OWN_OID }
         };
         let layout = Layout::keyed(schemas[0], description.columns.iter().zip(numbers).map(sent).collect())?;
         let is_identified = match layout.key[..] {
@@ -111,7 +117,8 @@ impl Layout {
             })
         };
         // Between one key and the next, whole rows may have been logged for a key that was not unique.
-        let has_kept_key = before.key_oid == after.key_oid || description.identity.len() == self.key.len();
+        let has_kept_key = before.key_oid == after.key_oid
+            || !description.logs_whole_rows && description.identity.len() == self.key.len();
         has_kept_key
             && self.columns.iter().zip(&description.columns).all(has_kept_type)
             && self.has_only_possible_numbers(before, after)
@@ -191,7 +198,7 @@ mod tests {
                 let described =
                     |it: &Attribute| DescribedColumn { name: it.name.clone(), type_oid: 0, type_modifier: 0 };
                 let columns = written.columns.iter().map(described).collect();
-                let description = Description { oid: 0, columns, identity: vec![0] };
+                let description = Description { oid: 0, columns, identity: vec![0], logs_whole_rows: false };
                 for known in [&[before][..], &[after, before]] {
                     let layout = Layout::new(&description, &Layout::guess(&description, known, None), known).unwrap();
                     let places = |numbers: Vec<ColumnNumber>| {

@@ -22,6 +22,7 @@ mod tables;
 mod tests;
 mod transaction;
 mod transcoder;
+mod type_parts;
 mod types;
 
 use std::sync::Arc;
@@ -41,6 +42,7 @@ pub(crate) use tables::report;
 pub use transaction::XactStatuses;
 use transaction::{TableEvent, Transaction};
 pub use transcoder::Transcoder;
+pub(crate) use types::NAMING_OBJECTS;
 
 use crate::{Interruption, Result};
 
@@ -169,7 +171,7 @@ impl Translator {
                 self.streams.extend(self.current.take().map(|(transaction, _)| (transaction.id, transaction)));
             }
             (Message::Relation(description), Some(_)) => self.describe(description),
-            (Message::Change(subxid, edit), Some(_)) => return self.change(*subxid, edit),
+            (Message::Change(subxid, lsn, edit), Some(_)) => return self.change(*subxid, *lsn, edit),
             (&Message::Commit(record), Some((_, false))) => return self.commit(None, record),
             (&Message::StreamCommit(xid, record), None) => return self.commit(Some(xid), record),
             (&Message::StreamAbort(xid, subxid), None) => return Ok(self.abort(xid, subxid)),
@@ -187,7 +189,7 @@ impl Translator {
         if *is_streamed { &mut transaction.relations } else { &mut self.relations }.insert(description.oid, relation);
     }
 
-    fn change(&mut self, subxid: Option<SourceXid>, edit: &Edit) -> Result<Option<Question>> {
+    fn change(&mut self, subxid: Option<SourceXid>, lsn: Lsn, edit: &Edit) -> Result<Option<Question>> {
         let Translator { log, tables, statuses, races, scratch, .. } = self;
         let (transaction, is_streamed) = self.current.as_mut().expect("a change comes within a transaction");
         if let Some(subxid) = subxid.filter(|&subxid| subxid != transaction.writer()) {
@@ -255,6 +257,10 @@ impl Translator {
             Edit::Oversized(_) => Err(Interruption::Recopy("one row is larger than a replica can hold".into())),
             Edit::Truncate(_) => unreachable!("it has no rows"),
         };
+        for used in scratch.uses.drain(..) {
+            // A streamed row may be ahead of the schemas that it is read with.
+            transaction.type_uses.entry((oid, used)).or_insert_with(|| lsn.min(log.source_position().passed));
+        }
         if let Err(why) = encoded {
             // The row may have a label that was added to its enum a moment ago.
             if *is_streamed && transaction.asked_about.insert(oid) {
@@ -302,6 +308,7 @@ impl Translator {
             return Err(Interruption::Recopy(format!("transaction {xid} has rolled back changes that were kept")));
         }
         self.tables.check_copies(&mut self.log, &transaction, record.start);
+        self.tables.check_type_uses(&mut self.log, &transaction);
         self.redefine_tables(&mut transaction);
         if transaction.has_changes(&self.log) {
             self.log.note_commit(xid, record);

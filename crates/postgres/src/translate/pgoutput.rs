@@ -28,7 +28,8 @@ pub enum Message<'a> {
     /// Of the whole transaction only if the two ids are equal.
     StreamAbort(SourceXid, SourceXid),
     Relation(Description),
-    Change(Option<SourceXid>, Edit<'a>),
+    /// With its place in the source's WAL, which may be given as zero.
+    Change(Option<SourceXid>, Lsn, Edit<'a>),
     /// A type's name, an origin or a logical message. None has a bearing on any row.
     Remark,
 }
@@ -39,6 +40,8 @@ pub struct Description {
     pub columns: Vec<DescribedColumn>,
     /// The columns whose old values are sent when they change.
     pub identity: Vec<usize>,
+    /// Its replica identity is `FULL`, and so need not be unique.
+    pub logs_whole_rows: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -105,13 +108,12 @@ impl Parser {
     /// `bytes` is the body of one CopyData message.
     pub fn parse<'a>(&mut self, bytes: &'a [u8]) -> Result<Message<'a>, Malformed> {
         let mut reader = Reader(Cursor(bytes));
-        match reader.0.byte()? {
+        let lsn = match reader.0.byte()? {
             b'k' => return Ok(Message::Keepalive(reader.lsn()?)),
-            // A message's own LSN orders nothing, and may be zero.
-            b'w' => reader.skip::<24>()?,
+            b'w' => reader.lsn()?,
             _ => return Err(Malformed("unknown kind of replication message")),
         };
-        Ok(match reader.0.byte()? {
+        Ok(match reader.skip::<16>()?.0.byte()? {
             b'B' => {
                 let commit_start = reader.lsn()?;
                 Message::Begin(reader.skip::<8>()?.u32()?, commit_start)
@@ -132,7 +134,7 @@ impl Parser {
                 let subxid = self.is_in_stream.then(|| reader.u32()).transpose()?;
                 match tag {
                     b'R' => Message::Relation(reader.description()?),
-                    _ => Message::Change(subxid, reader.edit(tag)?),
+                    _ => Message::Change(subxid, lsn, reader.edit(tag)?),
                 }
             }
         })
@@ -157,8 +159,8 @@ impl<'a> Reader<'a> {
     }
 
     fn description(&mut self) -> Result<Description, Malformed> {
-        let mut description = Description { oid: self.u32()?, columns: Vec::new(), identity: Vec::new() };
-        let (_schema, _table, _kind_of_identity) = (self.name()?, self.name()?, self.0.byte()?);
+        let (oid, _schema, _table, logs_whole_rows) = (self.u32()?, self.name()?, self.name()?, self.0.byte()? == b'f');
+        let mut description = Description { oid, columns: Vec::new(), identity: Vec::new(), logs_whole_rows };
         for index in 0..usize::from(self.u16()?) {
             description.identity.extend((self.0.byte()? & 1 == 1).then_some(index));
             let (name, type_oid, type_modifier) = (self.name()?.to_owned(), self.u32()?, self.u32()? as i32);

@@ -118,6 +118,9 @@ impl Tables {
                 Some("it was not among the chosen tables for a while".into())
             }
         };
+        if let Some(from) = table.transition.as_ref().and_then(|transition| transition.from.as_ref()) {
+            table.written_parts.note(from, &table.schema, until);
+        }
         self.unwritten.remove(&oid);
         if let Some(reason) = doubt {
             self.give_up_rows(log, oid, Rows::Stale(reason));
@@ -141,6 +144,8 @@ impl Tables {
             } else {
                 let table = table_mut(log, oid);
                 let from = table.transition.take().and_then(|transition| transition.from);
+                // Its readers must forget the labels that it had.
+                table.version += 1;
                 // Being published is no news about a new table.
                 if from.is_none_or(|from| from.can_stream() || from.obstacle != table.schema.obstacle) {
                     report(table);
@@ -166,6 +171,16 @@ impl Tables {
             let may_see = self.copies.get(&oid).is_some_and(|copy| copy.snapshot.may_see(commit_start));
             if may_see && self.receiving(log, oid, committing).is_some() {
                 self.recopy(log, oid, "it was written just as the last copy began".into());
+            }
+        }
+    }
+
+    /// Has each table copied of which the transaction has written a value that may have been misread.
+    pub(super) fn check_type_uses(&mut self, log: &mut Sequencer, committing: &Transaction) {
+        for (&(oid, used), &lsn) in &committing.type_uses {
+            let Some(table) = self.receiving(log, oid, committing) else { continue };
+            if table.written_parts.may_mislead(used, lsn, || self.schemas(table)) {
+                self.recopy(log, oid, "the type of a column was altered just as it was written".into());
             }
         }
     }
@@ -210,6 +225,7 @@ impl Tables {
         table.id = id;
         table.missing.clear();
         table.former_labels.clear();
+        table.written_parts = Default::default();
         id
     }
 

@@ -18,6 +18,7 @@ use super::overtaking::Races;
 use super::pgoutput::{Oid, SourceXid};
 use super::relation::{Relation, RowReader};
 use super::sequencer::Sequencer;
+use super::type_parts::TypeUse;
 
 /// Whether each subtransaction had aborted, at some moment after the messages in hand were sent.
 pub type XactStatuses = FxHashMap<SourceXid, bool>;
@@ -39,6 +40,8 @@ pub(super) struct Transaction {
     pub written: FxHashSet<Oid>,
     /// See [`Question::Table`](super::Question::Table).
     pub asked_about: FxHashSet<Oid>,
+    /// By table, each with a place in the source's WAL that is no later than its first row.
+    pub type_uses: FxHashMap<(Oid, TypeUse), Lsn>,
 }
 
 struct SubtransactionRange {
@@ -65,8 +68,8 @@ pub(super) enum TableEvent {
 
 impl Transaction {
     pub fn new(id: SourceXid, commit_start: Option<Lsn>) -> Transaction {
-        let (pending, ranges, events, relations, written, asked_about) = Default::default();
-        Transaction { id, commit_start, xid: None, pending, ranges, events, relations, written, asked_about }
+        let (pending, ranges, events, relations, written, asked_about, type_uses) = Default::default();
+        Transaction { id, commit_start, xid: None, pending, ranges, events, relations, written, asked_about, type_uses }
     }
 
     /// The subtransaction that made the last change that may survive.

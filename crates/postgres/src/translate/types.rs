@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::pgoutput::Oid;
 
 /// `regclass` and its kin, and `aclitem`. They print names that can change with no write to their table.
-const NAMING_OBJECTS: [Oid; 10] = [24, 1033, 2202, 2203, 2204, 2205, 2206, 4089, 4096, 4191];
+pub(crate) const NAMING_OBJECTS: [Oid; 10] = [24, 1033, 2202, 2203, 2204, 2205, 2206, 4089, 4096, 4191];
 
 /// A row of `pg_type` for a type that is not built into Freshet. `types.sql` fills these in.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,7 +23,15 @@ pub struct SourceType {
     /// What a domain declares of its base type.
     modifier: i32,
     labels: Vec<(Oid, String)>,
+    first_labels: Vec<Oid>,
     has_own_cast: bool,
+}
+
+impl SourceType {
+    /// Labels that are known to be as `CREATE TYPE` wrote them.
+    pub(super) fn first_labels(&self) -> &[Oid] {
+        &self.first_labels
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

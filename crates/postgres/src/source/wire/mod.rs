@@ -219,7 +219,7 @@ fn unless_error((tag, body): (u8, Bytes)) -> Result<(u8, Bytes)> {
     // The SQLSTATE classes of a refused login, a missing database, and a missing privilege or object.
     match code.get(..2) {
         Some("28" | "3D" | "42") => Err(Interruption::Setup(message)),
-        Some("XX") => Err(Interruption::ServerBug(message)),
+        Some("XX" | "54") => Err(Interruption::ServerBug(message)),
         // The sender would meet the same character again after a reconnect.
         _ if matches!(&*code, "22021" | "22P05") => Err(Interruption::Recopy(message)),
         _ => Err(Interruption::Reconnect(message)),

@@ -1,0 +1,106 @@
+//! Migrations that look harmless from the catalog before and after. The decoder is paused, so it sees nothing else.
+
+use super::{ORDERS, Trio};
+use crate::harness::assert_mentions;
+
+const SHIPS: &str = "CREATE TYPE rig AS ENUM ('sloop', 'ketch', 'junk');
+    CREATE TABLE ships (id int PRIMARY KEY, rig rig); INSERT INTO ships VALUES (1, 'sloop'), (2, 'ketch');";
+
+/// Each is a transaction of its own. Returns how many copies of the table they have cost.
+async fn unseen(trio: &Trio, table: &str, transactions: &[&str]) -> usize {
+    trio.assert_returns(table).await;
+    let copied = trio.copies_of(table);
+    trio.decoder.pause();
+    for transaction in transactions {
+        trio.run(transaction).await;
+    }
+    trio.decoder.resume();
+    trio.assert_returns(table).await;
+    trio.copies_of(table) - copied
+}
+
+fn rename(from: &str, to: &str) -> String {
+    format!("ALTER TYPE rig RENAME VALUE '{from}' TO '{to}';")
+}
+
+#[tokio::test]
+async fn a_key_of_all_columns_may_have_been_doubled_while_it_was_dropped() {
+    let trio =
+        Trio::start("CREATE TABLE links (a int, b int, PRIMARY KEY (a, b)); INSERT INTO links VALUES (1, 1), (2, 2)")
+            .await;
+    let renumber = "ALTER TABLE links DROP CONSTRAINT links_pkey, REPLICA IDENTITY FULL;
+        UPDATE links SET a = a + 1, b = b + 1;
+        ALTER TABLE links ADD PRIMARY KEY (a, b), REPLICA IDENTITY DEFAULT";
+    unseen(&trio, "links", &[renumber]).await;
+}
+
+#[tokio::test]
+async fn a_row_keeps_its_label_through_a_chain_of_renames() {
+    let trio = Trio::start(SHIPS).await;
+    let launch = |id: u32, rig: &str| format!("INSERT INTO ships VALUES ({id}, '{rig}')");
+    let add = |rig: &str| format!("ALTER TYPE rig ADD VALUE '{rig}';");
+    let passed_on_and_away = [
+        rename("sloop", "spare") + &rename("ketch", "sloop"),
+        launch(3, "sloop"),
+        rename("sloop", "a") + &rename("spare", "b"),
+    ];
+    let among_new_labels = [add("brig"), launch(4, "brig"), rename("brig", "c") + &add("brig")];
+    let held_for_a_while = [rename("junk", "yawl"), launch(5, "yawl"), rename("yawl", "d") + &add("yawl")];
+    let borrowed = [rename("a", "e") + &add("a"), launch(6, "a"), rename("a", "f")];
+    for history in [passed_on_and_away, among_new_labels, held_for_a_while, borrowed] {
+        unseen(&trio, "ships", &history.each_ref().map(String::as_str)).await;
+    }
+
+    // The row comes only after the decoder has passed the renames.
+    trio.decoder.pause();
+    trio.run(&add("cutter")).await;
+    let writer = trio.begin(&launch(7, "cutter")).await;
+    trio.run(&(rename("cutter", "g") + &add("cutter"))).await;
+    trio.decoder.resume();
+    trio.assert_returns("ships").await;
+    writer.batch_execute("COMMIT").await.unwrap();
+    trio.assert_returns("ships").await;
+}
+
+#[tokio::test]
+async fn new_labels_and_new_enums_cost_no_copy_where_no_name_can_have_passed() {
+    let trio = Trio::start(SHIPS).await;
+    let add = "ALTER TYPE rig ADD VALUE 'brig'; ALTER TYPE rig ADD VALUE 'yawl'";
+    assert_eq!(unseen(&trio, "ships", &[add, "UPDATE ships SET rig = 'junk'"]).await, 0);
+    assert_eq!(unseen(&trio, "ships", &["UPDATE ships SET rig = 'brig'"]).await, 0);
+    let column = "CREATE TYPE state AS ENUM ('afloat', 'sunk'); ALTER TABLE ships ADD state state DEFAULT 'afloat'";
+    assert_eq!(unseen(&trio, "ships", &[column, "UPDATE ships SET state = 'sunk' WHERE id = 1"]).await, 0);
+}
+
+#[tokio::test]
+async fn a_new_column_may_have_been_filled_before_its_type_was_altered() {
+    let trio = Trio::start(&format!("{SHIPS} {ORDERS} INSERT INTO orders VALUES (1)")).await;
+    let size =
+        "CREATE TYPE size AS (long int, wide int); ALTER TABLE orders ADD size size; UPDATE orders SET size = '(1,2)'";
+    unseen(&trio, "orders", &[size, "ALTER TYPE size DROP ATTRIBUTE long"]).await;
+    let swap = rename("sloop", "spare") + &rename("ketch", "sloop") + &rename("spare", "ketch");
+    unseen(&trio, "orders", &["ALTER TABLE orders ADD rig rig; UPDATE orders SET rig = 'sloop'", &swap]).await;
+}
+
+/// Before 18, the sender fails at that update whenever it comes to it.
+#[tokio::test]
+async fn a_publication_that_had_another_name_for_a_while_does_not_stop_the_stream_for_good() {
+    let trio = Trio::start(ORDERS).await;
+    let (away, back) = ("ALTER PUBLICATION freshet RENAME TO other", "ALTER PUBLICATION other RENAME TO freshet");
+    unseen(&trio, "orders", &[away, "INSERT INTO orders VALUES (1)", back]).await;
+}
+
+/// After a rename of the table that it names, the row would come under another key.
+#[tokio::test]
+async fn a_table_whose_rows_are_known_by_a_regclass_is_set_aside() {
+    let trio = Trio::start(&format!(
+        "{ORDERS} CREATE TABLE quotas (id int NOT NULL, subject regclass PRIMARY KEY); INSERT INTO quotas VALUES (1, 'orders');
+         CREATE TABLE audit (subjects regclass[]); ALTER TABLE audit REPLICA IDENTITY FULL"
+    ))
+    .await;
+    for table in ["quotas", "audit"] {
+        assert_mentions(&trio.wait_until_set_aside(table).await, &["regclass", "primary key"]);
+    }
+    trio.run("ALTER TABLE quotas DROP CONSTRAINT quotas_pkey, ADD PRIMARY KEY (id)").await;
+    trio.assert_returns("(SELECT id FROM quotas) AS quotas").await;
+}

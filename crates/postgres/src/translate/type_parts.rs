@@ -1,0 +1,68 @@
+//! Whether a value was read right, if its type was being altered at about the time when it was written.
+//!
+//! The source prints a value as its type then was: an enum's label under the name that it had at that moment, a composite
+//! with the fields that it had. The catalog shows those [parts](Attribute::type_parts) only before and after, and a
+//! part that has been written in between may have been anything meanwhile. So each table remembers when its parts
+//! were written, each transaction remembers which it has used, and its commit compares the two.
+//!
+//! A name can have passed between two labels only if both were written. So one new or renamed label is never in doubt.
+
+use std::collections::BTreeMap;
+
+use freshet_types::Lsn;
+use serde::{Deserialize, Serialize};
+
+use super::pgoutput::Oid;
+use super::schema::{Attribute, ColumnNumber, TableSchema};
+use super::types::{SourceType, enum_of};
+
+/// A value, other than NULL, of a type that the database has made for itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct TypeUse {
+    pub column: ColumnNumber,
+    /// The label that it was taken for, if it is just that.
+    pub label: Option<Oid>,
+}
+
+/// By name, each with a place in the source's WAL by which it was written.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct WrittenParts(BTreeMap<String, Lsn>);
+
+impl WrittenParts {
+    pub fn note(&mut self, before: &TableSchema, after: &TableSchema, until: Lsn) {
+        let old_parts = || before.columns.iter().flat_map(|column| &column.type_parts);
+        for column in &after.columns {
+            let first_labels = column.types.iter().flat_map(SourceType::first_labels);
+            let first_labels: Vec<_> = first_labels.map(|&label| label_part(label)).collect();
+            let is_kept = |part: &(String, _)| match old_parts().find(|old| old.0 == part.0) {
+                Some(old) => old == part,
+                None => first_labels.contains(&part.0),
+            };
+            self.0.extend(column.type_parts.iter().filter(|part| !is_kept(part)).map(|part| (part.0.clone(), until)));
+        }
+    }
+
+    /// Whether a value from this place in the WAL, or a later one, may have been misread. `schemas` are the table's
+    /// present one, and the others whose labels a reader may have taken.
+    pub fn may_mislead<'a>(&self, used: TypeUse, lsn: Lsn, schemas: impl FnOnce() -> Vec<&'a TableSchema>) -> bool {
+        if self.0.values().all(|&until| until < lsn) {
+            return false;
+        }
+        let schemas = schemas();
+        let Some(column) = schemas[0].column(used.column) else { return false };
+        let names = column.type_parts.iter().map(|part| &part.0);
+        let written: Vec<_> = names.filter(|name| self.0.get(*name).is_some_and(|&until| until >= lsn)).collect();
+        let Some(label) = used.label.map(label_part) else {
+            return written.len() > usize::from(enum_of(column.ty()).is_some());
+        };
+        let version = |column: &Attribute| column.type_parts.iter().find(|part| part.0 == label).map(|part| part.1);
+        let mut others = schemas.iter().filter_map(|schema| schema.column(used.column));
+        let is_written = written.contains(&&label) || others.any(|other| version(other) != version(column));
+        is_written && written.iter().any(|name| **name != label)
+    }
+}
+
+/// As `types.sql` names it.
+fn label_part(label: Oid) -> String {
+    format!("label {label}")
+}
