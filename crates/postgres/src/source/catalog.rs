@@ -9,7 +9,7 @@ use postgres_protocol::escape::{escape_identifier, escape_literal};
 use super::{Connection, array};
 use crate::translate::NAMING_OBJECTS;
 use crate::translate::pgoutput::Oid;
-use crate::translate::schema::TableSchema;
+use crate::translate::schema::{MISSING_BYTES_MAX, TableSchema};
 use crate::{ColumnName, Result, Selection, Source};
 
 /// SQL for a [`SourceSnapshot`](crate::translate::SourceSnapshot).
@@ -43,6 +43,7 @@ pub(super) async fn schemas_since(
         .replace("$TYPES", &without_comments(include_str!("types.sql")))
         .replace("$SHARED_ROWS", &without_comments(include_str!("shared-rows.sql")))
         .replace("$NAMING_OBJECTS", &array(NAMING_OBJECTS.iter()))
+        .replace("$MISSING_BYTES_MAX", &MISSING_BYTES_MAX.to_string())
         .replace("$KNOWN", &array(known))
         .replace("$BUILT_IN", &array(types().flat_map(|ty| [type_oid(ty), array_oid(ty)])))
         .replace("$IS_OURS", &source.owns_publication().to_string())

@@ -9,7 +9,8 @@ WITH RECURSIVE publication AS (
     SELECT coalesce((SELECT settings ->> 'pubgencols' IS NOT DISTINCT FROM 's' FROM publication),
                     current_setting('server_version_num')::int >= 180000)
 ), candidate AS (
-    SELECT class.oid, class.xmin, nspname, relname, relkind, relpersistence, relispartition, relnamespace, reltype,
+    SELECT class.oid, class.xmin, schema.xmin AS schema_xmin,
+           nspname, relname, relkind, relpersistence, relispartition, relnamespace, reltype,
            relfilenode, relnatts, relowner, relreplident, relrowsecurity, format('%I.%I', nspname, relname) AS name
     FROM pg_class AS class JOIN pg_namespace AS schema ON schema.oid = relnamespace
     WHERE relkind IN ('r', 'p', 'f') AND relpersistence <> 't' AND nspname NOT IN ('pg_catalog', 'information_schema')
@@ -79,6 +80,7 @@ SELECT json_build_array(
         nspname AS schema,
         relname AS table,
         candidate.xmin::text::int8 AS altered_by,
+        schema_xmin::text::int8 AS schema_altered_by,
         CASE WHEN relkind <> 'p' THEN relfilenode::int8 END AS file,
         coalesce(columns, '[]') AS columns,
         coalesce(computed, '[]') AS computed,
@@ -127,7 +129,7 @@ SELECT json_build_array(
             ) END,
             'is_generated', attgenerated <> '',
             'is_excluded', is_excluded,
-            'missing', CASE WHEN atthasmissing THEN array_to_string(attmissingval, '') END,
+            'missing', CASE WHEN atthasmissing THEN left(array_to_string(attmissingval, ''), $MISSING_BYTES_MAX + 1) END,
             'types', coalesce((TABLE source_types) -> atttypid::text, '[]'),
             'type_parts', coalesce((TABLE type_parts) -> atttypid::text, '[]')
         ) AS attribute

@@ -12,12 +12,17 @@ use super::pgoutput::{Oid, SourceXid};
 /// PostgreSQL's `attnum`. A column keeps it through every rename, and no other column of the table ever gets it.
 pub type ColumnNumber = u16;
 
+/// A table's definition holds its missing values, and must fit in one row even with 1,600 columns.
+pub const MISSING_BYTES_MAX: usize = 8 << 10;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableSchema {
     pub oid: Oid,
     pub schema: String,
     pub table: String,
     pub altered_by: SourceXid,
+    /// Two schemas may have swapped their names, and swapped them back.
+    pub schema_altered_by: SourceXid,
     /// Changes when the rows are rewritten or truncated. A partitioned table has no rows of its own, and no file.
     pub file: Option<u32>,
     /// Those that the stream sends, in order.
@@ -65,7 +70,7 @@ pub struct Attribute {
     /// The operator keeps it off the replicas. The source still sends it, since a publication with a list of columns
     /// would make some updates and migrations fail.
     pub is_excluded: bool,
-    /// What the rows from before it was added hold, as text.
+    /// What the rows from before it was added hold, as text. If that is over [`MISSING_BYTES_MAX`], it may be cut short.
     pub missing: Option<String>,
     /// Its type and those within it, but for the ones that are built into Freshet.
     pub types: Vec<SourceType>,

@@ -25,7 +25,7 @@ use super::catalog::{Replicated, Rows, Transition};
 use super::pgoutput::Oid;
 use super::proof;
 use super::readings::{CopySnapshot, Moment, Readings, SchemaChange};
-use super::schema::{Obstacle, TableSchema};
+use super::schema::{MISSING_BYTES_MAX, Obstacle, TableSchema};
 use super::sequencer::Sequencer;
 use super::transaction::Transaction;
 use super::types::enum_of;
@@ -308,6 +308,9 @@ fn adopt(table: &mut Replicated, schema: TableSchema) -> Option<String> {
         return None;
     }
     for column in after.columns.iter().filter(|column| column.number > before.columns_numbered) {
+        if column.missing.as_ref().is_some_and(|text| text.len() > MISSING_BYTES_MAX) {
+            return Some(format!("its new column {} has a long default", column.name));
+        }
         match column.missing.as_ref().map(|text| parse_printed(text, column.ty())).transpose() {
             Ok(missing) => table.missing.extend(missing.map(|value| (column.number, value))),
             Err(_) => return Some(format!("its new column {} has a default that replicas cannot read", column.name)),

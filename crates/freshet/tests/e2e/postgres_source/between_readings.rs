@@ -1,7 +1,9 @@
 //! Migrations that look harmless from the catalog before and after. The decoder is paused, so it sees nothing else.
 
-use super::{ORDERS, Trio};
-use crate::harness::assert_mentions;
+use tokio_postgres::error::SqlState;
+
+use super::{ORDERS, Trio, many_orders};
+use crate::harness::{assert_mentions, sql};
 
 const SHIPS: &str = "CREATE TYPE rig AS ENUM ('sloop', 'ketch', 'junk');
     CREATE TABLE ships (id int PRIMARY KEY, rig rig); INSERT INTO ships VALUES (1, 'sloop'), (2, 'ketch');";
@@ -58,7 +60,7 @@ async fn a_row_keeps_its_label_through_a_chain_of_renames() {
     trio.run(&(rename("cutter", "g") + &add("cutter"))).await;
     trio.decoder.resume();
     trio.assert_returns("ships").await;
-    writer.batch_execute("COMMIT").await.unwrap();
+    sql(&writer, "COMMIT").await;
     trio.assert_returns("ships").await;
 }
 
@@ -80,6 +82,50 @@ async fn a_new_column_may_have_been_filled_before_its_type_was_altered() {
     unseen(&trio, "orders", &[size, "ALTER TYPE size DROP ATTRIBUTE long"]).await;
     let swap = rename("sloop", "spare") + &rename("ketch", "sloop") + &rename("spare", "ketch");
     unseen(&trio, "orders", &["ALTER TABLE orders ADD rig rig; UPDATE orders SET rig = 'sloop'", &swap]).await;
+}
+
+#[tokio::test]
+async fn long_defaults_do_not_swell_a_tables_definition() {
+    let trio = Trio::start(&format!("{ORDERS} INSERT INTO orders VALUES (1)")).await;
+    let add = "DO $$ BEGIN FOR n IN 1..30 LOOP
+        EXECUTE format('ALTER TABLE orders ADD c%s text DEFAULT %L', n, repeat('x', 600000));
+    END LOOP; END $$";
+    trio.run(add).await;
+    assert_mentions(&trio.wait_until_set_aside("orders").await, &["one row takes"]);
+    trio.run("DELETE FROM orders").await;
+    trio.assert_returns("orders").await;
+}
+
+/// Meanwhile the name `live.rates` stood for the other table, and the commits of that time must not show beside this one.
+#[tokio::test]
+async fn schemas_that_swap_their_names_and_swap_back_show_no_state_that_the_source_did_not_have() {
+    let trio = Trio::start(&format!(
+        "{ORDERS} CREATE SCHEMA live; CREATE TABLE live.rates (id int PRIMARY KEY); INSERT INTO live.rates VALUES (1);
+         CREATE SCHEMA next; CREATE TABLE next.rates (id int PRIMARY KEY)"
+    ))
+    .await;
+    let swap =
+        "ALTER SCHEMA live RENAME TO spare; ALTER SCHEMA next RENAME TO live; ALTER SCHEMA spare RENAME TO next;";
+    let (replica, source) = (trio.catch_up(&trio.replica).await, trio.postgres.connect().await);
+    trio.decoder.pause();
+    sql(&source, &format!("{swap} INSERT INTO orders VALUES (0)")).await;
+    for batch in 0..10 {
+        sql(&source, &many_orders(1 + batch * 20000)).await;
+    }
+    sql(&source, &format!("{swap} DELETE FROM orders WHERE id = 0; INSERT INTO orders VALUES (-1)")).await;
+    trio.decoder.resume();
+    loop {
+        match replica
+            .query_one("SELECT (SELECT min(id) FROM orders WHERE id <= 0), count(*) FROM live.rates", &[])
+            .await
+        {
+            Ok(row) => match (row.get::<_, Option<i32>>(0), row.get::<_, i64>(1)) {
+                (None, 1) | (Some(0), 0) => {}
+                shown => break assert_eq!(shown, (Some(-1), 1)),
+            },
+            Err(error) => assert_eq!(error.code(), Some(&SqlState::OBJECT_IN_USE), "{error:?}"),
+        }
+    }
 }
 
 /// Before 18, the sender fails at that update whenever it comes to it.
