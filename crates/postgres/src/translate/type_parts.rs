@@ -31,7 +31,8 @@ pub struct WrittenParts(BTreeMap<String, Lsn>);
 impl WrittenParts {
     pub fn note(&mut self, before: &TableSchema, after: &TableSchema, until: Lsn) {
         let old_parts = || before.columns.iter().flat_map(|column| &column.type_parts);
-        for column in &after.columns {
+        let is_same = |new: &Attribute| before.column(new.number).is_some_and(|old| old.type_parts == new.type_parts);
+        for column in after.columns.iter().filter(|column| !is_same(column)) {
             let first_labels = column.types.iter().flat_map(SourceType::first_labels);
             let first_labels: Vec<_> = first_labels.map(|&label| label_part(label)).collect();
             let is_kept = |part: &(String, _)| match old_parts().find(|old| old.0 == part.0) {
