@@ -11,7 +11,8 @@ use serde::de::DeserializeOwned;
 use crate::envelope::{self, ENVELOPE_BYTES, Magic};
 
 const MAGIC: &Magic = b"FRESHCTL";
-const VALUE_BYTES_MAX: usize = 64 << 20;
+/// The largest is a decoder's catalog of its source, which grows with every table and every label of their enums.
+const VALUE_BYTES_MAX: usize = 1 << 30;
 
 /// Durable on return. Two writers of one file must take turns.
 pub fn write<T: Serialize>(env: &Env, path: &Path, value: &T) -> Result<(), Fault> {
