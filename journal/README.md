@@ -148,6 +148,7 @@ The protocol that Raft replaced, whose code is gone:
 - [90](90-two-delays-explained.md) Two delays explained; NaN, verifying, and planted bugs
 - [135](135-a-second-decoder.md) A second decoder that stands by
 - [136](136-the-sources-failover.md) The source's failover, and a standby as the source
+- [150](150-a-hostile-administrator.md) A hostile administrator
 
 ## Security
 
