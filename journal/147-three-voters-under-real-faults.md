@@ -25,3 +25,9 @@ followers were both paused failed `/health` after 0.77 s, and closed its session
 one off in both directions. It first read `/proc/net/tcp`, which took 30 ms with 10,000 sockets on the machine. Slow connections are
 retried, so the reads piled up until no link passed anything. On threads of their own they took the whole machine instead. The proxy
 now looks through the one process's sockets. That stall also nearly hid the deadlock, whose run we first blamed on the proxy.
+
+**On separate machines,** with real power loss (once of every node at once), old and empty disks and partitions, two runs passed both
+the audit and the outside checker: 64,000 and 270,000 acknowledged commits. The load was under 1,000 transactions a second.
+
+**Not mended.** A restore from a replica ends before a large transaction whose spool was not yet synced, even if the replica had shown
+it. `the_home_region_is_lost_and_a_far_replica_becomes_the_primary` met that in one run of four.
