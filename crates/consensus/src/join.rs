@@ -25,6 +25,8 @@ pub struct Admission {
     pub(crate) address: Option<String>,
     pub(crate) term: u64,
     pub(crate) floor: Point,
+    /// The furthest that any of the others knew to be committed. No later round lowers the floor past this.
+    pub(crate) committed: Point,
     /// The voters that can give a base backup, best first.
     pub donors: Vec<String>,
 }
@@ -32,7 +34,14 @@ pub struct Admission {
 impl Admission {
     /// On the operator's word that the disk has lost nothing, which is ordinary Raft.
     pub(crate) fn trusting(control: &Control) -> Option<Admission> {
-        Some(Admission { me: control.me?, address: None, term: 0, floor: control.floor, donors: Vec::new() })
+        Some(Admission {
+            me: control.me?,
+            address: None,
+            term: 0,
+            floor: control.floor,
+            committed: Point::default(),
+            donors: Vec::new(),
+        })
     }
 }
 
@@ -95,6 +104,9 @@ impl Round<'_> {
                 return Verdict::Waiting(why);
             }
         }
+        if let Some(why) = self.unexplained_address() {
+            return Verdict::Waiting(why);
+        }
         let Some(me) = me else { return Verdict::NotMember };
         let mut peers = Vec::from_iter(self.peers());
         peers.sort_by_key(|(_, peer)| std::cmp::Reverse((peer.term, peer.is_leader, peer.last)));
@@ -103,7 +115,27 @@ impl Round<'_> {
             address: self.listed.iter().chain(self.answers.keys()).find(|address| self.is_self(address)).cloned(),
             term: peers.iter().map(|(_, peer)| peer.term).max().unwrap_or(0),
             floor: peers.iter().map(|(address, peer)| self.floor_from(address, peer)).max().unwrap_or_default(),
+            committed: peers.iter().map(|(_, peer)| committed_point(peer)).max().unwrap_or_default(),
             donors: peers.into_iter().map(|(address, _)| address.clone()).collect(),
+        })
+    }
+
+    /// An old disk, and a voter that was removed since, may agree on members who have long been replaced. Then only the
+    /// list tells of the present ones. So unless someone leads, every other address on it is tried, and one that the best
+    /// log has never named must answer.
+    fn unexplained_address(&self) -> Option<String> {
+        let best = self.peers().map(|(_, peer)| peer).chain(self.own.summary()).max_by_key(|summary| summary.last)?;
+        let is_member = |address: &str| self.memberships().iter().any(|members| members.at(address).is_some());
+        let was_member = |address: &str| best.outline.members_from(0).any(|members| members.at(address).is_some());
+        if self.peers().any(|(_, peer)| peer.is_leader) {
+            return None;
+        }
+        self.listed.iter().filter(|address| !is_member(address)).find_map(|address| match self.answers.get(address) {
+            None => Some(format!("waiting to hear from {address}")),
+            Some(Err(why)) if !was_member(address) => {
+                Some(format!("waiting to hear from {address} ({why}), which --voters names and no log does"))
+            }
+            Some(_) => None,
         })
     }
 
@@ -116,7 +148,7 @@ impl Round<'_> {
         if votes_in(own) && self.memberships().into_iter().any(votes_in) {
             return peer.last;
         }
-        Point { term: peer.outline.term_at(peer.committed).unwrap_or(0), index: peer.committed, ..Point::default() }
+        committed_point(peer)
     }
 
     fn verdict_without_a_log(&self) -> Verdict {
@@ -193,4 +225,9 @@ impl Round<'_> {
         let best = summaries().max_by_key(|summary| summary.last);
         best.into_iter().flat_map(|best| best.outline.members_from(committed)).collect()
     }
+}
+
+/// It compares below any log that has that entry, though it lacks the entry's position.
+fn committed_point(peer: &Summary) -> Point {
+    Point { term: peer.outline.term_at(peer.committed).unwrap_or(0), index: peer.committed, ..Point::default() }
 }

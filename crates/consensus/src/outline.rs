@@ -11,6 +11,8 @@ use crate::members::Members;
 
 /// Terms are remembered after their entries are trimmed, to compare histories by.
 const TERMS_KEPT_MIN: usize = 256;
+/// So are members, to tell a removed voter's address from one that the log is too old to know.
+const CHANGES_KEPT_MIN: usize = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct TermStart {
@@ -78,7 +80,8 @@ impl Outline {
     pub fn trim(&mut self, trimmed: u64) {
         let unneeded = self.terms.partition_point(|start| start.index <= trimmed) - 1;
         self.terms.drain(..unneeded.min(self.terms.len().saturating_sub(TERMS_KEPT_MIN)));
-        self.members.drain(..self.members.partition_point(|&(since, _)| since <= trimmed) - 1);
+        let unneeded = self.members.partition_point(|&(since, _)| since <= trimmed) - 1;
+        self.members.drain(..unneeded.min(self.members.len().saturating_sub(CHANGES_KEPT_MIN)));
     }
 
     /// As though these had always been the members, which no entry can bring about.

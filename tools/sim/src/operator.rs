@@ -90,7 +90,9 @@ impl Operator {
             hosts.extend([scene.pick(&scene.plan.nodes).host, "typo".into()].into_iter().filter(|_| scene.chance(0.2)));
         }
         let is_founder = node.plan.role == Role::Primary && !node.plan.is_spare;
-        let is_sound = node.plan.role == Role::Primary && self.bad_disk.as_ref().is_none_or(|bad| bad.host != *own);
+        let is_sound = node.plan.role == Role::Primary
+            && node.has_had_store
+            && self.bad_disk.as_ref().is_none_or(|bad| bad.host != *own);
         Flags {
             init: is_founder && !node.is_mistyped,
             trust_disk: is_sound && scene.chance(scene.plan.share_of_trusted_starts),

@@ -23,10 +23,9 @@ const CAUGHT_UP_BYTES: u64 = 64 << 20;
 impl Machine {
     /// `own_address` is where a voter that has been alone is to be reached from now on.
     pub fn change(&mut self, change: &Change, own_address: &str) -> Outcome {
-        if self.leadership().is_none() {
-            return Outcome::Blocked("there is no leader".into());
-        }
-        if !self.takes_proposals() || self.next_members.is_some() {
+        let Some(leadership) = self.leadership() else { return Outcome::Blocked("there is no leader".into()) };
+        // One that has been deposed would call a change done by the members that it last knew.
+        if !leadership.lease.holds() || !self.takes_proposals() || self.next_members.is_some() {
             return Outcome::Working;
         }
         // Until then a voter that restarts must hear from the members before the change too, so none may be switched off.

@@ -73,6 +73,8 @@ pub struct Machine {
     /// The leader whose WAL no longer reaches back to ours.
     pub too_far_behind: Option<VoterId>,
 
+    /// See [`Admission::committed`].
+    floor_min: Point,
     ticks: u64,
     election_ticks: usize,
     /// It may have helped to give a lease just before it stopped, so it votes for nobody until this tick.
@@ -131,6 +133,7 @@ impl Machine {
             contacts: BTreeMap::new(),
             applied: Lsn::ZERO,
             too_far_behind: None,
+            floor_min: admission.committed,
             ticks: 0,
             election_ticks: ELECTION_TICKS,
             abstains_until: if has_had_leader { ELECTION_TICKS as u64 * 8 / 10 } else { 0 },
@@ -273,7 +276,7 @@ impl Machine {
 
     /// Any round of questions gives a safe floor. An earlier one may have counted entries that no voter has kept.
     pub fn lower_floor(&mut self, floor: Point) {
-        let storage = self.raft.mut_store();
+        let (floor, storage) = (floor.max(self.floor_min), self.raft.mut_store());
         if floor < storage.control.floor {
             (storage.control.floor, storage.is_control_changed) = (floor, true);
         }

@@ -146,6 +146,17 @@ impl Fabric {
         self.sockets.values_mut().for_each(Socket::wake);
     }
 
+    /// What was waiting for a thin link leaves at once.
+    pub fn uncap(&mut self, from: &str, to: &str) {
+        let link = self.link(from, to);
+        (link.bytes_per_second, link.busy_until) = (None, None);
+        let latest = Instant::now() + link.delay;
+        for socket in self.sockets.values_mut().filter(|socket| *socket.peer_host == *from && *socket.host == *to) {
+            socket.incoming.iter_mut().for_each(|(arrival, _)| *arrival = latest.min(*arrival));
+            socket.wake();
+        }
+    }
+
     pub fn reset(&mut self, a: &str, b: &str) {
         let between = |socket: &Socket| [[a, b], [b, a]].contains(&[&socket.host, &socket.peer_host]);
         self.sockets.extract_if(.., |_, socket| between(socket)).for_each(|(_, mut socket)| socket.wake());

@@ -134,5 +134,9 @@ impl World {
         let mut fabric = self.commons.fabric.lock();
         fabric.link(a, b).bytes_per_second = bytes_per_second;
         fabric.link(b, a).bytes_per_second = bytes_per_second;
+        if bytes_per_second.is_none() {
+            fabric.uncap(a, b);
+            fabric.uncap(b, a);
+        }
     }
 }

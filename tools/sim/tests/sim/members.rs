@@ -10,7 +10,7 @@ use freshet_primary::PrimaryOptions;
 use tokio::time::{sleep, timeout};
 
 use crate::group::{Group, VOTERS};
-use crate::nodes::{addresses, eventually, launch_voter, voter_options};
+use crate::nodes::{addresses, eventually, launch_voter, never, voter_options};
 
 const SMALL_WAL_BYTES: u64 = 16 << 10;
 
@@ -129,4 +129,25 @@ fn a_removal_does_not_commit_while_it_would_leave_the_log_on_one_remaining_disk(
             group.replicas_show(&[1, 2]).await;
         });
     }
+}
+
+#[test]
+fn an_old_disk_and_a_removed_voter_do_not_bring_their_old_group_back() {
+    World::run(0, async |world| {
+        let start = |host, list: &[&str]| launch_voter(&world, host, voter_options(list));
+        let (operator, via) = (world.machine("operator").env(), addresses(&VOTERS));
+        let old_group = ["v1", "v2"].map(|host| start(host, &["v1", "v2"]));
+        eventually("both are ready", || old_group.iter().all(|voter| voter.status().ready)).await;
+        let backups = ["v1", "v2"].map(|host| world.machine(host).save_disk());
+        let _newcomer = start("v3", &VOTERS);
+        admin::add(&operator, &via, "v3:1").await.unwrap();
+        admin::remove(&operator, &via, "v2:1").await.unwrap();
+
+        world.machine("v3").power_cut();
+        world.machine("v1").restore_disk(&backups[0]);
+        world.machine("v2").restore_disk(&backups[1]);
+        let (aged, removed) = (start("v1", &["v1", "v3"]), start("v2", &["v1", "v2"]));
+        never("they elect a leader", || aged.status().is_leader() || removed.status().is_leader()).await;
+        assert!(aged.status().cause.unwrap().contains("v3:1"));
+    });
 }
