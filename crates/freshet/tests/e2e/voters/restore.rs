@@ -81,6 +81,12 @@ async fn the_home_region_is_lost_and_a_far_replica_becomes_the_primary() {
     let _job = execute(&url, OPEN_JOB).await;
     let kept = Orders::start(&url).await.finish().await;
     kept.are_all_on(&chosen).await;
+    // A spool's index is written at a checkpoint, and the first of these may have begun too early.
+    let checkpointed_at = || std::fs::metadata(chosen.data.join("stream/checkpoint")).unwrap().modified().unwrap();
+    for _ in 0..2 {
+        let before = checkpointed_at();
+        crate::harness::wait_for("a checkpoint", async || (checkpointed_at() > before).then_some(())).await;
+    }
     // Its store's files are seconds behind what it has shown; only its stream has the rest.
     chosen.kill();
     let unseen = Taken::one(&url).await;
