@@ -12,6 +12,7 @@ use freshet_types::settings::DatabaseSettings;
 use tracing::info;
 
 use super::{Outlet, Phase, Session};
+use crate::source::catalog::KeptOff;
 use crate::source::copy::{Copied, Copier, Failure, Target, connect_at};
 use crate::source::poller::{CatalogPoller, Mailbox};
 use crate::source::settings::SettingsWatch;
@@ -70,7 +71,8 @@ async fn copy_tables(
     let published = catalog::schemas(&mut outlet.sql, source).await?;
     let published: BTreeMap<_, _> = published.into_iter().map(|schema| (schema.oid, schema)).collect();
     let (start, snapshot) = outlet.meanwhile(log, slot.create()).await??;
-    let schemas = catalog::schemas(&mut connect_at(source, &snapshot).await?, source).await?;
+    let kept_off = KeptOff::among(log.catalog().tables.values().map(|table| &table.schema));
+    let schemas = catalog::schemas_keeping_off(&mut connect_at(source, &snapshot).await?, source, &kept_off).await?;
     let replicated = |schema: TableSchema| {
         let is_published = published.get(&schema.oid).is_some_and(|it| it.stays_published_until(&schema));
         let rows = if is_published && schema.can_stream() {

@@ -18,7 +18,30 @@ pub(super) const SNAPSHOT: &str = "json_build_object('next', pg_snapshot_xmax(pg
 
 /// The chosen tables, whether or not they can be followed.
 pub(crate) async fn schemas(sql: &mut Connection, source: &Source) -> Result<Vec<TableSchema>> {
-    Ok(schemas_since(sql, source, &Digests::new()).await?.1)
+    schemas_keeping_off(sql, source, &KeptOff::default()).await
+}
+
+pub(crate) async fn schemas_keeping_off(
+    sql: &mut Connection,
+    source: &Source,
+    kept_off: &KeptOff,
+) -> Result<Vec<TableSchema>> {
+    Ok(schemas_since(sql, source, &Digests::new(), kept_off).await?.1)
+}
+
+/// The columns that earlier schemas exclude, as rows of SQL. They stay excluded whatever their tables are called now.
+#[derive(Default)]
+pub(crate) struct KeptOff(String);
+
+impl KeptOff {
+    pub fn among<'a>(tables: impl Iterator<Item = &'a TableSchema>) -> KeptOff {
+        let rows = tables.flat_map(|table| {
+            let columns = table.columns.iter().chain(table.computed.iter().map(|(column, _)| column));
+            let excluded = columns.filter(|column| column.is_excluded);
+            excluded.map(|column| format!(", ({}, {}, {})", table.oid, column.number, escape_literal(&column.name)))
+        });
+        KeptOff(rows.collect())
+    }
 }
 
 /// For each chosen table, a digest of the catalog rows that describe it.
@@ -29,6 +52,7 @@ pub(super) async fn schemas_since(
     sql: &mut Connection,
     source: &Source,
     known: &Digests,
+    kept_off: &KeptOff,
 ) -> Result<(Digests, Vec<TableSchema>)> {
     // Which columns are excluded depends on other tables too.
     let known = known.values().filter(|_| source.excluded_columns.is_empty());
@@ -52,7 +76,8 @@ pub(super) async fn schemas_since(
         .replace("$PUBLICATION", &escape_literal(source.publication()))
         .replace("$IS_CHOSEN", &is_chosen)
         .replace("$IS_EXCLUDED", &is_among(&source.excluded))
-        .replace("$EXCLUDED_COLUMNS", &column_rows(&source.excluded_columns));
+        .replace("$EXCLUDED_COLUMNS", &column_rows(&source.excluded_columns))
+        .replace("$KEPT_OFF", &format!("(0, 0, ''){}", kept_off.0));
     sql.ask(&query).await
 }
 

@@ -85,12 +85,16 @@ FROM (SELECT) AS one LEFT JOIN publication ON true, LATERAL (VALUES (
     'correct --exclude-columns, and restart the decoder'
 ), (
     -- The same for a table that has been renamed, or misspelled.
-    18, EXISTS (SELECT FROM named_column WHERE oid IS NULL AND name = ANY (shown_names)),
+    18, EXISTS (SELECT FROM named_column WHERE oid IS NULL AND name = ANY (unnamed)),
     '--exclude-columns names a table that does not exist, and this one has such a column',
     'correct --exclude-columns, and restart the decoder'
 ), (
     19, relkind = 'r' AND coalesce(key, numbers) && naming_numbers,
     'its rows are known by a column such as a regclass, whose text changes when another object is renamed',
     'give it a primary key without that column, or exclude the table'
+), (
+    20, renamed_secret IS NOT NULL,
+    format('its column %s was excluded under another name', renamed_secret),
+    format('add %s.%s to --exclude-columns, and restart the decoder', name, renamed_secret)
 )) AS checks (rank, has_failed, reason, remedy)
 WHERE has_failed ORDER BY rank LIMIT 1

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-use super::catalog::Digests;
+use super::catalog::{Digests, KeptOff};
 use super::{Connection, catalog, publication, wal};
 use crate::translate::pgoutput::Oid;
 use crate::translate::schema::TableSchema;
@@ -107,7 +107,8 @@ impl<'a> CatalogPoller<'a> {
         if publication::oid(sql, source).await? != self.publication {
             return Err(Interruption::Recopy("the publication has been dropped".into()));
         }
-        let (digests, read) = catalog::schemas_since(sql, source, &self.digests).await?;
+        let kept_off = KeptOff::among(self.schemas.borrow().values());
+        let (digests, read) = catalog::schemas_since(sql, source, &self.digests, &kept_off).await?;
         catalog::prepare_fingerprint(sql, digests.keys().copied()).await?;
         let (fingerprint, snapshot): (String, SourceSnapshot) = sql.ask("EXECUTE fingerprint; COMMIT").await?;
         let changed = differences(&self.schemas.borrow(), &digests, read);

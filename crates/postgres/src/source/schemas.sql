@@ -49,6 +49,10 @@ WITH RECURSIVE publication AS (
     LEFT JOIN candidate USING (nspname, relname) WHERE column_name <> ''
 ), excluded_column (oid, name) AS (
     SELECT oid, name FROM named_column WHERE oid IS NOT NULL UNION SELECT child, name FROM excluded_column JOIN link ON parent = oid
+), kept_off (kept_oid, kept_number, kept_name) AS (
+    -- Excluded before, and so still, for as long as any column of that name is.
+    SELECT oid::oid, number, name::name FROM (VALUES $KEPT_OFF) AS earlier (oid, number, name)
+    WHERE name IN (SELECT name FROM named_column)
 ), chosen (oid) AS (
     SELECT oid FROM candidate LEFT JOIN memberships USING (oid)
     WHERE relkind <> 'f' AND relpersistence = 'p' AND $IS_CHOSEN AND oid NOT IN (TABLE excluded)
@@ -104,18 +108,20 @@ SELECT json_build_array(
                 WHERE (value #>> '{name,oid}')::oid = ANY ($NAMING_OBJECTS::oid[])
             )) AS naming_numbers,
             array_agg(attname) AS names,
-            array_agg(attname) FILTER (WHERE NOT is_excluded) AS shown_names,
+            array_agg(attname) FILTER (WHERE NOT is_named) AS unnamed,
+            min(quote_ident(attname)) FILTER (WHERE NOT is_named AND kept_name <> attname) AS renamed_secret,
             bool_or(attgenerated = 'v') AS has_virtual,
             json_agg(attribute ORDER BY attnum) FILTER (WHERE is_sent) AS columns,
             json_agg(json_build_array(attribute, CASE WHEN NOT is_sent THEN ($EXPRESSION) END) ORDER BY attnum)
                 FILTER (WHERE NOT is_sent) AS computed
-        FROM pg_attribute, LATERAL (
+        FROM pg_attribute LEFT JOIN kept_off ON (kept_oid, kept_number) = (attrelid, attnum), LATERAL (
             SELECT attgenerated = '' OR attgenerated = 's' AND (TABLE sends_generated) AS is_sent,
                    (attrelid, attname) IN (TABLE excluded_column)
-                       OR attname IN (SELECT name FROM named_column WHERE is_anywhere) AS is_excluded
-        ) AS treatment, json_build_object(
+                       OR attname IN (SELECT name FROM named_column WHERE is_anywhere) AS is_named
+        ) AS treatment, LATERAL (SELECT is_named OR kept_name IS NOT NULL AS is_excluded) AS exclusion, json_build_object(
             'number', attnum,
-            'name', attname,
+            -- If one that is kept off is renamed, its table is set aside, and we remember the name that excluded it.
+            'name', CASE WHEN is_named THEN attname ELSE coalesce(kept_name, attname) END,
             'type_oid', atttypid::int8,
             'type_modifier', atttypmod,
             'collation', CASE WHEN attcollation NOT IN (0, 100) THEN (

@@ -136,3 +136,24 @@ async fn an_excluded_column_reaches_no_replica_under_any_name() {
     let stream = output_of(freshet().args(["inspect", "--rows"]).arg(&trio.decoder.data));
     assert!(stream.contains("'bo'") && !stream.contains("hunter"), "{stream}");
 }
+
+#[tokio::test]
+async fn an_excluded_column_stays_off_when_its_table_is_swapped_out() {
+    let users = "CREATE TABLE users (id int PRIMARY KEY, password text); INSERT INTO users VALUES (1, 'hunter-1');";
+    let mut trio = Trio::start_with(users, &["--exclude-columns", "users.password"]).await;
+    trio.run("ALTER TABLE users RENAME TO users_old; CREATE TABLE users (LIKE users_old INCLUDING ALL)").await;
+    trio.run("INSERT INTO users_old VALUES (2, 'hunter-2')").await;
+    assert_eq!(trio.read("SELECT * FROM users_old ORDER BY 1").await, ["1", "2"]);
+
+    trio.run("ALTER TABLE users_old RENAME password TO secret; INSERT INTO users_old VALUES (3, 'hunter-3')").await;
+    assert_mentions(&trio.why_set_aside("users_old").await, &["users_old.secret to --exclude-columns"]);
+    trio.decoder.restart().await;
+    trio.run("INSERT INTO users VALUES (4, 'hunter-4')").await;
+    assert_eq!(trio.read("SELECT * FROM users").await, ["4"]);
+    assert_mentions(&trio.why_set_aside("users_old").await, &["was excluded under another name"]);
+
+    trio.run("ALTER TABLE users_old RENAME secret TO password").await;
+    assert_eq!(trio.read("SELECT * FROM users_old ORDER BY 1").await, ["1", "2", "3"]);
+    let stream = output_of(freshet().args(["inspect", "--rows"]).arg(&trio.decoder.data));
+    assert!(!stream.contains("hunter"), "{stream}");
+}
