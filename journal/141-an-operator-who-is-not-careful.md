@@ -27,6 +27,9 @@ Each is mended. Every seed is pinned in `regressions.rs`, and most bugs also as 
 | 392 | `voters remove` returned before a restart would know of it, so switching that voter off wedged the rest. |
 | 4405279 | A deposed leader called a change done. |
 | 31236 | A voter whose log and list named only replaced members never asked the leader that was calling it. |
+| 5309572, 5316638 | The same, for a voter that was empty or damaged. |
+| 4911215, 5912820 | Two calls of `voters lead` undid each other for ever, after the mend of 4405279. |
+| 4916268, 5410898 | Half of a spool outlasted a crash, after the mend of 4120, and passed for damage. |
 | 2633 | A voter that was removed after its base backup held the donor's WAL for ever. |
 | 3586 | A session kept a replaced store alive, whose flush halted the node. |
 | 478, 7766, 42531 | An error read as a missing file; a damaged voter with a list of one halted; a damaged `copy` was never replaced. |
@@ -39,7 +42,8 @@ We instead hold acknowledgements back until the new quorum has the change, and p
 
 **The simulator's own faults**, mended without loosening a bound: a mended thin link kept its old schedule for minutes (7 seeds); the
 calm began while a last stall still ran (57898); a read straddled a fork (3604205); the operator trusted a disk that it had aged
-(4414417), and did not empty a founder whose database nobody had copied (10826, 1185); and checks blamed a node for a wiped disk's last
+(4414417), and did not empty a founder whose database nobody had copied (10826, 1185, 5416519); a backup of a halted lone voter
+held a commit that was never synced (5709555 and 4 more); and checks blamed a node for a wiped disk's last
 words (370), for another's damage (961), or for a base backup that a late WAL made necessary (54825).
 
 ## Planted bugs
@@ -62,11 +66,12 @@ One at a time, against the stories, the protocol's scripts and the first 1,500 s
 | The WAL is not synced | seed 0, stories |
 | A deposed leader goes on proposing | seed 12 |
 | A replica on a lost history goes on answering | stories only |
-| A term does not abort open transactions | every run hangs, and gives no verdict |
+| A term does not abort open transactions | no verdict: stories and seeds ran on until they were stopped |
 | A start keeps its old vote; a start may vote at once; starts are not passed on; a store does not note unpublished commits | **missed** |
 
 The four that are missed each need two or three faults within milliseconds. They want scripts of their own.
 
 ## Cost
 
-A seed takes about 0.17 s of a core, so 200,000 take six minutes on 96. The profile is flat.
+A seed takes about 0.17 s of a core, so 200,000 take six minutes on 96. The profile is flat. Of the last two such runs, 12 seeds
+failed in each, all listed above. **No full run has been made since the last mends.**

@@ -60,7 +60,8 @@ impl Stream {
         let names = stream.spool_files()?;
         let listed: BTreeSet<Xid> = saved.spools.iter().map(|listed| listed.xid).collect();
         let unlisted = names.iter().map(|&(xid, _)| xid).filter(|xid| !listed.contains(xid));
-        let (newer, stale): (BTreeSet<Xid>, _) = unlisted.partition(|xid| xid.0 >= saved.received);
+        let begun_since = saved.received..stream.0.log.end();
+        let (newer, stale): (BTreeSet<Xid>, _) = unlisted.partition(|xid| begun_since.contains(&xid.0));
         let newer =
             newer.into_iter().map(|xid| Listed { xid, origin: Progress::none(xid), synced: xid.0, committed: None });
         for Listed { xid, origin, synced, committed } in saved.spools.into_iter().chain(newer) {
@@ -74,6 +75,8 @@ impl Stream {
         stream.remove_spools(&stale)?;
         stream.replay(saved.received)?;
         stream.drop_spools_ahead(saved.resume)?;
+        // A power cut must not bring back half of a spool whose name is about to be used again.
+        env.disk.sync_dir(&stream.spools_dir()).map_err(Fault::disk(dir))?;
         Ok(Some((stream, saved.resume)))
     }
 

@@ -81,8 +81,9 @@ impl Nemesis {
         let (host, is_voter) = (&node.plan.host, node.plan.role == Role::Primary);
         let is_only_voter = is_voter && cluster.operator.has_one_voter();
         if fault == FaultKind::OldDisk && (!self.images.contains_key(host) || scene.chance(0.3)) {
-            // The only voter would make another database on a disk from before the first.
-            if !is_only_voter || node.has_had_store && !scene.history.lock().is_forking {
+            // The only voter would make another database on a disk from before the first. And one that has
+            // halted may have a commit in its cache that the history will find lost.
+            if !is_only_voter || node.has_had_store && node.machine.is_up() && !scene.history.lock().is_forking {
                 info!("{host} is backed up");
                 self.images.insert(host.clone(), (node.machine.save_disk(), node.may_be_damaged));
             }

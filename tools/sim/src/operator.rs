@@ -130,8 +130,11 @@ impl Operator {
     /// The bad disk holds a database that no other voter ever copied: it was lost or damaged just after `--init`.
     fn is_misfounded(&self, node: &Node, status: &NodeStatus) -> bool {
         let says = |words| status.cause.as_ref().is_some_and(|cause| cause.contains(words));
-        self.bad_disk.as_ref().is_some_and(|bad| bad.host == node.plan.host)
-            && (says("it holds database") || says("no other has a copy") && self.scene.history.lock().term == 0)
+        let is_refused = |command: &Command| std::mem::take(&mut *command.last_error.lock()).contains("holds database");
+        let host = &node.plan.host;
+        self.commands.get(host).filter(|it| it.last_error.lock().contains("empty it")).is_some_and(is_refused)
+            || self.bad_disk.as_ref().is_some_and(|bad| bad.host == *host)
+                && (says("it holds database") || says("no other has a copy") && self.scene.history.lock().term == 0)
     }
 
     fn look_at_bad_disk(&mut self, nodes: &[Node], statuses: &[Option<NodeStatus>]) {

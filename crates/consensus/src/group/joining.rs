@@ -136,7 +136,8 @@ impl Group {
                 return (verdict, round.me());
             }
             // Every member that its own log and its list name may have been replaced while it was away.
-            let caller = self.0.last_caller.lock().clone().filter(|_| asking.is_empty() && own.summary().is_some());
+            let caller =
+                self.0.last_caller.lock().clone().filter(|_| asking.is_empty() && verdict != Verdict::AllEmpty);
             for address in round.addresses().into_iter().chain(caller.filter(|_| !asked.is_empty())) {
                 if !asked.contains(&address) {
                     asked.push(address.clone());

@@ -24,6 +24,10 @@ impl Machine {
     /// `own_address` is where a voter that has been alone is to be reached from now on.
     pub fn change(&mut self, change: &Change, own_address: &str) -> Outcome {
         let Some(leadership) = self.leadership() else { return Outcome::Blocked("there is no leader".into()) };
+        // At once, or two calls that name different leaders could undo each other for ever.
+        if matches!(change, Change::Lead(address) if self.members.at(address).is_some_and(|it| it.id == self.me)) {
+            return Outcome::Done;
+        }
         // One that has been deposed would call a change done by the members that it last knew.
         if !leadership.lease.holds() || !self.takes_proposals() || self.next_members.is_some() {
             return Outcome::Working;
@@ -60,7 +64,6 @@ impl Machine {
             }
             (Change::Remove(_), Some(_)) => self.hand_over(),
 
-            (Change::Lead(_), Some(member)) if member.id == me => Outcome::Done,
             (Change::Lead(_), Some(member)) if !member.is_learner => self.hand_over_to(member.id),
             (Change::Lead(_), _) => Outcome::Refused(format!("{address} is not a voter; see `freshet voters list`")),
         }
