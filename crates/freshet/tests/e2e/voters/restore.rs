@@ -26,6 +26,16 @@ fn has_three_voters(status: &NodeStatus) -> bool {
     status.group.iter().flat_map(|group| &group.voters).filter(|voter| !voter.is_learner).count() == 3
 }
 
+/// A replica shows a large transaction before it has synced the spool, and one that is killed in between must fetch that
+/// again. The next checkpoint may have begun already, so it is the one after that which covers all that it holds now.
+async fn until_its_spools_are_synced(replica: &Node) {
+    let checkpoint = || std::fs::read(replica.data.join("stream/checkpoint")).unwrap();
+    for _ in 0..2 {
+        let before = checkpoint();
+        wait_for("a checkpoint", async || (checkpoint() != before).then_some(())).await;
+    }
+}
+
 async fn until_it_has_stopped_at_the_fork(replica: &Node) {
     let has_stopped = |cause: &String| cause.contains("history");
     replica.wait_until("says why it has stopped", |status| !status.ready && status.cause.iter().any(has_stopped)).await;
@@ -78,6 +88,8 @@ async fn the_home_region_is_lost_and_a_far_replica_becomes_the_primary() {
     let mut ahead = Node::replica(&[&decoder], &[]).await;
     assert!(behind.terminate().await.success());
     execute(&url, BILLING).await;
+    Taken::one(&url).await.are_all_on(&chosen).await;
+    until_its_spools_are_synced(&chosen).await;
     let _job = execute(&url, OPEN_JOB).await;
     let kept = Orders::start(&url).await.finish().await;
     kept.are_all_on(&chosen).await;
