@@ -113,6 +113,27 @@ async fn a_voter_that_misses_a_commit_does_not_answer_the_sessions_that_mind() {
 }
 
 #[tokio::test]
+async fn a_voter_that_has_lost_its_quorum_does_not_answer_the_sessions_that_mind() {
+    let mut group = Group::start(3, &[]).await;
+    let strict = async |voter: &Node| {
+        let client = connect(&voter.url()).await.ok()?;
+        let read = "SET max_staleness = '100ms'; SELECT count(*) FROM pg_class";
+        client.simple_query(read).await.ok().map(|_| client)
+    };
+    for survivor in [0, 1] {
+        group.until_ready().await;
+        let roles = group.roles().await;
+        let client = wait_for("an answer", async || strict(&group.voters[roles[survivor]]).await).await;
+        let others = || roles.into_iter().filter(|&voter| voter != roles[survivor]);
+        others().for_each(|voter| group.voters[voter].kill());
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        let error = client.simple_query("SELECT count(*) FROM pg_class").await.unwrap_err();
+        assert!(error.code().is_none_or(|state| ["57P01", "57P03"].contains(&state.code())), "{error:?}");
+        others().for_each(|voter| group.voters[voter].start());
+    }
+}
+
+#[tokio::test]
 async fn a_replica_that_may_be_too_stale_refuses_only_the_sessions_that_mind() {
     const COUNT: &str = "SELECT count(*) FROM orders";
     let [primary, decoder, _lead, leaf] = start().await;

@@ -60,7 +60,14 @@ impl Recorder {
     /// Makes the tables anew, and starts the clients once every node shows them.
     pub async fn start(options: Options) -> anyhow::Result<Recorder> {
         let (nodes, writers) = (options.urls.len(), options.small_writers + options.job_writers);
-        let first = set_up(&options, writers).await.map_err(|failure| anyhow!(failure.message));
+        let began = Instant::now();
+        let first = loop {
+            match set_up(&options, writers).await {
+                // The voters may be in the middle of an election.
+                Err(_) if began.elapsed() < options.patience => sleep(SURVEY_INTERVAL).await,
+                outcome => break outcome.map_err(|failure| anyhow!(failure.message)),
+            }
+        };
         let first = first.context("cannot make the tables on the primary")?;
         for (node, url) in options.urls.iter().enumerate() {
             let shown = timeout(options.patience, until_shown(url, first, options.timeout)).await;
