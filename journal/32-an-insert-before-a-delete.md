@@ -17,3 +17,10 @@ follows it, the deleter's commit has been sent. That settles every statement tha
 For COPY, the decoder keeps hashes of the last 1,024 to 2,048 keys inserted by each open transaction. If another deletes one and
 commits, the session ends there, and the next receives the COPY again, above the delete. With that check off, its test loses
 the row too. The store is as it was.
+
+**Later: false alarms.** A workload with no COPY, under crashes of the source, met this reconnection, and small commits waited
+2.4 s. After a reconnection the sender may never tell of a savepoint's rollback. So that savepoint's keys were still
+kept when others inserted and deleted them. Now the source is asked, at the deleter's commit, whether the inserter's latest
+subtransaction has aborted. That is enough, since a COPY that has been overtaken cannot have gone on to another statement. It costs
+a round trip only where there would have been a reconnection. That workload has not been run again, but a test of this story
+fails without the question. Our first guess, a job that dies in the crash with no abort logged, did not bring the reconnection about.

@@ -299,6 +299,9 @@ impl Translator {
         if streamed.is_some() && !self.approach_commit(xid, record.start) {
             return Ok(Some(Question::Catalog));
         }
+        if let Some(question) = self.forget_aborted_inserts(xid) {
+            return Ok(Some(question));
+        }
         if self.vetted.take() != Some(xid) && !subxids.is_empty() {
             return Ok(Some(Question::Outcome { xid, subxids }));
         }
@@ -319,6 +322,21 @@ impl Translator {
             true => Err(Interruption::Reconnect("a COPY must be sent again, after a delete that overtook it".into())),
             false => Ok(None),
         }
+    }
+
+    /// Of the inserters that a committing transaction seems to have overtaken, forgets those that have rolled back.
+    fn forget_aborted_inserts(&mut self, deleter: SourceXid) -> Option<Question> {
+        let current = self.current.as_ref().map(|(transaction, _)| transaction);
+        let pending = &current.or(self.streams.get(&deleter)).expect("it is open").pending;
+        let mut unknown = Vec::new();
+        for inserter in self.races.overtaken_by(deleter, pending).iter().filter_map(|xid| self.streams.get(xid)) {
+            match self.statuses.get(&inserter.writer()) {
+                Some(true) => self.races.forget_inserts(inserter.id),
+                Some(false) => {}
+                None => unknown.push(inserter.writer()),
+            }
+        }
+        (!unknown.is_empty()).then_some(Question::Statuses(unknown))
     }
 
     /// Takes out a transaction that has committed. From now on the sender takes what it described there for known.

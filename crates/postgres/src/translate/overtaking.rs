@@ -9,6 +9,10 @@
 //! logs up to a thousand rows before it checks any. So the keys of the last inserts that were placed are
 //! kept here. If one is deleted, the session ends with the deleter's commit, and the next receives the
 //! inserter again, above it.
+//!
+//! The sender tells of a rollback late or never, and others may insert and delete its keys meanwhile. So the
+//! source is asked first. A COPY that has really been overtaken is still its transaction's latest statement, so
+//! there is nothing to send again if the latest has been rolled back.
 
 use freshet_types::change::positioned;
 use freshet_types::{Lsn, Op};
@@ -43,18 +47,28 @@ impl Races {
 
     /// The changes are being placed.
     pub fn note_deletes(&mut self, deleter: SourceXid, changes: &[u8]) {
+        let overtaken = self.overtaken_by(deleter, changes);
+        self.overtakings.extend(overtaken.into_iter().map(|inserter| (deleter, inserter)));
+    }
+
+    /// The inserters that it seems to have overtaken, with these changes or those that have been placed.
+    pub fn overtaken_by(&self, deleter: SourceXid, changes: &[u8]) -> FxHashSet<SourceXid> {
+        let mut overtaken: FxHashSet<_> =
+            self.overtakings.iter().filter(|&&(by, _)| by == deleter).map(|&(_, inserter)| inserter).collect();
         let others = || self.inserts.iter().filter(|&(&inserter, _)| inserter != deleter);
         if others().next().is_some() {
             for key in keys(changes, Op::Delete) {
-                let overtaken = others().filter(|(_, recent)| recent.iter().any(|keys| keys.contains(&key)));
-                self.overtakings.extend(overtaken.map(|(&inserter, _)| (deleter, inserter)));
+                let holders = others().filter(|(_, recent)| recent.iter().any(|keys| keys.contains(&key)));
+                overtaken.extend(holders.map(|(&inserter, _)| inserter));
             }
         }
+        overtaken
     }
 
-    /// The statement that made them is over.
+    /// Its latest statement has been rolled back.
     pub fn forget_inserts(&mut self, inserter: SourceXid) {
         self.inserts.remove(&inserter);
+        self.overtakings.retain(|&(_, overtaken)| overtaken != inserter);
     }
 
     /// Forgets a transaction that has ended, and returns whether it overtook one that is still open.

@@ -164,6 +164,21 @@ fn an_unreported_rollback_of_many_savepoints_takes_few_questions() {
 }
 
 #[test]
+fn a_delete_overtakes_no_insert_that_was_rolled_back_unreported() {
+    for writer in [JOB, 101] {
+        let mut story = Story::new();
+        story.stream((0..10).map(|key| (writer, key)));
+        story.aborted.push(writer);
+        story.say(b'B', &[0, 0, 0, 0, 200], &[]);
+        story.say(b'R', &[TABLE], &description(&[ID, NOTE]));
+        story.say(b'I', &[TABLE], &new_row(1));
+        story.say(b'D', &[TABLE], b"K\0\x02t\0\0\0\x011n");
+        story.say(b'C', &[], &[1; 25]);
+        assert_eq!(story.translator.log.source_position().passed, Lsn(u64::from_be_bytes([1; 8])));
+    }
+}
+
+#[test]
 fn a_description_within_a_stream_holds_for_no_other_transaction() {
     let mut story = Story::new();
     story.say(b'B', &[0, 0, 0, 0, 50], &[]);

@@ -95,3 +95,18 @@ async fn so_does_a_row_of_a_copy() {
     assert_mentions(&trio.decoder.log(), &["a COPY must be sent again"]);
     assert_eq!(trio.copies().await, 1);
 }
+
+/// After a reconnect the sender forgets to say that the savepoint was rolled back, and its keys are free for others.
+#[tokio::test]
+async fn a_delete_does_not_overtake_an_insert_that_was_rolled_back() {
+    let trio = Trio::start(ORDERS).await;
+    let job = trio.begin(&format!("INSERT INTO orders VALUES (1); SAVEPOINT a; {}", many_orders(100))).await;
+    trio.reconnect().await;
+    sql(&job, "INSERT INTO orders VALUES (0)").await;
+    trio.wait_for_staging().await;
+    sql(&job, "ROLLBACK TO a").await;
+    trio.run(&format!("{} DELETE FROM orders WHERE id > 100", many_orders(100))).await;
+    sql(&job, "COMMIT").await;
+    trio.assert_same("orders").await;
+    assert!(!trio.decoder.log().contains("sent again"));
+}
