@@ -19,7 +19,8 @@ struct Followed {
 }
 
 async fn follow(locale: &str, zone: &str, schema: &str) -> Followed {
-    let postgres = Postgres::start_with(&["wal_level=logical", "max_locks_per_transaction=1000"]).await;
+    // The schemas have numerics of negative scale, which came with PostgreSQL 15.
+    let postgres = Postgres::start_at_least(15, &["wal_level=logical", "max_locks_per_transaction=1000"]).await;
     let admin = postgres.connect().await;
     sql(&admin, &format!("CREATE DATABASE reports TEMPLATE template0 LOCALE '{locale}'")).await;
     sql(&admin, &format!("ALTER DATABASE reports SET TimeZone = '{zone}'")).await;
