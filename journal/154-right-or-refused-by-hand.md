@@ -12,6 +12,7 @@ of a dozen types of key, shared plans across zones, and 20 binary parameters gav
 | `::name` did not cut to 63 bytes; `(-1)::oid` was -1; `-(2147483648)` was a `bigint` | Mended, refused, mended |
 | Sums, averages and variances of floats overflowed to `Infinity` | `22003`, for one more sum beside each |
 | `bytea_output = escape` on the source refused every query | It is followed |
+| A function of the source's that overloads a built-in one was not seen | Refused. By name alone, one extension's `=` would refuse every query, so the decoder lists the types of the arguments too |
 
 For the prepared time, we could have kept the zone of the first plan. But PostgreSQL reads the literal again whenever it plans again, which an `ANALYZE` is enough
 to cause. Either answer would sometimes differ, so we give neither, and only when the two differ.
@@ -19,6 +20,6 @@ to cause. Either answer would sometimes differ, so we give neither, and only whe
 **A wrong guess.** A `timestamp` key searched by a `timestamptz` in the hour that the clocks skip gave two rows here and one there. With its index turned off
 PostgreSQL gives two as well.
 
-**Still different.** A function of the source's that overloads a built-in one is not seen. `sum(real)` is more exact than PostgreSQL's, whose digits depend on the
+**Still different.** `sum(real)` is more exact than PostgreSQL's, whose digits depend on the
 order of its heap, as does which of two equal values stands for a group. A subquery's order is lost through a join. A `regclass` inside `coalesce` shows as a number.
 A prepared statement's literal label is read again after a rename, where PostgreSQL may keep the label that it first meant.

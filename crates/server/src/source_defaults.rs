@@ -1,7 +1,7 @@
 //! What a session behind PostgreSQL starts with: the source's settings, its time zones and its collations.
 //!
 //! The node reads them from its store once for all its sessions, and again only when their main row has changed.
-//! As on the source, a changed setting reaches only sessions that log in afterwards. A new collation or namesake reaches all.
+//! As on the source, a changed setting reaches only sessions that log in afterwards. A new collation, namesake or overload reaches all.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use freshet_sql::namespace::Namesakes;
 use freshet_types::database::{Database, Isolation, View};
 use freshet_types::settings::DatabaseSettings;
 use freshet_types::{Lsn, SqlResult};
-use freshet_value::locale::{Collations, TimeZone};
+use freshet_value::locale::{Collations, Overloads, TimeZone};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -25,6 +25,7 @@ pub struct SourceDefaults {
     pub utc: TimeZone,
     pub collations: Arc<Collations>,
     pub namesakes: Arc<Namesakes>,
+    pub overloads: Arc<Overloads>,
     row: Vec<u8>,
 }
 
@@ -54,6 +55,14 @@ impl SourceDefaults {
         let DatabaseSettings { defaults: settings, collations, .. } = DatabaseSettings::from_main_row(&row)?;
         let utc = TimeZone::utc_among(DatabaseSettings::read_zones(view)?);
         let namesakes = Arc::new(Namesakes::new(DatabaseSettings::read_namesakes(view)?));
-        Ok(SourceDefaults { settings, utc, namesakes, collations: Collations::of_source(&collations).into(), row })
+        let overloads = Arc::new(Overloads::new(DatabaseSettings::read_overloads(view)?));
+        Ok(SourceDefaults {
+            settings,
+            utc,
+            namesakes,
+            overloads,
+            collations: Collations::of_source(&collations).into(),
+            row,
+        })
     }
 }

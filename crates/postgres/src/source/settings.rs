@@ -17,20 +17,22 @@ use crate::{Result, Source};
 
 const PAUSE: Duration = Duration::from_secs(1);
 
-/// Of the defaults, the collations, the zones and the namesakes. The source's machine may get new libraries and rules at any time, so
-/// those are read every day.
+/// Of the defaults, the collations, the zones, the namesakes and the overloads. The source's machine may get new libraries
+/// and rules at any time, so those are read every day.
 const FINGERPRINTS: &str = "
     SELECT json_build_array(
         (SELECT concat_ws(' ', pg_conf_load_time(), count(*), sum(hashint8(xmin::text::int8))) FROM pg_db_role_setting),
         (SELECT concat_ws(' ', current_date, count(*), sum(hashint8(xmin::text::int8))) FROM pg_collation),
         current_date,
-        (SELECT hashtextextended(namesakes::text, 0)::text FROM ($NAMESAKES) AS listed))";
+        (SELECT hashtextextended(namesakes::text, 0)::text FROM ($NAMESAKES) AS listed),
+        (SELECT hashtextextended(overloads::text, 0)::text FROM ($OVERLOADS) AS listed))";
+const OVERLOADS: &str = include_str!("overloads.sql");
 
 type Defaults = BTreeMap<String, Option<String>>;
 
 #[derive(Default)]
 pub(crate) struct SettingsWatch {
-    fingerprints: [String; 4],
+    fingerprints: [String; 5],
     settings: DatabaseSettings,
 }
 
@@ -38,7 +40,8 @@ impl SettingsWatch {
     /// The settings, the first time and whenever they have changed.
     pub async fn look(&mut self, sql: &mut Connection, source: &Source) -> Result<Option<DatabaseSettings>> {
         let namesakes = include_str!("namesakes.sql").replace("$PUBLICATION", &escape_literal(&source.slot));
-        let fingerprints: [String; 4] = sql.ask(&FINGERPRINTS.replace("$NAMESAKES", &namesakes)).await?;
+        let fingerprints: [String; 5] =
+            sql.ask(&FINGERPRINTS.replace("$NAMESAKES", &namesakes).replace("$OVERLOADS", OVERLOADS)).await?;
         if fingerprints == self.fingerprints {
             return Ok(None);
         }
@@ -58,7 +61,8 @@ impl SettingsWatch {
             }
         };
         let (collations, zones) = tokio::try_join!(collations, zones)?;
-        let settings = DatabaseSettings { defaults, zones, collations, namesakes: sql.ask(&namesakes).await? };
+        let (namesakes, overloads) = (sql.ask(&namesakes).await?, sql.ask(OVERLOADS).await?);
+        let settings = DatabaseSettings { defaults, zones, collations, namesakes, overloads };
         let is_new = settings != self.settings;
         *self = SettingsWatch { fingerprints, settings };
         Ok(is_new.then(|| self.settings.clone()))

@@ -119,6 +119,7 @@ impl Binder<'_> {
         self.in_clause(inner, |binder| {
             let window = call.over.as_ref().map(|over| binder.window(over)).transpose()?;
             if !is_aggregate && let Some(window) = window {
+                scalar::check_overloads(&call.name, list.args.iter().map(|_| None), &binder.context.locale)?;
                 return binder.window_function(&name, &positional(&list.args)?, &window).map(Some);
             }
             let filter = call.filter.as_ref().map(|filter| binder.condition(filter, "FILTER")).transpose()?;
@@ -134,6 +135,7 @@ impl Binder<'_> {
                 feed.belongs_to_outer_query(&args, &binder.scope().attributes),
                 "aggregating an outer query's column",
             )?;
+            scalar::check_overloads(&call.name, args.iter().map(|arg| Some(arg.ty)), &binder.context.locale)?;
             let mut result = binder.aggregate(&name, &args, feed)?;
             if is_collatable(result.ty) {
                 result.collation = Derivation::of_all(args.iter().map(|arg| &arg.collation))?;

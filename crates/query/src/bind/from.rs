@@ -146,6 +146,7 @@ impl Binder<'_> {
         let mut bounds = Vec::new();
         for arg in super::arguments::positional(args)? {
             let (value, arg_type) = self.constant(arg, Type::Int4, "generate_series")?;
+            self.context.locale.overloads.check(name, &vec![Some(arg_type); args.len()])?;
             let is_integer = matches!(arg_type, Type::Int2 | Type::Int4 | Type::Int8);
             refuse(!is_integer, "generate_series of anything but integers")?;
             ty = if arg_type == Type::Int8 { Type::Int8 } else { ty };

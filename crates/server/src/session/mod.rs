@@ -63,6 +63,7 @@ impl<'a> Session<'a> {
     ) -> Session<'a> {
         if let Some(source) = settings.source() {
             (context.locale.collations, context.namesakes) = (source.collations.clone(), source.namesakes.clone());
+            context.locale.overloads = source.overloads.clone();
         }
         Session {
             client,
@@ -160,6 +161,7 @@ impl<'a> Session<'a> {
         if let Ok(Some(source)) = self.source_defaults.get(&*self.context.database, REFRESH_PERIOD).await {
             self.context.locale.collations = source.collations.clone();
             self.context.namesakes = source.namesakes.clone();
+            self.context.locale.overloads = source.overloads.clone();
             self.next_refresh = Some(Instant::now() + REFRESH_PERIOD);
         }
     }

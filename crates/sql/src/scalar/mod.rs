@@ -14,7 +14,7 @@ mod output_names;
 mod types;
 
 pub use bind::{
-    Binder, Purpose, Relation, SetSource, Subquery, SubqueryUse, Typed, comparison_type, elements_of,
+    Binder, Purpose, Relation, SetSource, Subquery, SubqueryUse, Typed, check_overloads, comparison_type, elements_of,
     refuse_nondeterministic, text_of_key,
 };
 pub use expr::{Expr, GenericCall, OwnedScope, Scope};

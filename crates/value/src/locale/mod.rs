@@ -3,10 +3,12 @@
 //! ```text
 //! zone         a session's time zone            collation    the order and the case of text
 //! zone_names   how a statement names a zone     derivation   which collation an expression has
+//! overloads    the source's own functions and operators
 //! ```
 
 mod collation;
 mod derivation;
+mod overloads;
 #[cfg(test)]
 mod tests;
 mod zone;
@@ -16,6 +18,7 @@ use std::sync::{Arc, LazyLock};
 
 pub use self::collation::{CharacterClass, Collation, Collations, probe};
 pub use self::derivation::Derivation;
+pub use self::overloads::Overloads;
 pub use self::zone::TimeZone;
 pub use self::zone_names::known_changes;
 
@@ -24,6 +27,7 @@ pub use self::zone_names::known_changes;
 pub struct Locale {
     pub zone: TimeZone,
     pub collations: Arc<Collations>,
+    pub overloads: Arc<Overloads>,
     /// Whether `bytea_output` is `escape`.
     pub escapes_bytea: bool,
     /// The zone in which the running statement was prepared, if that was another.

@@ -70,6 +70,7 @@ impl Binder<'_> {
             Some(ty) => Some(element_type(ty).ok_or_else(|| SqlError::unsupported("ANY or ALL of this type"))?),
         };
         let ty = comparison_type([&value, &Typed { ty: element, ..Typed::open(Expr::Column(0)) }])?;
+        self.check_comparison(comparison.into(), value.ty, element)?;
         let collation = self.collation_for(comparison.into(), ty, [&value, &array])?;
         // As a set, it can be searched for by key.
         let is_given = matches!(array.expr, Expr::Constant(_) | Expr::Parameter(_));

@@ -10,7 +10,9 @@ use freshet_value::sort_key::{check_comparable, needs_key};
 use freshet_value::typing::{common_type, is_integer, unbounded};
 use sqlparser::ast::{self, CeilFloorKind, DateTimeField, FunctionArg, FunctionArgExpr, FunctionArguments};
 
-use super::{Binder, Purpose, Typed, comparison_type, refuse_nondeterministic, text_of_key, unsupported};
+use super::{
+    Binder, Purpose, Typed, check_overloads, comparison_type, refuse_nondeterministic, text_of_key, unsupported,
+};
 use crate::scalar::names::trim_function;
 use crate::scalar::{Expr, Function, name_in_schema};
 use crate::system::PG_CATALOG;
@@ -35,6 +37,7 @@ impl Binder<'_> {
             }
             _ => return Err(refuse()),
         };
+        check_overloads(&call.name, arguments.iter().map(|argument| argument.ty), self.locale)?;
         match (&*name, arguments.len()) {
             ("coalesce", 1..) => self.unify("COALESCE", arguments).map(|(all, ty)| Typed::new(Expr::Coalesce(all), ty)),
             ("greatest", 1..) => self.extreme("GREATEST", Comparison::Greater, arguments),
@@ -82,7 +85,8 @@ impl Binder<'_> {
             }
             _ => return Err(unsupported(expr)),
         };
-        let arguments = arguments.into_iter().map(|argument| self.bind(argument)).collect::<SqlResult<_>>()?;
+        let arguments: Vec<_> = arguments.into_iter().map(|argument| self.bind(argument)).collect::<SqlResult<_>>()?;
+        self.locale.overloads.check(name, &arguments.iter().map(|argument| argument.ty).collect::<Vec<_>>())?;
         self.call(name, arguments)
     }
 

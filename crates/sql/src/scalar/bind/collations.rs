@@ -58,13 +58,16 @@ impl<'a> Binder<'a> {
         }
     }
 
-    /// The collation in which `operands` meet as values of `ty`, unless their bytes will do for the purpose.
+    /// The collation in which `operands` meet as values of `ty`, unless their bytes will do for the purpose. Every
+    /// comparison asks, so this is also where one that the source overloads is refused.
     pub fn collation_for<'v>(
         &self,
         purpose: Purpose,
         ty: Type,
         operands: impl IntoIterator<Item = &'v Typed>,
     ) -> SqlResult<Option<&'a Collation>> {
+        let operands: Vec<_> = operands.into_iter().collect();
+        operands.iter().skip(1).try_for_each(|other| self.check_comparison(purpose, operands[0].ty, other.ty))?;
         let collation = match (element_type(ty).unwrap_or(ty), purpose) {
             (Type::Jsonb | Type::Citext(_), Purpose::Equality) => return Ok(None),
             (Type::Jsonb, Purpose::Order) => self.collation_of([])?,

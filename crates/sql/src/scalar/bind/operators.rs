@@ -30,6 +30,14 @@ impl Binder<'_> {
             (UnaryOperator::Minus | UnaryOperator::Plus, _) => match self.bind(value)? {
                 value if value.ty.is_none() => Err(ambiguous(&format!("{operator} unknown"))),
                 value if let Err(refusal) = check_known(value.ty) => Err(refusal),
+                value
+                    if let Err(refusal) = self
+                        .locale
+                        .overloads
+                        .check(if *operator == UnaryOperator::Minus { "-" } else { "+" }, &[value.ty]) =>
+                {
+                    Err(refusal)
+                }
                 value if value.ty == Some(Type::Interval) && *operator == UnaryOperator::Minus => {
                     self.call("-", vec![value])
                 }
@@ -76,6 +84,9 @@ impl Binder<'_> {
             return Ok(condition(self.compare_rows(left, comparison, right)?, false));
         }
         let (left, right) = (self.bind(left)?, self.bind(right)?);
+        if comparison(operator).is_none() {
+            self.check_operator(operator, &left, &right)?;
+        }
         match operator {
             _ if let Some(comparison) = comparison(operator) => {
                 Ok(condition(self.compare(left, comparison, right)?, false))
@@ -155,6 +166,7 @@ impl Binder<'_> {
         for part in &parts[1..] {
             let next = self.bind(part)?;
             check_known([joined.ty, next.ty].into_iter().flatten())?;
+            self.check_operator("||", &joined, &next)?;
             joined = match (joined.ty, next.ty) {
                 (Some(Type::Array(_)), _) | (_, Some(Type::Array(_))) => {
                     return Err(SqlError::unsupported("operator || on arrays"));

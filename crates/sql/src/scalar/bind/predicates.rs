@@ -70,6 +70,7 @@ impl Binder<'_> {
         negated: bool,
     ) -> SqlResult<Typed> {
         let (value, pattern) = (self.bind(value)?, self.bind(pattern)?);
+        self.check_operator(format_args!("{}{symbol}", if negated { "!" } else { "" }), &value, &pattern)?;
         check_known([value.ty, pattern.ty].into_iter().flatten())?;
         let (symbol, value) = match value.ty {
             Some(ty @ Type::Citext(_)) => {
@@ -90,6 +91,7 @@ impl Binder<'_> {
 
     pub(super) fn matches(&mut self, value: &ast::Expr, pattern: &ast::Expr, negated: bool) -> SqlResult<Typed> {
         let (value, pattern) = (self.bind(value)?, self.bind(pattern)?);
+        self.check_operator(if negated { "!~" } else { "~" }, &value, &pattern)?;
         if matches!(value.ty, Some(Type::Char(_))) {
             return Err(SqlError::unsupported("operator ~ on character").with_hint("Cast it to text."));
         }
