@@ -176,6 +176,7 @@ impl Server {
             locale: Locale::default(),
             namesakes: Arc::default(),
             unfollowed_setting: None,
+            labels: None,
             catalog: None,
         }
     }

@@ -16,6 +16,7 @@ use crate::interrupt::Interrupt;
 use crate::memory::{Memory, RowReservation};
 use crate::namespace::{Namesakes, SearchPath};
 use crate::plan::{Helpers, Plans};
+use crate::scalar::LiteralLabels;
 use crate::system::{Catalog, LazyCatalog};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -77,6 +78,8 @@ pub struct Context {
     pub locale: Locale,
     /// Why the session's queries are refused: it has a setting of the source's that we would not act on.
     pub unfollowed_setting: Option<Arc<SqlError>>,
+    /// Only a prepared statement has them.
+    pub labels: Option<Arc<LiteralLabels>>,
     /// Only an analytical query has one.
     pub catalog: Option<Arc<LazyCatalog>>,
 }
@@ -84,6 +87,10 @@ pub struct Context {
 impl Context {
     pub fn with_catalog(&self, view: Arc<dyn View>) -> Context {
         Context { catalog: Some(Arc::new(LazyCatalog::new(view))), ..self.clone() }
+    }
+
+    pub fn with_labels(&self, labels: &Arc<LiteralLabels>) -> Box<Context> {
+        Box::new(Context { labels: Some(labels.clone()), ..self.clone() })
     }
 
     pub fn catalog(&self) -> SqlResult<&Catalog> {

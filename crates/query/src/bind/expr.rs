@@ -148,6 +148,7 @@ impl Binder<'_> {
     ) -> SqlResult<[SqlResult<Typed>; N]> {
         let mut binder = scalar::Binder::new(&self.parameter_types, &[], &self.context.locale);
         let context = self.context;
+        binder.labels = context.labels.as_deref();
         binder.source_types = Some(Box::new(|reference| {
             let types: Vec<_> = context.catalog()?.source_types().collect();
             let in_schema =

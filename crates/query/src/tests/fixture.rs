@@ -61,6 +61,7 @@ impl Fixture {
             locale: Locale::default(),
             namesakes: Arc::default(),
             unfollowed_setting: None,
+            labels: None,
             catalog: None,
         };
         Fixture { store, context, reports, read: Arc::default(), has_zones: false, directory }

@@ -99,10 +99,11 @@ impl Session<'_> {
         if let (Body::Planned(plan), Some(wording)) = (&statement.body, &statement.wording) {
             self.start_statement();
             self.enter(false)?;
-            if let Body::Planned(plan) = self.prepare(Some(Command::Data(plan.statement())), wording).await?
-                && let Some(statement) = statement.with_plan(plan)
-            {
-                self.statements.insert(name, Arc::new(statement));
+            if let Body::Planned(later) = self.prepare(Some(Command::Data(plan.statement())), wording).await? {
+                plan.check_labels(&later)?;
+                if let Some(statement) = statement.with_plan(later) {
+                    self.statements.insert(name, Arc::new(statement));
+                }
             }
         }
         self.bind(bind)

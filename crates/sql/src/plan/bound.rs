@@ -12,7 +12,7 @@ use super::modify::Modify;
 use super::select::Select;
 use super::simple_query::SimpleQuery;
 use super::{Tag, ddl, result_type_changed, subquery};
-use crate::scalar::{Binder, SetSource};
+use crate::scalar::{Binder, LiteralLabels, SetSource};
 use crate::statement::{OutputColumn, RowSink, Signature};
 
 pub struct Bound {
@@ -49,9 +49,10 @@ impl Bound {
     ) -> SqlResult<Bound> {
         let is_read = matches!(statement, Statement::Query(query) if query.locks.is_empty());
         let (mut parameters, mut subqueries, mut by_engine) = (declared.to_vec(), Vec::new(), false);
-        let locale = &execution.context.locale;
+        let (locale, labels) = (&execution.context.locale, execution.context.labels.as_deref());
         loop {
             let mut binder = Binder::new(&parameters, &subqueries, locale);
+            binder.labels = labels;
             let planned = plan(statement, table.as_ref(), by_engine, &mut binder);
             let (inferred, sets, undescribed) = binder.finish();
             match (planned, undescribed) {
@@ -93,8 +94,10 @@ impl Bound {
         table: Option<Arc<Table>>,
         declared: &[Option<Type>],
         locale: &Locale,
+        labels: &LiteralLabels,
     ) -> Option<Bound> {
         let mut binder = Binder::new(declared, &[], locale);
+        binder.labels = Some(labels);
         let (action, columns) = plan(statement, table.as_ref(), false, &mut binder).ok()?;
         let (parameters, sets, _) = binder.finish();
         Some(Bound { table, locale: locale.clone(), parameters, columns, sets, has_subqueries: false, action })

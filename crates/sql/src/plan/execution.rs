@@ -53,6 +53,10 @@ impl<'a> Execution<'a> {
         Execution { parameter_types, parameters, ..self }
     }
 
+    pub fn with_context(self, context: &'a Context) -> Execution<'a> {
+        Execution { context, ..self }
+    }
+
     /// A scope that has no row yet.
     pub fn scope<'s>(&self, sets: &'s [ValueSet]) -> Scope<'s>
     where

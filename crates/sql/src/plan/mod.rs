@@ -58,6 +58,7 @@ use self::target::Subject;
 pub use self::target::check_copy_of_table;
 pub use self::templated::Templated;
 use crate::error::no_parameter;
+use crate::scalar::LiteralLabels;
 use crate::statement::{Context, RowSink, Signature};
 use crate::syntax::{self, Wording};
 use crate::table_wait::TableWait;
@@ -68,14 +69,22 @@ pub struct Plan {
     subject: Subject<'static>,
     signature: Signature,
     first: Bound,
+    /// `None` if it has no literal labels.
+    labels: Option<Arc<LiteralLabels>>,
     /// With the same signature, for a table that has changed since.
     latest: Mutex<Option<Arc<Bound>>>,
 }
 
 impl Plan {
-    fn new(statement: Arc<Statement>, signature: Signature, first: Bound) -> SqlResult<Plan> {
+    fn new(
+        statement: Arc<Statement>,
+        signature: Signature,
+        first: Bound,
+        labels: Arc<LiteralLabels>,
+    ) -> SqlResult<Plan> {
         let subject = Subject::of(&statement)?.into_owned();
-        Ok(Plan { statement, subject, signature, first, latest: Mutex::default() })
+        let labels = Some(labels).filter(|labels| !labels.is_empty());
+        Ok(Plan { statement, subject, signature, first, labels, latest: Mutex::default() })
     }
 
     /// Takes no locks. `statement` is what `wording` says.
@@ -105,13 +114,21 @@ impl Plan {
         if let Some(plan) = context.plans.get(wording).filter(|plan| plan.first.is_current(&table, &context.locale)) {
             return Ok(plan);
         }
+        let labels = Arc::default();
+        let labelled = context.with_labels(&labels);
+        let mut execution = execution.with_context(&labelled);
         let mut bound = Box::pin(Bound::new(&statement, table, &wording.declared, &mut execution)).await?;
         let signature = Box::pin(bound.describe(&statement, &mut execution)).await?;
-        Ok(context.plans.keep(wording, Plan::new(statement, signature, bound)?))
+        Ok(context.plans.keep(wording, Plan::new(statement, signature, bound, labels)?))
     }
 
     pub fn statement(&self) -> Arc<Statement> {
         self.statement.clone()
+    }
+
+    /// Fails if a literal label means something else in a later plan of the same statement.
+    pub fn check_labels(&self, later: &Plan) -> SqlResult<()> {
+        self.labels.as_ref().zip(later.labels.as_ref()).map_or(Ok(()), |(ours, later)| ours.check_all(later))
     }
 
     /// Whether it neither writes nor locks.
@@ -132,6 +149,8 @@ impl Plan {
         sink: &mut dyn RowSink,
     ) -> SqlResult<Tag> {
         assert_eq!(parameters.len(), self.signature.parameters.len(), "the session checks what is bound");
+        let labelled = self.labels.as_ref().map(|labels| context.with_labels(labels));
+        let context = labelled.as_deref().unwrap_or(context);
         let mut execution = Execution::new(txn, context).with_parameters(&self.signature.parameters, parameters);
         let table = self.subject.open(&mut execution).await?;
         let latest = match self.first.is_current(&table, &context.locale) {

@@ -81,9 +81,10 @@ fn plan_template(
     table: Option<Arc<Table>>,
     context: &Context,
 ) -> Option<Arc<Plan>> {
-    let bound = Bound::self_contained(&statement, table, &wording.declared, &context.locale)?;
+    let labels = Arc::default();
+    let bound = Bound::self_contained(&statement, table, &wording.declared, &context.locale, &labels)?;
     let signature = bound.signature().ok()?;
-    Some(context.plans.keep(wording, Plan::new(statement, signature, bound).ok()?))
+    Some(context.plans.keep(wording, Plan::new(statement, signature, bound, labels).ok()?))
 }
 
 fn tree(text: &str) -> SqlResult<Arc<Statement>> {

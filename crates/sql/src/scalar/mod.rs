@@ -9,6 +9,7 @@
 mod bind;
 mod expr;
 mod functions;
+mod labels;
 mod names;
 mod output_names;
 mod types;
@@ -19,6 +20,7 @@ pub use bind::{
 };
 pub use expr::{Expr, GenericCall, OwnedScope, Scope};
 pub use functions::{Function, Volatility};
+pub use labels::LiteralLabels;
 pub use names::{identifier, is_current_schema, name_in_schema, truncated, unparenthesized};
 pub use output_names::output_name;
 pub use types::type_of;

@@ -58,7 +58,11 @@ impl Binder<'_> {
                     self.check_zone_of_literal(&text, to)?;
                     self.zoned_literals.push(text.clone());
                 }
-                (Expr::Constant(parse_text(&text, to, self.locale)?), unbounded(to))
+                let value = parse_text(&text, to, self.locale)?;
+                if let (Type::Enum(_), Some(labels)) = (element_type(to).unwrap_or(to), self.labels) {
+                    labels.check(to, &text, &value)?;
+                }
+                (Expr::Constant(value), unbounded(to))
             }
             Typed { expr, .. } => (expr, to),
         };

@@ -32,7 +32,7 @@ pub use predicates::comparison_type;
 pub use sets::{SetSource, Subquery, SubqueryUse, elements_of};
 use sqlparser::ast::{self, CastKind, Ident};
 
-use super::{Expr, identifier, is_current_schema};
+use super::{Expr, LiteralLabels, identifier, is_current_schema};
 use crate::error::{ambiguous_column, expression_too_deep, no_parameter};
 use crate::namespace::Reference;
 use crate::syntax::as_collate;
@@ -106,6 +106,8 @@ pub struct Binder<'a> {
     pub undescribed: Option<ast::Query>,
     /// The literals that were read as times with a zone, which may be the session's.
     pub zoned_literals: Vec<String>,
+    /// Only a prepared statement has them.
+    pub labels: Option<&'a LiteralLabels>,
     subqueries_met: usize,
     /// Of the operands so far of the node that is being bound, merged. The node has that too, if its type has any.
     operand_collations: Derivation,
@@ -126,6 +128,7 @@ impl<'a> Binder<'a> {
             sets: Vec::new(),
             undescribed: None,
             zoned_literals: Vec::new(),
+            labels: None,
             subqueries_met: 0,
             operand_collations: Derivation::Default,
             depth: 0,

@@ -90,6 +90,39 @@ async fn a_prepared_statement_follows_the_labels_of_an_enum() {
 }
 
 #[tokio::test]
+async fn a_prepared_literal_is_refused_once_its_name_has_passed_to_another_label() {
+    let shop = shop().await;
+    let sessions = shop.sessions().await;
+    let replica: &Client = &sessions.replica;
+    let queries = [
+        "SELECT clerk FROM orders WHERE at = '2024-01-01' AND stage = 'paid'",
+        "SELECT stage FROM orders WHERE at = '2024-01-01' AND stage = 'paid'",
+        "SELECT count(*) FROM orders WHERE stage = ANY ('{paid}')",
+        "SELECT max(stage) FROM orders WHERE stage >= 'paid'",
+    ];
+    let mut prepared = Vec::new();
+    for query in queries {
+        prepared.push(replica.prepare(query).await.unwrap());
+    }
+    let change = async |change, labels: [&str; 2]| {
+        sql(&sessions.source, change).await;
+        let read = async || super::answer(replica, "SELECT stage FROM orders ORDER BY at").await;
+        wait_for("the new names", async || read().await.ok().filter(|shown| *shown == labels)).await;
+    };
+    change("ALTER TYPE stage RENAME VALUE 'new' TO 'open'", ["open", "paid"]).await;
+    for statement in &prepared {
+        assert_eq!(replica.query(statement, &[]).await.unwrap().len(), 1);
+    }
+    let pass_on = "ALTER TYPE stage RENAME VALUE 'paid' TO 'settled'; ALTER TYPE stage RENAME VALUE 'open' TO 'paid'";
+    change(pass_on, ["paid", "settled"]).await;
+    for (statement, query) in prepared.iter().zip(queries) {
+        let refusal = replica.query(statement, &[]).await.expect_err(query);
+        assert_eq!(refusal.code(), Some(&SqlState::FEATURE_NOT_SUPPORTED));
+        replica.query(query, &[]).await.expect(query);
+    }
+}
+
+#[tokio::test]
 async fn escaped_bytes_names_and_sums_that_overflow_are_as_on_the_source() {
     let shop = shop().await;
     let sessions = shop.sessions().await;
