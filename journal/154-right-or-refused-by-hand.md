@@ -14,6 +14,7 @@ of a dozen types of key, shared plans across zones, and 20 binary parameters gav
 | `bytea_output = escape` on the source refused every query | It is followed |
 | A function of the source's that overloads a built-in one was not seen | Refused. By name alone, one extension's `=` would refuse every query, so the decoder lists the types of the arguments too |
 | A prepared literal label meant another label once its name had passed on | Refused, for the same reason as the prepared time |
+| A `regclass` inside `coalesce` or `CASE` showed as a number | Mended, or refused if mixed with numbers |
 
 For the prepared time, we could have kept the zone of the first plan. But PostgreSQL reads the literal again whenever it plans again, which an `ANALYZE` is enough
 to cause. Either answer would sometimes differ, so we give neither, and only when the two differ.
@@ -22,4 +23,4 @@ to cause. Either answer would sometimes differ, so we give neither, and only whe
 PostgreSQL gives two as well.
 
 **Still different.** `sum(real)` is more exact than PostgreSQL's, whose digits depend on the
-order of its heap, as does which of two equal values stands for a group. A subquery's order is lost through a join. A `regclass` inside `coalesce` shows as a number.
+order of its heap, as does which of two equal values stands for a group. A subquery's order is lost through a join. A `regclass` in `VALUES` or `lag` shows as a number.

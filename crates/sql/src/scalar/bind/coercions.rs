@@ -20,6 +20,7 @@ impl Binder<'_> {
             return Ok(value);
         }
         let ty = self.type_of(data_type)?;
+        let value = if ty == Type::Int8 { self.oid_as_number(value)? } else { value };
         if value.ty == Some(Type::Jsonb) && !can_cast(Type::Jsonb, ty, Coercion::Explicit) {
             return Err(SqlError::unsupported(format_args!("a cast from jsonb to {}", type_name(ty))));
         }

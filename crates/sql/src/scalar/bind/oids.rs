@@ -48,16 +48,37 @@ impl Binder<'_> {
 
     /// Any other value is left as it is.
     pub fn oid_as_name(&mut self, value: Typed) -> SqlResult<Typed> {
-        let Expr::Call(function, _) = &value.expr else { return Ok(value) };
-        match function.name.trim_start_matches("to_") {
-            name if OID_TYPES.contains(&name) => {
-                let collation = Derivation::implicit("C");
-                self.operand_collations = self.operand_collations.merge(&collation)?;
-                Ok(Typed { collation, ..self.call(&format!("name of {name}"), vec![value])? })
-            }
-            _ => Ok(value),
-        }
+        let Some(name) = oid_type(&value.expr)? else { return Ok(value) };
+        let collation = Derivation::implicit("C");
+        self.operand_collations = self.operand_collations.merge(&collation)?;
+        Ok(Typed { collation, ..self.call(&format!("name of {name}"), vec![value])? })
     }
+
+    /// After a cast to an integer, it is no longer shown as a name.
+    pub(super) fn oid_as_number(&mut self, value: Typed) -> SqlResult<Typed> {
+        if let Ok(None) = oid_type(&value.expr) { Ok(value) } else { self.call("oid", vec![value]) }
+    }
+}
+
+/// Which of [`OID_TYPES`] the expression has in PostgreSQL, if any.
+fn oid_type(expr: &Expr) -> SqlResult<Option<&'static str>> {
+    let results: Vec<&Expr> = match expr {
+        Expr::Call(function, _) => {
+            return Ok(OID_TYPES.into_iter().find(|name| *name == function.name.trim_start_matches("to_")));
+        }
+        Expr::Coalesce(values) | Expr::Extreme { values, .. } => values.iter().collect(),
+        Expr::Case { branches, otherwise } | Expr::Switch { branches, otherwise, .. } => {
+            branches.iter().map(|(_, result)| result).chain([&**otherwise]).collect()
+        }
+        _ => return Ok(None),
+    };
+    let results = results.into_iter().filter(|result| !matches!(result, Expr::Constant(Value::Null)));
+    let types = results.map(oid_type).collect::<SqlResult<Vec<_>>>()?;
+    if types.windows(2).any(|pair| pair[0] != pair[1]) {
+        return Err(SqlError::unsupported("a choice between a regclass or its kin and another type")
+            .with_hint("Cast each to text or to oid."));
+    }
+    Ok(types.first().copied().flatten())
 }
 
 /// The one `regproc` that we know. Drivers tell an array by its input function.

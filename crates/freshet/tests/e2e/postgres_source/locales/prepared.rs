@@ -123,6 +123,20 @@ async fn a_prepared_literal_is_refused_once_its_name_has_passed_to_another_label
 }
 
 #[tokio::test]
+async fn a_choice_among_regclasses_shows_a_name() {
+    let shop = shop().await;
+    let sessions = shop.sessions().await;
+    sessions
+        .assert_same(
+            "SELECT coalesce(to_regclass('nothing'), NULL, 'orders'::regclass), coalesce('orders'::regclass)::text
+             SELECT CASE WHEN weight > 0 THEN 'orders'::regclass END, greatest('orders'::regclass, NULL) FROM orders
+             SELECT 'orders'::regclass::bigint::text ~ '^[0-9]+$'",
+        )
+        .await;
+    sessions.assert_refused("SELECT coalesce('orders'::regclass, 0)").await;
+}
+
+#[tokio::test]
 async fn escaped_bytes_names_and_sums_that_overflow_are_as_on_the_source() {
     let shop = shop().await;
     let sessions = shop.sessions().await;
