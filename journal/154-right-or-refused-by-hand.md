@@ -15,6 +15,7 @@ of a dozen types of key, shared plans across zones, and 20 binary parameters gav
 | A function of the source's that overloads a built-in one was not seen | Refused. By name alone, one extension's `=` would refuse every query, so the decoder lists the types of the arguments too |
 | A prepared literal label meant another label once its name had passed on | Refused, for the same reason as the prepared time |
 | A `regclass` inside `coalesce` or `CASE` showed as a number | Mended, or refused if mixed with numbers |
+| `sum(real)` was added up as `float8` | It is rounded at every step |
 
 For the prepared time, we could have kept the zone of the first plan. But PostgreSQL reads the literal again whenever it plans again, which an `ANALYZE` is enough
 to cause. Either answer would sometimes differ, so we give neither, and only when the two differ.
@@ -22,5 +23,5 @@ to cause. Either answer would sometimes differ, so we give neither, and only whe
 **A wrong guess.** A `timestamp` key searched by a `timestamptz` in the hour that the clocks skip gave two rows here and one there. With its index turned off
 PostgreSQL gives two as well.
 
-**Still different.** `sum(real)` is more exact than PostgreSQL's, whose digits depend on the
+**Still different.** The digits of PostgreSQL's float sums depend on the
 order of its heap, as does which of two equal values stands for a group. A subquery's order is lost through a join. A `regclass` in `VALUES` or `lag` shows as a number.

@@ -168,10 +168,8 @@ impl Binder<'_> {
             ("count", _, []) => native(count::count_udaf(), Int8),
             ("sum", Int2 | Int4, []) => native(sum::sum_udaf(), Int8),
             ("sum", Int8 | Numeric(_), []) => native(Fold::Sum.function(), NUMERIC),
-            ("sum", Float4 | Float8, []) => {
-                let total = self.fold_floats(sum::sum_udaf(), value, &feed)?;
-                Ok(Typed::new(self.cast(total, ty)?, ty))
-            }
+            ("sum", Float4, []) => native(Fold::SumOfReals.function(), Float4),
+            ("sum", Float8, []) => self.fold_floats(sum::sum_udaf(), value, &feed),
             ("avg", Float4 | Float8, []) => self.fold_floats(average::avg_udaf(), value, &feed),
             ("avg", Int2 | Int4 | Int8 | Numeric(_), []) => {
                 let (total, count) = (native(Fold::Sum.function(), NUMERIC)?, native(count::count_udaf(), Int8)?);

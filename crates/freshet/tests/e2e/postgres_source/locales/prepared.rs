@@ -137,6 +137,19 @@ async fn a_choice_among_regclasses_shows_a_name() {
 }
 
 #[tokio::test]
+async fn a_sum_of_reals_is_rounded_at_every_step() {
+    let shop = shop().await;
+    let reals = "(VALUES (1, 16777216::real), (2, 1), (3, NULL), (4, 1), (5, 1), (6, 1)) AS reals (id, x)";
+    let queries = format!(
+        "SELECT sum(x), sum(x) FILTER (WHERE id > 1), sum(x) FILTER (WHERE id = 3), sum(x * 'NaN'::real) FROM {reals}
+         SELECT id > 0, sum(x) FROM {reals} GROUP BY 1
+         SELECT sum(x) OVER (ORDER BY id), sum(x) OVER (ORDER BY id ROWS 3 PRECEDING) FROM {reals} ORDER BY id
+         SELECT sum(x) FROM (VALUES (3e38::real), (3e38::real), (-3e38::real)) AS huge (x)"
+    );
+    shop.sessions().await.assert_same(&queries).await;
+}
+
+#[tokio::test]
 async fn escaped_bytes_names_and_sums_that_overflow_are_as_on_the_source() {
     let shop = shop().await;
     let sessions = shop.sessions().await;
