@@ -12,7 +12,7 @@ of a dozen types of key, shared plans across zones, and 20 binary parameters gav
 | `::name` did not cut to 63 bytes; `(-1)::oid` was -1; `-(2147483648)` was a `bigint` | Mended, refused, mended |
 | Sums, averages and variances of floats overflowed to `Infinity` | `22003`, for one more sum beside each |
 | `bytea_output = escape` on the source refused every query | It is followed |
-| A function of the source's that overloads a built-in one was not seen | Refused. By name alone, one extension's `=` would refuse every query, so the decoder lists the types of the arguments too |
+| A function of the source's that overloads a built-in one was not seen | Refused. By name alone, one extension's `=` would refuse every query, so the decoder lists the types of the arguments too, once a second: about 25 ms with 20,000 functions, on a busy machine |
 | A prepared literal label meant another label once its name had passed on | Refused, for the same reason as the prepared time |
 | A `regclass` inside `coalesce` or `CASE` showed as a number | Mended, or refused if mixed with numbers |
 | `sum(real)` was added up as `float8` | It is rounded at every step |
