@@ -25,6 +25,13 @@ pub struct Failure {
     pub message: String,
 }
 
+impl Failure {
+    /// No host took the session, or the one that did has ended it.
+    pub fn may_be_an_election(&self) -> bool {
+        self.state.as_deref().is_none_or(|state| ["57P01", "57P03"].contains(&state))
+    }
+}
+
 pub struct Client {
     pub protocol: Protocol,
     client: tokio_postgres::Client,

@@ -63,8 +63,9 @@ impl Recorder {
         let began = Instant::now();
         let first = loop {
             match set_up(&options, writers).await {
-                // The voters may be in the middle of an election.
-                Err(_) if began.elapsed() < options.patience => sleep(SURVEY_INTERVAL).await,
+                Err(failure) if failure.may_be_an_election() && began.elapsed() < options.patience => {
+                    sleep(SURVEY_INTERVAL).await
+                }
                 outcome => break outcome.map_err(|failure| anyhow!(failure.message)),
             }
         };

@@ -62,13 +62,19 @@ async fn carry(mut follower: TcpStream, upstream: String, mut state: watch::Rece
     }
 }
 
-/// Whether that child of ours has a socket at this local port. Where a sandbox forbids the look, the answer is no.
+/// Whether that child of ours has a socket at this local port.
 /// `/proc/net/tcp` would tell too, but on a busy machine it is so slow that connections pile up behind it.
 fn has_socket(pid: Pid, port: u16) -> bool {
     let Ok(process) = pidfd_open(pid, PidfdFlags::empty()) else { return false };
     let local_port = |file: fs::DirEntry| {
         fs::read_link(file.path()).ok()?.to_str()?.strip_prefix("socket:")?;
-        let socket = pidfd_getfd(&process, file.file_name().to_str()?.parse().ok()?, PidfdGetfdFlags::empty()).ok()?;
+        let socket = pidfd_getfd(&process, file.file_name().to_str()?.parse().ok()?, PidfdGetfdFlags::empty());
+        let is_forbidden = matches!(socket, Err(rustix::io::Errno::PERM | rustix::io::Errno::NOSYS));
+        assert!(
+            !is_forbidden,
+            "these tests cannot cut a voter off without pidfd_getfd; in a container, allow SYS_PTRACE"
+        );
+        let socket = socket.ok()?;
         Some(std::net::TcpStream::from(socket).local_addr().ok()?.port())
     };
     let files = fs::read_dir(format!("/proc/{}/fd", pid.as_raw_nonzero())).into_iter().flatten().flatten();

@@ -93,12 +93,6 @@ async fn the_home_region_is_lost_and_a_far_replica_becomes_the_primary() {
     let _job = execute(&url, OPEN_JOB).await;
     let kept = Orders::start(&url).await.finish().await;
     kept.are_all_on(&chosen).await;
-    // A spool's index is written at a checkpoint, and the first of these may have begun too early.
-    let checkpointed_at = || std::fs::metadata(chosen.data.join("stream/checkpoint")).unwrap().modified().unwrap();
-    for _ in 0..2 {
-        let before = checkpointed_at();
-        crate::harness::wait_for("a checkpoint", async || (checkpointed_at() > before).then_some(())).await;
-    }
     // Its store's files are seconds behind what it has shown; only its stream has the rest.
     chosen.kill();
     let unseen = Taken::one(&url).await;
@@ -159,6 +153,24 @@ async fn the_home_region_is_lost_and_a_far_replica_becomes_the_primary() {
         last.are_all_on(newcomer).await;
         kept.are_all_on(newcomer).await;
     }
+}
+
+#[tokio::test]
+async fn a_replica_killed_just_after_a_large_commit_gives_all_of_it_or_says_that_it_has_none() {
+    const COUNTS: &str = "SELECT count(*) FROM invoices; SELECT count(*) FROM later";
+    let Cluster { group, decoder: _decoder, mut replica } = Cluster::start(1).await;
+    let url = group.write_url();
+    execute(&url, "CREATE TABLE invoices (id int PRIMARY KEY, note text); CREATE TABLE later (id int)").await;
+    execute(&url, "INSERT INTO invoices SELECT g, 'billed' FROM generate_series(1, 30000) g").await;
+    execute(&url, "INSERT INTO later VALUES (1)").await;
+    Taken::one(&url).await.are_all_on(&replica).await;
+    replica.kill();
+
+    let mut primary = Node::new(Role::Primary, &[]);
+    let said = run(restore(&replica.data, &primary.data)).await;
+    primary.restart().await;
+    let expected = if said.contains("Its log goes further") { ["0", "0"] } else { ["30000", "1"] };
+    assert_eq!(sql(&primary.connect().await, COUNTS).await, expected, "{said}");
 }
 
 #[tokio::test]
