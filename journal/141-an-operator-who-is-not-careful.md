@@ -74,4 +74,12 @@ The four that are missed each need two or three faults within milliseconds. They
 ## Cost
 
 A seed takes about 0.17 s of a core, so 200,000 take six minutes on 96. The profile is flat. Of the last two such runs, 12 seeds
-failed in each, all listed above. **No full run has been made since the last mends.**
+failed in each, all listed above. A third, from seed 7000000 at `17bd8bf`, had two failures:
+
+- **7060294 lost a commit.** Four voters had become two. One of those came back with a disk from before, and so had one that was
+  removed. With the other removed voter they were a quorum of the old members, and answered before the one voter that knew better.
+  With no leader, a start now waits for every address to answer or fail. **If that voter cannot be reached, the same can still
+  happen.** It takes two old disks, one of them on a removed voter that is left running.
+- **7121304:** two calls of `voters lead` still undid each other, since they asked in step. Their pauses are now drawn at random.
+
+**No full run has been made since these two mends.** A mend gives every seed another run, so a pinned seed that passes proves little.

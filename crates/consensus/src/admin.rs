@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::message::{self, Administered, Call, Change, Outcome};
 
-const POLL: Duration = Duration::from_millis(50);
+const POLL: Duration = Duration::from_millis(150);
 /// How long nothing may happen. A base backup that is under way does not count.
 const BLOCKED_MAX: Duration = Duration::from_secs(15);
 
@@ -45,7 +45,8 @@ async fn make(env: &Env, via: &[String], change: Change) -> Result<(), Broken> {
             Outcome::Blocked(_) if last_progress.elapsed() < BLOCKED_MAX => {}
             Outcome::Blocked(why) | Outcome::Refused(why) => return Err(Broken::Peer(why)),
         }
-        sleep(POLL).await;
+        // Two callers that want different leaders must not keep in step, each undoing the other before it has looked.
+        sleep(env.jittered(POLL)).await;
     }
 }
 

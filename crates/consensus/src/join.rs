@@ -121,16 +121,15 @@ impl Round<'_> {
     }
 
     /// An old disk, and a voter that was removed since, may agree on members who have long been replaced. Then only the
-    /// list tells of the present ones. So unless someone leads, every other address on it is tried, and one that the best
-    /// log has never named must answer.
+    /// list tells of the present ones. So unless someone leads, every address is tried before any answer is trusted, and
+    /// one that the best log has never named must answer.
     fn unexplained_address(&self) -> Option<String> {
         let best = self.peers().map(|(_, peer)| peer).chain(self.own.summary()).max_by_key(|summary| summary.last)?;
-        let is_member = |address: &str| self.memberships().iter().any(|members| members.at(address).is_some());
         let was_member = |address: &str| best.outline.members_from(0).any(|members| members.at(address).is_some());
         if self.peers().any(|(_, peer)| peer.is_leader) {
             return None;
         }
-        self.listed.iter().filter(|address| !is_member(address)).find_map(|address| match self.answers.get(address) {
+        self.addresses().iter().find_map(|address| match self.answers.get(address) {
             None => Some(format!("waiting to hear from {address}")),
             Some(Err(why)) if !was_member(address) => {
                 Some(format!("waiting to hear from {address} ({why}), which --voters names and no log does"))
@@ -230,4 +229,35 @@ impl Round<'_> {
 /// It compares below any log that has that entry, though it lacks the entry's position.
 fn committed_point(peer: &Summary) -> Point {
     Point { term: peer.outline.term_at(peer.committed).unwrap_or(0), index: peer.committed, ..Point::default() }
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_types::DatabaseId;
+
+    use super::*;
+    use crate::members::Member;
+    use crate::outline::Outline;
+    use crate::starts::Incarnation;
+
+    const NAMES: [&str; 4] = ["a", "b", "c", "d"];
+
+    /// Of a voter whose log is from when there were four.
+    fn old_report(id: u64) -> Report {
+        let member = |(name, id): (&str, u64)| Member { id: VoterId(id), address: name.into(), is_learner: false };
+        let outline = Outline::new(0, Members(NAMES.into_iter().zip(1..).map(member).collect()));
+        let (database, me, last) = (DatabaseId(1), Some(VoterId(id)), Point { term: 1, index: 1, ..Point::default() });
+        let summary = Summary { database, me, term: 1, is_leader: false, committed: 1, last, outline };
+        Report { incarnation: Incarnation(id), disk: Disk::Log(summary), starts: Vec::new() }
+    }
+
+    #[test]
+    fn with_no_leader_the_quickest_answers_are_not_enough_while_another_may_come() {
+        let answers = (1..=3).map(|id| (NAMES[id as usize - 1].to_owned(), Ok(old_report(id)))).collect();
+        let mut round = Round { own: &old_report(1), listed: &[], answers };
+        assert_eq!(round.verdict(), Verdict::Waiting("waiting to hear from d".into()));
+
+        round.answers.insert("d".into(), Err("no answer".into()));
+        assert!(matches!(round.verdict(), Verdict::Admitted(_)));
+    }
 }

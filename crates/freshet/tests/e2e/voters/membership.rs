@@ -85,7 +85,7 @@ async fn a_lost_voter_is_replaced_at_another_address() {
 }
 
 #[tokio::test]
-async fn the_lead_goes_round_the_group_and_never_to_a_stranger() {
+async fn the_lead_goes_round_the_group_and_never_to_a_outsider() {
     let cluster = Cluster::start(3).await;
     let (group, orders) = (&cluster.group, Orders::start(&cluster.group.write_url()).await);
     for voter in [0, 1, 2, 2, 0] {
@@ -96,9 +96,9 @@ async fn the_lead_goes_round_the_group_and_never_to_a_stranger() {
         .await;
         orders.go_on().await;
     }
-    let mut stranger = freshet();
-    stranger.args(["voters", "lead", "127.0.0.1:1", "--voters", &group.addresses()]);
-    let refusal = tokio::task::spawn_blocking(move || error_of(&mut stranger)).await.unwrap();
+    let mut outsider = freshet();
+    outsider.args(["voters", "lead", "127.0.0.1:1", "--voters", &group.addresses()]);
+    let refusal = tokio::task::spawn_blocking(move || error_of(&mut outsider)).await.unwrap();
     assert_mentions(&refusal, &["cannot hand over to 127.0.0.1:1"]);
     cluster.holds_all(orders, 0..3).await;
 }
