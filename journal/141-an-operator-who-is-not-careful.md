@@ -82,4 +82,5 @@ failed in each, all listed above. A third, from seed 7000000 at `17bd8bf`, had t
   happen.** It takes two old disks, one of them on a removed voter that is left running.
 - **7121304:** two calls of `voters lead` still undid each other, since they asked in step. Their pauses are now drawn at random.
 
-**No full run has been made since these two mends.** A mend gives every seed another run, so a pinned seed that passes proves little.
+A mend gives every seed another run, so a pinned seed that passes proves little. A fourth run, of 200,000 new seeds from 8000000 at
+`0baf029`, had no failure.

@@ -117,7 +117,8 @@ mod tests {
 
     #[test]
     fn the_kernel_tells_of_a_thread_of_the_pipeline() {
-        let seen = std::thread::Builder::new().name("bulk lane".into()).spawn(read_threads).unwrap().join().unwrap();
-        assert!(seen.iter().any(|thread| thread.stage == Stage::Receiving), "{seen:?}");
+        // A listing of a process's threads may end early if one of them exits meanwhile, as those of other tests do.
+        let sees_itself = || (0..100).any(|_| read_threads().iter().any(|thread| thread.stage == Stage::Receiving));
+        assert!(std::thread::Builder::new().name("bulk lane".into()).spawn(sees_itself).unwrap().join().unwrap());
     }
 }
