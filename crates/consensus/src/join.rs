@@ -129,12 +129,16 @@ impl Round<'_> {
         if self.peers().any(|(_, peer)| peer.is_leader) {
             return None;
         }
-        self.addresses().iter().find_map(|address| match self.answers.get(address) {
-            None => Some(format!("waiting to hear from {address}")),
-            Some(Err(why)) if !was_member(address) => {
-                Some(format!("waiting to hear from {address} ({why}), which --voters names and no log does"))
+        // A lone voter knows itself by its disk, and the address in its log may lead nowhere.
+        let own = self.me().and_then(|me| Some(self.memberships().last()?.get(me)?.address.clone()));
+        self.addresses().iter().filter(|&address| Some(address) != own.as_ref()).find_map(|address| {
+            match self.answers.get(address) {
+                None => Some(format!("waiting to hear from {address}")),
+                Some(Err(why)) if !was_member(address) => {
+                    Some(format!("waiting to hear from {address} ({why}), which --voters names and no log does"))
+                }
+                Some(_) => None,
             }
-            Some(_) => None,
         })
     }
 
