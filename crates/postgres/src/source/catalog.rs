@@ -81,14 +81,14 @@ pub(super) async fn schemas_since(
     sql.ask(&query).await
 }
 
-/// Prepares the statement `fingerprint`, whose answer changes whenever [`schemas`] may have another.
+/// Replaces the prepared statement `fingerprint`, whose answer changes whenever [`schemas`] may have another.
 pub(super) async fn prepare_fingerprint(sql: &mut Connection, tables: impl Iterator<Item = Oid>) -> Result<()> {
     let prepare = without_comments(include_str!("fingerprint.sql"))
         .replace("$SHARED_ROWS", &without_comments(include_str!("shared-rows.sql")))
         .replace("$SNAPSHOT", SNAPSHOT)
         .replace("$TABLES", &array(tables))
         .replace("$LISTED_SCHEMAS", listed_schemas(sql).await?);
-    sql.execute(&format!("DEALLOCATE ALL; {prepare}")).await.map(drop)
+    sql.execute(&format!("DEALLOCATE fingerprint; {prepare}")).await.map(drop)
 }
 
 /// As SQL spells it.

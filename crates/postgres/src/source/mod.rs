@@ -7,6 +7,7 @@ pub(crate) mod copy;
 mod failover;
 pub(crate) mod gatherer;
 pub(crate) mod hosts;
+mod parents;
 pub(crate) mod poller;
 pub(crate) mod position_limit;
 pub(crate) mod preflight;

@@ -69,7 +69,8 @@ FROM (SELECT) AS one LEFT JOIN publication ON true, LATERAL (VALUES (
 ), (
     14, relkind = 'r' AND relispartition AND pubviaroot,
     'the publication does not say which partition a change belongs to',
-    format('run ALTER PUBLICATION %I SET (publish_via_partition_root = false)', $PUBLICATION)
+    format('run ALTER PUBLICATION %I SET (publish_via_partition_root = false), or, if other subscribers rely on that, '
+           'give --publication another that lacks it', $PUBLICATION)
 ), (
     15, relkind = 'r' AND NOT is_complete,
     'the publication leaves changes out',

@@ -14,6 +14,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::catalog::{Digests, KeptOff};
+use super::parents::{self, ParentWatch, ParsedAt};
 use super::{Connection, catalog, publication, wal};
 use crate::translate::pgoutput::Oid;
 use crate::translate::schema::TableSchema;
@@ -53,6 +54,7 @@ pub(crate) struct CatalogPoller<'a> {
     schemas: watch::Sender<BTreeMap<Oid, TableSchema>>,
     digests: Digests,
     fingerprint: String,
+    parents: ParentWatch,
     moment: Moment,
 }
 
@@ -61,7 +63,10 @@ impl<'a> CatalogPoller<'a> {
     pub async fn start(source: &'a Source, known: &Catalog, mailbox: &'a Mailbox) -> Result<CatalogPoller<'a>> {
         let kept = known.tables.iter().filter(|(_, table)| table.transition.as_ref().is_none_or(|it| !it.is_drop));
         let schemas = watch::Sender::new(kept.map(|(&oid, table)| (oid, table.schema.clone())).collect());
-        let (sql, (digests, fingerprint, moment)) = (Connection::for_sql(&source.server).await?, Default::default());
+        let (mut sql, (digests, fingerprint, moment)) =
+            (Connection::for_sql(&source.server).await?, Default::default());
+        sql.execute("PREPARE fingerprint AS SELECT").await?;
+        let parents = ParentWatch::start(&mut sql).await?;
         let mut poller = CatalogPoller {
             source,
             sql,
@@ -70,6 +75,7 @@ impl<'a> CatalogPoller<'a> {
             schemas,
             digests,
             fingerprint,
+            parents,
             moment,
         };
         let flushed = wal::flushed(&mut poller.sql).await?;
@@ -86,13 +92,15 @@ impl<'a> CatalogPoller<'a> {
     }
 
     async fn poll(mut self) -> Result<Infallible> {
-        let statements = format!("SELECT to_json({}); EXECUTE fingerprint", wal::FLUSHED);
+        let statements =
+            format!("BEGIN; SELECT to_json({}); EXECUTE fingerprint; COMMIT; {}", wal::FLUSHED, parents::PROBE);
         loop {
             let began = Instant::now();
-            let (flushed, (fingerprint, snapshot)): (String, (String, _)) = self.sql.ask_each(&statements).await?;
+            let (flushed, (fingerprint, snapshot), probed): (String, (String, _), _) =
+                self.sql.ask_each(&statements).await?;
             let (flushed, pause) = (flushed.parse()?, (began.elapsed() * PAUSE_FACTOR).clamp(PAUSE_MIN, PAUSE_MAX));
             if fingerprint == self.fingerprint {
-                self.deliver(flushed, snapshot, None);
+                self.deliver(flushed, snapshot, BTreeMap::new(), Some(probed)).await?;
             } else {
                 self.read_schemas(flushed).await?;
             }
@@ -114,27 +122,40 @@ impl<'a> CatalogPoller<'a> {
         let changed = differences(&self.schemas.borrow(), &digests, read);
         (self.digests, self.fingerprint) = (digests, fingerprint);
 
-        let mut change = None;
         if !changed.is_empty() {
             self.schemas.send_modify(|schemas| {
                 schemas.retain(|oid, _| !changed.contains_key(oid));
                 schemas.extend(changed.values().flatten().map(|schema| (schema.oid, schema.clone())));
             });
-            let until = wal::inserted(sql).await?;
-            wal::push(sql, 0).await?;
-            change = Some(SchemaChange { since: self.moment.clone(), until, schemas: changed });
         }
-        self.deliver(flushed, snapshot, change);
-        Ok(())
+        self.parents.choose(sql, |oid| self.digests.contains_key(oid)).await?;
+        self.deliver(flushed, snapshot, changed, None).await
     }
 
-    fn deliver(&mut self, flushed: Lsn, snapshot: SourceSnapshot, change: Option<SchemaChange>) {
+    /// A parent that may have had other children meanwhile counts as changed, even if its schema is the same.
+    async fn deliver(
+        &mut self,
+        flushed: Lsn,
+        snapshot: SourceSnapshot,
+        mut changed: BTreeMap<Oid, Option<TableSchema>>,
+        probed: Option<ParsedAt>,
+    ) -> Result<()> {
+        for oid in self.parents.in_doubt(&mut self.sql, probed).await? {
+            changed.extend(self.schemas.borrow().get(&oid).map(|schema| (oid, Some(schema.clone()))));
+        }
+        let mut change = None;
+        if !changed.is_empty() {
+            let until = wal::inserted(&mut self.sql).await?;
+            wal::push(&mut self.sql, 0).await?;
+            change = Some(SchemaChange { since: self.moment.clone(), until, schemas: changed });
+        }
         let moment = Moment { number: self.moment.number + 1, flushed, snapshot };
         let mut readings = self.mailbox.readings.lock();
         change.into_iter().for_each(|change| readings.push(change));
         readings.latest.clone_from(&moment);
         self.moment = moment;
         self.mailbox.filled.notify_one();
+        Ok(())
     }
 }
 

@@ -1,7 +1,8 @@
 //! A table as the source's catalog describes it at one moment. `schemas.sql` fills these in.
 //!
 //! Two schemas of a table are equal only if nothing was done to it in between, not even something that was
-//! undone again: they hold the ids of the transactions that wrote its catalog rows.
+//! undone again: they hold the ids of the transactions that wrote its catalog rows. The exception is a child that
+//! came and went, which [the poller](crate::source::poller) learns of otherwise.
 
 use super::types::{SourceType, column_type};
 use freshet_types::{TableName, Type};

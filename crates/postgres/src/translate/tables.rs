@@ -154,10 +154,11 @@ impl Tables {
         }
     }
 
-    /// The table, if this transaction's changes to it belong on the replicas.
+    /// The table, if this transaction's changes to it belong on the replicas. A partitioned table has no rows,
+    /// although `publish_via_partition_root` has those of its partitions sent under its name.
     #[inline]
     pub(super) fn receiving<'a>(&mut self, log: &'a Sequencer, oid: Oid, by: &Transaction) -> Option<&'a Replicated> {
-        let table = log.catalog().tables.get(&oid)?;
+        let table = log.catalog().tables.get(&oid).filter(|table| table.schema.file.is_some())?;
         if matches!(table.rows, Rows::Current) {
             return Some(table);
         }

@@ -1,7 +1,9 @@
 //! Partitions, and tables that inherit. Each is a table of its own, and its parent includes its rows.
 
-use super::Trio;
-use crate::harness::{assert_mentions, sql};
+use tokio_postgres::error::SqlState;
+
+use super::{ORDERS, Trio, many_orders};
+use crate::harness::{Node, assert_mentions, connect, freshet, output_of, sql};
 
 const VOYAGES: &str = "
     CREATE TABLE voyages (id int, day int, miles int, PRIMARY KEY (id, day)) PARTITION BY LIST (day);
@@ -75,4 +77,93 @@ async fn a_parent_includes_its_children_or_is_refused() {
     assert_eq!(trio.read("SELECT id FROM ONLY vessels").await, ["1"]);
     trio.run("ALTER TABLE barges NO INHERIT vessels").await;
     trio.assert_returns("vessels").await;
+}
+
+/// The parent has a child of one row from `arrival` to `departure`, and for just that time there is an order 0. The
+/// decoder sees neither, and `bring_back` ends its absence.
+async fn a_child_comes_and_goes_unseen(
+    trio: &mut Trio,
+    parent: &str,
+    [arrival, departure]: [&str; 2],
+    bring_back: impl AsyncFnOnce(&mut Node),
+) {
+    let (replica, source) = (connect(&trio.replica.url()).await.unwrap(), trio.postgres.connect().await);
+    let query = format!("SELECT (SELECT min(id) FROM orders WHERE id <= 0), count(*) FROM {parent}");
+    let own_rows: i64 = sql(&source, &format!("SELECT count(*) FROM {parent}")).await[0].parse().unwrap();
+    sql(&source, &format!("{arrival}; INSERT INTO orders VALUES (0)")).await;
+    for batch in 0..5 {
+        sql(&source, &many_orders(1 + batch * 20000)).await;
+    }
+    sql(&source, &format!("{departure}; DELETE FROM orders WHERE id = 0; INSERT INTO orders VALUES (-1)")).await;
+    let watch = async {
+        loop {
+            match replica.query_one(&query, &[]).await {
+                Ok(row) => match (row.get::<_, Option<i32>>(0), row.get::<_, i64>(1) - own_rows) {
+                    (None, 0) | (Some(0), 1) => {}
+                    shown => break assert_eq!(shown, (Some(-1), 0)),
+                },
+                Err(error) => assert_eq!(error.code(), Some(&SqlState::OBJECT_IN_USE), "{error:?}"),
+            }
+        }
+    };
+    tokio::join!(watch, bring_back(&mut trio.decoder));
+}
+
+const DAY_3: [&str; 2] = [
+    "CREATE TABLE day3 (LIKE voyages); INSERT INTO day3 VALUES (100, 3, 1);
+     ALTER TABLE voyages ATTACH PARTITION day3 FOR VALUES IN (3)",
+    "DROP TABLE day3",
+];
+
+#[tokio::test]
+async fn a_parent_never_lacks_a_partition_that_came_and_went_between_two_readings() {
+    let mut trio = Trio::start(&format!("{VOYAGES} {ORDERS}")).await;
+    trio.assert_returns("voyages").await;
+    trio.decoder.pause();
+    a_child_comes_and_goes_unseen(&mut trio, "voyages", DAY_3, async |decoder| decoder.resume()).await;
+    assert_eq!(["day1", "day2"].map(|table| trio.copies_of(table)), [0, 0]);
+}
+
+#[tokio::test]
+async fn a_parent_never_lacks_a_partition_that_came_and_went_while_the_decoder_was_down() {
+    let mut trio = Trio::start(&format!("{VOYAGES} {ORDERS}")).await;
+    trio.assert_returns("voyages").await;
+    trio.decoder.kill();
+    a_child_comes_and_goes_unseen(&mut trio, "voyages", DAY_3, async |decoder| decoder.restart().await).await;
+}
+
+/// It has had a child before, so another does not even change its row in `pg_class`.
+#[tokio::test]
+async fn a_childless_table_never_lacks_a_child_that_came_and_went_between_two_readings() {
+    let mut trio = Trio::start(&format!(
+        "{ORDERS} CREATE TABLE vessels (id int PRIMARY KEY); CREATE TABLE tugs () INHERITS (vessels); DROP TABLE tugs"
+    ))
+    .await;
+    trio.assert_returns("vessels").await;
+    trio.decoder.pause();
+    let barges = ["CREATE TABLE barges () INHERITS (vessels); INSERT INTO barges VALUES (3)", "DROP TABLE barges"];
+    a_child_comes_and_goes_unseen(&mut trio, "vessels", barges, async |decoder| decoder.resume()).await;
+    assert_eq!(trio.copies_of("vessels"), 0);
+}
+
+/// Meanwhile the source sends the partitions' rows as the parent's own, and those must not stay there.
+#[tokio::test]
+async fn partitions_that_are_published_via_their_root_are_set_aside_and_return_with_the_remedy() {
+    let publication = "CREATE PUBLICATION reports FOR TABLE voyages, orders WITH (publish_via_partition_root)";
+    let trio = Trio::start_with(&format!("{VOYAGES} {ORDERS} {publication}"), &["--publication", "reports"]).await;
+    let remedy = "ALTER PUBLICATION reports SET (publish_via_partition_root = false)";
+    let check = ["source", "check", "--source", &trio.postgres.url(), "--publication", "reports"];
+    assert_mentions(&output_of(freshet().args(check)), &["day1", "day2", "set aside", remedy, "subscribers"]);
+    assert_mentions(&trio.wait_until_set_aside("voyages").await, &[remedy]);
+    trio.run("INSERT INTO voyages VALUES (100, 1, 1); INSERT INTO orders VALUES (1)").await;
+    trio.assert_same("orders").await;
+    trio.run(remedy).await;
+    trio.assert_returns("voyages").await;
+
+    trio.decoder.pause();
+    trio.run(&remedy.replace("false", "true")).await;
+    trio.run("UPDATE voyages SET miles = 0").await;
+    trio.run(remedy).await;
+    trio.decoder.resume();
+    trio.assert_returns("voyages").await;
 }
