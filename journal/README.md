@@ -149,6 +149,7 @@ The protocol that Raft replaced, whose code is gone:
 - [135](135-a-second-decoder.md) A second decoder that stands by
 - [136](136-the-sources-failover.md) The source's failover, and a standby as the source
 - [150](150-a-hostile-administrator.md) A hostile administrator
+- [155](155-children-that-come-and-go.md) Children that come and go unseen
 
 ## Security
 
