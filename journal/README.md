@@ -150,6 +150,7 @@ The protocol that Raft replaced, whose code is gone:
 - [136](136-the-sources-failover.md) The source's failover, and a standby as the source
 - [150](150-a-hostile-administrator.md) A hostile administrator
 - [155](155-children-that-come-and-go.md) Children that come and go unseen
+- [156](156-describing-each-type-once.md) Describing each type once
 
 ## Security
 

@@ -78,7 +78,13 @@ pub(super) async fn schemas_since(
         .replace("$IS_EXCLUDED", &is_among(&source.excluded))
         .replace("$EXCLUDED_COLUMNS", &column_rows(&source.excluded_columns))
         .replace("$KEPT_OFF", &format!("(0, 0, ''){}", kept_off.0));
-    sql.ask(&query).await
+    let (digests, mut schemas, types): (_, Vec<TableSchema>, BTreeMap<Oid, _>) = sql.ask(&query).await?;
+    for schema in &mut schemas {
+        for column in schema.columns.iter_mut().chain(schema.computed.iter_mut().map(|(column, _)| column)) {
+            (column.types, column.type_parts) = types.get(&column.type_oid).cloned().unwrap_or_default();
+        }
+    }
+    Ok((digests, schemas))
 }
 
 /// Replaces the prepared statement `fingerprint`, whose answer changes whenever [`schemas`] may have another.

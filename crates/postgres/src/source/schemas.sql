@@ -1,5 +1,6 @@
 -- The tables for which $IS_CHOSEN holds and those beneath them: a digest of each one's catalog rows, and its schema
--- unless that digest is among $KNOWN. It reads only catalogs, and so waits for no lock.
+-- unless that digest is among $KNOWN. Each of their types is described once. It reads only catalogs, and so
+-- waits for no lock.
 WITH RECURSIVE publication AS (
     SELECT oid, xmin, to_jsonb(pg_publication) AS settings, pubname, puballtables, pubviaroot,
            pubinsert AND pubupdate AND pubdelete AND pubtruncate AS is_complete
@@ -77,7 +78,9 @@ WITH RECURSIVE publication AS (
     SELECT oid FROM digests WHERE has_own_types OR digest NOT IN (SELECT unnest($KNOWN::int8[]))
 ), $TYPES
 SELECT json_build_array(
-    (SELECT coalesce(json_object_agg(oid, digest), '{}') FROM digests), coalesce(json_agg(described ORDER BY oid), '[]')
+    (SELECT coalesce(json_object_agg(oid, digest), '{}') FROM digests), coalesce(json_agg(described ORDER BY oid), '[]'),
+    (SELECT coalesce(json_object_agg(type, json_build_array(within, coalesce(parts, '[]'))), '{}')
+     FROM described_types LEFT JOIN described_parts USING (type))
 ) FROM (
     SELECT
         oid::int8,
@@ -103,9 +106,8 @@ SELECT json_build_array(
             array_agg(attnum) FILTER (WHERE is_sent) AS numbers,
             array_agg(attnum) FILTER (WHERE attnotnull) AS not_null,
             array_agg(attnum) FILTER (WHERE is_excluded) AS excluded_numbers,
-            array_agg(attnum) FILTER (WHERE is_sent AND NOT is_excluded AND EXISTS (
-                SELECT FROM jsonb_array_elements((TABLE source_types) -> atttypid::text)
-                WHERE (value #>> '{name,oid}')::oid = ANY ($NAMING_OBJECTS::oid[])
+            array_agg(attnum) FILTER (WHERE is_sent AND NOT is_excluded AND atttypid IN (
+                SELECT type FROM type_within WHERE part = ANY ($NAMING_OBJECTS::oid[])
             )) AS naming_numbers,
             array_agg(attname) AS names,
             array_agg(attname) FILTER (WHERE NOT is_named) AS unnamed,
@@ -135,9 +137,7 @@ SELECT json_build_array(
             ) END,
             'is_generated', attgenerated <> '',
             'is_excluded', is_excluded,
-            'missing', CASE WHEN atthasmissing THEN left(array_to_string(attmissingval, ''), $MISSING_BYTES_MAX + 1) END,
-            'types', coalesce((TABLE source_types) -> atttypid::text, '[]'),
-            'type_parts', coalesce((TABLE type_parts) -> atttypid::text, '[]')
+            'missing', CASE WHEN atthasmissing THEN left(array_to_string(attmissingval, ''), $MISSING_BYTES_MAX + 1) END
         ) AS attribute
         WHERE attrelid = candidate.oid AND attnum > 0 AND NOT attisdropped
     ) AS attributes

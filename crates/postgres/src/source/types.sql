@@ -53,9 +53,4 @@ inner_type (outer_type, inner_type) AS NOT MATERIALIZED (
         SELECT concat('field ', attrelid, ' ', attnum, ' of ', count(*) OVER ()), xmin
         FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0
     ) AS parts (name, written_by) GROUP BY type
-), source_types AS MATERIALIZED (
-    -- One object each, so that a column finds its type without a scan.
-    SELECT jsonb_object_agg(type, within) FROM described_types
-), type_parts AS MATERIALIZED (
-    SELECT jsonb_object_agg(type, parts) FROM described_parts
 )

@@ -6,6 +6,7 @@
 
 use super::types::enum_of;
 use freshet_types::Type;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::schema::{Attribute, TableSchema};
 
@@ -73,10 +74,11 @@ fn keeps_meaning(old: &Attribute, new: &Attribute) -> bool {
     let Some((before, after)) = enum_of(old.ty()).zip(enum_of(new.ty())) else {
         return old.type_parts.iter().all(|part| new.type_parts.contains(part));
     };
-    let was_there = |name: &String| old.type_parts.iter().any(|part| part.0 == *name);
-    let rewritten = new.type_parts.iter().filter(|part| was_there(&part.0) && !old.type_parts.contains(part));
+    let old_writers: FxHashMap<_, _> = old.type_parts.iter().map(|(name, writer)| (name, writer)).collect();
+    let rewritten = new.type_parts.iter().filter(|part| old_writers.get(&part.0).is_some_and(|&old| *old != part.1));
     let writers: Vec<_> = rewritten.map(|part| part.1).collect();
-    let renamed: Vec<_> = before.labels.iter().filter(|label| !after.labels.contains(label)).collect();
+    let new_labels: FxHashSet<_> = after.labels.iter().collect();
+    let renamed: Vec<_> = before.labels.iter().filter(|label| !new_labels.contains(label)).collect();
     writers.len() == renamed.len()
         && writers.iter().all(|writer| *writer == writers[0])
         && renamed.iter().all(|(_, name)| after.labels.iter().all(|label| label.1 != *name))

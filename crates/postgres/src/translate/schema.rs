@@ -4,6 +4,8 @@
 //! undone again: they hold the ids of the transactions that wrote its catalog rows. The exception is a child that
 //! came and went, which [the poller](crate::source::poller) learns of otherwise.
 
+use std::sync::Arc;
+
 use super::types::{SourceType, column_type};
 use freshet_types::{TableName, Type};
 use serde::{Deserialize, Serialize};
@@ -73,11 +75,14 @@ pub struct Attribute {
     pub is_excluded: bool,
     /// What the rows from before it was added hold, as text. If that is over [`MISSING_BYTES_MAX`], it may be cut short.
     pub missing: Option<String>,
-    /// Its type and those within it, but for the ones that are built into Freshet.
-    pub types: Vec<SourceType>,
+    /// Its type and those within it, but for the ones that are built into Freshet. All columns of a type share these
+    /// and its parts, since a thousand partitions may have an enum of a thousand labels.
+    #[serde(default)]
+    pub types: Arc<[SourceType]>,
     /// The catalog rows that say how its values print: the labels of enums and the fields of composite types
     /// within its type. Each is a name, and the transaction that last wrote the row.
-    pub type_parts: Vec<(String, SourceXid)>,
+    #[serde(default)]
+    pub type_parts: Arc<[(String, SourceXid)]>,
 }
 
 impl TableSchema {

@@ -10,6 +10,7 @@
 use std::collections::BTreeMap;
 
 use freshet_types::Lsn;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use super::pgoutput::Oid;
@@ -30,13 +31,14 @@ pub struct WrittenParts(BTreeMap<String, Lsn>);
 
 impl WrittenParts {
     pub fn note(&mut self, before: &TableSchema, after: &TableSchema, until: Lsn) {
-        let old_parts = || before.columns.iter().flat_map(|column| &column.type_parts);
+        let old_parts = || before.columns.iter().flat_map(|column| column.type_parts.iter());
         let is_same = |new: &Attribute| before.column(new.number).is_some_and(|old| old.type_parts == new.type_parts);
         for column in after.columns.iter().filter(|column| !is_same(column)) {
             let first_labels = column.types.iter().flat_map(SourceType::first_labels);
-            let first_labels: Vec<_> = first_labels.map(|&label| label_part(label)).collect();
-            let is_kept = |part: &(String, _)| match old_parts().find(|old| old.0 == part.0) {
-                Some(old) => old == part,
+            let first_labels: FxHashSet<_> = first_labels.map(|&label| label_part(label)).collect();
+            let old_writers: FxHashMap<_, _> = old_parts().map(|(name, writer)| (name, *writer)).collect();
+            let is_kept = |part: &(String, _)| match old_writers.get(&part.0) {
+                Some(&old) => old == part.1,
                 None => first_labels.contains(&part.0),
             };
             self.0.extend(column.type_parts.iter().filter(|part| !is_kept(part)).map(|part| (part.0.clone(), until)));

@@ -3,6 +3,8 @@
 //! It has the source's type if Freshet knows what that means, and a domain has its base type. Any other is
 //! [opaque](Type::Opaque). No type stands in for another, since it would compare differently.
 
+use std::sync::OnceLock;
+
 use freshet_types::{EnumType, Interned, OpaqueType, Times, Type, TypeName};
 use freshet_value::format::{type_modifier, type_of_oid, with_modifier};
 use freshet_value::typing::{array_type, element_type};
@@ -25,7 +27,21 @@ pub struct SourceType {
     labels: Vec<(Oid, String)>,
     first_labels: Vec<Oid>,
     has_own_cast: bool,
+    #[serde(skip)]
+    as_enum: InternedOnce,
 }
+
+/// Interning reads every label. What is kept here follows from the other fields, so it makes no two types differ.
+#[derive(Clone, Debug, Default)]
+struct InternedOnce(OnceLock<Interned<EnumType>>);
+
+impl PartialEq for InternedOnce {
+    fn eq(&self, _: &InternedOnce) -> bool {
+        true
+    }
+}
+
+impl Eq for InternedOnce {}
 
 impl SourceType {
     /// Labels that are known to be as `CREATE TYPE` wrote them.
@@ -56,7 +72,8 @@ pub fn column_type(oid: Oid, modifier: i32, within: &[SourceType]) -> Type {
         (Kind::Domain, &[base]) => column_type(base, it.modifier, within),
         (Kind::Array, &[element]) if let Ok(array) = array_type(column_type(element, -1, within)) => array,
         (Kind::Enum, _) if !it.has_own_cast => {
-            Type::Enum(Interned::new(EnumType { name: it.name.clone(), labels: it.labels.clone() }))
+            let intern = || Interned::new(EnumType { name: it.name.clone(), labels: it.labels.clone() });
+            Type::Enum(*it.as_enum.0.get_or_init(intern))
         }
         (Kind::Citext, _) => Type::Citext(Interned::new(it.name.clone())),
         _ => Type::Opaque(Interned::new(opaque(it, within))),
