@@ -9,12 +9,18 @@
 //! - They forget what it had acknowledged: see [`crate::starts`].
 //!
 //! The price is that while one voter of three is down, another's restart stops writes.
+//!
+//! Which quorums those are is itself in doubt, since an old disk names old members. So the one rule is applied to every
+//! *roster*, a set of addresses that someone takes for the voters: those of the best log that anyone has shown, and
+//! each `--voters` list, which does not go back in time with a disk. A leader whose lease holds leaves no doubt, and
+//! then the lists are ignored.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::entry::Point;
 use crate::members::{Members, VoterId};
 use crate::message::{Disk, Report, Summary};
+use crate::starts::Incarnation;
 use crate::wal::Control;
 
 /// Leave to take part.
@@ -63,11 +69,40 @@ pub struct Round<'a> {
     pub answers: BTreeMap<String, Result<Report, String>>,
 }
 
+/// Addresses that may be those of the voters, and how many must answer there.
+struct Roster {
+    addresses: BTreeSet<String>,
+    needed: usize,
+    /// The voter whose disk is in doubt, and whose answer therefore does not count.
+    doubted: Incarnation,
+    /// Whose `--voters` this is, if it is not from a log.
+    listed_by: Option<String>,
+}
+
+impl Roster {
+    /// As many must answer as include a member of every majority.
+    fn of_voters(addresses: BTreeSet<String>, doubted: &Report) -> Roster {
+        Roster { needed: addresses.len().div_ceil(2), ..Roster::of_all(addresses, doubted) }
+    }
+
+    fn of_all(addresses: BTreeSet<String>, doubted: &Report) -> Roster {
+        Roster { addresses, needed: usize::MAX, doubted: doubted.incarnation, listed_by: None }
+    }
+}
+
 impl Round<'_> {
-    /// Whom to ask: those on the list, and those that the best log so far names.
+    /// Whom to ask: those on the lists, and those that the best log so far names.
     pub fn addresses(&self) -> BTreeSet<String> {
-        let members = self.memberships().into_iter().flat_map(|members| &members.0);
-        members.map(|member| &member.address).chain(self.listed).cloned().collect()
+        let members = self.memberships().into_iter().flat_map(|members| &members.0).map(|it| it.address.clone());
+        let listed = self.listed_rosters().into_iter().flat_map(|roster| roster.addresses);
+        members.chain(listed).chain(self.listed.iter().cloned()).collect()
+    }
+
+    /// Whether a later answer could still matter to a round that has heard enough.
+    pub fn would_hear(&self, address: &str) -> bool {
+        // A lone voter knows itself by its disk, and the address in its log may lead nowhere.
+        let own = self.me().and_then(|me| self.memberships().last()?.get(me));
+        !self.has_heard_a_leader() && own.is_none_or(|own| own.address != address)
     }
 
     /// Which member this voter is.
@@ -88,28 +123,17 @@ impl Round<'_> {
         if memberships.is_empty() {
             return self.verdict_without_a_log();
         }
-        for members in memberships {
-            // A lone voter's disk may be from before others joined it, and only they can say so.
-            let (addresses, needed) = match members.sole_voter().filter(|&sole| Some(sole) == me) {
-                Some(me) => {
-                    let learners = members.without(me).0.into_iter().map(|learner| learner.address);
-                    (learners.chain(self.listed.iter().cloned()).collect(), usize::MAX)
-                }
-                None => {
-                    let voters = members.voters().map(|voter| voter.address.clone());
-                    (voters.collect(), members.overlapping_every_quorum())
-                }
-            };
-            if let Some(why) = self.shortfall(addresses, needed) {
-                return Verdict::Waiting(why);
-            }
-        }
-        if let Some(why) = self.unexplained_address() {
+        let logged = memberships.into_iter().map(|members| match members.sole_voter().filter(|&it| Some(it) == me) {
+            // A lone voter's disk may be from before its learners began to vote, and only they can say so.
+            Some(me) => Roster::of_all(members.without(me).0.into_iter().map(|it| it.address).collect(), self.own),
+            None => Roster::of_voters(members.voters().map(|it| it.address.clone()).collect(), self.own),
+        });
+        if let Some(why) = logged.chain(self.listed_rosters()).find_map(|roster| self.shortfall(roster)) {
             return Verdict::Waiting(why);
         }
         let Some(me) = me else { return Verdict::NotMember };
         let mut peers = Vec::from_iter(self.peers());
-        peers.sort_by_key(|(_, peer)| std::cmp::Reverse((peer.term, peer.is_leader, peer.last)));
+        peers.sort_by_key(|(_, peer)| std::cmp::Reverse((peer.term, peer.holds_lease, peer.last)));
         Verdict::Admitted(Admission {
             me,
             address: self.listed.iter().chain(self.answers.keys()).find(|address| self.is_self(address)).cloned(),
@@ -120,26 +144,23 @@ impl Round<'_> {
         })
     }
 
-    /// An old disk, and a voter that was removed since, may agree on members who have long been replaced. Then only the
-    /// list tells of the present ones. So unless someone leads, every address is tried before any answer is trusted, and
-    /// one that the best log has never named must answer.
-    fn unexplained_address(&self) -> Option<String> {
-        let best = self.peers().map(|(_, peer)| peer).chain(self.own.summary()).max_by_key(|summary| summary.last)?;
+    /// Our own list, and those of the members whose answers we count, without the voters that the best log has removed.
+    fn listed_rosters(&self) -> Vec<Roster> {
+        let Some(best) = self.best_log().filter(|_| !self.has_heard_a_leader()) else { return Vec::new() };
+        let memberships = self.memberships();
+        let is_member = |address: &str| memberships.iter().any(|members| members.at(address).is_some());
         let was_member = |address: &str| best.outline.members_from(0).any(|members| members.at(address).is_some());
-        if self.peers().any(|(_, peer)| peer.is_leader) {
-            return None;
-        }
-        // A lone voter knows itself by its disk, and the address in its log may lead nowhere.
-        let own = self.me().and_then(|me| Some(self.memberships().last()?.get(me)?.address.clone()));
-        self.addresses().iter().filter(|&address| Some(address) != own.as_ref()).find_map(|address| {
-            match self.answers.get(address) {
-                None => Some(format!("waiting to hear from {address}")),
-                Some(Err(why)) if !was_member(address) => {
-                    Some(format!("waiting to hear from {address} ({why}), which --voters names and no log does"))
-                }
-                Some(_) => None,
-            }
-        })
+        let members = self.others().filter(|(address, it)| is_member(address) && self.conflict_with(it).is_none());
+        let lists = [("this voter", self.own)].into_iter().chain(members.map(|(address, it)| (address.as_str(), it)));
+        let roster = |(owner, report): (&str, &Report)| {
+            let present = report.listed.iter().filter(|address| is_member(address) || !was_member(address));
+            Roster { listed_by: Some(owner.to_owned()), ..Roster::of_voters(present.cloned().collect(), report) }
+        };
+        lists.map(roster).collect()
+    }
+
+    fn has_heard_a_leader(&self) -> bool {
+        self.peers().any(|(_, peer)| peer.holds_lease)
     }
 
     /// Only a node that can be elected may hold up an election with entries that it does not know to be committed. Those
@@ -158,7 +179,7 @@ impl Round<'_> {
         if self.others().any(|(_, report)| report.summary().is_some()) {
             return Verdict::NotMember;
         }
-        if let Some(why) = self.shortfall(self.listed.iter().cloned().collect(), usize::MAX) {
+        if let Some(why) = self.shortfall(Roster::of_all(self.listed.iter().cloned().collect(), self.own)) {
             return Verdict::Waiting(why);
         }
         let incarnations = BTreeSet::from_iter(self.answers.values().flatten().map(|report| report.incarnation));
@@ -177,9 +198,9 @@ impl Round<'_> {
         })
     }
 
-    /// Why too few other voters at these addresses have answered, unless `needed` of them have, or all.
-    fn shortfall(&self, mut addresses: BTreeSet<String>, needed: usize) -> Option<String> {
-        addresses.retain(|address| !self.is_self(address));
+    /// Why too few of the other voters have answered, unless enough have, or all.
+    fn shortfall(&self, Roster { mut addresses, needed, doubted, listed_by }: Roster) -> Option<String> {
+        addresses.retain(|address| !self.leads_to(address, doubted));
         let (mut heard, mut silent) = (BTreeSet::new(), Vec::new());
         for address in &addresses {
             match self.answers.get(address).map(|answer| answer.as_ref().map(|it| (it, self.conflict_with(it)))) {
@@ -189,11 +210,17 @@ impl Round<'_> {
                 None => silent.push(address.clone()),
             }
         }
-        (heard.len() < needed && !silent.is_empty()).then(|| format!("waiting to hear from {}", silent.join(" and ")))
+        let named = listed_by.map_or(String::new(), |owner| format!(", as the --voters of {owner} asks"));
+        let is_short = heard.len() < needed && !silent.is_empty();
+        is_short.then(|| format!("waiting to hear from {}{named}", silent.join(" and ")))
     }
 
     fn is_self(&self, address: &str) -> bool {
-        matches!(self.answers.get(address), Some(Ok(report)) if report.incarnation == self.own.incarnation)
+        self.leads_to(address, self.own.incarnation)
+    }
+
+    fn leads_to(&self, address: &str, voter: Incarnation) -> bool {
+        matches!(self.answers.get(address), Some(Ok(report)) if report.incarnation == voter)
     }
 
     fn others(&self) -> impl Iterator<Item = (&String, &Report)> {
@@ -221,12 +248,18 @@ impl Round<'_> {
         of_this_group.filter_map(|(address, report)| Some((address, report.summary()?)))
     }
 
+    fn logs(&self) -> impl Iterator<Item = &Summary> {
+        self.peers().map(|(_, summary)| summary).chain(self.own.summary())
+    }
+
+    fn best_log(&self) -> Option<&Summary> {
+        self.logs().max_by_key(|summary| summary.last)
+    }
+
     /// By the best log: the members as last committed, and after each change that may have been committed since.
     fn memberships(&self) -> Vec<&Members> {
-        let summaries = || self.peers().map(|(_, summary)| summary).chain(self.own.summary());
-        let committed = summaries().map(|summary| summary.committed).max().unwrap_or(0);
-        let best = summaries().max_by_key(|summary| summary.last);
-        best.into_iter().flat_map(|best| best.outline.members_from(committed)).collect()
+        let committed = self.logs().map(|summary| summary.committed).max().unwrap_or(0);
+        self.best_log().into_iter().flat_map(|best| best.outline.members_from(committed)).collect()
     }
 }
 
@@ -242,7 +275,6 @@ mod tests {
     use super::*;
     use crate::members::Member;
     use crate::outline::Outline;
-    use crate::starts::Incarnation;
 
     const NAMES: [&str; 4] = ["a", "b", "c", "d"];
 
@@ -251,17 +283,15 @@ mod tests {
         let member = |(name, id): (&str, u64)| Member { id: VoterId(id), address: name.into(), is_learner: false };
         let outline = Outline::new(0, Members(NAMES.into_iter().zip(1..).map(member).collect()));
         let (database, me, last) = (DatabaseId(1), Some(VoterId(id)), Point { term: 1, index: 1, ..Point::default() });
-        let summary = Summary { database, me, term: 1, is_leader: false, committed: 1, last, outline };
-        Report { incarnation: Incarnation(id), disk: Disk::Log(summary), starts: Vec::new() }
+        let summary = Summary { database, me, term: 1, holds_lease: false, committed: 1, last, outline };
+        Report { incarnation: Incarnation(id), disk: Disk::Log(summary), listed: Vec::new(), starts: Vec::new() }
     }
 
     #[test]
     fn with_no_leader_the_quickest_answers_are_not_enough_while_another_may_come() {
         let answers = (1..=3).map(|id| (NAMES[id as usize - 1].to_owned(), Ok(old_report(id)))).collect();
-        let mut round = Round { own: &old_report(1), listed: &[], answers };
-        assert_eq!(round.verdict(), Verdict::Waiting("waiting to hear from d".into()));
-
-        round.answers.insert("d".into(), Err("no answer".into()));
+        let round = Round { own: &old_report(1), listed: &[], answers };
         assert!(matches!(round.verdict(), Verdict::Admitted(_)));
+        assert!(round.would_hear("d"));
     }
 }

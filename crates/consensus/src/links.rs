@@ -35,6 +35,7 @@ pub struct Links {
     pub incarnation: Incarnation,
     /// For as long as our log does not name us.
     pub own_address: String,
+    pub listed: Vec<String>,
 }
 
 /// The task that calls each voter, and the address that it calls.
@@ -43,7 +44,8 @@ pub type Dialers = BTreeMap<VoterId, (String, Task)>;
 impl Links {
     pub fn report(&self) -> Report {
         let summary = self.driver.read(|state| state.machine.summary());
-        Report { incarnation: self.incarnation, disk: Disk::Log(summary), starts: self.starts.lock().latest() }
+        let (listed, starts) = (self.listed.clone(), self.starts.lock().latest());
+        Report { incarnation: self.incarnation, disk: Disk::Log(summary), listed, starts }
     }
 
     pub fn forget_started(&self, starts: &[Start]) {

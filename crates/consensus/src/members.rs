@@ -46,11 +46,6 @@ impl Members {
         self.voters().count() / 2 + 1
     }
 
-    /// The fewest voters that include a member of every quorum, whichever they are.
-    pub fn overlapping_every_quorum(&self) -> usize {
-        self.voters().count() + 1 - self.quorum()
-    }
-
     pub fn sole_voter(&self) -> Option<VoterId> {
         self.voters().next().filter(|_| self.voters().count() == 1).map(|member| member.id)
     }

@@ -30,6 +30,8 @@ pub enum Call {
 pub struct Report {
     pub incarnation: Incarnation,
     pub disk: Disk,
+    /// The addresses of its `--voters`.
+    pub listed: Vec<String>,
     pub starts: Vec<Start>,
 }
 
@@ -48,7 +50,8 @@ pub struct Summary {
     pub database: DatabaseId,
     pub me: Option<VoterId>,
     pub term: u64,
-    pub is_leader: bool,
+    /// It leads, and a quorum has lately said so.
+    pub holds_lease: bool,
     pub committed: u64,
     /// Synced or not.
     pub last: Point,
@@ -61,7 +64,7 @@ impl Summary {
             database: control.database,
             me: control.me,
             term: control.term,
-            is_leader: false,
+            holds_lease: false,
             committed: committed.index,
             last: tail.last().map_or(*committed, Entry::point),
             outline: control.outline.clone(),

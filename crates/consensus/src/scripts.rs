@@ -104,6 +104,7 @@ impl Node {
         Some(Report {
             incarnation: self.incarnation?,
             disk: summary.map_or(Disk::Empty, Disk::Log),
+            listed: Vec::new(),
             starts: Vec::new(),
         })
     }
@@ -189,6 +190,7 @@ impl World {
             (other.clone(), node.report().filter(|_| self.is_linked(name, other)).ok_or("silent".to_owned()))
         };
         let listed = if self.listed.len() > 1 { &self.listed[..] } else { &[] };
+        let own = &Report { listed: listed.to_vec(), ..own.clone() };
         Round { own, listed, answers: self.nodes.iter().map(answer).collect() }.verdict()
     }
 

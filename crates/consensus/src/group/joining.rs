@@ -1,12 +1,12 @@
 //! Puts the questions that [`crate::join`] judges.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use freshet_types::Fault;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::time::sleep;
+use tokio::time::{sleep, sleep_until};
 use tracing::{info, warn};
 
 use super::{Group, Stage};
@@ -19,6 +19,7 @@ use crate::starts::Incarnation;
 use crate::wal::Wal;
 
 const ROUND_PAUSE: Duration = Duration::from_millis(100);
+const CALLERS_WAIT: Duration = Duration::from_millis(300);
 const NOT_MEMBER: &str = "this node is not a member of the group; `freshet voters add` makes it one";
 
 pub enum Joined {
@@ -40,6 +41,10 @@ impl Group {
         let incarnation = Incarnation(env.random.next_u64());
         let hold = |disk| *self.0.stage.lock() = Stage::Joining(incarnation, disk);
         hold(disk.clone());
+        // A disk from when it was alone names nobody to ask, but any voters that have joined since keep calling.
+        if matches!(&disk, Disk::Log(own) if own.outline.members_at(u64::MAX).0.len() == 1) {
+            sleep_until(self.0.started + CALLERS_WAIT).await;
+        }
         let mut me = None;
         loop {
             let obstacle = match self.ask_round(listed, &mut me, true).await {
@@ -122,7 +127,7 @@ impl Group {
     async fn ask_all(&self, listed: &[String], own: &Report, me: Option<VoterId>) -> (Verdict, Option<VoterId>) {
         let (env, options) = (&self.0.env, &self.0.options);
         let mut round = Round { own, listed, answers: BTreeMap::new() };
-        let (mut asked, mut asking) = (Vec::new(), FuturesUnordered::new());
+        let (mut asked, mut asking) = (BTreeSet::new(), FuturesUnordered::new());
         let ask = async |address: String| {
             let answer = match address == options.listening_at {
                 true => Ok(own.clone()),
@@ -131,18 +136,17 @@ impl Group {
             (address, answer.map_err(|broken| broken.to_string()))
         };
         loop {
-            let verdict = round.verdict();
-            if matches!(verdict, Verdict::Admitted(_)) {
-                return (verdict, round.me());
-            }
             // Every member that its own log and its list name may have been replaced while it was away.
-            let caller =
-                self.0.last_caller.lock().clone().filter(|_| asking.is_empty() && verdict != Verdict::AllEmpty);
-            for address in round.addresses().into_iter().chain(caller.filter(|_| !asked.is_empty())) {
-                if !asked.contains(&address) {
-                    asked.push(address.clone());
+            let caller = self.0.last_caller.lock().clone();
+            for address in round.addresses().into_iter().chain(caller) {
+                if asked.insert(address.clone()) {
                     asking.push(ask(address));
                 }
+            }
+            let (verdict, mut unanswered) =
+                (round.verdict(), asked.iter().filter(|it| !round.answers.contains_key(*it)));
+            if matches!(verdict, Verdict::Admitted(_)) && !unanswered.any(|address| round.would_hear(address)) {
+                return (verdict, round.me());
             }
             let Some((address, answer)) = asking.next().await else { return (verdict, round.me()) };
             answer.iter().for_each(|report| self.note_starts(&report.starts));

@@ -20,7 +20,7 @@ use freshet_types::{Fault, Lsn};
 pub use joining::Joined;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::driver::{Driver, End, Proposer};
@@ -48,6 +48,7 @@ pub struct Group(Arc<Shared>);
 struct Shared {
     env: Env,
     options: GroupOptions,
+    started: Instant,
     stage: Mutex<Stage>,
     starts: Arc<Mutex<Starts>>,
     /// The last voter that called and was turned away. It may be the only one of the group that is still within reach.
@@ -78,6 +79,7 @@ impl Group {
         Group(Arc::new(Shared {
             env: env.clone(),
             options,
+            started: Instant::now(),
             stage: Mutex::new(Stage::Opening),
             starts,
             last_caller,
@@ -95,8 +97,14 @@ impl Group {
         let mut stage = stage.lock();
         let Stage::Joining(incarnation, _) = *stage else { panic!("a voter joins before it takes part") };
         let own_address = admission.address.clone().unwrap_or(options.listening_at.clone());
-        let links =
-            Links { env: env.clone(), driver: driver.clone(), starts: starts.clone(), incarnation, own_address };
+        let links = Links {
+            env: env.clone(),
+            driver: driver.clone(),
+            starts: starts.clone(),
+            incarnation,
+            own_address,
+            listed: options.voters.clone(),
+        };
         *stage = Stage::TakingPart(links.clone());
         drop(stage);
 
@@ -131,9 +139,12 @@ impl Group {
         let stage = self.0.stage.lock().clone();
         match stage {
             Stage::Opening => Err(Broken::Peer("it is opening its files".into())),
-            Stage::Joining(incarnation, disk) => {
-                Ok(Report { incarnation, disk, starts: self.0.starts.lock().latest() })
-            }
+            Stage::Joining(incarnation, disk) => Ok(Report {
+                incarnation,
+                disk,
+                listed: self.0.options.voters.clone(),
+                starts: self.0.starts.lock().latest(),
+            }),
             Stage::TakingPart(links) => Ok(links.report()),
         }
     }

@@ -496,7 +496,7 @@ impl Machine {
             database: control.database,
             me: Some(self.me),
             term: control.term,
-            is_leader: self.is_leader(),
+            holds_lease: self.leadership().is_some_and(|leadership| leadership.lease.holds()),
             committed: committed.index,
             last: *last,
             outline: control.outline.clone(),

@@ -143,6 +143,10 @@ pub async fn run(Args { command }: Args) -> anyhow::Result<()> {
     if !matches!(command, Command::List(_)) {
         group = list(&via).await?;
     }
+    if matches!(command, Command::Add(_) | Command::Remove(_)) {
+        let addresses = Vec::from_iter(group.voters.iter().map(|voter| voter.address.as_str())).join(",");
+        eprintln!("Give each voter --voters {addresses} at its next start: an old disk does not know of this change.");
+    }
     println!("{}", if args.json { serde_json::to_string_pretty(&group)? } else { describe(&group) });
     Ok(())
 }

@@ -4,9 +4,9 @@ use std::path::Path;
 use std::time::Duration;
 
 use freshet_consensus::admin;
-use freshet_env::sim::World;
+use freshet_env::sim::{DiskImage, World};
 use freshet_net::status::VoterState;
-use freshet_primary::PrimaryOptions;
+use freshet_primary::{PrimaryOptions, Voter};
 use tokio::time::{sleep, timeout};
 
 use crate::group::{Group, VOTERS};
@@ -150,4 +150,58 @@ fn an_old_disk_and_a_removed_voter_do_not_bring_their_old_group_back() {
         never("they elect a leader", || aged.status().is_leader() || removed.status().is_leader()).await;
         assert!(aged.status().cause.unwrap().contains("v3:1"));
     });
+}
+
+/// Starts `first` as a group, saves their disks, and then makes the voters `last`.
+async fn replace_voters(world: &World, first: &[&str], last: &[&str]) -> (Vec<DiskImage>, Vec<Voter>) {
+    let start = |host: &&str, list: &[&str]| launch_voter(world, host, voter_options(list));
+    let (operator, via) = (world.machine("operator").env(), addresses(&[first, last].concat()));
+    let mut voters = Vec::from_iter(first.iter().map(|host| start(host, first)));
+    eventually("all are ready", || voters.iter().all(|voter| voter.status().ready)).await;
+    let backups = first.iter().map(|host| world.machine(host).save_disk()).collect();
+    for newcomer in last.iter().filter(|host| !first.contains(host)) {
+        voters.push(start(newcomer, last));
+        admin::add(&operator, &via, &format!("{newcomer}:1")).await.unwrap();
+    }
+    for removed in first.iter().filter(|host| !last.contains(host)) {
+        admin::remove(&operator, &via, &format!("{removed}:1")).await.unwrap();
+    }
+    (backups, voters)
+}
+
+#[test]
+fn one_true_list_keeps_an_old_group_away_even_if_every_disk_within_reach_is_old() {
+    let stories: [(&[&str], &[&str]); 2] =
+        [(&["v1", "v2", "v3"], &["v1", "v4", "v5"]), (&["v1", "v2", "v3", "v4"], &["v1", "v4"])];
+    for (first, last) in stories {
+        World::run(0, async |world| {
+            let (backups, _running) = replace_voters(&world, first, last).await;
+            last[1..].iter().for_each(|host| world.machine(host).power_cut());
+            let age = |(host, backup): (&&str, &DiskImage)| {
+                world.machine(host).restore_disk(backup);
+                launch_voter(&world, host, voter_options(if *host == "v1" { last } else { first }))
+            };
+            let aged = Vec::from_iter(first[..3].iter().zip(&backups).map(age));
+            never("they elect a leader", || aged.iter().any(|voter| voter.status().is_leader())).await;
+            let cause = aged[1].status().cause.unwrap();
+            assert!(cause.contains("the --voters of v1:1"), "{cause}");
+
+            let _back = Vec::from_iter(last[1..].iter().map(|host| launch_voter(&world, host, voter_options(last))));
+            eventually("the voter with the old disk catches up", || aged[0].status().ready).await;
+            assert_eq!(aged[0].status().group.unwrap().voters.len(), last.len());
+        });
+    }
+}
+
+#[test]
+fn a_disk_from_when_the_voter_was_alone_does_not_lead_while_the_others_call_it() {
+    for seed in 0..10 {
+        World::run(seed, async |world| {
+            let (backups, _running) = replace_voters(&world, &["v1"], &VOTERS).await;
+            world.machine("v1").restore_disk(&backups[0]);
+            let aged = launch_voter(&world, "v1", voter_options(&[]));
+            eventually("it is ready", || aged.status().ready).await;
+            assert_eq!(aged.status().group.unwrap().voters.len(), 3);
+        });
+    }
 }
