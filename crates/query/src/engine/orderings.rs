@@ -5,7 +5,7 @@
 //!   is false wherever the first order has ties.
 //! - It takes a running `max` to ascend with its NULLs last, though they come first. Nothing is believed of a window's results.
 //! - It takes rows that are sorted by a unique column to be sorted by any further columns. That is true, but a window that it
-//!   plans on those grounds refuses to run.
+//!   plans on those grounds refuses to run. So may one that it plans on the grounds that two expressions are equal.
 //! - It runs a window backwards over rows that come in the opposite order. A running aggregate must then take values back out,
 //!   which only some can.
 //! - It loses track of a UNION's order when one column repeats another, and then rejects its own plan.
@@ -25,7 +25,7 @@ use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::execution_plan::{ChildrenPropertiesMode, ReplaceChildrenOptions};
-use datafusion::physical_plan::joins::SortMergeJoinExec;
+use datafusion::physical_plan::joins::{NestedLoopJoinExec, SortMergeJoinExec};
 use datafusion::physical_plan::statistics::{ChildStats, StatisticsArgs};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::union::UnionExec;
@@ -71,13 +71,17 @@ fn hide(node: Plan) -> Result<Transformed<Plan>> {
     Ok(Transformed::yes(match (&node.children()[..], &node.maintains_input_order()[..]) {
         // It needs the order of both sides, so its own is hidden instead.
         _ if node.is::<SortMergeJoinExec>() => Unordered::from_column(0, &node),
-        ([built, streamed], [false, true]) if node.name().ends_with("JoinExec") => {
+        ([built, streamed], kept)
+            if node.is::<NestedLoopJoinExec>() || kept == [false, true] && node.name().ends_with("JoinExec") =>
+        {
             with_children(vec![Unordered::from_column(0, built), Arc::clone(streamed)])?
         }
         _ if node.is::<UnionExec>() || is_one_total(&node) => Unordered::from_column(0, &node),
         ([rows], _) if let Some(calls) = window_calls(&node) => {
-            let may_trust =
-                rows.properties().eq_properties.constraints().is_empty() && calls.iter().all(can_run_backwards);
+            let claims = &rows.properties().eq_properties;
+            let may_trust = claims.constraints().is_empty()
+                && claims.eq_group().iter().all(|equals| equals.len() < 2)
+                && calls.iter().all(can_run_backwards);
             let window = if !may_trust { with_children(vec![Unordered::from_column(0, rows)])? } else { node.clone() };
             Unordered::from_column(rows.schema().fields().len(), &window)
         }
@@ -167,7 +171,7 @@ impl ExecutionPlan for Unordered {
         Ok(inputs[0].clone())
     }
 
-    /// A UNION's batches have the schemas of its inputs, which a nested loop above it may refuse to mix.
+    /// Some operators, such as UNION, pass on batches whose schema is not quite their own. A nested loop refuses to keep those.
     fn execute(&self, partition: usize, task: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
         let schema = self.schema();
         let batches = self.input.execute(partition, task)?.map(move |batch| Ok(under_schema(batch?, &schema)?));
