@@ -3,13 +3,12 @@
 //! Most are one DataFusion aggregate. The exact ones that divide are put together from sums and a
 //! count, by the formulas that PostgreSQL uses, and so have its digits.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 
 use datafusion::common::Column;
 use datafusion::common::tree_node::TreeNode;
-use datafusion::functions_aggregate::{
-    average, bit_and_or_xor, bool_and_or, count, min_max, stddev, string_agg, sum, variance,
-};
+use datafusion::functions_aggregate::{bit_and_or_xor, bool_and_or, count, min_max, string_agg, sum};
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{AggregateUDF, Expr, SortExpr, cast, lit, when};
 use freshet_sql::scalar;
@@ -29,8 +28,11 @@ use super::window::{self, Window};
 use super::{Binder, refuse};
 use crate::columns::data_type;
 use crate::error::Explained;
-use crate::functions::comparable::comparable;
+use crate::functions::comparable::{comparable, sorts_as_stored};
 use crate::functions::exact::Fold;
+use crate::functions::extreme::extreme;
+use crate::functions::floats::Statistic;
+use crate::functions::in_order::in_order;
 use crate::functions::ordinal::{from_ordinal, to_ordinal};
 use crate::functions::sliding::{retracts, sliding};
 
@@ -155,6 +157,19 @@ impl Binder<'_> {
             }
             self.skip_repeats(key, &mut feed)?;
         }
+        if feed.order.is_empty() {
+            feed.order = self.scope().input_order.clone();
+        }
+        if matches!((name, rest), ("min" | "max", [])) && self.shows_order_of_ties(value, &feed)? {
+            let is_char = matches!(ty, Char(_));
+            let function = extreme(if name == "min" { Ordering::Less } else { Ordering::Greater }, is_char);
+            let args = vec![self.key(Purpose::Order, value.clone())?, expr];
+            return Ok(self.fold_in_order(function, args, if matches!(ty, Varchar(_)) { Text } else { ty }, &feed));
+        }
+        let floats = |binder: &mut Self, statistic: Statistic, ty| {
+            Ok(binder.fold_in_order(statistic.function(), vec![value.expr.clone()], ty, &feed))
+        };
+        let of_sample = !name.ends_with("_pop");
         let extreme = || if name == "min" { min_max::min_udaf() } else { min_max::max_udaf() };
         if matches!((name, rest), ("min" | "max", []))
             && is_string(ty)
@@ -168,9 +183,9 @@ impl Binder<'_> {
             ("count", _, []) => native(count::count_udaf(), Int8),
             ("sum", Int2 | Int4, []) => native(sum::sum_udaf(), Int8),
             ("sum", Int8 | Numeric(_), []) => native(Fold::Sum.function(), NUMERIC),
-            ("sum", Float4, []) => native(Fold::SumOfReals.function(), Float4),
-            ("sum", Float8, []) => self.fold_floats(sum::sum_udaf(), value, &feed),
-            ("avg", Float4 | Float8, []) => self.fold_floats(average::avg_udaf(), value, &feed),
+            ("sum", Float4, []) => floats(self, Statistic::SumOfReals, Float4),
+            ("sum", Float8, []) => floats(self, Statistic::Sum, Float8),
+            ("avg", Float4 | Float8, []) => floats(self, Statistic::Mean, Float8),
             ("avg", Int2 | Int4 | Int8 | Numeric(_), []) => {
                 let (total, count) = (native(Fold::Sum.function(), NUMERIC)?, native(count::count_udaf(), Int8)?);
                 self.arithmetic(total, Arithmetic::Divide, count)
@@ -208,10 +223,12 @@ impl Binder<'_> {
             ("bool_or", Bool, []) => native(bool_and_or::bool_or_udaf(), Bool),
             ("bit_and", Int2 | Int4 | Int8, []) => native(bit_and_or_xor::bit_and_udaf(), ty),
             ("bit_or", Int2 | Int4 | Int8, []) => native(bit_and_or_xor::bit_or_udaf(), ty),
-            ("variance" | "var_samp", Float4 | Float8, []) => self.fold_floats(variance::var_samp_udaf(), value, &feed),
-            ("var_pop", Float4 | Float8, []) => self.population(variance::var_pop_udaf(), value, &feed),
-            ("stddev" | "stddev_samp", Float4 | Float8, []) => self.fold_floats(stddev::stddev_udaf(), value, &feed),
-            ("stddev_pop", Float4 | Float8, []) => self.population(stddev::stddev_pop_udaf(), value, &feed),
+            ("variance" | "var_samp" | "var_pop", Float4 | Float8, []) => {
+                floats(self, Statistic::Variance { of_sample }, Float8)
+            }
+            ("stddev" | "stddev_samp" | "stddev_pop", Float4 | Float8, []) => {
+                floats(self, Statistic::Deviation { of_sample }, Float8)
+            }
             ("variance" | "var_samp" | "var_pop", Int2 | Int4 | Int8 | Numeric(_), []) => {
                 self.exact_variance(value, name == "var_pop", &feed)
             }
@@ -221,7 +238,6 @@ impl Binder<'_> {
             ("string_agg", Text | Varchar(_) | Char(_) | Citext(_), [separator]) if separator.ty == Text => {
                 refuse(separator.expr.as_literal().is_none(), "a separator that varies")?;
                 let args = vec![self.cast(value.clone(), Text)?, separator.expr.clone()];
-                self.scope().follows_input_order |= feed.order.is_empty() && feed.window.is_none();
                 let joined = self.fold(string_agg::string_agg_udaf(), args, Text, &feed).expr;
                 Ok(Typed::new(cast(joined, data_type(Text)), Text))
             }
@@ -247,25 +263,16 @@ impl Binder<'_> {
         Ok(())
     }
 
-    /// DataFusion says that one float has no spread without looking at it. But a NaN or an infinity has a spread of NaN.
-    fn population(&mut self, spread: Arc<AggregateUDF>, value: &Typed, feed: &Feed) -> SqlResult<Typed> {
-        let spread = self.fold_floats(spread, value, feed)?;
-        Ok(Typed { expr: spread.expr + self.zero_if_all_finite(value, feed).expr, ..spread })
-    }
-
-    /// Fails if finite values give a result that is not.
-    fn fold_floats(&mut self, function: Arc<AggregateUDF>, value: &Typed, feed: &Feed) -> SqlResult<Typed> {
-        let result = self.fold(function, vec![value.expr.clone()], Type::Float8, feed);
-        let operands = vec![result, self.zero_if_all_finite(value, feed)];
-        let check = scalar::Function::resolve("check overflow", &[Some(Type::Float8); 2])?;
-        self.lowered(operands, |_| {
-            Ok((scalar::Expr::Call(check, (0..2).map(scalar::Expr::Column).collect()), Type::Float8))
-        })
-    }
-
-    /// Otherwise it is NaN.
-    fn zero_if_all_finite(&mut self, value: &Typed, feed: &Feed) -> Typed {
-        self.fold(sum::sum_udaf(), vec![value.expr.clone() - value.expr.clone()], Type::Float8, feed)
+    /// Whether the query says in what order the values come, and it can matter which of two equal ones a `min` or `max` keeps.
+    fn shows_order_of_ties(&self, value: &Typed, feed: &Feed) -> SqlResult<bool> {
+        use Type::*;
+        let is_ordered = feed.window.is_some() || !feed.order.is_empty();
+        Ok(is_ordered
+            && match value.ty {
+                Float4 | Float8 | Interval | Citext(_) | Array(_) | Char(None) => true,
+                Numeric(_) => !sorts_as_stored(value.ty),
+                ty => is_string(ty) && self.collation_for(Purpose::Equality, value)?.is_some(),
+            })
     }
 
     /// (n Σx² − (Σx)²) / n (n − 1), or over n² for a whole population.
@@ -286,6 +293,13 @@ impl Binder<'_> {
         let (zero, variance) = (self.cast(int(0), NUMERIC)?, self.arithmetic(above, Divide, below)?.expr);
         let variance = when(spread.eq(none), zero).otherwise(variance).explained()?;
         Ok(Typed::new(when(n.expr.gt(lost.expr), variance).end().explained()?, NUMERIC))
+    }
+
+    /// For a function whose result depends on the order of its values.
+    fn fold_in_order(&mut self, function: Arc<AggregateUDF>, args: Vec<Expr>, ty: Type, feed: &Feed) -> Typed {
+        let is_fed_in_order = feed.window.is_some() || feed.order.is_empty();
+        let (function, args) = if is_fed_in_order { (function, args) } else { in_order(function, args, &feed.order) };
+        self.fold(function, args, ty, feed)
     }
 
     fn fold(&mut self, function: Arc<AggregateUDF>, args: Vec<Expr>, ty: Type, feed: &Feed) -> Typed {

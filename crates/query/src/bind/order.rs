@@ -1,17 +1,20 @@
 //! The order of rows: what ORDER BY sorts by, and keeping a subquery's order.
+//!
+//! In PostgreSQL a query that reads only a sorted subquery meets its rows in that order, and people rely on it. Plans here shuffle
+//! rows freely. So the subquery hands up its sort keys as hidden columns, and whatever depends on the order sorts by them.
 
 use datafusion::logical_expr::{LogicalPlan, SortExpr};
 use freshet_sql::error::syntax_error;
 use freshet_sql::scalar::Purpose;
-use freshet_types::{SqlError, SqlResult, SqlState};
+use freshet_types::{SqlError, SqlResult, SqlState, Type};
 use sqlparser::ast;
 
-use super::relation::{Typed, build};
-use super::{Binder, identifier};
+use super::domain::is_correlated;
+use super::relation::{Typed, build, extend};
+use super::shared::as_mark;
+use super::window::row_number;
+use super::{Binder, identifier, refuse};
 use crate::error::Explained;
-
-/// As good as no limit, with room left for adding an offset.
-pub const ROWS_MAX: usize = 1 << 48;
 
 /// The output that `expr` stands for, if any. A number is its position, and a bare name is its name before it is a column's.
 pub fn named_output(expr: &ast::Expr, outputs: &[(String, Typed)], clause: &str) -> SqlResult<Option<usize>> {
@@ -51,16 +54,47 @@ impl Binder<'_> {
         };
         Ok(self.key(Purpose::Order, value)?.sort(!descending, item.options.nulls_first.unwrap_or(descending)))
     }
+
+    /// If `plan` is sorted, adds its sort keys to its columns, and says how to sort by them.
+    pub fn with_sort_keys(&mut self, plan: LogicalPlan) -> SqlResult<(LogicalPlan, Vec<SortExpr>)> {
+        match &plan {
+            _ if !is_sorted(&plan) => Ok((plan, Vec::new())),
+            LogicalPlan::Sort(sort) => {
+                let (mut keys, mut order) = (Vec::new(), Vec::new());
+                for by in &sort.expr {
+                    let key = self.attribute("sort", Type::Bytea);
+                    keys.push(key.defined_as(by.expr.clone()));
+                    order.push(by.with_expr(key.expr()));
+                }
+                Ok((build(extend((*sort.input).clone(), keys)?, |plan| plan.sort(order.clone()))?, order))
+            }
+            LogicalPlan::Projection(projection) => {
+                let (input, order) = self.with_sort_keys((*projection.input).clone())?;
+                let columns = projection.expr.iter().chain(order.iter().map(|by| &by.expr)).cloned();
+                Ok((build(input, |plan| plan.project(columns))?, order))
+            }
+            LogicalPlan::Limit(limit) => {
+                let (input, order) = self.with_sort_keys((*limit.input).clone())?;
+                Ok((plan.with_new_exprs(plan.expressions(), vec![input]).explained()?, order))
+            }
+            // Shared rows can gain no column, but they are kept in their order, and so can be numbered.
+            _ => {
+                refuse(
+                    is_correlated(&plan),
+                    "a WITH query that is sorted, has a LIMIT, and uses an outer query's column",
+                )?;
+                let place = self.attribute("place", Type::Int8);
+                let numbered = build(plan, |plan| plan.window([place.defined_as(row_number(Vec::new(), Vec::new()))]))?;
+                Ok((numbered, vec![place.expr().sort(true, false)]))
+            }
+        }
+    }
 }
 
-/// DataFusion drops a subquery's ORDER BY unless it has a limit. SQL allows that, but PostgreSQL's
-/// manual offers a sorted subquery as a way to order an aggregate's input.
-pub fn keep_order(plan: LogicalPlan) -> SqlResult<LogicalPlan> {
-    match &plan {
-        LogicalPlan::Sort(_) => build(plan, |plan| plan.limit(0, Some(ROWS_MAX))),
-        LogicalPlan::Projection(_) | LogicalPlan::Filter(_) => {
-            plan.with_new_exprs(plan.expressions(), vec![keep_order(plan.inputs()[0].clone())?]).explained()
-        }
-        _ => Ok(plan),
+fn is_sorted(plan: &LogicalPlan) -> bool {
+    match plan {
+        LogicalPlan::Sort(_) => true,
+        LogicalPlan::Projection(_) | LogicalPlan::Limit(_) => is_sorted(plan.inputs()[0]),
+        _ => as_mark(plan).is_some_and(|mark| is_sorted(&mark.cte)),
     }
 }

@@ -13,10 +13,10 @@ use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::format::type_name;
 use sqlparser::ast::{self, LimitClause, SetExpr, SetOperator, SetQuantifier};
 
-use super::order::{ROWS_MAX, named_output};
+use super::order::named_output;
 use super::relation::{Attribute, Relation, Typed, build};
 use super::scope::Clause;
-use super::shared::share;
+use super::shared::{ROWS_MAX, share};
 use super::{Binder, identifier, refuse};
 use crate::columns::data_type;
 use crate::functions::comparable::sorts_as_stored;

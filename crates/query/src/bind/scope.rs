@@ -1,8 +1,8 @@
 //! The names that an expression can see, innermost query last.
 
 use datafusion::common::Column;
-use datafusion::logical_expr::Expr;
 use datafusion::logical_expr::expr_fn::out_ref_col;
+use datafusion::logical_expr::{Expr, SortExpr};
 use freshet_sql::error::ambiguous_column;
 use freshet_sql::namespace::Reference;
 use freshet_types::{SqlError, SqlResult, SqlState};
@@ -26,8 +26,8 @@ pub enum Clause {
 pub struct Scope {
     pub attributes: Vec<Attribute>,
     pub clause: Clause,
-    /// It has a `string_agg` or a window that names no order.
-    pub follows_input_order: bool,
+    /// The order of its rows, if they come straight from a sorted subquery.
+    pub input_order: Vec<SortExpr>,
     /// It is sure to have no rows.
     pub is_vacant: bool,
     pub named_windows: Vec<ast::NamedWindowDefinition>,
@@ -51,11 +51,11 @@ impl Binder<'_> {
         clause: Clause,
         bind: impl FnOnce(&mut Self) -> SqlResult<T>,
     ) -> SqlResult<T> {
-        let (follows_input_order, named_windows, aggregates, windows, groupings, repeats) = Default::default();
+        let (input_order, named_windows, aggregates, windows, groupings, repeats) = Default::default();
         self.scopes.push(Scope {
             attributes,
             clause,
-            follows_input_order,
+            input_order,
             is_vacant: false,
             named_windows,
             aggregates,

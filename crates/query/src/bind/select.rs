@@ -10,10 +10,10 @@ use freshet_types::{SqlError, SqlResult, Type};
 use sqlparser::ast::{self, Distinct, SelectItem, SelectItemQualifiedWildcardKind};
 
 use super::keys::GroupKeys;
-use super::order::{bad_reference, keep_order, named_output};
+use super::order::{bad_reference, named_output};
 use super::relation::{Attribute, Relation, Typed, build};
 use super::scope::{Clause, columns_of};
-use super::window::row_number;
+use super::window::{break_ties, reorders, row_number};
 use super::{Binder, identifier, refuse};
 
 /// What a SELECT computes. The first `shown` values are its answer; the rest only order it.
@@ -36,9 +36,11 @@ impl Binder<'_> {
     pub fn select(&mut self, select: &ast::Select, order: &[ast::OrderByExpr]) -> SqlResult<Relation> {
         check_clauses(select)?;
         self.count_relations(select.named_window.len())?;
-        let Relation { mut plan, attributes } = self.from(&select.from)?;
+        let Relation { plan, attributes } = self.from(&select.from)?;
+        let (mut plan, mut input_order) = self.with_sort_keys(plan)?;
         self.in_scope(attributes, Clause::Output, |binder| {
             binder.scope().named_windows = select.named_window.clone();
+            binder.scope().input_order = input_order.clone();
             binder.scope().is_vacant = super::system::is_vacant(&select.from);
             let mut outputs = binder.outputs(&select.projection)?;
             if let Some(filter) = &select.selection {
@@ -55,14 +57,12 @@ impl Binder<'_> {
             };
 
             let keys = binder.group_keys(&select.group_by, &mut outputs.values[..outputs.shown])?;
-            if binder.scope().follows_input_order {
-                plan = keep_order(plan)?;
-            }
             let mut windows = std::mem::take(&mut binder.scope().windows);
             let aggregates = !binder.scope().aggregates.is_empty() || !binder.scope().groupings.is_empty();
             if keys.is_some() || having.is_some() || aggregates {
                 let (grouped, grouping) = binder.group(plan, keys.unwrap_or_else(GroupKeys::none))?;
                 plan = grouped;
+                input_order.clear();
                 if let Some(having) = having {
                     let having = grouping.rewrite(having)?;
                     plan = build(plan, |plan| plan.filter(having))?;
@@ -72,14 +72,23 @@ impl Binder<'_> {
                     *expr = grouping.rewrite(std::mem::take(expr))?;
                 }
             }
-            for (result, call) in windows {
+            let keeps_order =
+                !matches!(select.distinct, Some(Distinct::Distinct)) && !windows.iter().any(|(_, call)| reorders(call));
+            for (result, mut call) in windows {
+                break_ties(&mut call, &input_order);
                 plan = build(plan, |plan| plan.window([result.defined_as(call)]))?;
             }
 
+            let (ties, first_tie) = (if keeps_order { input_order } else { Vec::new() }, outputs.values.len());
+            outputs
+                .values
+                .extend(ties.iter().map(|tie| ("sort".to_owned(), Typed::new(tie.expr.clone(), Type::Bytea))));
             let mut relation = binder.project(plan, outputs.values)?;
             let sorts =
                 sorted.iter().zip(order).map(|(&index, item)| binder.sort(relation.attributes[index].typed(), item));
-            let sorts = sorts.collect::<SqlResult<Vec<_>>>()?;
+            let mut sorts = sorts.collect::<SqlResult<Vec<_>>>()?;
+            sorts
+                .extend(ties.iter().zip(&relation.attributes[first_tie..]).map(|(tie, key)| tie.with_expr(key.expr())));
             match &select.distinct {
                 Some(Distinct::Distinct) if relation.attributes.len() > outputs.shown => {
                     return Err(bad_reference("for SELECT DISTINCT, ORDER BY expressions must appear in select list"));

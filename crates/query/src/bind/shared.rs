@@ -20,10 +20,13 @@ use datafusion::logical_expr::{
 };
 use freshet_types::SqlResult;
 
-use super::order::keep_order;
+use super::relation::build;
 use crate::error::{Explained, external};
 
 const NAME: &str = "shared";
+
+/// As good as no limit, with room left for adding an offset.
+pub const ROWS_MAX: usize = 1 << 48;
 
 /// Makes `plan` safe to copy. Its subqueries must have been unnested.
 pub fn share(plan: LogicalPlan) -> SqlResult<LogicalPlan> {
@@ -37,6 +40,17 @@ pub fn share(plan: LogicalPlan) -> SqlResult<LogicalPlan> {
         Ok(Transformed::new(mark(keep_order(node).map_err(external)?), true, TreeNodeRecursion::Jump))
     });
     Ok(marked.explained()?.data)
+}
+
+/// DataFusion drops a subquery's ORDER BY unless it has a limit.
+fn keep_order(plan: LogicalPlan) -> SqlResult<LogicalPlan> {
+    match &plan {
+        LogicalPlan::Sort(_) => build(plan, |plan| plan.limit(0, Some(ROWS_MAX))),
+        LogicalPlan::Projection(_) | LogicalPlan::Filter(_) => {
+            plan.with_new_exprs(plan.expressions(), vec![keep_order(plan.inputs()[0].clone())?]).explained()
+        }
+        _ => Ok(plan),
+    }
 }
 
 /// All copies of the result give the same rows. A recursive query's last step is the exception: it cannot be
@@ -117,7 +131,7 @@ pub fn varies_anywhere(plan: &LogicalPlan) -> bool {
 fn varies(node: &LogicalPlan) -> bool {
     let picks_by_order = |call: &Expr| {
         matches!(call.clone().unalias(), Expr::AggregateFunction(call)
-            if matches!(call.func.name(), "first_value" | "string_agg" | "exact_min" | "exact_max"))
+            if matches!(call.func.name(), "first_value" | "string_agg" | "exact_min" | "exact_max" | "in_order"))
     };
     let depends_on_order = match node {
         LogicalPlan::Limit(_) | LogicalPlan::Window(_) => true,

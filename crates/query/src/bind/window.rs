@@ -67,6 +67,24 @@ pub fn row_number(partition_by: Vec<Expr>, order_by: Vec<SortExpr>) -> Expr {
     window.call(row_number::row_number_udwf().into(), Vec::new(), None)
 }
 
+/// Has a call see the rows that its own order leaves tied in the order `ties`. Ranks, and frames of peers, must keep their ties.
+pub fn break_ties(call: &mut Expr, ties: &[SortExpr]) {
+    let Expr::WindowFunction(call) = call else { return };
+    let takes_more_keys = match call.fun.name() {
+        "rank" | "dense_rank" | "percent_rank" | "cume_dist" => false,
+        "row_number" | "ntile" | "lag" | "lead" => call.params.window_frame.units != WindowFrameUnits::Range,
+        _ => call.params.window_frame.units == WindowFrameUnits::Rows,
+    };
+    if takes_more_keys {
+        call.params.order_by.extend_from_slice(ties);
+    }
+}
+
+/// Whether a call has its rows sorted anew.
+pub fn reorders(call: &Expr) -> bool {
+    matches!(call, Expr::WindowFunction(call) if !call.params.partition_by.is_empty() || !call.params.order_by.is_empty())
+}
+
 impl Binder<'_> {
     pub fn window(&mut self, over: &WindowType) -> SqlResult<Window> {
         self.count_relations(1)?;
@@ -85,7 +103,6 @@ impl Binder<'_> {
             order_types.push(value.ty);
             order_by.push(self.sort(value, item)?);
         }
-        self.scope().follows_input_order |= order_by.is_empty();
         let start = ast::WindowFrameBound::Preceding(None);
         let default = ast::WindowFrame { units: ast::WindowFrameUnits::Range, start_bound: start, end_bound: None };
         let frame = self.frame(spec.window_frame.as_ref().unwrap_or(&default), &order_types)?;

@@ -1,11 +1,10 @@
 //! Exact `sum`, `min` and `max` of numerics, and `sum` of bigints and intervals. DataFusion's own sum wraps around.
-//! The `sum` of reals is here too, since it must be rounded to a real at every step.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, BooleanArray};
-use datafusion::arrow::datatypes::{DataType, Float64Type, Int64Type};
+use datafusion::arrow::datatypes::{DataType, Int64Type};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::function::AccumulatorArgs;
 use datafusion::logical_expr::utils::AggregateOrderSensitivity;
@@ -29,7 +28,6 @@ pub enum Fold {
     Min,
     Max,
     SumOfIntervals,
-    SumOfReals,
 }
 
 impl Fold {
@@ -40,7 +38,6 @@ impl Fold {
     fn result(self) -> Type {
         match self {
             Fold::SumOfIntervals => Type::Interval,
-            Fold::SumOfReals => Type::Float4,
             Fold::Sum | Fold::Min | Fold::Max => NUMERIC,
         }
     }
@@ -61,9 +58,6 @@ impl Fold {
         *total = match (self, Field::from(&*total), next) {
             (_, Field::Null, _) => next.to_value()?,
             (_, Field::Interval(total), Field::Interval(next)) => Value::Interval(interval::add(total, next)?),
-            (_, Field::Float(total), Field::Float(next)) => {
-                Arithmetic::Add.apply(&Value::Float(total), &Value::Float(next), Type::Float4)?
-            }
             (Fold::Sum, total, _) => Arithmetic::Add.on_numerics(total, next)?,
             (Fold::Min, least, _) if numeric::compare(least, next).is_lt() => return Ok(()),
             (Fold::Max, greatest, _) if numeric::compare(greatest, next).is_gt() => return Ok(()),
@@ -92,8 +86,6 @@ fn for_each(
     let mut rows = (0..array.len()).filter(|&row| nulls.is_none_or(|nulls| nulls.is_valid(row)) && passes(row));
     if let Some(ints) = array.as_primitive_opt::<Int64Type>() {
         rows.try_for_each(|row| visit(row, Field::Numeric(Numeric { digits: ints.value(row).into(), scale: 0 })))
-    } else if let Some(reals) = array.as_primitive_opt::<Float64Type>() {
-        rows.try_for_each(|row| visit(row, Field::Float(reals.value(row))))
     } else if let Some(numbers) = array.as_binary_opt::<i32>() {
         rows.try_for_each(|row| visit(row, columns::unpack(numbers.value(row))))
     } else {
@@ -115,7 +107,6 @@ impl AggregateUDFImpl for Exact {
             Fold::Min => "exact_min",
             Fold::Max => "exact_max",
             Fold::SumOfIntervals => "interval_sum",
-            Fold::SumOfReals => "real_sum",
         }
     }
 

@@ -5,10 +5,15 @@
 //! same         IS NOT DISTINCT FROM             ordinal        a float as an integer, and back
 //! only         the one row of a subquery        numbered_copy  a key of grouping sets that repeats
 //! exact        sum, min and max of numerics     sliding        any aggregate over a moving frame
+//! floats       sum, avg and variance of floats  in_order       any aggregate with an ORDER BY
+//! extreme      min and max where ties matter
 //! ```
 
 pub mod comparable;
 pub mod exact;
+pub mod extreme;
+pub mod floats;
+pub mod in_order;
 pub mod numbered_copy;
 pub mod only;
 pub mod operation;

@@ -15,12 +15,6 @@ pub(super) static FUNCTIONS: &[Function] = &[
     immutable("-", &[Float4], Float4, negate),
     immutable("-", &[Float8], Float8, negate),
     immutable("-", &[NUMERIC], NUMERIC, negate),
-    // Of an aggregate's result, and of a number that is finite if all that went into it were.
-    immutable("check overflow", &[Float8, Float8], Float8, |a| {
-        let result = a.float(0)?;
-        check_float(if result.is_nan() { f64::INFINITY } else { result }, !a.float(1)?.is_finite(), true)
-            .map(|_| a.values[0].clone())
-    }),
     immutable("abs", &[Int2], Int2, absolute),
     immutable("abs", &[Int4], Int4, absolute),
     immutable("abs", &[Int8], Int8, absolute),
