@@ -3,7 +3,7 @@
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use super::{Expr, Generator, Scope};
+use super::{Expr, Generator, Scope, unfoldable};
 use crate::families::{FAMILIES, Family, family};
 
 const COMPARISON: &str = "«=|=|<>|<|<=|>|>=»";
@@ -105,7 +105,12 @@ impl Generator<'_> {
             _ => format!("{}({first}, {second})", self.expand("«coalesce|coalesce|nullif|greatest|least»")),
         };
         // If PostgreSQL's planner can tell which branch is taken, it sorts by that one's collation. An operator keeps the right one.
-        Expr { sql: if family.name == "text" { format!("({sql} || '')") } else { sql }, family, is_chosen }
+        let sql = match &*family.name {
+            "text" => format!("({sql} || '')"),
+            "texts" => format!("({})", unfoldable(&sql, 0)),
+            _ => sql,
+        };
+        Expr { sql, family, is_chosen }
     }
 
     pub(super) fn condition(&mut self, scope: &Scope, depth: u32) -> String {

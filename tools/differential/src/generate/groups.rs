@@ -3,7 +3,7 @@
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use super::{Expr, Generator, Query, Scope, Select, list};
+use super::{Expr, Generator, Query, Scope, Select, list, unfoldable};
 use crate::answers::{Expectation, Leeway};
 use crate::families::{FAMILIES, Family, family};
 
@@ -47,13 +47,20 @@ impl Generator<'_> {
         let rows = &Scope { subqueries: 0, ..rows.clone() };
         let mut keys = if self.chance(25) { Vec::new() } else { self.several(3, |this| this.any_value(rows, 1)) };
         keys.retain(|key| rows.columns.iter().any(|column| key.sql.contains(&column.sql)));
+        let shape = self.dice.random_range(0..100);
+        // If a key of grouping sets folds to a constant or to another key, PostgreSQL mistakes which outputs it is.
+        for (index, key) in keys.iter_mut().enumerate() {
+            if shape < 25 && ["CASE", "coalesce", " AND ", " OR "].iter().any(|word| key.sql.contains(word)) {
+                key.sql = unfoldable(&key.sql, index);
+            }
+        }
         let mut outputs: Vec<_> = keys.iter().cloned().map(Expr::chosen).collect();
         outputs.extend(self.several(2, |this| this.aggregate(None, rows, false)));
         // By position, two keys stay two even if they are the same expression.
         let by_position = self.chance(30);
         let name = |(index, key): (usize, &Expr)| if by_position { (index + 1).to_string() } else { key.sql.clone() };
         let names: Vec<_> = keys.iter().enumerate().map(name).collect();
-        let mut clauses = match (&names[..], self.dice.random_range(0..100)) {
+        let mut clauses = match (&names[..], shape) {
             ([], _) => String::new(),
             (_, 0..12) => format!(" GROUP BY {} ({})", self.expand("«ROLLUP|CUBE»"), names.join(", ")),
             ([first, rest @ ..], 12..20) if !rest.is_empty() => {
@@ -112,12 +119,42 @@ impl Generator<'_> {
         self.expand("«|| DESC»«|||| NULLS FIRST| NULLS LAST»")
     }
 
-    /// A sum of any floats is exact to the last digit if a window says in what order they are added.
-    pub(super) fn running_sum(&mut self) -> Select {
-        let (table, rows) = self.table(Some(family("float")));
-        let over = "OVER (ORDER BY id«| DESC» ROWS BETWEEN «UNBOUNDED|UNBOUNDED|1» PRECEDING AND CURRENT ROW)";
-        let sum = Expr::exact(self.form(&format!("sum(({{float}})::float8 + 0) {over}"), &rows, 0), family("float"));
-        Select::of(vec![rows.columns[0].clone(), sum], "", &format!(" FROM {table}"))
+    /// If the query says in what order the rows come, a sum of any floats is exact to the last digit, and a `max` to the twin.
+    pub(super) fn in_set_order(&mut self) -> Select {
+        let name = self.expand("«float|float|float|numeric|interval|citext|text»");
+        let (table, mut rows) = self.table(Some(family(&name)));
+        rows.columns.retain(|column| column.sql.ends_with(".id") || column.family.name == name);
+        let function = self.expand(match &*name {
+            "float" => "«sum|sum|avg|var_pop|variance|stddev_pop|stddev|min|max»",
+            _ => "«min|max»",
+        });
+        let (value, order) = (self.value(family(&name), &rows, 0).sql, self.expand("«id|id DESC|id % 3, id DESC»"));
+        let filter = self.expand("«||| FILTER (WHERE id % 4 > 0)»");
+        let frame =
+            self.expand("ROWS BETWEEN «UNBOUNDED|0|9» PRECEDING AND «CURRENT ROW|2 FOLLOWING|UNBOUNDED FOLLOWING»");
+        let limit = self.expand("«|| LIMIT 11»");
+        let sorted = format!("(SELECT id, {value} AS v FROM {table} ORDER BY {order}{limit})");
+        let from = match self.chance(30) {
+            true => format!("(WITH sorted AS {sorted} SELECT * FROM sorted) s"),
+            false => format!("{sorted} s"),
+        };
+        // PostgreSQL runs this for each row, and so keeps their order.
+        let from = from + &self.expand(&format!("«| WHERE (SELECT count(*) FROM {table} WHERE id < s.id) <> 2»"));
+        let (key, call, clauses) = match self.dice.random_range(0..6) {
+            0 => {
+                ("id", format!("{function}({value}){filter} OVER (ORDER BY {order} {frame})"), format!(" FROM {table}"))
+            }
+            1 => {
+                ("id % 2", format!("{function}({value} ORDER BY {order}){filter}"), format!(" FROM {table} GROUP BY 1"))
+            }
+            2 => ("count(*)", format!("{function}({value} ORDER BY {order}){filter}"), format!(" FROM {table}")),
+            3 => ("string_agg(id::text, ',')", format!("{function}(v){filter}"), format!(" FROM {from}")),
+            4 => ("lag(id) OVER ()", format!("{function}(v){filter} OVER ({frame})"), format!(" FROM {from}")),
+            _ => ("id", "v".to_owned(), format!(" FROM {from}{}", self.expand("«| LIMIT 5»"))),
+        };
+        let is_ordered = call == "v";
+        let columns = vec![Expr::exact(key.to_owned(), family("int")), Expr::exact(call, family(&name))];
+        Select { is_ordered, ..Select::of(columns, "", &clauses) }
     }
 
     /// Aggregates of floats whose last digits depend on the order of the rows. Nothing may be built on them.

@@ -61,8 +61,8 @@ pub fn query(values: &Values, source_version: i32, dice: &mut StdRng) -> Query {
     let mut generator = Generator { dice, values, source_version, aliases: 0, common_tables: Vec::new() };
     let select = match generator.dice.random_range(0..100) {
         0..2 => return generator.statistics(),
-        2..3 => generator.running_sum(),
-        3..10 => generator.constants(),
+        2..6 => generator.in_set_order(),
+        6..10 => generator.constants(),
         10..22 => generator.read_by_key(),
         22..65 => generator.select(&Scope::default(), None),
         65..90 => generator.select(&Scope { subqueries: 1, ..Scope::default() }, None),
@@ -120,6 +120,11 @@ impl Select {
             is_unsortable: false,
         }
     }
+}
+
+/// The same value, in a form that PostgreSQL's planner cannot simplify away. Each `mark` gives another form.
+fn unfoldable(sql: &str, mark: usize) -> String {
+    format!("CASE WHEN now() > '{}-01-01' THEN {sql} END", 2000 + mark)
 }
 
 fn list(exprs: &[Expr]) -> String {
