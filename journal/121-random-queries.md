@@ -58,7 +58,9 @@ By reading, both differences are the source's: it folded a CASE, and then sorted
 different values. The generator does not yet step around those two forms. Most refusals are functions that we lack (`array_agg`, `to_jsonb`) and opaque types,
 which it asks for on purpose.
 
-Two internal errors remain, each about once in 400,000 queries, so a long `make differential` can fail: "Expects PARTITION BY expression to be ordered", for a window
+[Journal 163](163-the-order-of-rows.md) has since confirmed both on the server, and mended what follows.
+
+Two internal errors remained, each about once in 400,000 queries, so a long `make differential` could fail: "Expects PARTITION BY expression to be ordered", for a window
 over a condition such as `f(x) = x`, and "LogicalBatch input batches must have the same schema". We guessed that a UNION caused the second, and mended that; it has another cause too.
 One more run was lost when an answer filled the generator's memory. It now gives up on huge ones, and those seeds then gave 264,662 answers, none different, and one internal error.
 

@@ -24,4 +24,4 @@ to cause. Either answer would sometimes differ, so we give neither, and only whe
 PostgreSQL gives two as well.
 
 **Still different.** The digits of PostgreSQL's float sums depend on the
-order of its heap, as does which of two equal values stands for a group. A subquery's order is lost through a join. A `regclass` in `VALUES` or `lag` shows as a number.
+order of its heap, as does which of two equal values stands for a group. A subquery's order is lost through a join ([journal 163](163-the-order-of-rows.md) takes these up). A `regclass` in `VALUES` or `lag` shows as a number.

@@ -186,6 +186,7 @@ The protocol that Raft replaced, whose code is gone:
 - [154](154-right-or-refused-by-hand.md) Right or refused, tried by hand
 - [87](87-reading-the-sql-front.md) Reading the SQL front with fresh eyes
 - [121](121-random-queries.md) Random queries on a source and its replica, and what DataFusion wrongly believes
+- [163](163-the-order-of-rows.md) Answers that depend on the order of rows
 - [98](98-computing-shared-rows-once.md) Computing shared rows once
 - [88](88-reading-the-core.md) Reading the core, and following the README as a stranger
 - [08](08-what-separate-machines-found.md) What separate machines found
