@@ -174,7 +174,6 @@ impl Server {
             max_staleness: None,
             search_path: Arc::default(),
             locale: Locale::default(),
-            namesakes: Arc::default(),
             unfollowed_setting: None,
             labels: None,
             catalog: None,

@@ -1,17 +1,17 @@
 //! What a session behind PostgreSQL starts with: the source's settings, its time zones and its collations.
 //!
-//! The node reads them from its store once for all its sessions, and again only when their main row has changed.
-//! As on the source, a changed setting reaches only sessions that log in afterwards. A new collation, namesake or overload reaches all.
+//! The node reads them from its store once for all its sessions, and again only when they have changed.
+//! As on the source, a changed setting reaches only sessions that log in afterwards. A new collation reaches all.
+//! So do the overrides, but only to spare statements from reading them: each checks that they are those of its snapshot.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_sql::namespace::Namesakes;
 use freshet_types::database::{Database, Isolation, View};
 use freshet_types::settings::DatabaseSettings;
 use freshet_types::{Lsn, SqlResult};
-use freshet_value::locale::{Collations, Overloads, TimeZone};
+use freshet_value::locale::{Collations, SourceOverrides, TimeZone};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -24,8 +24,7 @@ pub struct SourceDefaults {
     /// Through which the source's zones are found.
     pub utc: TimeZone,
     pub collations: Arc<Collations>,
-    pub namesakes: Arc<Namesakes>,
-    pub overloads: Arc<Overloads>,
+    pub overrides: Arc<SourceOverrides>,
     row: Vec<u8>,
 }
 
@@ -43,7 +42,7 @@ impl SourceDefaultsCache {
         let Some(row) = view.get(DatabaseSettings::TABLE, DatabaseSettings::KEY)? else { return Ok(None) };
         let mut cached = self.0.lock();
         let defaults = match cached.take() {
-            Some((defaults, _)) if defaults.row == row => defaults,
+            Some((defaults, _)) if defaults.row == row && defaults.overrides.are_those_of(&*view)? => defaults,
             _ => Arc::new(SourceDefaults::read(row, &*view)?),
         };
         Ok(Some(cached.insert((defaults, Instant::now())).0.clone()))
@@ -54,13 +53,10 @@ impl SourceDefaults {
     fn read(row: Vec<u8>, view: &dyn View) -> SqlResult<SourceDefaults> {
         let DatabaseSettings { defaults: settings, collations, .. } = DatabaseSettings::from_main_row(&row)?;
         let utc = TimeZone::utc_among(DatabaseSettings::read_zones(view)?);
-        let namesakes = Arc::new(Namesakes::new(DatabaseSettings::read_namesakes(view)?));
-        let overloads = Arc::new(Overloads::new(DatabaseSettings::read_overloads(view)?));
         Ok(SourceDefaults {
             settings,
             utc,
-            namesakes,
-            overloads,
+            overrides: SourceOverrides::read(view)?.into(),
             collations: Collations::of_source(&collations).into(),
             row,
         })

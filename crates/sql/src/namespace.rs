@@ -2,13 +2,13 @@
 //! afresh at each execution.
 
 use std::borrow::Cow;
-use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
 use freshet_types::database::View;
 use freshet_types::name::{PUBLIC, split_names};
 use freshet_types::{SqlError, SqlResult, SqlState, Table, TableName};
+use freshet_value::locale::SourceOverrides;
 use sqlparser::ast::{Ident, ObjectName};
 
 use crate::error::syntax_error;
@@ -39,17 +39,6 @@ impl SearchPath {
     /// `pg_catalog` comes first, unless it has been given another place.
     fn searched(&self) -> impl Iterator<Item = &str> + Send {
         self.named().all(|schema| schema != PG_CATALOG).then_some(PG_CATALOG).into_iter().chain(self.named())
-    }
-}
-
-/// Relations of the source that a replica may lack, such as views. A search along the path must not pass over one of
-/// them, to a table of the same name in a later schema.
-#[derive(Default)]
-pub struct Namesakes(BTreeSet<TableName<'static>>);
-
-impl Namesakes {
-    pub fn new(schemas_and_names: Vec<(String, String)>) -> Namesakes {
-        Namesakes(schemas_and_names.into_iter().map(|(schema, name)| TableName::new(schema, name)).collect())
     }
 }
 
@@ -109,7 +98,7 @@ impl<'a> Reference<'a> {
         self.schema.as_deref().into_iter().chain(searched).map(|schema| TableName::new(schema, &*self.table))
     }
 
-    pub fn find(&self, path: &SearchPath, namesakes: &Namesakes, view: &dyn View) -> SqlResult<Option<Found>> {
+    pub fn find(&self, path: &SearchPath, overrides: &SourceOverrides, view: &dyn View) -> SqlResult<Option<Found>> {
         for name in self.candidates(path) {
             if let Some(table) = system::find(&name) {
                 return Ok(Some(Found::System(table)));
@@ -120,7 +109,7 @@ impl<'a> Reference<'a> {
                 view.check_available(&table)?;
                 return Ok(Some(Found::Stored(table)));
             }
-            if self.schema.is_none() && namesakes.0.contains(&name) {
+            if self.schema.is_none() && overrides.have_relation(&name.schema, &name.table) {
                 let message =
                     format!("relation \"{self}\" means {name} on the source, which this replica does not have");
                 return Err(SqlError::new(SqlState::UNDEFINED_TABLE, message)

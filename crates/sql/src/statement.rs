@@ -14,7 +14,7 @@ use sqlparser::ast::Statement;
 
 use crate::interrupt::Interrupt;
 use crate::memory::{Memory, RowReservation};
-use crate::namespace::{Namesakes, SearchPath};
+use crate::namespace::SearchPath;
 use crate::plan::{Helpers, Plans};
 use crate::scalar::LiteralLabels;
 use crate::system::{Catalog, LazyCatalog};
@@ -74,7 +74,6 @@ pub struct Context {
     pub after: Lsn,
     pub max_staleness: Option<Duration>,
     pub search_path: Arc<SearchPath>,
-    pub namesakes: Arc<Namesakes>,
     pub locale: Locale,
     /// Why the session's queries are refused: it has a setting of the source's that we would not act on.
     pub unfollowed_setting: Option<Arc<SqlError>>,

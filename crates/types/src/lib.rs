@@ -13,6 +13,7 @@ pub mod history;
 pub mod intern;
 pub mod key;
 pub mod name;
+pub mod overrides;
 pub mod partial;
 pub mod position;
 pub mod record;

@@ -5,7 +5,6 @@
 
 use std::collections::BTreeMap;
 
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::database::View;
@@ -17,13 +16,6 @@ const UNREADABLE: Malformed = Malformed("the source's settings do not decode");
 pub struct DatabaseSettings {
     /// What a new session starts with, by the names that SHOW uses. `None` if the source would not say.
     pub defaults: BTreeMap<String, Option<String>>,
-    /// The schema and name of each relation that replicas may lack, and that could hide one of their tables along a
-    /// search path. Together they are a row of their own.
-    #[serde(skip)]
-    pub namesakes: Vec<(String, String)>,
-    /// Together they are a row of their own.
-    #[serde(skip)]
-    pub overloads: Vec<Overload>,
     /// By name. Each is a row of its own, and all else is one row.
     #[serde(skip)]
     pub zones: BTreeMap<String, ZoneHistory>,
@@ -33,10 +25,11 @@ pub struct DatabaseSettings {
 
 impl DatabaseSettings {
     pub const TABLE: TableId = TableId(3);
-    /// Of the main row, which changes whenever any other does. A zone's key is its name.
+    /// Of the main row, which changes whenever a zone does. A zone's key is its name.
     pub const KEY: &[u8] = &[0];
-    const NAMESAKES_KEY: &[u8] = &[1];
-    const OVERLOADS_KEY: &[u8] = &[2];
+    /// Of the two rows of the [`Overrides`](crate::overrides::Overrides).
+    pub(crate) const OVERRIDES_KEY: &[u8] = &[1];
+    pub(crate) const DIGEST_KEY: &[u8] = &[2];
     /// The settings that change what a query means, or how its answer is written.
     pub const FOLLOWED: [&str; 10] = [
         "DateStyle",
@@ -86,51 +79,24 @@ impl DatabaseSettings {
         };
         let zones = self.zones.iter().map(|(name, history)| change(name.as_bytes(), postcard::to_stdvec(history)));
         let mut changes: Vec<_> = zones.collect();
-        changes.push(change(DatabaseSettings::NAMESAKES_KEY, postcard::to_stdvec(&self.namesakes)));
-        changes.push(change(DatabaseSettings::OVERLOADS_KEY, postcard::to_stdvec(&self.overloads)));
         changes.push(change(DatabaseSettings::KEY, postcard::to_stdvec(&(self, crc32c(&[&changes.concat()])))));
         changes
     }
 
-    /// It has no zones, namesakes or overloads.
+    /// It has no zones.
     pub fn from_main_row(row: &[u8]) -> Result<DatabaseSettings, Malformed> {
         postcard::from_bytes(row).map(|(settings, _): (_, u32)| settings).map_err(|_| UNREADABLE)
-    }
-
-    pub fn read_namesakes(view: &dyn View) -> SqlResult<Vec<(String, String)>> {
-        DatabaseSettings::read_list(view, DatabaseSettings::NAMESAKES_KEY)
-    }
-
-    pub fn read_overloads(view: &dyn View) -> SqlResult<Vec<Overload>> {
-        DatabaseSettings::read_list(view, DatabaseSettings::OVERLOADS_KEY)
-    }
-
-    fn read_list<T: DeserializeOwned>(view: &dyn View, key: &[u8]) -> SqlResult<Vec<T>> {
-        let Some(row) = view.get(DatabaseSettings::TABLE, key)? else { return Ok(Vec::new()) };
-        Ok(postcard::from_bytes(&row).map_err(|_| UNREADABLE)?)
     }
 
     pub fn read_zones(view: &dyn View) -> SqlResult<BTreeMap<String, ZoneHistory>> {
         let (mut scan, mut zones) = (view.scan(DatabaseSettings::TABLE, &KeyRange::default())?, BTreeMap::new());
         while let Some((key, row)) = scan.next()? {
-            if ![DatabaseSettings::KEY, DatabaseSettings::NAMESAKES_KEY, DatabaseSettings::OVERLOADS_KEY].contains(&key)
-            {
+            if ![DatabaseSettings::KEY, DatabaseSettings::OVERRIDES_KEY, DatabaseSettings::DIGEST_KEY].contains(&key) {
                 zones.insert(String::from_utf8_lossy(key).into(), postcard::from_bytes(row).map_err(|_| UNREADABLE)?);
             }
         }
         Ok(zones)
     }
-}
-
-/// A function or operator of the source's own that has the name of a built-in one.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Overload {
-    pub name: String,
-    /// The oids of their types. A domain is given as its base type, and a variadic array as its element.
-    pub arguments: Vec<u32>,
-    /// How many of them have no default.
-    pub required: u16,
-    pub is_variadic: bool,
 }
 
 /// Times are seconds since 1970, and offsets are seconds east of UTC.

@@ -17,7 +17,7 @@ use crate::source::copy::{Copied, Copier, Failure, Target, connect_at};
 use crate::source::poller::{CatalogPoller, Mailbox};
 use crate::source::settings::SettingsWatch;
 use crate::source::slot::Slot;
-use crate::source::{Connection, catalog, preflight, publication};
+use crate::source::{Connection, catalog, overrides, preflight, publication};
 use crate::translate::schema::TableSchema;
 use crate::translate::{Catalog, Replicated, Rows, Sequencer, report};
 use crate::{Interruption, Result};
@@ -72,7 +72,10 @@ async fn copy_tables(
     let published: BTreeMap<_, _> = published.into_iter().map(|schema| (schema.oid, schema)).collect();
     let (start, snapshot) = outlet.meanwhile(log, slot.create()).await??;
     let kept_off = KeptOff::among(log.catalog().tables.values().map(|table| &table.schema));
-    let schemas = catalog::schemas_keeping_off(&mut connect_at(source, &snapshot).await?, source, &kept_off).await?;
+    let mut at_snapshot = connect_at(source, &snapshot).await?;
+    let schemas = catalog::schemas_keeping_off(&mut at_snapshot, source, &kept_off).await?;
+    let overrides = overrides::read(&mut at_snapshot, source).await?;
+    drop(at_snapshot);
     let replicated = |schema: TableSchema| {
         let is_published = published.get(&schema.oid).is_some_and(|it| it.stays_published_until(&schema));
         let rows = if is_published && schema.can_stream() {
@@ -114,6 +117,7 @@ async fn copy_tables(
     tables.values().for_each(report);
     let catalog = log.catalog_mut();
     (catalog.tables, catalog.timeline) = (tables, Some(slot.timeline));
+    *log.overrides_mut() = overrides;
     let swap = log.catalog_changes();
     log.add_changes(xid, &swap);
     settings.inspect(|settings| log.add_settings(xid, settings));

@@ -1,7 +1,8 @@
--- Changes with any catalog row that schemas.sql reads, given that it found $TABLES. With it goes its snapshot.
+-- Changes with any catalog row that schemas.sql reads, given that it found $TABLES, or that the overrides rest on.
+-- With it goes its snapshot.
 PREPARE fingerprint AS
 WITH class AS (
-    SELECT oid, xmin, relkind FROM pg_class WHERE relkind IN ('r', 'p', 'f', 'c') AND relpersistence <> 't'
+    SELECT oid, xmin, relkind FROM pg_class WHERE relkind <> 't' AND relpersistence <> 't'
 )
 SELECT json_build_array(concat(count(*), ' ', sum(hashint8extended(version::text::int8, id::int8))), $SNAPSHOT)
 FROM (
@@ -12,6 +13,9 @@ FROM (
     UNION ALL SELECT inhrelid, xmin FROM pg_inherits
     UNION ALL SELECT oid, xmin FROM pg_enum
     UNION ALL SELECT oid, xmin FROM pg_type WHERE oid >= 16384 AND typrelid = 0 AND typelem = 0
+    UNION ALL SELECT oid, xmin FROM pg_proc WHERE oid >= 16384
+    UNION ALL SELECT oid, xmin FROM pg_operator WHERE oid >= 16384
+    UNION ALL SELECT oid, xmin FROM pg_cast WHERE oid >= 16384
     UNION ALL SELECT oid, xmin FROM pg_publication_rel
     UNION ALL SELECT oid, xmin FROM $LISTED_SCHEMAS AS listed
     UNION ALL $SHARED_ROWS

@@ -1,9 +1,9 @@
--- The schema and name of each view, or table that is not in our own $PUBLICATION, that has the name of a table in another schema.
+-- The schema and name of each relation outside our own publication that has the name of a table in another schema.
 WITH relation AS (
     SELECT oid, relnamespace, relname, relkind IN ('r', 'p') AS is_table FROM pg_class
-    WHERE relkind IN ('r', 'p', 'v', 'm', 'f', 'S') AND relpersistence <> 't'
+    WHERE relkind <> 't' AND relpersistence <> 't'
 )
-SELECT coalesce(json_agg(json_build_array(nspname, relname) ORDER BY nspname, relname), '[]') AS namesakes
+SELECT coalesce(json_agg(json_build_array(nspname, relname)), '[]')
 FROM relation JOIN pg_namespace ON pg_namespace.oid = relnamespace
 WHERE relname IN (SELECT relname FROM relation GROUP BY relname HAVING count(*) > 1 AND bool_or(is_table))
     AND NOT EXISTS (

@@ -24,7 +24,7 @@ WITH RECURSIVE own AS (
 )
 SELECT coalesce(json_agg(json_build_object(
     'name', name, 'arguments', coalesce(arguments, '{}'), 'required', required, 'is_variadic', provariadic <> 0
-) ORDER BY catalog, oid), '[]') AS overloads
+)), '[]')
 FROM own LEFT JOIN (
     SELECT catalog, oid, array_agg(type ORDER BY place) AS arguments, min(place) FILTER (WHERE NOT may_be_known) AS first_opaque
     FROM base GROUP BY catalog, oid

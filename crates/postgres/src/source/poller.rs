@@ -1,7 +1,8 @@
 //! Reads the source's catalog again and again, since the stream says nothing of DDL.
 //!
 //! No commit is translated until there is a reading from after it, so a reading must be cheap. It asks only for
-//! a fingerprint of the catalog's rows, and for the schemas when that has changed. Readings go on however far
+//! a fingerprint of the catalog's rows, and for the schemas and overrides when that has changed.
+//! Readings go on however far
 //! the stream lags, which keeps short the stretch of WAL in which a change is known to lie.
 
 use std::collections::BTreeMap;
@@ -9,16 +10,17 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use freshet_types::Lsn;
+use freshet_types::overrides::Overrides;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::catalog::{Digests, KeptOff};
 use super::parents::{self, ParentWatch, ParsedAt};
-use super::{Connection, catalog, publication, wal};
+use super::{Connection, catalog, overrides, publication, wal};
 use crate::translate::pgoutput::Oid;
 use crate::translate::schema::TableSchema;
-use crate::translate::{Catalog, Moment, Readings, SchemaChange, SourceSnapshot};
+use crate::translate::{Catalog, Moment, OverridesChange, Readings, SchemaChange, SourceSnapshot};
 use crate::{Interruption, Result, Source};
 
 /// Between two readings that are waited for. The pause is some times as long as a fingerprint takes, so that a
@@ -52,6 +54,7 @@ pub(crate) struct CatalogPoller<'a> {
     publication: Oid,
     /// As of the last reading.
     schemas: watch::Sender<BTreeMap<Oid, TableSchema>>,
+    overrides: Overrides,
     digests: Digests,
     fingerprint: String,
     parents: ParentWatch,
@@ -73,6 +76,7 @@ impl<'a> CatalogPoller<'a> {
             mailbox,
             publication: known.publication,
             schemas,
+            overrides: known.overrides.clone(),
             digests,
             fingerprint,
             parents,
@@ -100,7 +104,7 @@ impl<'a> CatalogPoller<'a> {
                 self.sql.ask_each(&statements).await?;
             let (flushed, pause) = (flushed.parse()?, (began.elapsed() * PAUSE_FACTOR).clamp(PAUSE_MIN, PAUSE_MAX));
             if fingerprint == self.fingerprint {
-                self.deliver(flushed, snapshot, BTreeMap::new(), Some(probed)).await?;
+                self.deliver(flushed, snapshot, BTreeMap::new(), None, Some(probed)).await?;
             } else {
                 self.read_schemas(flushed).await?;
             }
@@ -117,6 +121,7 @@ impl<'a> CatalogPoller<'a> {
         }
         let kept_off = KeptOff::among(self.schemas.borrow().values());
         let (digests, read) = catalog::schemas_since(sql, source, &self.digests, &kept_off).await?;
+        let overrides = Some(overrides::read(sql, source).await?).filter(|read| *read != self.overrides);
         catalog::prepare_fingerprint(sql, digests.keys().copied()).await?;
         let (fingerprint, snapshot): (String, SourceSnapshot) = sql.ask("EXECUTE fingerprint; COMMIT").await?;
         let changed = differences(&self.schemas.borrow(), &digests, read);
@@ -129,7 +134,7 @@ impl<'a> CatalogPoller<'a> {
             });
         }
         self.parents.choose(sql, |oid| self.digests.contains_key(oid)).await?;
-        self.deliver(flushed, snapshot, changed, None).await
+        self.deliver(flushed, snapshot, changed, overrides, None).await
     }
 
     /// A parent that may have had other children meanwhile counts as changed, even if its schema is the same.
@@ -138,16 +143,19 @@ impl<'a> CatalogPoller<'a> {
         flushed: Lsn,
         snapshot: SourceSnapshot,
         mut changed: BTreeMap<Oid, Option<TableSchema>>,
+        overrides: Option<Overrides>,
         probed: Option<ParsedAt>,
     ) -> Result<()> {
         for oid in self.parents.in_doubt(&mut self.sql, probed).await? {
             changed.extend(self.schemas.borrow().get(&oid).map(|schema| (oid, Some(schema.clone()))));
         }
         let mut change = None;
-        if !changed.is_empty() {
+        if !changed.is_empty() || overrides.is_some() {
+            overrides.iter().for_each(|read| self.overrides.clone_from(read));
+            let overrides = overrides.map(OverridesChange::to);
             let until = wal::inserted(&mut self.sql).await?;
             wal::push(&mut self.sql, 0).await?;
-            change = Some(SchemaChange { since: self.moment.clone(), until, schemas: changed });
+            change = Some(SchemaChange { since: self.moment.clone(), until, schemas: changed, overrides });
         }
         let moment = Moment { number: self.moment.number + 1, flushed, snapshot };
         let mut readings = self.mailbox.readings.lock();

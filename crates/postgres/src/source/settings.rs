@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use freshet_types::settings::{CollationDefinition, DatabaseSettings};
 use freshet_value::locale::Collations;
-use postgres_protocol::escape::escape_literal;
 use tokio::sync::mpsc;
 
 use super::{Connection, catalog, collations, zones};
@@ -17,31 +16,26 @@ use crate::{Result, Source};
 
 const PAUSE: Duration = Duration::from_secs(1);
 
-/// Of the defaults, the collations, the zones, the namesakes and the overloads. The source's machine may get new libraries
+/// Of the defaults, the collations and the zones. The source's machine may get new libraries
 /// and rules at any time, so those are read every day.
 const FINGERPRINTS: &str = "
     SELECT json_build_array(
         (SELECT concat_ws(' ', pg_conf_load_time(), count(*), sum(hashint8(xmin::text::int8))) FROM pg_db_role_setting),
         (SELECT concat_ws(' ', current_date, count(*), sum(hashint8(xmin::text::int8))) FROM pg_collation),
-        current_date,
-        (SELECT hashtextextended(namesakes::text, 0)::text FROM ($NAMESAKES) AS listed),
-        (SELECT hashtextextended(overloads::text, 0)::text FROM ($OVERLOADS) AS listed))";
-const OVERLOADS: &str = include_str!("overloads.sql");
+        current_date)";
 
 type Defaults = BTreeMap<String, Option<String>>;
 
 #[derive(Default)]
 pub(crate) struct SettingsWatch {
-    fingerprints: [String; 5],
+    fingerprints: [String; 3],
     settings: DatabaseSettings,
 }
 
 impl SettingsWatch {
     /// The settings, the first time and whenever they have changed.
     pub async fn look(&mut self, sql: &mut Connection, source: &Source) -> Result<Option<DatabaseSettings>> {
-        let namesakes = include_str!("namesakes.sql").replace("$PUBLICATION", &escape_literal(&source.slot));
-        let fingerprints: [String; 5] =
-            sql.ask(&FINGERPRINTS.replace("$NAMESAKES", &namesakes).replace("$OVERLOADS", OVERLOADS)).await?;
+        let fingerprints: [String; 3] = sql.ask(FINGERPRINTS).await?;
         if fingerprints == self.fingerprints {
             return Ok(None);
         }
@@ -61,8 +55,7 @@ impl SettingsWatch {
             }
         };
         let (collations, zones) = tokio::try_join!(collations, zones)?;
-        let (namesakes, overloads) = (sql.ask(&namesakes).await?, sql.ask(OVERLOADS).await?);
-        let settings = DatabaseSettings { defaults, zones, collations, namesakes, overloads };
+        let settings = DatabaseSettings { defaults, zones, collations };
         let is_new = settings != self.settings;
         *self = SettingsWatch { fingerprints, settings };
         Ok(is_new.then(|| self.settings.clone()))

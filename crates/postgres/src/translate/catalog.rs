@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use freshet_types::overrides::Overrides;
 use freshet_types::{Column, Lsn, Table, TableId, TableState, Value};
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +27,8 @@ pub struct Catalog {
     pub publication: Oid,
     /// Of the source's settings, as replicas have them.
     pub settings_digest: u64,
+    /// As replicas have them.
+    pub overrides: Overrides,
     pub tables: BTreeMap<Oid, Replicated>,
 }
 

@@ -33,7 +33,7 @@ use freshet_types::{CommitRecord, Lsn, Malformed, TableId};
 pub(crate) use layout::Layout;
 use overtaking::Races;
 use pgoutput::{Description, Edit, Message, Oid, SourceXid};
-pub use readings::{CopySnapshot, Moment, Readings, SchemaChange, SourceSnapshot};
+pub use readings::{CopySnapshot, Moment, OverridesChange, Readings, SchemaChange, SourceSnapshot};
 use relation::Relation;
 use rustc_hash::FxHashMap;
 pub use sequencer::{Batch, Committed, Sequencer};

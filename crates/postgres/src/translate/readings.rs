@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use freshet_types::Lsn;
+use freshet_types::overrides::Overrides;
 use serde::Deserialize;
 
 use super::pgoutput::{Oid, SourceXid};
@@ -81,6 +82,19 @@ pub struct SchemaChange {
     pub until: Lsn,
     /// `None` for a table that has been dropped, or is no longer chosen.
     pub schemas: BTreeMap<Oid, Option<TableSchema>>,
+    pub overrides: Option<OverridesChange>,
+}
+
+pub struct OverridesChange {
+    /// All that any reading has found in the course of the change.
+    pub seen: Overrides,
+    pub last: Overrides,
+}
+
+impl OverridesChange {
+    pub fn to(overrides: Overrides) -> OverridesChange {
+        OverridesChange { seen: overrides.clone(), last: overrides }
+    }
 }
 
 #[derive(Default)]
@@ -97,6 +111,10 @@ impl Readings {
             Some(last) => {
                 last.until = change.until;
                 last.schemas.extend(change.schemas);
+                if let Some(mut later) = change.overrides {
+                    last.overrides.take().into_iter().for_each(|earlier| later.seen.extend(earlier.seen));
+                    last.overrides = Some(later);
+                }
             }
             None => self.changes.push_back(change),
         }

@@ -11,6 +11,7 @@
 use std::collections::BTreeMap;
 use std::mem::{replace, take};
 
+use freshet_types::overrides::Overrides;
 use freshet_types::settings::DatabaseSettings;
 use freshet_types::{
     Change, CommitRecord, Frame, FrameBuilder, Located, Lsn, Op, Progress, Record, Run, SourcePosition, Table, TableId,
@@ -52,6 +53,7 @@ pub struct Sequencer {
     is_catalog_changed: bool,
     /// The replicas' catalog before the changes that they have yet to be told of, if there are any.
     told: Option<BTreeMap<String, Table>>,
+    are_overrides_untold: bool,
     /// As of the last frame.
     sent_catalog: EncodedCatalog,
     committed: Vec<Committed>,
@@ -70,6 +72,7 @@ impl Sequencer {
             catalog,
             is_catalog_changed: false,
             told: None,
+            are_overrides_untold: false,
             committed,
         };
         sequencer.append(Record::Epoch { after });
@@ -111,6 +114,11 @@ impl Sequencer {
         &mut self.catalog
     }
 
+    pub fn overrides_mut(&mut self) -> &mut Overrides {
+        self.are_overrides_untold = true;
+        &mut self.catalog_mut().overrides
+    }
+
     /// The changes that bring the replicas' catalog up to ours. They must be committed together, in this frame.
     pub fn catalog_changes(&mut self) -> Vec<Vec<u8>> {
         let Some(told) = self.told.take() else { return Vec::new() };
@@ -122,7 +130,10 @@ impl Sequencer {
         let now = self.catalog.definitions();
         let gone = told.keys().filter(|&name| !now.contains_key(name)).map(|name| change(Op::Delete, name, &[]));
         let changed = now.values().filter(|&table| told.get(&table.name) != Some(table));
-        gone.chain(changed.map(|table| change(Op::Update, &table.name, &table.to_catalog_row()))).collect()
+        let overrides = take(&mut self.are_overrides_untold).then(|| self.catalog.overrides.to_changes());
+        gone.chain(changed.map(|table| change(Op::Update, &table.name, &table.to_catalog_row())))
+            .chain(overrides)
+            .collect()
     }
 
     #[inline]

@@ -9,13 +9,14 @@
 //!
 //! Invariant: no commit is appended until the catalog has been read after it, and every table that has changed by
 //! that reading is in transition or past it. So replicas never show a commit beside rows that the source had
-//! lost by then.
+//! lost by then. Likewise, between those two readings replicas have the [`Overrides`] of both.
 //!
 //! A copy fills a new table id. Of the transactions that write the table, those that its snapshot sees are
 //! left out and all others go to that id, so the two add up exactly. Copied rows rank below streamed ones.
 
 use std::collections::BTreeSet;
 
+use freshet_types::overrides::Overrides;
 use freshet_types::{Lsn, Run, TableId, Xid, copy};
 use freshet_value::format::parse_printed;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -24,7 +25,7 @@ use tracing::{info, warn};
 use super::catalog::{Replicated, Rows, Transition};
 use super::pgoutput::Oid;
 use super::proof;
-use super::readings::{CopySnapshot, Moment, Readings, SchemaChange};
+use super::readings::{CopySnapshot, Moment, OverridesChange, Readings, SchemaChange};
 use super::schema::{MISSING_BYTES_MAX, Obstacle, TableSchema};
 use super::sequencer::Sequencer;
 use super::transaction::Transaction;
@@ -39,6 +40,8 @@ pub struct Tables {
     published_from_birth: FxHashSet<Oid>,
     /// No transition ends before this place in the source's WAL.
     next_end: Lsn,
+    /// From this place in the source's WAL on, replicas need no overrides but these.
+    coming_overrides: Option<(Lsn, Overrides)>,
     has_news: bool,
 }
 
@@ -52,7 +55,15 @@ struct TableCopy {
 impl Default for Tables {
     fn default() -> Tables {
         let (readings, copies, unwritten, published_from_birth) = Default::default();
-        Tables { readings, copies, unwritten, published_from_birth, next_end: Lsn::ZERO, has_news: true }
+        Tables {
+            readings,
+            copies,
+            unwritten,
+            published_from_birth,
+            next_end: Lsn::ZERO,
+            coming_overrides: None,
+            has_news: true,
+        }
     }
 }
 
@@ -61,6 +72,9 @@ impl Tables {
     pub fn advance(&mut self, log: &mut Sequencer, lsn: Lsn, is_covered_by: impl Fn(&Moment) -> bool) {
         while self.readings.changes.front().is_some_and(|change| !is_covered_by(&change.since)) {
             self.begin_change(log);
+        }
+        if let Some((_, overrides)) = self.coming_overrides.take_if(|(until, _)| *until <= lsn) {
+            *log.overrides_mut() = overrides;
         }
         if lsn >= self.next_end {
             self.end_transitions(log, lsn);
@@ -78,7 +92,12 @@ impl Tables {
     }
 
     fn begin_change(&mut self, log: &mut Sequencer) {
-        let SchemaChange { since, until, schemas } = self.readings.changes.pop_front().expect("one is queued");
+        let SchemaChange { since, until, schemas, overrides } =
+            self.readings.changes.pop_front().expect("one is queued");
+        if let Some(OverridesChange { seen, last }) = overrides {
+            log.overrides_mut().extend(seen);
+            self.coming_overrides = Some((until, last));
+        }
         self.next_end = self.next_end.min(until);
         let known = &log.catalog().tables;
         for parent in schemas.values().flatten().filter(|schema| schema.file.is_none()) {

@@ -71,7 +71,7 @@ pub fn column_type(oid: Oid, modifier: i32, within: &[SourceType]) -> Type {
     match (it.kind, &it.inner[..]) {
         (Kind::Domain, &[base]) => column_type(base, it.modifier, within),
         (Kind::Array, &[element]) if let Ok(array) = array_type(column_type(element, -1, within)) => array,
-        (Kind::Enum, _) if !it.has_own_cast => {
+        (Kind::Enum, _) => {
             let intern = || Interned::new(EnumType { name: it.name.clone(), labels: it.labels.clone() });
             Type::Enum(*it.as_enum.0.get_or_init(intern))
         }

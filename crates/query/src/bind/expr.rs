@@ -30,6 +30,15 @@ impl Binder<'_> {
         self.derived(|binder| binder.bind(expr).and_then(|it| binder.oid_as_name(it)), |binder, it| binder.settle(it))
     }
 
+    /// An expression whose value `construct` passes on as its own.
+    pub fn passed_on(&mut self, expr: &ast::Expr, construct: &str) -> SqlResult<Typed> {
+        let bind = |binder: &mut scalar::Binder| {
+            let value = binder.bind(expr)?;
+            scalar::refuse_oid_type(&value, construct).map(|()| value)
+        };
+        self.derived(bind, |binder, value| binder.settle(value))
+    }
+
     /// An expression that has the type `ty` unless it has one of its own.
     pub fn expr_or(&mut self, expr: &ast::Expr, ty: Type) -> SqlResult<Typed> {
         self.derived(
@@ -153,9 +162,12 @@ impl Binder<'_> {
             let types: Vec<_> = context.catalog()?.source_types().collect();
             let in_schema =
                 |schema: &str| types.iter().find(|(it, _)| it.schema == schema && it.name == reference.table);
+            let has_one = |schema: &&str| {
+                in_schema(schema).is_some() || context.locale.overrides.have_type(schema, &reference.table)
+            };
             Ok(match &reference.schema {
                 Some(schema) => in_schema(schema),
-                None => context.search_path.named().find_map(in_schema),
+                None => context.search_path.named().find(has_one).and_then(in_schema),
             }
             .map(|&(_, ty)| ty))
         }));

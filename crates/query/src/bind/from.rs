@@ -76,7 +76,8 @@ impl Binder<'_> {
                         relation.named(None, &table.table)
                     }
                     None => {
-                        let found = table.find(&self.context.search_path, &self.context.namesakes, &*self.view)?;
+                        let found =
+                            table.find(&self.context.search_path, &self.context.locale.overrides, &*self.view)?;
                         match found.ok_or_else(|| table.undefined())? {
                             Found::Stored(table) => self.stored(table, is_only(name))?,
                             Found::System(table) => self.system_table(table)?.named(Some(table.schema), table.name),
@@ -146,7 +147,7 @@ impl Binder<'_> {
         let mut bounds = Vec::new();
         for arg in super::arguments::positional(args)? {
             let (value, arg_type) = self.constant(arg, Type::Int4, "generate_series")?;
-            self.context.locale.overloads.check(name, &vec![Some(arg_type); args.len()])?;
+            self.context.locale.overrides.check_call(name, &vec![Some(arg_type); args.len()])?;
             let is_integer = matches!(arg_type, Type::Int2 | Type::Int4 | Type::Int8);
             refuse(!is_integer, "generate_series of anything but integers")?;
             ty = if arg_type == Type::Int8 { Type::Int8 } else { ty };

@@ -61,7 +61,8 @@ impl Binder<'_> {
 
     /// Binds expressions that must have one type, and one collation.
     pub fn alike(&mut self, exprs: &[&ast::Expr], construct: &str) -> SqlResult<(Vec<Expr>, Type, Derivation)> {
-        let typed = exprs.iter().map(|expr| (!self.is_untyped(expr)).then(|| self.expr(expr)).transpose());
+        let typed =
+            exprs.iter().map(|expr| (!self.is_untyped(expr)).then(|| self.passed_on(expr, construct)).transpose());
         let typed = typed.collect::<SqlResult<Vec<_>>>()?;
         let mut ty = common_type(typed.iter().flatten().map(|value| value.ty), construct)?;
         if typed.contains(&None) {

@@ -179,12 +179,13 @@ impl Binder<'_> {
                 (ntile::ntile_udwf(), vec![positive(tiles, SqlState::INVALID_ARGUMENT_FOR_NTILE)?], Type::Int4)
             }
             ("nth_value", [value, nth]) => {
-                let (nth, value) = (positive(nth, SqlState::INVALID_ARGUMENT_FOR_NTH_VALUE)?, self.expr(value)?);
+                let (nth, value) =
+                    (positive(nth, SqlState::INVALID_ARGUMENT_FOR_NTH_VALUE)?, self.passed_on(value, name)?);
                 collation = value.collation;
                 (nth_value::nth_value_udwf(), vec![value.expr, nth], value.ty)
             }
             ("first_value" | "last_value", [value]) => {
-                let value = self.expr(value)?;
+                let value = self.passed_on(value, name)?;
                 collation = value.collation;
                 let function =
                     if name == "first_value" { nth_value::first_value_udwf } else { nth_value::last_value_udwf };

@@ -59,7 +59,6 @@ impl Fixture {
             max_staleness: None,
             search_path: Arc::default(),
             locale: Locale::default(),
-            namesakes: Arc::default(),
             unfollowed_setting: None,
             labels: None,
             catalog: None,

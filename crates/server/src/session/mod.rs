@@ -62,8 +62,8 @@ impl<'a> Session<'a> {
         source_defaults: &'a SourceDefaultsCache,
     ) -> Session<'a> {
         if let Some(source) = settings.source() {
-            (context.locale.collations, context.namesakes) = (source.collations.clone(), source.namesakes.clone());
-            context.locale.overloads = source.overloads.clone();
+            context.locale.collations = source.collations.clone();
+            context.locale.overrides = source.overrides.clone();
         }
         Session {
             client,
@@ -160,8 +160,7 @@ impl<'a> Session<'a> {
     async fn refresh_from_source(&mut self) {
         if let Ok(Some(source)) = self.source_defaults.get(&*self.context.database, REFRESH_PERIOD).await {
             self.context.locale.collations = source.collations.clone();
-            self.context.namesakes = source.namesakes.clone();
-            self.context.locale.overloads = source.overloads.clone();
+            self.context.locale.overrides = source.overrides.clone();
             self.next_refresh = Some(Instant::now() + REFRESH_PERIOD);
         }
     }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use freshet_types::database::{TableLock, Transaction, View};
 use freshet_types::{SqlError, SqlResult, SqlState, Table, TableId, Type, Value};
 use freshet_value::compare::ValueSet;
+use freshet_value::locale::SourceOverrides;
 use sqlparser::ast::Statement;
 
 use super::rows::BATCH_BYTES_MAX;
@@ -55,6 +56,20 @@ impl<'a> Execution<'a> {
 
     pub fn with_context(self, context: &'a Context) -> Execution<'a> {
         Execution { context, ..self }
+    }
+
+    /// The context to go on with, if the session's does not have the source's overrides as the statement's view does.
+    pub async fn context_of_view(&mut self) -> SqlResult<Option<Box<Context>>> {
+        if !self.context.locale.collations.is_from_source() {
+            return Ok(None);
+        }
+        let view = self.view().await?;
+        if self.context.locale.overrides.are_those_of(&*view)? {
+            return Ok(None);
+        }
+        let mut context = Box::new(self.context.clone());
+        context.locale.overrides = Arc::new(SourceOverrides::read(&*view)?);
+        Ok(Some(context))
     }
 
     /// A scope that has no row yet.

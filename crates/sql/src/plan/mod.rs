@@ -110,6 +110,9 @@ impl Plan {
         context: &Context,
     ) -> SqlResult<Arc<Plan>> {
         let mut execution = Execution::new(txn, context);
+        let renewed = execution.context_of_view().await?;
+        let context = renewed.as_deref().unwrap_or(context);
+        let mut execution = execution.with_context(context);
         let table = Subject::of(&statement)?.look_up(&mut execution).await?;
         if let Some(plan) = context.plans.get(wording).filter(|plan| plan.first.is_current(&table, &context.locale)) {
             return Ok(plan);
@@ -152,6 +155,9 @@ impl Plan {
         let labelled = self.labels.as_ref().map(|labels| context.with_labels(labels));
         let context = labelled.as_deref().unwrap_or(context);
         let mut execution = Execution::new(txn, context).with_parameters(&self.signature.parameters, parameters);
+        let renewed = execution.context_of_view().await?;
+        let context = renewed.as_deref().unwrap_or(context);
+        let mut execution = execution.with_context(context);
         let table = self.subject.open(&mut execution).await?;
         let latest = match self.first.is_current(&table, &context.locale) {
             true => None,
@@ -197,6 +203,8 @@ async fn run_once(
     sink: &mut dyn RowSink,
 ) -> SqlResult<Tag> {
     let mut execution = Execution::new(txn, context);
+    let renewed = execution.context_of_view().await?;
+    let mut execution = execution.with_context(renewed.as_deref().unwrap_or(context));
     let table = Subject::of(statement)?.open(&mut execution).await?;
     let bound = Bound::new(statement, table, &[], &mut execution).await?;
     if let count @ 1.. = bound.parameters.len() {

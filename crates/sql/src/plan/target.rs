@@ -73,7 +73,7 @@ impl<'a> Subject<'a> {
                 match (
                     table.find(
                         &execution.context.search_path,
-                        &execution.context.namesakes,
+                        &execution.context.locale.overrides,
                         &*execution.view().await?,
                     )?,
                     self,

@@ -44,6 +44,9 @@ impl<'t> Templated<'t> {
     pub async fn run(self, txn: &mut dyn Transaction, context: &Context, sink: &mut dyn RowSink) -> SqlResult<Tag> {
         let Templated { text, template, known } = self;
         let mut execution = Execution::new(txn, context);
+        let renewed = execution.context_of_view().await?;
+        let context = renewed.as_deref().unwrap_or(context);
+        let mut execution = execution.with_context(context);
         let plan = match known.plan(&template.wording, &mut execution).await {
             Err(error) if TableWait::may_help(&error) => None,
             plan => plan?,

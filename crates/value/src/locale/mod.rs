@@ -3,12 +3,12 @@
 //! ```text
 //! zone         a session's time zone            collation    the order and the case of text
 //! zone_names   how a statement names a zone     derivation   which collation an expression has
-//! overloads    the source's own functions and operators
+//! overrides    the source's own functions, operators, casts and names
 //! ```
 
 mod collation;
 mod derivation;
-mod overloads;
+mod overrides;
 #[cfg(test)]
 mod tests;
 mod zone;
@@ -18,7 +18,7 @@ use std::sync::{Arc, LazyLock};
 
 pub use self::collation::{CharacterClass, Collation, Collations, probe};
 pub use self::derivation::Derivation;
-pub use self::overloads::Overloads;
+pub use self::overrides::SourceOverrides;
 pub use self::zone::TimeZone;
 pub use self::zone_names::known_changes;
 
@@ -27,7 +27,7 @@ pub use self::zone_names::known_changes;
 pub struct Locale {
     pub zone: TimeZone,
     pub collations: Arc<Collations>,
-    pub overloads: Arc<Overloads>,
+    pub overrides: Arc<SourceOverrides>,
     /// Whether `bytea_output` is `escape`.
     pub escapes_bytea: bool,
     /// The zone in which the running statement was prepared, if that was another.

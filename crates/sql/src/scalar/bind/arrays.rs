@@ -20,7 +20,10 @@ impl Binder<'_> {
             _ if elements.is_empty() => {
                 return Err(SqlError::new(SqlState::INDETERMINATE_DATATYPE, "cannot determine type of empty array"));
             }
-            _ => common_type(elements.iter().filter_map(|element| element.ty), "ARRAY")?,
+            _ => {
+                elements.iter().try_for_each(|element| super::oids::refuse_oid_type(element, "ARRAY"))?;
+                common_type(elements.iter().filter_map(|element| element.ty), "ARRAY")?
+            }
         };
         let returns = array_type(ty)?;
         let ty = element_type(returns).expect("it is an array");

@@ -86,7 +86,7 @@ impl Binder<'_> {
             _ => return Err(unsupported(expr)),
         };
         let arguments: Vec<_> = arguments.into_iter().map(|argument| self.bind(argument)).collect::<SqlResult<_>>()?;
-        self.locale.overloads.check(name, &arguments.iter().map(|argument| argument.ty).collect::<Vec<_>>())?;
+        self.locale.overrides.check_call(name, &arguments.iter().map(|argument| argument.ty).collect::<Vec<_>>())?;
         self.call(name, arguments)
     }
 

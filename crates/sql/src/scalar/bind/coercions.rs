@@ -67,6 +67,7 @@ impl Binder<'_> {
             }
             Typed { expr, .. } => (expr, to),
         };
+        self.locale.overrides.check_cast(from, to, coercion)?;
         if !can_cast(from, to, coercion) {
             return Err(cannot_cast(from, to));
         }

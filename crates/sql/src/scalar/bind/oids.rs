@@ -1,6 +1,6 @@
 //! `regclass` and its kin. There are no such types: a value of one is its oid, a bigint. Where it is
-//! plainly such a value that is selected or made into text, its name is put in its place. Like all
-//! names in system tables, it sorts by its bytes, so psql works whatever the collation of the database.
+//! plainly such a value that is selected or made into text, its name is put in its place, and where we would
+//! lose track of it, it is refused. Like all names in system tables, it sorts by its bytes, so psql works whatever the collation of the database.
 
 use freshet_types::{SqlError, SqlResult, Type, Value};
 use freshet_value::cast::Coercion;
@@ -58,6 +58,13 @@ impl Binder<'_> {
     pub(super) fn oid_as_number(&mut self, value: Typed) -> SqlResult<Typed> {
         if let Ok(None) = oid_type(&value.expr) { Ok(value) } else { self.call("oid", vec![value]) }
     }
+}
+
+/// For a construct whose result would be such a value too, with nothing left to tell it from a number.
+pub fn refuse_oid_type(value: &Typed, construct: &str) -> SqlResult<()> {
+    oid_type(&value.expr)?.map_or(Ok(()), |name| {
+        Err(SqlError::unsupported(format_args!("a {name} in {construct}")).with_hint("Cast it to text or to oid."))
+    })
 }
 
 /// Which of [`OID_TYPES`] the expression has in PostgreSQL, if any.

@@ -33,8 +33,8 @@ impl Binder<'_> {
                 value
                     if let Err(refusal) = self
                         .locale
-                        .overloads
-                        .check(if *operator == UnaryOperator::Minus { "-" } else { "+" }, &[value.ty]) =>
+                        .overrides
+                        .check_call(if *operator == UnaryOperator::Minus { "-" } else { "+" }, &[value.ty]) =>
                 {
                     Err(refusal)
                 }

@@ -1,0 +1,18 @@
+//! Reads the source's [`Overrides`]. Every catalog row that they rest on must be in `fingerprint.sql`.
+
+use freshet_types::overrides::Overrides;
+use postgres_protocol::escape::escape_literal;
+
+use super::Connection;
+use crate::{Result, Source};
+
+pub(crate) async fn read(sql: &mut Connection, source: &Source) -> Result<Overrides> {
+    let query = format!(
+        "SELECT json_build_object('relations', ({}), 'types', ({}), 'overloads', ({}), 'casts', ({}))",
+        include_str!("namesakes.sql").replace("$PUBLICATION", &escape_literal(&source.slot)),
+        include_str!("type-namesakes.sql"),
+        include_str!("overloads.sql"),
+        include_str!("casts.sql"),
+    );
+    sql.ask(&query).await
+}

@@ -1,0 +1,76 @@
+//! What a PostgreSQL source defines that replicas lack, and that could give a query another meaning there than here.
+//!
+//! An override only ever makes a replica refuse. So it is safe to have one too early or too long, and never too late.
+//! They are rows beside the [settings](crate::settings), and a statement goes by those of its own snapshot.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::database::View;
+use crate::settings::DatabaseSettings;
+use crate::{Change, Malformed, Op, SqlResult};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Overrides {
+    /// The schema and name of each relation that could hide a replicated table along a search path.
+    pub relations: BTreeSet<(String, String)>,
+    /// The same, of each type that could hide that of a column.
+    pub types: BTreeSet<(String, String)>,
+    pub overloads: BTreeSet<Overload>,
+    pub casts: BTreeSet<Cast>,
+}
+
+/// A function or operator of the source's own that has the name of a built-in one.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Overload {
+    pub name: String,
+    /// The oids of their types. A domain is given as its base type, and a variadic array as its element.
+    pub arguments: Vec<u32>,
+    /// How many of them have no default.
+    pub required: u16,
+    pub is_variadic: bool,
+}
+
+/// What CREATE CAST has made.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Cast {
+    /// The oid of a type. An array of a domain is given as `anyarray`.
+    pub from: u32,
+    pub to: u32,
+    pub is_implicit: bool,
+    /// It prints a value to a string, or reads one from it, just as PostgreSQL would with no cast.
+    pub is_plain: bool,
+}
+
+impl Overrides {
+    pub fn extend(&mut self, other: Overrides) {
+        self.relations.extend(other.relations);
+        self.types.extend(other.types);
+        self.overloads.extend(other.overloads);
+        self.casts.extend(other.casts);
+    }
+
+    /// Two rows: they themselves, and a digest that is cheap for every statement to read.
+    pub fn to_changes(&self) -> Vec<u8> {
+        let (row, mut changes) = (postcard::to_stdvec(self).expect("overrides are plain data"), Vec::new());
+        let digest = xxh3_64(&row).to_le_bytes();
+        for (key, row) in [(DatabaseSettings::OVERRIDES_KEY, &row[..]), (DatabaseSettings::DIGEST_KEY, &digest)] {
+            Change { op: Op::Update, table: DatabaseSettings::TABLE, key, row }.encode(&mut changes);
+        }
+        changes
+    }
+
+    /// `None` if the database has no source.
+    pub fn read_digest(view: &dyn View) -> SqlResult<Option<Vec<u8>>> {
+        view.get(DatabaseSettings::TABLE, DatabaseSettings::DIGEST_KEY)
+    }
+
+    pub fn read(view: &dyn View) -> SqlResult<Overrides> {
+        let Some(row) = view.get(DatabaseSettings::TABLE, DatabaseSettings::OVERRIDES_KEY)? else {
+            return Ok(Overrides::default());
+        };
+        Ok(postcard::from_bytes(&row).map_err(|_| Malformed("the source's overrides do not decode"))?)
+    }
+}

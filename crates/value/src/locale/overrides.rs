@@ -1,0 +1,111 @@
+//! Refuses whatever one of the source's [`Overrides`] could bear on. A replica cannot run the source's functions,
+//! operators and casts, and must not run a built-in one in their place. So a call is refused if an overload could take its
+//! arguments, whether or not the source would prefer it.
+
+use freshet_types::database::View;
+use freshet_types::overrides::{Cast, Overload, Overrides};
+use freshet_types::{SqlError, SqlResult, Type};
+
+use crate::cast::{Coercion, can_cast, changes_nothing};
+use crate::format::{type_name, type_of_oid, type_oid};
+use crate::typing::{is_string, unbounded};
+
+/// `"any"`, `anyelement`, `anynonarray`, `anycompatible` and `anycompatiblenonarray`.
+const ANY: [u32; 5] = [2276, 2283, 2776, 5077, 5079];
+const ANY_ARRAY: [u32; 2] = [2277, 5078];
+const ANY_ENUM: u32 = 3500;
+const FIRST_USER_OID: u32 = 16384;
+
+/// Those of one snapshot. The default is for a database that has no source.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct SourceOverrides {
+    digest: Option<Vec<u8>>,
+    listed: Overrides,
+}
+
+impl SourceOverrides {
+    pub fn read(view: &dyn View) -> SqlResult<SourceOverrides> {
+        Ok(SourceOverrides { digest: Overrides::read_digest(view)?, listed: Overrides::read(view)? })
+    }
+
+    pub fn are_those_of(&self, view: &dyn View) -> SqlResult<bool> {
+        Ok(Overrides::read_digest(view)? == self.digest)
+    }
+
+    pub fn have_overloads(&self) -> bool {
+        !self.listed.overloads.is_empty()
+    }
+
+    /// If so, a search along the path must not pass over it, to a table of the same name in a later schema.
+    pub fn have_relation(&self, schema: &str, name: &str) -> bool {
+        !self.listed.relations.is_empty() && self.listed.relations.contains(&(schema.to_owned(), name.to_owned()))
+    }
+
+    pub fn have_type(&self, schema: &str, name: &str) -> bool {
+        self.listed.types.contains(&(schema.to_owned(), name.to_owned()))
+    }
+
+    /// `None` is an argument whose type is open.
+    pub fn check_call(&self, name: &str, given: &[Option<Type>]) -> SqlResult<()> {
+        if !self.listed.overloads.iter().any(|overload| overload.name == name && self.could_take(overload, given)) {
+            return Ok(());
+        }
+        Err(SqlError::unsupported(format_args!("{name}, which the source overloads for such arguments,")).with_hint(
+            "A replica cannot run the source's functions and operators. To call a built-in function, put pg_catalog before its name.",
+        ))
+    }
+
+    pub fn check_cast(&self, from: Type, to: Type, coercion: Coercion) -> SqlResult<()> {
+        if self.listed.casts.is_empty() || unbounded(from) == unbounded(to) {
+            return Ok(());
+        }
+        let names = || (type_name(unbounded(from)), type_name(unbounded(to)));
+        if self.casts_from(from).any(|cast| is_type(cast.to, to) && !cast.is_plain) {
+            let (from, to) = names();
+            return Err(SqlError::unsupported(format_args!("the source's own cast from {from} to {to}"))
+                .with_hint("A replica cannot run it. concat(value) gives the text that is printed."));
+        }
+        // One more implicit cast brings more built-in functions and operators within reach. Those of strings never win
+        // over one that takes the value's own kind, and a value that needs no conversion has its best match already.
+        let is_rival = |cast: &Cast| cast.is_implicit && type_of_oid(cast.to).is_some_and(|it| !is_string(it));
+        if coercion == Coercion::Implicit && !changes_nothing(from, to) && self.casts_from(from).any(is_rival) {
+            let (from, to) = names();
+            return Err(SqlError::unsupported(format_args!(
+                "choosing between {to} and the source's own cast from {from}"
+            ))
+            .with_hint(format!("Cast the value to {to}.")));
+        }
+        match (from, to) {
+            (Type::Array(from), Type::Array(to)) => self.check_cast(*from, *to, coercion),
+            _ => Ok(()),
+        }
+    }
+
+    fn casts_from(&self, ty: Type) -> impl Iterator<Item = &Cast> {
+        self.listed.casts.iter().filter(move |cast| is_type(cast.from, ty))
+    }
+
+    fn could_take(&self, Overload { arguments, required, is_variadic, .. }: &Overload, given: &[Option<Type>]) -> bool {
+        let wanted = |index: usize| arguments.get(index).or(arguments.last().filter(|_| *is_variadic));
+        given.len() >= usize::from(*required)
+            && given.iter().enumerate().all(|(index, &ty)| wanted(index).is_some_and(|&oid| self.fits(ty, oid)))
+    }
+
+    fn fits(&self, given: Option<Type>, wanted: u32) -> bool {
+        match given {
+            _ if ANY.contains(&wanted) => true,
+            _ if ANY_ARRAY.contains(&wanted) => matches!(given, None | Some(Type::Array(_))),
+            _ if wanted == ANY_ENUM => matches!(given, None | Some(Type::Enum(_))),
+            None => wanted >= FIRST_USER_OID || type_of_oid(wanted).is_some(),
+            Some(ty) => {
+                type_oid(ty) == wanted
+                    || type_of_oid(wanted).is_some_and(|to| can_cast(ty, to, Coercion::Implicit))
+                    || self.casts_from(ty).any(|cast| cast.is_implicit && cast.to == wanted)
+            }
+        }
+    }
+}
+
+fn is_type(oid: u32, ty: Type) -> bool {
+    oid == type_oid(ty) || ANY_ARRAY.contains(&oid) && matches!(ty, Type::Array(_))
+}
