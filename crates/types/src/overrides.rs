@@ -20,6 +20,9 @@ pub struct Overrides {
     pub types: BTreeSet<(String, String)>,
     pub overloads: BTreeSet<Overload>,
     pub casts: BTreeSet<Cast>,
+    /// The name and oid of each collation of its own. Their definitions come later, with the settings, and by then a
+    /// name may have passed to another.
+    pub collations: BTreeSet<(String, u32)>,
 }
 
 /// A function or operator of the source's own that has the name of a built-in one.
@@ -50,6 +53,7 @@ impl Overrides {
         self.types.extend(other.types);
         self.overloads.extend(other.overloads);
         self.casts.extend(other.casts);
+        self.collations.extend(other.collations);
     }
 
     /// Two rows: they themselves, and a digest that is cheap for every statement to read.

@@ -116,6 +116,7 @@ impl ZoneHistory {
 pub struct CollationDefinition {
     /// With its schema and a dot before it, unless that is `pg_catalog`.
     pub name: String,
+    pub oid: u32,
     pub provider: CollationProvider,
     /// The locale that orders text.
     pub locale: String,

@@ -111,6 +111,7 @@ impl Listed {
         let needs_no_library = matches!(encoding, "LATIN1" | "SQL_ASCII") && is_c(&self.locale) && is_c(ctype);
         CollationDefinition {
             name: self.name.clone(),
+            oid: self.oid,
             provider: match self.provider {
                 'i' => CollationProvider::Icu,
                 'b' if encoding == "UTF8" => CollationProvider::Builtin,

@@ -8,11 +8,12 @@ use crate::{Result, Source};
 
 pub(crate) async fn read(sql: &mut Connection, source: &Source) -> Result<Overrides> {
     let query = format!(
-        "SELECT json_build_object('relations', ({}), 'types', ({}), 'overloads', ({}), 'casts', ({}))",
+        "SELECT json_build_object('relations', ({}), 'types', ({}), 'overloads', ({}), 'casts', ({}), 'collations', ({}))",
         include_str!("namesakes.sql").replace("$PUBLICATION", &escape_literal(&source.slot)),
         include_str!("type-namesakes.sql"),
         include_str!("overloads.sql"),
         include_str!("casts.sql"),
+        include_str!("own-collations.sql"),
     );
     sql.ask(&query).await
 }

@@ -16,6 +16,8 @@ mod zone_names;
 
 use std::sync::{Arc, LazyLock};
 
+use freshet_types::SqlResult;
+
 pub use self::collation::{CharacterClass, Collation, Collations, probe};
 pub use self::derivation::Derivation;
 pub use self::overrides::SourceOverrides;
@@ -35,6 +37,11 @@ pub struct Locale {
 }
 
 impl Locale {
+    pub fn collation(&self, derivation: &Derivation) -> SqlResult<&Collation> {
+        let collation = self.collations.get(derivation)?;
+        self.overrides.check_collation(collation.definition()).map(|()| collation)
+    }
+
     /// UTC, with text in the order of its bytes. Values travel between nodes in this one.
     pub fn c() -> &'static Locale {
         static C: LazyLock<Locale> = LazyLock::new(Locale::default);

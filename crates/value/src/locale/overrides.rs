@@ -4,6 +4,7 @@
 
 use freshet_types::database::View;
 use freshet_types::overrides::{Cast, Overload, Overrides};
+use freshet_types::settings::CollationDefinition;
 use freshet_types::{SqlError, SqlResult, Type};
 
 use crate::cast::{Coercion, can_cast, changes_nothing};
@@ -43,6 +44,21 @@ impl SourceOverrides {
 
     pub fn have_type(&self, schema: &str, name: &str) -> bool {
         self.listed.types.contains(&(schema.to_owned(), name.to_owned()))
+    }
+
+    /// The source's own, by their full names.
+    pub fn collations(&self) -> impl Iterator<Item = &str> {
+        self.listed.collations.iter().map(|(name, _)| name.as_str())
+    }
+
+    /// Fails unless its name means this very collation.
+    pub fn check_collation(&self, CollationDefinition { name, oid, .. }: &CollationDefinition) -> SqlResult<()> {
+        let listed = self.listed.collations.iter().filter(|(listed, _)| listed == name);
+        if listed.map(|(_, oid)| oid).eq(Some(oid).filter(|&&oid| oid >= FIRST_USER_OID)) {
+            return Ok(());
+        }
+        Err(SqlError::unsupported(format_args!("the collation \"{name}\", which the source has just changed,"))
+            .with_hint("Try again in a few seconds, in a new transaction."))
     }
 
     /// `None` is an argument whose type is open.

@@ -51,8 +51,8 @@ impl<'a> Binder<'a> {
             [schema, name] => collations.find(&format!("{schema}.{name}")),
             [name] => collations.find(name).or_else(|| {
                 let suffix = format!(".{name}");
-                let mut named = collations.iter().filter(|collation| collation.definition().name.ends_with(&suffix));
-                named.next().filter(|_| named.next().is_none())
+                let mut named = self.locale.overrides.collations().filter(|it| it.ends_with(&suffix));
+                collations.find(named.next().filter(|_| named.next().is_none())?)
             }),
             _ => None,
         }
@@ -82,7 +82,7 @@ impl<'a> Binder<'a> {
     }
 
     fn collation_of<'v>(&self, operands: impl IntoIterator<Item = &'v Typed>) -> SqlResult<&'a Collation> {
-        self.locale.collations.get(&Derivation::of_all(operands.into_iter().map(|operand| &operand.collation))?)
+        self.locale.collation(&Derivation::of_all(operands.into_iter().map(|operand| &operand.collation))?)
     }
 
     /// Bytes that sort as the string does, and from which [`text_of_key`] gets it back, padding and all.
@@ -107,7 +107,7 @@ impl<'a> Binder<'a> {
             "~~" | "replace" | "split_part" | "starts_with" | "strpos" => None,
             _ => return Ok(Expr::Call(function, arguments)),
         };
-        let collation = self.locale.collations.get(&Derivation::of_all(operands)?)?;
+        let collation = self.locale.collation(&Derivation::of_all(operands)?)?;
         if !matches!(function.name, "lower" | "upper") {
             refuse_nondeterministic(collation, "searching text")?;
         }

@@ -115,9 +115,13 @@ async fn a_regclass_shows_as_a_name_or_is_refused() {
     let shop = Shop::start(Postgres::start_with(&["wal_level=logical"]).await, "", schema, &[]).await;
     let sessions = shop.sessions().await;
     for value in ["'items'::regclass", "'int4'::regtype", "'public'::regnamespace", "to_regclass('items')"] {
-        for output in
-            ["ARRAY[$]", "lag($) OVER ()", "first_value($) OVER ()", "nth_value($, 1) OVER ()", "(SELECT * FROM (VALUES ($)) AS listed)"]
-        {
+        for output in [
+            "ARRAY[$]",
+            "lag($) OVER ()",
+            "first_value($) OVER ()",
+            "nth_value($, 1) OVER ()",
+            "(SELECT * FROM (VALUES ($)) AS listed)",
+        ] {
             let query = format!("SELECT {} FROM items", output.replace('$', value));
             assert_mentions(&sessions.assert_refused(&query).await, &["Cast it to text"]);
             sessions.assert_same(&query.replace(value, &format!("{value}::text"))).await;
@@ -132,4 +136,18 @@ async fn a_regclass_shows_as_a_name_or_is_refused() {
              SELECT relname FROM pg_class WHERE oid = ANY (ARRAY['items'::regclass]) AND oid IN ('items'::regclass)",
         )
         .await;
+}
+
+#[tokio::test]
+async fn a_collations_name_that_passes_to_another_never_means_the_wrong_one() {
+    let schema = "CREATE COLLATION old (provider = icu, locale = 'en'); CREATE COLLATION new (locale = 'C');
+        CREATE TABLE words (word text COLLATE old PRIMARY KEY); INSERT INTO words VALUES ('a'), ('B')";
+    let shop = Shop::start(Postgres::start_with(&["wal_level=logical"]).await, "", schema, &[]).await;
+    let Sessions { source, replica } = shop.sessions().await;
+    let swap = "ALTER COLLATION old RENAME TO older; ALTER COLLATION new RENAME TO old; INSERT INTO words VALUES ('c')";
+    sql(&source, swap).await;
+    for query in ["SELECT word FROM words ORDER BY word COLLATE old", "SELECT word FROM words ORDER BY word"] {
+        let has_write = async || answer(&replica, query).await.ok().filter(|rows| rows.len() == 3);
+        assert_eq!(wait_for("an answer with the write", has_write).await, sql(&source, query).await, "{query}");
+    }
 }
