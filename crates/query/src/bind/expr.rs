@@ -20,6 +20,14 @@ use crate::columns;
 
 type Bound<const N: usize> = [(scalar::Expr, Type); N];
 
+/// What may become of a query's values.
+#[derive(Clone, Copy)]
+pub enum Usage {
+    Any,
+    /// They are never shown, as under IN, so a `regclass` may be its number.
+    Comparison,
+}
+
 impl Binder<'_> {
     pub fn expr(&mut self, expr: &ast::Expr) -> SqlResult<Typed> {
         self.derived(|binder| binder.bind(expr), |binder, value| binder.settle(value))

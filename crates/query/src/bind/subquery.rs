@@ -9,6 +9,7 @@ use freshet_sql::scalar::Purpose;
 use freshet_types::{SqlError, SqlResult, Type};
 use sqlparser::ast::{self, BinaryOperator};
 
+use super::expr::Usage;
 use super::relation::{Attribute, Relation, Typed, build};
 use super::{Binder, refuse};
 
@@ -38,7 +39,7 @@ impl Binder<'_> {
 
     fn any(&mut self, value: &ast::Expr, operator: Operator, query: &ast::Query) -> SqlResult<Expr> {
         refuse(matches!(value, ast::Expr::Tuple(_)), "comparing a row with a subquery")?;
-        let rows = self.query(query)?;
+        let rows = self.query_for(Usage::Comparison, query)?;
         let member = only_column(&rows)?.typed().seen_from_outside();
         let value = self.expr_or(value, member.ty)?;
         let purpose =

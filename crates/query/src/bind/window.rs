@@ -14,6 +14,7 @@ use freshet_value::typing::unbounded;
 use sqlparser::ast::{self, NamedWindowExpr, WindowSpec, WindowType};
 
 use super::arguments::no_such_function;
+use super::expr::Usage;
 use super::relation::Typed;
 use super::{Binder, identifier, refuse};
 use crate::error::Explained;
@@ -193,7 +194,7 @@ impl Binder<'_> {
             }
             ("lag" | "lead", [value, rest @ ..]) if rest.len() <= 2 => {
                 let (mut args, ty, common) =
-                    self.alike(&[&[*value], rest.get(1..).unwrap_or_default()].concat(), name)?;
+                    self.alike(Usage::Any, &[&[*value], rest.get(1..).unwrap_or_default()].concat(), name)?;
                 refuse(args[1..].iter().any(|default| default.as_literal().is_none()), "a default that varies")?;
                 let offset = rest.first().map_or(Ok(1), |expr| self.integer(expr, Type::Int4, "an offset"))?;
                 collation = common;

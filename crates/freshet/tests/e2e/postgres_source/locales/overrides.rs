@@ -133,7 +133,7 @@ async fn a_regclass_shows_as_a_name_or_is_refused() {
     sessions
         .assert_same(
             "SELECT max('int4'::regtype), nullif('int4'::regtype, 'text'::regtype), 'int4'::regtype::int
-             SELECT relname FROM pg_class WHERE oid = ANY (ARRAY['items'::regclass]) AND oid IN ('items'::regclass)",
+             SELECT relname FROM pg_class WHERE oid = ANY (ARRAY['items'::regclass]) AND oid IN (VALUES ('items'::regclass))",
         )
         .await;
 }
