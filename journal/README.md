@@ -152,6 +152,8 @@ The protocol that Raft replaced, whose code is gone:
 - [150](150-a-hostile-administrator.md) A hostile administrator
 - [155](155-children-that-come-and-go.md) Children that come and go unseen
 - [156](156-describing-each-type-once.md) Describing each type once
+- [158](158-generated-columns-that-differ.md) Generated columns that differ, or cannot be published
+- [159](159-four-more-wrong-labels.md) Four more wrong labels
 
 ## Security
 

@@ -31,7 +31,9 @@ const PAUSE_MIN: Duration = Duration::from_millis(20);
 const PAUSE_MAX: Duration = Duration::from_secs(2);
 /// The SQLSTATEs of a table that is locked, has just gone, or has just lost its replica identity.
 const PASSING: [&str; 4] = ["55P03", "42P01", "42704", "22012"];
-const HAS_IDENTITY: &str = "(relreplident = 'f' OR EXISTS (
+/// `FULL` is of no use beside a virtual column, which cannot be sent.
+const HAS_IDENTITY: &str = "(relreplident = 'f' AND NOT EXISTS (
+    SELECT FROM pg_attribute WHERE attrelid = oid AND attgenerated = 'v') OR EXISTS (
     SELECT FROM pg_index WHERE indrelid = oid AND (indisreplident OR indisprimary AND (relreplident = 'd' OR relkind = 'p'))))";
 
 /// Zero if there is no such publication.

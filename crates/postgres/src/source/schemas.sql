@@ -132,7 +132,7 @@ SELECT json_build_array(
                 WHERE pg_collation.oid = attcollation
             ) END,
             'altered_by', pg_attribute.xmin::text::int8,
-            'default_oid', CASE WHEN atthasdef THEN (
+            'default_oid', CASE WHEN atthasdef AND attgenerated <> 'v' THEN (
                 SELECT pg_attrdef.oid::int8 FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum
             ) END,
             'is_generated', attgenerated <> '',

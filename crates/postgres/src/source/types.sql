@@ -32,10 +32,9 @@ inner_type (outer_type, inner_type) AS NOT MATERIALIZED (
         'labels', ARRAY(
             SELECT json_build_array(oid::int8, enumlabel) FROM pg_enum WHERE enumtypid = part ORDER BY enumsortorder
         ),
-        -- No other statement writes two labels.
+        -- No other statement writes both a type and its labels.
         'first_labels', ARRAY(
-            SELECT unnest(array_agg(oid::int8)) FROM pg_enum WHERE enumtypid = part
-            GROUP BY xmin::text, cmin::text HAVING count(*) > 1 ORDER BY 1
+            SELECT oid::int8 FROM pg_enum WHERE enumtypid = part AND xmin = pg_type.xmin AND cmin = pg_type.cmin ORDER BY 1
         ),
         -- An xml value is printed without its declaration, and cast with it.
         'has_own_cast', part = 'xml'::regtype OR part NOT IN ('name'::regtype, '"char"'::regtype) AND EXISTS (

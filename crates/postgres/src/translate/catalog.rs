@@ -12,10 +12,11 @@ use serde::{Deserialize, Serialize};
 use super::pgoutput::Oid;
 use super::schema::{ColumnNumber, Obstacle, TableSchema};
 use super::type_parts::WrittenParts;
-use super::types::loses_modifier;
 
 /// Stands for the expression of a generated column. It does not parse, so a query that uses the column is refused.
 const UNREADABLE: &str = "not known here";
+/// Follows an expression, to the same end.
+const UNSUPPORTED: &str = ", as a type that is not supported here";
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Catalog {
@@ -125,19 +126,20 @@ impl Replicated {
     pub fn table(&self) -> Table {
         let (schema, mut previous) = (&self.schema, 0);
         let computed = schema.computed.iter().map(|(column, sql)| {
-            let is_exact = !loses_modifier(column.type_oid, column.type_modifier, &column.types);
-            (column, Some(sql.as_deref().filter(|_| is_exact).unwrap_or(UNREADABLE)))
+            let is_computable = schema.computable().any(|(it, _)| it.number == column.number);
+            let sql = sql.as_ref().map(|sql| format!("{sql}{}", if is_computable { "" } else { UNSUPPORTED }));
+            (column, Some(sql.unwrap_or_else(|| UNREADABLE.into())))
         });
         let mut shown: Vec<_> = schema.columns.iter().map(|column| (column, None)).chain(computed).collect();
         shown.retain(|(column, _)| !column.is_excluded);
         shown.sort_by_key(|(column, _)| column.number);
-        let columns = shown.iter().map(|&(column, sql)| Column {
+        let columns = shown.iter().map(|(column, sql)| Column {
             collation: column.collation.clone(),
             not_null: schema.key.contains(&column.number),
             missing: self.missing.get(&column.number).cloned().unwrap_or(Value::Null),
             gap: column.number - std::mem::replace(&mut previous, column.number) - 1,
             is_generated: column.is_generated,
-            computed: sql.map(str::to_owned),
+            computed: sql.clone(),
             ..Column::new(&column.name, column.ty())
         });
         let key = schema.key.iter().filter_map(|&number| shown.iter().position(|(it, _)| it.number == number));

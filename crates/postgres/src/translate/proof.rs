@@ -25,11 +25,17 @@ pub fn doubt(before: &TableSchema, after: &TableSchema) -> Option<String> {
         "its key has changed"
     } else if after.key.is_empty() && has_other_whole_rows(before, after) {
         "it has no key, and its columns have changed"
+    } else if after.stored_and_computed().any(|(column, _)| !was_compared(before, column)) {
+        "a stored generated column is new or has been altered, and must be compared with its expression"
     } else {
         let doubt = |column| column_doubt(before, after, column).map(|why| format!("its column {} {why}", column.name));
         return after.columns.iter().find_map(doubt);
     };
     Some(doubt.into())
+}
+
+fn was_compared(before: &TableSchema, column: &Attribute) -> bool {
+    before.stored_and_computed().any(|(old, _)| old.default_oid == column.default_oid)
 }
 
 /// Without a key, a row is found by all its values. Only a new column that is NULL in the old rows leaves those alone.
@@ -82,6 +88,13 @@ fn keeps_meaning(old: &Attribute, new: &Attribute) -> bool {
     writers.len() == renamed.len()
         && writers.iter().all(|writer| *writer == writers[0])
         && renamed.iter().all(|(_, name)| after.labels.iter().all(|label| label.1 != *name))
+}
+
+/// Whether two of an enum's labels may have had each other's names for a while. The source prints a label under its
+/// name of the moment, whatever the query's snapshot, so a copy of that time may have taken one for the other.
+pub fn may_have_swapped_labels(before: &TableSchema, after: &TableSchema) -> bool {
+    let mut kept = before.columns.iter().filter_map(|old| Some((old, after.column(old.number)?)));
+    kept.any(|(old, new)| old.type_parts.iter().filter(|part| !new.type_parts.contains(part)).count() > 1)
 }
 
 /// Some types share their bytes on the source, so that no rewrite is needed, and yet print differently.

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use super::types::{SourceType, column_type};
+use super::types::{SourceType, column_type, loses_modifier};
 use freshet_types::{TableName, Type};
 use serde::{Deserialize, Serialize};
 
@@ -67,7 +67,7 @@ pub struct Attribute {
     /// `None` for the database's own.
     pub collation: Option<String>,
     pub altered_by: SourceXid,
-    /// Of its DEFAULT, which `ALTER COLUMN TYPE` always replaces.
+    /// Of its DEFAULT or the expression whose values it stores, which `ALTER COLUMN TYPE` always replaces.
     pub default_oid: Option<Oid>,
     pub is_generated: bool,
     /// The operator keeps it off the replicas. The source still sends it, since a publication with a list of columns
@@ -93,6 +93,24 @@ impl TableSchema {
 
     pub fn column(&self, number: ColumnNumber) -> Option<&Attribute> {
         self.columns.binary_search_by_key(&number, |column| column.number).ok().map(|index| &self.columns[index])
+    }
+
+    /// The generated columns that replicas compute, each with its expression. They refuse the others.
+    pub fn computable(&self) -> impl Iterator<Item = (&Attribute, &str)> {
+        let is_computable = |it: &Attribute| {
+            let is_exact = !loses_modifier(it.type_oid, it.type_modifier, &it.types);
+            is_exact && !it.is_excluded && !matches!(it.ty(), Type::Opaque(_))
+        };
+        self.computed
+            .iter()
+            .filter(move |(it, _)| is_computable(it))
+            .filter_map(|(it, sql)| Some((it, sql.as_deref()?)))
+    }
+
+    /// Those of them that the source stores. It may hold other values than the expression gives, since `ALTER COLUMN TYPE`
+    /// only casts the old ones. The catalog keeps no trace of that, so each copy compares the two.
+    pub fn stored_and_computed(&self) -> impl Iterator<Item = (&Attribute, &str)> {
+        self.computable().filter(|(column, _)| column.default_oid.is_some())
     }
 
     pub fn stays_published_until(&self, later: &TableSchema) -> bool {

@@ -110,9 +110,15 @@ impl Tables {
             // A copy takes the table for what it was at the last reading before it.
             let is_misread = self.copies.get(&oid).is_some_and(|copy| since.number < copy.followed_by)
                 && schema.as_ref().is_some_and(|schema| schema.columns != log.catalog().tables[&oid].schema.columns);
+            // The first reading of a session may be the first since all tables were copied.
+            let may_span_copy = self.copies.contains_key(&oid) || since.number == 0;
+            let schemas = log.catalog().tables.get(&oid).zip(schema.as_ref()).filter(|_| may_span_copy);
+            let is_mislabeled = schemas.is_some_and(|(old, new)| proof::may_have_swapped_labels(&old.schema, new));
             self.begin_transition(log, oid, schema, until);
             if is_misread {
                 self.recopy(log, oid, "it was altered just as the last copy began".into());
+            } else if is_mislabeled {
+                self.recopy(log, oid, "labels of an enum may have swapped their names during the last copy".into());
             }
         }
     }
@@ -129,6 +135,9 @@ impl Tables {
         let earlier = table.transition.take();
         let was_dropped = earlier.as_ref().is_some_and(|earlier| earlier.is_drop);
         let from = earlier.map_or_else(|| Some(table.schema.clone()), |earlier| earlier.from);
+        if let Some(schema) = &schema {
+            table.written_parts.note(from.as_ref().unwrap_or(&table.schema), schema, until);
+        }
         table.transition = Some(Transition { from, until, is_drop: schema.is_none() });
         let doubt = match schema {
             Some(schema) if !was_dropped => adopt(table, schema),
@@ -137,9 +146,6 @@ impl Tables {
                 Some("it was not among the chosen tables for a while".into())
             }
         };
-        if let Some(from) = table.transition.as_ref().and_then(|transition| transition.from.as_ref()) {
-            table.written_parts.note(from, &table.schema, until);
-        }
         self.unwritten.remove(&oid);
         if let Some(reason) = doubt {
             self.give_up_rows(log, oid, Rows::Stale(reason));
@@ -279,7 +285,13 @@ impl Tables {
         let Replicated { schema, transition, .. } = table_mut(log, oid);
         transition.iter_mut().for_each(|transition| transition.from = Some(schema.clone()));
         self.copies.insert(oid, TableCopy { xid, snapshot, followed_by });
-        self.published_from_birth.remove(&oid);
+        if self.published_from_birth.remove(&oid) {
+            // Its writers have not been waited for, and only its parent remembers what became of its types since they began.
+            let mut tables = log.catalog().tables.values();
+            let parent = tables.find(|table| table.schema.children.iter().any(|&(child, _)| child == oid));
+            let written_parts = parent.map(|parent| parent.written_parts.clone());
+            table_mut(log, oid).written_parts = written_parts.unwrap_or_default();
+        }
         self.unwritten.insert(oid);
         let changes = [log.catalog_changes().concat(), copy::begin(id, xid)].concat();
         log.commit_small(changes);

@@ -55,13 +55,18 @@ impl WrittenParts {
         let Some(column) = schemas[0].column(used.column) else { return false };
         let names = column.type_parts.iter().map(|part| &part.0);
         let written: Vec<_> = names.filter(|name| self.0.get(*name).is_some_and(|&until| until >= lsn)).collect();
-        let Some(label) = used.label.map(label_part) else {
-            return written.len() > usize::from(enum_of(column.ty()).is_some());
-        };
-        let version = |column: &Attribute| column.type_parts.iter().find(|part| part.0 == label).map(|part| part.1);
-        let mut others = schemas.iter().filter_map(|schema| schema.column(used.column));
-        let is_written = written.contains(&&label) || others.any(|other| version(other) != version(column));
-        is_written && written.iter().any(|name| **name != label)
+        if enum_of(column.ty()).is_none() {
+            return !written.is_empty();
+        }
+        // It is misread if it was sent for one label, which was written, and taken for another.
+        let others = schemas.iter().filter_map(|schema| schema.column(used.column));
+        let others =
+            others.filter(|other| other.type_parts != column.type_parts).flat_map(|other| other.type_parts.iter());
+        let differing = others.filter(|part| !column.type_parts.contains(part)).map(|part| &part.0);
+        let label = used.label.map(label_part);
+        let mut taken =
+            written.iter().copied().chain(differing).filter(|&it| label.as_ref().is_none_or(|label| it == label));
+        taken.any(|taken| written.iter().any(|&sent| sent != taken))
     }
 }
 

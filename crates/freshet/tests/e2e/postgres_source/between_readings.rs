@@ -1,9 +1,10 @@
 //! Migrations that look harmless from the catalog before and after. The decoder is paused, so it sees nothing else.
 
+use rustix::process::{Pid, Signal, kill_process};
 use tokio_postgres::error::SqlState;
 
 use super::{ORDERS, Trio, many_orders};
-use crate::harness::{assert_mentions, sql};
+use crate::harness::{assert_mentions, freshet, output_of, sql};
 
 const SHIPS: &str = "CREATE TYPE rig AS ENUM ('sloop', 'ketch', 'junk');
     CREATE TABLE ships (id int PRIMARY KEY, rig rig); INSERT INTO ships VALUES (1, 'sloop'), (2, 'ketch');";
@@ -23,6 +24,44 @@ async fn unseen(trio: &Trio, table: &str, transactions: &[&str]) -> usize {
 
 fn rename(from: &str, to: &str) -> String {
     format!("ALTER TYPE rig RENAME VALUE '{from}' TO '{to}';")
+}
+
+fn swap_labels() -> String {
+    rename("sloop", "spare") + &rename("ketch", "sloop") + &rename("spare", "ketch")
+}
+
+/// In `pg_stat_activity`, the decoder's session that reads the catalog.
+const POLLER: &str = "query LIKE '%EXECUTE fingerprint; COMMIT; %' AND pid <> pg_backend_pid()";
+
+/// Waits until the decoder has read the catalog as it now is.
+async fn wait_for_reading(trio: &Trio) {
+    for _ in 0..2 {
+        let now = &trio.run("SELECT clock_timestamp()").await[0];
+        trio.wait_on_source(&format!("query_start > '{now}' FROM pg_stat_activity WHERE {POLLER}")).await;
+    }
+}
+
+/// One of the source's processes, which stands still until this is dropped.
+struct Stopped(Pid);
+
+impl Stopped {
+    async fn new(trio: &Trio, condition: &str) -> Stopped {
+        let pid = trio.run(&format!("SELECT pid FROM pg_stat_activity WHERE {condition}")).await;
+        let pid = Pid::from_raw(pid[0].parse().unwrap()).unwrap();
+        // With the decoder paused it goes to sleep, and so holds no lock.
+        trio.decoder.pause();
+        let asleep = "wait_event IN ('ClientRead', 'WalSenderWaitForWAL', 'WalSenderWaitForWal')";
+        trio.wait_on_source(&format!("{asleep} FROM pg_stat_activity WHERE pid = {}", pid.as_raw_nonzero())).await;
+        kill_process(pid, Signal::STOP).unwrap();
+        trio.decoder.resume();
+        Stopped(pid)
+    }
+}
+
+impl Drop for Stopped {
+    fn drop(&mut self) {
+        let _ = kill_process(self.0, Signal::CONT);
+    }
 }
 
 #[tokio::test]
@@ -80,8 +119,67 @@ async fn a_new_column_may_have_been_filled_before_its_type_was_altered() {
     let size =
         "CREATE TYPE size AS (long int, wide int); ALTER TABLE orders ADD size size; UPDATE orders SET size = '(1,2)'";
     unseen(&trio, "orders", &[size, "ALTER TYPE size DROP ATTRIBUTE long"]).await;
-    let swap = rename("sloop", "spare") + &rename("ketch", "sloop") + &rename("spare", "ketch");
-    unseen(&trio, "orders", &["ALTER TABLE orders ADD rig rig; UPDATE orders SET rig = 'sloop'", &swap]).await;
+    unseen(&trio, "orders", &["ALTER TABLE orders ADD rig rig; UPDATE orders SET rig = 'sloop'", &swap_labels()]).await;
+}
+
+/// When there is no room left between two labels, one statement writes them all, as `CREATE TYPE` does.
+#[tokio::test]
+async fn labels_that_have_been_renumbered_may_have_been_renamed_before() {
+    let trio = Trio::start(&format!("{SHIPS} {ORDERS} INSERT INTO orders VALUES (1)")).await;
+    let crowd: String = (0..30).map(|n| format!("ALTER TYPE rig ADD VALUE 'rig {n}' AFTER 'ketch';")).collect();
+    let fill = "ALTER TABLE orders ADD rig rig; UPDATE orders SET rig = 'sloop'";
+    unseen(&trio, "orders", &[fill, &swap_labels(), &crowd]).await;
+}
+
+/// Its copy does not wait for that writer.
+#[tokio::test]
+async fn a_new_partition_may_have_an_open_writer_from_before_a_swap_of_labels() {
+    let trio =
+        Trio::start(&format!("{SHIPS} CREATE TABLE fleet (LIKE ships INCLUDING ALL) PARTITION BY RANGE (id)")).await;
+    trio.assert_returns("fleet").await;
+    trio.decoder.pause();
+    trio.run("CREATE TABLE fleet_0 PARTITION OF fleet DEFAULT").await;
+    let writer = trio.begin("INSERT INTO fleet VALUES (1, 'sloop')").await;
+    trio.run(&swap_labels()).await;
+    trio.decoder.resume();
+    trio.assert_returns("fleet").await;
+    sql(&writer, "COMMIT").await;
+    trio.assert_returns("fleet").await;
+}
+
+#[tokio::test]
+async fn an_array_keeps_its_labels_when_the_stream_lags_behind_the_readings() {
+    let trio = Trio::start(&format!("{SHIPS} CREATE TABLE yards (id int PRIMARY KEY, rigs rig[])")).await;
+    trio.assert_returns("yards").await;
+    let sender = Stopped::new(&trio, "pid IN (SELECT active_pid FROM pg_replication_slots)").await;
+    let insert = "INSERT INTO yards VALUES (1, '{yawl}');";
+    trio.run(&(rename("sloop", "yawl") + insert + &rename("yawl", "brig"))).await;
+    wait_for_reading(&trio).await;
+    trio.run(&rename("ketch", "yawl")).await;
+    wait_for_reading(&trio).await;
+    drop(sender);
+    trio.assert_returns("yards").await;
+}
+
+/// The source prints a label under its present name, whatever the query's snapshot.
+#[tokio::test]
+async fn a_copy_may_have_read_its_rows_while_two_labels_had_each_others_names() {
+    let trio = Trio::start(SHIPS).await;
+    trio.assert_returns("ships").await;
+    let obstacle = trio.begin("ALTER INDEX ships_pkey SET TABLESPACE pg_default").await;
+    output_of(freshet().args(["source", "recopy", "ships", &trio.decoder.http_address]));
+    let is_copying = "EXISTS (SELECT FROM pg_stat_activity WHERE query LIKE '%SAVEPOINT unlocked')";
+    trio.wait_on_source(is_copying).await;
+    wait_for_reading(&trio).await;
+    wait_for_reading(&trio).await;
+
+    let poller = Stopped::new(&trio, POLLER).await;
+    trio.run(&swap_labels()).await;
+    sql(&obstacle, "ROLLBACK").await;
+    trio.wait_on_source(&format!("NOT {is_copying}")).await;
+    trio.run(&(rename("sloop", "a") + &rename("ketch", "b"))).await;
+    drop(poller);
+    trio.assert_returns("ships").await;
 }
 
 #[tokio::test]

@@ -5,6 +5,7 @@ mod copies;
 mod differential;
 mod drivers;
 mod failover;
+mod generated;
 mod harm;
 mod hosts;
 mod keys;

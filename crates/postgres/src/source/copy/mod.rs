@@ -3,6 +3,7 @@
 //!
 //! A table that cannot be read fails by itself, and the others go on.
 
+mod generated;
 mod reader;
 
 use std::collections::VecDeque;

@@ -15,7 +15,7 @@ use freshet_types::wire::Cursor;
 use freshet_types::{Malformed, Run};
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 
-use super::{Copied, Failure, Piece, Target, Work, connect_at};
+use super::{Copied, Failure, Piece, Target, Work, connect_at, generated};
 use crate::source::Connection;
 use crate::source::catalog::sql_name;
 use crate::source::wire::Refusal;
@@ -78,7 +78,8 @@ impl<'a> Reader<'a> {
 
     pub async fn read(&mut self, Piece { target, pages }: &Piece) -> Result<Result<(), Failure>> {
         let columns = target.schema.columns.iter().map(|column| format!(", {}", escape_identifier(&column.name)));
-        let select = format!("SELECT ctid{} FROM ONLY {}", columns.collect::<String>(), sql_name(&target.schema));
+        let columns: String = columns.chain(generated::comparisons(&target.schema)).collect();
+        let select = format!("SELECT ctid{columns} FROM ONLY {}", sql_name(&target.schema));
         let mut last = format!("({},0)", pages.start);
         loop {
             let limit = if self.limit.0 == target.schema.oid { self.limit.1 } else { ROWS_FIRST };
@@ -178,6 +179,11 @@ impl Answer {
         };
         place.clone_into(&mut self.last);
         (self.rows, self.bytes) = (self.rows + 1, self.bytes + body.len());
+        let width = target.schema.columns.len().min(row.len());
+        if let Some(obstacle) = generated::obstacle(&target.schema, &row[width..]) {
+            self.fail(Failure::Unfit(obstacle));
+        }
+        row.truncate(width);
         if self.changes.last().is_none_or(|changes| changes.len() >= RUN_BYTES) {
             self.changes.push(Vec::new());
         }
@@ -205,5 +211,6 @@ fn has_columns(description: &[u8], schema: &TableSchema) -> Result<bool, Malform
         let (_table, number, _type) = (fields.array::<4>()?, fields.array()?, fields.array::<12>()?);
         numbers.push(u16::from_be_bytes(number));
     }
-    Ok(numbers.into_iter().skip(1).eq(schema.columns.iter().map(|column| column.number)))
+    let wanted = schema.columns.iter().map(|column| column.number).chain(generated::numbers(schema));
+    Ok(numbers.into_iter().skip(1).eq(wanted))
 }
