@@ -34,6 +34,7 @@ mod watcher;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 pub use checks::Violation;
 pub use coverage::{Coverage, Event};
@@ -41,6 +42,8 @@ pub use fault::{FaultKind, ScriptedFault};
 use freshet_env::sim::World;
 use parking_lot::Mutex;
 pub use plan::{NodePlan, Plan, Retention};
+
+const SEEDS_PER_PROGRESS_LINE: u64 = 1000;
 
 /// A run in which every promise held.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -62,6 +65,8 @@ pub struct Batch {
     pub coverage: Coverage,
     /// In order of seed.
     pub failures: Vec<(u64, Violation)>,
+    /// In real time, with its seed.
+    pub slowest: (Duration, u64),
 }
 
 /// Runs the plan of each seed. No run is begun once `failures_max` have failed.
@@ -78,13 +83,22 @@ pub fn simulate_many(
             if seed >= seeds.end {
                 return;
             }
-            let (outcome, mut batch) = (simulate(plan(seed)), batch.lock());
+            let began = Instant::now();
+            let (outcome, took, mut batch) = (simulate(plan(seed)), began.elapsed(), batch.lock());
             match outcome {
                 Ok(outcome) => {
                     batch.passed += 1;
                     batch.coverage.merge(&outcome.coverage);
                 }
-                Err(violation) => batch.failures.push((seed, violation)),
+                Err(violation) => {
+                    // At once, since a later run may hang and end the process.
+                    eprintln!("seed {seed} has failed: {violation}");
+                    batch.failures.push((seed, violation));
+                }
+            }
+            batch.slowest = batch.slowest.max((took, seed));
+            if (seed + 1 - seeds.start).is_multiple_of(SEEDS_PER_PROGRESS_LINE) {
+                eprintln!("{} passed so far", batch.passed);
             }
         }
     };

@@ -56,6 +56,7 @@ fn run_many(Arguments { seeds, threads, failures, .. }: Arguments) -> bool {
     for (seed, violation) in &batch.failures {
         println!("seed {seed}: {violation}");
     }
+    println!("the slowest, {}, took {:.1?}", batch.slowest.1, batch.slowest.0);
     println!("{} seeds passed and {} failed, in {:.1?}", batch.passed, batch.failures.len(), began.elapsed());
     if let Some((seed, _)) = batch.failures.first() {
         println!("Try: freshet-sim --seed {seed}");

@@ -14,6 +14,8 @@ mod files;
 mod machine;
 mod network;
 mod tasks;
+#[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "it stands outside the simulation")]
+mod watchdog;
 
 use std::any::Any;
 use std::collections::BTreeMap;
@@ -30,9 +32,12 @@ use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, RngSeed, UnhandledPanic};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
+use watchdog::Watchdog;
 
 /// In simulated time. A story that is still going by then is taken to be stuck.
 const STORY_DURATION_MAX: Duration = Duration::from_secs(6 * 3600);
+/// In real time. Most runs take a fraction of a second.
+const RUN_DURATION_MAX: Duration = Duration::from_secs(120);
 
 #[derive(Clone)]
 pub struct World {
@@ -53,7 +58,9 @@ struct Commons {
 
 impl World {
     /// Runs the story to its end. A panic, in it or in any task, fails the run and prints the seed.
+    /// A run that hangs prints the seed too, and ends the process.
     pub fn run<T>(seed: u64, story: impl AsyncFnOnce(World) -> T) -> T {
+        let _watchdog = Watchdog::for_seed(seed, RUN_DURATION_MAX);
         let runtime = Builder::new_current_thread()
             .enable_time()
             .start_paused(true)
