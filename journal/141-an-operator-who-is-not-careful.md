@@ -40,11 +40,14 @@ other, and if that other's disk was lost, the only copy was on a node that nobod
 needed a new stage for non-members. Applying changes when they are appended, as Raft's thesis does, works against the library.
 We instead hold acknowledgements back until the new quorum has the change, and propose nothing meanwhile, which costs one round trip.
 
-**The simulator's own faults**, mended without loosening a bound: a mended thin link kept its old schedule for minutes (7 seeds); the
+**What we took for the simulator's own faults:** a mended thin link kept its old schedule for minutes (7 seeds); the
 calm began while a last stall still ran (57898); a read straddled a fork (3604205); the operator trusted a disk that it had aged
 (4414417), and did not empty a founder whose database nobody had copied (10826, 1185, 5416519); a backup of a halted lone voter
 held a commit that was never synced (5709555 and 4 more); and checks blamed a node for a wiped disk's last
 words (370), for another's damage (961), or for a base backup that a late WAL made necessary (54825).
+
+This entry first said that none of those mends loosened a bound. That was wrong: a review found five that had.
+[166](166-checks-that-had-been-loosened.md) lists them, and makes them strict again.
 
 ## Planted bugs
 
@@ -69,7 +72,7 @@ One at a time, against the stories, the protocol's scripts and the first 1,500 s
 | A term does not abort open transactions | no verdict: stories and seeds ran on until they were stopped |
 | A start keeps its old vote; a start may vote at once; starts are not passed on; a store does not note unpublished commits | **missed** |
 
-The four that are missed each need two or three faults within milliseconds. They want scripts of their own.
+The four that are missed each need two or three faults within milliseconds. [167](167-the-bugs-that-were-missed.md) catches them, and the fifth.
 
 ## Cost
 

@@ -11,9 +11,8 @@ use freshet_types::database::{Database, Isolation, Savepoint};
 use freshet_types::{SqlError, SqlResult, SqlState};
 use futures::FutureExt;
 use tokio::time::{sleep, timeout};
-use tracing::debug;
+use tracing::{debug, info};
 
-use crate::Event;
 use crate::checks::monotonic::Floors;
 use crate::checks::{Verdict, durability, halts, prefix};
 use crate::history::Commit;
@@ -21,6 +20,7 @@ use crate::reader::{first_view, is_unavailable};
 use crate::scene::Scene;
 use crate::state::Write;
 use crate::statements::Session;
+use crate::{Event, FaultKind};
 
 const STATEMENT_PATIENCE: Duration = Duration::from_millis(400);
 /// What a statement may fail with, in a transaction that can go on from a savepoint.
@@ -42,6 +42,7 @@ pub async fn arrive(
                 *scene.floors.lock() = Floors::default();
             }
             durability::begin_term(scene, host, term, &recovered)?;
+            prefix::check_answers_during_fork(scene)?;
         }
         Err(error) if !is_unavailable(&error) => return halts::refused(host, &error).map(|()| Vec::new()),
         _ => return Ok(Vec::new()),
@@ -156,16 +157,30 @@ impl Client {
         Ok(false)
     }
 
+    /// Every statement but COMMIT waits for the lease. So a deposed leader takes a commit only if it was paused just
+    /// before one, which a pause at a random moment hardly ever is.
+    async fn maybe_pause_leader(&self) {
+        let scene = &self.scene;
+        if scene.plan.faults.contains(&FaultKind::Pause) && scene.now() < scene.plan.fault_phase && scene.chance(0.05) {
+            info!("Pause strikes {} just before a commit", self.host);
+            scene.world.machine(&self.host).pause();
+            scene.paused_at_commit.lock().push(self.host.clone());
+            tokio::task::yield_now().await;
+        }
+    }
+
     async fn commit(&self, mut session: Session) -> SqlResult<()> {
         if session.writes.is_empty() {
             self.scene.history.lock().hollow.insert(session.number);
             return session.transaction.commit().await.map(drop);
         }
         session.leave_receipt().await?;
+        self.maybe_pause_leader().await;
         let (scene, Session { transaction, number, writes, .. }) = (&self.scene, session);
         let at = transaction.commit().await?;
         debug!(transaction = number, %at, writes = writes.len(), "committing");
         if !scene.history.lock().may_keep(self.term, at) {
+            scene.count(Event::CommitOnDeposedLeader);
             self.primary.durable(at).await?;
             scene.report(durability::acknowledge(scene, number, at));
             return Ok(());

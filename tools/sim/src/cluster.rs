@@ -83,7 +83,7 @@ impl Cluster {
             }
         }
         self.operator.look(&mut self.nodes, &statuses, is_fault_phase);
-        refetch::check(scene, &self.nodes, self.has_lost_data)?;
+        refetch::check(scene, &mut self.nodes, self.has_lost_data)?;
         sleep(scene.up_to(TICK_MAX)).await;
         scene.verdict()
     }

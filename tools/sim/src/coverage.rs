@@ -50,6 +50,8 @@ events! {
     Election,
     /// A leader that went on running became a follower.
     DeposedWhileRunning,
+    /// A deposed leader had not yet heard of it, and gave a commit a place in its log.
+    CommitOnDeposedLeader,
     VoterBaseBackup,
     VoterRecoveredFromBadDisk,
     VoterAdded,
@@ -59,6 +61,8 @@ events! {
     DecoderChangeOfVoter,
     /// The only voter was given an old disk, which lacked this commit.
     CommitLostWithOnlyVoter,
+    /// An answer came while nobody knew how much that disk held, and was checked once that was known.
+    ReadDuringFork,
     /// A decoder or a replica stopped, because it held such commits.
     StoppedOnLostHistory,
     /// A node's log passed a multiple of 4 GiB, where an LSN's upper half changes.

@@ -27,6 +27,15 @@ impl Commit {
     }
 }
 
+/// What a node showed at about the time of a fork.
+pub struct ForkAnswer {
+    pub host: String,
+    pub lsn: Lsn,
+    pub shown: State,
+    /// The number of the first fork whose lost history the node may show.
+    pub first_fork: usize,
+}
+
 #[derive(Default)]
 pub struct History {
     /// The term of the latest leader that has had clients. No commit of an earlier one is in doubt.
@@ -39,6 +48,8 @@ pub struct History {
     pub abandoned: Vec<Vec<Commit>>,
     /// That has just happened, and nobody knows yet how much the disk holds.
     pub is_forking: bool,
+    /// These wait to be checked until that is known.
+    pub answers_during_fork: Vec<ForkAnswer>,
     commits: Vec<Commit>,
     /// Of each transaction in `commits`.
     indexes: FxHashMap<u32, usize>,
@@ -92,12 +103,19 @@ impl History {
 
     /// Whether the database was in that state at `lsn`, on a history that was abandoned at fork number `first` or later.
     pub fn was_abandoned(&self, first: usize, lsn: Lsn, shown: &State) -> bool {
-        self.abandoned[first..].iter().any(|commits| {
-            let through = &commits[..commits.partition_point(|commit| commit.at <= lsn)];
-            let certain = through.iter().rposition(|commit| !commit.is_in_doubt());
-            through[certain.unwrap_or(0)..].iter().any(|commit| commit.state == *shown)
-                || certain.is_none() && *shown == self.empty
-        })
+        self.abandoned[first..].iter().any(|commits| self.leads_to(commits, lsn, shown))
+    }
+
+    /// The same for the present history, without settling which of the commits in doubt were kept.
+    pub fn may_be_at(&self, lsn: Lsn, shown: &State) -> bool {
+        self.leads_to(&self.commits, lsn, shown)
+    }
+
+    fn leads_to(&self, commits: &[Commit], lsn: Lsn, shown: &State) -> bool {
+        let through = &commits[..commits.partition_point(|commit| commit.at <= lsn)];
+        let certain = through.iter().rposition(|commit| !commit.is_in_doubt());
+        through[certain.unwrap_or(0)..].iter().any(|commit| commit.state == *shown)
+            || certain.is_none() && *shown == self.empty
     }
 
     pub fn commits(&self) -> &[Commit] {

@@ -35,6 +35,10 @@ pub struct Nemesis {
 impl Nemesis {
     pub fn act(&mut self, cluster: &mut Cluster) {
         let scene = cluster.scene.clone();
+        for host in scene.paused_at_commit.lock().drain(..) {
+            let lasts = 2 * scene.plan.election_timeout + scene.up_to(2 * scene.plan.election_timeout);
+            self.remedies.push((scene.now() + lasts, Remedy::Resume(scene.world.machine(&host))));
+        }
         self.remedy(cluster, scene.now());
         while let Some(next) = scene.plan.script.get(self.scripted).filter(|next| next.at <= scene.now()) {
             self.scripted += 1;
@@ -95,9 +99,9 @@ impl Nemesis {
         if is_only_voter {
             scene.history.lock().fork();
         } else if is_voter && fault == FaultKind::FlippedBit {
-            scene.has_damaged_voter.get_or_init(|| ());
+            scene.damaged_voters.lock().insert(host.clone());
         }
-        cluster.has_lost_data = true;
+        (cluster.has_lost_data, cluster.nodes[victim].has_had_bad_disk) = (true, true);
         true
     }
 

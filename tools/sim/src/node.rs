@@ -24,6 +24,8 @@ pub struct Node {
     pub machine: Machine,
     pub watcher: Watcher,
     pub may_be_damaged: bool,
+    /// A fault has emptied, aged or damaged it at some time.
+    pub has_had_bad_disk: bool,
     /// It has answered from this disk.
     pub has_had_store: bool,
     /// Its list of voters is wrong, at each start while this is set.
@@ -49,6 +51,7 @@ impl Node {
             machine,
             watcher: Watcher::default(),
             may_be_damaged: false,
+            has_had_bad_disk: false,
             has_had_store: false,
             is_mistyped: false,
             downtime: None,

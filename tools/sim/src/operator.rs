@@ -53,12 +53,17 @@ pub struct Operator {
     /// At most one for each host.
     commands: BTreeMap<String, Command>,
     bad_disk: Option<BadDisk>,
+    /// The voters that have ever been seen to hold each database.
+    holders: BTreeMap<String, BTreeSet<String>>,
+    /// The databases that have ever been seen to have a leader.
+    led: BTreeSet<String>,
 }
 
 impl Operator {
     pub fn new(scene: &Arc<Scene>) -> Operator {
         let members = scene.plan.voters().filter(|node| !node.is_spare).map(|node| node.host.clone()).collect();
-        Operator { scene: scene.clone(), members, commands: BTreeMap::new(), bad_disk: None }
+        let (commands, holders, led) = Default::default();
+        Operator { scene: scene.clone(), members, commands, bad_disk: None, holders, led }
     }
 
     /// Whether the node is meant to keep up.
@@ -113,13 +118,19 @@ impl Operator {
                 Change::Lead => {}
             }
         }
+        for (node, status) in nodes.iter().zip(statuses).filter(|(node, _)| node.plan.role == Role::Primary) {
+            if let Some(status @ NodeStatus { database: Some(database), .. }) = status {
+                self.holders.entry(database.clone()).or_default().insert(node.plan.host.clone());
+                self.led.extend(status.is_leader().then(|| database.clone()));
+            }
+        }
         for (node, status) in nodes.iter_mut().zip(statuses) {
             if !self.wants_running(node) && node.machine.is_up() {
                 node.machine.kill();
             } else if status.as_ref().is_some_and(is_forked) && (!is_fault_phase || self.scene.chance(0.1)) {
                 info!("the operator empties {}, which is on a lost history", node.plan.host);
                 node.wipe();
-            } else if status.as_ref().is_some_and(|status| self.is_misfounded(node, status)) {
+            } else if status.as_ref().is_some_and(|it| self.is_told_to_empty(node, it) && self.is_uncopied(node, it)) {
                 info!("the operator empties {}, as it says", node.plan.host);
                 node.wipe();
             }
@@ -127,8 +138,18 @@ impl Operator {
         self.look_at_bad_disk(nodes, statuses);
     }
 
-    /// The bad disk holds a database that no other voter ever copied: it was lost or damaged just after `--init`.
-    fn is_misfounded(&self, node: &Node, status: &NodeStatus) -> bool {
+    /// The one case in which the documents call for a person: a founder's disk went bad before any other voter had copied
+    /// it. No node's word is taken for that, so a voter that wrongly asks to be emptied waits, and the run fails.
+    fn is_uncopied(&self, node: &Node, status: &NodeStatus) -> bool {
+        let is_unused = |database: &String| self.holders[database].len() == 1 && !self.led.contains(database);
+        node.has_had_bad_disk
+            && match &status.database {
+                Some(database) => is_unused(database),
+                None => node.may_be_damaged && self.holders.keys().all(is_unused),
+            }
+    }
+
+    fn is_told_to_empty(&self, node: &Node, status: &NodeStatus) -> bool {
         let says = |words| status.cause.as_ref().is_some_and(|cause| cause.contains(words));
         let is_refused = |command: &Command| std::mem::take(&mut *command.last_error.lock()).contains("holds database");
         let host = &node.plan.host;

@@ -7,10 +7,13 @@ use std::time::Duration;
 use freshet_env::{Env, Priority, Task};
 use freshet_types::database::{Database, Isolation, Sessions, View};
 use freshet_types::{Lsn, SqlError, SqlResult, SqlState};
+use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use crate::Event;
+use crate::checks::monotonic::Floors;
 use crate::checks::{Verdict, atomicity, durability, freshness, halts, prefix};
+use crate::history::ForkAnswer;
 use crate::scene::Scene;
 use crate::state::State;
 
@@ -30,6 +33,8 @@ pub struct Reader {
     pub sessions: Arc<dyn Sessions>,
     /// How often the log had forked when the node started. It may be slow to learn only of later forks.
     forks_before: usize,
+    /// Of this process alone. A fork lowers the floors of the hosts, but takes no running node back in time.
+    own_floors: Arc<Mutex<Floors>>,
 }
 
 pub fn is_unavailable(error: &SqlError) -> bool {
@@ -46,7 +51,8 @@ impl Reader {
     pub fn new(scene: &Arc<Scene>, host: &str, sessions: Arc<dyn Sessions>) -> Reader {
         let history = scene.history.lock();
         scene.floors.lock().raise(host, history.last_acknowledged());
-        Reader { scene: scene.clone(), host: host.to_owned(), sessions, forks_before: history.abandoned.len() }
+        let (forks_before, own_floors) = (history.abandoned.len(), Arc::default());
+        Reader { scene: scene.clone(), host: host.to_owned(), sessions, forks_before, own_floors }
     }
 
     pub fn start(self, env: &Env) -> [Task; 2] {
@@ -111,7 +117,7 @@ impl Reader {
             let history = scene.history.lock();
             (history.last_acknowledged(), history.abandoned.len() - usize::from(history.is_forking))
         };
-        let mut floor = scene.floors.lock().of(host);
+        let (mut floor, own_floor) = (scene.floors.lock().of(host), self.own_floors.lock().of(host));
         let reading = async {
             let database = self.sessions.open()?;
             // A node that takes writes shows every commit, even if it has been deposed and has yet to hear so.
@@ -126,15 +132,18 @@ impl Reader {
             }
             Err(error) => return halts::refused(host, &error).map(|()| None),
         };
-        if self.is_of_a_lost_history(forks, view.lsn(), &shown) {
-            return Ok(None);
+        prefix::check_lookups(scene, host, &*view, &shown)?;
+        self.own_floors.lock().check(host, own_floor, view.lsn())?;
+        if self.may_be_of_a_lost_history(forks, view.lsn(), &shown) {
+            let answer = ForkAnswer { host: host.clone(), lsn: view.lsn(), shown, first_fork: self.forks_before };
+            scene.history.lock().answers_during_fork.push(answer);
+            return prefix::check_answers_during_fork(scene).map(|()| None);
         }
         durability::settle_doubts(scene, host, view.lsn(), &shown)?;
         let history = || scene.history.lock();
         // The second promise implies the first, which is checked only to say which of them was broken.
         let is_prefix = prefix::check(&history(), host, view.lsn(), &shown);
         is_prefix.or_else(|violation| atomicity::check(&history(), host, view.lsn(), &shown).and(Err(violation)))?;
-        prefix::check_lookups(scene, host, &*view, &shown)?;
         scene.floors.lock().check(host, floor, view.lsn())?;
         freshness::check(scene, host, view.lsn())?;
         scene.note((host, view.lsn()));
@@ -144,7 +153,7 @@ impl Reader {
 
     /// When the only voter goes back in time, a replica that is running cannot know at once. Until it does, it may show
     /// the history that was lost, but never a mixture of the two.
-    fn is_of_a_lost_history(&self, forks_when_asked: usize, lsn: Lsn, shown: &State) -> bool {
+    fn may_be_of_a_lost_history(&self, forks_when_asked: usize, lsn: Lsn, shown: &State) -> bool {
         let history = self.scene.history.lock();
         history.is_forking
             || history.abandoned.len() > forks_when_asked

@@ -24,8 +24,10 @@ pub struct Scene {
     pub healthy_since: OnceLock<Duration>,
     /// When a node has since come upon a bit that was flipped in the fault phase.
     pub last_relapse: Mutex<Option<Duration>>,
-    /// Set once a bit has flipped on a voter's disk. It may lie there for any time.
-    pub has_damaged_voter: OnceLock<()>,
+    /// The voters on whose disks a bit has ever flipped. Others may go on saying so after it is mended.
+    pub damaged_voters: Mutex<BTreeSet<String>>,
+    /// Leaders that a client has just paused. The nemesis resumes them.
+    pub paused_at_commit: Mutex<Vec<String>>,
     /// Voters that were removed, and that nobody has switched off.
     pub retired: Mutex<BTreeSet<String>>,
     /// Set when clients are to begin nothing more.
@@ -44,7 +46,8 @@ impl Scene {
             coverage: Mutex::default(),
             healthy_since: OnceLock::new(),
             last_relapse: Mutex::default(),
-            has_damaged_voter: OnceLock::new(),
+            damaged_voters: Mutex::default(),
+            paused_at_commit: Mutex::default(),
             retired: Mutex::default(),
             closing: OnceLock::new(),
             violation: OnceLock::new(),

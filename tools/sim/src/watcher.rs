@@ -16,12 +16,22 @@ pub struct Watcher {
     /// Over all the node's lives.
     pub base_backups: u64,
     pub refills: u64,
-    /// It has joined as a voter from a base backup that was not of the empty database, and has no log from before that.
-    pub has_late_wal: bool,
+    /// Since the last check.
+    pub refetch: Option<Refetch>,
+    /// The latest position at which its WAL or its stream has been seen to start.
+    pub log_start: Lsn,
+    /// Its position, or the start of its oldest open transaction. A crash may set that back, so it is zero after one.
+    needs_from: Lsn,
     last: NodeStatus,
     /// The last upstream that it received from.
     source: Option<String>,
     cut: BTreeSet<Xid>,
+}
+
+/// A node has thrown away something that it had.
+pub struct Refetch {
+    pub what: &'static str,
+    pub needed_from: Lsn,
 }
 
 impl Watcher {
@@ -33,8 +43,10 @@ impl Watcher {
                 _ if self.base_backups == 0 => Event::BaseBackup,
                 _ => Event::LaterBaseBackup,
             });
+            if self.base_backups > 0 || status.role == Role::Decoder {
+                self.refetch = Some(Refetch { what: "took another base backup", needed_from: self.needs_from });
+            }
             self.base_backups += 1;
-            self.has_late_wal |= status.role == Role::Primary && wal_start(machine) != Some(Lsn::FIRST.0);
             if open.iter().any(|open| stream_start(machine).is_some_and(|start| open.xid.0.0 < start)) {
                 scene.count(Event::BaseBackupMidTransaction);
             }
@@ -42,6 +54,14 @@ impl Watcher {
         for _ in self.last.totals.refills..status.totals.refills {
             scene.count(Event::Refill);
             self.refills += 1;
+            self.refetch = Some(Refetch { what: "threw its stream away", needed_from: self.needs_from });
+        }
+        let stage = |it: &NodeStatus| (it.ready, it.position == Lsn::ZERO, it.totals.base_backups, it.totals.refills);
+        if stage(&status) != stage(&self.last) {
+            self.note_log_start(status.role, machine);
+        }
+        if status.position > Lsn::ZERO {
+            self.needs_from = open.iter().map(|open| open.xid.0).fold(status.position, Lsn::min);
         }
         if status.role == Role::Replica {
             for _ in open.iter().filter(|open| open.cut_bytes > 0 && self.cut.insert(open.xid)) {
@@ -87,7 +107,12 @@ impl Watcher {
                 Role::Replica => Event::ReplicaCrashMidTransaction,
             });
         }
-        self.last = NodeStatus::default();
+        (self.last, self.needs_from) = (NodeStatus::default(), Lsn::ZERO);
+    }
+
+    pub fn note_log_start(&mut self, role: Role, machine: &Machine) {
+        let start = if role == Role::Primary { wal_start(machine) } else { stream_start(machine) };
+        self.log_start = self.log_start.max(Lsn(start.unwrap_or(0)));
     }
 
     fn is_mid_transaction(&self) -> bool {

@@ -24,7 +24,7 @@ impl Leaders {
         }
         if !self.0.is_empty() {
             let has_faults = !scene.plan.faults.is_empty() || !scene.plan.script.is_empty();
-            let is_healthy = scene.healthy_since.get().is_some() && scene.has_damaged_voter.get().is_none();
+            let is_healthy = scene.healthy_since.get().is_some() && scene.damaged_voters.lock().is_empty();
             ensure!(has_faults && !is_healthy, "{host} was elected for term {term}, though nothing had gone wrong");
             scene.count(Event::Election);
         }

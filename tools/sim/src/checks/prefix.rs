@@ -5,7 +5,8 @@ use freshet_types::Lsn;
 use freshet_types::database::View;
 
 use super::{Verdict, ensure, violation};
-use crate::history::History;
+use crate::Event;
+use crate::history::{ForkAnswer, History};
 use crate::scene::Scene;
 use crate::state::{State, TABLES, Write, describe};
 
@@ -13,6 +14,22 @@ pub fn check(history: &History, host: &str, lsn: Lsn, shown: &State) -> Verdict 
     shown
         .difference(history.state_at(lsn))
         .map_or(Ok(()), |difference| Err(violation!("on {host} at {lsn}, {difference}")))
+}
+
+/// Each is of the new history or of a lost one, and never of a mixture. Does nothing until the new one is known.
+pub fn check_answers_during_fork(scene: &Scene) -> Verdict {
+    let mut history = scene.history.lock();
+    if !history.is_forking {
+        for ForkAnswer { host, lsn, shown, first_fork } in std::mem::take(&mut history.answers_during_fork) {
+            ensure!(
+                history.may_be_at(lsn, &shown) || history.was_abandoned(first_fork, lsn, &shown),
+                "on {host} at {lsn}, during a fork, {}",
+                shown.difference(history.state_at(lsn)).unwrap_or_default()
+            );
+            scene.count(Event::ReadDuringFork);
+        }
+    }
+    Ok(())
 }
 
 /// An old view shows what it first showed.

@@ -2,24 +2,36 @@
 //! disk has lost what was synced to it, a replica takes one base backup, a voter at most one to join, and no stream
 //! is thrown away, whatever crashes and whoever leads. However little is kept, only a node whose own files were damaged
 //! ever finds its data wrong, or is left with no store.
+//!
+//! There is one excuse. A voter that joins late has no WAL from before its base backup, and a stream that is filled from
+//! it starts late too. A node that still needed something from before such a start may have to fetch again.
 
 use std::path::Path;
 
 use freshet_net::status::{NodeStatus, Role};
+use freshet_types::Lsn;
 
 use super::{Verdict, ensure};
 use crate::Retention;
-use crate::hosts::DATA;
+use crate::hosts::{DATA, address};
 use crate::node::Node;
 use crate::scene::Scene;
-use crate::watcher::is_forked;
+use crate::watcher::{Refetch, is_forked};
 
-pub fn check(scene: &Scene, nodes: &[Node], has_lost_data: bool) -> Verdict {
-    let has_late_log = nodes.iter().any(|node| node.watcher.has_late_wal);
-    if scene.plan.retention == Retention::Default && !has_lost_data && !has_late_log {
-        for Node { plan, watcher, .. } in nodes {
-            ensure!(watcher.refills == 0, "{} threw its stream away for no reason", plan.host);
-            ensure!(watcher.base_backups <= 1, "{} took a second base backup for no reason", plan.host);
+pub fn check(scene: &Scene, nodes: &mut [Node], has_lost_data: bool) -> Verdict {
+    for index in 0..nodes.len() {
+        let Some(Refetch { what, needed_from }) = nodes[index].watcher.refetch.take() else { continue };
+        if scene.plan.retention == Retention::Default && !has_lost_data {
+            nodes.iter_mut().for_each(|node| node.watcher.note_log_start(node.plan.role, &node.machine));
+            let plan = &nodes[index].plan;
+            let is_late = |node: &Node| node.watcher.log_start > Lsn::FIRST;
+            let has_late_wal = nodes.iter().any(|node| node.plan.role == Role::Primary && is_late(node));
+            let mut upstreams = nodes.iter().filter(|node| plan.upstreams.contains(&node.plan.host));
+            ensure!(
+                has_late_wal && upstreams.any(|node| is_late(node) && needed_from < node.watcher.log_start),
+                "{} {what} for no reason: it needed nothing before {needed_from}",
+                plan.host
+            );
         }
     }
     Ok(())
@@ -27,13 +39,19 @@ pub fn check(scene: &Scene, nodes: &[Node], has_lost_data: bool) -> Verdict {
 
 pub fn check_cause(scene: &Scene, node: &Node, status: &NodeStatus) -> Verdict {
     let (host, cause) = (&node.plan.host, status.cause.as_deref().unwrap_or_default());
-    let is_wrong = cause.contains("inconsistent data") || cause.contains("is damaged");
-    let is_of_another = scene.has_damaged_voter.get().is_some()
-        && ["its WAL is damaged", "its store is damaged", ":1 is damaged"].iter().any(|words| cause.contains(words));
-    ensure!(node.may_be_damaged || !is_wrong || is_of_another, "{host} has sound files, yet says: {cause}");
+    let is_of_another = |other: &str| other != host && scene.damaged_voters.lock().contains(other);
+    let is_wrong = cause.contains("inconsistent data")
+        || cause.match_indices("is damaged").any(|(at, _)| !last_named(scene, &cause[..at]).is_some_and(is_of_another));
+    ensure!(node.may_be_damaged || !is_wrong, "{host} has sound files, yet says: {cause}");
     let has_forked = !scene.history.lock().abandoned.is_empty();
     ensure!(has_forked || !is_forked(status), "no commit has been lost, yet {host} says: {cause}");
     Ok(())
+}
+
+/// The host that the words which follow `text` are about.
+fn last_named<'a>(scene: &'a Scene, text: &str) -> Option<&'a str> {
+    let named = scene.plan.nodes.iter().filter_map(|node| Some((text.rfind(&address(&node.host))?, &*node.host)));
+    named.max().map(|(_, host)| host)
 }
 
 /// A replica gives up its store only for a newer one that is whole.
