@@ -174,6 +174,8 @@ The protocol that Raft replaced, whose code is gone:
 ## Testing
 
 - [141](141-an-operator-who-is-not-careful.md) An operator who is not careful, and what the simulator found in Raft
+- [166](166-checks-that-had-been-loosened.md) Five checks that had been loosened
+- [167](167-the-bugs-that-were-missed.md) The planted bugs that were missed, and runs that hang
 - [12](12-the-simulated-world.md) One set of seams, two worlds
 - [50](50-the-simulator.md) A simulator for the whole cluster
 - [51](51-what-the-simulator-found.md) What the simulator found

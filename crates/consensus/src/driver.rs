@@ -197,3 +197,48 @@ impl Driver {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+    use std::sync::mpsc;
+
+    use freshet_env::sim::World;
+    use freshet_log::LogOptions;
+    use freshet_types::DatabaseId;
+
+    use super::*;
+    use crate::machine::Settings;
+    use crate::{Admission, Base};
+
+    /// A leader once hung so: one thread had borrowed the committed position and wanted the lock, and another had the
+    /// lock and wanted to move the position. The simulator has one thread, so this takes two real ones.
+    #[test]
+    fn whoever_is_looking_at_the_committed_position_can_take_the_lock_while_that_moves() {
+        let driver = World::run(0, async |world| {
+            let (env, data, log) = (world.machine("a").env(), Path::new("/"), LogOptions { segment_bytes: 1 << 20 });
+            let base = Base::new(&env, DatabaseId(1), Lsn::FIRST, &["a:1".into()]);
+            Wal::create(&env, data, 0, base, log, None).unwrap();
+            let wal = Wal::open(&env, data, log).unwrap().unwrap();
+            let settings = Settings { tick: Duration::from_secs(1), cache_bytes: 0, random: env.random.clone() };
+            let admission = Admission::trusting(&wal.opened.control).unwrap();
+            Driver::new(Machine::new(wal.opened.clone(), &admission, settings), wal.log())
+        });
+        let (committed, (locking, locked)) = (driver.committed.subscribe(), mpsc::channel());
+        let before = *committed.borrow();
+        std::thread::scope(|scope| {
+            let _looking = committed.borrow();
+            scope.spawn(|| {
+                driver.drive(|state| {
+                    locking.send(()).unwrap();
+                    while state.machine.take_writes().is_some() {
+                        state.machine.on_synced();
+                    }
+                })
+            });
+            locked.recv().unwrap();
+            assert!(driver.state.try_lock_for(Duration::from_secs(60)).is_some(), "the two wait for each other");
+        });
+        assert!(*committed.borrow() > before);
+    }
+}

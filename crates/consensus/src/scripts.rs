@@ -11,12 +11,13 @@ use std::time::Duration;
 
 use freshet_env::Random;
 use freshet_types::{DatabaseId, FrameBuilder, Lsn, Record};
+use raft::eraftpb::{Message, MessageType};
 
 use crate::entry::{Entry, Point};
 use crate::join::{Round, Verdict};
 use crate::machine::{Machine, Settings};
 use crate::members::{Member, Members, VoterId};
-use crate::message::{Change, Disk, Outcome, Report, Summary};
+use crate::message::{Change, Disk, Outcome, RaftMessage, Report, Summary};
 use crate::outline::Outline;
 use crate::starts::Incarnation;
 use crate::wal::{Contents, Control};
@@ -52,6 +53,8 @@ enum Command {
     Add(String),
     Remove(String),
     Lead(String),
+    /// A request of the first voter's for the second's vote, in this term, arrives whatever is cut. The answer is lost.
+    AskForVote(String, String, u64),
     Status,
 }
 
@@ -250,6 +253,18 @@ impl World {
         }
     }
 
+    fn ask_for_vote(&mut self, candidate: &str, voter: &str, term: u64) -> bool {
+        let Summary { me, last, .. } = self.node(candidate).machine.as_ref().unwrap().summary();
+        let (msg_type, log_term, index) = (MessageType::MsgRequestVote, last.term, last.index);
+        let request = RaftMessage::from_raft(Message { msg_type, term, log_term, index, ..Default::default() });
+        let (node, from) = (self.node(voter), me.unwrap());
+        node.machine.as_mut().unwrap().receive(from, request).unwrap();
+        while node.sync().is_some() {}
+        let machine = node.machine.as_mut().unwrap();
+        let mut answers = machine.take_messages().into_iter().map(|(to, it)| it.into_raft(machine.me, to).unwrap());
+        answers.any(|answer| answer.msg_type == MessageType::MsgRequestVoteResponse && !answer.reject)
+    }
+
     fn change(&mut self, change: Change) -> String {
         let leads = |machine: &Machine| machine.leadership().is_some();
         let leader = self.nodes.iter_mut().find(|(_, node)| node.machine.as_ref().is_some_and(leads));
@@ -313,6 +328,10 @@ impl goldenscript::Runner for World {
             Command::Add(name) => output = self.change(Change::Add(name.clone())),
             Command::Remove(name) => output = self.change(Change::Remove(name.clone())),
             Command::Lead(name) => output = self.change(Change::Lead(name.clone())),
+            Command::AskForVote(candidate, voter, term) => {
+                let does = if self.ask_for_vote(candidate, voter, *term) { "votes" } else { "does not vote" };
+                output = format!("{voter} {does} for {candidate} in term {term}\n");
+            }
             Command::Status => {
                 output = self.nodes.iter().map(|(name, node)| format!("{name}: {}\n", node.describe())).collect()
             }

@@ -11,6 +11,7 @@ mod members;
 mod nodes;
 mod regions;
 mod regressions;
+mod restarts;
 mod restore;
 mod seeds;
 

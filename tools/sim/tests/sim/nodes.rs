@@ -18,7 +18,7 @@ pub const PATIENCE: Duration = Duration::from_secs(60);
 /// A few minutes of heartbeats.
 pub const RETAIN_BYTES: u64 = 256 << 10;
 const LOG: LogOptions = LogOptions { segment_bytes: 16 << 10 };
-const TABLE: TableId = TableId(0x1000);
+pub const TABLE: TableId = TableId(0x1000);
 
 pub fn addresses(hosts: &[&str]) -> Vec<String> {
     hosts.iter().map(|host| format!("{host}:1")).collect()
