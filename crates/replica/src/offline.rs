@@ -44,6 +44,7 @@ pub async fn replay(env: &Env, options: ReplicaOptions) -> Result<Replayed, Faul
 }
 
 async fn apply_all(node: &Arc<Node>, stream: &Stream, store: &Store) -> Result<Option<String>, Fault> {
+    stream.salvage_spools()?;
     let (staging, mut tasks) = Staging::start(node, stream, store);
     let (pool, workers) = WorkerPool::start(&node.env, "applier-worker", Priority::Normal);
     let applying = applier::apply(node.clone(), stream.clone(), store.clone(), staging, pool);

@@ -80,6 +80,12 @@ impl Stream {
         Ok(Some((stream, saved.resume)))
     }
 
+    /// For a restore, which has no upstream: takes in the chunks that were written but not yet synced.
+    pub fn salvage_spools(&self) -> Result<(), Fault> {
+        let spools: Vec<_> = self.spool_table().unfinished(Lsn::ZERO).cloned().collect();
+        spools.iter().try_for_each(|spool| spool.salvage())
+    }
+
     /// The stream's tip says nothing of a transaction whose `Begin` is not in the commit log. If the log has forked
     /// meanwhile, another may now have its id. So its chunks are fetched again, unless a base backup had the first.
     fn drop_spools_ahead(&self, resume: Lsn) -> Result<(), Fault> {

@@ -3,17 +3,25 @@
 //!
 //! An entry is written only after its chunk is synced, so the index never names lost data. No file
 //! stays open between calls, so thousands of spools need no descriptors.
+//!
+//! Each chunk follows a header, so that a restore can find those that the index does not name yet:
+//!
+//! ```text
+//!   checksum of the rest: u32 | length of the payload: u32 | start: u64 | end: u64 | payload
+//! ```
 
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use freshet_env::Env;
 use freshet_types::frame::FRAME_BYTES_MAX;
 use freshet_types::wire::Cursor;
 use freshet_types::{Fault, Frame, Lsn, Malformed, Xid, crc32c};
 
 use super::index::{Chunk, Hole, Place};
+
+const HEADER_BYTES: usize = 24;
 
 pub(super) struct Files {
     env: Env,
@@ -39,24 +47,54 @@ impl Files {
         self.dir.join(format!("{}.{segment}", self.xid))
     }
 
-    pub fn write(&self, segment: u32, offset: u64, payload: &[u8]) -> Result<Place, Fault> {
+    pub fn write(&self, segment: u32, offset: u64, frame: &Frame) -> Result<Place, Fault> {
+        let length = (frame.payload.len() as u32).to_le_bytes();
+        let (start, end) = (frame.start.0.to_le_bytes(), frame.end.0.to_le_bytes());
+        let checksum = crc32c(&[&length, &start, &end, &frame.payload]);
+        let stored = [&checksum.to_le_bytes()[..], &length, &start, &end, &frame.payload].concat();
         let path = self.segment_path(segment);
         let file = if offset == 0 { self.env.disk.create(&path) } else { self.env.disk.open(&path) };
-        file.and_then(|file| file.write_at(offset, payload)).map_err(Fault::disk(&path))?;
-        Ok(Place { segment, offset, length: payload.len() as u32, checksum: crc32c(&[payload]) })
+        file.and_then(|file| file.write_at(offset, &stored)).map_err(Fault::disk(&path))?;
+        Ok(Place { segment, offset, length: stored.len() as u32, checksum })
     }
 
     pub fn read(&self, chunk: &Chunk) -> Result<Frame, Fault> {
-        let (place, path) = (chunk.place, self.segment_path(chunk.place.segment));
-        let mut payload = vec![0; FRAME_BYTES_MAX.min(place.length as usize)];
-        match self.env.disk.open(&path).and_then(|file| file.read_at(place.offset, &mut payload)) {
-            Err(error) if !matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) => {
-                Err(Fault::disk(&path)(error))
+        let Place { segment, offset, length, .. } = chunk.place;
+        match self.read_stored(segment, offset, length as usize)? {
+            Some((place, frame)) if place == chunk.place => Ok(frame),
+            _ => {
+                let cause = Malformed("a chunk is missing or fails its checksum");
+                Err(Fault::damaged(&self.segment_path(segment), offset)(cause))
             }
-            Ok(()) if crc32c(&[&payload]) == place.checksum => {
-                Ok(Frame { start: chunk.start, end: chunk.progress.through, payload: Bytes::from(payload) })
-            }
-            _ => Err(Fault::damaged(&path, place.offset)(Malformed("a chunk is missing or fails its checksum"))),
+        }
+    }
+
+    /// The chunk that begins there, if it is whole.
+    pub fn find(&self, segment: u32, offset: u64) -> Result<Option<(Place, Frame)>, Fault> {
+        let Some(header) = self.read_bytes(segment, offset, HEADER_BYTES)? else { return Ok(None) };
+        let payload_bytes = (&header[4..]).get_u32_le() as usize;
+        self.read_stored(segment, offset, HEADER_BYTES + payload_bytes)
+    }
+
+    fn read_stored(&self, segment: u32, offset: u64, length: usize) -> Result<Option<(Place, Frame)>, Fault> {
+        if !(HEADER_BYTES..=HEADER_BYTES + FRAME_BYTES_MAX).contains(&length) {
+            return Ok(None);
+        }
+        let Some(mut stored) = self.read_bytes(segment, offset, length)? else { return Ok(None) };
+        let checksum = stored.get_u32_le();
+        let is_whole = checksum == crc32c(&[&stored]);
+        let (_payload_bytes, start, end) = (stored.get_u32_le(), Lsn(stored.get_u64_le()), Lsn(stored.get_u64_le()));
+        let place = Place { segment, offset, length: length as u32, checksum };
+        Ok(is_whole.then_some((place, Frame { start, end, payload: stored })))
+    }
+
+    /// `None` if the segment is missing, or ends too soon.
+    fn read_bytes(&self, segment: u32, offset: u64, length: usize) -> Result<Option<Bytes>, Fault> {
+        let (path, mut bytes) = (self.segment_path(segment), vec![0; length]);
+        match self.env.disk.open(&path).and_then(|file| file.read_at(offset, &mut bytes)) {
+            Ok(()) => Ok(Some(bytes.into())),
+            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) => Ok(None),
+            Err(error) => Err(Fault::disk(&path)(error)),
         }
     }
 

@@ -22,7 +22,7 @@ use freshet_env::Env;
 use freshet_net::status::TransactionStatus;
 use freshet_types::{Checksum, Fault, Frame, Located, Lsn, Malformed, Progress, Record, Xid};
 pub use index::Chunk;
-use index::{Hole, Index, Totals};
+use index::{Hole, Index, Place, Totals};
 use parking_lot::Mutex;
 use running_sum::RunningSum;
 
@@ -162,7 +162,41 @@ impl Spool {
         if !*open || frame.end <= held.through {
             return Ok(Appended::default());
         }
+        let (segment, offset) = match last.map(|chunk| chunk.place) {
+            None => (0, 0),
+            Some(place) if place.end() >= self.segment_bytes => (place.segment + 1, 0),
+            Some(place) => (place.segment, place.end()),
+        };
         let frame = frame.after(held.through)?;
+        self.add(&frame, || self.files.write(segment, offset, &frame))
+    }
+
+    /// Takes in the chunks that an earlier run wrote after its last sync, as far as they are whole and follow on.
+    /// They may be only in the page cache, so this is for a spool that nobody will rely on after another crash.
+    pub(crate) fn salvage(&self) -> Result<(), Fault> {
+        let _appending = self.appending.lock();
+        loop {
+            let last = self.state.lock().index.last();
+            let (segment, offset) = last.map_or((0, 0), |chunk| (chunk.place.segment, chunk.place.end()));
+            // A run before that one may have left chunks too, of the same changes but divided differently.
+            let follows_on = |(place, frame): (Place, Frame)| {
+                let held = self.progress().through;
+                held <= frame.start && frame.start < frame.end && self.add(&frame, || Ok(place)).is_ok()
+            };
+            if !self.files.find(segment, offset)?.is_some_and(follows_on)
+                && !self.files.find(segment + 1, 0)?.is_some_and(follows_on)
+            {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Checks a chunk against those before it, has it stored, and enters it in the index. `appending` must be held.
+    fn add(&self, frame: &Frame, store: impl FnOnce() -> Result<Place, Fault>) -> Result<Appended, Fault> {
+        let (held, last) = {
+            let state = self.state.lock();
+            (state.index.progress(), state.index.last())
+        };
         let records = frame.records()?;
         let totals = last.map(|chunk| chunk.totals).unwrap_or_default();
         let (cuts_from, before) = match records.first().map(|first| &first.record) {
@@ -174,18 +208,13 @@ impl Spool {
         };
         let after = before.through(self.xid, &records)?;
 
-        let (segment, offset) = match last.map(|chunk| chunk.place) {
-            None => (0, 0),
-            Some(place) if place.end() >= self.segment_bytes => (place.segment + 1, 0),
-            Some(place) => (place.segment, place.end()),
-        };
         let change_bytes = after.bytes - before.bytes;
         let chunk = Chunk {
             start: frame.start,
             progress: Progress { through: frame.end, checksum: after.checksum },
             cuts_from,
             checksum_before: before.checksum,
-            place: self.files.write(segment, offset, &frame.payload)?,
+            place: store()?,
             totals: Totals { received: totals.received + change_bytes, surviving: after.bytes },
         };
         let mut state = self.state.lock();

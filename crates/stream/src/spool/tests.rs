@@ -193,3 +193,35 @@ fn a_stream_that_outruns_the_checkpoints_timer_loses_little_in_a_crash() {
         assert!(kept >= 100 * CHUNK_BYTES - 2 * SYNC_DUE_BYTES, "only {kept} bytes were kept");
     });
 }
+
+#[test]
+fn chunks_that_were_never_synced_are_salvaged_up_to_the_first_that_is_torn() {
+    for synced_chunks in [0, 3] {
+        World::run(1, async |world| {
+            let (machine, mut writer) = (world.machine("replica"), Writer::new());
+            let spool = new_spool(&machine);
+            for chunk in 1..=20 {
+                spool.append(if chunk == 9 { writer.roll_back_to(7) } else { writer.write(5) }).unwrap();
+                if chunk == synced_chunks {
+                    spool.sync().unwrap();
+                }
+            }
+            let before_last = writer.progress();
+            spool.append(writer.write(5)).unwrap();
+            let last = spool.state.lock().index.last().unwrap().place;
+            assert!(last.segment > 1);
+
+            // With another size of segment, since a restore does not know the replica's.
+            let salvaged = || {
+                let again = Spool::new(&machine.env(), DIR.as_ref(), XID, Progress::none(XID), u64::MAX);
+                let again = again.recover(spool.synced()).unwrap();
+                assert_eq!(again.progress().through, spool.synced());
+                again.salvage().unwrap();
+                again.progress()
+            };
+            assert_eq!(salvaged(), writer.progress());
+            machine.flip_bit(&Path::new(DIR).join(format!("{XID}.{}", last.segment)), last.end() - 1, 0);
+            assert_eq!(salvaged(), before_last);
+        });
+    }
+}

@@ -156,7 +156,7 @@ async fn the_home_region_is_lost_and_a_far_replica_becomes_the_primary() {
 }
 
 #[tokio::test]
-async fn a_replica_killed_just_after_a_large_commit_gives_all_of_it_or_says_that_it_has_none() {
+async fn a_replica_killed_just_after_a_large_commit_gives_all_of_it() {
     const COUNTS: &str = "SELECT count(*) FROM invoices; SELECT count(*) FROM later";
     let Cluster { group, decoder: _decoder, mut replica } = Cluster::start(1).await;
     let url = group.write_url();
@@ -169,8 +169,7 @@ async fn a_replica_killed_just_after_a_large_commit_gives_all_of_it_or_says_that
     let mut primary = Node::new(Role::Primary, &[]);
     let said = run(restore(&replica.data, &primary.data)).await;
     primary.restart().await;
-    let expected = if said.contains("Its log goes further") { ["0", "0"] } else { ["30000", "1"] };
-    assert_eq!(sql(&primary.connect().await, COUNTS).await, expected, "{said}");
+    assert_eq!(sql(&primary.connect().await, COUNTS).await, ["30000", "1"], "{said}");
 }
 
 #[tokio::test]
