@@ -128,7 +128,8 @@ impl Links {
             if Instant::now() >= progress_due {
                 progress_due = Instant::now() + PROGRESS_INTERVAL;
                 let (synced, applied) = self.driver.read(|state| (state.machine.synced(), state.machine.applied));
-                sender.queue(&message::wrap(&Packet::Progress { synced, applied }));
+                let has_room = self.env.room.check().is_ok();
+                sender.queue(&message::wrap(&Packet::Progress { synced, applied, has_room }));
             }
             sender.flush().await?;
 
@@ -188,7 +189,9 @@ impl Links {
                 Packet::Raft(message) => {
                     state.machine.receive(from, message).map_err(|cause| Broken::Peer(cause.to_string()))?
                 }
-                Packet::Progress { synced, applied } => state.machine.note_progress(from, synced, applied),
+                Packet::Progress { synced, applied, has_room } => {
+                    state.machine.note_progress(from, synced, applied, has_room)
+                }
                 Packet::Starts(_) => {}
             }
             Ok(())

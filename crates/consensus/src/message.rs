@@ -99,10 +99,11 @@ impl Report {
 pub enum Packet {
     Raft(RaftMessage),
     Starts(Vec<Start>),
-    /// How far the sender's WAL is synced, and its store has applied it.
+    /// How far the sender's WAL is synced, and its store has applied it; and whether its disk has room for new work.
     Progress {
         synced: Lsn,
         applied: Lsn,
+        has_room: bool,
     },
 }
 

@@ -49,6 +49,8 @@ enum Command {
     /// Its disk finishes no write until `unstall`.
     Stall(Vec<String>),
     Unstall(Vec<String>),
+    /// Its disk is down to its reserve.
+    Fill(Vec<String>),
     /// Each asks the leader for one step.
     Add(String),
     Remove(String),
@@ -98,6 +100,7 @@ struct Node {
     machine: Option<Machine>,
     obstacle: String,
     is_stalled: bool,
+    is_full: bool,
 }
 
 impl Node {
@@ -207,6 +210,9 @@ impl World {
                     machine.lower_floor(admission.floor);
                 }
                 machine.tick();
+                if node.is_full {
+                    machine.hand_over_for_room();
+                }
                 self.propose(name, &Record::Heartbeat { time: Default::default() });
             }
             (None, Verdict::Admitted(admission)) => {
@@ -238,6 +244,7 @@ impl World {
             for name in Vec::from_iter(self.nodes.keys().cloned()) {
                 is_busy |= self.node(&name).sync().is_some();
                 self.node(&name).fetch_for_followers();
+                let has_room = !self.node(&name).is_full;
                 let Some(machine) = &mut self.node(&name).machine else { continue };
                 let (from, synced) = (machine.me, machine.synced());
                 for (to, message) in machine.take_messages() {
@@ -245,7 +252,7 @@ impl World {
                     let found = self.nodes.iter().find(|(other, node)| is_it(node) && self.is_linked(&name, other));
                     let Some(other) = found.map(|(other, _)| other.clone()) else { continue };
                     let machine = self.node(&other).machine.as_mut().unwrap();
-                    machine.note_progress(from, synced, synced);
+                    machine.note_progress(from, synced, synced, has_room);
                     machine.receive(from, message).unwrap();
                     is_busy = true;
                 }
@@ -325,6 +332,7 @@ impl goldenscript::Runner for World {
             Command::Empty(name) => self.node(name).files = None,
             Command::Stall(names) => names.iter().for_each(|name| self.node(name).is_stalled = true),
             Command::Unstall(names) => names.iter().for_each(|name| self.node(name).is_stalled = false),
+            Command::Fill(names) => names.iter().for_each(|name| self.node(name).is_full = true),
             Command::Add(name) => output = self.change(Change::Add(name.clone())),
             Command::Remove(name) => output = self.change(Change::Remove(name.clone())),
             Command::Lead(name) => output = self.change(Change::Lead(name.clone())),

@@ -31,6 +31,7 @@ impl Quorum {
     pub fn one_more_loss(self) -> &'static str {
         match self.spare() {
             _ if self.voters == 1 => "losing it stops writes, and losing its disk loses commits",
+            _ if self.in_contact < self.needed() => "writes have stopped until another is back",
             0 if self.in_contact < self.voters => "losing another, or even restarting one, stops writes",
             0 => "losing either stops writes",
             1 => "writes go on if one is lost",

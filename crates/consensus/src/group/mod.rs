@@ -119,7 +119,15 @@ impl Group {
             }
         };
         let (ticked, mut dialers) = (links.clone(), Dialers::new());
-        let ticking = async move { ticked.driver.keep_ticking(tick, || ticked.maintain(&mut dialers)).await };
+        let ticking = async move {
+            let after_each = || {
+                ticked.maintain(&mut dialers);
+                if ticked.env.room.check().is_err() {
+                    ticked.driver.drive(|state| state.machine.hand_over_for_room());
+                }
+            };
+            ticked.driver.keep_ticking(tick, after_each).await
+        };
         let tasks = vec![
             env.spawn("wal", Priority::Normal, writing),
             env.spawn("raft-clock", Priority::Normal, ticking),

@@ -64,15 +64,28 @@ impl Machine {
             }
             (Change::Remove(_), Some(_)) => self.hand_over(),
 
+            (Change::Lead(_), Some(member)) if self.contact(member.id).is_some_and(|contact| !contact.has_room) => {
+                Outcome::Refused(format!("the disk of {address} is full; make room there first"))
+            }
             (Change::Lead(_), Some(member)) if !member.is_learner => self.hand_over_to(member.id),
             (Change::Lead(_), _) => Outcome::Refused(format!("{address} is not a voter; see `freshet voters list`")),
         }
     }
 
-    /// To the voter whose store is furthest.
+    /// For a voter whose disk is full. It goes on leading unless a quorum has room, since under another leader the
+    /// full ones would have to use up their reserves.
+    pub fn hand_over_for_room(&mut self) {
+        let has_room = |voter: VoterId| self.contact(voter).is_some_and(|contact| contact.has_room);
+        let able = self.members.voters().filter(|voter| has_room(voter.id) && self.is_caught_up(voter.id));
+        if self.takes_proposals() && able.count() >= self.members.quorum() {
+            self.hand_over();
+        }
+    }
+
+    /// To the voter whose store is furthest, among those with room if there are any.
     pub fn hand_over(&mut self) -> Outcome {
         let others = self.members.voters().filter(|voter| self.is_caught_up(voter.id));
-        match others.max_by_key(|voter| self.contact(voter.id).map(|contact| contact.applied)) {
+        match others.max_by_key(|voter| self.contact(voter.id).map(|contact| (contact.has_room, contact.applied))) {
             Some(best) if self.is_leader() => self.hand_over_to(best.id),
             _ => Outcome::Blocked("no other voter has caught up".into()),
         }
@@ -94,9 +107,19 @@ impl Machine {
             && self.contact(voter).is_some_and(|contact| self.committed().lsn - contact.applied <= CAUGHT_UP_BYTES)
     }
 
+    fn is_quorum_in_contact(&self, members: &Members) -> bool {
+        let in_contact = members.voters().filter(|voter| voter.id == self.me || self.contact(voter.id).is_some());
+        in_contact.count() >= members.quorum()
+    }
+
+    /// The members to report: the new ones, if a change waits for a quorum of them, since nothing commits meanwhile.
+    pub(super) fn deciding_members(&self) -> &Members {
+        let next = self.newest_members();
+        if self.is_leader() && !self.is_quorum_in_contact(next) { next } else { &self.members }
+    }
+
     fn propose_members(&mut self, next: Members) -> Outcome {
-        let in_contact = next.voters().filter(|voter| voter.id == self.me || self.contact(voter.id).is_some());
-        if in_contact.count() < next.quorum() {
+        if !self.is_quorum_in_contact(&next) {
             return Outcome::Blocked("too few of the voters would be in contact; remove one that is lost first".into());
         }
         self.next_members = Some(next);

@@ -54,6 +54,7 @@ struct Contact {
     tick: u64,
     synced: Lsn,
     applied: Lsn,
+    has_room: bool,
 }
 
 pub struct Machine {
@@ -196,9 +197,9 @@ impl Machine {
         Ok(())
     }
 
-    pub fn note_progress(&mut self, from: VoterId, synced: Lsn, applied: Lsn) {
+    pub fn note_progress(&mut self, from: VoterId, synced: Lsn, applied: Lsn, has_room: bool) {
         self.contacts.retain(|&id, _| self.members.get(id).is_some());
-        self.contacts.insert(from, Contact { tick: self.ticks, synced, applied });
+        self.contacts.insert(from, Contact { tick: self.ticks, synced, applied, has_room });
     }
 
     pub fn tick(&mut self) {
@@ -506,7 +507,7 @@ impl Machine {
     pub fn status(&self) -> GroupStatus {
         let voter = |member: &Member| {
             let is_self = member.id == self.me;
-            let own = Contact { tick: self.ticks, synced: self.synced, applied: self.applied };
+            let own = Contact { synced: self.synced, applied: self.applied, ..Contact::default() };
             let said = if is_self { own } else { self.contacts.get(&member.id).copied().unwrap_or_default() };
             VoterStatus {
                 address: member.address.clone(),
@@ -526,7 +527,7 @@ impl Machine {
                 StateRole::PreCandidate | StateRole::Candidate => VoterState::Candidate,
             },
             leader: self.leader().and_then(|leader| Some(self.newest_members().get(leader)?.address.clone())),
-            voters: self.members.0.iter().map(voter).collect(),
+            voters: self.deciding_members().0.iter().map(voter).collect(),
         }
     }
 }

@@ -6,7 +6,7 @@ use std::fs::File;
 
 use freshet_net::status::Role;
 
-use crate::harness::{Budgets, Chain, Node, assert_mentions, sql};
+use crate::harness::{Budgets, Chain, Group, Node, assert_mentions, connect, output_of, sql, wait_for};
 
 const RESERVE: [&str; 2] = ["--reserve", "1000PB"];
 
@@ -40,6 +40,28 @@ async fn a_full_primary_refuses_writes_but_answers_reads_and_lets_a_table_be_dro
     }
     assert_eq!(sql(&client, "SELECT * FROM t").await, ["1"]);
     sql(&client, "TRUNCATE old; DROP TABLE old").await;
+}
+
+#[tokio::test]
+async fn a_leader_whose_disk_is_full_hands_over() {
+    let mut group = Group::start(1, &[]).await;
+    sql(&group.voters[0].connect().await, "CREATE TABLE t (id int PRIMARY KEY)").await;
+    restart_without_room(&mut group.voters[0]).await;
+    assert_eq!(group.leader().await, 0, "there is nobody else yet");
+    for _ in 0..2 {
+        let added = group.push(&[]).await;
+        let everyone = group.addresses();
+        group.voters[added].flags.extend(["--voters".into(), everyone]);
+        group.voters[added].start();
+        group.voters[added].status().await;
+        let mut add = group.change("add", added);
+        tokio::task::spawn_blocking(move || output_of(&mut add)).await.unwrap();
+    }
+    wait_for("a write", async || {
+        let client = connect(&group.write_url()).await.ok()?;
+        client.simple_query("INSERT INTO t VALUES (1) ON CONFLICT DO NOTHING").await.ok()
+    })
+    .await;
 }
 
 #[tokio::test]
