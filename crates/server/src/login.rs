@@ -20,11 +20,14 @@ use crate::session::Settings;
 /// One request for GSS and one for TLS may come before the startup packet.
 const OPENING_PACKETS_MAX: usize = 3;
 const PROTOCOL_OPTION: &str = "_pq_.";
+/// In `options`, this has every node but the leader refuse the login. Drivers each have their own way to ask for a
+/// primary, but all pass `options` on, and all try their next host when refused.
+const LEADER_ONLY: &str = "leader_only";
 
 pub struct Login {
     pub user: User,
     pub database: Arc<dyn Database>,
-    startup: Startup,
+    settings: Vec<(String, String)>,
 }
 
 /// `None` if the connection was made only to cancel another's statement.
@@ -34,15 +37,20 @@ pub async fn identify(client: &mut Client, server: &Server, is_encrypted: bool) 
     let user = authenticate(client, server, &startup, is_encrypted).await?;
     // libpq goes on to its next host only if it is refused before it hears that it is authenticated.
     let database = server.sessions.open()?;
+    let mut settings = requested_settings(&startup)?;
+    if take_leader_only(&mut settings)? && database.is_replica() {
+        return Err(SqlError::new(SqlState::CANNOT_CONNECT_NOW, "this node is not the leader")
+            .with_hint("Name every voter in the URL, or leave leader_only out to read here."));
+    }
     client.replies.bind(database.clone());
     client.replies.send(Authentication::Ok);
-    Ok(Some(Login { user, database, startup }))
+    Ok(Some(Login { user, database, settings }))
 }
 
 impl Login {
     pub async fn admit<'a>(&self, client: &mut Client, server: &'a Server) -> SqlResult<(Settings, Slot<'a>)> {
         let source = server.source_defaults.get(&*self.database, Duration::ZERO).await?;
-        let requested = [server.limits.settings(), requested_settings(&self.startup)?].concat();
+        let requested = [server.limits.settings(), self.settings.clone()].concat();
         let settings = Settings::at_login(&self.user, self.database.is_replica(), source, &requested)?;
         let slot = server.registry.admit(&*server.env.random)?;
         settings.reported().for_each(|status| client.replies.send(status));
@@ -114,6 +122,14 @@ fn requested_settings(startup: &Startup) -> SqlResult<Vec<(String, String)>> {
         }
     }
     Ok(settings)
+}
+
+fn take_leader_only(settings: &mut Vec<(String, String)>) -> SqlResult<bool> {
+    match settings.extract_if(.., |(name, _)| name == LEADER_ONLY).last().as_ref().map(|(_, value)| value.as_str()) {
+        None | Some("off") => Ok(false),
+        Some("on") => Ok(true),
+        Some(_) => Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, "leader_only must be on or off")),
+    }
 }
 
 /// Reads `-c name=value --name=value`, in which a backslash protects a space.

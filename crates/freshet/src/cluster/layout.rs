@@ -19,7 +19,9 @@ use super::tree::{self, Feeder, HOME, Place};
 pub const SOURCE_FILE: &str = "source.toml";
 const HOST: &str = "127.0.0.1";
 /// Without the timeouts, a client waits minutes for a voter whose machine has gone. docs/running.md explains each.
-const FINDING_THE_LEADER: [&str; 5] = [
+const FINDING_THE_LEADER: [&str; 7] = [
+    "user=freshet",
+    "options=--leader_only%3Don",
     "target_session_attrs=read-write",
     "connect_timeout=2",
     "tcp_user_timeout=2000",
@@ -90,7 +92,7 @@ impl Layout {
             argv.extend(["--peer-listen", &peer, "--http", &http].iter().chain(own_flags).map(|word| word.to_string()));
             argv.extend(self.passed_on.flags(role));
             argv.extend(credentials.iter().flat_map(|dir| ["--credentials".into(), dir.display().to_string()]));
-            let sql = sql.map(|sql| url(&sql, &[], credentials.as_deref()));
+            let sql = sql.map(|sql| url(&format!("postgres://freshet@{sql}"), &[], credentials.as_deref()));
             nodes.push(LocalNode { name, role, region, pid: 0, data, sql, peer, http, argv });
         };
 
@@ -118,7 +120,8 @@ impl Layout {
             add(Role::Replica, format!("r{number}"), region, Some(address(number)), &["--upstream", &upstreams]);
         }
         let hosts = (0..voters).map(voter_sql).collect::<Vec<_>>().join(",");
-        let write_url = has_primary.then(|| url(&hosts, &FINDING_THE_LEADER, credentials.as_deref()));
+        let write_url =
+            has_primary.then(|| url(&format!("postgresql://{hosts}"), &FINDING_THE_LEADER, credentials.as_deref()));
         Ok(Manifest { write_url, nodes, credentials })
     }
 
@@ -150,12 +153,12 @@ impl Layout {
 }
 
 /// Never with a password: a client takes that from `PGPASSWORD`.
-fn url(hosts: &str, parameters: &[&str], credentials: Option<&Path>) -> String {
+fn url(server: &str, parameters: &[&str], credentials: Option<&Path>) -> String {
     const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'.').remove(b'-').remove(b'_');
     let tls = credentials.map(|dir| {
         let authority = dir.join(AUTHORITY_CERTIFICATE).display().to_string();
         format!("sslmode=verify-full&sslrootcert={}", utf8_percent_encode(&authority, ESCAPED))
     });
     let query = parameters.iter().copied().chain(tls.as_deref()).collect::<Vec<_>>().join("&");
-    format!("postgres://freshet@{hosts}/freshet{}{query}", if query.is_empty() { "" } else { "?" })
+    format!("{server}/freshet{}{query}", if query.is_empty() { "" } else { "?" })
 }

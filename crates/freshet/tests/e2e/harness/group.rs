@@ -8,8 +8,8 @@ use super::link::{Link, State};
 use super::{Node, freshet, wait_for};
 
 /// As docs/running.md gives them.
-pub const FINDING_THE_LEADER: &str =
-    "target_session_attrs=read-write&connect_timeout=2&tcp_user_timeout=2000&keepalives_idle=1&keepalives_interval=1";
+pub const FINDING_THE_LEADER: &str = "options=--leader_only%3Don&target_session_attrs=read-write&connect_timeout=2\
+     &tcp_user_timeout=2000&keepalives_idle=1&keepalives_interval=1";
 
 #[derive(Default)]
 pub struct Group {
@@ -103,5 +103,5 @@ impl Group {
 
 pub fn write_url<'a>(voters: impl IntoIterator<Item = &'a Node>) -> String {
     let hosts: Vec<&str> = voters.into_iter().map(|voter| voter.sql_address.as_str()).collect();
-    format!("postgres://freshet@{}/freshet?{FINDING_THE_LEADER}", hosts.join(","))
+    format!("postgresql://{}/freshet?user=freshet&{FINDING_THE_LEADER}", hosts.join(","))
 }

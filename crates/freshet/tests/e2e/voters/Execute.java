@@ -4,8 +4,6 @@ import java.sql.DriverManager;
 public class Execute {
     public static void main(String[] arguments) throws Exception {
         try (var connection = DriverManager.getConnection(arguments[0])) {
-            // The URL's socketTimeout is for finding the leader. A statement may take longer.
-            connection.setNetworkTimeout(null, 0);
             connection.createStatement().execute(arguments[1]);
         }
     }

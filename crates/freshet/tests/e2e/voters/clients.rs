@@ -1,4 +1,4 @@
-//! Real drivers find the leader with the URLs of docs/running.md, whatever state the hosts before it are in.
+//! Real drivers find the leader with the one URL of docs/running.md, whatever state the hosts before it are in.
 
 use std::process::Command;
 use std::time::Duration;
@@ -10,15 +10,14 @@ use super::{Cluster, run};
 use crate::clients::python;
 use crate::harness::{FINDING_THE_LEADER, Node, connect, wait_for, write_url};
 
-const JDBC_PARAMETERS: &str = "targetServerType=primary&connectTimeout=2&socketTimeout=5&hostRecheckSeconds=0";
 const JDBC_DRIVER: &str = "/usr/share/java/postgresql.jar";
 const JAVA_CLIENT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/e2e/voters/Execute.java");
 const PYTHON_CLIENT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/e2e/voters/execute.py");
 
 #[test]
-fn the_urls_are_those_of_the_guide() {
+fn the_url_is_that_of_the_guide() {
     let guide = include_str!("../../../../../docs/running.md");
-    assert!(guide.contains(FINDING_THE_LEADER) && guide.contains(JDBC_PARAMETERS));
+    assert!(guide.contains(FINDING_THE_LEADER));
 }
 
 /// A client may try again only if the election that a busy machine can cause has got in its way.
@@ -55,14 +54,19 @@ async fn psql_psycopg_jdbc_and_tokio_postgres_pass_over_every_host_but_the_leade
         .await;
     }
 
+    wait_for("tokio-postgres to pass over the hosts that answer", async || {
+        let answering = hosts().await.1.into_iter().filter(|host| host.sql_address != paused.sql_address);
+        connect(&write_url(answering)).await.ok()?.simple_query(&insert(4)).await.ok()
+    })
+    .await;
     // Its connect_timeout covers only TCP, so a paused host needs a timeout around it all, and a new order of hosts.
     wait_for("tokio-postgres to write", async || {
         let url = write_url(hosts().await.1) + "&load_balance_hosts=random";
         let client = tokio::time::timeout(Duration::from_secs(2), connect(&url)).await.ok()?.ok()?;
-        client.simple_query(&insert(4)).await.ok()
+        client.simple_query(&insert(5)).await.ok()
     })
     .await;
-    wait_for("all four rows", async || shown_by(&cluster.replica).await.filter(|ids| ids.len() == 4)).await;
+    wait_for("all five rows", async || shown_by(&cluster.replica).await.filter(|ids| ids.len() == 5)).await;
 }
 
 #[tokio::test]
@@ -102,8 +106,7 @@ fn psycopg(hosts: &[&Node], statement: &str) -> Command {
 }
 
 fn jdbc(hosts: &[&Node], statement: &str) -> Command {
-    let hosts: Vec<&str> = hosts.iter().map(|host| host.sql_address.as_str()).collect();
-    let url = format!("jdbc:postgresql://{}/freshet?user=freshet&{JDBC_PARAMETERS}", hosts.join(","));
+    let url = format!("jdbc:{}", write_url(hosts.iter().copied()));
     let mut java = Command::new("java");
     java.args(["-cp", JDBC_DRIVER, JAVA_CLIENT, &url, statement]);
     java
