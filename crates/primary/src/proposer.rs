@@ -63,9 +63,9 @@ impl Proposer for GroupCommit {
 /// Logs the primary's clock, and now and then its open transactions.
 pub async fn log_heartbeats(node: Running) -> Result<(), Fault> {
     for count in 1u64.. {
-        sleep(HEARTBEAT_PERIOD).await;
         // A closed log refuses these, but its last group must still be applied.
         let _ = node.wal.heartbeat(node.env.clock.now());
+        sleep(HEARTBEAT_PERIOD).await;
         if count.is_multiple_of(HEARTBEATS_PER_RUNNING) {
             let _ = node.wal.list_running();
         }

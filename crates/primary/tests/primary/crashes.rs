@@ -64,14 +64,15 @@ async fn work(primary: &Primary, done: &[u64]) -> Vec<u64> {
 }
 
 /// Checks that each client has all that it was told, at most one step more, and no part of another.
-async fn audit(primary: &Primary, acknowledged: &[u64]) -> Vec<u64> {
+/// It fails only if the primary will not answer.
+async fn audit(primary: &Primary, acknowledged: &[u64]) -> SqlResult<Vec<u64>> {
     let mut done = Vec::new();
     for (name, &steps) in CLIENTS.into_iter().zip(acknowledged) {
-        let rows = committed(primary, name).await;
+        let rows = Txn::try_begin(primary, Isolation::ReadCommitted)?.rows(name).await?;
         let found = [steps, steps + 1].into_iter().find(|&steps| rows == expected(steps));
         done.push(found.unwrap_or_else(|| panic!("{name} was told of {steps} commits, but has {rows:?}")));
     }
-    done
+    Ok(done)
 }
 
 /// Cuts the power at each disk write in turn, from before the database is made, and again a few
@@ -85,7 +86,11 @@ fn cut_the_power_at_every_write(options: PrimaryOptions, wal_is_whole: bool) {
                 if let Ok(primary) = Primary::start(&machine.env(), options.clone()).await
                     && machine.is_up()
                 {
-                    done = work(&primary, &audit(&primary, &done).await).await;
+                    // A heartbeat may be the fatal write, so the power can go during the audit.
+                    match audit(&primary, &done).await {
+                        Ok(found) => done = work(&primary, &found).await,
+                        refused => assert_eq!((code(refused).as_str(), machine.is_up()), ("57P01", false)),
+                    }
                 }
                 if life == 0 && machine.is_up() {
                     return true;
@@ -95,12 +100,12 @@ fn cut_the_power_at_every_write(options: PrimaryOptions, wal_is_whole: bool) {
             }
 
             let primary = Primary::start(&machine.env(), options.clone()).await.unwrap();
-            let done = audit(&primary, &done).await;
+            let done = audit(&primary, &done).await.unwrap();
             if wal_is_whole {
                 assert_eq!(wal_rules::check(&read_wal(&primary)), 0, "recovery aborts what was open");
             }
             let done = work(&primary, &done).await;
-            assert_eq!(audit(&primary, &done).await, [STEPS; 3]);
+            assert_eq!(audit(&primary, &done).await.unwrap(), [STEPS; 3]);
             false
         });
         if survived {
