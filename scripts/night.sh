@@ -18,6 +18,7 @@ FRESHET  the binary (target/release/freshet)    PORT     the primary's; others f
 PG_BIN   see postgres-peer.sh                   TMPDIR   where the data lives meanwhile (/tmp)
 
 examples: night.sh 'freshet:--apply at-commit' 3 --rate 40000 --job-rows 3000000 --chart night.svg
+          night.sh 'freshet:--voters 3' 3 --rate 40000 --job-rows 3000000
           night.sh pg-parallel:logical_decoding_work_mem=4MB 1 --zipf 0 --job-seconds 44
 EOF
     exit 2
@@ -93,11 +94,13 @@ if [[ $system == freshet-tls ]]; then
     export PGPASSWORD PGSSLMODE=verify-full PGSSLROOTCERT=$scratch/secrets/ca.crt
 fi
 url() { echo "postgres://$user@127.0.0.1:$((port + $1))/$user"; }
-nodes=(--primary "$(url 0)")
+nodes=()
+if [[ $system != freshet* ]]; then nodes=(--primary "$(url 0)"); fi
 for ((index = 1; index <= replicas; index++)); do nodes+=(--replica "$(url "$index")"); done
 
 if [[ $system == freshet* ]]; then
     "$freshet" cluster up --dir "$dir" --replicas "$replicas" --port "$port" --detach "${extras[@]}" >&2
+    nodes+=(--primary "$(jq -r .write_url "$dir/cluster.json")")
     "$freshet" bench "${nodes[@]}" --load-only "$@" >/dev/null
 elif [[ $system == pg-freshet ]]; then
     "$scripts/postgres-peer.sh" primary "$postgres" "$port" "${extras[@]}"

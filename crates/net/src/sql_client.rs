@@ -44,6 +44,8 @@ pub struct Server {
     host: String,
     port: u16,
     tls: Arc<ClientConfig>,
+    /// See [`Server::alone`].
+    is_alone: bool,
 }
 
 impl Server {
@@ -53,6 +55,9 @@ impl Server {
 
     /// The same server at each host of its URL, in their order.
     pub fn hosts(&self) -> Vec<Server> {
+        if self.is_alone {
+            return vec![self.clone()];
+        }
         let ports = self.config.get_ports();
         let at = |(index, host): (usize, &Host)| {
             let Host::Tcp(host) = host else { return None };
@@ -60,6 +65,11 @@ impl Server {
             Some(Server { host: host.clone(), port, ..self.clone() })
         };
         self.config.get_hosts().iter().enumerate().filter_map(at).collect()
+    }
+
+    /// For one of [`Server::hosts`]: [`Server::connect_to_any`] and [`Server::connect_socket`] then try no other.
+    pub fn alone(self) -> Server {
+        Server { is_alone: true, ..self }
     }
 
     pub fn is_same_host(&self, other: &Server) -> bool {
@@ -205,7 +215,7 @@ impl FromStr for Server {
             None => tls.dangerous().with_custom_certificate_verifier(any_certificate),
         };
         let tls = Arc::new(tls.with_no_client_auth());
-        Ok(Server { config: Box::new(config), host, port, tls })
+        Ok(Server { config: Box::new(config), host, port, tls, is_alone: false })
     }
 }
 

@@ -20,7 +20,7 @@ const NIGHT: &str = "The night";
 #[derive(Args, Clone, Debug, Serialize)]
 pub struct BenchArgs {
     /// The primary: a postgres:// URL, or host:port for user and database `freshet`. With several voters, the URL
-    /// that finds the leader; a failover ends the night
+    /// that finds the leader; the night then goes on through a failover
     #[arg(long, value_name = "URL", default_value = "127.0.0.1:7400")]
     pub(crate) primary: Node,
     /// The replicas, separated by commas; with none, only the primary is measured

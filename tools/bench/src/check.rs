@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::atomic::Ordering::SeqCst;
 
 use anyhow::{Result, ensure};
 
@@ -90,7 +91,7 @@ pub fn answer(history: &History, before: &Shown, snapshot: &Shown, figures: &Fig
 
 fn markers(history: &History, before: &Shown, snapshot: &Shown) -> Result<()> {
     for &index in &snapshot.jobs {
-        let commit_sent = history.jobs.get(index).is_some_and(|job| job.commit_sent.get().is_some());
+        let commit_sent = history.jobs.get(index).is_some_and(|job| job.commit_sent.load(SeqCst));
         ensure!(commit_sent, "it shows job {index}, whose COMMIT has not been sent");
     }
     for (index, job) in history.jobs.iter().enumerate().filter(|(index, _)| !snapshot.jobs.contains(index)) {
@@ -114,7 +115,7 @@ mod tests {
         history.sending_order(3, 50);
         history.order_acknowledged(3, 50);
         history.sending_beat(1020);
-        history.jobs[0].commit_sent.get_or_init(|| ());
+        history.jobs[0].commit_sent.store(true, SeqCst);
         history.jobs[0].committed.get_or_init(|| Commit { acknowledged: Duration::ZERO, beat_sent: 1020 });
         history.sending_beat(1021);
         history.sending_order(3, 7);

@@ -3,6 +3,7 @@
 //! A beat's number says when it was due. If the primary stalls, the beats due meanwhile are skipped, and the next one
 //! stands in for them; so the stall is not lost from the lag that counts from when a commit was due.
 
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -11,6 +12,7 @@ use tokio_postgres::Client;
 
 use crate::history::History;
 use crate::lag::Beat;
+use crate::leader::{Leader, Session};
 use crate::node::{only_row, select};
 
 const BEAT_EVERY: Duration = Duration::from_millis(5);
@@ -33,7 +35,15 @@ pub async fn write(primary: &Client, number: i64, patience: Duration) -> Result<
 }
 
 /// Beats until the night stops.
-pub async fn run(history: &History, primary: Client) -> Result<()> {
+pub async fn run(history: &History, leader: &Leader, mut session: Session<Client>) -> Result<()> {
+    while leader.attempt(session, |primary| beat(history, primary)).await?.is_none() {
+        history.failovers.fetch_add(1, SeqCst);
+        session = leader.connect().await?;
+    }
+    Ok(())
+}
+
+async fn beat(history: &History, primary: Client) -> Result<()> {
     while history.is_running() {
         history.sleep_until(due(history, history.beat_sent() + 1)).await;
         let number = history.opening_beat + (history.now().as_micros() / BEAT_EVERY.as_micros()) as i64;

@@ -4,7 +4,7 @@
 //! no more than was sent, and one that shows a heartbeat holds all that was acknowledged before that beat was sent.
 
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -27,7 +27,8 @@ pub type Takings = [i64; BRANCHES];
 pub struct Job {
     pub plan: Plan,
     pub rows_visited: AtomicI64,
-    pub commit_sent: OnceLock<()>,
+    /// False again once that COMMIT is known to have been lost in a failover.
+    pub commit_sent: AtomicBool,
     pub committed: OnceLock<Commit>,
 }
 
@@ -40,7 +41,7 @@ pub struct Commit {
 
 impl Job {
     pub fn new(plan: Plan) -> Job {
-        Job { plan, rows_visited: 0.into(), commit_sent: OnceLock::new(), committed: OnceLock::new() }
+        Job { plan, rows_visited: 0.into(), commit_sent: false.into(), committed: OnceLock::new() }
     }
 }
 
@@ -55,6 +56,8 @@ pub struct History {
     /// The heartbeat that every node showed when the night began.
     pub opening_beat: i64,
     pub beats_acknowledged: Mutex<Vec<Beat>>,
+    /// How often the heartbeat lost its session.
+    pub failovers: AtomicU64,
     origin: Instant,
     beat_sent: AtomicI64,
     orders_acknowledged: AtomicU64,
@@ -76,6 +79,7 @@ impl History {
             stopped: OnceLock::new(),
             opening_beat,
             beats_acknowledged: Mutex::default(),
+            failovers: 0.into(),
             origin: Instant::now() + LEAD_IN,
             beat_sent: opening_beat.into(),
             orders_acknowledged: 0.into(),

@@ -8,6 +8,8 @@ use anyhow::{Result, ensure};
 use tokio_postgres::{Client, SimpleQueryMessage};
 
 use crate::history::{Commit, History, Job};
+use crate::leader::{Leader, Session};
+use crate::node::{only_row, select};
 use crate::plan::Ending;
 
 /// What a job adds to an invoice's amount, in SQL. `surcharge` is the same in Rust.
@@ -25,26 +27,52 @@ pub struct JobTimes {
     pub rollback_to_max: Option<Duration>,
 }
 
-pub async fn run(history: &History, index: usize, client: Client) -> Result<JobTimes> {
-    let shape = history.args.shape_of(index);
-    tokio::time::sleep(shape.delay).await;
+/// A failover aborts the job, unless it had just committed. It then begins again.
+pub async fn run(history: &History, index: usize, leader: &Leader, mut session: Session<Client>) -> Result<JobTimes> {
+    tokio::time::sleep(history.args.shape_of(index).delay).await;
     let (job, began) = (&history.jobs[index], history.now());
     let marker = history.layout.markers().start + index as i64;
+    let count_markers = &format!("SELECT count(*) FROM tidewater_markers WHERE id = {marker}");
+    let has_committed = |client| async move { Ok(only_row(&select(&client, count_markers).await?.concat())? == [1]) };
+
+    let mut rewritten = Rewritten::default();
+    while leader.attempt(session, |client| transact(history, index, marker, client, &mut rewritten)).await?.is_none() {
+        if job.commit_sent.load(SeqCst) && leader.insist(has_committed).await? {
+            break;
+        }
+        job.commit_sent.store(false, SeqCst);
+        session = leader.connect().await?;
+    }
+    if !history.args.abort {
+        job.committed.get_or_init(|| Commit { acknowledged: history.now(), beat_sent: history.beat_sent() });
+    }
+    let (ended, Rewritten { at, rollback_to_max }) = (history.now(), rewritten);
+    Ok(JobTimes { job: index, ran: began..ended, ending: ended - at, rollback_to_max })
+}
+
+/// What is known just before the last COMMIT or ROLLBACK is sent.
+#[derive(Default)]
+struct Rewritten {
+    at: Duration,
+    rollback_to_max: Option<Duration>,
+}
+
+async fn transact(
+    history: &History,
+    index: usize,
+    marker: i64,
+    client: Client,
+    rewritten: &mut Rewritten,
+) -> Result<()> {
+    let (job, began) = (&history.jobs[index], history.now());
     client
         .batch_execute(&format!("BEGIN; INSERT INTO tidewater_markers VALUES ({marker}, {})", job.plan.rows()))
         .await?;
-    let rollback_to_max = rewrite_invoices(history, job, &client, began..began + shape.length).await?;
-
-    let ending_sent = history.now();
-    if history.args.abort {
-        client.batch_execute("ROLLBACK").await?;
-    } else {
-        job.commit_sent.get_or_init(|| ());
-        client.batch_execute("COMMIT").await?;
-        job.committed.get_or_init(|| Commit { acknowledged: history.now(), beat_sent: history.beat_sent() });
-    }
-    let ended = history.now();
-    Ok(JobTimes { job: index, ran: began..ended, ending: ended - ending_sent, rollback_to_max })
+    let paced = began..began + history.args.shape_of(index).length;
+    let rollback_to_max = rewrite_invoices(history, job, &client, paced).await?;
+    *rewritten = Rewritten { at: history.now(), rollback_to_max };
+    job.commit_sent.store(!history.args.abort, SeqCst);
+    Ok(client.batch_execute(if history.args.abort { "ROLLBACK" } else { "COMMIT" }).await?)
 }
 
 /// Returns the time of the slowest ROLLBACK TO, which travels alone so that it can be timed. SAVEPOINT and RELEASE

@@ -18,6 +18,7 @@ mod heartbeat;
 mod history;
 mod job;
 mod lag;
+mod leader;
 mod measure;
 mod night;
 mod node;

@@ -3,6 +3,7 @@
 use std::mem::take;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use crate::args::Attendance;
@@ -47,6 +48,7 @@ pub fn measure(history: &History, replicas: &[Arc<Replica>], observed: Observed)
         night: history.layout.night,
         seconds: length.as_secs_f64(),
         failures: history.failures(),
+        failovers: history.failovers.load(SeqCst),
         orders: measure_orders(history, &observed.latencies, length),
         jobs: measure_jobs(history, &jobs),
         burst: measure_jobs(history, &burst),

@@ -4,7 +4,8 @@
 //! `--before` seconds. The load goes on until every replica shows them, so that a slow one must catch up under load,
 //! and then for `--after` seconds. Last, with nothing being written, the closing totals are compared.
 //!
-//! A replica may come and go. An error from the primary ends the run, since what it committed is then unknown.
+//! A replica may come and go. So may the [leader](crate::leader) of several voters; any other error from the primary ends
+//! the run.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -19,6 +20,7 @@ use tokio_postgres::Client;
 use crate::args::{Attendance, BenchArgs};
 use crate::history::History;
 use crate::job::JobTimes;
+use crate::leader::{Leader, Session};
 use crate::measure::{Observed, SAMPLE_EVERY, measure};
 use crate::node::{Node, RETRY_PAUSE, is_outage, retry};
 use crate::pipeline::Pipeline;
@@ -44,12 +46,14 @@ struct Pools {
 
 struct Night {
     history: Arc<History>,
+    leader: Leader,
     replicas: Vec<Arc<Replica>>,
     pools: Pools,
 }
 
 pub async fn run(args: &BenchArgs, progress: &(dyn Fn(&Progress) + Sync)) -> Result<NightReport> {
     progress(&Progress::at(Phase::Preparing));
+    let leader = Leader::find(&args.primary, args.catch_up.0).await?;
     let primary = args.primary.connect().await?;
     let layout = Layout::begin_night(&primary, args).await?;
     let opening_beat = level_replicas(&primary, args).await?;
@@ -66,20 +70,23 @@ pub async fn run(args: &BenchArgs, progress: &(dyn Fn(&Progress) + Sync)) -> Res
         batch: WorkerPool::new("batch", 4)?,
     };
     let recycles = args.recycle_orders.is_some();
-    let pipeline = move |node: Node| async move { Pipeline::connect(&node, recycles).await };
-    let pipelines = connect(&pools.orders, &args.primary, args.connections, pipeline).await?;
-    let client = |node: Node| async move { node.connect().await };
-    let job_clients = connect(&pools.batch, &args.primary, args.all_jobs(), client).await?;
-    let beat_client = joined(pools.meter.spawn(client(args.primary.clone()))).await?;
+    let pipeline = move |leader: Leader| async move { orders::connect(&leader, recycles).await };
+    let pipelines = connect(&pools.orders, &leader, args.connections, pipeline).await?;
+    let client = |leader: Leader| async move { leader.connect().await };
+    let job_clients = connect(&pools.batch, &leader, args.all_jobs(), client).await?;
+    let beat_client = joined(pools.meter.spawn(client(leader.clone()))).await?;
 
     let night = Night {
         history: Arc::new(History::new(args, layout, opening_beat, takings)),
+        leader,
         replicas: args
             .all_replicas()
             .map(|(node, attendance)| Arc::new(Replica::new(node.clone(), attendance, opening_beat)))
             .collect(),
         pools,
     };
+    let (history, leader) = (night.history.clone(), night.leader.clone());
+    night.pools.batch.spawn(async move { leader.keep_track(&history).await });
     night.start_readers();
     let mut committed = Vec::new();
     let (latencies, jobs) = tokio::select! {
@@ -88,7 +95,7 @@ pub async fn run(args: &BenchArgs, progress: &(dyn Fn(&Progress) + Sync)) -> Res
     };
 
     progress(&Progress::at(Phase::Checking));
-    let ended = night.close(&primary, &opening).await?;
+    let ended = night.close(&opening).await?;
     if let Some(held) = held {
         let verdict = Totals::read(&held, layout.night).await.and_then(|totals| totals.check(&opening));
         night.replicas[0].note_verdict(&night.history, verdict.context("the snapshot held all night"));
@@ -123,12 +130,16 @@ async fn hold_snapshot(node: &Node) -> Result<Client> {
 }
 
 /// Opens connections on the threads that will use them.
-async fn connect<T, F>(pool: &WorkerPool, node: &Node, count: u32, open: impl Fn(Node) -> F) -> Result<Vec<T>>
+async fn connect<T, F>(pool: &WorkerPool, leader: &Leader, count: u32, open: impl Fn(Leader) -> F) -> Result<Vec<T>>
 where
     T: Send + 'static,
     F: Future<Output = Result<T>> + Send + 'static,
 {
-    stream::iter(0..count).map(|_| joined(pool.spawn(open(node.clone())))).buffered(CONNECTING_MAX).try_collect().await
+    stream::iter(0..count)
+        .map(|_| joined(pool.spawn(open(leader.clone()))))
+        .buffered(CONNECTING_MAX)
+        .try_collect()
+        .await
 }
 
 impl Night {
@@ -156,35 +167,37 @@ impl Night {
     /// Everything that writes, from the night's start until the last reply.
     async fn write(
         &self,
-        pipelines: Vec<Pipeline>,
-        beat_client: Client,
-        job_clients: Vec<Client>,
+        pipelines: Vec<Session<Pipeline>>,
+        beat_client: Session<Client>,
+        job_clients: Vec<Session<Client>>,
     ) -> Result<(Vec<orders::Latencies>, Vec<JobTimes>)> {
         let orders = all(pipelines.into_iter().zip(0..).map(|(pipeline, connection)| {
-            let history = self.history.clone();
+            let (history, leader) = (self.history.clone(), self.leader.clone());
             joined(self.pools.orders.spawn(async move {
-                orders::run(&history, connection, pipeline).await.context("a small transaction failed on the primary")
+                orders::run(&history, connection, &leader, pipeline)
+                    .await
+                    .context("a small transaction failed on the primary")
             }))
         }));
-        let history = self.history.clone();
+        let (history, leader) = (self.history.clone(), self.leader.clone());
         let beats = self
             .pools
             .meter
-            .spawn(async move { heartbeat::run(&history, beat_client).await.context("a heartbeat failed") });
+            .spawn(async move { heartbeat::run(&history, &leader, beat_client).await.context("a heartbeat failed") });
         let (latencies, (), jobs) = tokio::try_join!(orders, joined(beats), self.keep_time(job_clients))?;
         Ok((latencies, jobs))
     }
 
-    async fn keep_time(&self, job_clients: Vec<Client>) -> Result<Vec<JobTimes>> {
+    async fn keep_time(&self, job_clients: Vec<Session<Client>>) -> Result<Vec<JobTimes>> {
         let (history, args) = (&self.history, &self.history.args);
         history.sleep_until(args.before.0).await;
         let mut jobs = Vec::new();
         if !job_clients.is_empty() {
             history.jobs_began.get_or_init(|| history.now());
             jobs = all(job_clients.into_iter().enumerate().map(|(index, client)| {
-                let history = history.clone();
+                let (history, leader) = (history.clone(), self.leader.clone());
                 joined(self.pools.batch.spawn(async move {
-                    job::run(&history, index, client)
+                    job::run(&history, index, &leader, client)
                         .await
                         .with_context(|| format!("job {index} failed on the primary"))
                 }))
@@ -245,11 +258,12 @@ impl Night {
     }
 
     /// Compares the closing totals, and returns when the wait for the replicas ended.
-    async fn close(&self, primary: &Client, opening: &Totals) -> Result<Duration> {
+    async fn close(&self, opening: &Totals) -> Result<Duration> {
         let (history, night) = (&self.history, self.history.layout.night);
         let closing_beat = history.beat_sent() + 1;
         history.sending_beat(closing_beat);
-        heartbeat::write(primary, closing_beat, history.args.catch_up.0).await?;
+        let patience = history.args.catch_up.0;
+        self.leader.insist(|primary| async move { heartbeat::write(&primary, closing_beat, patience).await }).await?;
         let level = self.await_replicas("catch up", |replica| replica.has_shown_beat(closing_beat)).await;
         let ended = history.now();
         self.await_replicas("answer a report", |replica| !reader::owes_a_report(history, replica)).await;
@@ -258,7 +272,8 @@ impl Night {
             let read = move || async move { Totals::read(&replica.node.connect().await?, night).await };
             retry(history.args.catch_up.0, is_outage, read)
         }));
-        let (closing, on_replicas) = tokio::join!(Totals::read(primary, night), on_replicas);
+        let on_primary = self.leader.insist(|primary| async move { Totals::read(&primary, night).await });
+        let (closing, on_replicas) = tokio::join!(on_primary, on_replicas);
         let closing = closing?;
         if let Err(error) = closing.check(&opening.expected(history)) {
             history.fail(format!("the primary does not hold what it acknowledged: {error}"));

@@ -30,6 +30,11 @@ impl Node {
         connecting.await.with_context(|| self.unreachable())
     }
 
+    /// Each host of its URL, by itself.
+    pub fn hosts(&self) -> Vec<Node> {
+        self.0.hosts().into_iter().map(|host| Node(host.alone())).collect()
+    }
+
     fn unreachable(&self) -> String {
         format!("cannot connect to {self}; check that it is up and has connections to spare")
     }

@@ -11,8 +11,11 @@ use hdrhistogram::Histogram;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::Zipf;
+use tokio_postgres::Client;
 
 use crate::history::History;
+use crate::leader::{Leader, Session};
+use crate::node::select;
 use crate::pipeline::{Order, Pipeline};
 use crate::shuffle::{Shuffle, mix};
 use crate::tables::{BRANCHES, order_key};
@@ -101,37 +104,85 @@ impl Clerk<'_> {
     }
 }
 
+/// One connection's orders, from one session to the next.
+struct Desk<'a> {
+    clerk: Clerk<'a>,
+    /// Each with the time that it was due.
+    in_flight: VecDeque<(Duration, Order)>,
+    latencies: Latencies,
+}
+
 /// Sends one connection's orders until the night stops, then waits for those in flight.
-pub async fn run(history: &History, connection: u32, mut pipeline: Pipeline) -> Result<Latencies> {
-    let mut clerk = Clerk::new(history, connection)?;
-    let mut latencies = no_latencies();
-    let mut in_flight = VecDeque::new();
-    let in_flight_max = history.args.pipeline as usize;
+pub async fn run(
+    history: &History,
+    connection: u32,
+    leader: &Leader,
+    mut session: Session<Pipeline>,
+) -> Result<Latencies> {
+    let mut desk =
+        Desk { clerk: Clerk::new(history, connection)?, in_flight: VecDeque::new(), latencies: no_latencies() };
     history.sleep_until(Duration::ZERO).await;
-    loop {
-        let (now, running) = (history.now(), history.is_running());
-        while running && in_flight.len() < in_flight_max && clerk.next_due(now) <= now {
-            let (due, order) = (clerk.next_due(now), clerk.take_order());
-            let branch = history.layout.branch_of(order.customer);
-            history.sending_order(branch, order.amount);
-            pipeline.queue(&order)?;
-            in_flight.push_back((due, branch, order.amount));
+    while leader.attempt(session, |pipeline| desk.send(pipeline)).await?.is_none() {
+        let committed = leader.insist(|primary| desk.count_committed(primary)).await?;
+        desk.acknowledge(committed)?;
+        session = connect(leader, history.args.recycle_orders.is_some()).await?;
+    }
+    Ok(desk.latencies)
+}
+
+pub async fn connect(leader: &Leader, recycles: bool) -> Result<Session<Pipeline>> {
+    leader.open(|host| async move { Pipeline::connect(&host, recycles).await }).await
+}
+
+impl Desk<'_> {
+    /// Begins with the orders that the last session left uncommitted.
+    async fn send(&mut self, mut pipeline: Pipeline) -> Result<()> {
+        let history = self.clerk.history;
+        let in_flight_max = history.args.pipeline as usize;
+        self.in_flight.iter().try_for_each(|(_, order)| pipeline.queue(order))?;
+        loop {
+            let Desk { clerk, in_flight, .. } = self;
+            let (now, running) = (history.now(), history.is_running());
+            while running && in_flight.len() < in_flight_max && clerk.next_due(now) <= now {
+                let (due, order) = (clerk.next_due(now), clerk.take_order());
+                history.sending_order(history.layout.branch_of(order.customer), order.amount);
+                pipeline.queue(&order)?;
+                in_flight.push_back((due, order));
+            }
+            if !running && in_flight.is_empty() {
+                return Ok(());
+            }
+            // At a very low rate the next order may be minutes away, and the night must not wait for it to stop.
+            let wake = clerk.next_due(now).min(now + Duration::from_secs(1));
+            let finished = tokio::select! {
+                biased;
+                finished = pipeline.exchange() => finished?,
+                () = history.sleep_until(wake), if running && in_flight.len() < in_flight_max => 0,
+            };
+            self.acknowledge(finished)?;
         }
-        if !running && in_flight.is_empty() {
-            return Ok(latencies);
+    }
+
+    fn acknowledge(&mut self, count: usize) -> Result<()> {
+        let history = self.clerk.history;
+        for _ in 0..count {
+            let (due, order) = self.in_flight.pop_front().context("a reply came that nothing had asked for")?;
+            history.order_acknowledged(history.layout.branch_of(order.customer), order.amount);
+            self.latencies[history.period(due)].record((history.now() - due).as_micros() as u64)?;
         }
-        // At a very low rate the next order may be minutes away, and the night must not wait for it to stop.
-        let wake = clerk.next_due(now).min(now + Duration::from_secs(1));
-        let finished = tokio::select! {
-            biased;
-            finished = pipeline.exchange() => finished?,
-            () = history.sleep_until(wake), if running && in_flight.len() < in_flight_max => 0,
-        };
-        for _ in 0..finished {
-            let (due, branch, amount) = in_flight.pop_front().context("a reply came that nothing had asked for")?;
-            history.order_acknowledged(branch, amount);
-            latencies[history.period(due)].record((history.now() - due).as_micros() as u64)?;
+        Ok(())
+    }
+
+    /// How many of the orders in flight had committed when their session was lost. A session commits in order, so the
+    /// last one that is there tells; the closing totals would show a gap. Keys may be recycled, but notes are unique.
+    async fn count_committed(&self, primary: Client) -> Result<usize> {
+        for (index, (_, Order { key, note, .. })) in self.in_flight.iter().enumerate().rev() {
+            let sql = format!("SELECT id FROM tidewater_orders WHERE id = {key} AND note = '{note}'");
+            if !select(&primary, &sql).await?.concat().is_empty() {
+                return Ok(index + 1);
+            }
         }
+        Ok(0)
     }
 }
 

@@ -13,6 +13,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio_postgres::fallible_iterator::FallibleIterator;
 use tokio_postgres::types::Type;
 
+use crate::leader::{SessionLost, ends_session};
 use crate::node::Node;
 
 const BINARY: i16 = 1;
@@ -114,7 +115,7 @@ impl Pipeline {
         tokio::select! {
             biased;
             Err(error) = send => return Err(error.into()),
-            read = self.reader.read_buf(&mut self.incoming) => ensure!(read? > 0, "the connection was closed"),
+            read = self.reader.read_buf(&mut self.incoming) => ensure!(read? > 0, SessionLost),
         }
         let mut finished = 0;
         while let Some(message) = Message::parse(&mut self.incoming)? {
@@ -125,7 +126,10 @@ impl Pipeline {
                     self.expected = (self.expected + 1) % TRANSACTION.len();
                 }
                 Message::ReadyForQuery(_) => finished += 1,
-                Message::ErrorResponse(body) => bail!(describe(&body)?),
+                Message::ErrorResponse(body) => match describe(&body)? {
+                    error if ends_session(&error) => return Err(anyhow!(SessionLost).context(error)),
+                    error => bail!(error),
+                },
                 _ => {}
             }
         }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -119,7 +120,7 @@ impl Replica {
     pub fn awaited_jobs(&self, history: &History) -> Vec<usize> {
         let seen = &self.sightings.lock().markers;
         (0..history.jobs.len())
-            .filter(|job| history.jobs[*job].commit_sent.get().is_some() && !seen.contains_key(job))
+            .filter(|job| history.jobs[*job].commit_sent.load(SeqCst) && !seen.contains_key(job))
             .collect()
     }
 

@@ -33,6 +33,13 @@ impl fmt::Display for Report {
 impl fmt::Display for NightReport {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "Night {}, {:.0} s\n  {}", self.night, self.seconds, self.orders)?;
+        if self.failovers > 0 {
+            writeln!(
+                f,
+                "  Failovers: {}. A job that was open began again, and its time includes that.",
+                self.failovers
+            )?;
+        }
         if let Some(jobs) = &self.jobs {
             writeln!(f, "  {jobs}")?;
         }

@@ -21,6 +21,8 @@ pub struct NightReport {
     pub night: i64,
     pub seconds: f64,
     pub failures: Vec<String>,
+    /// How often the primary's leader was lost.
+    pub failovers: u64,
     pub orders: OrdersReport,
     pub jobs: Option<JobsReport>,
     pub burst: Option<JobsReport>,

@@ -6,6 +6,7 @@
 mod clients;
 mod failover;
 mod membership;
+mod night;
 mod orders;
 mod restore;
 
