@@ -28,4 +28,6 @@ batch of replies, of the epochs that it rested on.
 So "one URL" is true of libpq, and the guide has a line for each of the others. The audit and the benchmark use tokio-postgres, and
 so go through the hosts themselves.
 
+[Later](169-one-url-and-a-night-that-goes-on.md) the server learnt to refuse on request, and JDBC now takes the same URL.
+
 **What is left.** A session on a paused leader waits until that wakes: its kernel acknowledges keepalives. No server can mend that.

@@ -29,5 +29,5 @@ now looks through the one process's sockets. That stall also nearly hid the dead
 **On separate machines,** with real power loss (once of every node at once), old and empty disks and partitions, two runs passed both
 the audit and the outside checker: 64,000 and 270,000 acknowledged commits. The load was under 1,000 transactions a second.
 
-**Not mended.** A restore from a replica ends before a large transaction whose spool was not yet synced, even if the replica had shown
+**Mended [later](168-what-three-voters-still-lacked.md).** A restore from a replica ends before a large transaction whose spool was not yet synced, even if the replica had shown
 it. `the_home_region_is_lost_and_a_far_replica_becomes_the_primary` met that in one run of four.

@@ -119,6 +119,8 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [140](140-derived-nodes-and-forks.md) Decoders and replicas that count for nothing, and how they tell a fork
 - [145](145-finding-the-leader.md) Finding the leader, in four drivers
 - [146](146-restoring.md) Restoring from a voter or a replica
+- [168](168-what-three-voters-still-lacked.md) A killed replica's spools, a full leader, and a removal that waits
+- [169](169-one-url-and-a-night-that-goes-on.md) One URL for four drivers, and a night that outlasts its leader
 
 The protocol that Raft replaced, whose code is gone:
 
