@@ -20,7 +20,7 @@ pub struct Watcher {
     pub refetch: Option<Refetch>,
     /// The latest position at which its WAL or its stream has been seen to start.
     pub log_start: Lsn,
-    /// Its position, or the start of its oldest open transaction. A crash may set that back, so it is zero after one.
+    /// The earliest position that it may ask an upstream for. Zero while that is not known, as after a crash.
     needs_from: Lsn,
     last: NodeStatus,
     /// The last upstream that it received from.
@@ -60,9 +60,7 @@ impl Watcher {
         if stage(&status) != stage(&self.last) {
             self.note_log_start(status.role, machine);
         }
-        if status.position > Lsn::ZERO {
-            self.needs_from = open.iter().map(|open| open.xid.0).fold(status.position, Lsn::min);
-        }
+        self.note_needs(&status);
         if status.role == Role::Replica {
             for _ in open.iter().filter(|open| open.cut_bytes > 0 && self.cut.insert(open.xid)) {
                 scene.count(Event::CutIntoSealedChunks);
@@ -97,6 +95,21 @@ impl Watcher {
             }
         }
         self.last = status;
+    }
+
+    fn note_needs(&mut self, status: &NodeStatus) {
+        let oldest_open = status.open_transactions.iter().map(|open| open.xid.0);
+        // A voter's store may be ahead of its WAL, after a base backup.
+        let wal_end = status.group.iter().flat_map(|group| &group.voters).find(|it| it.is_self).map(|it| it.synced);
+        let is_known = match (status.role, self.last.received, status.received) {
+            // A decoder that opens its stream reads again from its checkpoint, which its status does not show.
+            (Role::Decoder, Some(before), Some(now)) => now > before,
+            (Role::Decoder, ..) => return self.needs_from = Lsn::ZERO,
+            _ => status.position > Lsn::ZERO,
+        };
+        if is_known {
+            self.needs_from = oldest_open.chain(wal_end).fold(status.position, Lsn::min);
+        }
     }
 
     pub fn note_crash(&mut self, scene: &Scene) {
