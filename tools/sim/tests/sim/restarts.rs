@@ -123,6 +123,7 @@ fn whenever_a_replica_is_killed_the_tip_of_its_store_covers_every_commit_in_its_
             moments
         })
     };
-    let moments: usize = (0..20).map(moments_with_unpublished_commits).sum();
-    assert!(moments >= 5, "only {moments} of the copies held such commits");
+    // It takes a flush at the right write, which about one seed in eight has. Twenty seeds could all miss it.
+    let moments: usize = (0..200).map(moments_with_unpublished_commits).sum();
+    assert!(moments >= 50, "only {moments} of the copies held such commits");
 }
