@@ -16,10 +16,10 @@ the leader must be paused between a client's last statement and its COMMIT, and 
 pauses the leader there, in plans that have pauses. At one commit in 50, for up to six election timeouts, the count was 4 in 500
 seeds. At one in 20, for two to four, it is 21.
 
-**What a node still needs.** We first took that to be its position, or the start of its oldest open transaction. Two runs showed
+**What a node still needs.** We first took that to be its position, or the start of its oldest open transaction. Three runs showed
 otherwise. A decoder that has restarted reads again from its checkpoint, which is behind its position (seed 10004647). And after a
-base backup a voter's WAL may end before its store does. Both nodes did need a log that their leader lacked, so the check now allows
-for the two cases. It cannot see a decoder's checkpoint, so a restarted decoder has the excuse until it has received something new.
+base backup a voter's WAL may end before its store does, or before the entry that adds it. All did need a log that their leader lacked, so the check now allows
+for them. It cannot see a decoder's checkpoint, so a restarted decoder has the excuse until it has received something new.
 
 **The founder.** We considered mending the system instead, so that no person is needed. A damaged voter among empty ones would
 have to make a new database, and one that holds another database would have to empty itself. Neither can tell this case from the one

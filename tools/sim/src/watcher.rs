@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use freshet_env::sim::Machine;
-use freshet_net::status::{NodeStatus, Role, VoterState};
+use freshet_net::status::{GroupStatus, NodeStatus, Role, VoterState};
 use freshet_types::{Lsn, Xid};
 
 use crate::coverage::Event;
@@ -99,8 +99,9 @@ impl Watcher {
 
     fn note_needs(&mut self, status: &NodeStatus) {
         let oldest_open = status.open_transactions.iter().map(|open| open.xid.0);
-        // A voter's store may be ahead of its WAL, after a base backup.
-        let wal_end = status.group.iter().flat_map(|group| &group.voters).find(|it| it.is_self).map(|it| it.synced);
+        // A voter's store may be ahead of its WAL, after a base backup. That WAL may not even name it yet.
+        let own_end = |group: &GroupStatus| group.voters.iter().find(|it| it.is_self).map_or(Lsn::ZERO, |it| it.synced);
+        let wal_end = status.group.as_ref().map(own_end);
         let is_known = match (status.role, self.last.received, status.received) {
             // A decoder that opens its stream reads again from its checkpoint, which its status does not show.
             (Role::Decoder, Some(before), Some(now)) => now > before,
