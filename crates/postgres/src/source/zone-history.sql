@@ -1,10 +1,12 @@
--- When the session's time zone took each of its offsets. It is asked on either side of each time in $1, every four weeks
--- from 1970 to 2040, and less often from 1900 to $END. Wherever two answers differ, the time between is halved to a second.
+-- When the session's time zone took each of its offsets. It is asked on either side of each time in $1, every six days
+-- from 2025 to 2040, where new rules appear, and less often from 1900 to $END. No zone has ever returned to an offset so
+-- soon. Wherever two answers differ, the time between is halved to a second.
 PREPARE zone_history (int8[]) AS
 WITH RECURSIVE times (at) AS (
     SELECT -5364662400
     UNION ALL SELECT generate_series(-2208988800, 0, 150 * 86400)
-    UNION ALL SELECT generate_series(0, 2208988800, 28 * 86400)
+    UNION ALL SELECT generate_series(0, 1735689600, 28 * 86400)
+    UNION ALL SELECT generate_series(1735689600, 2208988800, 6 * 86400)
     UNION ALL SELECT generate_series($END, 2208988800, -150 * 86400)
     UNION ALL SELECT unnest($1) - 1
     UNION ALL SELECT unnest($1)
