@@ -27,4 +27,4 @@ decoder's position once it has passed a question asked after the replica's.
 The flushed LSN can lie inside a record, at the end of a page, when a job pauses on an idle server. The sender cannot pass
 that until the background writer next logs, up to 15 s later. The decoder commits an empty message when it sees this.
 
-**Not covered.** A source put back to an earlier time while the decoder also loses its disk. Empty the replicas then.
+**Not covered.** A source put back to an earlier time while the decoder also loses its disk. [Journal 161](161-three-last-corners.md) has since covered it.

@@ -191,6 +191,7 @@ The protocol that Raft replaced, whose code is gone:
 - [153](153-drivers-look-up-types.md) Drivers look up the types that they do not know
 - [154](154-right-or-refused-by-hand.md) Right or refused, tried by hand
 - [160](160-overrides.md) The source's own casts, overloads and names, from the commit that makes them
+- [161](161-three-last-corners.md) A restored source with a lost decoder, DDL that is slow to show, and `regclass` in subqueries
 - [87](87-reading-the-sql-front.md) Reading the SQL front with fresh eyes
 - [121](121-random-queries.md) Random queries on a source and its replica, and what DataFusion wrongly believes
 - [163](163-the-order-of-rows.md) Answers that depend on the order of rows

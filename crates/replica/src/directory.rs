@@ -13,7 +13,7 @@ use freshet_env::Env;
 use freshet_log::control;
 use freshet_store::{Store, StoreOptions};
 use freshet_stream::{Stream, StreamOptions};
-use freshet_types::{DatabaseId, Fault, Lsn, RecoveryPoint};
+use freshet_types::{DatabaseId, Fault, RecoveryPoint};
 use serde::{Deserialize, Serialize};
 
 use crate::ReplicaOptions;
@@ -70,8 +70,10 @@ impl DataDirectory {
         Store::open(&self.env, &self.store(current), self.store)
     }
 
-    pub fn create_store(&self, current: &CurrentStore, at: Lsn) -> Result<Store, Fault> {
-        Store::create(&self.env, &self.store(current), at, self.store)
+    pub fn create_store(&self, current: &CurrentStore, at: &RecoveryPoint) -> Result<Store, Fault> {
+        let store = Store::create(&self.env, &self.store(current), at.applied, self.store)?;
+        at.history.terms().iter().try_for_each(|&term| store.begin_term(term))?;
+        store.flush().map(|()| store)
     }
 
     /// The stream that is there, or else a new one that goes on from the store. One that begins later was made for a

@@ -7,12 +7,14 @@ use std::time::Duration;
 use async_trait::async_trait;
 use freshet_store::Store;
 use freshet_types::database::{Database, Isolation, ReadOnly, Transaction, View};
-use freshet_types::{Fault, Lsn, SourcePosition, SqlError, SqlResult, SqlState};
+use freshet_types::{Lsn, SourcePosition, SqlError, SqlResult, SqlState};
+use tokio::time::{Instant, sleep};
 
 use crate::node::Node;
 
 /// A wait is on one store, so it begins again this often: that may have been replaced.
 const REPLAY_WAIT_MAX: Duration = Duration::from_millis(100);
+const PROOF_PAUSE: Duration = Duration::from_millis(5);
 
 #[derive(Clone)]
 pub(crate) struct Reads(pub Arc<Node>);
@@ -40,9 +42,7 @@ impl Database for Reads {
     /// Behind PostgreSQL this is a place in its WAL, since that is what clients can compare it with.
     fn position(&self) -> SqlResult<Lsn> {
         let snapshot = self.when_ready(Store::snapshot)?;
-        let Some(row) = snapshot.get(SourcePosition::TABLE, SourcePosition::KEY)? else { return Ok(snapshot.lsn()) };
-        let malformed = || Fault::Inconsistent("the source's position does not decode".into());
-        Ok(SourcePosition::from_row(&row).ok_or_else(malformed)?.passed)
+        Ok(SourcePosition::passed_in(&snapshot)?.unwrap_or(snapshot.lsn()))
     }
 
     async fn durable(&self, _: Lsn) -> SqlResult<()> {
@@ -61,7 +61,33 @@ impl Database for Reads {
         tokio::select! {
             biased;
             Some(()) = reached => {}
-            () = tokio::time::sleep(REPLAY_WAIT_MAX) => {}
+            () = sleep(REPLAY_WAIT_MAX) => {}
+        }
+    }
+
+    /// The decoder learns of DDL by reading the catalog, so it can come to `lsn` while a commit before that has yet to
+    /// show. The client has seen that commit and then the WAL's end at `lsn`, so any position beyond is from a later
+    /// reading. If the WAL has not moved, only the decoder can tell.
+    async fn await_late_commits(&self, lsn: Lsn) {
+        let is_in_doubt = |store: &Store| SourcePosition::passed_in(&store.snapshot()).is_ok_and(|it| it == Some(lsn));
+        if matches!(self.when_ready(is_in_doubt), Ok(false)) {
+            return;
+        }
+        let began = Instant::now();
+        let proved = async {
+            while self.await_fresh(began.elapsed()).await.is_err() {
+                sleep(PROOF_PAUSE).await;
+            }
+        };
+        let passed = async {
+            while !self.position().is_ok_and(|position| position > lsn) {
+                self.await_replay(lsn + 1).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = passed => {}
+            () = proved => {}
         }
     }
 

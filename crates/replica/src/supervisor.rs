@@ -21,7 +21,7 @@ use freshet_net::peer::{Broken, FULL_DISK_PAUSE, RETRY_PAUSE};
 use freshet_net::status::CopyProgress;
 use freshet_store::Store;
 use freshet_stream::{RestartPositions, Stream};
-use freshet_types::{Fault, Lsn, Tip};
+use freshet_types::{Fault, Lsn, SourcePosition, Tip};
 use tracing::info;
 
 use crate::node::{Node, Parts};
@@ -62,7 +62,10 @@ pub(crate) async fn run(node: Arc<Node>) -> Result<(), Fault> {
                 if node.outdated.lock().is_none() || node.directory.current_store().is_err() {
                     let store = close_store().inspect(Store::retire);
                     // Even a store that is wrong gives way to no other history: it may have the last of those commits.
-                    if let Some(tip) = store.map(|store| store.tip()).filter(|tip| tip.term.is_some()) {
+                    // Only PostgreSQL's word is final.
+                    let is_overruled = matches!(fault, Fault::Diverged(_));
+                    if let Some(tip) = store.map(|store| store.tip()).filter(|tip| tip.term.is_some() && !is_overruled)
+                    {
                         *node.outdated.lock() = Some(tip);
                     }
                     node.directory.disown()?;
@@ -152,11 +155,8 @@ impl Attempt {
             () = stream.failed() => return Err(Fault::Stopping.into()),
             copied = incoming.copy(&node.env, &into, count) => drop(copied?),
         }
-        let store = if is_empty {
-            node.directory.create_store(&current, point.applied)
-        } else {
-            node.directory.open_store(&current)
-        }?;
+        let store =
+            if is_empty { node.directory.create_store(&current, &point) } else { node.directory.open_store(&current) }?;
         store.snapshot().scrub()?;
         stream.note_store(store.history(), store.tip().lsn);
         node.directory.adopt(&current)?;
@@ -216,7 +216,16 @@ async fn track_readiness(node: Arc<Node>, stream: Stream, store: Store) -> Resul
             let _ = fork.wait_for(Option::is_none).await;
         }
     };
-    let detecting = stream.detect_forks(|tip| upstreams::ask_position(&node, stream.database(), tip, HOPS_MAX));
+    let ask = async |tip| {
+        let answer = upstreams::ask_position(&node, stream.database(), tip, HOPS_MAX).await;
+        if matches!(answer, Err(Broken::Forked)) && matches!(SourcePosition::passed_in(&store.snapshot()), Ok(Some(_)))
+        {
+            stream.fail(Fault::Diverged("the decoder has gone on without some of what this node holds".into()));
+            std::future::pending::<()>().await;
+        }
+        answer
+    };
+    let detecting = stream.detect_forks(&ask);
     tokio::join!(tracking, detecting).0
 }
 

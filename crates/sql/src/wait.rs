@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use freshet_types::database::{Database, Transaction};
-use freshet_types::{Lsn, SqlError, SqlResult, SqlState, Value};
+use freshet_types::{Lsn, SourcePosition, SqlError, SqlResult, SqlState, Value};
 
 use crate::setting::duration;
 use crate::statement::Context;
@@ -32,6 +32,7 @@ impl Wait {
             while database.is_replica() && position()? < self.lsn {
                 database.await_replay(self.lsn).await;
             }
+            database.await_late_commits(self.lsn).await;
             SqlResult::Ok(database.is_replica())
         };
         let timeout = if self.timeout.is_zero() { Duration::MAX } else { self.timeout };
@@ -57,8 +58,11 @@ pub async fn call(
     };
     let wait = Wait { lsn: parse_lsn(&lsn)?, timeout: duration(&timeout)?, throws: false };
     let status = wait.run(&*context.database).await?;
-    if status == Value::Text(SUCCESS.into()) && transaction.view(context.after).await?.lsn() < wait.lsn {
-        return Err(holds_snapshot());
+    if status == Value::Text(SUCCESS.into()) {
+        let view = transaction.view(context.after).await?;
+        if SourcePosition::passed_in(&*view)?.unwrap_or(view.lsn()) < wait.lsn {
+            return Err(holds_snapshot());
+        }
     }
     Ok(status)
 }

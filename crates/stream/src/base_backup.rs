@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use freshet_env::{Env, Priority};
 use freshet_net::peer::{Broken, Link, Manifest, Message, PING_INTERVAL, Request, STALE_AFTER, dial};
-use freshet_types::{DatabaseId, Fault, Lsn, RecoveryPoint};
+use freshet_types::{DatabaseId, Fault, History, Lsn, RecoveryPoint};
 use tokio::sync::oneshot;
 
 const PIECE_BYTES: u64 = 1 << 20;
@@ -62,8 +62,8 @@ pub async fn send(
 }
 
 /// For a follower that can get every row from the stream after `applied`.
-pub async fn send_empty(applied: Lsn, link: &mut Link) -> Result<(), Broken> {
-    let point = RecoveryPoint::at(applied);
+pub async fn send_empty(applied: Lsn, history: History, link: &mut Link) -> Result<(), Broken> {
+    let point = RecoveryPoint { history, ..RecoveryPoint::at(applied) };
     link.sender.send(&Message::Manifest(Manifest { point, files: Vec::new() })).await
 }
 

@@ -27,7 +27,11 @@ impl Stream {
         node.history.tip(received.max(node.store_end))
     }
 
-    pub(crate) fn tip_at(&self, lsn: Lsn) -> Tip {
+    pub fn history_through(&self, lsn: Lsn) -> History {
+        self.0.history.lock().history.through(lsn)
+    }
+
+    pub fn tip_at(&self, lsn: Lsn) -> Tip {
         self.0.history.lock().history.tip(lsn)
     }
 

@@ -31,7 +31,7 @@ impl Stream {
         let begun = table.unfinished(applied).filter(|spool| spool.xid().0 < applied);
         let mut unfinished: Vec<_> = begun.map(|spool| (spool.xid(), spool.origin())).collect();
         unfinished.sort_by_key(|&(xid, _)| xid);
-        RecoveryPoint { unfinished, ..RecoveryPoint::at(applied) }
+        RecoveryPoint { applied, unfinished, history: self.history_through(applied) }
     }
 
     /// A follower that stands before here needs a base backup.

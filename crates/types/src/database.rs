@@ -42,6 +42,10 @@ pub trait Database: Send + Sync {
     /// On a replica, waits until [`Database::position`] has reached `lsn`, or for a short while.
     async fn await_replay(&self, _lsn: Lsn) {}
 
+    /// Once [`Database::position`] has reached `lsn`, waits for any commit before that which was slow to show on the
+    /// primary, and has shown by now.
+    async fn await_late_commits(&self, _lsn: Lsn) {}
+
     /// Returns once the node is sure to show every commit that any primary had acknowledged `bound` ago, and
     /// fails with `57P03` if it cannot be.
     async fn await_fresh(&self, _bound: Duration) -> SqlResult<()> {

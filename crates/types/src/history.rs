@@ -18,7 +18,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::Lsn;
 
-/// One leader's time in office, as its [`Record::Term`](crate::Record::Term) names it.
+/// One leader's time in office, or one session of a decoder with PostgreSQL, as its
+/// [`Record::Term`](crate::Record::Term) names it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Term {
     /// The start of that record.
@@ -26,7 +27,7 @@ pub struct Term {
     pub id: u64,
 }
 
-/// The end of some node's log, and the term that it ends in. A log from PostgreSQL has no terms.
+/// The end of some node's log, and the term that it ends in.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tip {
     pub lsn: Lsn,

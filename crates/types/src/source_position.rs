@@ -1,8 +1,9 @@
 //! With PostgreSQL as the source, positions are the decoder's own. A source position ties them to the source's: it
 //! is a small commit to one reserved row, so it reaches every log, store and base backup with the commits before it.
 
+use crate::database::View;
 use crate::wire::Cursor;
-use crate::{Change, Lsn, Op, TableId};
+use crate::{Change, Fault, Lsn, Op, SqlResult, TableId};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct SourcePosition {
@@ -38,6 +39,13 @@ impl SourcePosition {
     #[inline]
     pub fn from_changes(changes: &[u8]) -> Option<SourcePosition> {
         SourcePosition::from_row(SourcePosition::row_in(changes)?)
+    }
+
+    /// How far the view has come in the source's WAL. `None` unless the primary is PostgreSQL.
+    pub fn passed_in(view: &dyn View) -> SqlResult<Option<Lsn>> {
+        let Some(row) = view.get(SourcePosition::TABLE, SourcePosition::KEY)? else { return Ok(None) };
+        let malformed = || Fault::Inconsistent("the source's position does not decode".into());
+        Ok(Some(SourcePosition::from_row(&row).ok_or_else(malformed)?.passed))
     }
 
     pub fn note_in(changes: &[u8]) -> Option<&[u8]> {

@@ -1,7 +1,7 @@
 //! What the two decoders of one PostgreSQL slot say to each other.
 
 use bytes::Bytes;
-use freshet_types::{Lsn, RecoveryPoint};
+use freshet_types::{Lsn, RecoveryPoint, Tip};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -11,11 +11,11 @@ pub enum PartnerRequest {
     Start,
     /// A commit lane of all that is synced, released or not. The asker answers with the positions that it has synced.
     Fetch {
-        after: Lsn,
+        after: Tip,
     },
     /// The same, for only as long as the other holds the slot.
     Follow {
-        after: Lsn,
+        after: Tip,
     },
 }
 

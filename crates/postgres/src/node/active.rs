@@ -98,7 +98,10 @@ impl Node {
         let durable = watch::Sender::new(files.source_position.unwrap_or_default());
         self.released.send_replace(Released::new(catalog.clone(), durable.borrow().passed, received));
         let (deliveries, mut delivered) = mpsc::channel(DELIVERIES_QUEUED_MAX);
-        let _ = resume.send(Resumption { received, catalog, durable: durable.subscribe(), must_copy, deliveries });
+        let term = self.shell.env.random.next_u64();
+        *self.term.lock() = Some(term);
+        let _ =
+            resume.send(Resumption { received, catalog, durable: durable.subscribe(), must_copy, term, deliveries });
 
         let (mut group, mut copy_hold) = (Vec::new(), None);
         while delivered.recv_many(&mut group, DELIVERIES_QUEUED_MAX).await > 0 {

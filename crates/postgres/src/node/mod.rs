@@ -61,6 +61,8 @@ struct Node {
     id: u64,
     started_at: Instant,
     status: Arc<SessionStatus>,
+    /// The id of our latest session's term.
+    term: Mutex<Option<u64>>,
     /// The end of the commit log, which is synced.
     synced: watch::Sender<Lsn>,
     /// The same with the catalog that holds there, if the stream is usable.
@@ -99,6 +101,7 @@ pub fn start_decoder(
         id: env.random.next_u64(),
         started_at: Instant::now(),
         status: Arc::default(),
+        term: Mutex::default(),
         synced: watch::Sender::default(),
         usable: Mutex::default(),
         is_opening: AtomicBool::new(true),
@@ -250,7 +253,7 @@ impl Node {
 
     /// Follows the partner as far as `end`, or with no end for as long as it is active.
     async fn stand_by(&self, files: &mut Files, address: String, end: Lsn) -> Result<(), Fault> {
-        let (after, began) = (files.stream.received(), Instant::now());
+        let (after, began) = (files.stream.tip(), Instant::now());
         let request = if end == Lsn::MAX { PartnerRequest::Follow { after } } else { PartnerRequest::Fetch { after } };
         (*self.followed.lock(), *self.gate.lock()) = (Some(address.clone()), ReleaseGate::default());
         let ended = tokio::select! {
@@ -268,6 +271,7 @@ impl Node {
         match ended {
             Err(Broken::Local(fault)) => return Err(fault),
             Err(Broken::TooOld(why)) => return Err(Fault::TooFarBehind(format!("{partner} cannot serve us: {why}"))),
+            Err(Broken::Forked) => return Err(Fault::Diverged(format!("{partner} is on another history"))),
             Err(broken) => self.shell.trouble.report(format!("cannot follow {partner}: {broken}")),
             Ok(()) => {}
         }

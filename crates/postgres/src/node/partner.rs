@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use freshet_net::peer::{self, Broken, Link, Message, PartnerReply, PartnerRequest, Request, SILENCE_MAX};
 use freshet_stream::lanes;
-use freshet_types::Lsn;
+use freshet_types::{Lsn, Tip};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{sleep, timeout};
@@ -98,11 +98,13 @@ impl Node {
     }
 
     /// A commit lane that does not wait for frames to be released. The partner says how far it has synced them.
-    async fn send_synced(&self, after: Lsn, link: &mut Link) -> Result<(), Broken> {
+    async fn send_synced(&self, after: Tip, link: &mut Link) -> Result<(), Broken> {
         let stream = self.shell.stream()?;
         let count = |bytes| stream.count(|totals| totals.sent_bytes += bytes);
-        let sending =
-            lanes::send_log(stream.read_commits(after)?, self.synced.subscribe(), &mut link.sender, Ok, count);
+        let sending = async {
+            lanes::await_tip(after, self.synced.subscribe(), |tip| stream.compare(tip), &mut link.sender).await?;
+            lanes::send_log(stream.read_commits(after.lsn)?, self.synced.subscribe(), &mut link.sender, Ok, count).await
+        };
         let hearing = async {
             loop {
                 match link.receiver.receive(SILENCE_MAX).await? {

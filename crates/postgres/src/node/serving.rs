@@ -13,7 +13,7 @@ use async_trait::async_trait;
 use freshet_net::peer;
 use freshet_net::peer::{Broken, Link, Message, Request, SILENCE_MAX, STALE_AFTER, Service};
 use freshet_stream::{Stream, base_backup, lanes};
-use freshet_types::{DatabaseId, Tip};
+use freshet_types::{Comparison, DatabaseId, Tip};
 use tokio::time::{Instant, timeout};
 
 use super::Node;
@@ -61,12 +61,14 @@ impl Service for Node {
             Request::Commits { after, tip, .. } => lanes::send_commits(&stream()?, after, tip, link).await,
             Request::Spools { holdings, tip } => lanes::send_spools(&stream()?, holdings, tip, link).await,
             Request::BaseBackup => self.send_base_backup(&stream()?, link).await,
+            Request::Position { tip, .. } if self.has_gone_on_without(&stream()?, tip) => Err(Broken::Forked),
             Request::Position { .. } => {
                 let (asked, mut current_at) = (Some(Instant::now()), self.current_at.subscribe());
                 let caught_up = timeout(STALE_AFTER, current_at.wait_for(|&at| at >= asked)).await.is_ok();
                 caught_up.then_some(()).ok_or_else(|| Broken::Peer("it has not caught up with the source".into()))?;
-                let released = *stream()?.watch_released().borrow();
-                link.sender.send(&Message::Tip(Tip { lsn: released, term: None })).await
+                let stream = stream()?;
+                let released = *stream.watch_released().borrow();
+                link.sender.send(&Message::Tip(stream.tip_at(released))).await
             }
             Request::Watch { .. } => {
                 let stream = stream()?;
@@ -81,6 +83,13 @@ impl Service for Node {
 }
 
 impl Node {
+    /// While our own term lasts nobody has more of the log than we, so a tip beyond ours is of a lost history too.
+    fn has_gone_on_without(&self, stream: &Stream, theirs: Tip) -> bool {
+        let ours = stream.tip();
+        let is_leading = self.status.slot.is_held() && ours.term.is_some_and(|it| Some(it.id) == *self.term.lock());
+        is_leading && (theirs.lsn > ours.lsn || stream.compare(theirs) == Comparison::Forked)
+    }
+
     async fn send_base_backup(&self, stream: &Stream, link: &mut Link) -> Result<(), Broken> {
         for donor in self.shell.followers.all() {
             link.sender.send(&Message::Ping).await?;
@@ -91,7 +100,7 @@ impl Node {
         }
         let origin = self.released.borrow().catalog.origin;
         if let Some(origin) = origin.filter(|&origin| stream.holds_all_after(origin)) {
-            return base_backup::send_empty(origin, link).await;
+            return base_backup::send_empty(origin, stream.history_through(origin), link).await;
         }
         self.note_unmet_request();
         Err(Broken::Peer("no replica can give one; if none soon can, the source will be copied afresh".into()))

@@ -9,7 +9,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use freshet_net::peer::{self, Broken, Message, PartnerRequest, RETRY_PAUSE, Request, STALE_AFTER};
-use freshet_types::{DatabaseId, Fault, Lsn, Tip};
+use freshet_types::{DatabaseId, Fault, Lsn};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{info, warn};
@@ -56,7 +56,7 @@ impl Node {
                 if !files.is_usable() {
                     return Ok(Verdict::BeginFromPartner);
                 }
-                let request = Request::Partner(PartnerRequest::Fetch { after: files.stream.received() });
+                let request = Request::Partner(PartnerRequest::Fetch { after: files.stream.tip() });
                 self.report_break(address, self.fetch(files, address, request, *received).await)?;
             }
             let furthest = if files.is_usable() { self.fetch_from_replicas(files).await? } else { Lsn::ZERO };
@@ -102,8 +102,8 @@ impl Node {
         for (replica, end) in replicas.iter().zip(ends) {
             let Ok(Some(end)) = end else { continue };
             furthest = furthest.max(end);
-            let after = files.stream.received();
-            let request = Request::Commits { after, tip: Tip { lsn: after, term: None }, follower: String::new() };
+            let tip = files.stream.tip();
+            let request = Request::Commits { after: tip.lsn, tip, follower: String::new() };
             match self.fetch(files, replica, request, end).await {
                 Err(Broken::Local(fault)) if !matches!(fault, Fault::Diverged(_)) => return Err(fault),
                 Err(broken) => self.shell.trouble.report(format!("cannot fetch from {replica}: {broken}")),

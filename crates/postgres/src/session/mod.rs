@@ -68,6 +68,8 @@ pub(crate) struct Resumption {
     pub catalog: Catalog,
     pub durable: watch::Receiver<SourcePosition>,
     pub must_copy: bool,
+    /// The random id of this session's term.
+    pub term: u64,
     pub deliveries: mpsc::Sender<Delivery>,
 }
 
@@ -131,11 +133,12 @@ pub(crate) async fn run<F: Future<Output = Option<Resumption>>>(
         in_time(slot.make_way_when_silent()).await?;
     }
     let resumption = wait_for_node(slot.confirmed().await?).await;
-    let Resumption { received, catalog, durable, must_copy, deliveries } =
+    let Resumption { received, catalog, durable, must_copy, term, deliveries } =
         resumption.ok_or_else(|| Interruption::Reconnect("the decoder has given up the slot".into()))?;
     slot.check_is_not_replaced(catalog.timeline)?;
 
-    let log = Sequencer::new(received, position_limit.limit().max(received), *durable.borrow(), catalog);
+    let mut log = Sequencer::new(received, position_limit.limit().max(received), *durable.borrow(), catalog);
+    log.begin_term(term);
     let session = Session { env: env.clone(), source: source.clone(), status: status.clone(), durable, must_copy };
     let ((probes, probed), holder) = (mpsc::channel(PROBES_QUEUED_MAX), Some(slot.holder));
     tokio::select! {

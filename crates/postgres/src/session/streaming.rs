@@ -54,7 +54,7 @@ impl Streaming<'_> {
                 self.mailbox.wanted.notify_one();
             }
 
-            let Streaming { session, translator, outlet, copies, .. } = &mut self;
+            let Streaming { session, translator, outlet, copies, mailbox } = &mut self;
             if let Some(copied) = copied {
                 copies.take(copied, translator, &mut outlet.sql).await?;
             }
@@ -62,10 +62,13 @@ impl Streaming<'_> {
                 translator.tables.recopy(&mut translator.log, oid, "the operator has asked for it".into());
             }
             copies.tend(translator, &mut outlet.sql).await?;
-            while let Some(probe) = awaited.take_if(|probe| probe.lsn <= translator.log.source_position().passed) {
+            while let Some(probe) = awaited.take_if(|probe| translator.is_current_with(probe.lsn, &probe.snapshot)) {
                 outlet.current_at = Some(probe.instant);
                 translator.log.heartbeat(probe.time);
                 awaited = probed.try_recv().ok();
+            }
+            if awaited.as_ref().is_some_and(|probe| probe.lsn == translator.log.source_position().passed) {
+                mailbox.wanted.notify_one();
             }
             translator.log.commit_catalog();
             outlet.send_unless_empty(&mut translator.log).await?;

@@ -17,8 +17,10 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 use tracing::warn;
 
+use super::catalog::SNAPSHOT;
 use super::slot::SILENCE_BEFORE_TAKEOVER;
 use super::{Connection, wal, wal_limit};
+use crate::translate::SourceSnapshot;
 use crate::{Result, Source};
 
 pub(crate) const PERIOD: Duration = Duration::from_millis(50);
@@ -30,6 +32,8 @@ const RETAINED_BYTES_NOTABLE: u64 = 10_000_000_000;
 /// The source's WAL ended at `lsn` no earlier than this moment, which is by our own clocks.
 pub(crate) struct Probe {
     pub lsn: Lsn,
+    /// No earlier than that moment either.
+    pub snapshot: SourceSnapshot,
     pub instant: Instant,
     pub time: Timestamp,
 }
@@ -68,7 +72,8 @@ pub(crate) async fn run(
     let query = format!(
         "SELECT json_build_array({inserted}, lsn, greatest(lsn - restart_lsn, 0),
                                  CASE WHEN active_pid = {holder} THEN true
-                                      ELSE EXISTS (SELECT FROM pg_stat_get_activity({holder})) END)
+                                      ELSE EXISTS (SELECT FROM pg_stat_get_activity({holder})) END,
+                                 {SNAPSHOT})
          FROM (SELECT {flushed} AS lsn OFFSET 0) AS flushed LEFT JOIN pg_replication_slots ON slot_name = {name}",
         inserted = wal::INSERTED,
         flushed = wal::FLUSHED,
@@ -79,12 +84,13 @@ pub(crate) async fn run(
     let mut sender_seen_at = Instant::now();
     loop {
         let (instant, time) = (Instant::now(), env.clock.now());
-        let (inserted, flushed, retained, is_held): (String, String, Option<u64>, bool) = sql.ask(&query).await?;
+        let (inserted, flushed, retained, is_held, snapshot): (String, String, Option<u64>, bool, _) =
+            sql.ask(&query).await?;
         *slot.held_at.lock() = is_held.then_some(instant);
         let (inserted, flushed, retained): (_, Lsn, _) =
             (wal::end_of_last_record(inserted.parse()?), flushed.parse()?, retained.unwrap_or(0));
         // With this many waiting, the stream is so far behind that one fewer tells nobody less.
-        let _ = probes.try_send(Probe { lsn: inserted, instant, time });
+        let _ = probes.try_send(Probe { lsn: inserted, snapshot, instant, time });
 
         // The WAL writer stops at the end of a page, within a record that the sender then cannot pass.
         let is_stopped_at_a_page = flushed == last_flushed && flushed.0 % wal::PAGE_BYTES == 0;

@@ -125,6 +125,15 @@ impl Translator {
         self.sent > self.tables.readings.latest.flushed
     }
 
+    /// Whether the log has every commit that a session could see, which had this snapshot while the WAL ended at `lsn`.
+    ///
+    /// A commit can be in the WAL long before it shows, and if it changes only the schema, just a reading tells of it.
+    /// Past `lsn` the readings are later than that session's. At `lsn` itself they need not be.
+    pub fn is_current_with(&self, lsn: Lsn, snapshot: &SourceSnapshot) -> bool {
+        let (passed, readings) = (self.log.source_position().passed, &self.tables.readings);
+        lsn < passed || lsn == passed && readings.changes.is_empty() && readings.latest.snapshot.sees_all_of(snapshot)
+    }
+
     /// Starts a copy of the table from a snapshot that was taken since the last message, and before the reading of
     /// the catalog with this number. `None` if the snapshot misses a transaction of which changes have gone by.
     pub fn begin_copy(&mut self, oid: Oid, snapshot: CopySnapshot, followed_by: u64) -> Option<TableId> {

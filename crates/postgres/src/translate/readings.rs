@@ -29,6 +29,11 @@ impl SourceSnapshot {
         let is_earlier = (xid.wrapping_sub(self.next as SourceXid) as i32) < 0;
         is_earlier && self.running.iter().all(|&running| running as SourceXid != xid)
     }
+
+    /// Whether every transaction that had ended for the other has ended for this one too.
+    pub fn sees_all_of(&self, other: &SourceSnapshot) -> bool {
+        self.next >= other.next && self.running.iter().all(|xid| *xid >= other.next || other.running.contains(xid))
+    }
 }
 
 /// Which transactions a copy sees.

@@ -79,6 +79,11 @@ impl Sequencer {
         sequencer
     }
 
+    /// A source that has been restored has the same positions given out again. This tells the two histories apart.
+    pub fn begin_term(&mut self, id: u64) {
+        self.append(Record::Term { id });
+    }
+
     pub fn position(&self) -> Lsn {
         self.next
     }

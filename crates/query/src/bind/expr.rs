@@ -23,9 +23,18 @@ type Bound<const N: usize> = [(scalar::Expr, Type); N];
 /// What may become of a query's values.
 #[derive(Clone, Copy)]
 pub enum Usage {
+    /// They go straight to the client, so a `regclass` may be its name.
+    Answer,
     Any,
     /// They are never shown, as under IN, so a `regclass` may be its number.
     Comparison,
+}
+
+impl Usage {
+    /// For a query whose rows are sorted or combined before they are used in this way.
+    pub fn inner(self) -> Usage {
+        if let Usage::Answer = self { Usage::Any } else { self }
+    }
 }
 
 impl Binder<'_> {
@@ -33,9 +42,23 @@ impl Binder<'_> {
         self.derived(|binder| binder.bind(expr), |binder, value| binder.settle(value))
     }
 
-    /// An item of a select list.
-    pub fn output(&mut self, expr: &ast::Expr) -> SqlResult<Typed> {
-        self.derived(|binder| binder.bind(expr).and_then(|it| binder.oid_as_name(it)), |binder, it| binder.settle(it))
+    /// An item of a select list, and whether that is the name of a `regclass` or its kin.
+    pub fn output(&mut self, usage: Usage, expr: &ast::Expr) -> SqlResult<(Typed, bool)> {
+        if let (Usage::Answer, ast::Expr::Subquery(query), false) = (usage, expr, self.scope().is_vacant) {
+            return self.scalar_subquery(usage, query);
+        }
+        let mut is_oid_name = false;
+        let bind = |binder: &mut scalar::Binder| {
+            let value = binder.bind(expr)?;
+            is_oid_name = scalar::has_oid_type(&value)?;
+            binder.oid_as_name(value)
+        };
+        let value = match usage {
+            Usage::Answer => self.derived(bind, |binder, value| binder.settle(value)),
+            Usage::Any => self.passed_on(expr, "the select list of a subquery or a UNION"),
+            Usage::Comparison => self.expr(expr),
+        };
+        Ok((value?, is_oid_name))
     }
 
     /// An expression whose value `construct` passes on as its own.

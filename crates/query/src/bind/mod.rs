@@ -39,6 +39,7 @@ use freshet_types::database::View;
 use freshet_types::{SqlError, SqlResult, Type, Value};
 use sqlparser::ast;
 
+use self::expr::Usage;
 use self::limits::Conditions;
 use self::query::CommonTable;
 use self::relation::build;
@@ -109,7 +110,7 @@ impl<'a> Binder<'a> {
     fn statement(&mut self, statement: &ast::Statement) -> SqlResult<Report> {
         match statement {
             ast::Statement::Query(query) => {
-                let relation = self.query(query)?;
+                let relation = self.query_for(Usage::Answer, query)?;
                 let columns = relation.attributes.into_iter().map(|it| OutputColumn { name: it.name, ty: it.ty });
                 Ok(Report { plan: self.finish(relation.plan)?, columns: columns.collect(), explains: false })
             }
@@ -118,7 +119,7 @@ impl<'a> Binder<'a> {
                     return Err(SqlError::unsupported("EXPLAIN of anything but a query"));
                 };
                 let analyze = *analyze || options.as_deref().map_or(Ok(false), asks_to_analyze)?;
-                let plan = self.query(query)?.plan;
+                let plan = self.query_for(Usage::Answer, query)?.plan;
                 let plan = build(self.finish(plan)?, |plan| plan.explain(false, analyze))?;
                 let columns = vec![OutputColumn { name: "QUERY PLAN".to_owned(), ty: Type::Text }];
                 Ok(Report { plan, columns, explains: true })

@@ -56,9 +56,9 @@ impl Binder<'_> {
             self.with(with)?;
         }
         let relation = match &**body {
-            SetExpr::Select(select) => self.select(select, order)?,
+            SetExpr::Select(select) => self.select(usage, select, order)?,
             body => {
-                let relation = self.body(usage, body)?;
+                let relation = self.body(if order.is_empty() { usage } else { usage.inner() }, body)?;
                 self.order(relation, order, matches!(body, SetExpr::SetOperation { .. }))?
             }
         };
@@ -68,11 +68,11 @@ impl Binder<'_> {
 
     pub fn body(&mut self, usage: Usage, body: &SetExpr) -> SqlResult<Relation> {
         match body {
-            SetExpr::Select(select) => self.select(select, &[]),
+            SetExpr::Select(select) => self.select(usage, select, &[]),
             SetExpr::Query(query) => self.query_for(usage, query),
             SetExpr::Values(values) => self.values(usage, values),
             SetExpr::SetOperation { left, op, set_quantifier, right } => {
-                let (left, right) = (self.body(usage, left)?, self.body(usage, right)?);
+                let (left, right) = (self.body(usage.inner(), left)?, self.body(usage.inner(), right)?);
                 self.set_operation(left, *op, keeps_duplicates(*set_quantifier)?, right)
             }
             SetExpr::Table(_) => Err(SqlError::unsupported("TABLE").with_hint("Write SELECT * FROM instead.")),

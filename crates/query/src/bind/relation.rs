@@ -42,6 +42,8 @@ pub struct Attribute {
     pub collation: Derivation,
     /// A quoted literal or NULL: text, unless a UNION finds it another type.
     pub untyped: bool,
+    /// An output that is the name of a `regclass` or its kin.
+    pub is_oid_name: bool,
     /// Merged by USING, and so reached only through its table's name.
     pub merged: bool,
     /// Its table's primary key. A query grouped by that may use this column too.
@@ -113,6 +115,7 @@ impl Binder<'_> {
             ty,
             collation: Derivation::Default,
             untyped: false,
+            is_oid_name: false,
             merged: false,
             key: None,
         }

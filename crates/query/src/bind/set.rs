@@ -69,7 +69,7 @@ impl Binder<'_> {
     ) -> SqlResult<(Vec<Expr>, Type, Derivation)> {
         let typed = exprs.iter().map(|expr| match usage {
             _ if self.is_untyped(expr) => Ok(None),
-            Usage::Any => self.passed_on(expr, construct).map(Some),
+            Usage::Answer | Usage::Any => self.passed_on(expr, construct).map(Some),
             Usage::Comparison => self.expr(expr).map(Some),
         });
         let typed = typed.collect::<SqlResult<Vec<_>>>()?;

@@ -17,8 +17,10 @@ impl Binder<'_> {
     /// `None` for any other expression.
     pub fn subquery(&mut self, expr: &ast::Expr) -> SqlResult<Option<Typed>> {
         let (test, negated) = match expr {
-            ast::Expr::Subquery(query) => return self.scalar_subquery(query).map(Some),
-            ast::Expr::Exists { subquery, negated } => (exists(Arc::new(self.query(subquery)?.plan)), *negated),
+            ast::Expr::Subquery(query) => return Ok(Some(self.scalar_subquery(Usage::Any, query)?.0)),
+            ast::Expr::Exists { subquery, negated } => {
+                (exists(Arc::new(self.query_for(Usage::Comparison, subquery)?.plan)), *negated)
+            }
             ast::Expr::InSubquery { expr, subquery, negated } => (self.any(expr, Operator::Eq, subquery)?, *negated),
             ast::Expr::AnyOp { left, compare_op, right, .. } if let ast::Expr::Subquery(query) = &**right => {
                 (self.any(left, comparison(compare_op)?.0, query)?, false)
@@ -31,10 +33,12 @@ impl Binder<'_> {
         Ok(Some(Typed::new(if negated { Expr::Not(Box::new(test)) } else { test }, Type::Bool)))
     }
 
-    fn scalar_subquery(&mut self, query: &ast::Query) -> SqlResult<Typed> {
-        let rows = self.query(query)?;
-        let column = only_column(&rows)?.typed().seen_from_outside();
-        Ok(Typed { expr: scalar_subquery(Arc::new(rows.plan)), ..column })
+    /// Its value, and whether that is the name of a `regclass` or its kin.
+    pub fn scalar_subquery(&mut self, usage: Usage, query: &ast::Query) -> SqlResult<(Typed, bool)> {
+        let rows = self.query_for(usage, query)?;
+        let column = only_column(&rows)?;
+        let (value, is_oid_name) = (column.typed().seen_from_outside(), column.is_oid_name);
+        Ok((Typed { expr: scalar_subquery(Arc::new(rows.plan)), ..value }, is_oid_name))
     }
 
     fn any(&mut self, value: &ast::Expr, operator: Operator, query: &ast::Query) -> SqlResult<Expr> {

@@ -16,7 +16,7 @@ mod types;
 
 pub use bind::{
     Binder, Purpose, Relation, SetSource, Subquery, SubqueryUse, Typed, check_overloads, comparison_type, elements_of,
-    refuse_nondeterministic, refuse_oid_type, text_of_key,
+    has_oid_type, refuse_nondeterministic, refuse_oid_type, text_of_key,
 };
 pub use expr::{Expr, GenericCall, OwnedScope, Scope};
 pub use functions::{Function, Volatility};

@@ -31,7 +31,7 @@ fn swap_labels() -> String {
 }
 
 /// In `pg_stat_activity`, the decoder's session that reads the catalog.
-const POLLER: &str = "query LIKE '%EXECUTE fingerprint; COMMIT; %' AND pid <> pg_backend_pid()";
+const POLLER: &str = "query LIKE 'BEGIN; %EXECUTE fingerprint; COMMIT; %'";
 
 /// Waits until the decoder has read the catalog as it now is.
 async fn wait_for_reading(trio: &Trio) {
@@ -247,4 +247,42 @@ async fn a_table_whose_rows_are_known_by_a_regclass_is_set_aside() {
     }
     trio.run("ALTER TABLE quotas DROP CONSTRAINT quotas_pkey, ADD PRIMARY KEY (id)").await;
     trio.assert_returns("(SELECT id FROM quotas) AS quotas").await;
+}
+
+/// Its commit is in the WAL, and the replica is past that, long before any reading can see it.
+#[tokio::test]
+async fn a_client_reads_its_own_migration_although_that_was_slow_to_show() {
+    let trio = Trio::start(ORDERS).await;
+    let replica = trio.catch_up(&trio.replica).await;
+    trio.run("ALTER SYSTEM SET synchronous_standby_names = 'absent'").await;
+    trio.run("SELECT pg_reload_conf()").await;
+    // Commits wait only once the checkpointer has taken the setting in.
+    trio.wait_on_source("current_setting('synchronous_standby_names') = 'absent'").await;
+    trio.run("CHECKPOINT").await;
+
+    let (_, poller) = tokio::join!(trio.run("ALTER TABLE orders RENAME TO sales"), async {
+        trio.wait_on_source("EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep')").await;
+        wait_for_reading(&trio).await;
+        let end = &trio.run("SELECT pg_current_wal_lsn()").await[0];
+        sql(&replica, &format!("WAIT FOR LSN '{end}'")).await;
+        let poller = Stopped::new(&trio, POLLER).await;
+        trio.run("SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'").await;
+        poller
+    });
+    let end = &trio.run("SELECT pg_current_wal_lsn()").await[0];
+    assert_eq!(sql(&replica, &format!("SELECT wait_for_lsn('{end}', '500ms')")).await, ["timeout"]);
+    drop(poller);
+    sql(&replica, &format!("WAIT FOR LSN '{end}'")).await;
+    assert_eq!(sql(&replica, "SELECT count(*) FROM sales").await, ["0"]);
+}
+
+#[tokio::test]
+async fn waiting_cannot_move_a_snapshot_that_is_held() {
+    let trio = Trio::start(ORDERS).await;
+    let replica = trio.catch_up(&trio.replica).await;
+    sql(&replica, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM orders").await;
+    trio.run("INSERT INTO orders VALUES (1)").await;
+    let end = &trio.run("SELECT pg_current_wal_lsn()").await[0];
+    let error = replica.simple_query(&format!("SELECT wait_for_lsn('{end}', '0')")).await.unwrap_err();
+    assert_eq!(error.code(), Some(&SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE));
 }

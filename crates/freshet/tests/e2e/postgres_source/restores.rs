@@ -69,3 +69,31 @@ async fn another_server_at_the_same_address_is_not_followed() {
     assert_eq!(sql(&trio.replica.connect().await, "SELECT id FROM orders").await, ["1"]);
     assert!(trio.run("SELECT slot_name FROM pg_replication_slots").await.is_empty());
 }
+
+/// The replica is all that is left of the lost history. Its positions are far beyond the new decoder's, or are
+/// given out again.
+#[tokio::test]
+async fn a_replica_gives_up_a_history_that_both_the_source_and_the_decoder_have_lost() {
+    let write_wal = |bytes: u32| format!("SELECT pg_logical_emit_message(true, 'test', repeat('x', {bytes}))");
+    let mut trio = Trio::start(ORDERS).await;
+    for (id, is_decoder_restored) in [(10, false), (20, true)] {
+        let (backup, saved) = (trio.back_up().await, trio.decoder.data.with_extension("saved"));
+        trio.decoder.kill();
+        if is_decoder_restored {
+            output_of(Command::new("cp").arg("-a").args([&trio.decoder.data, &saved]));
+        }
+        trio.run(&write_wal(5_000_000)).await;
+        trio.decoder.restart().await;
+        trio.run(&format!("INSERT INTO orders VALUES ({id}, 'lost')")).await;
+        trio.restore(&backup).await;
+        trio.decoder.wipe();
+        if is_decoder_restored {
+            fs::rename(&saved, &trio.decoder.data).unwrap();
+        }
+        trio.run(&format!("INSERT INTO orders VALUES ({id} + 1, 'in its place')")).await;
+        let copies = trio.replica.status().await.totals.base_backups;
+        trio.decoder.restart().await;
+        trio.replica.wait_until("fills itself", |status| status.totals.base_backups > copies).await;
+        trio.assert_same("orders").await;
+    }
+}

@@ -27,7 +27,7 @@ use freshet_value::format::{parse_text, type_name};
 use freshet_value::locale::{Derivation, Locale};
 use freshet_value::numeric::NUMERIC;
 use freshet_value::typing::{element_type, is_collatable, unbounded};
-pub use oids::refuse_oid_type;
+pub use oids::{has_oid_type, refuse_oid_type};
 pub use overloads::check_overloads;
 pub use predicates::comparison_type;
 pub use sets::{SetSource, Subquery, SubqueryUse, elements_of};

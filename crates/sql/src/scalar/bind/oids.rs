@@ -60,6 +60,10 @@ impl Binder<'_> {
     }
 }
 
+pub fn has_oid_type(value: &Typed) -> SqlResult<bool> {
+    Ok(oid_type(&value.expr)?.is_some())
+}
+
 /// For a construct whose result would be such a value too, with nothing left to tell it from a number.
 pub fn refuse_oid_type(value: &Typed, construct: &str) -> SqlResult<()> {
     oid_type(&value.expr)?.map_or(Ok(()), |name| {
