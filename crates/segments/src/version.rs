@@ -1,0 +1,55 @@
+//! What a segment holds, and what is known of it without opening its file.
+
+use std::ops::RangeInclusive;
+
+use freshet_types::{Lsn, Op, Xid};
+use serde::{Deserialize, Serialize};
+
+/// What a version says about the transaction that wrote it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Origin {
+    Committed(Lsn),
+    Staged(Xid),
+}
+
+/// All of a version but its row. Versions are ordered by key, and then by position, descending.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Head<'a> {
+    pub key: &'a [u8],
+    pub position: Lsn,
+    pub origin: Origin,
+    pub op: Op,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Version<'a> {
+    pub head: Head<'a>,
+    pub row: &'a [u8],
+}
+
+/// A segment is never empty. Either one transaction staged all of its versions, or all are committed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    pub versions: u64,
+    pub file_bytes: u64,
+    /// Of its keys and rows, as they were given.
+    pub row_bytes: u64,
+    /// The first key, a few at even steps, and the last. There are at least two, which may be equal.
+    pub keys: Vec<Vec<u8>>,
+    pub staged_by: Option<Xid>,
+    /// The latest commit among its versions, or zero if they are staged.
+    pub committed_by: Lsn,
+    pub positions: RangeInclusive<Lsn>,
+    /// No key occurs twice, and every version is a whole row.
+    pub is_plain: bool,
+}
+
+impl Summary {
+    pub fn first_key(&self) -> &[u8] {
+        self.keys.first().expect("a segment is never empty")
+    }
+
+    pub fn last_key(&self) -> &[u8] {
+        self.keys.last().expect("a segment is never empty")
+    }
+}
