@@ -53,3 +53,8 @@ impl Summary {
         self.keys.last().expect("a segment is never empty")
     }
 }
+
+/// Whether a version with this operation holds all of a row, and nothing else.
+pub fn is_whole_row(op: Op) -> bool {
+    matches!(op, Op::Insert | Op::Update | Op::Copied)
+}

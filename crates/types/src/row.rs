@@ -6,7 +6,8 @@
 use crate::wire::{Cursor, put_counted, put_signed};
 use crate::{Interval, Malformed, Numeric, Value};
 
-mod tag {
+/// The first byte of each value.
+pub mod tag {
     pub const NULL: u8 = 0;
     pub const FALSE: u8 = 1;
     pub const TRUE: u8 = 2;

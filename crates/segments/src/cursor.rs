@@ -1,0 +1,164 @@
+//! Reads a segment version by version, in either direction.
+//!
+//! A cursor holds one decoded page of each column that it has needed. Moving it reads only the columns of the head.
+
+use std::sync::Arc;
+
+use freshet_types::{Fault, Lsn, Op};
+
+use crate::cell::{Cell, Content, Kind, Shape};
+use crate::decode::{NumberReader, StringReader};
+use crate::file::SegmentFile;
+use crate::segment::Segment;
+use crate::version::{Head, Origin};
+
+/// Stands on no version until it seeks, after it has stepped off either end, and after an error in moving.
+pub struct Cursor {
+    segment: Arc<Segment>,
+    file: Option<Arc<SegmentFile>>,
+    current: Option<Current>,
+    keys: StringReader,
+    positions: NumberReader,
+    commits: NumberReader,
+    ops: NumberReader,
+    places: Vec<PlaceReader>,
+    rests: StringReader,
+    row: Vec<u8>,
+    /// The version whose row `row` is.
+    row_of: Option<u32>,
+}
+
+#[derive(Clone, Copy)]
+struct Current {
+    number: u32,
+    position: Lsn,
+    origin: Origin,
+    op: Op,
+}
+
+#[derive(Default)]
+struct PlaceReader {
+    kinds: NumberReader,
+    numbers: NumberReader,
+    strings: StringReader,
+}
+
+impl Segment {
+    pub fn cursor(self: &Arc<Self>) -> Cursor {
+        Cursor {
+            segment: self.clone(),
+            file: None,
+            current: None,
+            keys: StringReader::default(),
+            positions: NumberReader::default(),
+            commits: NumberReader::default(),
+            ops: NumberReader::default(),
+            places: Vec::new(),
+            rests: StringReader::default(),
+            row: Vec::new(),
+            row_of: None,
+        }
+    }
+}
+
+impl Cursor {
+    /// To the first version whose key is `key` or above.
+    pub fn seek(&mut self, key: &[u8]) -> Result<(), Fault> {
+        self.current = None;
+        let number = self.count_below(key)?;
+        self.go_to(number)
+    }
+
+    /// To the last version whose key is below `key`, or to the very last.
+    pub fn seek_before(&mut self, key: Option<&[u8]>) -> Result<(), Fault> {
+        self.current = None;
+        let count = key.map_or(Ok(self.segment.summary().versions as u32), |key| self.count_below(key))?;
+        self.go_to(count.wrapping_sub(1))
+    }
+
+    #[inline]
+    pub fn step(&mut self) -> Result<(), Fault> {
+        self.current.map_or(Ok(()), |current| self.go_to(current.number + 1))
+    }
+
+    pub fn step_back(&mut self) -> Result<(), Fault> {
+        self.current.map_or(Ok(()), |current| self.go_to(current.number.wrapping_sub(1)))
+    }
+
+    #[inline]
+    pub fn head(&self) -> Option<Head<'_>> {
+        let Current { number, position, origin, op } = self.current?;
+        Some(Head { key: self.keys.loaded(number), position, origin, op })
+    }
+
+    /// Of the version that the cursor stands on.
+    pub fn row(&mut self) -> Result<&[u8], Fault> {
+        let number = self.current.expect("only a version has a row").number;
+        if self.row_of == Some(number) {
+            return Ok(&self.row);
+        }
+        let file = opened(&mut self.file, &self.segment)?;
+        self.row_of = None;
+        self.row.clear();
+        self.places.resize_with(file.index.places.len(), PlaceReader::default);
+        for (reader, place) in self.places.iter_mut().zip(&file.index.places) {
+            let kind = Kind(reader.kinds.get(file, &place.kinds, number)? as u16);
+            let content = match kind.shape() {
+                None => break,
+                Some(Shape::Nothing) => Content::Nothing,
+                Some(Shape::Counted | Shape::Fixed(_)) => {
+                    Content::String(reader.strings.get(file, &place.strings, number)?)
+                }
+                Some(_) => Content::Number(reader.numbers.get(file, &place.numbers, number)?),
+            };
+            Cell { kind, content }.put(&mut self.row);
+        }
+        self.row.extend_from_slice(self.rests.get(file, &file.index.rests, number)?);
+        self.row_of = Some(number);
+        Ok(&self.row)
+    }
+
+    /// How many versions have a key below `key`.
+    fn count_below(&mut self, key: &[u8]) -> Result<u32, Fault> {
+        let summary = self.segment.summary();
+        if key <= summary.first_key() {
+            return Ok(0);
+        } else if key > summary.last_key() {
+            return Ok(summary.versions as u32);
+        }
+        let file = opened(&mut self.file, &self.segment)?;
+        let page = file.index.first_keys.partition_point(|first| &first[..] < key).saturating_sub(1);
+        self.keys.get(file, &file.index.keys, file.index.keys.pages()[page].first_row)?;
+        Ok(self.keys.first_not_below(key))
+    }
+
+    /// To the version that has `number` others before it, if there is one.
+    #[inline]
+    fn go_to(&mut self, number: u32) -> Result<(), Fault> {
+        self.current = None;
+        if u64::from(number) >= self.segment.summary().versions {
+            return Ok(());
+        }
+        let file = opened(&mut self.file, &self.segment)?;
+        let index = &file.index;
+        self.keys.get(file, &index.keys, number)?;
+        let position = Lsn(self.positions.get(file, &index.positions, number)? as u64);
+        let origin = match self.segment.summary().staged_by {
+            Some(xid) => Origin::Staged(xid),
+            None => {
+                Origin::Committed(Lsn(position.0.wrapping_add(self.commits.get(file, &index.commits, number)? as u64)))
+            }
+        };
+        let op = Op::try_from(self.ops.get(file, &index.ops, number)? as u8).map_err(|cause| file.damaged(cause))?;
+        self.current = Some(Current { number, position, origin, op });
+        Ok(())
+    }
+}
+
+#[inline(always)]
+fn opened<'a>(file: &'a mut Option<Arc<SegmentFile>>, segment: &Segment) -> Result<&'a SegmentFile, Fault> {
+    Ok(match file {
+        Some(file) => file,
+        None => file.insert(segment.file()?),
+    })
+}

@@ -1,0 +1,130 @@
+//! A segment's layout, and the index that finds its pages.
+//!
+//! ```text
+//! "PAR1" | pages | index | index's length | checksum | Parquet's footer | footer's length | "PAR1"
+//! ```
+//!
+//! The checksum covers everything from the index on, and the index has a checksum for each page, which reaches back to
+//! the end of the page before. So no byte is unchecked. Parquet's footer is there for other tools: we read the index,
+//! which is smaller, and says what Parquet's cannot.
+//!
+//! Every column has a value for every version. Where a version has none to give, a neighbour's number or the empty
+//! string stands in. A column whose values are all the same takes no pages.
+
+use serde::{Deserialize, Serialize};
+
+/// The length and the checksum that follow the index; also the length and the magic that end the file.
+pub const SUFFIX_BYTES: usize = 8;
+pub const PAGE_ROWS_MAX: usize = 1024;
+
+#[derive(Serialize, Deserialize)]
+pub struct Index {
+    pub versions: u32,
+    /// Never coded.
+    pub keys: Strings,
+    /// Of each page of `keys`.
+    pub first_keys: Vec<Vec<u8>>,
+    pub positions: Numbers,
+    /// How far each commit lies beyond its version's position. Zero in a staged segment.
+    pub commits: Numbers,
+    pub ops: Numbers,
+    pub places: Vec<Place>,
+    /// What is left of each row after its places: nothing, if it is an ordinary row.
+    pub rests: Strings,
+}
+
+/// The values at one place of the rows.
+#[derive(Serialize, Deserialize)]
+pub struct Place {
+    pub kinds: Numbers,
+    pub numbers: Numbers,
+    pub strings: Strings,
+}
+
+/// Bit-packed differences. There are no pages if `min == max`.
+#[derive(Serialize, Deserialize)]
+pub struct Numbers {
+    pub min: i64,
+    pub max: i64,
+    pub pages: Vec<Page>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Strings {
+    /// Few distinct values: each version has the number of one.
+    Coded { dictionary: Vec<Vec<u8>>, codes: Numbers },
+    /// Each value behind its length, compressed a page at a time.
+    Plain { codec: Codec, pages: Vec<Page> },
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Codec {
+    Lz4,
+    Zstd,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Page {
+    pub offset: u64,
+    /// With its header.
+    pub file_bytes: u32,
+    pub header_bytes: u32,
+    pub uncompressed_bytes: u32,
+    pub checksum: u32,
+    pub first_row: u32,
+    pub rows: u32,
+}
+
+impl Strings {
+    pub fn pages(&self) -> &[Page] {
+        match self {
+            Strings::Coded { codes, .. } => &codes.pages,
+            Strings::Plain { pages, .. } => pages,
+        }
+    }
+
+    pub fn dictionary(&self) -> &[Vec<u8>] {
+        match self {
+            Strings::Coded { dictionary, .. } => dictionary,
+            Strings::Plain { .. } => &[],
+        }
+    }
+}
+
+impl Index {
+    /// Each column's pages.
+    pub fn columns(&self) -> impl Iterator<Item = &[Page]> {
+        let heads = [self.keys.pages(), &self.positions.pages, &self.commits.pages, &self.ops.pages];
+        let places = self.places.iter().flat_map(|at| [&at.kinds.pages, &at.numbers.pages, at.strings.pages()]);
+        heads.into_iter().chain(places).chain([self.rests.pages()])
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        let dictionaries = self.places.iter().map(|place| &place.strings).chain([&self.rests]);
+        let strings = dictionaries.flat_map(Strings::dictionary).chain(&self.first_keys);
+        size_of::<Index>()
+            + size_of_val(&self.places[..])
+            + self.columns().map(size_of_val).sum::<usize>()
+            + strings.map(|string| size_of_val(string) + string.len().next_multiple_of(16)).sum::<usize>()
+    }
+
+    /// Whether each column's pages follow one another, hold every version, and lie within the file.
+    pub fn is_sound(&self, file_bytes: u64) -> bool {
+        let is_sound = |pages: &[Page]| {
+            let end = pages.iter().try_fold(0u32, |row, page| {
+                let fits = page.offset.checked_add(page.file_bytes.into()).is_some_and(|end| end <= file_bytes)
+                    && page.header_bytes <= page.file_bytes
+                    && (1..=PAGE_ROWS_MAX).contains(&(page.rows as usize));
+                row.checked_add(page.rows).filter(|_| fits && page.first_row == row)
+            });
+            pages.is_empty() || end == Some(self.versions)
+        };
+        matches!(&self.keys, Strings::Plain { pages, .. } if !pages.is_empty() && pages.len() == self.first_keys.len())
+            && self.columns().all(is_sound)
+    }
+}
+
+/// The page that holds `row`.
+pub fn page_of(pages: &[Page], row: u32) -> Option<&Page> {
+    pages[..pages.partition_point(|page| page.first_row <= row)].last()
+}

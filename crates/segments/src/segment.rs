@@ -1,0 +1,69 @@
+//! A handle on a segment. Its file is opened when it is first read, and again if the cache has closed it meanwhile.
+
+use std::fmt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use freshet_env::{Disk, Env};
+use freshet_types::Fault;
+
+use crate::cache::Cache;
+use crate::file::SegmentFile;
+use crate::version::Summary;
+
+pub struct Segment {
+    id: u64,
+    disk: Arc<dyn Disk>,
+    path: PathBuf,
+    summary: Summary,
+    cache: Arc<Cache>,
+}
+
+impl Segment {
+    pub fn new(env: &Env, path: PathBuf, summary: Summary, cache: &Arc<Cache>) -> Segment {
+        static NEXT_ID: AtomicU64 = AtomicU64::new(0);
+        let id = NEXT_ID.fetch_add(1, Ordering::Relaxed);
+        Segment { id, disk: env.disk.clone(), path, summary, cache: cache.clone() }
+    }
+
+    /// Unique in the process.
+    pub fn id(&self) -> u64 {
+        self.id
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn summary(&self) -> &Summary {
+        &self.summary
+    }
+
+    /// Reads the whole file afresh, and checks every checksum.
+    pub fn verify(&self) -> Result<(), Fault> {
+        let file = SegmentFile::open(&*self.disk, &self.path, &self.summary)?;
+        file.index.columns().flat_map(|pages| pages.chunks(64)).try_for_each(|pages| file.read(pages).map(drop))
+    }
+
+    pub(crate) fn file(&self) -> Result<Arc<SegmentFile>, Fault> {
+        if let Some(file) = self.cache.get(self.id) {
+            return Ok(file);
+        }
+        let file = Arc::new(SegmentFile::open(&*self.disk, &self.path, &self.summary)?);
+        self.cache.insert(self.id, file.clone());
+        Ok(file)
+    }
+}
+
+impl Drop for Segment {
+    fn drop(&mut self) {
+        self.cache.remove(self.id);
+    }
+}
+
+impl fmt::Debug for Segment {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.path.fmt(formatter)
+    }
+}
