@@ -43,6 +43,7 @@ async fn read_start(link: &mut Link) -> Result<RecoveryPoint, Broken> {
     loop {
         let frame = match link.receiver.receive(STALE_AFTER).await? {
             Message::Frame(frame) => frame,
+            Message::Trace(_) => continue,
             Message::Ping => {
                 link.sender.send(&Message::Ping).await?;
                 continue;
@@ -104,11 +105,12 @@ impl Decoding<'_> {
             dialled = dial(&shell.env, &voters.addresses[index], Some(stream.database()), request) => dialled?,
         };
         let (mut reported, mut reported_at) = (self.sorter.position(), Instant::now());
+        let expect = |trace| stream.traces().expect(trace, &voters.addresses[index]);
         loop {
             let frames = tokio::select! {
                 biased;
                 () = &mut superseded => return Ok(()),
-                frames = receive_frames(&mut link.receiver, self.sorter.position()) => frames?,
+                frames = receive_frames(&mut link.receiver, self.sorter.position(), expect) => frames?,
             };
             if let Some(last) = frames.last() {
                 voters.on_frames(index, last.end);

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use freshet_env::{Env, Task};
+use freshet_net::trace::Stage;
 use freshet_stream::{RestartPositions, Stream};
 use freshet_types::{Fault, Frame, FrameBuilder, Lsn, Record};
 use parking_lot::Mutex;
@@ -89,7 +90,9 @@ impl Sorter {
 
     /// On return the commit log is synced through the end of the frames, even if they held no record for it.
     pub async fn sort(&mut self, frames: &[Frame]) -> Result<(), Fault> {
-        let (received, now) = (self.stream.received(), Instant::now());
+        let stream = self.stream.clone();
+        let _batch = stream.traces().begin_batch(Stage::Decode);
+        let (received, now) = (stream.received(), Instant::now());
         let (mut commits, mut building, mut finishing) = (Vec::new(), FrameBuilder::new(received), Vec::new());
         for frame in frames {
             for located in frame.records()? {

@@ -17,7 +17,9 @@ pub mod sim;
 mod system;
 mod tasks;
 
+use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 pub use acceptor::{Acceptor, HandshakeQueue};
 pub use disk::{Disk, File, Space, directory_of};
@@ -41,6 +43,11 @@ pub struct Env {
 pub trait Clock: Send + Sync {
     /// May jump, in either direction.
     fn now(&self) -> Timestamp;
+
+    /// For how much of a recent period this whole process is known to have stood still.
+    fn stalled(&self, _period: Range<Timestamp>) -> Duration {
+        Duration::ZERO
+    }
 }
 
 pub trait Random: Send + Sync {

@@ -138,6 +138,7 @@ impl Monitor {
         let open_count = status.open_transactions.len();
         status.open_transactions.sort_by_key(|open| open.xid);
         status.open_transactions.truncate(TRANSACTIONS_LISTED_MAX);
+        status.commit_times = None;
         status.tables.not_streaming.truncate(TABLES_LISTED_MAX);
         let follows = match &status.group {
             Some(group) => group.leader.as_ref().and_then(|leader| self.known_nodes.lock().name_of_voter(leader)),

@@ -1,8 +1,9 @@
 //! A node's status as Prometheus metrics. Nothing is counted here: each scrape reads one status.
 
 use freshet_net::status::{Duty, Limit, NodeStatus, TransactionStatus};
+use freshet_net::trace::CommitTimes;
 use prometheus_client::encoding::prometheus_text;
-use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
@@ -49,10 +50,21 @@ pub fn encode(monitor: &Monitor) -> String {
     }
     gauges(&status).for_each(|(name, help, value)| registry.register(name, help, ConstGauge::new(value)));
     counters(&status).for_each(|(name, help, value)| registry.register(name, help, ConstCounter::new(value)));
+    status.commit_times.iter().for_each(|times| register_commit_times(&mut registry, times));
 
     let mut page = String::new();
     prometheus_text::encode(&mut page, &registry).expect("writing to a string");
     page
+}
+
+fn register_commit_times(registry: &mut Registry, times: &CommitTimes) {
+    let stages = Family::<Vec<(&str, String)>, Counter<f64>>::default();
+    for (stage, &seconds) in &times.stage_seconds {
+        stages.get_or_create(&vec![("stage", stage.to_string())]).inc_by(seconds);
+    }
+    registry.register("traced_commits", "Commits whose way here was timed", ConstCounter::new(times.traced));
+    registry.register("traced_commit_seconds", "Their time in each stage of that way", stages);
+    registry.register("slow_commits", "Those that took much longer than is usual", ConstCounter::new(times.slow));
 }
 
 type Figure = (&'static str, &'static str, u64);

@@ -11,3 +11,4 @@ pub mod peer;
 pub mod sql_client;
 pub mod status;
 pub mod status_report;
+pub mod trace;

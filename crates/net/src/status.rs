@@ -6,6 +6,8 @@ use std::fmt;
 use freshet_types::{Lsn, TableState, Xid};
 use serde::{Deserialize, Serialize};
 
+use crate::trace::CommitTimes;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Role {
@@ -54,6 +56,9 @@ pub struct NodeStatus {
     pub received: Option<Lsn>,
     /// The age of the newest heartbeat that has been passed, by this machine's clock.
     pub lag_seconds: Option<f64>,
+    /// On a replica, where commits spend their time. A status that is passed from node to node leaves it out.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub commit_times: Option<CommitTimes>,
     pub upstream: Option<String>,
     /// Of one of two decoders behind PostgreSQL.
     pub duty: Option<Duty>,

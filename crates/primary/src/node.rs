@@ -9,6 +9,7 @@ use freshet_consensus::{Leadership, Lease, Participation};
 use freshet_env::Env;
 use freshet_log::LogHandle;
 use freshet_store::Store;
+use freshet_stream::Traces;
 use freshet_types::{DatabaseId, Fault, Lsn};
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
@@ -44,6 +45,7 @@ pub struct Node {
     pub log: LogHandle,
     /// What a majority has synced in this term. It stays where it is once the term is over.
     pub durable: Watermark,
+    pub traces: Traces,
     pub store: Store,
     /// Every record through here has had its effect on the store, except that runs are staged later.
     pub applied: Watermark,
@@ -93,6 +95,7 @@ impl Node {
             wal: Wal::new(end, part.has_work()),
             log: part.log().clone(),
             durable: Watermark::new(end),
+            traces: Traces::new(env.clock.clone()),
             overlay: Overlay::new(budget::recent_bytes(options)),
             applied: Watermark::new(end),
             stamps: Stamps::default(),

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use freshet_consensus::Proposer;
 use freshet_env::{Priority, Task, WorkerPool};
-use freshet_types::{Fault, Frame, FrameBuilder, Located, Lsn};
+use freshet_net::trace::Stage;
+use freshet_types::{Fault, Frame, FrameBuilder, Located, Lsn, Record};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::sleep;
@@ -40,6 +41,10 @@ impl Proposer for GroupCommit {
         let (group, mut framed) = (self.node.wal.take_group(), self.framed.lock());
         let (mut frames, mut open) = (Vec::new(), None);
         for located in &group {
+            if let Record::Heartbeat { time } = located.record {
+                let _batch = self.node.traces.begin_batch(Stage::Commit);
+                self.node.traces.on_heartbeat(located.end(), time);
+            }
             open.get_or_insert_with(|| FrameBuilder::new(*framed)).place(located);
             *framed = located.end();
             frames.extend(open.take_if(|frame| frame.payload_bytes() >= FRAME_BYTES).map(FrameBuilder::finish));
@@ -52,6 +57,7 @@ impl Proposer for GroupCommit {
     }
 
     fn on_commit(&self, committed: Lsn) {
+        self.node.traces.on_released(committed);
         self.node.durable.advance_with(committed, &self.wakers);
     }
 

@@ -9,6 +9,7 @@
 //! staged, the applier goes on, and commits it after whichever frame finds it staged.
 
 use std::mem::take;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -19,6 +20,7 @@ use freshet_store::{DeferredCommit, Store};
 use freshet_stream::Stream;
 use freshet_types::{Fault, Frame, Located, Lsn, Progress, Record, Term, Timestamp, Xid};
 use tokio::time::Instant;
+use tracing::info;
 
 use crate::node::Node;
 use crate::staging::Staging;
@@ -40,6 +42,7 @@ pub(crate) async fn apply(
     let mut released = stream.watch_released();
     let mut applier = Applier {
         node,
+        stream,
         end: store.applied(),
         deferred: store.overdue_commits(),
         store,
@@ -64,6 +67,7 @@ pub(crate) async fn apply(
 
 struct Applier {
     node: Arc<Node>,
+    stream: Stream,
     store: Store,
     staging: Arc<Staging>,
     pool: WorkerPool,
@@ -128,7 +132,7 @@ impl Applier {
 
     async fn commit(&mut self, commit: DeferredCommit) -> Result<(), Fault> {
         let DeferredCommit { xid, at, last } = commit;
-        let mut progress = self.staging.watch();
+        let (mut progress, mut waiting_since) = (self.staging.watch(), None);
         while !self.is_staged(xid, last)? {
             self.publish().await?;
             if self.store.defer_commit(commit)? {
@@ -136,7 +140,9 @@ impl Applier {
                 return Ok(());
             }
             self.node.activity.lock().awaited = Some((xid, last.through));
+            let began = *waiting_since.get_or_insert_with(|| self.node.env.clock.now());
             progress.changed().await.map_err(|_| Fault::Stopping)?;
+            self.node.slow_commits.lock().on_staging_wait(began..self.node.env.clock.now());
         }
         self.node.activity.lock().awaited = None;
         self.store.commit(xid, at)
@@ -174,7 +180,8 @@ impl Applier {
     async fn publish(&mut self) -> Result<(), Fault> {
         assert!(self.end >= self.store.applied(), "only the applier moves the snapshot");
         assert!(self.batch.last().is_none_or(|(start, _)| *start < self.end), "the snapshot ends after whole commits");
-        if self.end > self.store.applied() {
+        let published = self.store.applied();
+        if self.end > published {
             if !self.batch.is_empty() {
                 self.store.announce(self.end)?;
             }
@@ -184,7 +191,18 @@ impl Applier {
         }
         if let Some(time) = self.heartbeat.take() {
             self.node.activity.lock().heartbeat = Some(time);
+            self.note_times(published..self.end);
         }
         Ok(())
+    }
+
+    /// Until the replica is ready it is catching up, and nobody waits for what it shows.
+    fn note_times(&self, published: Range<Lsn>) {
+        if self.node.parts.read().is_ready {
+            for passage in self.stream.traces().leaving(published) {
+                let slow = self.node.slow_commits.lock().on_visible(&passage);
+                slow.into_iter().for_each(|slow| info!(at = %slow.position, "{slow}"));
+            }
+        }
     }
 }

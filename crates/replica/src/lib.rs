@@ -19,6 +19,7 @@ mod node;
 pub mod offline;
 mod peers;
 mod reads;
+mod slow_commits;
 mod staging;
 mod staleness;
 mod status;

@@ -17,6 +17,7 @@ use tokio_util::sync::CancellationToken;
 use crate::ReplicaOptions;
 use crate::collations::CollationProblems;
 use crate::directory::DataDirectory;
+use crate::slow_commits::SlowCommits;
 use crate::staleness::Staleness;
 
 /// However small `--retain` is, this much may wait to be applied, unless the whole node is smaller still.
@@ -44,6 +45,7 @@ pub(crate) struct Node {
     pub unapplied_bytes: AtomicU64,
     /// When the snapshot last moved. The primary's heartbeats keep it moving.
     pub moved_at: Mutex<Instant>,
+    pub slow_commits: Mutex<SlowCommits>,
     pub staleness: Staleness,
     pub trouble: Trouble,
     pub stopping: CancellationToken,
@@ -89,6 +91,7 @@ impl Node {
             collation_problems: CollationProblems::default(),
             unapplied_bytes: AtomicU64::new(0),
             moved_at: Mutex::new(Instant::now()),
+            slow_commits: Mutex::default(),
             staleness: Staleness::default(),
             trouble: Trouble::default(),
             stopping: CancellationToken::new(),

@@ -21,6 +21,7 @@ impl Node {
         let mut status = stream.as_ref().map(|stream| stream.status(applied, staged)).unwrap_or_default();
         let arrival_lag = status.lag_seconds.unwrap_or_default();
         status.lag_seconds = activity.heartbeat.map(|time| self.env.clock.now().seconds_since(time));
+        status.commit_times = Some(self.slow_commits.lock().status());
         status.applies_at_commit = self.options.apply == Apply::AtCommit;
         let is_behind = status.lag_seconds.is_none_or(|lag| lag > NOTABLE_LAG_SECONDS);
         let is_spooled = |xid, end| stream.iter().flat_map(|it| it.spool(xid)).any(|it| it.progress().through >= end);

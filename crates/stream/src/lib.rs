@@ -23,6 +23,7 @@ mod recovery;
 mod spool;
 mod spool_table;
 mod stream;
+mod traces;
 mod trouble;
 pub mod verify;
 
@@ -30,4 +31,5 @@ pub use checkpoint::RestartPositions;
 pub use feed::{Due, Feed, FeedScope};
 pub use spool::{Chunk, Spool, inspect_spool};
 pub use stream::{Stream, StreamOptions};
+pub use traces::{Passage, Traces};
 pub use trouble::Trouble;

@@ -17,8 +17,8 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
-use crate::Spool;
 use crate::spool_table::SpoolTable;
+use crate::{Spool, Traces};
 
 #[derive(Clone, Copy)]
 pub struct StreamOptions {
@@ -63,6 +63,7 @@ pub(crate) struct Shared {
     pub failed: watch::Sender<bool>,
     pub fault: Mutex<Option<Fault>>,
     heartbeat: Mutex<Option<Timestamp>>,
+    traces: Traces,
     totals: Mutex<Totals>,
 }
 
@@ -94,6 +95,7 @@ impl Stream {
             failed: watch::Sender::new(false),
             fault: Mutex::default(),
             heartbeat: Mutex::default(),
+            traces: Traces::new(env.clock.clone()),
             totals: Mutex::default(),
         }))
     }
@@ -130,7 +132,10 @@ impl Stream {
                 Record::Begin => drop(self.spool_in(&mut table, Xid(located.start))),
                 Record::StreamCommit { xid, last } if table.commit(xid, located.end(), last) => large_commits += 1,
                 Record::StreamAbort { xid } => table.abort(xid),
-                Record::Heartbeat { time } => *self.0.heartbeat.lock() = Some(time),
+                Record::Heartbeat { time } => {
+                    *self.0.heartbeat.lock() = Some(time);
+                    self.0.traces.on_heartbeat(located.end(), time);
+                }
                 Record::Running { ref open } => {
                     table.abort_ruled_out(located);
                     table.note_running(located.start, open);
@@ -162,6 +167,7 @@ impl Stream {
         self.0.released.send_modify(|released| {
             let received = self.received();
             assert!(*released <= received, "a reader may already have what was released");
+            self.0.traces.on_released(received);
             *released = received;
         });
     }
@@ -258,6 +264,10 @@ impl Stream {
         let mut pins = self.0.pins.lock();
         pins.retain(|pin| pin.strong_count() > 0);
         pins.iter().filter_map(|pin| Some(*pin.upgrade()?.lock())).min().unwrap_or(Lsn::MAX)
+    }
+
+    pub fn traces(&self) -> &Traces {
+        &self.0.traces
     }
 
     pub fn totals(&self) -> Totals {

@@ -130,6 +130,14 @@ impl fmt::Display for DatabaseId {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Timestamp(pub u64);
 
+impl std::ops::Add<std::time::Duration> for Timestamp {
+    type Output = Timestamp;
+
+    fn add(self, duration: std::time::Duration) -> Timestamp {
+        Timestamp(self.0.saturating_add(duration.as_micros() as u64))
+    }
+}
+
 impl Timestamp {
     pub fn seconds_since(self, earlier: Timestamp) -> f64 {
         self.0.saturating_sub(earlier.0) as f64 / 1e6

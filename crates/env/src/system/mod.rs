@@ -1,17 +1,16 @@
 //! The real machine behind the seams.
 
+mod clock;
 mod disk;
 mod network;
 mod threads;
 
 use std::sync::Arc;
-use std::time::{SystemTime, UNIX_EPOCH};
 
-use freshet_types::Timestamp;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 pub use threads::lower_priority;
 
-use crate::{Clock, Env, Random, Room};
+use crate::{Env, Random, Room};
 
 impl Env {
     /// Call this from a thread of normal priority: tasks start at its priority.
@@ -21,7 +20,7 @@ impl Env {
             disk: Arc::new(disk::FileSystem),
             network: Arc::new(network::Tcp),
             tasks: Arc::new(threads::Threads::new()),
-            clock: Arc::new(WallClock),
+            clock: Arc::new(clock::WallClock),
             random: Arc::new(Entropy),
             room: Room::default(),
         }
@@ -33,14 +32,6 @@ fn allow_many_files() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
         tracing::debug!(%error, "the limit on open files stays as it was");
-    }
-}
-
-struct WallClock;
-
-impl Clock for WallClock {
-    fn now(&self) -> Timestamp {
-        Timestamp(SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as u64)
     }
 }
 

@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use serde_json::Value;
 use tempfile::TempDir;
@@ -126,6 +127,26 @@ async fn every_role_has_sound_metrics_and_logs() {
 
     let lines: Vec<Value> = tree.left.log().lines().map(|line| serde_json::from_str(line).unwrap()).collect();
     assert!(lines.iter().any(|line| line["message"] == "the replica has started" && line["name"] == "left"));
+}
+
+#[tokio::test]
+async fn a_replica_says_where_a_slow_commit_spent_its_time() {
+    let tree = Tree::start("right").await;
+    let far = Node::replica(&[&tree.right], &[]).await;
+    far.wait_until("has timed some commits", |status| status.commit_times.iter().any(|it| it.traced > 20)).await;
+    let stood_still = format!("{} stood still for", tree.decoder.peer_address);
+    wait_for("a pause of the decoder to be named two hops on", async || {
+        tree.decoder.pause();
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        tree.decoder.resume();
+        far.catch_up_with(&tree.primary).await;
+        let slowest = far.status().await.commit_times?.slowest;
+        slowest.iter().any(|path| path.to_string().contains(&stood_still)).then_some(())
+    })
+    .await;
+    wait_for("it to be logged", async || far.log().contains(&stood_still).then_some(())).await;
+    let page = far.get("/metrics").await.unwrap().1;
+    assert_mentions(&page, &["stage=\"commit\"", "stage=\"decode\"", "freshet_slow_commits_total"]);
 }
 
 #[tokio::test]

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::partner::{PartnerReply, PartnerRequest};
 use super::payload::{Holdings, Manifest, ProgressReport, Sum, Summed, VoterReport};
+use crate::trace::Trace;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
@@ -127,6 +128,8 @@ pub enum Message {
     Partner(PartnerReply),
     /// What voters say to each other, which the crate `consensus` encodes.
     Group(Bytes),
+    /// Comes before the frame that holds its heartbeat.
+    Trace(Trace),
 }
 
 impl Message {
@@ -136,6 +139,7 @@ impl Message {
             Message::Welcome { .. } => "a welcome",
             Message::Refused(_) => "a refusal",
             Message::Group(_) => "a voter's message",
+            Message::Trace(_) => "a trace",
             Message::Ping => "a ping",
             Message::Frame(_) => "a frame",
             Message::Chunk { .. } => "a chunk",

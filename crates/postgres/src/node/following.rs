@@ -59,7 +59,7 @@ impl Node {
         let storing = async {
             while stream.received() < target {
                 let arrived = async {
-                    let frames = receive_frames(&mut link.receiver, stream.received()).await?;
+                    let frames = receive_frames(&mut link.receiver, stream.received(), drop).await?;
                     let contents = Contents::of(&frames, &files.catalog)?;
                     wait_for_spools(&stream, &contents.commits).await.map(|()| (frames, contents.catalogs))
                 };

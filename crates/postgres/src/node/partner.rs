@@ -103,7 +103,15 @@ impl Node {
         let count = |bytes| stream.count(|totals| totals.sent_bytes += bytes);
         let sending = async {
             lanes::await_tip(after, self.synced.subscribe(), |tip| stream.compare(tip), &mut link.sender).await?;
-            lanes::send_log(stream.read_commits(after.lsn)?, self.synced.subscribe(), &mut link.sender, Ok, count).await
+            lanes::send_log(
+                stream.read_commits(after.lsn)?,
+                self.synced.subscribe(),
+                &mut link.sender,
+                Ok,
+                |_| Vec::new(),
+                count,
+            )
+            .await
         };
         let hearing = async {
             loop {

@@ -71,7 +71,8 @@ async fn send_wal(node: &Node, store: &Store, decoder: Option<WalReader>, link: 
                 start
             }
         };
-        lanes::send_log(log.reader(after)?, committed, &mut link.sender, unwrap_entry, drop).await
+        let heartbeats = |positions| node.primary().map_or(Vec::new(), |it| it.node.traces.leaving(positions));
+        lanes::send_log(log.reader(after)?, committed, &mut link.sender, unwrap_entry, heartbeats, drop).await
     };
     // A decoder may well stay on this link while we become the leader.
     let pacing = async {

@@ -5,6 +5,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use freshet_net::peer::{Broken, Link, Message, PING_INTERVAL, ProgressReport, Receiver, Request, STALE_AFTER, dial};
+use freshet_net::trace::{Stage, Trace};
 use freshet_types::frame::FRAME_BYTES_MAX;
 use freshet_types::{Comparison, Fault, Frame, Lsn, Record, Term, Tip};
 use parking_lot::Mutex;
@@ -51,7 +52,8 @@ impl Follower {
                 while !self.consumer.has_room_for_commits() {
                     sleep(PING_INTERVAL).await;
                 }
-                let frames = receive_frames(&mut link.receiver, held.lsn).await?;
+                let expect = |trace| self.stream.traces().expect(trace, address);
+                let frames = receive_frames(&mut link.receiver, held.lsn, expect).await?;
                 held = self.append(held, frames)?;
             }
         };
@@ -96,6 +98,7 @@ impl Follower {
         let bytes = |frames: &[Frame]| frames.iter().map(|frame| frame.payload.len() as u64).sum::<u64>();
         self.stream.count(|totals| totals.received_bytes += bytes(&frames));
         let _turn = self.appending.lock();
+        let _batch = self.stream.traces().begin_batch(Stage::Log);
         let received = self.stream.received();
         // Another lane has been here first, and its upstream may be on another history.
         for frame in frames.iter().take_while(|frame| frame.start < received) {
@@ -119,12 +122,13 @@ impl Follower {
 }
 
 /// Waits for a log to go on from `held`, and returns all of it that has arrived: nothing, if that was a ping.
-pub async fn receive_frames(receiver: &mut Receiver, held: Lsn) -> Result<Vec<Frame>, Broken> {
+pub async fn receive_frames(receiver: &mut Receiver, held: Lsn, expect: impl Fn(Trace)) -> Result<Vec<Frame>, Broken> {
     let mut frames: Vec<Frame> = Vec::new();
     let mut next = Some(receiver.receive(STALE_AFTER).await?);
     while let Some(message) = next {
         match message {
             Message::Frame(frame) => frames.push(continuing(frames.last().map_or(held, |last| last.end), frame)?),
+            Message::Trace(trace) => expect(trace),
             Message::Ping => {}
             other => return Err(Broken::unexpected(&other)),
         }

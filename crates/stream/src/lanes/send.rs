@@ -1,6 +1,8 @@
 //! The sending ends of the lanes. Each reads the node's files at its follower's pace and keeps no
 //! queue, so a slow or dead follower costs a thread and nothing else.
 
+use std::ops::Range;
+
 use freshet_log::{LogReader, Next};
 use freshet_net::peer::{Broken, Holdings, Link, Message, PING_INTERVAL, SILENCE_MAX, Sender};
 use freshet_types::{Comparison, Fault, Frame, Lsn, Tip, Xid};
@@ -9,7 +11,7 @@ use tokio::time::{Instant, MissedTickBehavior, sleep_until, timeout};
 
 use super::listen;
 use super::window::Window;
-use crate::{Due, Feed, FeedScope, Stream};
+use crate::{Due, Feed, FeedScope, Passage, Stream};
 
 /// Frames are gathered up to about this for one write.
 const WRITE_BYTES: usize = 256 << 10;
@@ -44,6 +46,7 @@ pub async fn send_log(
     mut end: watch::Receiver<Lsn>,
     sender: &mut Sender,
     prepare: fn(Frame) -> Result<Frame, Fault>,
+    heartbeats: impl Fn(Range<Lsn>) -> Vec<Passage>,
     sent: impl Fn(u64),
 ) -> Result<(), Broken> {
     let (mut reader, mut pinged) = (reader.ok_or_else(too_old)?, tokio::time::interval(PING_INTERVAL));
@@ -52,7 +55,10 @@ pub async fn send_log(
         let (through, mut bytes) = (*end.borrow_and_update(), 0);
         while bytes < WRITE_BYTES {
             match reader.next(through)? {
-                Next::Frame(frame) => bytes += sender.queue(&Message::Frame(prepare(frame)?)),
+                Next::Frame(frame) => {
+                    let traces = heartbeats(frame.start..frame.end).into_iter().map(|it| Message::Trace(it.into()));
+                    bytes += traces.chain([Message::Frame(prepare(frame)?)]).map(|it| sender.queue(&it)).sum::<usize>();
+                }
                 Next::CaughtUp => break,
                 Next::Trimmed => return Err(too_old()),
             }
@@ -79,7 +85,8 @@ pub async fn send_commits(stream: &Stream, after: Lsn, tip: Tip, link: &mut Link
     let sending = async {
         await_tip(tip, stream.watch_released(), |tip| stream.compare(tip), &mut link.sender).await?;
         let count = |bytes| stream.count(|totals| totals.sent_bytes += bytes);
-        send_log(stream.read_commits(after)?, stream.watch_released(), &mut link.sender, Ok, count).await
+        let heartbeats = |positions| stream.traces().leaving(positions);
+        send_log(stream.read_commits(after)?, stream.watch_released(), &mut link.sender, Ok, heartbeats, count).await
     };
     while_served(stream, async {
         tokio::select! {
