@@ -14,6 +14,9 @@ pub trait Disk: Send + Sync {
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
 
+    /// Gives a file that will never change again a second name. It may be copied.
+    fn link(&self, from: &Path, to: &Path) -> io::Result<()>;
+
     /// Handles that are open keep working.
     fn remove(&self, path: &Path) -> io::Result<()>;
 

@@ -119,7 +119,7 @@ impl<'a> Directory<'a> {
     }
 
     fn store_options(&self) -> StoreOptions {
-        StoreOptions { memory_bytes: budget::store_bytes(self.options), engine: self.options.engine }
+        StoreOptions { memory_bytes: budget::store_bytes(self.options), engine: self.options.engine, segment_bytes: 0 }
     }
 }
 

@@ -44,7 +44,7 @@ impl DataDirectory {
         DataDirectory {
             env: env.clone(),
             data: options.data.clone(),
-            store: StoreOptions { memory_bytes, engine: options.engine },
+            store: StoreOptions { memory_bytes, engine: options.engine, segment_bytes: 0 },
             stream: StreamOptions { retain_bytes: options.retain_bytes, log: options.log },
         }
     }

@@ -171,7 +171,8 @@ fn main() -> Result<(), Box<dyn Error>> {
         return Err("usage: measure DIR ROWS MEMORY_MB RANDOM_BYTES_PER_ROW NIGHTS".into());
     };
     let (rows, nights): (u64, u64) = (rows.parse()?, nights.parse()?);
-    let options = StoreOptions { memory_bytes: memory_mb.parse::<u64>()? << 20, engine: EngineKind::Rocks };
+    let options =
+        StoreOptions { memory_bytes: memory_mb.parse::<u64>()? << 20, engine: EngineKind::Rocks, segment_bytes: 0 };
     let load = Workload {
         store: Store::create(&Env::system(), &Path::new(dir).join("store"), Lsn::FIRST, options)?,
         end: AtomicU64::new(Lsn::FIRST.0),

@@ -7,6 +7,7 @@ use freshet_env::{Env, Priority, Task};
 use freshet_types::Fault;
 use tokio::time::{Instant, sleep};
 
+use crate::engine::Engine;
 use crate::shared::{Shared, TaskAccess};
 use crate::vacuum;
 

@@ -1,7 +1,9 @@
 //! Where garbage probably lies in one table, and about how much. It tells the vacuum where to look.
 //! A large transaction's reaches every key that it has staged, so it also tells which zones its commit changes.
 
-use freshet_types::{Change, KeyRange, Lsn, Op, key};
+use std::collections::BTreeMap;
+
+use freshet_types::{Change, KeyRange, Lsn, Op, TableId, key};
 use serde::{Deserialize, Serialize};
 
 /// A guess at the size of the row that a delete marker hides.
@@ -64,4 +66,8 @@ impl GarbageEstimate {
             key.clone_into(&mut self.last);
         }
     }
+}
+
+pub fn add_to_estimate(estimates: &mut BTreeMap<TableId, GarbageEstimate>, change: &Change, since: Lsn) {
+    estimates.entry(change.table).or_insert_with(|| GarbageEstimate::at(change.key, since)).add(change, since);
 }

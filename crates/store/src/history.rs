@@ -7,6 +7,7 @@
 use freshet_types::{Comparison, Fault, History, Lsn, Term, Tip};
 
 use crate::Store;
+use crate::engine::Engine;
 use crate::system::Key;
 
 impl Store {

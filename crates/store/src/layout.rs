@@ -9,6 +9,8 @@
 
 use std::ops::Range;
 
+use freshet_segments::Head;
+pub use freshet_segments::Origin;
 use freshet_types::wire::Cursor;
 use freshet_types::{Change, KeyRange, Lsn, Malformed, Op, TableId, Xid};
 
@@ -24,13 +26,6 @@ pub const COPIED_POSITION: Lsn = Lsn(1);
 
 /// A range of engine keys.
 pub type Span = Range<Vec<u8>>;
-
-/// What a version says about the transaction that wrote it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Origin {
-    Committed(Lsn),
-    Staged(Xid),
-}
 
 /// A version that still lives in the engine's buffers.
 #[derive(Clone, Copy, Debug)]
@@ -74,6 +69,10 @@ impl<'a> Stored<'a> {
 
     pub fn key(&self) -> &'a [u8] {
         &self.prefix[TABLE_BYTES..]
+    }
+
+    pub fn head(&self) -> Head<'a> {
+        Head { key: self.key(), position: self.position, origin: self.origin, op: self.op }
     }
 }
 
@@ -119,6 +118,18 @@ pub fn span(table: TableId, range: &KeyRange) -> Span {
     let within = |key: &[u8]| [&table.0.to_be_bytes(), key].concat();
     let end = range.end.as_deref().map_or_else(|| table.0.saturating_add(1).to_be_bytes().to_vec(), within);
     within(&range.start)..end
+}
+
+/// The table in which the span starts, and its keys that the span takes in.
+pub fn range_of(span: &Span) -> Option<(TableId, KeyRange)> {
+    let table = table_of(&span.start)?;
+    Some((table, KeyRange { start: span.start[TABLE_BYTES..].to_vec(), end: end_within(table, &span.end) }))
+}
+
+/// The end of a span, as a bound on one table's keys.
+pub fn end_within(table: TableId, end: &[u8]) -> Option<Vec<u8>> {
+    let id = table.0.to_be_bytes();
+    end.strip_prefix(&id).map(<[u8]>::to_vec).or((*end < id[..]).then(Vec::new))
 }
 
 pub fn table_span(table: TableId) -> Span {

@@ -15,6 +15,8 @@
 //! Behind PostgreSQL a version may not be a whole row: it may lack unchanged columns, or count the equal rows of a
 //! table that has no key. `combine` says how those are read.
 //!
+//! A replica keeps large transactions, and the rows that reports scan, in `segments` beside the engine.
+//!
 //! The engine has no log of its own. A crash loses the writes since some instant, and the rows that
 //! describe the store (`system`) are ordered so that what is left is truthful at every such instant.
 
@@ -24,6 +26,7 @@ mod background;
 mod catalog;
 mod combine;
 mod cuts;
+mod damage;
 mod engine;
 mod estimate;
 mod flush_boundary;
@@ -36,6 +39,8 @@ mod maintenance;
 mod metadata;
 mod newest;
 mod readers;
+mod seal;
+mod segments;
 mod shared;
 mod snapshot;
 mod split;

@@ -2,10 +2,11 @@
 //! snapshot shows.
 
 use std::path::Path;
+use std::sync::atomic::Ordering;
 
 use freshet_types::{Fault, RecoveryPoint, TableId};
 
-use crate::engine::Access;
+use crate::engine::{Access, Engine};
 use crate::shared::Shared;
 use crate::system::{self, Flushed, Recovered};
 use crate::{Store, layout, vacuum};
@@ -21,6 +22,12 @@ pub struct StoreStatus {
     pub throttled: bool,
     /// Entries in the transaction table: open ones, and ended ones that are not yet retired.
     pub transactions: u64,
+    pub segments: u64,
+    /// Part of `disk_bytes`.
+    pub segment_disk_bytes: u64,
+    /// Since the store was opened.
+    pub sealed_segments: u64,
+    pub folds: u64,
 }
 
 impl Store {
@@ -93,6 +100,10 @@ impl Store {
             memtable_bytes: usage.memtable_bytes,
             throttled: self.0.admission.available_permits() == 0,
             transactions: visibility.transactions.load().entries.len() as u64,
+            segments: engine.manifest.set().all().count() as u64,
+            segment_disk_bytes: engine.manifest.disk_and_memory_bytes().0,
+            sealed_segments: engine.sealed.load(Ordering::Relaxed),
+            folds: engine.folds.load(Ordering::Relaxed),
         }
     }
 }

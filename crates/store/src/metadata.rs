@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use freshet_types::{Fault, History, Lsn, Progress, RecoveryPoint, TableId, Xid};
+use freshet_types::{Fault, History, KeyRange, Lsn, Progress, RecoveryPoint, TableId, Xid};
 use parking_lot::MutexGuard;
 
 use crate::engine::{Batch, Engine};
@@ -250,6 +250,15 @@ impl<'a> MetadataWriter<'a> {
         vacuum_work
     }
 
+    /// Where in the table rows have been replaced or deleted, and about how many bytes: by the markers that every reader
+    /// is past, and by those of `writers` whose commits every reader is past.
+    pub fn replaced_in(&self, table: TableId, writers: &BTreeSet<Xid>, bounds: &Bounds) -> Vec<(KeyRange, u64)> {
+        let markers = self.metadata.markers.get(&table).filter(|estimate| estimate.since <= bounds.oldest());
+        let settled = self.transactions(bounds).filter(|(xid, .., is_settled)| *is_settled && writers.contains(xid));
+        let estimates = settled.filter_map(|(_, _, summary, _)| summary.estimates.get(&table)).chain(markers);
+        estimates.map(|estimate| (estimate.range(), estimate.replaced_bytes)).collect()
+    }
+
     pub fn tables_in_use(&self, bounds: &Bounds) -> BTreeSet<TableId> {
         let unsettled = self.transactions(bounds).filter(|(.., is_settled)| !is_settled);
         unsettled.flat_map(|(_, _, summary, _)| summary.estimates.keys().copied()).collect()
@@ -284,14 +293,16 @@ impl<'a> MetadataWriter<'a> {
     }
 
     /// Forgets the settled transactions that have left no garbage. The caller deletes their rows.
-    pub fn retire(&mut self, bounds: &Bounds) -> Result<Vec<Xid>, Fault> {
+    /// Segments still name those in `sealed`, and may hold what they have voided.
+    pub fn retire(&mut self, bounds: &Bounds, sealed: &BTreeSet<Xid>) -> Result<Vec<Xid>, Fault> {
         let is_clean = |transaction: &Transaction, summary: &WriteSummary| {
             summary.estimates.values().all(|estimate| garbage_bytes(transaction, estimate) == 0)
         };
         let retiring: Vec<Xid> = self
             .transactions(bounds)
             .filter_map(|(xid, transaction, summary, is_settled)| {
-                (is_settled && is_clean(transaction, summary)).then_some(xid)
+                let is_in_segments = transaction.has_voided_changes() && sealed.contains(&xid);
+                (is_settled && !is_in_segments && is_clean(transaction, summary)).then_some(xid)
             })
             .collect();
         if !retiring.is_empty() {

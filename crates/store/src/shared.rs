@@ -2,17 +2,18 @@
 
 use std::sync::Arc;
 
-use freshet_types::{Fault, Lsn, Xid};
+use freshet_types::{Fault, Lsn, TableId, Xid};
 use parking_lot::{Mutex, RwLock};
 
 use crate::engine::{Access, Cursor, Engine};
 use crate::metadata::{Metadata, MetadataWriter};
+use crate::segments::{Layers, Shown};
 use crate::system::{self, Key};
 use crate::transactions::StatusLookup;
 use crate::visibility::Visibility;
 
 pub struct Shared {
-    pub engine: Box<dyn Engine>,
+    pub engine: Layers,
     pub visibility: Arc<Visibility>,
     pub metadata: Mutex<Metadata>,
     /// Held while a range of wide rows is split, which reads some of them.
@@ -27,7 +28,7 @@ pub struct VersionCursor {
 
 impl Shared {
     pub fn metadata_writer(&self) -> MetadataWriter<'_> {
-        MetadataWriter::new(&*self.engine, &self.visibility, self.metadata.lock())
+        MetadataWriter::new(&*self.engine.rows, &self.visibility, self.metadata.lock())
     }
 
     pub fn read(&self, access: Access) -> VersionCursor {
@@ -35,9 +36,30 @@ impl Shared {
         VersionCursor { statuses, cursor: self.engine.cursor(access) }
     }
 
-    /// A row's cursor over the memtables, and the position above which it misses nothing.
-    pub fn read_recent(&self) -> (VersionCursor, Lsn) {
-        (self.read(Access::RecentRow), self.visibility.flush_boundary.level())
+    /// The same, but it may leave out versions that a snapshot at `lsn` does not show.
+    pub fn read_at(&self, lsn: Lsn, access: Access) -> VersionCursor {
+        let transactions = self.visibility.transactions.load();
+        let shown = self.engine.manifest.may_have_segments.then(|| Shown(lsn, transactions.clone()));
+        VersionCursor { statuses: StatusLookup::new(transactions), cursor: self.engine.merged_cursor(access, shown) }
+    }
+
+    /// A row's cursor over the memtables, and the position above which it misses nothing of the table.
+    pub fn read_recent(&self, table: TableId) -> (VersionCursor, Lsn) {
+        let statuses = StatusLookup::new(self.visibility.transactions.load());
+        let (cursor, in_segments) = if self.engine.manifest.may_have_segments {
+            let (cursor, set) = self.engine.capture(Access::RecentRow);
+            (cursor, set.highest_position(table))
+        } else {
+            (self.engine.rows.cursor(Access::RecentRow), Lsn::ZERO)
+        };
+        (VersionCursor { statuses, cursor }, self.visibility.flush_boundary.level().max(in_segments))
+    }
+
+    /// A large scan has taken this many rows from the engine. Once enough have, the vacuum folds them into segments.
+    pub fn note_rows_scanned(&self, table: TableId, rows: u64) {
+        if self.engine.manifest.segment_bytes > 0 && rows > 0 {
+            *self.engine.rows_scanned.lock().entry(table).or_default() += rows;
+        }
     }
 
     /// For an id that a reader's transaction table did not know: it must have begun since.

@@ -9,18 +9,18 @@ use std::time::Duration;
 use bytes::Bytes;
 use freshet_env::Env;
 use freshet_types::change::positioned;
-use freshet_types::{
-    Change, DISK_VERSION, DatabaseId, Fault, Lsn, Op, Progress, RecoveryPoint, TableId, WideRows, Xid,
-};
+use freshet_types::{DISK_VERSION, DatabaseId, Fault, Lsn, Op, Progress, RecoveryPoint, TableId, WideRows, Xid};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 
 use crate::background::Background;
+use crate::damage::Damage;
 use crate::engine::{self, Access, Engine, EngineKind, Filters, Setup};
-use crate::estimate::GarbageEstimate;
+use crate::estimate::add_to_estimate;
 use crate::garbage::VersionsSeen;
 use crate::layout::{self, Origin, Stored};
 use crate::metadata::Metadata;
+use crate::segments::{self, Layers, Manifest};
 use crate::shared::Shared;
 use crate::system::{self, DeferredCommit, Flushed, Key, Recovered};
 use crate::transactions::TransactionStatus;
@@ -35,6 +35,8 @@ pub struct StoreOptions {
     /// All that the store may use.
     pub memory_bytes: u64,
     pub engine: EngineKind,
+    /// The rows that one segment usually holds weigh this much. With zero the store makes none, though it reads any that it has.
+    pub segment_bytes: u64,
 }
 
 /// Dropping the last clone stops the background tasks, and loses what is not flushed, as a crash
@@ -68,16 +70,22 @@ impl Store {
         Key::Mark.put(&mut batch, &Flushed { applied: at, replay_from: at });
         engine.write(batch)?;
         engine.flush()?;
-        Store::recover(env, engine, visibility)
+        Store::recover(env, dir, options, engine, visibility)
     }
 
     /// Opens a store's directory, or a copy of a checkpoint.
     pub fn open(env: &Env, dir: &Path, options: StoreOptions) -> Result<Store, Fault> {
         let (engine, visibility) = open_engine(env, dir, options, false)?;
-        Store::recover(env, engine, visibility)
+        Store::recover(env, dir, options, engine, visibility)
     }
 
-    fn recover(env: &Env, engine: Box<dyn Engine>, visibility: Arc<Visibility>) -> Result<Store, Fault> {
+    fn recover(
+        env: &Env,
+        dir: &Path,
+        options: StoreOptions,
+        rows: Box<dyn Engine>,
+        visibility: Arc<Visibility>,
+    ) -> Result<Store, Fault> {
         let Recovered {
             mark,
             tables_with_moves,
@@ -88,7 +96,10 @@ impl Store {
             transactions,
             summaries,
             markers,
-        } = Recovered::read(engine.cursor(Access::Bulk(&system::span().end)))?;
+        } = Recovered::read(rows.cursor(Access::Bulk(&system::span().end)))?;
+        let names = system::segment_names(&mut *rows.cursor(Access::Bulk(&system::span().end)))?;
+        let (sizes, damage) = ((options.memory_bytes, options.segment_bytes), Damage(visibility.damage.clone()));
+        let engine = Layers::new(rows, Manifest::open(env, dir, sizes, names, damage)?);
         for transaction in transactions.entries.values().filter(|transaction| transaction.writes_catalog) {
             if let TransactionStatus::Committed(at) = transaction.status {
                 visibility.note_catalog_commit(at);
@@ -313,14 +324,10 @@ fn open_engine(
         kind: options.engine,
         dir,
         create,
-        memory_bytes: options.memory_bytes,
+        memory_bytes: options.memory_bytes - segments::reserved_bytes(options.memory_bytes, options.segment_bytes),
         filters,
         flush_boundary,
         damage,
     };
     Ok((engine::open(env, setup)?, visibility))
-}
-
-fn add_to_estimate(estimates: &mut BTreeMap<TableId, GarbageEstimate>, change: &Change, since: Lsn) {
-    estimates.entry(change.table).or_insert_with(|| GarbageEstimate::at(change.key, since)).add(change, since);
 }

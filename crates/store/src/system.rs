@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use freshet_segments::Summary;
 use freshet_types::wire::Cursor as Bytes;
 use freshet_types::{DISK_VERSION, Fault, History, Lsn, Malformed, Progress, RecoveryPoint, TableId, WideRows, Xid};
 use serde::de::DeserializeOwned;
@@ -31,6 +32,16 @@ pub struct DeferredCommit {
     pub last: Progress,
 }
 
+/// Makes a segment part of the store. The fields are those of a [`Piece`](crate::segments::Piece).
+#[derive(Serialize, Deserialize)]
+pub struct SegmentName {
+    pub table: TableId,
+    pub run: u64,
+    pub from: Vec<u8>,
+    pub is_final: bool,
+    pub summary: Summary,
+}
+
 /// Names a row. Each comment gives the row's value.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Key {
@@ -52,6 +63,8 @@ pub enum Key {
     Markers(TableId),
     /// The new key of the [`Op::Moved`](freshet_types::Op::Moved) at this position, until it is filled in.
     Move(TableId, Lsn),
+    /// The [`SegmentName`] of the file with this number.
+    Segment(u64),
     /// Nothing.
     Cut(Xid, Range<Lsn>),
     /// [`GarbageEstimate`] that spans all of the transaction's versions in the table.
@@ -76,6 +89,7 @@ impl Key {
             Key::History => words(&[8]),
             Key::Announced => words(&[9]),
             Key::WideRows => words(&[6]),
+            Key::Segment(number) => words(&[10, *number]),
             Key::Markers(table) => words(&[3, table.0]),
             Key::Move(table, position) => words(&[7, table.0, position.0]),
             Key::Deferred(xid) => words(&[TRANSACTION, xid.0.0, 2, 1]),
@@ -99,6 +113,7 @@ impl Key {
             [_, 8] => Key::History,
             [_, 9] => Key::Announced,
             [_, 6] => Key::WideRows,
+            [_, 10, number] => Key::Segment(number),
             [_, 7, table, position] => Key::Move(TableId(table), Lsn(position)),
             [_, TRANSACTION, xid, 2, 1] => Key::Deferred(Xid(Lsn(xid))),
             [_, 3, table] => Key::Markers(TableId(table)),
@@ -138,6 +153,18 @@ pub fn transaction_span(xid: Xid) -> Span {
     words(&[TRANSACTION, xid.0.0])..words(&[TRANSACTION, xid.0.0 + 1])
 }
 
+/// By number. The cursor must end with [`span`].
+pub fn segment_names(cursor: &mut dyn Cursor) -> Result<BTreeMap<u64, SegmentName>, Fault> {
+    let mut names = BTreeMap::new();
+    cursor.seek(&Key::Segment(0).encode());
+    while let Some((key, bytes)) = cursor.entry()? {
+        let Key::Segment(number) = Key::decode(key)? else { break };
+        names.insert(number, value(bytes)?);
+        cursor.step();
+    }
+    Ok(names)
+}
+
 /// The part of a transaction's entry that readers have no use for.
 #[derive(Default)]
 pub struct WriteSummary {
@@ -175,7 +202,7 @@ impl Recovered {
         }
         while let Some((key, bytes)) = cursor.entry()? {
             match Key::decode(key)? {
-                Key::Format => {}
+                Key::Format | Key::Segment(_) => {}
                 Key::Mark => all.mark = value(bytes)?,
                 Key::Retired => all.transactions.retired = value(bytes)?,
                 Key::StagedBelow => all.staged_below = value(bytes)?,

@@ -6,7 +6,7 @@ use freshet_types::partial::PartialRow;
 use freshet_types::wide::ORDINARY_ROW_BYTES_MAX;
 use freshet_types::{Change, Fault, Lsn, Malformed, Op};
 
-use crate::engine::Batch;
+use crate::engine::{Batch, Engine};
 use crate::layout::{COPIED_POSITION, Origin, SYSTEM, Stored};
 use crate::shared::Shared;
 use crate::system::Key;

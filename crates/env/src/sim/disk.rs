@@ -33,6 +33,14 @@ impl Disk for Life {
         self.write_to_disk(|drive| drive.rename(from, to, self.dice()))
     }
 
+    fn link(&self, from: &Path, to: &Path) -> io::Result<()> {
+        let original = self.open(from)?;
+        let mut bytes = vec![0; original.size()? as usize];
+        original.read_at(0, &mut bytes)?;
+        let copy = self.create(to)?;
+        copy.write_at(0, &bytes).and_then(|()| copy.sync())
+    }
+
     fn remove(&self, path: &Path) -> io::Result<()> {
         self.write_to_disk(|drive| drive.file(path).and_then(|_| drive.set(path, None, self.dice())))
     }

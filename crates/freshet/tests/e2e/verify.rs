@@ -68,7 +68,7 @@ struct Tamperer(Store);
 impl Tamperer {
     fn open(replica: &Node) -> Tamperer {
         let dir = fs::read_dir(replica.data.join("store")).unwrap().next().unwrap().unwrap().path();
-        let options = StoreOptions { memory_bytes: 64 << 20, engine: EngineKind::Rocks };
+        let options = StoreOptions { memory_bytes: 64 << 20, engine: EngineKind::Rocks, segment_bytes: 0 };
         Tamperer(Store::open(&Env::system(), &dir, options).unwrap())
     }
 

@@ -37,7 +37,7 @@ pub struct Fixture {
 impl Fixture {
     pub fn new(query_memory_bytes: u64) -> Fixture {
         let (env, directory) = (Env::system(), TempDir::new().unwrap());
-        let options = StoreOptions { memory_bytes: 256 << 20, engine: EngineKind::Rocks };
+        let options = StoreOptions { memory_bytes: 256 << 20, engine: EngineKind::Rocks, segment_bytes: 0 };
         let store = Store::create(&env, &directory.path().join("store"), Lsn::FIRST, options).unwrap();
         let reports = Arc::new(Reports::new(query_memory_bytes, 4, &directory.path().join("spill")).unwrap());
         let context = Context {

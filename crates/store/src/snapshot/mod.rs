@@ -9,7 +9,7 @@ use freshet_types::{Fault, KeyRange, Lsn, Op, SqlResult, Table, TableId, TableSt
 
 use self::scan::RowScan;
 use crate::combine::{self, Count};
-use crate::engine::Access;
+use crate::engine::{Access, Engine};
 use crate::layout::{self, Origin, Stored, TABLE_BYTES, Target};
 use crate::readers::SnapshotPin;
 use crate::shared::{Shared, VersionCursor};
@@ -85,8 +85,13 @@ impl Snapshot {
         Ok(known.get_or_init(|| tables))
     }
 
+    /// Says that a large scan has had to take this many of the table's rows one by one, and not from segments.
+    pub fn note_rows_scanned(&self, table: TableId, rows: u64) {
+        self.shared.note_rows_scanned(table, rows);
+    }
+
     fn read(&self, access: Access) -> VersionCursor {
-        self.shared.read(access)
+        self.shared.read_at(self.pin.lsn, access)
     }
 
     /// No version that this snapshot shows has a later position.
@@ -163,7 +168,7 @@ impl Snapshot {
 
     fn row(&self, table: TableId, key: &[u8]) -> Result<Option<Vec<u8>>, Fault> {
         let mut target = Target::new(table, key, Lsn::MAX);
-        let (mut recent, flush_boundary) = self.shared.read_recent();
+        let (mut recent, flush_boundary) = self.shared.read_recent(table);
         if self.find(&mut recent, &mut target)?.is_some_and(|position| position > flush_boundary) {
             let version = Stored::decode(recent.cursor.entry()?.expect("the cursor is at a version"))?;
             match version.op {
@@ -231,7 +236,7 @@ impl View for Snapshot {
     fn split(&self, table: TableId, range: &KeyRange, parts: usize) -> Vec<KeyRange> {
         let is_wide = self.wide_rows().is_some_and(|rows| rows.within(table, std::slice::from_ref(range)) > 0);
         let _alone = is_wide.then(|| self.shared.splitting.lock());
-        split::ranges(&*self.shared.engine, table, range, parts)
+        split::ranges(&self.shared.engine, table, range, parts)
     }
 
     fn zones(&self, table: TableId, range: &KeyRange) -> Vec<Zone> {
@@ -240,11 +245,11 @@ impl View for Snapshot {
         if is_wide || self.own.is_some() {
             return Vec::new();
         }
-        self.shared.visibility.zones.cover(&*self.shared.engine, table, range, self.pin.lsn).unwrap_or_default()
+        self.shared.visibility.zones.cover(&self.shared.engine, table, range, self.pin.lsn).unwrap_or_default()
     }
 
     fn tail(&self, table: TableId, range: &KeyRange, rows: usize) -> SqlResult<KeyRange> {
-        let border = split::tail(&*self.shared.engine, &layout::span(table, range), rows)?;
+        let border = split::tail(&self.shared.engine, &layout::span(table, range), rows)?;
         let start = border.map_or_else(|| range.start.clone(), |prefix| prefix[TABLE_BYTES..].to_vec());
         Ok(KeyRange { start, end: range.end.clone() })
     }

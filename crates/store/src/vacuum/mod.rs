@@ -5,9 +5,15 @@
 //! first. Either way the slice is then *read*, and whatever garbage is left is deleted by name. That
 //! reading is the proof on which a transaction's entry is retired; no compaction is taken on trust.
 //!
+//! That is for the engine's versions. Segments are [rewritten](segments) first, and a delete marker stays in the engine
+//! for as long as a segment may hold its row.
+//!
 //! A table that is being copied is left alone: a delete marker must outlast the copied row that is yet to come beneath.
 
+mod fold;
 mod moves;
+mod plan;
+mod segments;
 mod totals;
 
 use std::collections::BTreeSet;
@@ -18,13 +24,14 @@ use freshet_types::{Change, Fault, Lsn, Op, Table, TableId, Xid, copy};
 use tokio::task::yield_now;
 use tokio::time::sleep;
 
-use crate::engine::{Access, Batch};
+use crate::engine::{Access, Batch, Engine};
 use crate::estimate::GarbageEstimate;
 use crate::garbage::{Disposition, VersionsSeen};
 use crate::layout::{self, Origin, Span, Stored};
 use crate::metadata::VacuumWork;
-use crate::shared::{Shared, TaskAccess};
-use crate::transactions::VersionStatus;
+use crate::segments::Edit;
+use crate::shared::{Shared, TaskAccess, VersionCursor};
+use crate::transactions::{StatusLookup, VersionStatus};
 use crate::{split, system};
 
 /// The most bytes that are read or rewritten for one byte of garbage.
@@ -45,19 +52,22 @@ const TOMBSTONES_MAX: usize = 16 << 10;
 const BEHIND_PAUSE: Duration = Duration::from_millis(50);
 
 pub async fn vacuum(access: &TaskAccess) -> Result<(), Fault> {
-    let bounds = access.with(|shared| Ok(shared.visibility.bounds()))?;
     for neighbours in access.with(dropped_tables)? {
         remove_tables(access, &neighbours).await?;
     }
+    access.with(unname_dropped_tables)?;
     retire(access).await?;
+    let bounds = access.with(|shared| Ok(shared.visibility.bounds()))?;
     let copying = access.with(|shared| tables_being_copied(shared, bounds.horizon))?;
     moves::fill_in(access, bounds.horizon, &copying).await?;
+    let folded = segments::tend(access, &bounds, &copying).await?;
     for (table, work) in access.with(|shared| Ok(shared.metadata_writer().vacuum_work(&bounds)))? {
         if !copying.contains(&table) {
-            vacuum_table(access, table, work).await?;
+            vacuum_table(access, table, work, folded.contains(&table)).await?;
         }
     }
-    retire(access).await
+    retire(access).await?;
+    access.with(|shared| shared.engine.manifest.remove_unnamed(&*shared.engine.rows))
 }
 
 /// Takes one step, once the engine has room for it.
@@ -69,11 +79,15 @@ async fn step<T>(access: &TaskAccess, work: impl FnOnce(&Shared) -> Result<T, Fa
     access.with(work)
 }
 
-async fn vacuum_table(access: &TaskAccess, table: TableId, mut work: VacuumWork) -> Result<(), Fault> {
+async fn vacuum_table(access: &TaskAccess, table: TableId, mut work: VacuumWork, is_folded: bool) -> Result<(), Fault> {
     let span_of = |estimates: &[GarbageEstimate]| {
         layout::span(table, &GarbageEstimate::union(estimates).expect("work has a range").range())
     };
-    let span_bytes = access.with(|shared| Ok(shared.engine.span_bytes(&span_of(&work.estimates))))?;
+    // Markers that wait for a fold are not worth reading again and again.
+    let counts_segments = work.transactions.is_empty() && !is_folded;
+    let span_bytes = access.with(|Shared { engine, .. }| {
+        Ok(if counts_segments { engine } else { &*engine.rows }.span_bytes(&span_of(&work.estimates)))
+    })?;
     let weight =
         work.garbage_bytes + work.transactions.len() as u64 * ENTRY_WEIGHT_BYTES + work.cuts * CUT_WEIGHT_BYTES;
     if span_bytes > CHEAP_SPAN_BYTES.max(weight * EFFORT_MAX) {
@@ -89,7 +103,7 @@ async fn vacuum_table(access: &TaskAccess, table: TableId, mut work: VacuumWork)
 
     work.estimates.extend(access.with(|shared| Ok(shared.metadata_writer().start_vacuum(table)))?);
     let mut left = Left::default();
-    for slice in access.with(|shared| split::slices(&*shared.engine, &span_of(&work.estimates), SLICE_BYTES))? {
+    for slice in access.with(|shared| split::slices(&*shared.engine.rows, &span_of(&work.estimates), SLICE_BYTES))? {
         let mut rest = slice.clone();
         while is_counted && !rest.is_empty() {
             step(access, |shared| totals::write(shared, table, &mut rest)).await?;
@@ -129,7 +143,8 @@ struct Row {
 /// Deletes the garbage of the first rows of `rest`, and moves it on. Returns how many versions went.
 fn delete_garbage(shared: &Shared, table: TableId, rest: &mut Span, left: &mut Left) -> Result<usize, Fault> {
     let mut collector = shared.visibility.collector(VersionsSeen::All);
-    let mut cursor = shared.engine.cursor(Access::Bulk(&rest.end));
+    let (mut cursor, segments) = shared.engine.capture(Access::Bulk(&rest.end));
+    let (mut pieces, mut reach) = (segments.of(table).iter().peekable(), None);
     cursor.seek(&rest.start);
     rest.start.clone_from(&rest.end);
     let (mut versions, mut markers, mut row, mut deleted) = (Batch::default(), Batch::default(), Row::default(), 0);
@@ -146,7 +161,14 @@ fn delete_garbage(shared: &Shared, table: TableId, rest: &mut Span, left: &mut L
             row.needs_vacuum = false;
         }
         row.needs_vacuum |= matches!(version.op, Op::Delete | Op::Total) || matches!(version.origin, Origin::Staged(_));
-        match collector.disposition(&version) {
+        while let Some(piece) = pieces.next_if(|piece| &piece.from[..] <= version.key()) {
+            reach = reach.max(Some(piece.last_key()));
+        }
+        let disposition = match collector.disposition(&version) {
+            Disposition::SpentMarker if reach >= Some(version.key()) => Disposition::Marker(Lsn::ZERO),
+            disposition => disposition,
+        };
+        match disposition {
             Disposition::Void | Disposition::Shadowed if row.needs_vacuum => versions.delete(entry.0),
             Disposition::SpentMarker => row.spent_marker = Some(entry.0.to_vec()),
             Disposition::Marker(at) => {
@@ -176,7 +198,12 @@ fn delete_garbage(shared: &Shared, table: TableId, rest: &mut Span, left: &mut L
 }
 
 async fn retire(access: &TaskAccess) -> Result<(), Fault> {
-    for xid in access.with(|shared| shared.metadata_writer().retire(&shared.visibility.bounds()))? {
+    let retiring = access.with(|shared| {
+        // A transaction with void versions goes only after a vacuum that found it settled, so it seals nothing later.
+        let sealed = shared.engine.manifest.set().all().filter_map(|piece| piece.summary().staged_by).collect();
+        shared.metadata_writer().retire(&shared.visibility.bounds(), &sealed)
+    })?;
+    for xid in retiring {
         let mut rest = system::transaction_span(xid);
         while !rest.is_empty() {
             step(access, |shared| delete_rows(shared, &mut rest)).await?;
@@ -225,7 +252,9 @@ fn dropped_tables(shared: &Shared) -> Result<Vec<Vec<TableId>>, Fault> {
     wanted.append(&mut shared.metadata_writer().tables_in_use(&bounds));
 
     let mut tables = Vec::new();
-    let mut reading = shared.read(Access::Bulk(&layout::versions_span().end));
+    let statuses = StatusLookup::new(shared.visibility.transactions.load());
+    let mut reading =
+        VersionCursor { statuses, cursor: shared.engine.rows.cursor(Access::Bulk(&layout::versions_span().end)) };
     // Lower ids are reserved, and need no definition.
     reading.cursor.seek(&layout::table_span(TableId(Lsn::FIRST.0)).start);
     while let Some(table) = reading.cursor.entry()?.and_then(|(key, _)| layout::table_of(key)) {
@@ -249,6 +278,25 @@ fn dropped_tables(shared: &Shared) -> Result<Vec<Vec<TableId>>, Fault> {
     Ok(groups.map(|group| group.iter().map(|&(table, _)| table).collect()).collect())
 }
 
+/// The same for segments, which need only lose their names.
+fn unname_dropped_tables(shared: &Shared) -> Result<(), Fault> {
+    let (bounds, manifest) = (shared.visibility.bounds(), &shared.engine.manifest);
+    let (set, transactions) = (manifest.set(), shared.visibility.transactions.load());
+    if set.is_empty() {
+        return Ok(());
+    }
+    let mut wanted = named_tables(shared)?;
+    wanted.append(&mut shared.metadata_writer().tables_in_use(&bounds));
+    for table in set.tables().filter(|table| table.0 >= Lsn::FIRST.0 && !wanted.contains(table)) {
+        if set.of(table).iter().any(|piece| piece.committed_by(&transactions).is_some_and(|at| at <= bounds.oldest())) {
+            let unnamed = set.of(table).iter().map(|piece| piece.number).collect();
+            manifest.edit(&*shared.engine.rows, table, Edit { unnamed, ..Edit::default() })?;
+            shared.engine.rows_scanned.lock().remove(&table);
+        }
+    }
+    Ok(())
+}
+
 /// The tables that some version of the catalog names, other than garbage.
 fn named_tables(shared: &Shared) -> Result<BTreeSet<TableId>, Fault> {
     let (span, mut named) = (layout::table_span(TableId::CATALOG), BTreeSet::new());
@@ -270,7 +318,7 @@ fn named_tables(shared: &Shared) -> Result<BTreeSet<TableId>, Fault> {
 /// They are deleted one by one, since a table between them may be about to get its first row.
 async fn remove_tables(access: &TaskAccess, tables: &[TableId]) -> Result<(), Fault> {
     let [first, last] = [0, tables.len() - 1].map(|index| layout::table_span(tables[index]));
-    let slices = access.with(|shared| split::slices(&*shared.engine, &(first.start..last.end), SLICE_BYTES))?;
+    let slices = access.with(|shared| split::slices(&*shared.engine.rows, &(first.start..last.end), SLICE_BYTES))?;
     for &table in tables {
         access.with(|shared| shared.engine.delete_span(&layout::table_span(table)))?;
     }

@@ -10,7 +10,7 @@ use freshet_types::{Change, Fault, Lsn, Op, TableId};
 
 use super::step;
 use crate::combine::{self, Assembled};
-use crate::engine::{Access, Batch};
+use crate::engine::{Access, Batch, Engine};
 use crate::layout::{Origin, Span, Stored, Target};
 use crate::shared::{Shared, TaskAccess};
 use crate::system::{self, Key};

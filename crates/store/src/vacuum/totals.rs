@@ -7,7 +7,7 @@ use freshet_types::{Change, Fault, Op, TableId};
 
 use super::STEP_ENTRIES;
 use crate::combine::{self, Count};
-use crate::engine::{Access, Batch};
+use crate::engine::{Access, Batch, Engine};
 use crate::layout::{Origin, Span, Stored, TABLE_BYTES};
 use crate::shared::Shared;
 

@@ -108,6 +108,13 @@ impl History {
         start
     }
 
+    /// Returns the first change's position.
+    pub fn seal(&mut self, xid: Xid, changes: Vec<u8>) -> Lsn {
+        let start = self.reserve(changes.len());
+        self.store.seal(xid, &[(start, changes.into())]).unwrap();
+        start
+    }
+
     pub fn cut(&mut self, xid: Xid, from: Lsn) {
         let record = self.reserve(1);
         self.store.cut(xid, from..record).unwrap();

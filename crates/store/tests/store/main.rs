@@ -7,4 +7,5 @@ mod races;
 mod reading;
 mod recovery;
 mod rig;
+mod segments;
 mod zones;

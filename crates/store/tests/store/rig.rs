@@ -33,7 +33,11 @@ pub fn on_rocks(story: impl AsyncFnOnce(&Rig)) {
 
 impl Rig {
     fn new(machine: Option<Machine>, root: &Path, engine: EngineKind) -> Rig {
-        Rig { machine, root: root.to_owned(), options: StoreOptions { memory_bytes: 16 << 20, engine } }
+        Rig {
+            machine,
+            root: root.to_owned(),
+            options: StoreOptions { memory_bytes: 16 << 20, engine, segment_bytes: 0 },
+        }
     }
 
     pub fn env(&self) -> Env {
@@ -46,6 +50,15 @@ impl Rig {
 
     pub fn create(&self) -> Store {
         Store::create(&self.env(), &self.path("store"), Lsn::FIRST, self.options).unwrap()
+    }
+
+    /// The same machine, with stores that make segments of this size.
+    pub fn with_segments(&self, segment_bytes: u64) -> Rig {
+        Rig {
+            machine: self.machine.clone(),
+            root: self.root.clone(),
+            options: StoreOptions { segment_bytes, ..self.options },
+        }
     }
 
     pub fn open(&self, name: &str) -> Store {

@@ -14,7 +14,7 @@ use crate::nodes::{commit, eventually, launch_replica, never, shows, start_decod
 fn stores(world: &World) -> Vec<Option<Lsn>> {
     world.machine("r1").restart();
     let (env, dir) = (world.machine("r1").env(), Path::new("/data/store"));
-    let options = StoreOptions { memory_bytes: 16 << 20, engine: EngineKind::Simulated };
+    let options = StoreOptions { memory_bytes: 16 << 20, engine: EngineKind::Simulated, segment_bytes: 0 };
     let open = |name: &String| Store::open(&env, &dir.join(name), options).ok().map(|store| store.applied());
     env.disk.list(dir).unwrap().iter().map(open).collect()
 }

@@ -74,7 +74,12 @@ fn a_leader_that_a_restarted_voter_cannot_reach_does_not_count_the_disk_that_it_
 
 fn kill_and_open(machine: &Machine, store: &Path) -> Store {
     machine.restart();
-    Store::open(&machine.env(), store, StoreOptions { memory_bytes: 1 << 20, engine: EngineKind::Simulated }).unwrap()
+    Store::open(
+        &machine.env(),
+        store,
+        StoreOptions { memory_bytes: 1 << 20, engine: EngineKind::Simulated, segment_bytes: 0 },
+    )
+    .unwrap()
 }
 
 #[test]

@@ -1,0 +1,216 @@
+//! A cursor over the engine and one table's segments, which shows both as the engine would.
+
+use std::cmp::Ordering;
+use std::sync::Arc;
+
+use freshet_types::{Change, Fault, KeyRange, Lsn, TableId};
+
+use super::merge::Merge;
+use super::set::{Piece, SegmentSet};
+use crate::damage::Damage;
+use crate::engine::{Access, Cursor, Entry};
+use crate::layout::{self, POSITION_BYTES, Stored, TABLE_BYTES};
+use crate::transactions::TransactionTable;
+
+/// A snapshot, and a transaction table that is no older.
+pub struct Shown(pub Lsn, pub Arc<TransactionTable>);
+
+pub struct MergedCursor {
+    rows: Box<dyn Cursor>,
+    set: Arc<SegmentSet>,
+    /// With none, it ends with the row in which it was sought.
+    end: Option<Vec<u8>>,
+    shown: Option<Shown>,
+    damage: Damage,
+    merge: Merge,
+    table: TableId,
+    /// Segments' keys from here on are out of bounds.
+    last: Limit,
+    is_backward: bool,
+    /// The merge's version as an engine key, or empty if it has none.
+    key: Vec<u8>,
+    /// Filled only while that version is the present one, since it means decoding its row.
+    value: Vec<u8>,
+    /// Where the engine's entry comes against the merge's.
+    order: Ordering,
+    fault: Option<Fault>,
+}
+
+/// How far the merge may go.
+enum Limit {
+    Row(Vec<u8>),
+    Before(Option<Vec<u8>>),
+}
+
+impl MergedCursor {
+    pub fn new(
+        rows: Box<dyn Cursor>,
+        set: Arc<SegmentSet>,
+        access: Access,
+        shown: Option<Shown>,
+        damage: Damage,
+    ) -> MergedCursor {
+        let end = match access {
+            Access::Until(end) | Access::Bulk(end) => Some(end.to_vec()),
+            Access::Row | Access::PassingRow | Access::RecentRow => None,
+        };
+        MergedCursor {
+            rows,
+            set,
+            end,
+            shown,
+            damage,
+            merge: Merge::default(),
+            table: layout::SYSTEM,
+            last: Limit::Before(None),
+            is_backward: false,
+            key: Vec::new(),
+            value: Vec::new(),
+            order: Ordering::Less,
+            fault: None,
+        }
+    }
+
+    fn pieces(&self, is_wanted: impl Fn(&Piece) -> bool) -> Vec<Arc<Piece>> {
+        let may_show = |piece: &Piece| self.shown.as_ref().is_none_or(|Shown(lsn, all)| piece.may_show(all, *lsn));
+        self.set.of(self.table).iter().filter(|piece| is_wanted(piece) && may_show(piece)).cloned().collect()
+    }
+
+    /// Whether the target is further on in the row that the merge is at. The segments then have only steps to take.
+    fn is_just_ahead(&self, target: &[u8]) -> bool {
+        let is_in_row = target.len() == self.key.len() && layout::prefix_of(target) == layout::prefix_of(&self.key);
+        !self.is_backward && is_in_row && self.key[..] <= *target
+    }
+
+    fn seek_segments(&mut self, target: &[u8]) -> Result<(), Fault> {
+        if !self.is_just_ahead(target) {
+            (self.table, self.is_backward) = (layout::table_of(target).unwrap_or(layout::SYSTEM), false);
+            let within = target.get(TABLE_BYTES..).unwrap_or_default();
+            match self.end.as_deref() {
+                None => {
+                    let key = layout::prefix_of(within);
+                    self.merge.seek(self.pieces(|piece| piece.contains(key)), key)?;
+                    self.last = Limit::Row(key.to_vec());
+                }
+                Some(end) => {
+                    let end = layout::end_within(self.table, end);
+                    let range = KeyRange { start: self.row_around(within)?, end };
+                    self.merge.seek(self.pieces(|piece| piece.overlaps(&range)), &range.start)?;
+                    self.last = Limit::Before(range.end);
+                }
+            }
+            self.read_key();
+        }
+        while !self.key.is_empty() && self.key[..] < *target {
+            self.merge.step()?;
+            self.read_key();
+        }
+        Ok(())
+    }
+
+    /// A target may be any bytes. If they begin with the key of a row that a segment has, that key; and else those bytes.
+    fn row_around(&self, within: &[u8]) -> Result<Vec<u8>, Fault> {
+        let near = |piece: &Piece| {
+            piece.from[..] < *within && (piece.last_key() >= within || within.starts_with(piece.last_key()))
+        };
+        for piece in self.pieces(near) {
+            let mut cursor = piece.segment.cursor();
+            cursor.seek_before(Some(within))?;
+            if let Some(head) = cursor.head().filter(|head| within.starts_with(head.key)) {
+                return Ok(head.key.to_vec());
+            }
+        }
+        Ok(within.to_vec())
+    }
+
+    fn seek_last_of_segments(&mut self) -> Result<(), Fault> {
+        let end = self.end.as_deref().expect("a row's cursor does not go backwards");
+        let table = layout::table_of(end).unwrap_or(layout::SYSTEM);
+        self.table = if end.len() == TABLE_BYTES { TableId(table.0.saturating_sub(1)) } else { table };
+        let range = KeyRange { start: Vec::new(), end: layout::end_within(self.table, end) };
+        (self.is_backward, self.last) = (true, Limit::Before(None));
+        self.merge.seek_before(self.pieces(|piece| piece.overlaps(&range)), range.end.as_deref())?;
+        self.read_key();
+        Ok(())
+    }
+
+    #[inline]
+    fn read_key(&mut self) {
+        self.key.clear();
+        let Some(head) = self.merge.head() else { return };
+        let is_within = match &self.last {
+            Limit::Row(key) => head.key == key,
+            Limit::Before(end) => end.as_deref().is_none_or(|end| head.key < end),
+        };
+        if is_within {
+            let position: [u8; POSITION_BYTES] = (!head.position.0).to_be_bytes();
+            [&self.table.0.to_be_bytes(), head.key, &position].iter().for_each(|part| self.key.extend_from_slice(part));
+        }
+    }
+
+    fn move_on(&mut self) {
+        if self.order.is_le() {
+            if self.is_backward { self.rows.step_back() } else { self.rows.step() }
+        }
+        let moved = if self.order.is_ge() { self.merge.step().map(|()| self.read_key()) } else { Ok(()) };
+        self.choose(moved);
+    }
+
+    /// Decides whose entry is the present one.
+    #[inline]
+    fn choose(&mut self, moved: Result<(), Fault>) {
+        let chosen = moved.and_then(|()| {
+            self.order = match self.rows.entry()? {
+                _ if self.key.is_empty() => Ordering::Less,
+                None => Ordering::Greater,
+                Some((key, _)) if self.is_backward => self.key[..].cmp(key),
+                Some((key, _)) => key.cmp(&self.key),
+            };
+            if let Some(head) = self.merge.head().filter(|_| self.order.is_ge()) {
+                let (position, origin, op) = (head.position, head.origin, head.op);
+                let change = Change { op, table: self.table, key: &[], row: self.merge.row()? };
+                self.value.clear();
+                Stored::encode(position, origin, &change, |_, value| {
+                    value.iter().for_each(|part| self.value.extend_from_slice(part))
+                });
+            }
+            Ok(())
+        });
+        self.fault = self.fault.take().or(self.damage.note(chosen).err());
+    }
+}
+
+impl Cursor for MergedCursor {
+    fn seek(&mut self, key: &[u8]) {
+        self.rows.seek(key);
+        let sought = self.seek_segments(key);
+        self.choose(sought);
+    }
+
+    fn seek_last(&mut self) {
+        self.rows.seek_last();
+        let sought = self.seek_last_of_segments();
+        self.choose(sought);
+    }
+
+    fn step(&mut self) {
+        assert!(!self.is_backward, "a cursor steps forward only after a seek");
+        self.move_on();
+    }
+
+    fn step_back(&mut self) {
+        assert!(self.is_backward, "a cursor steps back only from the end");
+        self.move_on();
+    }
+
+    #[inline]
+    fn entry(&self) -> Result<Option<Entry<'_>>, Fault> {
+        match &self.fault {
+            Some(Fault::DamagedStore(what)) => Err(Fault::DamagedStore(what.clone())),
+            Some(Fault::Stopping) => Err(Fault::Stopping),
+            Some(other) => Err(Fault::Store(other.to_string())),
+            None if self.order.is_lt() => self.rows.entry(),
+            None => Ok(Some((&self.key, &self.value))),
+        }
+    }
+}

@@ -1,0 +1,184 @@
+//! Segments' files, and the engine's rows that name them.
+//!
+//! The names share the engine with the versions, so a crash cuts both at one instant. A file that the engine does not
+//! name at a start was either not finished or no longer needed, and is removed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use freshet_env::Env;
+use freshet_segments::{Cache, Segment, Version};
+use freshet_types::{Fault, TableId};
+use parking_lot::{Mutex, RwLock};
+
+use super::set::{Piece, Run, SegmentSet};
+use crate::damage::Damage;
+use crate::engine::{Access, Batch, Cursor, Engine};
+use crate::latest::Latest;
+use crate::system::{self, Key, SegmentName};
+
+const FILE_PREFIX: &str = "segment-";
+/// Of the store's memory, this part keeps segments' footers and page indexes.
+const CACHE_SHARE: u64 = 8;
+
+pub struct Manifest {
+    pub env: Env,
+    dir: PathBuf,
+    cache: Arc<Cache>,
+    pub damage: Damage,
+    /// See [`StoreOptions::segment_bytes`](crate::StoreOptions::segment_bytes).
+    pub segment_bytes: u64,
+    pub reserved_bytes: u64,
+    /// If not, readers need not look.
+    pub may_have_segments: bool,
+    set: Latest<SegmentSet>,
+    next_number: AtomicU64,
+    /// Segments that are no longer named. It is locked throughout an edit, so the engine and the set change in one order.
+    unnamed: Mutex<Vec<Arc<Segment>>>,
+    /// Read while a checkpoint links files, and written while files are removed.
+    removing: RwLock<()>,
+}
+
+/// One change to a table's segments. A crash keeps or loses it whole.
+#[derive(Default)]
+pub struct Edit {
+    /// Each is new, or takes the place of the piece with its number.
+    pub named: Vec<Piece>,
+    pub unnamed: Vec<u64>,
+}
+
+/// What segments take of a store's memory: their cache, and what a fold reads and writes.
+pub fn reserved_bytes(memory_bytes: u64, segment_bytes: u64) -> u64 {
+    if segment_bytes == 0 { 0 } else { (memory_bytes / CACHE_SHARE + 3 * segment_bytes).min(memory_bytes / 3) }
+}
+
+fn file_name(number: u64) -> String {
+    format!("{FILE_PREFIX}{number:06}")
+}
+
+impl Manifest {
+    pub fn open(
+        env: &Env,
+        dir: &Path,
+        (memory_bytes, segment_bytes): (u64, u64),
+        names: BTreeMap<u64, SegmentName>,
+        damage: Damage,
+    ) -> Result<Manifest, Fault> {
+        let mut missing = BTreeSet::from_iter(names.keys().copied().map(file_name));
+        for name in env.disk.list(dir).map_err(Fault::disk(dir))? {
+            if name.starts_with(FILE_PREFIX) && !missing.remove(&name) {
+                env.disk.remove(&dir.join(name)).map_err(Fault::disk(dir))?;
+            }
+        }
+        if let Some(name) = missing.first() {
+            return Err(Fault::DamagedStore(format!("{}, which is missing", dir.join(name).display())));
+        }
+
+        let (cache, mut tables) = (Cache::new(memory_bytes / CACHE_SHARE), BTreeMap::<_, Vec<_>>::new());
+        let next_number = names.last_key_value().map_or(0, |(number, _)| number + 1);
+        for (number, SegmentName { table, run, from, is_final, summary }) in names {
+            let segment = Arc::new(Segment::new(env, dir.join(file_name(number)), summary, &cache));
+            let piece = Piece { number, table, run: Run(run), segment, from, is_final };
+            tables.entry(table).or_default().push(Arc::new(piece));
+        }
+        let (mut set, latest) = (SegmentSet::default(), Latest::default());
+        tables.into_iter().for_each(|(table, pieces)| set.replace(table, pieces));
+        let may_have_segments = segment_bytes > 0 || !set.is_empty();
+        latest.store(Arc::new(set));
+        Ok(Manifest {
+            env: env.clone(),
+            dir: dir.to_owned(),
+            cache,
+            damage,
+            segment_bytes,
+            reserved_bytes: reserved_bytes(memory_bytes, segment_bytes),
+            may_have_segments,
+            set: latest,
+            next_number: AtomicU64::new(next_number),
+            unnamed: Mutex::default(),
+            removing: RwLock::default(),
+        })
+    }
+
+    pub fn set(&self) -> Arc<SegmentSet> {
+        self.set.load()
+    }
+
+    /// Makes a durable file, which is then ready to be named. With no `run`, it begins one.
+    pub fn write(&self, table: TableId, run: Option<Run>, versions: &[Version]) -> Result<Piece, Fault> {
+        let number = self.next_number.fetch_add(1, Ordering::Relaxed);
+        let (disk, path) = (&self.env.disk, self.dir.join(file_name(number)));
+        let summary = freshet_segments::write(&self.env, &path, versions).inspect_err(|_| _ = disk.remove(&path))?;
+        disk.sync_dir(&self.dir).map_err(Fault::disk(&self.dir))?;
+        let from = summary.first_key().to_vec();
+        let segment = Arc::new(Segment::new(&self.env, path, summary, &self.cache));
+        Ok(Piece { number, table, run: run.unwrap_or(Run(number)), segment, from, is_final: false })
+    }
+
+    pub fn edit(&self, rows: &dyn Engine, table: TableId, Edit { named, unnamed }: Edit) -> Result<(), Fault> {
+        let mut batch = Batch::default();
+        unnamed.iter().for_each(|&number| batch.delete(&Key::Segment(number).encode()));
+        for piece in &named {
+            assert!(piece.table == table && piece.from[..] <= *piece.last_key(), "a piece holds a key of its table");
+            let (from, summary) = (piece.from.clone(), piece.summary().clone());
+            let name = SegmentName { table, run: piece.run.0, from, is_final: piece.is_final, summary };
+            Key::Segment(piece.number).put(&mut batch, &name);
+        }
+        if batch.is_empty() {
+            return Ok(());
+        }
+        let mut obsolete = self.unnamed.lock();
+        rows.write(batch)?;
+        let (mut set, mut pieces) = (SegmentSet::clone(&self.set()), Vec::new());
+        for piece in set.of(table) {
+            if unnamed.contains(&piece.number) {
+                obsolete.push(piece.segment.clone());
+            } else if named.iter().all(|new| new.number != piece.number) {
+                pieces.push(piece.clone());
+            }
+        }
+        pieces.extend(named.into_iter().map(Arc::new));
+        set.replace(table, pieces);
+        self.set.store(Arc::new(set));
+        Ok(())
+    }
+
+    pub fn unnamed_bytes(&self) -> u64 {
+        self.unnamed.lock().iter().map(|segment| segment.summary().file_bytes).sum()
+    }
+
+    /// Removes the files that are neither named nor being read. That takes a flush.
+    pub fn remove_unnamed(&self, rows: &dyn Engine) -> Result<(), Fault> {
+        let unused = Vec::from_iter(self.unnamed.lock().extract_if(.., |segment| Arc::strong_count(segment) == 1));
+        if unused.is_empty() {
+            return Ok(());
+        }
+        if let Err(fault) = rows.flush() {
+            self.unnamed.lock().extend(unused);
+            return fault.unless_full_disk();
+        }
+        let _no_checkpoint = self.removing.write();
+        unused.iter().try_for_each(|segment| self.env.disk.remove(segment.path()).map_err(Fault::disk(segment.path())))
+    }
+
+    /// The engine's checkpoint, with the files that it names.
+    pub fn checkpoint(&self, rows: &dyn Engine, into: &Path, access: Access) -> Result<Box<dyn Cursor>, Fault> {
+        let _nothing_removed = self.removing.read();
+        let mut copy = rows.checkpoint(into, access)?;
+        for name in system::segment_names(&mut *copy)?.into_keys().map(file_name) {
+            self.env.disk.link(&self.dir.join(&name), &into.join(&name)).map_err(Fault::disk(into))?;
+        }
+        self.env.disk.sync_dir(into).map_err(Fault::disk(into))?;
+        Ok(copy)
+    }
+
+    pub fn disk_and_memory_bytes(&self) -> (u64, u64) {
+        if !self.may_have_segments {
+            return (0, 0);
+        }
+        let named: u64 = self.set().all().map(|piece| piece.summary().file_bytes).sum();
+        (named + self.unnamed_bytes(), self.cache.bytes_used())
+    }
+}

@@ -1,0 +1,124 @@
+//! Which segments a store has. A [`SegmentSet`] is an immutable value, replaced at each change, so readers hold no lock.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use freshet_segments::{Segment, Summary};
+use freshet_types::{KeyRange, Lsn, TableId};
+
+use crate::transactions::{TransactionStatus, TransactionTable};
+
+/// What a version takes beyond its key and row.
+const VERSION_BYTES: u64 = 24;
+
+/// Segments that one sealing or one merge wrote, and which therefore do not overlap. It is the first one's number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Run(pub u64);
+
+/// A segment, or what is left of one that is being folded from its first key on.
+#[derive(Clone)]
+pub struct Piece {
+    pub number: u64,
+    pub table: TableId,
+    pub run: Run,
+    pub segment: Arc<Segment>,
+    /// Versions with lower keys no longer count.
+    pub from: Vec<u8>,
+    /// It was folded when no reader could tell its versions' commits apart, so folding it again would drop nothing.
+    pub is_final: bool,
+}
+
+impl Piece {
+    pub fn summary(&self) -> &Summary {
+        self.segment.summary()
+    }
+
+    pub fn last_key(&self) -> &[u8] {
+        self.summary().last_key()
+    }
+
+    pub fn contains(&self, key: &[u8]) -> bool {
+        (&self.from[..]..=self.last_key()).contains(&key)
+    }
+
+    pub fn overlaps(&self, range: &KeyRange) -> bool {
+        self.last_key() >= &range.start[..] && range.end.as_ref().is_none_or(|end| self.from < *end)
+    }
+
+    /// As the whole segment would weigh in memory.
+    pub fn bytes(&self) -> u64 {
+        self.summary().row_bytes + self.summary().versions * VERSION_BYTES
+    }
+
+    /// Judged by the few keys that the summary has.
+    pub fn bytes_in(&self, range: &KeyRange) -> u64 {
+        let keys = &self.summary().keys;
+        let below = |border: &Vec<u8>| keys.partition_point(|key| key < border);
+        let (start, end) = (below(&range.start).max(below(&self.from)), range.end.as_ref().map_or(keys.len(), below));
+        self.bytes() * end.saturating_sub(start) as u64 / keys.len() as u64
+    }
+
+    /// A commit at which all of its versions show, unless they are cut. `None` while their transaction has not committed.
+    pub fn committed_by(&self, transactions: &TransactionTable) -> Option<Lsn> {
+        let Some(xid) = self.summary().staged_by else { return Some(self.summary().committed_by) };
+        match transactions.get(xid).map(|transaction| transaction.status) {
+            Some(TransactionStatus::Committed(at)) => Some(at),
+            Some(TransactionStatus::Open | TransactionStatus::Aborted(_)) => None,
+            None => (xid.0 < transactions.retired.through).then_some(transactions.retired.committed_by),
+        }
+    }
+
+    /// False only if a snapshot at `lsn` sees none of its versions.
+    pub fn may_show(&self, transactions: &TransactionTable, lsn: Lsn) -> bool {
+        self.summary().staged_by.is_none() || self.committed_by(transactions).is_some_and(|at| at <= lsn)
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct SegmentSet(BTreeMap<TableId, Arc<TablePieces>>);
+
+struct TablePieces {
+    /// In the order of their first keys.
+    pieces: Vec<Arc<Piece>>,
+    highest_position: Lsn,
+}
+
+impl SegmentSet {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn tables(&self) -> impl Iterator<Item = TableId> {
+        self.0.keys().copied()
+    }
+
+    /// In the order of their first keys.
+    pub fn of(&self, table: TableId) -> &[Arc<Piece>] {
+        self.0.get(&table).map_or(&[], |it| &it.pieces)
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Arc<Piece>> {
+        self.0.values().flat_map(|it| &it.pieces)
+    }
+
+    pub fn overlapping(&self, table: TableId, range: &KeyRange) -> impl Iterator<Item = &Arc<Piece>> {
+        self.of(table).iter().filter(move |piece| piece.overlaps(range))
+    }
+
+    pub fn bytes_in(&self, table: TableId, range: &KeyRange) -> u64 {
+        self.overlapping(table, range).map(|piece| piece.bytes_in(range)).sum()
+    }
+
+    /// No version in the table's segments has a later one.
+    pub fn highest_position(&self, table: TableId) -> Lsn {
+        self.0.get(&table).map_or(Lsn::ZERO, |it| it.highest_position)
+    }
+
+    pub fn replace(&mut self, table: TableId, mut pieces: Vec<Arc<Piece>>) {
+        pieces.sort_by(|a, b| a.from.cmp(&b.from));
+        match pieces.iter().map(|piece| *piece.summary().positions.end()).max() {
+            Some(highest_position) => self.0.insert(table, Arc::new(TablePieces { pieces, highest_position })),
+            None => self.0.remove(&table),
+        };
+    }
+}

@@ -1,0 +1,317 @@
+//! Rewrites some of a table's segments as one run, a segment at a time.
+//!
+//! A *merge* takes segments alone, and drops only what is void. A *fold* takes all that is committed in a range of keys,
+//! from the engine too, and so may drop every kind of garbage. Each step has four parts, and after any of them, or after
+//! a crash, every snapshot shows what it did before:
+//!
+//! 1. The engine loses the versions beneath delete markers that are about to go.
+//! 2. One edit names the new segment, and cuts the keys that it covers off the old ones.
+//! 3. The engine loses the versions that have moved, and its garbage.
+//! 4. The engine loses those delete markers.
+
+use std::cmp::Ordering;
+use std::ops::Range;
+use std::sync::Arc;
+
+use freshet_segments::{Head, Version};
+use freshet_types::partial::{PartialRow, RowAssembler};
+use freshet_types::{Fault, KeyRange, Lsn, Op, TableId};
+
+use crate::engine::{Access, Batch};
+use crate::garbage::{Collector, Disposition, VersionsSeen};
+use crate::layout::{self, Origin, Stored};
+use crate::readers::Bounds;
+use crate::segments::{Edit, Merge, Piece, Run, fits_in_segment, rank};
+use crate::shared::Shared;
+use crate::transactions::{StatusLookup, VersionStatus};
+
+/// What a version that waits to be written, or to be deleted, takes in memory beyond its key and row.
+const OVERHEAD_BYTES: usize = 96;
+/// A step that finds mostly garbage ends once it has passed over as many versions as a segment has bytes, over this.
+const BYTES_FOR_A_VERSION_PASSED: usize = 16;
+
+pub struct Rewrite {
+    pub table: TableId,
+    /// What is left of them, in the order of their first keys. All lie within `rest`.
+    pub inputs: Vec<Arc<Piece>>,
+    pub rest: KeyRange,
+    /// If so, the inputs are all the pieces in the range that have committed by the horizon.
+    pub is_fold: bool,
+    /// If so, their versions are given their commits, and no longer name their transactions.
+    pub is_committed: bool,
+    pub run: Option<Run>,
+}
+
+/// The versions for one new segment.
+#[derive(Default)]
+struct Output {
+    bytes: Vec<u8>,
+    versions: Vec<Kept>,
+}
+
+struct Kept {
+    key: Range<usize>,
+    row: Range<usize>,
+    position: Lsn,
+    origin: Origin,
+    op: Op,
+}
+
+/// What leaves the engine, by the parts of a step.
+#[derive(Default)]
+struct Deletions {
+    beneath_markers: Batch,
+    versions: Batch,
+    markers: Batch,
+}
+
+/// What the versions of one row have shown so far.
+#[derive(Default)]
+struct Row {
+    prefix: Vec<u8>,
+    /// The first of its versions in the output.
+    first: usize,
+    is_beneath_marker: bool,
+    /// A committed version that someone may need stays in the engine.
+    is_split: bool,
+}
+
+impl Rewrite {
+    /// Writes at most one segment, and returns how many versions have left the engine. `bounds` are the same at each step.
+    pub fn step(&mut self, shared: &Shared, bounds: &Bounds) -> Result<usize, Fault> {
+        let (rows, manifest) = (&*shared.engine.rows, &shared.engine.manifest);
+        let moves_filled = shared.visibility.moves_filled();
+        let oldest = bounds.held_at(moves_filled.get(&self.table).copied().unwrap_or(Lsn::MAX)).oldest();
+        let statuses = || StatusLookup::new(shared.visibility.transactions.load());
+        let collector = Collector::new(statuses(), bounds.clone(), moves_filled, VersionsSeen::All);
+        let mut reading = Reading {
+            statuses: statuses(),
+            collector: self.is_fold.then_some(collector),
+            horizon: bounds.horizon,
+            oldest,
+            output: Output::default(),
+            deletions: Deletions::default(),
+            row: Row::default(),
+        };
+        let next = manifest.damage.note(reading.read(shared, self))?;
+        let Reading { output, deletions: Deletions { beneath_markers, versions, markers }, .. } = reading;
+
+        let mut edit = Edit::default();
+        if !output.versions.is_empty() {
+            let piece = manifest.write(self.table, self.run, &output.versions())?;
+            self.run = Some(piece.run);
+            edit.named.push(Piece { is_final: self.is_fold && piece.summary().committed_by <= oldest, ..piece });
+        }
+        self.cut_inputs(next, &mut edit);
+        let deleted = beneath_markers.len() + versions.len() + markers.len();
+        let delete = |batch: Batch| if batch.is_empty() { Ok(()) } else { rows.write(batch) };
+        delete(beneath_markers)?;
+        manifest.edit(rows, self.table, edit)?;
+        delete(versions).and_then(|()| delete(markers)).map(|()| deleted)
+    }
+
+    /// Takes the keys before `next` off the inputs and off the rest. With no `next`, nothing is left.
+    fn cut_inputs(&mut self, next: Option<Vec<u8>>, edit: &mut Edit) {
+        self.inputs.retain_mut(|piece| match &next {
+            Some(next) if piece.from >= *next => true,
+            Some(next) if piece.last_key() >= &next[..] => {
+                Arc::make_mut(piece).from.clone_from(next);
+                edit.named.push(Piece::clone(piece));
+                true
+            }
+            _ => {
+                edit.unnamed.push(piece.number);
+                false
+            }
+        });
+        self.rest = match next {
+            Some(start) => KeyRange { start, end: self.rest.end.take() },
+            None => KeyRange { start: Vec::new(), end: Some(Vec::new()) },
+        };
+    }
+}
+
+/// The reading half of one step.
+struct Reading {
+    statuses: StatusLookup,
+    collector: Option<Collector>,
+    horizon: Lsn,
+    /// No reader of this table is before this commit.
+    oldest: Lsn,
+    output: Output,
+    deletions: Deletions,
+    row: Row,
+}
+
+impl Reading {
+    /// Reads whole rows until it has enough for a segment. Returns the key at which the next step begins.
+    fn read(&mut self, shared: &Shared, rewrite: &Rewrite) -> Result<Option<Vec<u8>>, Fault> {
+        let (span, budget) =
+            (layout::span(rewrite.table, &rewrite.rest), shared.engine.manifest.segment_bytes as usize);
+        let mut engine = rewrite.is_fold.then(|| shared.engine.rows.cursor(Access::Bulk(&span.end)));
+        engine.iter_mut().for_each(|cursor| cursor.seek(&span.start));
+        let mut merge = Merge::default();
+        merge.seek(rewrite.inputs.iter().cloned(), &rewrite.rest.start)?;
+        let mut passed = 0;
+        loop {
+            let entry = engine.as_ref().map(|cursor| cursor.entry()).transpose()?.flatten();
+            let stored = entry.map(Stored::decode).transpose()?;
+            let (order, head) = match (stored.as_ref().map(Stored::head), merge.head()) {
+                (None, None) => return self.end_row(rewrite.table).map(|()| None),
+                (Some(ours), Some(theirs)) if rank(&ours) >= rank(&theirs) => (rank(&ours).cmp(&rank(&theirs)), theirs),
+                (None, Some(theirs)) => (Ordering::Greater, theirs),
+                (Some(ours), _) => (Ordering::Less, ours),
+            };
+            if self.row.prefix.get(layout::TABLE_BYTES..) != Some(head.key) {
+                self.end_row(rewrite.table)?;
+                if self.memory_bytes().max(passed * BYTES_FOR_A_VERSION_PASSED) >= budget {
+                    return Ok(Some(head.key.to_vec()));
+                }
+                self.row.begin(rewrite.table, head.key, self.output.versions.len());
+            }
+            let Head { position, origin, op, .. } = head;
+            let engine_key = entry.map(|(key, _)| key).filter(|_| order.is_le());
+            match stored.filter(|_| order.is_lt()) {
+                Some(stored) => {
+                    self.take(rewrite, (position, origin, op), engine_key, &mut Place::Engine(stored.row))?
+                }
+                None => self.take(rewrite, (position, origin, op), engine_key, &mut Place::Segment(&mut merge))?,
+            }
+            engine.iter_mut().filter(|_| order.is_le()).for_each(|cursor| cursor.step());
+            if order.is_ge() {
+                merge.step()?;
+            }
+            passed += 1;
+        }
+    }
+
+    fn memory_bytes(&self) -> usize {
+        let Deletions { beneath_markers, versions, markers } = &self.deletions;
+        let deleted =
+            [beneath_markers, versions, markers].map(|batch| batch.bytes() + batch.len() * OVERHEAD_BYTES / 3);
+        self.output.bytes.len() + self.output.versions.len() * OVERHEAD_BYTES + deleted.iter().sum::<usize>()
+    }
+
+    /// Decides where one version goes. `engine_key` is given if the engine has it, whether or not a segment has too.
+    #[inline]
+    fn take(
+        &mut self,
+        rewrite: &Rewrite,
+        (position, origin, op): (Lsn, Origin, Op),
+        engine_key: Option<&[u8]>,
+        place: &mut Place,
+    ) -> Result<(), Fault> {
+        // The collector looks into no whole row, so one that is garbage is never decoded.
+        let row = if matches!(op, Op::Insert | Op::Update | Op::Copied) { &[] } else { place.row()? };
+        let version = Stored { prefix: &self.row.prefix, position, origin, op, row };
+        let status = self.statuses.of(&version);
+        let disposition = match &mut self.collector {
+            Some(collector) => collector.disposition(&version),
+            None if status == VersionStatus::Void => Disposition::Void,
+            None => Disposition::Keep,
+        };
+        let commit = match status {
+            VersionStatus::Committed(at) | VersionStatus::Retired(at) => Some(at).filter(|&at| at <= self.horizon),
+            _ => None,
+        };
+        let deletions = match disposition {
+            Disposition::SpentMarker => {
+                self.row.is_beneath_marker = true;
+                &mut self.deletions.markers
+            }
+            Disposition::Void | Disposition::Shadowed if self.row.is_beneath_marker => {
+                &mut self.deletions.beneath_markers
+            }
+            Disposition::Void | Disposition::Shadowed => &mut self.deletions.versions,
+            // A write of it may be in flight, and the vacuum comes back for it.
+            Disposition::Held(_) if status == VersionStatus::Void => return Ok(()),
+            Disposition::Keep | Disposition::Marker(_) | Disposition::Held(_) => {
+                if matches!(place, Place::Engine(row) if commit.is_none() || !fits_in_segment(rewrite.table, op, row)) {
+                    self.row.is_split |= commit.is_some();
+                    return Ok(());
+                }
+                let origin = match rewrite.is_committed {
+                    true => Origin::Committed(commit.expect("these pieces have committed by the horizon")),
+                    false => origin,
+                };
+                self.output
+                    .push(Head { key: &self.row.prefix[layout::TABLE_BYTES..], position, origin, op }, place.row()?);
+                &mut self.deletions.versions
+            }
+        };
+        engine_key.inspect(|key| deletions.delete(key));
+        Ok(())
+    }
+
+    /// If every reader sees a partial version, it takes the values that it lacks from those beneath, which then go.
+    fn end_row(&mut self, table: TableId) -> Result<(), Fault> {
+        let Output { bytes, versions } = &self.output;
+        let [newest, earlier @ ..] = &versions[self.row.first..] else { return Ok(()) };
+        let is_for_all = matches!(newest.origin, Origin::Committed(at) if at <= self.oldest);
+        if newest.op != Op::Partial || !is_for_all || self.row.is_split || self.collector.is_none() {
+            return Ok(());
+        }
+        let decode = |kept: &Kept| PartialRow::decode(kept.op, &bytes[kept.row.clone()]);
+        let mut assembler = RowAssembler::new(decode(newest)?);
+        for kept in earlier.iter().take_while(|kept| kept.op != Op::Delete) {
+            assembler.fill_from(&decode(kept)?)?;
+        }
+        let whole = assembler.is_whole().then(|| assembler.finish());
+        if let Some(row) = whole.filter(|row| fits_in_segment(table, Op::Update, row)) {
+            let key = &self.row.prefix[layout::TABLE_BYTES..];
+            let head = Head { key, position: newest.position, origin: newest.origin, op: Op::Update };
+            self.output.truncate(self.row.first);
+            self.output.push(head, &row);
+        }
+        Ok(())
+    }
+}
+
+/// Where a version's row is to be had.
+enum Place<'a> {
+    Engine(&'a [u8]),
+    Segment(&'a mut Merge),
+}
+
+impl Place<'_> {
+    #[inline]
+    fn row(&mut self) -> Result<&[u8], Fault> {
+        match self {
+            Place::Engine(row) => Ok(row),
+            Place::Segment(merge) => merge.row(),
+        }
+    }
+}
+
+impl Row {
+    fn begin(&mut self, table: TableId, key: &[u8], first: usize) {
+        self.prefix.clear();
+        self.prefix.extend(table.0.to_be_bytes());
+        self.prefix.extend_from_slice(key);
+        (self.first, self.is_beneath_marker, self.is_split) = (first, false, false);
+    }
+}
+
+impl Output {
+    #[inline]
+    fn push(&mut self, Head { key, position, origin, op }: Head, row: &[u8]) {
+        let [key, row] = [key, row].map(|part| {
+            self.bytes.extend_from_slice(part);
+            self.bytes.len() - part.len()..self.bytes.len()
+        });
+        self.versions.push(Kept { key, row, position, origin, op });
+    }
+
+    fn truncate(&mut self, versions: usize) {
+        self.bytes.truncate(self.versions[versions].key.start);
+        self.versions.truncate(versions);
+    }
+
+    fn versions(&self) -> Vec<Version<'_>> {
+        let version = |&Kept { ref key, ref row, position, origin, op }| Version {
+            head: Head { key: &self.bytes[key.clone()], position, origin, op },
+            row: &self.bytes[row.clone()],
+        };
+        self.versions.iter().map(version).collect()
+    }
+}

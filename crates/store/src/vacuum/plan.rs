@@ -1,0 +1,146 @@
+//! Chooses which segments to rewrite, from their summaries and the engine's estimates. It reads no version.
+//!
+//! A range is folded once that wins an eighth of what it rewrites. Rows that the engine holds count as a gain only in a
+//! table that reports have been scanning, and only once the scans have lost about as much as the fold will cost. So a
+//! hot table that is read by key stays in the engine.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use freshet_types::{KeyRange, Lsn, key};
+
+use super::EFFORT_MAX;
+use crate::segments::{Piece, Run};
+
+/// A segment of less than this part of the usual size is small, and so many small ones in a row are joined.
+const SMALL_SHARE: u64 = 8;
+const SMALL_IN_A_ROW: usize = 8;
+
+/// What is known of one table.
+pub struct Survey<'a> {
+    /// Those that have committed by the horizon, in the order of their first keys.
+    pub pieces: &'a [Arc<Piece>],
+    pub segment_bytes: u64,
+    /// No reader is before this commit.
+    pub oldest: Lsn,
+    /// About how many bytes have been replaced or deleted in each of these ranges.
+    pub replaced: &'a [(KeyRange, u64)],
+    /// Whether scans have paid for moving the engine's rows.
+    pub is_scanned: bool,
+    pub engine_bytes: &'a dyn Fn(&KeyRange) -> u64,
+}
+
+/// The keys of some pieces that overlap one another, or those between two such groups.
+struct Stretch<'a> {
+    range: KeyRange,
+    pieces: &'a [Arc<Piece>],
+}
+
+impl Survey<'_> {
+    /// In key order. No piece lies partly within one.
+    pub fn ranges_to_fold(&self) -> Vec<KeyRange> {
+        let small_bytes = self.segment_bytes / SMALL_SHARE;
+        let shares = Vec::from_iter(self.replaced.iter().map(|(range, replaced)| {
+            let in_pieces: u64 = self.pieces.iter().filter(|it| it.overlaps(range)).map(|it| it.bytes()).sum();
+            (range, *replaced as f64 / (in_pieces + (self.engine_bytes)(range)).max(1) as f64)
+        }));
+        let stretches = stretches(self.pieces);
+        let in_engine = Vec::from_iter(stretches.iter().map(|stretch| (self.engine_bytes)(&stretch.range)));
+        let is_scanned = self.is_scanned && in_engine.iter().sum::<u64>() >= small_bytes;
+        let is_worth_it = |(stretch, &in_engine): (&Stretch, &u64)| {
+            let bytes = stretch.bytes() + in_engine;
+            let overlapping = shares.iter().filter(|(range, _)| stretch.pieces.iter().any(|it| it.overlaps(range)));
+            let replaced = overlapping.map(|(_, share)| share * bytes as f64).sum::<f64>() as u64;
+            let scanned = if is_scanned { in_engine * EFFORT_MAX } else { 0 };
+            let gain = stretch.bytes_outside_largest_run() + stretch.bytes_kept_for(self.oldest) + replaced + scanned;
+            gain > 0 && gain * EFFORT_MAX >= bytes
+        };
+        let mut chosen = Vec::from_iter(stretches.iter().zip(&in_engine).map(is_worth_it));
+
+        // Stretches take turns: a gap, some pieces, a gap.
+        let is_small = |index: usize| stretches[index].bytes() + in_engine[index] < small_bytes;
+        let mut small_from = 0;
+        for index in 0..stretches.len() {
+            if !is_small(index) {
+                small_from = index + 1;
+            } else if index + 1 - small_from >= 2 * SMALL_IN_A_ROW {
+                chosen[small_from..=index].fill(true);
+            }
+        }
+        for gap in (2..stretches.len().saturating_sub(1)).step_by(2) {
+            chosen[gap] |= is_small(gap) && chosen[gap - 1] && chosen[gap + 1];
+        }
+        let both = Vec::from_iter(stretches.iter().zip(chosen));
+        let ranges = both.split(|(_, is_chosen)| !is_chosen).filter_map(|some| {
+            Some(KeyRange { start: some.first()?.0.range.start.clone(), end: some.last()?.0.range.end.clone() })
+        });
+        ranges.collect()
+    }
+}
+
+fn stretches(pieces: &[Arc<Piece>]) -> Vec<Stretch<'_>> {
+    let (mut stretches, mut rest, mut start) = (Vec::new(), pieces, Some(Vec::new()));
+    while let [first, ..] = rest {
+        let (mut last, mut count) = (first.last_key(), 0);
+        while let Some(next) = rest.get(count).filter(|next| &next.from[..] <= last) {
+            (last, count) = (last.max(next.last_key()), count + 1);
+        }
+        // No key begins with another, so none lies between the last and this.
+        let end = key::successor(last);
+        let gap = KeyRange { start: start.expect("a later key follows"), end: Some(first.from.clone()) };
+        stretches.push(Stretch { range: gap, pieces: &[] });
+        stretches
+            .push(Stretch { range: KeyRange { start: first.from.clone(), end: end.clone() }, pieces: &rest[..count] });
+        (rest, start) = (&rest[count..], end);
+    }
+    stretches.extend(start.map(|start| Stretch { range: KeyRange { start, end: None }, pieces: &[] }));
+    stretches
+}
+
+impl Stretch<'_> {
+    fn bytes(&self) -> u64 {
+        self.pieces.iter().map(|piece| piece.bytes()).sum()
+    }
+
+    fn bytes_outside_largest_run(&self) -> u64 {
+        self.bytes() - run_bytes(self.pieces).into_values().max().unwrap_or(0)
+    }
+
+    /// Of pieces that hold markers or earlier versions, which no reader may need any longer.
+    fn bytes_kept_for(&self, oldest: Lsn) -> u64 {
+        let is_due =
+            |piece: &Piece| !piece.summary().is_plain && !piece.is_final && piece.summary().committed_by <= oldest;
+        self.pieces.iter().filter(|piece| is_due(piece)).map(|piece| piece.bytes()).sum()
+    }
+}
+
+fn run_bytes(pieces: &[Arc<Piece>]) -> BTreeMap<Run, u64> {
+    let mut runs = BTreeMap::new();
+    pieces.iter().for_each(|piece| *runs.entry(piece.run).or_default() += piece.bytes());
+    runs
+}
+
+/// If more than `depth_max` pieces hold some key, the pieces of the smallest of their runs, of at most `runs_max` runs.
+/// The largest run is never among them. All are in the order of their first keys.
+pub fn pieces_to_merge(pieces: &[Arc<Piece>], depth_max: usize, runs_max: usize) -> Option<Vec<Arc<Piece>>> {
+    let (mut deepest, mut holding) = (Vec::new(), Vec::<&Piece>::new());
+    for piece in pieces {
+        holding.retain(|earlier| earlier.last_key() >= &piece.from[..]);
+        holding.push(piece);
+        if holding.len() > deepest.len().max(depth_max) {
+            deepest = holding.iter().map(|piece| piece.run).collect();
+        }
+    }
+    let bytes = run_bytes(pieces);
+    deepest.sort_by_key(|run| bytes[run]);
+    deepest.pop()?;
+    // A run that outweighs all the smaller ones is left for later, or it would be rewritten again and again.
+    let mut smaller = 0;
+    let is_small = |(index, run): &(usize, Run)| {
+        let outweighs = *index >= 2 && bytes[run] > smaller;
+        smaller += bytes[run];
+        !outweighs
+    };
+    let runs = Vec::from_iter(deepest.into_iter().enumerate().take_while(is_small).take(runs_max).map(|(_, run)| run));
+    Some(pieces.iter().filter(|piece| runs.contains(&piece.run)).cloned().collect())
+}
