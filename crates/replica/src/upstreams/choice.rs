@@ -151,7 +151,8 @@ impl Choice {
 
     fn better_than(&self, current: usize, since: Duration) -> Option<usize> {
         let best = self.best().filter(|&best| self.grade(best) < self.grade(current))?;
-        (self.upstreams[best].failures == 0 || self.own.now >= since + TRIAL).then_some(best)
+        let may_yet_work = self.own.now < since + TRIAL && self.grade(current) != Grade::Loop;
+        (self.upstreams[best].failures == 0 || !may_yet_work).then_some(best)
     }
 
     fn return_from(&mut self, current: usize) -> Option<usize> {

@@ -204,3 +204,18 @@ fn no_base_backup_is_taken_while_anyone_serves_us_however_slowly() {
     assert!(story.turns_in(300_000).len() < 70);
     assert!(!story.needs_base_backup);
 }
+
+#[test]
+fn a_return_that_closes_a_loop_is_undone_at_once_though_the_other_upstream_has_lately_failed() {
+    let mut story = Story::new(&[Upstream { is_silent: true, ..replica() }, decoder()], Some(1));
+    assert_eq!(story.turns_in(2000), [1]);
+    story.choice.on_lanes_broken(false);
+    story.upstreams[0].is_silent = false;
+    story.upstreams[0].report.route = vec![OURS];
+    assert_eq!(story.turns_in(1000), [1]);
+
+    story.upstreams[0].report.route.clear();
+    while story.tick() != Some(0) {}
+    story.upstreams[0].report.route = vec![OURS];
+    assert_eq!(story.turns_in(100), [1]);
+}
