@@ -116,6 +116,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 
 - [101](101-raft-over-the-wal.md) Raft over the WAL
 - [102](102-old-groups.md) Keeping an old group from coming back
+- [170](170-segments-as-one-more-layer.md) Segments as one more layer of the store
 - [140](140-derived-nodes-and-forks.md) Decoders and replicas that count for nothing, and how they tell a fork
 - [145](145-finding-the-leader.md) Finding the leader, in four drivers
 - [146](146-restoring.md) Restoring from a voter or a replica
