@@ -33,6 +33,7 @@ A position *beyond* the one that the client noted rests on a reading from after 
 carries its snapshot, and counts only once a reading has seen as much. The price is a round trip, a probe and a reading, only when the WAL stands still.
 
 On the way we found that `wait_for_lsn` compared a held snapshot's own position with the source's, and so never noticed that it was too old.
+A held snapshot at exactly the position is in the same doubt, and passes only if the replica has applied nothing since.
 
 ## `regclass` in a subquery
 

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use freshet_types::database::{Database, Transaction};
+use freshet_types::database::{Database, Isolation, Transaction};
 use freshet_types::{Lsn, SourcePosition, SqlError, SqlResult, SqlState, Value};
 
 use crate::setting::duration;
@@ -59,8 +59,14 @@ pub async fn call(
     let wait = Wait { lsn: parse_lsn(&lsn)?, timeout: duration(&timeout)?, throws: false };
     let status = wait.run(&*context.database).await?;
     if status == Value::Text(SUCCESS.into()) {
+        let newest = context.database.begin(Isolation::ReadCommitted)?.view(context.after).await?.lsn();
         let view = transaction.view(context.after).await?;
-        if SourcePosition::passed_in(&*view)?.unwrap_or(view.lsn()) < wait.lsn {
+        let shows_all = match SourcePosition::passed_in(&*view)? {
+            // A change of schema that was slow to show may have come since, with no new position in the source's WAL.
+            Some(passed) if passed == wait.lsn => view.lsn() >= newest,
+            passed => passed.unwrap_or(view.lsn()) >= wait.lsn,
+        };
+        if !shows_all {
             return Err(holds_snapshot());
         }
     }

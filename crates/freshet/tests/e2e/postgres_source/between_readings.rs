@@ -271,9 +271,15 @@ async fn a_client_reads_its_own_migration_although_that_was_slow_to_show() {
     });
     let end = &trio.run("SELECT pg_current_wal_lsn()").await[0];
     assert_eq!(sql(&replica, &format!("SELECT wait_for_lsn('{end}', '500ms')")).await, ["timeout"]);
+    let early = trio.replica.connect().await;
+    sql(&early, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM orders").await;
     drop(poller);
     sql(&replica, &format!("WAIT FOR LSN '{end}'")).await;
     assert_eq!(sql(&replica, "SELECT count(*) FROM sales").await, ["0"]);
+
+    // This snapshot may be at the very position, but it lacks the migration.
+    let error = early.simple_query(&format!("SELECT wait_for_lsn('{end}', '0')")).await.unwrap_err();
+    assert_eq!(error.code(), Some(&SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE));
 }
 
 #[tokio::test]
