@@ -2,8 +2,8 @@
 
 use std::fmt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use freshet_env::{Disk, Env};
 use freshet_types::Fault;
@@ -18,13 +18,14 @@ pub struct Segment {
     path: PathBuf,
     summary: Summary,
     cache: Arc<Cache>,
+    kept: OnceLock<Arc<SegmentFile>>,
 }
 
 impl Segment {
     pub fn new(env: &Env, path: PathBuf, summary: Summary, cache: &Arc<Cache>) -> Segment {
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
         let id = NEXT_ID.fetch_add(1, Ordering::Relaxed);
-        Segment { id, disk: env.disk.clone(), path, summary, cache: cache.clone() }
+        Segment { id, disk: env.disk.clone(), path, summary, cache: cache.clone(), kept: OnceLock::new() }
     }
 
     /// Unique in the process.
@@ -46,8 +47,13 @@ impl Segment {
         file.index.columns().flat_map(|pages| pages.chunks(64)).try_for_each(|pages| file.read(pages).map(drop))
     }
 
+    /// Keeps the file open from now on, so that it can be read even once it has been removed.
+    pub fn keep_open(&self) -> Result<(), Fault> {
+        self.file().map(|file| _ = self.kept.set(file))
+    }
+
     pub(crate) fn file(&self) -> Result<Arc<SegmentFile>, Fault> {
-        if let Some(file) = self.cache.get(self.id) {
+        if let Some(file) = self.kept.get().cloned().or_else(|| self.cache.get(self.id)) {
             return Ok(file);
         }
         let file = Arc::new(SegmentFile::open(&*self.disk, &self.path, &self.summary)?);

@@ -32,8 +32,10 @@ pub struct StoreStatus {
 
 impl Store {
     /// For a store whose directory is about to go. It is flushed and vacuumed no more, whoever still holds a clone.
+    /// Its snapshots can still be read.
     pub fn retire(&self) {
         self.0.background.access.revoke();
+        self.0.shared.engine.manifest.keep_open();
     }
 
     /// A crash goes back no further than this. It is at most about ten seconds old.

@@ -163,6 +163,12 @@ impl Manifest {
         unused.iter().try_for_each(|segment| self.env.disk.remove(segment.path()).map_err(Fault::disk(segment.path())))
     }
 
+    /// For the readers that outlast the directory. A file that cannot be opened fails only those that need it.
+    pub fn keep_open(&self) {
+        let (set, unnamed) = (self.set(), self.unnamed.lock());
+        set.all().map(|piece| &piece.segment).chain(&*unnamed).for_each(|segment| _ = segment.keep_open());
+    }
+
     /// The engine's checkpoint, with the files that it names.
     pub fn checkpoint(&self, rows: &dyn Engine, into: &Path, access: Access) -> Result<Box<dyn Cursor>, Fault> {
         let _nothing_removed = self.removing.read();

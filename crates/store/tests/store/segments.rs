@@ -141,3 +141,14 @@ fn a_table_in_segments_can_be_split_read_from_its_end_and_copied() {
         assert_eq!(rows(&rig.open("copy").snapshot()), history.rows());
     });
 }
+
+#[test]
+fn a_snapshot_outlasts_the_directory_of_a_store_that_has_been_replaced() {
+    with_segments(async |rig, mut history| {
+        job(&mut history, [insert(0..300, "sealed")]);
+        let snapshot = history.store.snapshot();
+        history.store.retire();
+        rig.env().disk.remove_dir(&rig.path("store")).unwrap();
+        assert_eq!(rows(&snapshot), repeated(&[(300, "sealed")]));
+    });
+}
