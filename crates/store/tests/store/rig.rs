@@ -6,7 +6,7 @@ use freshet_env::Env;
 use freshet_env::sim::{Machine, World};
 use freshet_store::{EngineKind, Snapshot, Store, StoreOptions};
 use freshet_types::database::View;
-use freshet_types::{KeyRange, Lsn, TableId};
+use freshet_types::{Fault, KeyRange, Lsn, TableId};
 
 pub struct Rig {
     pub machine: Option<Machine>,
@@ -40,6 +40,10 @@ impl Rig {
         }
     }
 
+    pub fn makes_segments(&self) -> bool {
+        self.options.segment_bytes > 0
+    }
+
     pub fn env(&self) -> Env {
         self.machine.as_ref().map_or_else(Env::system, Machine::env)
     }
@@ -62,7 +66,11 @@ impl Rig {
     }
 
     pub fn open(&self, name: &str) -> Store {
-        Store::open(&self.env(), &self.path(name), self.options).unwrap()
+        self.try_open(name).unwrap()
+    }
+
+    pub fn try_open(&self, name: &str) -> Result<Store, Fault> {
+        Store::open(&self.env(), &self.path(name), self.options)
     }
 
     /// Loses what is not flushed.

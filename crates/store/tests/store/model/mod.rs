@@ -3,18 +3,23 @@
 //! A primary's log is drawn first. A follower then feeds it to the store as a replica may: staging far
 //! ahead or at the last moment, writing things twice and out of order, committing before it publishes,
 //! and crashing. Meanwhile readers come and go, and garbage is collected in every way there is.
+//!
+//! A store that makes segments is also [struck](strikes) in the middle of sealing and folding.
 
 mod postgres;
+mod strikes;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::pin::Pin;
 
 use bytes::Bytes;
 use freshet_store::{Snapshot, Store, Version};
 use freshet_types::database::{View, ZoneVersion};
-use freshet_types::{Change, Checksum, KeyRange, Lsn, Op, Progress, TableId, Xid};
+use freshet_types::{Change, Checksum, Fault, KeyRange, Lsn, Numeric, Op, Progress, TableId, Value, Xid, row};
 use rand::prelude::*;
 
+use self::strikes::Tally;
 use crate::rig::{self, Rig, key};
 
 const TABLES: [TableId; 2] = [TableId(2), TableId(3)];
@@ -25,6 +30,7 @@ type Place = (TableId, Vec<u8>);
 type Rows = BTreeMap<Place, Vec<u8>>;
 type Scanned = Vec<(Vec<u8>, Vec<u8>)>;
 type Write = (Place, Version);
+type Vacuum = Pin<Box<dyn Future<Output = Result<(), Fault>>>>;
 
 enum Event {
     Small(Bytes),
@@ -72,10 +78,10 @@ impl State {
     }
 
     /// A few changes to rows that no other transaction holds.
-    fn draw_writes(&self, random: &mut StdRng, start: Lsn, writer: Option<Xid>) -> (Bytes, Vec<Write>) {
+    fn draw_writes(&self, random: &mut StdRng, keys: u64, start: Lsn, writer: Option<Xid>) -> (Bytes, Vec<Write>) {
         let (mut bytes, mut writes) = (Vec::new(), Vec::<Write>::new());
         for _ in 0..random.random_range(1..5) {
-            let place = (*TABLES.choose(random).unwrap(), key(random.random_range(0..KEYS)));
+            let place = (*TABLES.choose(random).unwrap(), key(random.random_range(0..keys)));
             if self.holder(&place).is_some_and(|(holder, _)| Some(holder) != writer) {
                 continue;
             }
@@ -90,7 +96,7 @@ impl State {
                 _ => Op::Update,
             };
             let position = start + bytes.len() as u64;
-            let row = if matches!(op, Op::Insert | Op::Update) { position.to_string().into() } else { Vec::new() };
+            let row = if matches!(op, Op::Insert | Op::Update) { row_at(position) } else { Vec::new() };
             Change { op, table: place.0, key: &place.1, row: &row }.encode(&mut bytes);
             writes.push((place, Version { op, position, row }));
         }
@@ -98,7 +104,20 @@ impl State {
     }
 }
 
-fn draw_log(random: &mut StdRng, length: usize) -> Vec<Step> {
+/// Rows differ in their number of columns and in those columns' types, as after migrations.
+fn row_at(position: Lsn) -> Vec<u8> {
+    let number = position.0 as i64;
+    let second = match number % 7 {
+        0 => Value::Null,
+        1 => Value::Numeric(Numeric { digits: number.into(), scale: (number % 3) as u8 }),
+        _ => Value::Text(position.to_string()),
+    };
+    let (values, mut bytes) = ([Value::Int(number), second, Value::Bool(number % 2 == 0)], Vec::new());
+    row::encode(&values[..if number % 5 == 0 { 2 } else { 3 }], &mut bytes);
+    bytes
+}
+
+fn draw_log(random: &mut StdRng, length: usize, keys: u64) -> Vec<Step> {
     let (mut log, mut state, mut start) = (Vec::new(), State::default(), Lsn::FIRST);
     while log.len() < length || !state.open.is_empty() {
         let (event, span) = match (random.random_range(0..20), state.open.keys().copied().choose(random)) {
@@ -107,7 +126,7 @@ fn draw_log(random: &mut StdRng, length: usize) -> Vec<Step> {
                 (Event::Begin, 1)
             }
             (2..9, Some(xid)) => {
-                let (changes, writes) = state.draw_writes(random, start, Some(xid));
+                let (changes, writes) = state.draw_writes(random, keys, start, Some(xid));
                 if changes.is_empty() {
                     continue;
                 }
@@ -130,7 +149,7 @@ fn draw_log(random: &mut StdRng, length: usize) -> Vec<Step> {
                 }
             }
             _ => {
-                let (changes, writes) = state.draw_writes(random, start, None);
+                let (changes, writes) = state.draw_writes(random, keys, start, None);
                 let span = changes.len() as u64 + 1;
                 state.commit(writes, start + span);
                 (Event::Small(changes), span)
@@ -151,6 +170,11 @@ struct Follower<'a> {
     /// Nothing later than `written` is in the store, so lockers must see exactly that state.
     is_exact_from: usize,
     has_lockers: bool,
+    seals: bool,
+    keys: u64,
+    /// One that is under way, and goes on a little at a time between other acts.
+    vacuum: Option<Vacuum>,
+    tally: Tally,
     readers: Vec<(Snapshot, Rows)>,
     zone_versions: Vec<(ZoneVersion, Scanned)>,
 }
@@ -165,21 +189,76 @@ impl Follower<'_> {
     }
 
     /// Stages what the store says that it lacks of a transaction, among the first `steps`.
-    fn catch_up(&mut self, xid: Xid, steps: usize) {
+    fn catch_up(&mut self, xid: Xid, steps: usize) -> Result<(), Fault> {
         let through = self.store.staged(xid).expect("it has begun and is not retired").through;
         let is_lacking = |step: &&Step| {
             step.span.end > through && matches!(step.event, Event::Changes(id, _) | Event::Cut(id, _) if id == xid)
         };
         let mut lacking: Vec<_> = self.log[..steps].iter().filter(is_lacking).collect();
-        let Some(through) = lacking.last().map(|step| step.span.end) else { return };
-        lacking.shuffle(&mut self.random);
-        lacking.into_iter().for_each(|step| self.write(step));
+        let Some(through) = lacking.last().map(|step| step.span.end) else { return Ok(()) };
+        if self.seals {
+            let mut batches: Vec<_> = lacking.chunks(self.random.random_range(1..=8)).collect();
+            batches.shuffle(&mut self.random);
+            batches.into_iter().try_for_each(|batch| self.seal(xid, batch))?;
+        } else {
+            lacking.shuffle(&mut self.random);
+            lacking.into_iter().try_for_each(|step| self.write(step))?;
+        }
         if self.random.random_bool(0.8) {
-            self.store.mark_staged(xid, Progress { through, checksum: Checksum(through.0) }).unwrap();
+            self.store.mark_staged(xid, Progress { through, checksum: Checksum(through.0) })?;
+        }
+        Ok(())
+    }
+
+    /// The batch's cuts come before it or after it, and now and then a run goes through the memtable instead.
+    fn seal(&mut self, xid: Xid, batch: &[&Step]) -> Result<(), Fault> {
+        let (mut runs, mut others) = (Vec::new(), Vec::new());
+        for step in batch {
+            match &step.event {
+                Event::Changes(_, changes) if self.random.random_bool(0.9) => {
+                    runs.push((step.span.start, changes.clone()));
+                }
+                _ => others.push(step),
+            }
+        }
+        let (before, after) = others.split_at(self.random.random_range(0..=others.len()));
+        before.iter().try_for_each(|step| self.write(step))?;
+        self.store.seal(xid, &runs)?;
+        after.iter().try_for_each(|step| self.write(step))
+    }
+
+    /// Stages one open transaction, perhaps further than the log has been applied.
+    fn stage_ahead(&mut self) -> Result<(), Fault> {
+        let Some(&xid) = self.state_after(self.written).open.keys().choose(&mut self.random) else { return Ok(()) };
+        let ahead = (self.written + self.random.random_range(0..10)).min(self.log.len());
+        self.is_exact_from = self.is_exact_from.max(ahead);
+        self.catch_up(xid, ahead)
+    }
+
+    fn write_again(&mut self) -> Result<(), Fault> {
+        let step = &self.log[self.random.random_range(0..self.written)];
+        match step.event {
+            Event::Changes(xid, _) if self.seals => self.seal(xid, &[step]),
+            _ => self.write(step),
         }
     }
 
-    fn write(&self, step: &Step) {
+    fn begin_vacuum(&mut self) -> Vacuum {
+        let store = self.store.clone();
+        self.vacuum.take().unwrap_or_else(|| Box::pin(async move { store.vacuum().await }))
+    }
+
+    async fn vacuum_a_little(&mut self) -> Result<(), Fault> {
+        let mut vacuum = self.begin_vacuum();
+        tokio::select! {
+            biased;
+            ended = &mut vacuum => return ended,
+            () = tokio::task::yield_now() => self.vacuum = Some(vacuum),
+        }
+        Ok(())
+    }
+
+    fn write(&self, step: &Step) -> Result<(), Fault> {
         let Range { start, end } = step.span;
         match &step.event {
             Event::Small(changes) => self.store.apply(&[(start, changes.clone())]),
@@ -189,23 +268,23 @@ impl Follower<'_> {
             Event::Commit(xid) => self.store.commit(*xid, end),
             Event::Abort(xid) => self.store.abort(*xid, end),
         }
-        .unwrap();
     }
 
-    fn advance(&mut self) {
+    fn advance(&mut self) -> Result<(), Fault> {
         let step = &self.log[self.written];
         match step.event {
             Event::Changes(..) | Event::Cut(..) => {}
             Event::Commit(xid) => {
-                self.catch_up(xid, self.written);
-                self.write(step);
+                self.catch_up(xid, self.written)?;
+                self.write(step)?;
             }
-            _ => self.write(step),
+            _ => self.write(step)?,
         }
         self.written += 1;
         if self.random.random_bool(0.6) {
-            self.store.publish(step.span.end, step.span.start).unwrap();
+            self.store.publish(step.span.end, step.span.start)?;
         }
+        Ok(())
     }
 
     fn take_snapshot(&mut self) {
@@ -217,11 +296,11 @@ impl Follower<'_> {
     /// Brings the store level with `written`, as a primary's is, and looks as its sessions do.
     fn check_as_primary(&mut self) {
         let (state, end) = (self.state_after(self.written), self.log[self.written - 1].span.end);
-        state.open.keys().for_each(|&xid| self.catch_up(xid, self.written));
+        state.open.keys().for_each(|&xid| self.catch_up(xid, self.written).unwrap());
         for table in TABLES {
             let mut newest = self.store.newest(table);
-            let mut keys: Vec<_> = (0..KEYS).chain(0..KEYS).map(key).collect();
-            keys[KEYS as usize..].shuffle(&mut self.random);
+            let mut keys: Vec<_> = (0..self.keys).chain(0..self.keys).map(key).collect();
+            keys[self.keys as usize..].shuffle(&mut self.random);
             for key in keys {
                 let (head, place) = (newest.find(&key).unwrap(), (table, key));
                 assert_eq!(head.open, state.holder(&place));
@@ -252,7 +331,7 @@ impl Follower<'_> {
                 if is_being_copied {
                     continue;
                 }
-                let [start, end] = [0; 2].map(|_| key(self.random.random_range(0..=KEYS)));
+                let [start, end] = [0; 2].map(|_| key(self.random.random_range(0..=self.keys)));
                 for range in [KeyRange::default(), KeyRange { start, end: Some(end) }] {
                     let within = rows.iter().filter(|((id, key), _)| *id == table && range.contains(key));
                     let expected: Vec<_> = within.map(|((_, key), row)| (key[..8].to_vec(), row.clone())).collect();
@@ -266,17 +345,19 @@ impl Follower<'_> {
                         None => self.zone_versions.push((version, found)),
                     }
                 }
-                for key in (0..KEYS).map(key) {
+                for key in (0..self.keys).map(key) {
                     assert_eq!(snapshot.get(table, &key).unwrap().as_ref(), rows.get(&(table, key)));
                 }
             }
         }
     }
 
-    fn crash(mut self, rig: &Rig) -> Self {
+    fn restart(mut self, reopen: impl FnOnce(Store) -> Store) -> Self {
         self.readers.clear();
+        self.vacuum = None;
+        self.tally.add_work(&self.store);
         let flushed = self.store.flushed();
-        self.store = rig.crash(self.store);
+        self.store = reopen(self.store);
         assert!(self.store.flushed() >= flushed, "the files held less than was claimed");
         self.is_exact_from = self.is_exact_from.max(self.written);
 
@@ -289,7 +370,7 @@ impl Follower<'_> {
         self
     }
 
-    async fn act(&mut self, rig: &Rig) {
+    async fn act(&mut self, rig: &Rig) -> Result<(), Fault> {
         match self.random.random_range(0..100) {
             0..5 => self.take_snapshot(),
             5..17 if !self.readers.is_empty() => {
@@ -297,30 +378,24 @@ impl Follower<'_> {
                 self.readers.swap_remove(self.random.random_range(0..self.readers.len()));
             }
             17..22 if self.has_lockers && self.written > self.is_exact_from => self.check_as_primary(),
-            22..24 => {
-                if let Some(&xid) = self.state_after(self.written).open.keys().choose(&mut self.random) {
-                    let ahead = (self.written + self.random.random_range(0..10)).min(self.log.len());
-                    self.is_exact_from = self.is_exact_from.max(ahead);
-                    self.catch_up(xid, ahead);
-                }
-            }
-            24..28 if self.written > 0 => {
-                let repeated = self.random.random_range(0..self.written);
-                self.write(&self.log[repeated]);
-            }
-            28..32 => self.store.flush().unwrap(),
-            32..34 => self.store.compact().unwrap(),
-            34..39 => self.store.vacuum().await.unwrap(),
+            22..24 => self.stage_ahead()?,
+            24..28 if self.written > 0 => self.write_again()?,
+            28..32 => self.store.flush()?,
+            32..34 => self.store.compact()?,
+            34..39 => self.begin_vacuum().await?,
             39 => {
-                let point = self.store.checkpoint(&rig.path("copy")).unwrap();
+                let point = self.store.checkpoint(&rig.path("copy"))?;
                 let copy = rig.open("copy");
                 assert_eq!(copy.recovery_point(), point);
                 self.readers.push((copy.snapshot(), self.state_after(self.steps_through(point.applied)).rows(None)));
                 self.check_readers();
                 self.readers.pop();
             }
-            _ => self.advance(),
+            40..55 if self.seals => self.vacuum_a_little().await?,
+            55..58 if self.seals => self.stage_ahead()?,
+            _ => self.advance()?,
         }
+        Ok(())
     }
 }
 
@@ -330,11 +405,13 @@ enum Source {
     Postgres,
 }
 
-async fn follow(rig: &Rig, seed: u64, source: Source) {
+async fn follow(rig: &Rig, seed: u64, source: Source) -> Tally {
     println!("seed {seed}");
     let mut random = StdRng::seed_from_u64(seed);
+    let seals = rig.makes_segments();
+    let keys = if seals && source == Source::Primary && seed.is_multiple_of(3) { 5 * KEYS } else { KEYS };
     let log = match source {
-        Source::Primary => draw_log(&mut random, 300),
+        Source::Primary => draw_log(&mut random, 300, keys),
         Source::Postgres => postgres::draw_log(&mut random, 300),
     };
     let mut follower = Follower {
@@ -343,15 +420,24 @@ async fn follow(rig: &Rig, seed: u64, source: Source) {
         store: rig.create(),
         written: 0,
         is_exact_from: 0,
-        has_lockers: source == Source::Primary,
+        has_lockers: source == Source::Primary && !seals,
+        seals,
+        keys,
+        vacuum: None,
+        tally: Tally::default(),
         readers: vec![],
         zone_versions: vec![],
     };
     while follower.written < log.len() {
-        follower.act(rig).await;
+        follower.act(rig).await.unwrap();
         if follower.random.random_ratio(1, 100) {
-            follower = follower.crash(rig);
+            follower = follower.restart(|store| rig.crash(store));
+        } else if seals && rig.machine.is_some() && follower.random.random_ratio(1, 40) {
+            follower = follower.strike(rig).await;
         }
+    }
+    if let Some(vacuum) = follower.vacuum.take() {
+        vacuum.await.unwrap();
     }
     follower.check_readers();
     follower.readers.clear();
@@ -364,7 +450,7 @@ async fn follow(rig: &Rig, seed: u64, source: Source) {
     follower.take_snapshot();
     follower.check_readers();
     assert_eq!(store.status().transactions, 0);
-    for table in TABLES {
+    for table in TABLES.into_iter().filter(|_| !seals) {
         let mut newest = store.newest(table);
         let markers = (0..KEYS).filter_map(|number| newest.find(&key(number)).unwrap().committed);
         assert_eq!(markers.filter(|(_, version)| version.op == Op::Delete).count(), 0);
@@ -372,32 +458,66 @@ async fn follow(rig: &Rig, seed: u64, source: Source) {
     if source == Source::Postgres {
         postgres::check_settled(&store, &last.state.rows(None));
     }
+    follower.tally.add_work(&store);
+    follower.tally
+}
+
+/// From so small that each row is a segment, to so large that much goes through the memtable.
+async fn follow_with_segments(rig: &Rig, seed: u64, source: Source) -> Tally {
+    follow(&rig.with_segments([1, 64, 256, 1024, 4096][seed as usize % 5]), seed, source).await
+}
+
+/// `MODEL_SEEDS=5000..9000` runs others.
+fn simulate_with_segments(seeds: Range<u64>, source: Source) {
+    let parse = |text: String| text.split_once("..").and_then(|(from, to)| Some(from.parse().ok()?..to.parse().ok()?));
+    let mut tally = Tally::default();
+    for seed in std::env::var("MODEL_SEEDS").map_or(seeds, |text| parse(text).expect("a range of seeds")) {
+        rig::simulated(seed, async |rig| tally.merge(follow_with_segments(rig, seed, source).await));
+    }
+    tally.check_all_happened();
 }
 
 #[test]
 fn random_histories_on_the_simulated_engine() {
     for seed in 0..300 {
-        rig::simulated(seed, async |rig| follow(rig, seed, Source::Primary).await);
+        rig::simulated(seed, async |rig| _ = follow(rig, seed, Source::Primary).await);
     }
 }
 
 #[test]
 fn random_histories_on_rocksdb() {
     for seed in 1000..1010 {
-        rig::on_rocks(async |rig| follow(rig, seed, Source::Primary).await);
+        rig::on_rocks(async |rig| _ = follow(rig, seed, Source::Primary).await);
     }
 }
 
 #[test]
 fn random_histories_from_postgres_on_the_simulated_engine() {
     for seed in 2000..2300 {
-        rig::simulated(seed, async |rig| follow(rig, seed, Source::Postgres).await);
+        rig::simulated(seed, async |rig| _ = follow(rig, seed, Source::Postgres).await);
     }
 }
 
 #[test]
 fn random_histories_from_postgres_on_rocksdb() {
     for seed in 3000..3010 {
-        rig::on_rocks(async |rig| follow(rig, seed, Source::Postgres).await);
+        rig::on_rocks(async |rig| _ = follow(rig, seed, Source::Postgres).await);
+    }
+}
+
+#[test]
+fn random_histories_in_segments_on_the_simulated_engine() {
+    simulate_with_segments(4000..4150, Source::Primary);
+}
+
+#[test]
+fn random_histories_from_postgres_in_segments_on_the_simulated_engine() {
+    simulate_with_segments(6000..6150, Source::Postgres);
+}
+
+#[test]
+fn random_histories_in_segments_on_rocksdb() {
+    for (seed, source) in (5000..5010).zip([Source::Primary, Source::Postgres].into_iter().cycle()) {
+        rig::on_rocks(async |rig| _ = follow_with_segments(rig, seed, source).await);
     }
 }
