@@ -83,6 +83,8 @@ fn gauges(status: &NodeStatus) -> impl Iterator<Item = Figure> {
         ("log_bytes", "The size of the WAL or the commit log", disk.log_bytes),
         ("spool_bytes", "The size of all spools", disk.spool_bytes),
         ("store_bytes", "The size of the store", disk.store_bytes),
+        ("store_segments", "The columnar files in a replica's store", disk.segments),
+        ("store_segment_bytes", "Their part of its size", disk.segment_bytes),
         ("disk_free_bytes", "What is free on the disk that holds them", disk.free_bytes),
         ("lock_waits", "Transactions that are waiting for another's lock", status.lock_waits),
         ("tables_copying", "Tables that are being copied from a PostgreSQL source", status.tables.copying),
@@ -108,6 +110,8 @@ fn counters(status: &NodeStatus) -> impl Iterator<Item = Figure> {
         ("sent_bytes", "Bytes to followers", totals.sent_bytes),
         ("seeds", "Times that the node has filled itself from a checkpoint", totals.base_backups),
         ("refills", "Times that the node has thrown its stream away, to fetch it again", totals.refills),
+        ("sealed_segments", "Columnar files made of large transactions' rows", totals.sealed_segments),
+        ("folds", "Ranges of keys that were rewritten into columnar files", totals.folds),
     ]
     .into_iter()
 }

@@ -323,6 +323,9 @@ pub struct DiskStatus {
     pub log_bytes: u64,
     pub spool_bytes: u64,
     pub store_bytes: u64,
+    /// The columnar files in a replica's store, and their part of its size.
+    pub segments: u64,
+    pub segment_bytes: u64,
     /// The WAL that a decoder's slot holds on a PostgreSQL source.
     pub source_retained_bytes: Option<u64>,
 }
@@ -340,11 +343,21 @@ pub struct TransactionStatus {
     /// The node joined after the transaction began, and does not count the changes before that.
     #[serde(default)]
     pub is_partial: bool,
+    /// On a replica, all of its changes before here are in the store.
+    #[serde(default)]
+    pub staged_through: Lsn,
 }
 
 impl TransactionStatus {
     pub fn begun(xid: Xid) -> TransactionStatus {
-        TransactionStatus { xid, received_bytes: 0, staged_bytes: 0, cut_bytes: 0, is_partial: false }
+        TransactionStatus {
+            xid,
+            received_bytes: 0,
+            staged_bytes: 0,
+            cut_bytes: 0,
+            is_partial: false,
+            staged_through: xid.0,
+        }
     }
 
     pub fn unstaged_bytes(&self) -> u64 {
@@ -371,4 +384,7 @@ pub struct Totals {
     pub base_backups: u64,
     /// Times that the stream was thrown away, to be fetched again.
     pub refills: u64,
+    /// Since a replica opened its store: segments made of large transactions' rows, and folds of settled ranges.
+    pub sealed_segments: u64,
+    pub folds: u64,
 }

@@ -20,8 +20,10 @@ use crate::ReplicaOptions;
 
 const COPY: &str = "copy";
 const STORES: &str = "store";
-/// Left out of the store's budget for code, stacks, links' buffers and chunks being staged.
+/// Left out of the store's budget for code, stacks and links' buffers.
 const OVERHEAD_BYTES: u64 = 96 << 20;
+/// So are the stagers' batches: usually two, each of which takes three times its size while it is sealed.
+const BATCHES_IN_MEMORY: u64 = 6;
 const STORE_BYTES_MIN: u64 = 16 << 20;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -40,11 +42,13 @@ pub(crate) struct DataDirectory {
 
 impl DataDirectory {
     pub fn new(env: &Env, options: &ReplicaOptions) -> DataDirectory {
-        let memory_bytes = options.memory_bytes.saturating_sub(OVERHEAD_BYTES).max(STORE_BYTES_MIN);
+        let segment_bytes = options.batch_bytes();
+        let overhead_bytes = OVERHEAD_BYTES + BATCHES_IN_MEMORY * segment_bytes;
+        let memory_bytes = options.memory_bytes.saturating_sub(overhead_bytes).max(STORE_BYTES_MIN);
         DataDirectory {
             env: env.clone(),
             data: options.data.clone(),
-            store: StoreOptions { memory_bytes, engine: options.engine, segment_bytes: 0 },
+            store: StoreOptions { memory_bytes, segment_bytes, engine: options.engine },
             stream: StreamOptions { retain_bytes: options.retain_bytes, log: options.log },
         }
     }

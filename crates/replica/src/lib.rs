@@ -42,6 +42,9 @@ use freshet_types::database::Database;
 use crate::node::Node;
 use crate::reads::Reads;
 
+/// A commit may have to wait while this much is sealed, which takes a tenth of a second or less.
+const SEAL_BYTES_MAX: u64 = 16 << 20;
+
 #[derive(Clone)]
 pub struct ReplicaOptions {
     pub data: PathBuf,
@@ -50,6 +53,8 @@ pub struct ReplicaOptions {
     pub memory_bytes: u64,
     pub retain_bytes: u64,
     pub apply: Apply,
+    /// How much of a large transaction is sealed at a time. `None` suits it to the memory, and zero seals nothing.
+    pub seal_bytes: Option<u64>,
     pub engine: EngineKind,
     pub log: LogOptions,
     /// Answers [`peer::Request::StatusReports`].
@@ -64,10 +69,15 @@ impl ReplicaOptions {
             memory_bytes: 512_000_000,
             retain_bytes: 1_000_000_000,
             apply: Apply::default(),
+            seal_bytes: None,
             engine: EngineKind::Rocks,
             log: LogOptions::default(),
             gossip: None,
         }
+    }
+
+    fn batch_bytes(&self) -> u64 {
+        self.seal_bytes.unwrap_or((self.memory_bytes / 32).min(SEAL_BYTES_MAX))
     }
 }
 

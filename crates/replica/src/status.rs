@@ -53,6 +53,8 @@ impl Node {
         status.memory.budget_bytes = self.options.memory_bytes;
         status.memory.memtable_bytes = store_status.memtable_bytes;
         status.disk.store_bytes = store_status.disk_bytes;
+        (status.disk.segments, status.disk.segment_bytes) = (store_status.segments, store_status.segment_disk_bytes);
+        (status.totals.sealed_segments, status.totals.folds) = (store_status.sealed_segments, store_status.folds);
         status.pressure.stalled = store_status.throttled.into();
         status
     }

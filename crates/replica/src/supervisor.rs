@@ -4,7 +4,7 @@
 //!
 //! | What happened | What goes |
 //! |---|---|
-//! | the link broke during a base backup | the base backup |
+//! | the link broke during a base backup, or that is damaged | the base backup |
 //! | a file of the stream is damaged | the stream, which restarts from the store; that goes on answering |
 //! | the disk is full | nothing: the stream is opened again, as after a crash, and waits for room |
 //! | no upstream goes back far enough | the stream; and the store, but only once a newer one is whole beside it |
@@ -156,8 +156,13 @@ impl Attempt {
             copied = incoming.copy(&node.env, &into, count) => drop(copied?),
         }
         let store =
-            if is_empty { node.directory.create_store(&current, &point) } else { node.directory.open_store(&current) }?;
-        store.snapshot().scrub()?;
+            if is_empty { node.directory.create_store(&current, &point) } else { node.directory.open_store(&current) };
+        let store = store.and_then(|store| store.snapshot().scrub().map(|()| store)).map_err(|fault| match fault {
+            Fault::DamagedStore(what) => {
+                Broken::Peer(format!("the store that came from {} is damaged in {what}", node.options.upstreams[donor]))
+            }
+            fault => fault.into(),
+        })?;
         stream.note_store(store.history(), store.tip().lsn);
         node.directory.adopt(&current)?;
         (*node.outdated.lock(), node.parts.write().store) = (None, Some(store.clone()));

@@ -82,6 +82,7 @@ impl SpoolTable {
     pub fn commit(&mut self, xid: Xid, at: Lsn, last: Progress) -> bool {
         let Some(spool) = self.open.remove(&xid) else { return false };
         assert!(self.committed.back().is_none_or(|before| before.at <= at), "commits are listed in their order");
+        spool.commit.get_or_init(|| (at, last));
         self.committed.push_back(Committed { at, last, spool, since: Instant::now() });
         true
     }

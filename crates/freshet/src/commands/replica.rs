@@ -41,6 +41,11 @@ pub struct Args {
     #[arg(long, value_name = "MODE", default_value_t)]
     apply: Apply,
 
+    /// How much of a large transaction is sorted into a columnar file at a time; 0 keeps every row in RocksDB
+    /// [default: a thirty-second of --memory, up to 16MiB]
+    #[arg(long, value_name = "SIZE")]
+    seal_size: Option<ByteSize>,
+
     #[command(flatten)]
     limits: LimitArgs,
 }
@@ -53,6 +58,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         memory_bytes: args.memory.as_u64(),
         retain_bytes: args.node.retain_bytes(),
         apply: args.apply,
+        seal_bytes: args.seal_size.map(|size| size.as_u64()),
         log: args.node.log_options(),
         gossip: Some(node.monitor.clone()),
         ..ReplicaOptions::new(args.node.data.clone(), args.upstream)

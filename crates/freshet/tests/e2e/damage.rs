@@ -11,14 +11,26 @@ use crate::harness::{Budgets, Chain, Node, assert_mentions, connect, sql, wait_f
 
 const TOTALS: &str = "SELECT count(*), sum(id), sum(ascii(md5(v))) FROM t";
 
+/// Where a replica keeps the rows of a large transaction.
+#[derive(Clone, Copy)]
+struct RowFiles {
+    kind: &'static str,
+    replica_flags: &'static [&'static str],
+}
+
+type Damage = fn(&Path);
+
+const IN_ROCKSDB: RowFiles = RowFiles { kind: ".sst", replica_flags: &["--seal-size", "0"] };
+const IN_SEGMENTS: RowFiles = RowFiles { kind: "segment-", replica_flags: &[] };
+
 async fn insert(primary: &Node, first: u64, rows: u64) {
     let values = format!("SELECT g, md5(g::text) FROM generate_series({first}, {}) g", first + rows - 1);
     sql(&primary.connect().await, &format!("INSERT INTO t {values}")).await;
 }
 
 /// Each node has rows in its stream and in its store's files, and none in its store's cache.
-async fn filled() -> Chain {
-    let mut chain = Chain::start(Budgets::default()).await;
+async fn filled(rows: RowFiles) -> Chain {
+    let mut chain = Chain::start(Budgets { replica: rows.replica_flags, ..Budgets::default() }).await;
     sql(&chain.primary.connect().await, "CREATE TABLE t (id int PRIMARY KEY, v text)").await;
     insert(&chain.primary, 0, 50_000).await;
     chain.agree_on(TOTALS).await;
@@ -52,8 +64,8 @@ fn flip_bit(path: &Path, offset: u64) {
 }
 
 /// Returns the file's name.
-fn damage_rows(node: &Node) -> String {
-    let path = largest(node, ".sst");
+fn damage_rows(node: &Node, rows: RowFiles) -> String {
+    let path = largest(node, rows.kind);
     flip_bit(&path, size(&path) / 2);
     path.file_name().unwrap().to_str().unwrap().to_owned()
 }
@@ -64,10 +76,14 @@ async fn refilled(replica: &Node) {
 
 #[tokio::test]
 async fn a_report_that_meets_damage_fails_and_the_replica_refills_itself() {
-    let chain = filled().await;
+    tokio::join!(report_meets_damage(IN_ROCKSDB), report_meets_damage(IN_SEGMENTS));
+}
+
+async fn report_meets_damage(rows: RowFiles) {
+    let chain = filled(rows).await;
     let (replica, expected) = (&chain.replicas[0], sql(&chain.primary.connect().await, TOTALS).await);
     let client = replica.connect().await;
-    let file = damage_rows(replica);
+    let file = damage_rows(replica, rows);
     // A compaction or a vacuum may get there first.
     match client.simple_query(TOTALS).await.map_err(|error| error.as_db_error().cloned().unwrap()) {
         Err(error) if error.code().code() == "XX001" => assert_mentions(error.message(), &[&file]),
@@ -81,7 +97,7 @@ async fn a_report_that_meets_damage_fails_and_the_replica_refills_itself() {
 
 #[tokio::test]
 async fn damage_that_no_query_meets_is_found_by_the_store_itself() {
-    let mut chain = filled().await;
+    let mut chain = filled(IN_ROCKSDB).await;
     let replica = &mut chain.replicas[0];
     replica.flags.extend(["--memory".into(), "128MB".into()]);
     replica.restart().await;
@@ -92,7 +108,7 @@ async fn damage_that_no_query_meets_is_found_by_the_store_itself() {
         (files(&replica.data.join("store")) == before).then_some(())
     })
     .await;
-    damage_rows(replica);
+    damage_rows(replica, IN_ROCKSDB);
     let client = chain.primary.connect().await;
     wait_for("a compaction to reach the file", async || {
         sql(&client, "UPDATE t SET v = md5(v)").await;
@@ -104,8 +120,6 @@ async fn damage_that_no_query_meets_is_found_by_the_store_itself() {
 
 #[tokio::test]
 async fn a_replica_that_starts_with_any_file_of_its_store_damaged_or_missing_refills_itself() {
-    let mut chain = filled().await;
-    type Damage = fn(&Path);
     let damages: [(&str, Damage); 6] = [
         ("copy", |path| flip_bit(path, size(path) / 2)),
         ("CURRENT", |path| flip_bit(path, 12)),
@@ -114,6 +128,12 @@ async fn a_replica_that_starts_with_any_file_of_its_store_damaged_or_missing_ref
         (".sst", |path| fs::remove_file(path).unwrap()),
         ("CURRENT", |path| fs::remove_file(path).unwrap()),
     ];
+    let of_segments: [(&str, Damage); 1] = [("segment-", |path| fs::remove_file(path).unwrap())];
+    tokio::join!(starts_damaged(IN_ROCKSDB, &damages), starts_damaged(IN_SEGMENTS, &of_segments));
+}
+
+async fn starts_damaged(rows: RowFiles, damages: &[(&str, Damage)]) {
+    let mut chain = filled(rows).await;
     let expected = chain.agree_on(TOTALS).await;
     for (kind, damage) in damages {
         let replica = &mut chain.replicas[0];
@@ -132,8 +152,12 @@ async fn a_replica_that_starts_with_any_file_of_its_store_damaged_or_missing_ref
 
 #[tokio::test]
 async fn a_base_backup_from_a_damaged_replica_is_refused_and_both_get_a_sound_one() {
-    let mut chain = filled().await;
-    damage_rows(&chain.replicas[0]);
+    tokio::join!(base_backup_is_damaged(IN_ROCKSDB), base_backup_is_damaged(IN_SEGMENTS));
+}
+
+async fn base_backup_is_damaged(rows: RowFiles) {
+    let mut chain = filled(rows).await;
+    damage_rows(&chain.replicas[0], rows);
     let joined = Node::replica(&[&chain.replicas[0]], &[]).await;
     refilled(&chain.replicas[0]).await;
     chain.replicas.push(joined);
@@ -142,8 +166,8 @@ async fn a_base_backup_from_a_damaged_replica_is_refused_and_both_get_a_sound_on
 
 #[tokio::test]
 async fn a_primary_stops_and_names_the_file_whether_a_query_or_a_base_backup_meets_the_damage() {
-    let mut chain = filled().await;
-    let file = damage_rows(&chain.primary);
+    let mut chain = filled(IN_ROCKSDB).await;
+    let file = damage_rows(&chain.primary, IN_ROCKSDB);
     assert!(chain.primary.connect().await.simple_query(TOTALS).await.is_err());
     assert!(!chain.primary.exit().await.success());
     assert_mentions(&chain.primary.log(), &["halting", &file]);

@@ -26,6 +26,9 @@ pub struct Chunk {
     pub(super) checksum_before: Checksum,
     pub(super) place: Place,
     pub(super) totals: Totals,
+    /// Its own changes, before compression. The index works this out.
+    #[serde(skip)]
+    pub change_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -131,7 +134,8 @@ impl Index {
     }
 
     /// Adds a chunk, and returns the space that its cut has freed.
-    pub fn push(&mut self, chunk: Chunk) -> Vec<Hole> {
+    pub fn push(&mut self, mut chunk: Chunk) -> Vec<Hole> {
+        chunk.change_bytes = chunk.totals.received.saturating_sub(self.last().map_or(0, |last| last.totals.received));
         let kept = chunk.cuts_from.map_or(self.live.len(), |from| self.live.partition_point(|old| old.start < from));
         let holes = self.free(kept..self.live.len());
         self.stored_bytes += chunk.stored_bytes();
@@ -184,6 +188,7 @@ mod tests {
             checksum_before: Checksum::default(),
             place: Place { offset, length: 10, ..Place::default() },
             totals: Totals::default(),
+            change_bytes: 0,
         }
     }
 

@@ -15,6 +15,7 @@ mod running_sum;
 mod tests;
 
 use std::path::Path;
+use std::sync::OnceLock;
 
 use files::Files;
 pub(crate) use files::owner;
@@ -34,6 +35,8 @@ pub struct Spool {
     files: Files,
     segment_bytes: u64,
     state: Mutex<State>,
+    /// Where the transaction committed, and how far the spool then goes.
+    pub(crate) commit: OnceLock<(Lsn, Progress)>,
     /// Held while appending. False once the spool is closed.
     appending: Mutex<bool>,
     /// Held while syncing. The size of the index file; `None` once closed, or once a sync has failed.
@@ -72,6 +75,7 @@ impl Spool {
             files: Files::new(env, dir, xid),
             segment_bytes,
             state: Mutex::new(state),
+            commit: OnceLock::new(),
             appending: Mutex::new(true),
             syncing: Mutex::new(Some(0)),
         }
@@ -101,6 +105,11 @@ impl Spool {
         self.xid
     }
 
+    /// Where the transaction committed, and how far its spool goes once it is whole.
+    pub fn commit(&self) -> Option<(Lsn, Progress)> {
+        self.commit.get().copied()
+    }
+
     /// A reader that holds less than this cannot be served from here.
     pub fn origin(&self) -> Progress {
         self.state.lock().index.origin()
@@ -123,11 +132,11 @@ impl Spool {
         self.state.lock().index.stored_bytes()
     }
 
-    pub fn status(&self, staged: Lsn) -> TransactionStatus {
+    pub fn status(&self, staged_through: Lsn) -> TransactionStatus {
         let is_partial = self.late_origin().is_some();
         let state = self.state.lock();
         let totals = |chunk: Option<Chunk>| chunk.map(|chunk| chunk.totals).unwrap_or_default();
-        let (all, staged) = (totals(state.index.last()), totals(state.index.before(staged)));
+        let (all, staged) = (totals(state.index.last()), totals(state.index.before(staged_through)));
         let cut_bytes = all.received.saturating_sub(all.surviving);
         TransactionStatus {
             xid: self.xid,
@@ -135,6 +144,7 @@ impl Spool {
             staged_bytes: staged.received,
             cut_bytes,
             is_partial,
+            staged_through,
         }
     }
 
@@ -142,6 +152,12 @@ impl Spool {
     pub(crate) fn chunk_after(&self, held: Lsn) -> Result<Option<Chunk>, Trimmed> {
         let state = self.state.lock();
         if held < state.index.origin().through { Err(Trimmed) } else { Ok(state.index.after(held)) }
+    }
+
+    /// Whether a later chunk has voided all of this one.
+    pub fn has_cut(&self, chunk: &Chunk) -> bool {
+        let index = &self.state.lock().index;
+        index.origin().through <= chunk.start && !index.is_live(chunk)
     }
 
     /// `None` if the chunk has been cut, trimmed or aborted since it was found.
@@ -216,6 +232,7 @@ impl Spool {
             checksum_before: before.checksum,
             place: store()?,
             totals: Totals { received: totals.received + change_bytes, surviving: after.bytes },
+            change_bytes,
         };
         let mut state = self.state.lock();
         assert!(chunk.start >= held.through, "chunks must not overlap");

@@ -94,7 +94,7 @@ async fn record_cluster(into: &Path) {
         sql(&primary.connect().await, statements).await;
     }
     // The base backup has the primary's store write its files.
-    let mut replica = Node::replica(&[&decoder], &SMALL_FILES).await;
+    let mut replica = Node::replica(&[&decoder], &[&["--seal-size", "8kB"], &SMALL_FILES[..]].concat()).await;
 
     let job = primary.connect().await;
     stream_and_stop(&primary, &job, FIRST_JOB, &mut replica).await;

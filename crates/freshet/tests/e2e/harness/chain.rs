@@ -22,7 +22,7 @@ impl Budgets {
     pub const TINY: Budgets = Budgets {
         primary: &["--large-transaction", "3kB", "--segment-size", "64kB"],
         decoder: &["--chunk-size", "8kB", "--chunk-age", "10ms", "--segment-size", "16kB"],
-        replica: &["--segment-size", "16kB"],
+        replica: &["--segment-size", "16kB", "--seal-size", "32kB"],
     };
 }
 

@@ -1,0 +1,141 @@
+//! Stagers write large transactions' rows from the spools into the store, where they stay invisible
+//! until the applier commits them.
+//!
+//! The spool is the sort buffer: chunks wait there until the [backlog](backlog) has enough of one transaction, and a
+//! stager then has the store *seal* that batch into segments.
+//!
+//! Every version holds its position, so batches are written blindly, by any stager and in any order,
+//! even those of one transaction. Only the *mark* is ordered: a transaction counts as staged up to
+//! the first batch that is still being written.
+
+mod backlog;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use freshet_env::{Priority, Task};
+use freshet_net::peer::Holdings;
+use freshet_store::Store;
+use freshet_stream::{Due, Feed, FeedScope, Stream};
+use freshet_types::{Fault, Lsn, Progress, Record};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until};
+
+use self::backlog::{Backlog, Batch, Spooled};
+use crate::Apply;
+use crate::node::Node;
+
+const STAGERS: u64 = 4;
+/// A job that runs flat out goes as fast as the primary's compactions allow. With the same limit, ours
+/// would hold us to that speed at best, and whatever we fell behind would still be there at the commit.
+const SLACK: u64 = 2;
+/// Once a commit is waiting, slower reports for a while are better than stale ones.
+const SLACK_AT_COMMIT: u64 = 3;
+
+pub(crate) struct Staging {
+    node: Arc<Node>,
+    store: Store,
+    feed: Mutex<Feed>,
+    backlog: Mutex<Backlog<Due>>,
+    /// Changes whenever a batch is finished, and so a mark may have moved.
+    finished: watch::Sender<()>,
+}
+
+impl Staging {
+    pub fn start(node: &Arc<Node>, stream: &Stream, store: &Store) -> (Arc<Staging>, Vec<Task>) {
+        let scope = match node.options.apply {
+            Apply::Eager => FeedScope::All,
+            Apply::AtCommit => FeedScope::Committed,
+        };
+        let mut holdings = Holdings::from(&store.recovery_point());
+        holdings.whole = store.overdue_commits().iter().fold(holdings.whole, |whole, it| whole.min(Lsn(it.at.0 - 1)));
+        let staging = Arc::new(Staging {
+            node: node.clone(),
+            store: store.clone(),
+            feed: Mutex::new(Feed::new(stream, holdings, scope)),
+            backlog: Mutex::new(Backlog::new(node.options.batch_bytes(), STAGERS)),
+            finished: Default::default(),
+        });
+        let stager = |_| {
+            let work = staging.clone().stage_all(stream.watch_spools());
+            node.env.spawn("stager", Priority::Bulk, stream.clone().supervise(work))
+        };
+        let tasks = (0..STAGERS).map(stager).collect();
+        (staging, tasks)
+    }
+
+    pub fn watch(&self) -> watch::Receiver<()> {
+        self.finished.subscribe()
+    }
+
+    async fn stage_all(self: Arc<Self>, mut spools: watch::Receiver<()>) -> Result<(), Fault> {
+        let mut finished = self.watch();
+        loop {
+            self.node.env.room.wait().await;
+            let slack = || if self.node.activity.lock().awaited.is_some() { SLACK_AT_COMMIT } else { SLACK };
+            self.store.admit_bulk_with_slack(slack).await;
+            spools.mark_unchanged();
+            finished.mark_unchanged();
+            let Some(batch) = self.claim()? else {
+                let due_at = self.backlog.lock().due_at();
+                tokio::select! {
+                    biased;
+                    changed = spools.changed() => changed.map_err(|_| Fault::Stopping)?,
+                    _ = finished.changed() => {}
+                    () = sleep_until(due_at.unwrap_or_else(Instant::now)), if due_at.is_some() => {}
+                }
+                continue;
+            };
+            // Here, so that a simulation too sees chunks overtaken, cut and aborted once claimed.
+            tokio::task::yield_now().await;
+            self.stage(&batch)?;
+            let mark = self.backlog.lock().finish(&batch);
+            if let Some(progress) = mark {
+                self.store.mark_staged(batch.xid, progress)?;
+            }
+            self.finished.send_replace(());
+        }
+    }
+
+    fn claim(&self) -> Result<Option<Batch<Due>>, Fault> {
+        let (mut feed, mut backlog, now) = (self.feed.lock(), self.backlog.lock(), Instant::now());
+        let unfillable = |why| Fault::Inconsistent(format!("the spools cannot fill the store: {why}"));
+        while let Some(due) = feed.next_chunk().map_err(unfillable)? {
+            backlog.add(due.spool.xid(), due, now);
+        }
+        Ok(backlog.claim(now))
+    }
+
+    /// Cuts go first, so that the store need not write what they void.
+    fn stage(&self, &Batch { xid, ref chunks, .. }: &Batch<Due>) -> Result<(), Fault> {
+        let mut runs: Vec<(Lsn, Bytes)> = Vec::new();
+        for Due { spool, chunk, held } in chunks.iter().filter(|due| !due.spool.has_cut(&due.chunk)) {
+            // A chunk that has gone meanwhile was cut or aborted, and the record that says so is to come.
+            let Some(frame) = spool.read(chunk)? else { continue };
+            self.store.begin(xid)?;
+            for located in frame.records()?.iter().filter(|located| located.start >= *held) {
+                match &located.record {
+                    Record::Changes { run, .. } => runs.push((located.start, run.unpack()?.into())),
+                    Record::Cut { from, .. } => self.store.cut(xid, *from..located.end())?,
+                    _ => unreachable!("a spool takes only runs and cuts"),
+                }
+            }
+        }
+        self.store.seal(xid, &runs)
+    }
+}
+
+impl Spooled for Due {
+    fn change_bytes(&self) -> u64 {
+        self.chunk.change_bytes
+    }
+
+    fn progress(&self) -> Progress {
+        self.chunk.progress
+    }
+
+    fn commit(&self) -> Option<(Lsn, Progress)> {
+        self.spool.commit()
+    }
+}
