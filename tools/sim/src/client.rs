@@ -44,7 +44,7 @@ pub async fn arrive(
             durability::begin_term(scene, host, term, &recovered)?;
             prefix::check_answers_during_fork(scene)?;
         }
-        Err(error) if !is_unavailable(&error) => return halts::refused(host, &error).map(|()| Vec::new()),
+        Err(error) if !is_unavailable(&error) => return halts::refused(scene, host, &error).map(|()| Vec::new()),
         _ => return Ok(Vec::new()),
     }
     let client =
@@ -83,7 +83,7 @@ impl Client {
         match outcome {
             Ok(()) => return sleep(self.scene.up_to(self.scene.plan.think)).await,
             Err(error) if is_unavailable(&error) || self.is_for_want_of_room(&error) => {}
-            Err(error) => self.scene.report(halts::refused(&self.host, &error)),
+            Err(error) => self.scene.report(halts::refused(&self.scene, &self.host, &error)),
         }
         sleep(STATEMENT_PATIENCE).await;
     }

@@ -35,6 +35,12 @@ events! {
     FreshRead,
     /// A transaction whose rollback voided chunks that a replica had spooled.
     CutIntoSealedChunks,
+    SealedSegment,
+    Fold,
+    ReplicaCrashWithSegments,
+    BaseBackupWithSegments,
+    FlippedBitInSegment,
+    ReadOfDamagedSegment,
     PrimaryCrashMidTransaction,
     DecoderCrashMidTransaction,
     ReplicaCrashMidTransaction,

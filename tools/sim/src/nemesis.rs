@@ -9,6 +9,7 @@ use freshet_net::status::Role;
 use tracing::info;
 
 use crate::cluster::Cluster;
+use crate::coverage::Event;
 use crate::fault::{DELAY_MAX, DOOM_WRITES_MAX, FaultKind};
 use crate::hosts::{DATA, files};
 use crate::node::Node;
@@ -236,17 +237,29 @@ fn strike_link(scene: &Scene, fault: FaultKind, (a, b): (String, String)) -> Opt
     Some(Remedy::Mend(a, b))
 }
 
-/// Most files are read only after a start, or for a follower that is behind.
+/// Most files are read only after a start, or for a follower that is behind. Segments are read all the time, and get
+/// more than their share.
 fn flip_bit(scene: &Scene, machine: &Machine) {
     let mut files = files(machine, Path::new(DATA));
     files.retain(|(_, size)| *size > 0);
+    if files.iter().any(|(path, _)| segment_name(path).is_some()) && scene.chance(0.5) {
+        files.retain(|(path, _)| segment_name(path).is_some());
+    }
     if !files.is_empty() {
         let (path, size) = scene.pick(&files);
         let offset = scene.world.random(size);
         info!("a bit flips in {} at offset {offset}", path.display());
         machine.flip_bit(&path, offset, scene.below(8) as u8);
+        if let Some(name) = segment_name(&path) {
+            scene.damaged_segments.lock().insert((machine.host().to_owned(), name.to_owned()));
+            scene.count(Event::FlippedBitInSegment);
+        }
         if scene.chance(0.5) {
             machine.kill();
         }
     }
+}
+
+fn segment_name(path: &Path) -> Option<&str> {
+    path.file_name()?.to_str().filter(|name| name.starts_with("segment-"))
 }

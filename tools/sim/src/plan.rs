@@ -67,6 +67,7 @@ pub struct NodePlan {
     pub chunk_bytes: u64,
     pub chunk_age: Duration,
     pub apply: Apply,
+    pub seal_bytes: u64,
 }
 
 impl Plan {
@@ -96,6 +97,7 @@ impl Plan {
         if dice.random_bool(0.6) {
             plan.draw_failovers(dice);
         }
+        draw_seal_sizes(dice, &mut plan.nodes);
         plan
     }
 
@@ -122,6 +124,7 @@ impl Plan {
             let role = if upstreams == ["primary"] { Role::Decoder } else { Role::Replica };
             nodes.push(NodePlan::draw(dice, host, role, upstreams.iter().map(|&host| host.into()).collect()));
         }
+        draw_seal_sizes(dice, &mut nodes);
         let (retention, fault_phase) = (Retention::Default, Duration::from_secs(12));
         Plan { nodes, retention, faults: Vec::new(), fault_phase, ..Plan::draw(seed) }
     }
@@ -171,6 +174,13 @@ fn draw_nodes(dice: &mut StdRng, voters: usize, fault_phase: Duration) -> Vec<No
     nodes
 }
 
+/// A replica that makes no segments may still get some in a base backup.
+fn draw_seal_sizes(dice: &mut StdRng, nodes: &mut [NodePlan]) {
+    for node in nodes.iter_mut().filter(|node| node.role == Role::Replica) {
+        node.seal_bytes = pick(dice, &[0, 100, 500, 500, 2000, 8000]);
+    }
+}
+
 /// As in a region: a parent, then the parent's earlier children, then the parent's own upstreams.
 fn draw_branch(dice: &mut StdRng, earlier: &[NodePlan]) -> Vec<String> {
     let parent = earlier.choose(dice).expect("the decoders come first");
@@ -212,6 +222,7 @@ impl NodePlan {
             chunk_bytes: pick(dice, &[1, 200, 1000, 1 << 20]),
             chunk_age: Duration::from_millis(pick(dice, &[0, 20, 200, 2000])),
             apply: pick(dice, &[Apply::Eager, Apply::Eager, Apply::AtCommit]),
+            seal_bytes: 0,
         }
     }
 }

@@ -62,7 +62,8 @@ impl Process {
             }
             Role::Replica => {
                 let defaults = ReplicaOptions::new(data, addresses);
-                let options = ReplicaOptions { memory_bytes, retain_bytes, apply, engine, log, ..defaults };
+                let seal_bytes = Some(plan.seal_bytes);
+                let options = ReplicaOptions { memory_bytes, retain_bytes, apply, seal_bytes, engine, log, ..defaults };
                 let replica = Replica::start(env, options, peers)?;
                 let reader = Reader::new(scene, &plan.host, Arc::new(replica.database()));
                 (Server::Replica(replica), Some(reader))

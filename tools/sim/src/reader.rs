@@ -81,7 +81,7 @@ impl Reader {
                 if *until <= scene.now() || scene.chance(0.05) {
                     match State::read(&**view) {
                         Ok(again) => prefix::check_repeats(scene, &self.host, &**view, first, &again)?,
-                        Err(error) => halts::refused(&self.host, &error)?,
+                        Err(error) => halts::refused(scene, &self.host, &error)?,
                     }
                     scene.count(Event::OldSnapshotRead);
                 }
@@ -130,7 +130,7 @@ impl Reader {
                 scene.count(Event::NotReady);
                 return freshness::check(scene, host, Lsn::ZERO).map(|()| None);
             }
-            Err(error) => return halts::refused(host, &error).map(|()| None),
+            Err(error) => return halts::refused(scene, host, &error).map(|()| None),
         };
         prefix::check_lookups(scene, host, &*view, &shown)?;
         self.own_floors.lock().check(host, own_floor, view.lsn())?;

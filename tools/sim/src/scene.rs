@@ -26,6 +26,8 @@ pub struct Scene {
     pub last_relapse: Mutex<Option<Duration>>,
     /// The voters on whose disks a bit has ever flipped. Others may go on saying so after it is mended.
     pub damaged_voters: Mutex<BTreeSet<String>>,
+    /// The host and the name of each segment in which a bit has flipped.
+    pub damaged_segments: Mutex<BTreeSet<(String, String)>>,
     /// Leaders that a client has just paused. The nemesis resumes them.
     pub paused_at_commit: Mutex<Vec<String>>,
     /// Voters that were removed, and that nobody has switched off.
@@ -47,6 +49,7 @@ impl Scene {
             healthy_since: OnceLock::new(),
             last_relapse: Mutex::default(),
             damaged_voters: Mutex::default(),
+            damaged_segments: Mutex::default(),
             paused_at_commit: Mutex::default(),
             retired: Mutex::default(),
             closing: OnceLock::new(),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use freshet_types::database::View;
-use freshet_types::{KeyRange, SqlResult, Table};
+use freshet_types::{KeyRange, SqlResult, Table, Value, row};
 
 /// For each client, a row from its last transaction.
 pub const RECEIPTS: &str = "receipts";
@@ -28,12 +28,15 @@ pub struct Stamp {
 
 impl Stamp {
     pub fn row(self, padding: impl Iterator<Item = u8>) -> Vec<u8> {
-        [self.transaction, self.serial].into_iter().flat_map(u32::to_be_bytes).chain(padding).collect()
+        let (padding, mut bytes) = (Vec::from_iter(padding), Vec::new());
+        let padding = if padding.is_empty() { Value::Null } else { Value::Bytes(padding) };
+        row::encode(&[Value::Int(self.transaction.into()), Value::Int(self.serial.into()), padding], &mut bytes);
+        bytes
     }
 
     pub fn of(row: &[u8]) -> Option<Stamp> {
-        let (transaction, rest) = row.split_first_chunk()?;
-        Some(Stamp { transaction: u32::from_be_bytes(*transaction), serial: u32::from_be_bytes(*rest.first_chunk()?) })
+        let [Value::Int(transaction), Value::Int(serial), _] = row::decode(row).ok()?[..] else { return None };
+        Some(Stamp { transaction: transaction.try_into().ok()?, serial: serial.try_into().ok()? })
     }
 }
 

@@ -47,6 +47,9 @@ impl Watcher {
                 self.refetch = Some(Refetch { what: "took another base backup", needed_from: self.needs_from });
             }
             self.base_backups += 1;
+            if status.disk.segments > 0 && status.totals.sealed_segments + status.totals.folds == 0 {
+                scene.count(Event::BaseBackupWithSegments);
+            }
             if open.iter().any(|open| stream_start(machine).is_some_and(|start| open.xid.0.0 < start)) {
                 scene.count(Event::BaseBackupMidTransaction);
             }
@@ -56,6 +59,9 @@ impl Watcher {
             self.refills += 1;
             self.refetch = Some(Refetch { what: "threw its stream away", needed_from: self.needs_from });
         }
+        (self.last.totals.sealed_segments..status.totals.sealed_segments)
+            .for_each(|_| scene.count(Event::SealedSegment));
+        (self.last.totals.folds..status.totals.folds).for_each(|_| scene.count(Event::Fold));
         let stage = |it: &NodeStatus| (it.ready, it.position == Lsn::ZERO, it.totals.base_backups, it.totals.refills);
         if stage(&status) != stage(&self.last) {
             self.note_log_start(status.role, machine);
@@ -120,6 +126,9 @@ impl Watcher {
                 Role::Decoder => Event::DecoderCrashMidTransaction,
                 Role::Replica => Event::ReplicaCrashMidTransaction,
             });
+        }
+        if self.last.disk.segments > 0 {
+            scene.count(Event::ReplicaCrashWithSegments);
         }
         (self.last, self.needs_from) = (NodeStatus::default(), Lsn::ZERO);
     }

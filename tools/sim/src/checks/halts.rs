@@ -1,11 +1,12 @@
 //! A node may halt when its disk fails a sync. Nothing else may stop it, make it panic or make it fail
 //! a query: not a lost peer, not a crash, not a full disk, and not damage to what it can fetch again.
-//! Only a write may be refused, and only while the primary's disk is full.
+//! Only a write may be refused, and only while the primary's disk is full. And a query that meets a flipped bit in a
+//! segment has no right answer to give, so it may fail, if it names that very file.
 
 use std::any::Any;
 
 use freshet_env::sim::{FAILED_SYNC, Machine};
-use freshet_types::SqlError;
+use freshet_types::{SqlError, SqlState};
 
 use super::{Verdict, Violation, violation};
 use crate::Event;
@@ -21,7 +22,12 @@ pub fn check(scene: &Scene, machine: &Machine) -> Verdict {
     Ok(())
 }
 
-pub fn refused(host: &str, error: &SqlError) -> Verdict {
+pub fn refused(scene: &Scene, host: &str, error: &SqlError) -> Verdict {
+    let is_named = |(on, file): &(String, String)| on == host && error.message.contains(&format!("/{file}: "));
+    if error.state == SqlState::DATA_CORRUPTED && scene.damaged_segments.lock().iter().any(is_named) {
+        scene.count(Event::ReadOfDamagedSegment);
+        return Ok(());
+    }
     Err(violation!("a statement failed on {host}: {error}"))
 }
 

@@ -4,7 +4,7 @@
 use freshet_types::Lsn;
 use freshet_types::database::View;
 
-use super::{Verdict, ensure, violation};
+use super::{Verdict, ensure, halts, violation};
 use crate::Event;
 use crate::history::{ForkAnswer, History};
 use crate::scene::Scene;
@@ -56,10 +56,10 @@ pub fn check_lookups(scene: &Scene, host: &str, view: &dyn View, shown: &State) 
     );
     if let Some(table) = shown.table(name) {
         let listed = shown.get(name, &key).map(|row| row.to_vec());
-        ensure!(
-            view.get(table.id, &key) == Ok(listed),
-            "on {host} at {lsn}, {name}{key:?} is not found as it is listed"
-        );
+        match view.get(table.id, &key) {
+            Ok(found) => ensure!(found == listed, "on {host} at {lsn}, {name}{key:?} is not found as it is listed"),
+            Err(error) => halts::refused(scene, host, &error)?,
+        }
     }
     Ok(())
 }

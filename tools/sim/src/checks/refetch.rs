@@ -39,7 +39,9 @@ pub fn check(scene: &Scene, nodes: &mut [Node], has_lost_data: bool) -> Verdict 
 
 pub fn check_cause(scene: &Scene, node: &Node, status: &NodeStatus) -> Verdict {
     let (host, cause) = (&node.plan.host, status.cause.as_deref().unwrap_or_default());
-    let is_of_another = |other: &str| other != host && scene.damaged_voters.lock().contains(other);
+    let has_damaged_segment = |other: &str| scene.damaged_segments.lock().iter().any(|(on, _)| on == other);
+    let is_of_another =
+        |other: &str| other != host && (scene.damaged_voters.lock().contains(other) || has_damaged_segment(other));
     let is_wrong = cause.contains("inconsistent data")
         || cause.match_indices("is damaged").any(|(at, _)| !last_named(scene, &cause[..at]).is_some_and(is_of_another));
     ensure!(node.may_be_damaged || !is_wrong, "{host} has sound files, yet says: {cause}");
