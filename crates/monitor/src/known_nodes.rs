@@ -6,7 +6,9 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use freshet_net::status::Role;
 use freshet_net::status_report::{ReceivedReport, StatusReport};
+use freshet_types::{Lsn, Xid};
 
 const NODES_MAX: usize = 512;
 const SILENT_AFTER: Duration = Duration::from_secs(8);
@@ -93,6 +95,19 @@ impl KnownNodes {
 
     pub fn all(&self, now: Instant) -> Vec<ReceivedReport> {
         self.entries.values().map(|entry| entry.heard(now)).collect()
+    }
+
+    /// Among the replicas that are heard from, answer queries and stage eagerly. A report lists only the oldest open
+    /// transactions, so it may say nothing of this one.
+    pub fn slowest_staged(&self, xid: Xid, now: Instant) -> Option<Lsn> {
+        let reports = self.entries.values().filter(|entry| entry.age(now) <= SILENT_AFTER).map(|entry| &entry.report);
+        let staged = |StatusReport { status, open_count, .. }: &StatusReport| {
+            let (listed, counts) = (&status.open_transactions, status.ready && !status.applies_at_commit);
+            let unheard_of = (listed.len() == *open_count).then_some(xid.0);
+            let staged = listed.iter().find(|open| open.xid == xid).map(|open| open.staged_through).or(unheard_of);
+            staged.filter(|_| status.role == Role::Replica && counts)
+        };
+        reports.filter_map(staged).min()
     }
 
     /// What the upstream needs to hear: the nodes that are heard through this one.

@@ -32,7 +32,7 @@ use bytesize::ByteSize;
 use freshet_env::{Env, Priority, Task};
 use freshet_net::status::{MemoryStatus, NodeStatus, Pressure};
 use freshet_net::status_report::StatusReport;
-use freshet_types::Fault;
+use freshet_types::{Fault, Lsn, Xid};
 use parking_lot::Mutex;
 
 use self::history::{LagHistory, Rate};
@@ -113,6 +113,11 @@ impl Monitor {
     /// In the last minute.
     pub fn worst_lag_seconds(&self) -> Option<f64> {
         self.history.lock().worst_seconds_within(Duration::from_secs(60))
+    }
+
+    /// How far the slowest replica has said that it has staged an open transaction.
+    pub fn slowest_staged(&self, xid: Xid) -> Option<Lsn> {
+        self.known_nodes.lock().slowest_staged(xid, Instant::now())
     }
 
     pub fn status(&self) -> NodeStatus {

@@ -30,6 +30,7 @@ pub mod restore;
 mod row_id;
 mod stager;
 mod staging_job;
+mod staging_wait;
 mod status;
 mod transaction;
 mod voter;
@@ -53,6 +54,7 @@ use freshet_types::{DatabaseId, Fault, Lsn, SqlError, SqlResult, SqlState};
 use futures::future::BoxFuture;
 pub use pace::PacedLink;
 use parking_lot::Mutex;
+pub use staging_wait::StagingWait;
 use tokio::sync::mpsc;
 pub use voter::Voter;
 
@@ -77,6 +79,7 @@ pub struct PrimaryOptions {
     pub engine: EngineKind,
     /// A transaction with this many bytes of changes is large, and is logged in runs of this size.
     pub large_bytes: u64,
+    pub staging_wait: Option<StagingWait>,
     pub log: LogOptions,
     /// Answers [`Request::StatusReports`](freshet_net::peer::Request::StatusReports).
     pub gossip: Option<Arc<dyn Service>>,
@@ -94,6 +97,7 @@ impl PrimaryOptions {
             retain_bytes: 4 << 30,
             engine: EngineKind::Rocks,
             large_bytes: 256 << 10,
+            staging_wait: None,
             log: LogOptions::default(),
             gossip: None,
         }

@@ -26,6 +26,7 @@ use crate::locks::tables::TableLocks;
 use crate::locks::{Locker, LockerId};
 use crate::pace::{Pace, PacedLink};
 use crate::staging_job::StagingJob;
+use crate::staging_wait::StagingWait;
 use crate::wal::Wal;
 use crate::watermark::Watermark;
 
@@ -65,6 +66,7 @@ pub struct Node {
     pub followers: Pace,
     /// The one link of `followers`.
     pub successor: PacedLink,
+    pub staging_wait: Option<StagingWait>,
 
     /// What the status last found `durable` to be, and since when.
     pub durable_in_status: parking_lot::Mutex<(Lsn, tokio::time::Instant)>,
@@ -110,6 +112,7 @@ impl Node {
             decoders: Pace::new(DECODER_LEAD_BYTES),
             successor: followers.link(),
             followers,
+            staging_wait: options.staging_wait.clone(),
             durable_in_status: parking_lot::Mutex::new((Lsn::ZERO, tokio::time::Instant::now())),
             halted: CancellationToken::new(),
             started_at: end,

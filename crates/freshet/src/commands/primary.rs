@@ -1,10 +1,11 @@
 //! `freshet primary`
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytesize::ByteSize;
 use freshet_net::status::Role;
-use freshet_primary::{PrimaryOptions, Voter};
+use freshet_primary::{PrimaryOptions, StagingWait, Voter};
 use sysinfo::System;
 
 use crate::node::{LimitArgs, Node, NodeArgs, SqlPort, at_least, peer_address};
@@ -54,6 +55,11 @@ pub struct Args {
     #[arg(long, value_name = "TIME", help_heading = "Tuning", value_parser = election_timeout)]
     election_timeout: Option<Duration>,
 
+    /// Hold a large transaction's COMMIT for up to this long, until the replicas have staged nearly all of it. Later
+    /// commits then do not queue behind it on a slow replica [default: no wait]
+    #[arg(long, value_name = "TIME", help_heading = "Tuning", value_parser = humantime::parse_duration)]
+    wait_for_staging: Option<Duration>,
+
     /// The size from which a transaction is streamed while it is open
     #[arg(long, value_name = "SIZE", help_heading = "Tuning")]
     large_transaction: Option<ByteSize>,
@@ -69,6 +75,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let sql = SqlPort::bind(&node, &args.node, &args.listen, &args.limits, query_memory)?;
     let peers = node.listen_for_peers(&args.node.peer_listen)?;
     let defaults = PrimaryOptions::new(&args.node.data);
+    let monitor = node.monitor.clone();
+    let slowest = Arc::new(move |xid| monitor.slowest_staged(xid));
     let options = PrimaryOptions {
         init: args.init,
         voters: args.voters,
@@ -77,6 +85,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         memory_bytes: (memory - query_memory).as_u64(),
         retain_bytes: args.node.retain_bytes(),
         large_bytes: args.large_transaction.map_or(defaults.large_bytes, |size| size.as_u64()),
+        staging_wait: args.wait_for_staging.map(|limit| StagingWait { limit, slowest }),
         log: args.node.log_options(),
         gossip: Some(node.monitor.clone()),
         ..defaults

@@ -1,7 +1,9 @@
 //! Whatever happens inside a streamed transaction, the replicas end equal to the primary, and show
 //! nothing of it before then.
 
-use crate::harness::{Budgets, Chain, freshet, output_of, sql, wait_for};
+use std::time::{Duration, Instant};
+
+use crate::harness::{Budgets, Chain, DEADLINE, Node, freshet, output_of, sql, wait_for};
 
 const ROWS: &str = "SELECT * FROM t ORDER BY 1, 2";
 /// About 3 MB of changes, which is large under any budget.
@@ -125,4 +127,36 @@ async fn the_decoder_writes_the_same_however_many_replicas_follow() {
     for replica in &chain.replicas {
         assert_eq!(replica.status().await.totals.chunk_change_bytes, decoded.chunk_change_bytes);
     }
+}
+
+/// Its runs are so small that [`FILL`] is a job of a thousand.
+async fn waiting_for_staging(limit: &str) -> (Node, Node, Node) {
+    let primary = Node::primary(&["--large-transaction", "3kB", "--wait-for-staging", limit]).await;
+    let decoder = Node::decoder(&primary, &[]).await;
+    let replica = Node::replica(&[&decoder], &[]).await;
+    let client = primary.connect().await;
+    sql(&client, "CREATE TABLE t (id int PRIMARY KEY, v text)").await;
+    let heard = async || sql(&client, "SELECT 1 FROM freshet_nodes WHERE role = 'replica' AND ready").await.pop();
+    wait_for("the primary to hear of the replica", heard).await;
+    (primary, decoder, replica)
+}
+
+#[tokio::test]
+async fn a_large_commit_can_be_made_to_wait_for_a_slow_replica_but_only_for_so_long() {
+    let (primary, _decoder, replica) = waiting_for_staging("2s").await;
+    replica.pause();
+    let began = Instant::now();
+    sql(&primary.connect().await, FILL).await;
+    assert!(began.elapsed() >= Duration::from_secs(2));
+    replica.resume();
+}
+
+#[tokio::test]
+async fn that_wait_ends_once_the_replica_has_staged_the_transaction() {
+    let (primary, _decoder, replica) = waiting_for_staging("1h").await;
+    let client = primary.connect().await;
+    let committed = tokio::time::timeout(DEADLINE, sql(&client, FILL)).await;
+    committed.expect("the wait ends");
+    replica.catch_up_with(&primary).await;
+    assert_eq!(sql(&replica.connect().await, "SELECT count(*) FROM t").await, ["10000"]);
 }

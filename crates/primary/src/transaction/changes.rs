@@ -173,6 +173,7 @@ impl Changes {
         self.send_batch(None)?;
         let stream = self.stream.as_mut().expect("the transaction is large");
         stream.drain_to(0).await?;
+        stream.await_replicas(&self.node).await;
         self.locker.commit(|| self.node.wal.commit_large(stream.large.xid, self.checksum)).map(Some)
     }
 

@@ -1,7 +1,7 @@
 //! A large transaction's side of the log: the batches that it has sent on their way, and where its
 //! surviving changes landed.
 //!
-//! A savepoint counts bytes of changes, since it is taken before those have positions. OrderedSteping it
+//! A savepoint counts bytes of changes, since it is taken before those have positions. Turning it
 //! into a position takes 16 bytes for each run, and nothing for each savepoint.
 
 use std::collections::VecDeque;
@@ -16,6 +16,9 @@ use crate::locks::Locker;
 use crate::node::Node;
 use crate::staging_job::{OrderedStep, Signal, StagingJob};
 use crate::write_set::SharedBatch;
+
+/// A replica that lacks no more than this many of a transaction's runs is not waited for.
+const UNSTAGED_RUNS_MAX: usize = 256;
 
 pub struct SentBatches {
     pub large: Arc<Large>,
@@ -65,6 +68,15 @@ impl SentBatches {
             self.in_flight.pop_front();
         }
         Ok(())
+    }
+
+    /// Makes the [optional wait](crate::staging_wait) for replicas. No batch may be under way.
+    pub async fn await_replicas(&self, node: &Node) {
+        if let Some(wait) = &node.staging_wait
+            && let Some(&(_, start)) = self.runs.iter().nth_back(UNSTAGED_RUNS_MAX)
+        {
+            node.halted.run_until_cancelled(wait.until_staged(self.large.xid, start)).await;
+        }
     }
 
     /// Voids the changes since the savepoint, of which some have been sent and none is under way.
