@@ -1,8 +1,7 @@
 //! How SQL values are held in Arrow arrays.
 //!
 //! An array's type says only how its values are stored; the binder knows what they mean. Integers,
-//! dates, times and enums are all `Int64`, so widening is free. A numeric carries its own scale and may have any size,
-//! as in PostgreSQL, which Arrow's decimals cannot. So it is bytes, laid out so that those of one scale sort.
+//! dates, times and enums are all `Int64`, so widening is free. [Numerics](super::numerics) are bytes.
 
 use std::sync::Arc;
 
@@ -15,9 +14,10 @@ use datafusion::arrow::datatypes::{DataType, SchemaRef};
 use datafusion::arrow::error::ArrowError;
 use datafusion::common::ScalarValue;
 use freshet_types::row::Field;
-use freshet_types::{Interval, Malformed, Numeric, SqlResult, Type, Value};
+use freshet_types::{Interval, Malformed, SqlResult, Type, Value};
 
 use super::error::Explained;
+use super::numerics::{BIG, NARROW_BYTES, pack, unpack};
 
 /// Of a uuid, and of an interval.
 const FIXED_BYTES: i32 = 16;
@@ -199,38 +199,4 @@ pub fn scalar(value: &Value, ty: Type) -> SqlResult<ScalarValue> {
     let mut builder = Builder::new(ty, 1);
     builder.push(value.into())?;
     ScalarValue::try_from_array(&builder.finish(), 0).explained()
-}
-
-// A numeric's first byte. Its digits follow, in 8 bytes or 16, and then its scale. A big one is text.
-const WIDE_NEGATIVE: u8 = 0;
-const NARROW: u8 = 1;
-const WIDE_POSITIVE: u8 = 2;
-const BIG: u8 = 3;
-const NARROW_BYTES: usize = 10;
-
-#[inline(always)]
-fn pack(Numeric { digits, scale }: Numeric, array: &mut BinaryBuilder) {
-    if let Ok(digits) = i64::try_from(digits) {
-        let [a, b, c, d, e, f, g, h] = (digits ^ i64::MIN).to_be_bytes();
-        array.append_value([NARROW, a, b, c, d, e, f, g, h, scale]);
-    } else {
-        let mut bytes = [scale; 18];
-        bytes[0] = if digits < 0 { WIDE_NEGATIVE } else { WIDE_POSITIVE };
-        bytes[1..17].copy_from_slice(&digits.to_be_bytes());
-        array.append_value(bytes);
-    }
-}
-
-#[inline(always)]
-pub fn unpack(bytes: &[u8]) -> Field<'_> {
-    match *bytes {
-        [NARROW, a, b, c, d, e, f, g, h, scale] => {
-            Field::Numeric(Numeric { digits: (i64::from_be_bytes([a, b, c, d, e, f, g, h]) ^ i64::MIN).into(), scale })
-        }
-        [BIG, ref text @ ..] => Field::BigNumeric(text),
-        [_, ref digits @ .., scale] => {
-            Field::Numeric(Numeric { digits: i128::from_be_bytes(digits.try_into().expect("a packed numeric")), scale })
-        }
-        _ => panic!("a packed numeric has a kind and a scale"),
-    }
 }

@@ -9,10 +9,12 @@ use std::sync::Arc;
 use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
 use datafusion::common::{DFSchema, FunctionalDependencies, Result};
 use datafusion::logical_expr::{LogicalPlan, MaterializedCtePlan};
-use datafusion::optimizer::{Optimizer, OptimizerConfig, OptimizerRule};
+use datafusion::optimizer::{OptimizerConfig, OptimizerRule};
 
-pub fn optimizer_rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
-    Optimizer::new().rules.into_iter().flat_map(|rule| [Arc::new(EraseDependencies), rule]).collect()
+pub type Rule = Arc<dyn OptimizerRule + Send + Sync>;
+
+pub fn without_dependencies(rules: Vec<Rule>) -> Vec<Rule> {
+    rules.into_iter().flat_map(|rule| [Arc::new(EraseDependencies), rule]).collect()
 }
 
 pub fn erase_dependencies(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {

@@ -7,9 +7,10 @@
 //! ```text
 //! statement ─bind→ logical plan ─engine→ Arrow batches ─Rows→ values
 //!                   ↑ scan: its leaves, which read tables through the cache
-//!                   ↑ functions: its expressions and aggregates
+//!                   ↑ functions: its expressions and aggregates, and kernels: the common ones, for a whole array at once
 //!
 //! columns        how values lie in Arrow arrays      pool   the memory that all queries share
+//! numerics       how numerics do
 //! dependencies   keeps DataFusion from a false inference
 //! ```
 
@@ -20,6 +21,8 @@ mod dependencies;
 mod engine;
 mod error;
 mod functions;
+mod kernels;
+mod numerics;
 mod pool;
 mod scan;
 #[cfg(test)]

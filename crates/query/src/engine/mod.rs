@@ -12,6 +12,7 @@
 mod admission;
 mod cancel;
 mod estimate;
+mod optimizer;
 mod orderings;
 mod runtimes;
 mod semi_joins;
@@ -39,12 +40,11 @@ use tokio::task::AbortHandle;
 use self::admission::Admission;
 use self::cancel::{Cancellation, yield_after_joins};
 use self::estimate::Estimate;
+use self::optimizer::{first_rules, optimize};
 use self::orderings::physical_rules;
 use self::runtimes::Runtimes;
-use self::semi_joins::reduce_semi_joins;
 use self::subquery_order::sequence_subqueries;
 use self::window_memory::charge_windows;
-use crate::dependencies::optimizer_rules;
 use crate::error::{Explained, panicked};
 use crate::pool::Pool;
 use crate::scan::reader::{BATCH_ROWS_MAX, BatchSizing};
@@ -176,7 +176,7 @@ impl Engine {
 impl Query {
     async fn run(self: Arc<Self>, plan: LogicalPlan) -> SqlResult<()> {
         let Shared { template, admission, .. } = &*self.shared;
-        let plan = template.optimize(&plan).and_then(reduce_semi_joins);
+        let plan = optimize(&plan, template);
         let plan = Arc::new(plan.and_then(|plan| self.cancellation.watch_joins(plan)).explained()?);
         let estimate = Estimate::of(&plan)?;
         let mut next = Some(Tuning { width: self.width(estimate), batch_rows: BATCH_ROWS_MAX, hash_joins: true });
@@ -275,7 +275,7 @@ fn template(resources: Arc<RuntimeEnv>, pool: Arc<Pool>, pool_bytes: usize) -> S
     options.optimizer.enable_topk_dynamic_filter_pushdown = false;
     options.optimizer.enable_aggregate_dynamic_filter_pushdown = false;
     SessionStateBuilder::new()
-        .with_optimizer_rules(optimizer_rules())
+        .with_optimizer_rules(first_rules())
         .with_physical_optimizer_rules(physical_rules())
         .with_config(config)
         .with_runtime_env(resources)

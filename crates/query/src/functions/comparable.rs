@@ -15,15 +15,17 @@ use freshet_types::{Numeric, SqlResult, Type, key};
 use freshet_value::numeric::NUMERIC;
 use freshet_value::sort_key::check_comparable;
 
-use super::operation::check_typed;
+use super::operation::{check_typed, like_operand};
 use crate::columns::{self, Reader};
 
-static COMPARABLE: LazyLock<ScalarUDF> = LazyLock::new(|| Comparable(Signature::any(1, Volatility::Immutable)).into());
+static COMPARABLE: LazyLock<ScalarUDF> = LazyLock::new(|| Comparable::function(false));
+static COMPARABLE_NUMERIC: LazyLock<ScalarUDF> = LazyLock::new(|| Comparable::function(true));
 
 /// For comparing with a value whose length or scale may differ.
 pub fn comparable(expr: Expr, ty: Type) -> Expr {
     match ty {
-        Type::Float4 | Type::Float8 | Type::Numeric(_) | Type::Char(_) | Type::Interval => COMPARABLE.call(vec![expr]),
+        Type::Numeric(_) => COMPARABLE_NUMERIC.call(vec![expr]),
+        Type::Float4 | Type::Float8 | Type::Char(_) | Type::Interval => COMPARABLE.call(vec![expr]),
         _ => expr,
     }
 }
@@ -49,7 +51,15 @@ pub fn sorts_as_stored(ty: Type) -> bool {
 pub fn original(expr: &Expr) -> &Expr {
     match expr {
         Expr::ScalarFunction(call) if *call.func == *COMPARABLE => &call.args[0],
-        _ => expr,
+        _ => original_numeric(expr).unwrap_or(expr),
+    }
+}
+
+/// The numeric whose comparable form `expr` is.
+pub fn original_numeric(expr: &Expr) -> Option<&Expr> {
+    match expr {
+        Expr::ScalarFunction(call) if *call.func == *COMPARABLE_NUMERIC => Some(&call.args[0]),
+        _ => None,
     }
 }
 
@@ -74,7 +84,7 @@ pub fn canonical_floats(values: ArrayRef) -> ArrayRef {
 }
 
 /// Numerics and intervals are compared by the bytes that they would have in a primary key.
-fn keys(values: &ArrayRef, ty: Type) -> ArrayRef {
+pub fn keys(values: &ArrayRef, ty: Type) -> ArrayRef {
     let (reader, mut key) = (Reader::new(values, ty), Vec::new());
     let mut keys = BinaryBuilder::with_capacity(values.len(), 12 * values.len());
     for field in (0..values.len()).map(|row| reader.field(row)) {
@@ -90,7 +100,16 @@ fn keys(values: &ArrayRef, ty: Type) -> ArrayRef {
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
-struct Comparable(Signature);
+struct Comparable {
+    of_numerics: bool,
+    signature: Signature,
+}
+
+impl Comparable {
+    fn function(of_numerics: bool) -> ScalarUDF {
+        Comparable { of_numerics, signature: Signature::any(1, Volatility::Immutable) }.into()
+    }
+}
 
 impl ScalarUDFImpl for Comparable {
     fn name(&self) -> &str {
@@ -98,7 +117,7 @@ impl ScalarUDFImpl for Comparable {
     }
 
     fn signature(&self) -> &Signature {
-        &self.0
+        &self.signature
     }
 
     fn return_type(&self, types: &[DataType]) -> Result<DataType> {
@@ -107,7 +126,7 @@ impl ScalarUDFImpl for Comparable {
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
         check_typed(&call)?;
-        let values = call.args[0].to_array(call.number_rows)?;
+        let values = call.args[0].to_array(1)?;
         let compared: ArrayRef = match values.data_type() {
             DataType::Float64 => canonical_floats(values),
             DataType::Utf8 => {
@@ -117,6 +136,6 @@ impl ScalarUDFImpl for Comparable {
             DataType::Binary => keys(&values, NUMERIC),
             _ => keys(&values, Type::Interval),
         };
-        Ok(compared.into())
+        like_operand(compared, &call.args[0])
     }
 }

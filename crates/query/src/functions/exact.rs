@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, BooleanArray};
+use datafusion::arrow::buffer::NullBuffer;
 use datafusion::arrow::datatypes::{DataType, Int64Type};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::function::AccumulatorArgs;
@@ -19,6 +20,8 @@ use freshet_value::numeric::{self, NUMERIC, Rounding};
 
 use crate::columns::{self, Builder, Reader};
 use crate::error::external;
+use crate::kernels::sums::Sums;
+use crate::numerics::{Narrow, unpack};
 
 const SPECIALS: [Numeric; 3] = [Numeric::NEG_INFINITY, Numeric::INFINITY, Numeric::NAN];
 
@@ -66,6 +69,20 @@ impl Fold {
         Ok(())
     }
 
+    /// The values, if they can be added as integers. Those that do not pass the filter are NULL.
+    fn summands(self, array: &ArrayRef, filter: Option<&BooleanArray>) -> Option<Narrow> {
+        let mut numbers = match array.as_primitive_opt::<Int64Type>() {
+            _ if self != Fold::Sum || array.is_empty() => return None,
+            Some(ints) => Narrow { digits: ints.values().to_vec(), scale: 0, nulls: ints.nulls().cloned() },
+            None => Narrow::of(array.as_binary())?,
+        };
+        if let Some(filter) = filter {
+            let passed = NullBuffer::union(Some(&filter.values().clone().into()), filter.nulls());
+            numbers.nulls = NullBuffer::union(numbers.nulls.as_ref(), passed.as_ref());
+        }
+        Some(numbers)
+    }
+
     fn to_array(self, totals: &[Value]) -> Result<ArrayRef> {
         let mut array = Builder::new(self.result(), totals.len());
         for total in totals {
@@ -87,7 +104,7 @@ fn for_each(
     if let Some(ints) = array.as_primitive_opt::<Int64Type>() {
         rows.try_for_each(|row| visit(row, Field::Numeric(Numeric { digits: ints.value(row).into(), scale: 0 })))
     } else if let Some(numbers) = array.as_binary_opt::<i32>() {
-        rows.try_for_each(|row| visit(row, columns::unpack(numbers.value(row))))
+        rows.try_for_each(|row| visit(row, unpack(numbers.value(row))))
     } else {
         let intervals = Reader::new(array, Type::Interval);
         rows.try_for_each(|row| visit(row, intervals.field(row)))
@@ -138,7 +155,7 @@ impl AggregateUDFImpl for Exact {
     }
 
     fn create_groups_accumulator(&self, _: AccumulatorArgs) -> Result<Box<dyn GroupsAccumulator>> {
-        Ok(Box::new(Totals { fold: self.fold, totals: Vec::new(), big_bytes: 0 }))
+        Ok(Box::new(Totals { fold: self.fold, sums: Sums::default(), totals: Vec::new(), big_bytes: 0 }))
     }
 }
 
@@ -151,6 +168,10 @@ struct Total {
 
 impl Accumulator for Total {
     fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
+        if let Some(Narrow { digits, scale, nulls: None }) = self.fold.summands(&values[0], None) {
+            let sum = Numeric { digits: digits.into_iter().map(i128::from).sum(), scale };
+            return self.fold.add(&mut self.total, Field::Numeric(sum));
+        }
         for_each(&values[0], None, |_, value| self.fold.add(&mut self.total, value))
     }
 
@@ -246,9 +267,25 @@ impl Accumulator for SlidingSum {
 /// For GROUP BY.
 struct Totals {
     fold: Fold,
+    sums: Sums,
+    /// Of what `sums` did not take. It is empty until there is such a value.
     totals: Vec<Value>,
     /// What the big numerics among them take besides.
     big_bytes: usize,
+}
+
+impl Totals {
+    #[inline(always)]
+    fn add(&mut self, group: usize, value: Field<'_>) -> Result<()> {
+        if group >= self.totals.len() {
+            self.totals.resize(group + 1, Value::Null);
+        }
+        let total = &mut self.totals[group];
+        self.big_bytes -= big_bytes(total);
+        let outcome = self.fold.add(total, value);
+        self.big_bytes += big_bytes(total);
+        outcome
+    }
 }
 
 impl GroupsAccumulator for Totals {
@@ -259,13 +296,14 @@ impl GroupsAccumulator for Totals {
         filter: Option<&BooleanArray>,
         group_count: usize,
     ) -> Result<()> {
-        self.totals.resize(group_count, Value::Null);
-        for_each(&values[0], filter, |row, value| {
-            let total = &mut self.totals[groups[row]];
-            self.big_bytes -= big_bytes(total);
-            let outcome = self.fold.add(total, value);
-            self.big_bytes += big_bytes(total);
-            outcome
+        self.sums.resize(group_count);
+        if let Some(numbers) = self.fold.summands(&values[0], filter) {
+            let left_over = self.sums.add_all(&numbers, groups);
+            return left_over.into_iter().try_for_each(|(group, number)| self.add(group, Field::Numeric(number)));
+        }
+        for_each(&values[0], filter, |row, value| match value {
+            Field::Numeric(number) if self.fold == Fold::Sum && self.sums.add(groups[row], number) => Ok(()),
+            _ => self.add(groups[row], value),
         })
     }
 
@@ -274,14 +312,23 @@ impl GroupsAccumulator for Totals {
     }
 
     fn convert_to_state(&self, values: &[ArrayRef], filter: Option<&BooleanArray>) -> Result<Vec<ArrayRef>> {
+        if let Some(numbers) = self.fold.summands(&values[0], filter) {
+            return Ok(vec![numbers.into_array()]);
+        }
         let mut totals = vec![Value::Null; values[0].len()];
         for_each(&values[0], filter, |row, number| self.fold.add(&mut totals[row], number))?;
         Ok(vec![self.fold.to_array(&totals)?])
     }
 
     fn evaluate(&mut self, emit: EmitTo) -> Result<ArrayRef> {
-        let totals = emit.take_needed(&mut self.totals);
+        let sums = self.sums.take(emit);
+        if self.totals.is_empty() && self.fold == Fold::Sum {
+            return Ok(sums.into_array());
+        }
+        self.totals.resize(self.totals.len().max(sums.digits.len()), Value::Null);
+        let mut totals = emit.take_needed(&mut self.totals);
         self.big_bytes -= totals.iter().map(big_bytes).sum::<usize>();
+        for_each(&sums.into_array(), None, |group, sum| self.fold.add(&mut totals[group], sum))?;
         self.fold.to_array(&totals)
     }
 
@@ -290,6 +337,6 @@ impl GroupsAccumulator for Totals {
     }
 
     fn size(&self) -> usize {
-        self.totals.capacity() * size_of::<Value>() + self.big_bytes
+        self.sums.bytes() + self.totals.capacity() * size_of::<Value>() + self.big_bytes
     }
 }

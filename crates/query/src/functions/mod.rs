@@ -6,9 +6,10 @@
 //! only         the one row of a subquery        numbered_copy  a key of grouping sets that repeats
 //! exact        sum, min and max of numerics     sliding        any aggregate over a moving frame
 //! floats       sum, avg and variance of floats  in_order       any aggregate with an ORDER BY
-//! extreme      min and max where ties matter
+//! extreme      min and max where ties matter  bound  a numeric compared with a constant
 //! ```
 
+pub mod bound;
 pub mod comparable;
 pub mod exact;
 pub mod extreme;

@@ -1,9 +1,11 @@
 //! One node of a scalar expression as a DataFusion function. The evaluator that writes use computes
-//! it row by row, so a report and an UPDATE cannot disagree about what an expression means.
+//! it row by row, so a report and an UPDATE cannot disagree about what an expression means. A [kernel](crate::kernels)
+//! stands in for it where one is sure of the same results.
 
 use std::fmt;
 use std::hash::{Hash, Hasher};
 
+use datafusion::arrow::array::ArrayRef;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{Result, ScalarValue, internal_err};
 use datafusion::logical_expr::{
@@ -17,6 +19,8 @@ use freshet_types::{SqlResult, Type, Value};
 
 use crate::columns::{self, Builder, Reader, data_type};
 use crate::error::{external, out_of_memory};
+use crate::kernels;
+use crate::kernels::days::Days;
 
 /// A literal is copied for each row of a batch where no bound sees it, so long ones are not made.
 const FOLDED_BYTES_MAX: usize = 4096;
@@ -35,6 +39,7 @@ pub struct Operation {
     signature: Signature,
     /// Equal for equal operations, which is how GROUP BY recognises its expressions.
     identity: String,
+    days: Days,
 }
 
 impl Operation {
@@ -49,7 +54,7 @@ impl Operation {
         let identity = format!("{node:?}");
         let signature =
             if types.is_empty() { Signature::nullary(volatility) } else { Signature::exact(types, volatility) };
-        Operation { name, node, inputs, returns, context: context.clone(), signature, identity }
+        Operation { name, node, inputs, returns, context: context.clone(), signature, identity, days: Days::default() }
     }
 
     /// A call that fails on constants is left for later, since its branch may never be taken.
@@ -76,6 +81,46 @@ impl Operation {
         }
         self.node.value(&scalar::Scope { row, parameters: &[], sets: &[], context: &self.context })
     }
+
+    fn row_by_row(&self, arrays: &[ArrayRef], rows: usize, bytes_max: usize) -> SqlResult<ArrayRef> {
+        let readers: Vec<_> = arrays.iter().zip(&self.inputs).map(|(array, ty)| Reader::new(array, *ty)).collect();
+        let varying: Vec<_> = (0..arrays.len()).filter(|&index| arrays[index].len() > 1).collect();
+        let mut fields: Vec<_> = readers.iter().filter(|_| rows > 0).map(|reader| reader.field(0)).collect();
+        let mut arguments = Vec::new();
+        if let scalar::Expr::Call(..) = self.node {
+            arguments = fields.iter().map(|field| field.to_value()).collect::<Result<_, _>>()?;
+        }
+        let mut days = match varying[..] {
+            [index] if self.signature.volatility != Volatility::Volatile => {
+                self.days.begin(&self.node, self.inputs[index], &fields, rows, &self.context.locale.zone)
+            }
+            _ => None,
+        };
+        let mut evaluate = |row: usize| match &self.node {
+            // Its constant arguments are copied only once.
+            scalar::Expr::Call(function, _) => {
+                for &index in &varying {
+                    arguments[index] = readers[index].field(row).to_value()?;
+                }
+                function.call(&arguments, &self.context)
+            }
+            _ => {
+                varying.iter().for_each(|&index| fields[index] = readers[index].field(row));
+                self.evaluate(&fields)
+            }
+        };
+        let (mut results, mut bytes) = (Builder::new(self.returns, rows), 0);
+        for row in 0..rows {
+            bytes += match &mut days {
+                Some(days) => results.push(days.result(readers[varying[0]].field(row), || evaluate(row))?.into())?,
+                None => results.push((&evaluate(row)?).into())?,
+            };
+            if bytes > bytes_max {
+                return Err(out_of_memory().with_hint(format!("Make the results of {} shorter.", self.name)));
+            }
+        }
+        Ok(results.finish())
+    }
 }
 
 impl ScalarUDFImpl for Operation {
@@ -98,23 +143,22 @@ impl ScalarUDFImpl for Operation {
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
         check_typed(&call)?;
-        // A constant is read from the same row every time.
-        let stride = |operand: &ColumnarValue| usize::from(matches!(operand, ColumnarValue::Array(_)));
+        // A constant is an array of one.
         let arrays = call.args.iter().map(|operand| operand.to_array(1)).collect::<Result<Vec<_>>>()?;
-        let readers = arrays.iter().zip(&self.inputs).map(|(array, ty)| Reader::new(array, *ty));
-        let readers: Vec<_> = readers.zip(call.args.iter().map(stride)).collect();
-        let (mut results, mut bytes) = (Builder::new(self.returns, call.number_rows), 0);
-        let bytes_max = (RESULT_BYTES_MAX / call.config_options.execution.target_partitions).max(ROW_BYTES_MAX);
-        let mut fields = vec![Field::Null; readers.len()];
-        for row in 0..call.number_rows {
-            fields.iter_mut().zip(&readers).for_each(|(field, (reader, stride))| *field = reader.field(row * stride));
-            bytes += results.push((&self.evaluate(&fields).map_err(external)?).into()).map_err(external)?;
-            if bytes > bytes_max {
-                return Err(external(out_of_memory().with_hint(format!("Make the results of {} shorter.", self.name))));
-            }
+        if let Some(results) = kernels::compute(&self.node, &arrays, call.number_rows) {
+            return Ok(results.into());
         }
-        Ok(results.finish().into())
+        let bytes_max = (RESULT_BYTES_MAX / call.config_options.execution.target_partitions).max(ROW_BYTES_MAX);
+        Ok(self.row_by_row(&arrays, call.number_rows, bytes_max).map_err(external)?.into())
     }
+}
+
+/// The results of a function of one operand, which was made an array of one if it was a constant.
+pub fn like_operand(results: ArrayRef, operand: &ColumnarValue) -> Result<ColumnarValue> {
+    Ok(match operand {
+        ColumnarValue::Array(_) => results.into(),
+        ColumnarValue::Scalar(_) => ScalarValue::try_from_array(&results, 0)?.into(),
+    })
 }
 
 /// The optimiser tries conditions on NULLs that have no type, to see whether they can pass. It takes an

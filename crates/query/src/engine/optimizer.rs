@@ -1,0 +1,59 @@
+//! The steps from a plan as it was bound to the logical plan that runs.
+//!
+//! DataFusion's rules first move conditions down and find the joins' keys. Our own steps then choose how to join and which
+//! kernels to use. Common subexpressions are set apart last, since that hides them from the others.
+
+use std::sync::Arc;
+
+use datafusion::common::Result;
+use datafusion::common::tree_node::Transformed;
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::LogicalPlan;
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::optimizer::common_subexpr_eliminate::CommonSubexprEliminate;
+use datafusion::optimizer::optimize_projections::OptimizeProjections;
+use datafusion::optimizer::{Optimizer, OptimizerContext};
+
+use super::semi_joins::reduce_semi_joins;
+use crate::dependencies::{Rule, without_dependencies};
+use crate::functions::bound::specialize;
+
+/// The binder leaves these nothing to do, and each would walk the whole plan several times.
+const IDLE_RULES: [&str; 7] = [
+    "rewrite_set_comparison",
+    "unions_to_filter",
+    "decorrelate_predicate_subquery",
+    "decorrelate_lateral_join",
+    "filter_null_join_keys",
+    "extract_leaf_expressions",
+    "push_down_leaf_projections",
+];
+
+pub fn first_rules() -> Vec<Rule> {
+    let mut rules = Optimizer::new().rules;
+    rules.retain(|rule| rule.name() != "common_sub_expression_eliminate" && !IDLE_RULES.contains(&rule.name()));
+    without_dependencies(rules)
+}
+
+/// The session has the [`first_rules`].
+pub fn optimize(plan: &LogicalPlan, session: &SessionState) -> Result<LogicalPlan> {
+    let plan = use_kernels(reduce_semi_joins(session.optimize(plan)?)?)?;
+    let last_rules: Vec<Rule> = vec![Arc::new(CommonSubexprEliminate::new()), Arc::new(OptimizeProjections::new())];
+    let once = OptimizerContext::new().with_max_passes(1);
+    Optimizer::with_rules(without_dependencies(last_rules)).optimize(plan, &once, |_, _| {})
+}
+
+/// A scan's filters stay as they are, since it finds its keys in them.
+fn use_kernels(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let specialized = plan.transform_up_with_subqueries(|node| {
+        if matches!(node, LogicalPlan::TableScan(_)) {
+            return Ok(Transformed::no(node));
+        }
+        let names = NamePreserver::new(&node);
+        node.map_expressions(|expr| {
+            let name = names.save(&expr);
+            Ok(Transformed::yes(name.restore(specialize(expr))))
+        })
+    });
+    Ok(specialized?.data)
+}
