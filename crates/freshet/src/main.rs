@@ -5,6 +5,7 @@ mod cluster;
 mod commands;
 mod credentials;
 mod logging;
+mod machine;
 mod node;
 mod postgres;
 mod settings;

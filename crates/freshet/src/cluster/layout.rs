@@ -90,7 +90,7 @@ impl Layout {
             argv.extend(sql.iter().flat_map(|sql| ["--listen", sql]).map(String::from));
             argv.extend(["--name".into(), name.clone(), "--region".into(), format!("region-{region}")]);
             argv.extend(["--peer-listen", &peer, "--http", &http].iter().chain(own_flags).map(|word| word.to_string()));
-            argv.extend(self.passed_on.flags(role));
+            argv.extend(self.passed_on.flags(role, self.replicas));
             argv.extend(credentials.iter().flat_map(|dir| ["--credentials".into(), dir.display().to_string()]));
             let sql = sql.map(|sql| url(&format!("postgres://freshet@{sql}"), &[], credentials.as_deref()));
             nodes.push(LocalNode { name, role, region, pid: 0, data, sql, peer, http, argv });

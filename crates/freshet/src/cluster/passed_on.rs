@@ -6,6 +6,8 @@ use bytesize::ByteSize;
 use freshet_net::status::Role;
 use freshet_replica::Apply;
 
+use crate::machine;
+
 #[derive(clap::Args, Default)]
 #[command(next_help_heading = "Passed on to the nodes")]
 pub struct PassedOn {
@@ -37,7 +39,7 @@ pub struct PassedOn {
     #[arg(long, value_name = "SIZE")]
     pub replica_memory: Option<ByteSize>,
 
-    /// Each replica's --query-memory
+    /// Each replica's --query-memory [default: a quarter of the machine's between them, and at least 256MB each]
     #[arg(long, value_name = "SIZE")]
     pub query_memory: Option<ByteSize>,
 
@@ -59,7 +61,7 @@ pub struct PassedOn {
 }
 
 impl PassedOn {
-    pub fn flags(&self, role: Role) -> Vec<String> {
+    pub fn flags(&self, role: Role, replicas: usize) -> Vec<String> {
         let bytes = |size: Option<ByteSize>| size.map(|size| size.as_u64().to_string());
         let mut flags = vec![("--retain", bytes(self.retain)), ("--segment-size", bytes(self.segment_size))];
         flags.extend(match role {
@@ -75,7 +77,7 @@ impl PassedOn {
             ],
             Role::Replica => vec![
                 ("--memory", bytes(self.replica_memory)),
-                ("--query-memory", bytes(self.query_memory)),
+                ("--query-memory", bytes(Some(self.query_memory.unwrap_or_else(|| machine::query_memory(replicas))))),
                 ("--apply", self.apply.map(|apply| apply.to_string())),
             ],
         });

@@ -6,8 +6,8 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use freshet_net::status::Role;
 use freshet_primary::{PrimaryOptions, StagingWait, Voter};
-use sysinfo::System;
 
+use crate::machine;
 use crate::node::{LimitArgs, Node, NodeArgs, SqlPort, at_least, peer_address};
 
 /// Reports and sessions get one part in this many of `--memory`.
@@ -69,7 +69,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let memory = args.memory.unwrap_or_else(default_memory);
+    let memory = args.memory.unwrap_or_else(machine::primary_memory);
     let query_memory = ByteSize(memory.as_u64() / REPORT_MEMORY_DIVISOR);
     let node = Node::open(Role::Primary, &args.node, memory, Voter::status)?;
     let sql = SqlPort::bind(&node, &args.node, &args.listen, &args.limits, query_memory)?;
@@ -103,13 +103,4 @@ fn election_timeout(text: &str) -> Result<Duration, String> {
     let timeout = humantime::parse_duration(text).map_err(|error| error.to_string())?;
     let is_sane = (Duration::from_millis(100)..=Duration::from_secs(600)).contains(&timeout);
     if is_sane { Ok(timeout) } else { Err("give between 100ms and 10min".into()) }
-}
-
-/// Unlike a follower, a primary reads a row before it writes it, so its speed on a large store depends on its cache.
-fn default_memory() -> ByteSize {
-    let machine_bytes = System::new().map_or(0, |mut system| {
-        system.refresh_memory();
-        system.cgroup_limits().map_or(system.total_memory(), |limits| limits.total_memory)
-    });
-    ByteSize(machine_bytes / 4).clamp(ByteSize::gb(1), ByteSize::gb(4))
 }

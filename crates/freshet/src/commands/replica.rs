@@ -6,6 +6,7 @@ use bytesize::ByteSize;
 use freshet_net::status::Role;
 use freshet_replica::{Apply, Replica, ReplicaOptions};
 
+use crate::machine;
 use crate::node::{LimitArgs, Node, NodeArgs, SqlPort, at_least, peer_address};
 
 const EXAMPLES: &str = "\
@@ -33,9 +34,9 @@ pub struct Args {
     #[arg(long, value_name = "SIZE", default_value = "512MB", value_parser = at_least::<128>)]
     memory: ByteSize,
 
-    /// What all reports and connections together may add to that
-    #[arg(long, value_name = "SIZE", default_value = "256MB", value_parser = at_least::<32>)]
-    query_memory: ByteSize,
+    /// What all reports and connections together may add to that [default: a quarter of the machine's, and at least 256MB]
+    #[arg(long, value_name = "SIZE", value_parser = at_least::<32>)]
+    query_memory: Option<ByteSize>,
 
     /// When a large transaction goes into the store: as it arrives (eager), or only at-commit
     #[arg(long, value_name = "MODE", default_value_t)]
@@ -51,8 +52,9 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let node = Node::open(Role::Replica, &args.node, args.memory + args.query_memory, Replica::status)?;
-    let sql = SqlPort::bind(&node, &args.node, &args.listen, &args.limits, args.query_memory)?;
+    let query_memory = args.query_memory.unwrap_or_else(|| machine::query_memory(1));
+    let node = Node::open(Role::Replica, &args.node, args.memory + query_memory, Replica::status)?;
+    let sql = SqlPort::bind(&node, &args.node, &args.listen, &args.limits, query_memory)?;
     let peers = node.listen_for_peers(&args.node.peer_listen)?;
     let options = ReplicaOptions {
         memory_bytes: args.memory.as_u64(),
