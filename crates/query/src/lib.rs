@@ -10,7 +10,7 @@
 //!                   ↑ functions: its expressions and aggregates, and kernels: the common ones, for a whole array at once
 //!
 //! columns        how values lie in Arrow arrays      pool   the memory that all queries share
-//! numerics       how numerics do
+//! numerics       how numerics do                     joins  their order, from samples of the tables
 //! dependencies   keeps DataFusion from a false inference
 //! ```
 
@@ -21,6 +21,7 @@ mod dependencies;
 mod engine;
 mod error;
 mod functions;
+mod joins;
 mod kernels;
 mod numerics;
 mod pool;

@@ -12,6 +12,7 @@
 mod admission;
 mod cancel;
 mod estimate;
+mod join_sides;
 mod optimizer;
 mod orderings;
 mod runtimes;
@@ -46,6 +47,7 @@ use self::runtimes::Runtimes;
 use self::subquery_order::sequence_subqueries;
 use self::window_memory::charge_windows;
 use crate::error::{Explained, panicked};
+use crate::joins::Samples;
 use crate::pool::Pool;
 use crate::scan::reader::{BATCH_ROWS_MAX, BatchSizing};
 use crate::scan::table::PARTITION_BYTES_MIN;
@@ -58,6 +60,9 @@ const BATCH_ROWS_FRUGAL: usize = 512;
 
 /// The budget that pays for each partition of a query.
 const PARTITION_MEMORY_BYTES: u64 = 16 << 20;
+
+/// Samples of tables may take one part in this many of the budget.
+const SAMPLES_DIVISOR: u64 = 32;
 
 /// How many queries may have threads of their own: this many for each processor, and at least so many.
 const RUNTIMES_PER_THREAD: usize = 2;
@@ -72,6 +77,7 @@ pub struct Engine {
 struct Shared {
     /// It has no catalog, functions or file formats: a plan brings all that it uses.
     template: SessionState,
+    samples: Samples,
     width_max: usize,
     threads: usize,
     admission: Admission,
@@ -143,6 +149,7 @@ impl Engine {
         let runtimes_max = RUNTIMES_MIN.max(threads * RUNTIMES_PER_THREAD);
         let shared = Shared {
             template: template(resources, pool, pool_bytes),
+            samples: Samples::new((memory_bytes / SAMPLES_DIVISOR) as usize),
             width_max: threads.min((memory_bytes / PARTITION_MEMORY_BYTES) as usize).max(1),
             threads,
             admission: Admission::new(memory_bytes as usize),
@@ -175,8 +182,8 @@ impl Engine {
 
 impl Query {
     async fn run(self: Arc<Self>, plan: LogicalPlan) -> SqlResult<()> {
-        let Shared { template, admission, .. } = &*self.shared;
-        let plan = optimize(&plan, template);
+        let Shared { template, samples, admission, .. } = &*self.shared;
+        let plan = optimize(&plan, samples, template);
         let plan = Arc::new(plan.and_then(|plan| self.cancellation.watch_joins(plan)).explained()?);
         let estimate = Estimate::of(&plan)?;
         let mut next = Some(Tuning { width: self.width(estimate), batch_rows: BATCH_ROWS_MAX, hash_joins: true });

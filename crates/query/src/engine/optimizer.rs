@@ -17,6 +17,7 @@ use datafusion::optimizer::{Optimizer, OptimizerContext};
 use super::semi_joins::reduce_semi_joins;
 use crate::dependencies::{Rule, without_dependencies};
 use crate::functions::bound::specialize;
+use crate::joins::{Samples, order_joins};
 
 /// The binder leaves these nothing to do, and each would walk the whole plan several times.
 const IDLE_RULES: [&str; 7] = [
@@ -36,8 +37,9 @@ pub fn first_rules() -> Vec<Rule> {
 }
 
 /// The session has the [`first_rules`].
-pub fn optimize(plan: &LogicalPlan, session: &SessionState) -> Result<LogicalPlan> {
-    let plan = use_kernels(reduce_semi_joins(session.optimize(plan)?)?)?;
+pub fn optimize(plan: &LogicalPlan, samples: &Samples, session: &SessionState) -> Result<LogicalPlan> {
+    let plan = reduce_semi_joins(session.optimize(plan)?)?;
+    let plan = use_kernels(order_joins(plan, samples, session)?)?;
     let last_rules: Vec<Rule> = vec![Arc::new(CommonSubexprEliminate::new()), Arc::new(OptimizeProjections::new())];
     let once = OptimizerContext::new().with_max_passes(1);
     Optimizer::with_rules(without_dependencies(last_rules)).optimize(plan, &once, |_, _| {})

@@ -33,6 +33,7 @@ use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
 use futures::StreamExt;
 
+use super::join_sides::HoldLeftSides;
 use crate::columns::under_schema;
 use crate::functions::sliding::retracts;
 
@@ -42,6 +43,8 @@ pub fn physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
     let mut rules = PhysicalOptimizer::new().rules;
     // It answers an aggregate from statistics, which no table here has, and may take an inner aggregate for the outer one.
     rules.retain(|rule| rule.name() != "aggregate_statistics");
+    let chooses_sides = rules.iter_mut().find(|rule| rule.name() == "join_selection");
+    *chooses_sides.expect("DataFusion has this rule") = Arc::new(HoldLeftSides);
     let places_sorts = rules.iter().position(|rule| rule.name() == "EnsureRequirements");
     rules.insert(places_sorts.expect("DataFusion has this rule"), Arc::new(HideOrderings));
     rules
