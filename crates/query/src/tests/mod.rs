@@ -4,6 +4,8 @@
 mod cache;
 mod fixture;
 mod hierarchy;
+mod joins;
+mod kernels;
 mod shared;
 
 use std::sync::Arc;
