@@ -10,6 +10,7 @@ use datafusion::arrow::compute::and;
 use datafusion::common::{Column, DFSchema};
 use datafusion::datasource::source_as_provider;
 use datafusion::execution::SessionState;
+use datafusion::functions_table::generate_series::{GenerateSeriesTable, GenericSeriesState};
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{BinaryExpr, Expr, FetchType, LogicalPlan, Operator, TableScan};
 use freshet_types::KeyRange;
@@ -17,11 +18,15 @@ use freshet_types::KeyRange;
 use super::sample::{Sample, Samples};
 use crate::scan::StoredTable;
 use crate::scan::hierarchy::Hierarchy;
+use crate::scan::ranges::key_ranges;
 
 // For what nothing is known of.
 const ROWS_GUESS: f64 = 1000.0;
 const ROW_BYTES_GUESS: f64 = 100.0;
 const SELECTIVITY_GUESS: f64 = 0.25;
+
+/// A scan of a few keys is not worth the taking of a sample.
+const UNSAMPLED_BYTES_MAX: u64 = 64 << 10;
 
 /// Products of estimates stay finite.
 pub const ROWS_MAX: f64 = 1e18;
@@ -96,8 +101,16 @@ impl Estimate {
         let tables = match (source.downcast_ref::<StoredTable>(), source.downcast_ref::<Hierarchy>()) {
             (Some(stored), _) => std::slice::from_ref(stored),
             (_, Some(hierarchy)) => &hierarchy.members,
-            _ => return Estimate::default(),
+            _ => return source.downcast_ref().and_then(series_rows).map_or_else(Estimate::default, Estimate::of_rows),
         };
+        if let [stored] = tables
+            && let ranges = key_ranges(&stored.table, &scan.filters)
+            && ranges != [KeyRange::default()]
+            && let bytes @ ..=UNSAMPLED_BYTES_MAX = stored.estimate_bytes(&ranges)
+            && !samples.has(stored)
+        {
+            return Estimate::of_rows((bytes as f64 / ROW_BYTES_GUESS).max(ranges.len() as f64));
+        }
         // The largest partition stands for all.
         let sizes: Vec<_> = tables.iter().map(|table| (table, table.estimate_bytes(&[KeyRange::default()]))).collect();
         let bytes: u64 = sizes.iter().map(|(_, bytes)| bytes).sum();
@@ -162,6 +175,13 @@ impl Estimate {
             _ => guess_selectivity(condition),
         }
     }
+}
+
+fn series_rows(series: &GenerateSeriesTable) -> Option<f64> {
+    let generator = series.as_generator(1).ok()?;
+    let generator = generator.read();
+    let series = generator.as_any().downcast_ref::<GenericSeriesState<i64>>()?;
+    Some(((*series.end() as f64 - *series.start() as f64) / *series.step() as f64 + 1.0).min(ROWS_MAX))
 }
 
 pub fn guess_selectivity(condition: &Expr) -> f64 {

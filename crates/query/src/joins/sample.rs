@@ -54,6 +54,10 @@ impl Samples {
         Samples { kept: Mutex::default(), bytes_max }
     }
 
+    pub fn has(&self, stored: &StoredTable) -> bool {
+        self.kept.lock().contains_key(&stored.table.id)
+    }
+
     /// `bytes` is the table's size now. If the table cannot be read there is no sample, and its scan will say why.
     pub fn of(&self, stored: &StoredTable, bytes: u64) -> Option<Arc<Sample>> {
         let is_fresh = |sample: &&Arc<Sample>| {

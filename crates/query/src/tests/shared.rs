@@ -9,6 +9,9 @@ use super::{MB, events, wait_until};
 async fn rows_that_can_vary_are_read_once() {
     let fixture = events(256 * MB, 100_000);
     let any_of_each_kind = "WITH few AS (SELECT DISTINCT ON (kind) id, note FROM events)";
+    // Only the first join of a table reads a sample of it.
+    fixture.query("EXPLAIN SELECT FROM events a, events b").await;
+    fixture.take_read();
     for (query, answer) in [
         ("SELECT count(*) FROM few a JOIN few b USING (id)", "7"),
         ("SELECT count((SELECT count(*) FROM generate_series(1, 3) g WHERE g < id)) FROM few", "7"),
