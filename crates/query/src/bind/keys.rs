@@ -10,6 +10,7 @@ use super::limits::{GROUPING_SETS_MAX, at_most};
 use super::order::named_output;
 use super::relation::{Attribute, Typed};
 use super::scope::Clause;
+use super::spelling::{is_name_or_literal, spelling, two_spellings};
 use super::{Binder, aggregate, identifier, window};
 use crate::functions::numbered_copy::numbered_copy;
 
@@ -84,9 +85,13 @@ impl Binder<'_> {
             _ => return Err(SqlError::unsupported(group_by)),
         };
         let mut keys = GroupKeys::none();
+        let mut written = Vec::new();
         for item in items {
             let mut bind = |exprs: &[ast::Expr]| -> SqlResult<Vec<usize>> {
-                exprs.iter().map(|expr| keys.index_of(self.group_key(expr, outputs)?)).collect()
+                let indexes = exprs.iter().map(|expr| keys.index_of(self.group_key(expr, outputs)?));
+                let indexes = indexes.collect::<SqlResult<Vec<_>>>()?;
+                written.extend(indexes.iter().copied().zip(exprs.iter().cloned()));
+                Ok(indexes)
             };
             let mut bind_all = |lists: &[Vec<_>]| lists.iter().map(|exprs| bind(exprs)).collect::<SqlResult<Vec<_>>>();
             let choices = match item {
@@ -104,6 +109,12 @@ impl Binder<'_> {
                 expr => vec![bind(std::slice::from_ref(expr))?],
             };
             keys.sets = product(&keys.sets, &choices)?;
+        }
+        // `k` and `+k` would be two keys. A name or a number may only stand for an output.
+        for (index, expr) in written.iter().filter(|(_, expr)| keys.sets.len() > 1 && !is_name_or_literal(expr)) {
+            if written.iter().any(|(other, it)| other == index && spelling(it.clone()) != spelling(expr.clone())) {
+                return Err(two_spellings());
+            }
         }
         keys.separate(outputs)?;
         Ok((!items.is_empty()).then_some(keys))

@@ -22,6 +22,7 @@ mod scope;
 mod select;
 mod set;
 mod shared;
+mod spelling;
 mod subquery;
 mod system;
 mod unnest;

@@ -60,6 +60,11 @@ impl Binder<'_> {
             };
 
             let keys = binder.group_keys(&select.group_by, &mut outputs.values[..outputs.shown])?;
+            if let Some(keys) = keys.as_ref().filter(|keys| keys.sets.len() > 1) {
+                let computed =
+                    keys.keys.iter().map(|key| key.value.expr.clone()).filter(|it| it.try_as_col().is_none());
+                binder.check_spelling(select, order, &Vec::from_iter(computed))?;
+            }
             let mut windows = std::mem::take(&mut binder.scope().windows);
             let aggregates = !binder.scope().aggregates.is_empty() || !binder.scope().groupings.is_empty();
             if keys.is_some() || having.is_some() || aggregates {

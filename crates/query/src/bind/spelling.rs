@@ -1,0 +1,75 @@
+//! Under several grouping sets, an expression is NULL where a key that is *written* the same is left out. We compare
+//! expressions once they are bound, when `k / 3` and `k / (1 + 2)` have become one. So a query that writes a key in two
+//! ways is refused.
+
+use std::ops::ControlFlow;
+
+use datafusion::logical_expr::Expr;
+use freshet_types::{SqlError, SqlResult};
+use sqlparser::ast::{self, Visit, visit_expressions, visit_expressions_mut};
+
+use super::Binder;
+use super::scope::Clause;
+
+impl Binder<'_> {
+    /// `keys` are those of `select`, which has several grouping sets.
+    pub fn check_spelling(&mut self, select: &ast::Select, order: &[ast::OrderByExpr], keys: &[Expr]) -> SqlResult<()> {
+        let mut parts = [parts_of(&select.projection), parts_of(&select.having), parts_of(&select.group_by)].concat();
+        parts.extend(order.iter().flat_map(parts_of));
+        let mut spellings = vec![Vec::<String>::new(); keys.len()];
+        for part in parts {
+            // A part that has an aggregate, or means nothing by itself, is no key.
+            let Ok(value) = self.in_clause(Clause::Rows("GROUP BY"), |binder| binder.expr(&part)) else { continue };
+            let Some(index) = keys.iter().position(|key| *key == value.expr) else { continue };
+            let new = spelling(part);
+            // One that only wraps another, as a cast to the same type does, is NULL whenever that is.
+            if spellings[index].iter().any(|known| !known.contains(&new) && !new.contains(known)) {
+                return Err(two_spellings());
+            }
+            spellings[index].push(new);
+        }
+        Ok(())
+    }
+}
+
+pub fn two_spellings() -> SqlError {
+    SqlError::unsupported("a key of grouping sets that is written in two ways")
+        .with_hint("Write it alike everywhere, or give each a name of its own in a subquery.")
+}
+
+/// Every expression within it, but for names, literals and those that have a subquery.
+fn parts_of(node: &impl Visit) -> Vec<ast::Expr> {
+    use ast::Expr::{Exists, InSubquery, Subquery};
+    let find_subquery = |expr: &ast::Expr| match expr {
+        Subquery(_) | Exists { .. } | InSubquery { .. } => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    };
+    let mut parts = Vec::new();
+    let _ = visit_expressions(node, |expr| {
+        if !is_name_or_literal(expr) && visit_expressions(expr, find_subquery).is_continue() {
+            parts.push(expr.clone());
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    parts
+}
+
+pub fn is_name_or_literal(expr: &ast::Expr) -> bool {
+    match expr {
+        ast::Expr::Nested(inner) => is_name_or_literal(inner),
+        _ => matches!(expr, ast::Expr::Identifier(_) | ast::Expr::CompoundIdentifier(_) | ast::Expr::Value(_)),
+    }
+}
+
+/// Without what PostgreSQL ignores too: parentheses, tables' names and the case of letters.
+pub fn spelling(mut expr: ast::Expr) -> String {
+    let _ = visit_expressions_mut(&mut expr, |part| {
+        match part {
+            ast::Expr::Nested(inner) => *part = (**inner).clone(),
+            ast::Expr::CompoundIdentifier(names) => *part = ast::Expr::Identifier(names[names.len() - 1].clone()),
+            _ => {}
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    expr.to_string().to_lowercase().replace('"', "")
+}
