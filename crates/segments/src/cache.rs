@@ -46,8 +46,9 @@ impl Cache {
         Some(file)
     }
 
+    /// Also for a file that is here already, and has grown.
     pub(crate) fn insert(&self, id: u64, file: Arc<SegmentFile>) {
-        let entry = Entry { bytes: file.index.memory_bytes() as u64, file, last_use: 0 };
+        let entry = Entry { bytes: file.memory_bytes() as u64, file, last_use: 0 };
         // Declared before the lock is taken, so that the files are closed after it is released.
         let mut closed = Vec::new();
         let mut state = self.state.lock();

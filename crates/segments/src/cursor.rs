@@ -4,10 +4,10 @@
 
 use std::sync::Arc;
 
+use freshet_types::cell::{Cell, Content, Kind, Shape};
 use freshet_types::{Fault, Lsn, Op};
 
-use crate::cell::{Cell, Content, Kind, Shape};
-use crate::decode::{NumberReader, StringReader};
+use crate::decode::{NumberReader, PlaceReader, StringReader};
 use crate::file::SegmentFile;
 use crate::segment::Segment;
 use crate::version::{Head, Origin};
@@ -36,13 +36,6 @@ struct Current {
     op: Op,
 }
 
-#[derive(Default)]
-struct PlaceReader {
-    kinds: NumberReader,
-    numbers: NumberReader,
-    strings: StringReader,
-}
-
 impl Segment {
     pub fn cursor(self: &Arc<Self>) -> Cursor {
         Cursor {
@@ -64,14 +57,12 @@ impl Segment {
 impl Cursor {
     /// To the first version whose key is `key` or above.
     pub fn seek(&mut self, key: &[u8]) -> Result<(), Fault> {
-        self.current = None;
         let number = self.count_below(key)?;
         self.go_to(number)
     }
 
     /// To the last version whose key is below `key`, or to the very last.
     pub fn seek_before(&mut self, key: Option<&[u8]>) -> Result<(), Fault> {
-        self.current = None;
         let count = key.map_or(Ok(self.segment.summary().versions as u32), |key| self.count_below(key))?;
         self.go_to(count.wrapping_sub(1))
     }
@@ -89,6 +80,12 @@ impl Cursor {
     pub fn head(&self) -> Option<Head<'_>> {
         let Current { number, position, origin, op } = self.current?;
         Some(Head { key: self.keys.loaded(number), position, origin, op })
+    }
+
+    /// How many versions come before the one that the cursor stands on.
+    #[inline]
+    pub fn number(&self) -> Option<u32> {
+        self.current.map(|current| current.number)
     }
 
     /// Of the version that the cursor stands on.
@@ -118,8 +115,9 @@ impl Cursor {
         Ok(&self.row)
     }
 
-    /// How many versions have a key below `key`.
-    fn count_below(&mut self, key: &[u8]) -> Result<u32, Fault> {
+    /// How many versions have a key below `key`. It leaves the cursor on none.
+    pub fn count_below(&mut self, key: &[u8]) -> Result<u32, Fault> {
+        self.current = None;
         let summary = self.segment.summary();
         if key <= summary.first_key() {
             return Ok(0);
@@ -134,7 +132,7 @@ impl Cursor {
 
     /// To the version that has `number` others before it, if there is one.
     #[inline]
-    fn go_to(&mut self, number: u32) -> Result<(), Fault> {
+    pub fn go_to(&mut self, number: u32) -> Result<(), Fault> {
         self.current = None;
         if u64::from(number) >= self.segment.summary().versions {
             return Ok(());

@@ -2,77 +2,26 @@
 
 use std::cell::RefCell;
 use std::ops::Range;
-use std::slice;
-use std::sync::{Arc, LazyLock};
 
-use bytes::Bytes;
 use freshet_types::Fault;
-use parquet::basic::{Encoding, Repetition, Type as PhysicalType};
-use parquet::column::page::{Page as ParquetPage, PageMetadata, PageReader};
-use parquet::column::reader::ColumnReaderImpl;
-use parquet::data_type::Int64Type;
-use parquet::errors::Result as ParquetResult;
-use parquet::schema::types::{ColumnDescPtr, ColumnDescriptor, Type};
 
-use crate::file::SegmentFile;
-use crate::index::{Codec, Numbers, Page, Strings, page_of};
+use crate::deltas;
+use crate::file::{PADDING_BYTES, PageBuffer, SegmentFile};
+use crate::index::{Codec, Numbers, Page, Strings};
 
-/// Appends the numbers in `pages`, which follow one another.
-pub fn numbers(file: &SegmentFile, pages: &[Page], out: &mut Vec<i64>) -> Result<(), Fault> {
-    static COLUMN: LazyLock<ColumnDescPtr> = LazyLock::new(|| {
-        let field = Type::primitive_type_builder("", PhysicalType::INT64).with_repetition(Repetition::REQUIRED);
-        Arc::new(ColumnDescriptor::new(Arc::new(field.build().expect("a plain type")), 0, 0, "".into()))
-    });
-    let read = file.read(pages)?.into_iter().zip(pages).map(|(buf, page)| ParquetPage::DataPage {
-        buf,
-        num_values: page.rows,
-        encoding: Encoding::DELTA_BINARY_PACKED,
-        def_level_encoding: Encoding::RLE,
-        rep_level_encoding: Encoding::RLE,
-        statistics: None,
-    });
-    let read = Box::new(ReadPages(read.collect::<Vec<_>>().into_iter()));
-    let rows = pages.iter().map(|page| page.rows as usize).sum();
-    out.reserve(rows);
-    match ColumnReaderImpl::<Int64Type>::new(COLUMN.clone(), read).read_records(rows, None, None, out) {
-        Ok((decoded, ..)) if decoded == rows => Ok(()),
-        Ok(_) => Err(file.damaged("a page has too few numbers")),
-        Err(cause) => Err(file.damaged(cause)),
-    }
-}
+/// A merge has many cursors, so each reads little ahead.
+const CURSOR_AHEAD_BYTES_MAX: usize = 4 << 10;
 
-/// Appends a page's bytes to `bytes`, and where each of its strings lies in them to `spans`.
-pub fn strings(
-    file: &SegmentFile,
-    codec: Codec,
-    (page, body): (&Page, &Bytes),
-    bytes: &mut Vec<u8>,
-    spans: &mut Vec<Range<u32>>,
-) -> Result<(), Fault> {
-    thread_local!(static ZSTD: RefCell<zstd::bulk::Decompressor<'static>> = RefCell::default());
-    let mut at = bytes.len();
-    let end = u32::try_from(at + page.uncompressed_bytes as usize).map_err(|_| file.damaged("a page is too long"))?;
-    bytes.resize(end as usize, 0);
-    let plain = &mut bytes[at..];
-    let length = match codec {
-        Codec::Lz4 => lz4_flex::block::decompress_into(body, plain).ok(),
-        Codec::Zstd => ZSTD.with_borrow_mut(|zstd| zstd.decompress_to_buffer(body, plain)).ok(),
-    };
-    if length != Some(page.uncompressed_bytes as usize) {
-        return Err(file.damaged("a page does not decompress"));
-    }
-    spans.reserve(page.rows as usize);
-    for _ in 0..page.rows {
-        let end = bytes[at..].first_chunk().map(|length| at + 4 + u32::from_le_bytes(*length) as usize);
-        let end = end.filter(|end| *end <= bytes.len()).ok_or_else(|| file.damaged("a page has too few strings"))?;
-        spans.push((at + 4) as u32..end as u32);
-        at = end;
-    }
-    Ok(())
+#[derive(Default)]
+pub struct PlaceReader {
+    pub kinds: NumberReader,
+    pub numbers: NumberReader,
+    pub strings: StringReader,
 }
 
 #[derive(Default)]
 pub struct NumberReader {
+    buffer: PageBuffer,
     first_row: u32,
     values: Vec<i64>,
 }
@@ -83,25 +32,57 @@ impl NumberReader {
         if column.pages.is_empty() {
             return Ok(column.min);
         }
-        match self.values.get(row.wrapping_sub(self.first_row) as usize) {
-            Some(value) => Ok(*value),
-            None => self.load(file, column, row),
+        if row.wrapping_sub(self.first_row) as usize >= self.values.len() {
+            self.load(file, column, row, CURSOR_AHEAD_BYTES_MAX)?;
         }
+        Ok(self.values[(row - self.first_row) as usize])
     }
 
-    #[cold]
-    fn load(&mut self, file: &SegmentFile, column: &Numbers, row: u32) -> Result<i64, Fault> {
-        let page = page_of(&column.pages, row).expect("the first page starts at row 0");
+    /// Appends what `convert` makes of the numbers in `rows`, which ascend.
+    #[inline]
+    pub fn gather<T: Clone>(
+        &mut self,
+        (file, ahead_bytes_max): (&SegmentFile, usize),
+        column: &Numbers,
+        mut rows: &[u32],
+        out: &mut Vec<T>,
+        convert: impl Fn(i64) -> T,
+    ) -> Result<(), Fault> {
+        if column.pages.is_empty() {
+            out.resize(out.len() + rows.len(), convert(column.min));
+            return Ok(());
+        }
+        while let Some(&first) = rows.first() {
+            if first.wrapping_sub(self.first_row) as usize >= self.values.len() {
+                self.load(file, column, first, ahead_bytes_max)?;
+            }
+            let values = &self.values[(first - self.first_row) as usize..];
+            let here = take_below(&mut rows, first + values.len() as u32);
+            if (here[here.len() - 1] - first) as usize == here.len() - 1 {
+                out.extend(values[..here.len()].iter().map(|&value| convert(value)));
+            } else {
+                out.extend(here.iter().map(|row| convert(values[row.wrapping_sub(first) as usize])));
+            }
+        }
+        Ok(())
+    }
+
+    #[inline(never)]
+    fn load(&mut self, file: &SegmentFile, column: &Numbers, row: u32, ahead_bytes_max: usize) -> Result<(), Fault> {
+        let number = page_of(&column.pages, row).expect("the first page starts at row 0");
+        let (page, body) = (&column.pages[number], self.buffer.body(file, &column.pages, number, ahead_bytes_max)?);
         self.first_row = page.first_row;
-        self.values.clear();
-        numbers(file, slice::from_ref(page), &mut self.values).inspect_err(|_| self.values.clear())?;
-        Ok(self.values[(row - page.first_row) as usize])
+        deltas::decode(body, page.rows as usize, &mut self.values).map_err(|cause| {
+            self.values.clear();
+            file.damaged(cause)
+        })
     }
 }
 
 #[derive(Default)]
 pub struct StringReader {
-    codes: NumberReader,
+    pub codes: NumberReader,
+    buffer: PageBuffer,
     first_row: u32,
     bytes: Vec<u8>,
     spans: Vec<Range<u32>>,
@@ -140,41 +121,44 @@ impl StringReader {
         &self.bytes[span.start as usize..span.end as usize]
     }
 
-    #[cold]
+    #[inline(never)]
     fn load(&mut self, file: &SegmentFile, codec: Codec, pages: &[Page], row: u32) -> Result<(), Fault> {
-        let page = page_of(pages, row).ok_or_else(|| file.damaged("a column has no pages"))?;
+        thread_local!(static ZSTD: RefCell<zstd::bulk::Decompressor<'static>> = RefCell::default());
+        let number = page_of(pages, row).ok_or_else(|| file.damaged("a column has no pages"))?;
+        let (page, body) = (&pages[number], self.buffer.body(file, pages, number, CURSOR_AHEAD_BYTES_MAX)?);
+        let (body, bytes) = (&body[..body.len() - PADDING_BYTES], &mut self.bytes);
         self.first_row = page.first_row;
         self.spans.clear();
-        self.bytes.clear();
-        self.bytes.shrink_to(2 * page.uncompressed_bytes as usize);
-        let bodies = file.read(slice::from_ref(page))?;
-        strings(file, codec, (page, &bodies[0]), &mut self.bytes, &mut self.spans).inspect_err(|_| self.spans.clear())
-    }
-}
-
-/// Hands Parquet's decoder pages that have been read and checked.
-struct ReadPages(std::vec::IntoIter<ParquetPage>);
-
-impl Iterator for ReadPages {
-    type Item = ParquetResult<ParquetPage>;
-
-    fn next(&mut self) -> Option<Self::Item> {
-        self.0.next().map(Ok)
-    }
-}
-
-impl PageReader for ReadPages {
-    fn get_next_page(&mut self) -> ParquetResult<Option<ParquetPage>> {
-        Ok(self.0.next())
-    }
-
-    fn peek_next_page(&mut self) -> ParquetResult<Option<PageMetadata>> {
-        let rows = self.0.as_slice().first().map(|page| page.num_values() as usize);
-        Ok(rows.map(|rows| PageMetadata { num_rows: Some(rows), num_levels: Some(rows), is_dict: false }))
-    }
-
-    fn skip_next_page(&mut self) -> ParquetResult<()> {
-        self.0.next();
+        bytes.resize(page.uncompressed_bytes as usize, 0);
+        bytes.shrink_to(2 * bytes.len());
+        let length = match codec {
+            Codec::Lz4 => lz4_flex::block::decompress_into(body, bytes).ok(),
+            Codec::Zstd => ZSTD.with_borrow_mut(|zstd| zstd.decompress_to_buffer(body, &mut bytes[..])).ok(),
+        };
+        let mut end = 0;
+        let span = |_| {
+            let start = end + 4;
+            end = start + u32::from_le_bytes(*bytes.get(end..)?.first_chunk()?) as usize;
+            Some(start as u32..end as u32)
+        };
+        self.spans.extend((0..page.rows).map_while(span));
+        if length != Some(bytes.len()) || end != bytes.len() || self.spans.len() != page.rows as usize {
+            self.spans.clear();
+            return Err(file.damaged("a page of strings is malformed"));
+        }
         Ok(())
     }
+}
+
+/// The number of the page that holds `row`.
+fn page_of(pages: &[Page], row: u32) -> Option<usize> {
+    pages.partition_point(|page| page.first_row <= row).checked_sub(1)
+}
+
+/// Takes the rows below `end` off `rows`, which ascend.
+#[inline]
+fn take_below<'a>(rows: &mut &'a [u32], end: u32) -> &'a [u32] {
+    let are_all_below = rows.last().is_some_and(|&last| last < end);
+    let count = if are_all_below { rows.len() } else { rows.partition_point(|&row| row < end) };
+    rows.split_off(..count).expect("a count of these rows")
 }

@@ -2,21 +2,34 @@
 
 use std::fmt::Display;
 use std::io;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use bytes::Bytes;
 use freshet_env::{Disk, File};
 use freshet_types::Fault;
 use freshet_types::crc32c;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 
 use crate::index::{Index, Page, SUFFIX_BYTES};
-use crate::version::Summary;
+use crate::version::{Location, Summary};
+
+/// So many bytes may be read beyond the end of a page.
+pub const PADDING_BYTES: usize = 16;
 
 pub struct SegmentFile {
     path: PathBuf,
     file: Arc<dyn File>,
     pub index: Index,
+    pub locations: Mutex<Locations>,
+}
+
+/// The keys that have been [located](crate::Segment::locate) since the file was opened.
+#[derive(Default)]
+pub struct Locations {
+    pub by_key: FxHashMap<Box<[u8]>, Location>,
+    pub bytes: usize,
 }
 
 impl SegmentFile {
@@ -44,29 +57,55 @@ impl SegmentFile {
         }
         let index = postcard::from_bytes(&before[..before.len() - SUFFIX_BYTES])
             .ok()
-            .filter(|index: &Index| index.is_sound(size) && u64::from(index.versions) == summary.versions)
+            .filter(|index: &Index| index.is_sound(size, summary.row_bytes) && u64::from(index.versions) == summary.versions)
             .ok_or_else(|| damaged(path, "its index is not that of this segment"))?;
-        Ok(SegmentFile { path: path.to_owned(), file, index })
+        Ok(SegmentFile { path: path.to_owned(), file, index, locations: Mutex::default() })
     }
 
-    /// The bodies of pages that follow one another in a column, in one read.
-    pub fn read(&self, pages: &[Page]) -> Result<Vec<Bytes>, Fault> {
-        let Some(first) = pages.first() else { return Ok(Vec::new()) };
-        let mut bytes = vec![0; pages.iter().map(|page| page.file_bytes as usize).sum()];
-        self.file.read_at(first.offset, &mut bytes).map_err(|cause| failed(&self.path, cause))?;
-        let mut bytes = Bytes::from(bytes);
-        let body = |page: &Page| {
-            let mut whole = bytes.split_to(page.file_bytes as usize);
-            if crc32c(&[&whole]) != page.checksum {
-                return Err(self.damaged(format_args!("the page at offset {} fails its checksum", page.offset)));
-            }
-            Ok(whole.split_off(page.header_bytes as usize))
-        };
-        pages.iter().map(body).collect()
+    pub fn memory_bytes(&self) -> usize {
+        self.index.memory_bytes() + self.locations.lock().bytes
     }
 
     pub fn damaged(&self, cause: impl Display) -> Fault {
         damaged(&self.path, cause)
+    }
+}
+
+/// Some pages of one column, as they lie in the file. It reads further ahead for as long as they are wanted in order.
+#[derive(Default)]
+pub struct PageBuffer {
+    pages: Range<usize>,
+    bytes: Vec<u8>,
+}
+
+impl PageBuffer {
+    /// The body of `pages[number]`, and [`PADDING_BYTES`] more.
+    pub fn body(
+        &mut self,
+        file: &SegmentFile,
+        pages: &[Page],
+        number: usize,
+        ahead_bytes_max: usize,
+    ) -> Result<&[u8], Fault> {
+        let length = |pages: &[Page]| pages.iter().map(|page| page.file_bytes as usize).sum::<usize>();
+        if !self.pages.contains(&number) {
+            let is_in_order = !self.pages.is_empty() && (self.pages.end..self.pages.end + 2).contains(&number);
+            let mut end = pages.len().min(number + if is_in_order { 4 * self.pages.len() } else { 1 });
+            while end > number + 1 && length(&pages[number..end]) > ahead_bytes_max {
+                end = number + (end - number) / 2;
+            }
+            let bytes = length(&pages[number..end]);
+            self.pages = 0..0;
+            self.bytes.resize(bytes + PADDING_BYTES, 0);
+            let read = file.file.read_at(pages[number].offset, &mut self.bytes[..bytes]);
+            read.map_err(|cause| failed(&file.path, cause))?;
+            self.pages = number..end;
+        }
+        let (page, bytes) = (&pages[number], &self.bytes[length(&pages[self.pages.start..number])..]);
+        if crc32c(&[&bytes[..page.file_bytes as usize]]) != page.checksum {
+            return Err(file.damaged(format_args!("the page at offset {} fails its checksum", page.offset)));
+        }
+        Ok(&bytes[page.header_bytes as usize..page.file_bytes as usize + PADDING_BYTES])
     }
 }
 

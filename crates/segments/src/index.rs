@@ -31,6 +31,8 @@ pub struct Index {
     pub places: Vec<Place>,
     /// What is left of each row after its places: nothing, if it is an ordinary row.
     pub rests: Strings,
+    /// No whole row has a rest.
+    pub is_all_split: bool,
 }
 
 /// The values at one place of the rows.
@@ -108,23 +110,20 @@ impl Index {
             + strings.map(|string| size_of_val(string) + string.len().next_multiple_of(16)).sum::<usize>()
     }
 
-    /// Whether each column's pages follow one another, hold every version, and lie within the file.
-    pub fn is_sound(&self, file_bytes: u64) -> bool {
+    /// Whether each column's pages follow one another, hold every version, and fit the file and its rows.
+    pub fn is_sound(&self, file_bytes: u64, row_bytes: u64) -> bool {
         let is_sound = |pages: &[Page]| {
             let end = pages.iter().try_fold(0u32, |row, page| {
                 let fits = page.offset.checked_add(page.file_bytes.into()).is_some_and(|end| end <= file_bytes)
                     && page.header_bytes <= page.file_bytes
+                    && u64::from(page.uncompressed_bytes) <= row_bytes + (PAGE_ROWS_MAX * 16) as u64
                     && (1..=PAGE_ROWS_MAX).contains(&(page.rows as usize));
                 row.checked_add(page.rows).filter(|_| fits && page.first_row == row)
             });
             pages.is_empty() || end == Some(self.versions)
         };
-        matches!(&self.keys, Strings::Plain { pages, .. } if !pages.is_empty() && pages.len() == self.first_keys.len())
+        let key_pages = self.first_keys.len();
+        matches!(&self.keys, Strings::Plain { pages, .. } if key_pages > 0 && pages.len() == key_pages)
             && self.columns().all(is_sound)
     }
-}
-
-/// The page that holds `row`.
-pub fn page_of(pages: &[Page], row: u32) -> Option<&Page> {
-    pages[..pages.partition_point(|page| page.first_row <= row)].last()
 }

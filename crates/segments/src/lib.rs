@@ -6,27 +6,30 @@
 //! | Module | Job |
 //! |---|---|
 //! | `version` | What goes in and comes out |
-//! | `cell` | One value of a row, taken apart and put together again |
 //! | `index` | The file's layout, and where its pages are |
 //! | `encode`, `write` | Columns into pages; versions into a file |
-//! | `file`, `decode` | Checked bytes out of a file; values out of pages |
-//! | `cache`, `segment`, `cursor` | Open files, a handle on one, and reading it version by version |
+//! | `file`, `decode`, `deltas` | Checked bytes out of a file; values out of pages |
+//! | `cache`, `segment` | Open files, and a handle on one |
+//! | `cursor`, `columns`, `locate` | Reading version by version; column by column; and finding many keys |
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod cache;
-mod cell;
+mod columns;
 mod cursor;
 mod decode;
+mod deltas;
 mod encode;
 mod file;
 mod index;
+mod locate;
 mod segment;
 mod version;
 mod write;
 
 pub use cache::Cache;
+pub use columns::Columns;
 pub use cursor::Cursor;
 pub use segment::Segment;
-pub use version::{Head, Origin, Summary, Version};
+pub use version::{Head, Location, Origin, Summary, Version, is_whole_row};
 pub use write::write;

@@ -9,15 +9,18 @@ use freshet_env::{Disk, Env};
 use freshet_types::Fault;
 
 use crate::cache::Cache;
-use crate::file::SegmentFile;
+use crate::file::{PageBuffer, SegmentFile};
 use crate::version::Summary;
+
+/// In one read.
+const VERIFIED_BYTES_MAX: usize = 1 << 20;
 
 pub struct Segment {
     id: u64,
     disk: Arc<dyn Disk>,
     path: PathBuf,
     summary: Summary,
-    cache: Arc<Cache>,
+    pub(crate) cache: Arc<Cache>,
     kept: OnceLock<Arc<SegmentFile>>,
 }
 
@@ -44,7 +47,10 @@ impl Segment {
     /// Reads the whole file afresh, and checks every checksum.
     pub fn verify(&self) -> Result<(), Fault> {
         let file = SegmentFile::open(&*self.disk, &self.path, &self.summary)?;
-        file.index.columns().flat_map(|pages| pages.chunks(64)).try_for_each(|pages| file.read(pages).map(drop))
+        file.index.columns().try_for_each(|pages| {
+            let mut buffer = PageBuffer::default();
+            (0..pages.len()).try_for_each(|number| buffer.body(&file, pages, number, VERIFIED_BYTES_MAX).map(drop))
+        })
     }
 
     /// Keeps the file open from now on, so that it can be read even once it has been removed.

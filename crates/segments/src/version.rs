@@ -27,6 +27,15 @@ pub struct Version<'a> {
     pub row: &'a [u8],
 }
 
+/// Where a key is in a segment, or would be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Location {
+    /// How many versions have lower keys.
+    pub number: u32,
+    /// Of the key's newest version, if it has one.
+    pub position: Option<Lsn>,
+}
+
 /// A segment is never empty. Either one transaction staged all of its versions, or all are committed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {

@@ -4,10 +4,10 @@ use std::cmp::Reverse;
 use std::path::Path;
 
 use freshet_env::Env;
+use freshet_types::cell::{Cell, Content, Kind};
 use freshet_types::{Fault, Lsn};
 use parquet::errors::ParquetError;
 
-use crate::cell::{Cell, Content, Kind};
 use crate::encode::{Encoder, narrow};
 use crate::index::{Codec, Index, Place};
 use crate::version::{Origin, Summary, Version, is_whole_row};
@@ -83,6 +83,7 @@ fn encode(versions: &[Version], row_bytes: u64) -> Result<Vec<u8>, ParquetError>
             .map(|(number, values)| values.encode(number, versions.len(), &mut encoder))
             .collect::<Result<_, _>>()?,
         rests: encoder.strings("rest", &rests)?,
+        is_all_split: versions.iter().zip(&rests).all(|(it, rest)| rest.is_empty() || !is_whole_row(it.head.op)),
     };
     encoder.finish(&index)
 }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 
+use crate::columnar::{ColumnScan, Wanted};
 use crate::{Checksum, KeyRange, Lsn, Malformed, SqlError, SqlResult, Table, TableId, TableState, WideRows};
 
 /// Gives each session, at its login, the [`Database`] that it keeps until it ends. A voter has another one for each
@@ -115,6 +116,17 @@ pub trait View: Send + Sync {
     /// each later write to the table cost a little more, so it is for large scans.
     fn zones(&self, _table: TableId, _range: &KeyRange) -> Vec<Zone> {
         Vec::new()
+    }
+
+    /// `range` in at most `parts` consecutive ranges for [`View::scan_columns`], or none if this view has nothing of
+    /// the table by column.
+    fn column_ranges(&self, _table: TableId, _range: &KeyRange, _parts: usize) -> Vec<KeyRange> {
+        Vec::new()
+    }
+
+    /// The rows that [`View::scan`] gives, in the same order. Only for a table that has [`View::column_ranges`].
+    fn scan_columns(&self, _table: TableId, _range: &KeyRange, _wanted: &Wanted) -> Box<dyn ColumnScan> {
+        unreachable!("this view has no table by column")
     }
 
     /// The end of `range`, which holds at most about `rows` rows and a megabyte. It is never empty unless

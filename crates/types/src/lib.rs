@@ -3,7 +3,9 @@
 //! Nothing here does I/O. The encodings in [`row`], [`key`], [`change`] and [`record`] are on disk and
 //! on the wire alike, so changing one means raising both [`DISK_VERSION`] and [`WIRE_VERSION`].
 
+pub mod cell;
 pub mod change;
+pub mod columnar;
 pub mod copy;
 mod crc;
 pub mod database;

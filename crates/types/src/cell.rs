@@ -3,8 +3,8 @@
 //! Invariant: [`Cell::put`] writes exactly the bytes that [`Cell::take`] consumed. Bytes for which that would not
 //! hold, such as a varint that is longer than it need be, are no cell.
 
-use freshet_types::row::tag;
-use freshet_types::wire::{Cursor, put_counted, put_signed};
+use crate::row::tag;
+use crate::wire::{Cursor, put_counted, put_signed};
 
 /// A value's tag in the low byte, and a numeric's scale in the high one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,6 +24,7 @@ pub enum Shape {
 impl Kind {
     /// The row ends before this place.
     pub const ABSENT: Kind = Kind(0xff);
+    pub const NULL: Kind = Kind(tag::NULL as u16);
 
     pub fn tag(self) -> u8 {
         self.0 as u8
@@ -62,6 +63,8 @@ pub struct Cell<'a> {
 }
 
 impl<'a> Cell<'a> {
+    pub const ABSENT: Cell<'static> = Cell { kind: Kind::ABSENT, content: Content::Nothing };
+
     /// Takes the first value off `row`, or leaves `row` as it is.
     #[inline(always)]
     pub fn take(row: &mut &'a [u8]) -> Option<Cell<'a>> {
