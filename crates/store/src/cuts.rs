@@ -1,6 +1,6 @@
 //! The positions that a transaction has rolled back.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use freshet_types::Lsn;
 use imbl::OrdMap;
@@ -18,6 +18,13 @@ impl Cuts {
 
     pub fn covers(&self, range: &Range<Lsn>) -> bool {
         range.is_empty() || self.0.get_prev(&range.start).is_some_and(|(_, &end)| range.end <= end)
+    }
+
+    /// Those that may hold one of `positions`, ascending.
+    pub fn among(&self, positions: &RangeInclusive<Lsn>) -> Vec<Range<Lsn>> {
+        let first = self.0.get_prev(positions.start()).map_or(*positions.start(), |(&start, _)| start);
+        let cuts = self.0.range(first..=*positions.end()).map(|(&start, &end)| start..end);
+        cuts.filter(|cut| cut.end > *positions.start()).collect()
     }
 
     pub fn insert(&mut self, mut range: Range<Lsn>) {

@@ -3,6 +3,7 @@
 //! Invariant: [`Cell::put`] writes exactly the bytes that [`Cell::take`] consumed. Bytes for which that would not
 //! hold, such as a varint that is longer than it need be, are no cell.
 
+use crate::Malformed;
 use crate::row::tag;
 use crate::wire::{Cursor, put_counted, put_signed};
 
@@ -64,6 +65,19 @@ pub struct Cell<'a> {
 
 impl<'a> Cell<'a> {
     pub const ABSENT: Cell<'static> = Cell { kind: Kind::ABSENT, content: Content::Nothing };
+
+    /// The value at `place` of a row.
+    pub fn at(mut row: &'a [u8], place: usize) -> Result<Cell<'a>, Malformed> {
+        for here in 0.. {
+            match Cell::take(&mut row) {
+                Some(cell) if here == place => return Ok(cell),
+                Some(_) => {}
+                None if row.is_empty() => break,
+                None => return Err(Malformed("a row holds something that is no value")),
+            }
+        }
+        Ok(Cell::ABSENT)
+    }
 
     /// Takes the first value off `row`, or leaves `row` as it is.
     #[inline(always)]

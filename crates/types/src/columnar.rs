@@ -28,6 +28,8 @@ pub trait ColumnScan: Send {
 #[derive(Debug)]
 pub struct Values {
     pub rows: usize,
+    /// How many there will be, so that each vector is allocated once.
+    pub rows_expected: usize,
     /// Of every row, if `kinds` is empty.
     pub kind: Kind,
     pub kinds: Vec<Kind>,
@@ -64,7 +66,7 @@ impl Strings {
 impl Default for Values {
     fn default() -> Values {
         let strings = Strings { offsets: vec![0], bytes: Vec::new() };
-        Values { rows: 0, kind: Kind::ABSENT, kinds: Vec::new(), numbers: Vec::new(), strings, codes: None }
+        Values { rows: 0, rows_expected: 0, kind: Kind::ABSENT, kinds: Vec::new(), numbers: Vec::new(), strings, codes: None }
     }
 }
 
@@ -108,22 +110,21 @@ impl Values {
     /// With an entry for each row so far.
     #[inline]
     pub fn padded_kinds(&mut self) -> &mut Vec<Kind> {
-        self.kinds.resize(self.rows, self.kind);
-        &mut self.kinds
+        pad(&mut self.kinds, self.rows, self.rows_expected, self.kind)
     }
 
     #[inline]
     pub fn padded_numbers(&mut self) -> &mut Vec<i64> {
-        self.numbers.resize(self.rows, 0);
-        &mut self.numbers
+        pad(&mut self.numbers, self.rows, self.rows_expected, 0)
     }
 
     /// Pads the codes instead, if there are any.
     #[inline]
     pub fn padded_strings(&mut self) -> &mut Strings {
+        let Strings { offsets, bytes } = &mut self.strings;
         match &mut self.codes {
-            Some(codes) => codes.resize(self.rows, 0),
-            None => self.strings.offsets.resize(self.rows + 1, self.strings.bytes.len() as i32),
+            Some(codes) => _ = pad(codes, self.rows, self.rows_expected, 0),
+            None => _ = pad(offsets, self.rows + 1, self.rows_expected + 1, bytes.len() as i32),
         }
         &mut self.strings
     }
@@ -138,4 +139,11 @@ impl Values {
         }
         self
     }
+}
+
+#[inline]
+fn pad<T: Clone>(values: &mut Vec<T>, length: usize, length_expected: usize, filler: T) -> &mut Vec<T> {
+    values.reserve_exact(length_expected.saturating_sub(values.len()));
+    values.resize(length, filler);
+    values
 }

@@ -1,12 +1,15 @@
 //! The store as of one commit, and the rule for which version of a row that shows.
 
+mod columns;
 mod scan;
 
 use std::sync::Arc;
 
+use freshet_types::columnar::{ColumnScan, Wanted};
 use freshet_types::database::{Finder, Scan, View, Zone};
 use freshet_types::{Fault, KeyRange, Lsn, Op, SqlResult, Table, TableId, TableState, WideRows, Xid, copy};
 
+use self::columns::SnapshotColumns;
 use self::scan::RowScan;
 use crate::combine::{self, Count};
 use crate::engine::{Access, Engine};
@@ -246,6 +249,15 @@ impl View for Snapshot {
             return Vec::new();
         }
         self.shared.visibility.zones.cover(&self.shared.engine, table, range, self.pin.lsn).unwrap_or_default()
+    }
+
+    fn column_ranges(&self, table: TableId, range: &KeyRange, parts: usize) -> Vec<KeyRange> {
+        columns::ranges(self, table, range, parts)
+    }
+
+    fn scan_columns(&self, table: TableId, range: &KeyRange, wanted: &Wanted) -> Box<dyn ColumnScan> {
+        assert!(self.own.is_none(), "a transaction's own writes are read by row");
+        Box::new(SnapshotColumns::new(self.clone(), table, range.clone(), wanted.clone()))
     }
 
     fn tail(&self, table: TableId, range: &KeyRange, rows: usize) -> SqlResult<KeyRange> {

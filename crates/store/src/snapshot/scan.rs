@@ -33,6 +33,8 @@ pub struct RowScan {
     repeats: Repeats,
     /// The page may have a key more than once, so a key does not say where to resume.
     has_equal_keys: bool,
+    /// A report is reading a table that it could not read by column.
+    is_in_bulk: bool,
 }
 
 /// A row of a table that has no key, and how many more times it is to be returned.
@@ -67,6 +69,7 @@ impl RowScan {
             returned: 0,
             repeats: Repeats::default(),
             has_equal_keys: false,
+            is_in_bulk: false,
         }
     }
 
@@ -121,6 +124,7 @@ impl RowScan {
             if version.prefix != target.prefix() {
                 if !wants_more || visited == PAGE_ROWS_MAX {
                     version.prefix.clone_into(&mut self.rest.start);
+                    self.note_visited(visited);
                     return Ok(wants_more);
                 }
                 target.move_to_row(version.prefix);
@@ -150,7 +154,14 @@ impl RowScan {
             versions.cursor.step();
         }
         self.rest.start.clone_from(&self.rest.end);
+        self.note_visited(visited);
         Ok(wants_more)
+    }
+
+    fn note_visited(&self, rows: usize) {
+        if self.is_in_bulk {
+            self.snapshot.note_rows_scanned(self.table, rows as u64);
+        }
     }
 }
 
@@ -172,7 +183,7 @@ impl Scan for RowScan {
     }
 
     fn in_bulk(&mut self) {
-        self.page_bytes = PAGE_BYTES_MAX;
+        (self.page_bytes, self.is_in_bulk) = (PAGE_BYTES_MAX, true);
     }
 
     fn rest(&mut self) {

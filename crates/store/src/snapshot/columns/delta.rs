@@ -1,0 +1,91 @@
+//! What the engine alone shows in a stretch: of each row, the newest version that the snapshot sees there.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use freshet_segments::is_whole_row;
+use freshet_types::{Fault, KeyRange, Lsn, Op, TableId};
+
+use crate::engine::{Cursor, STEPS_BEFORE_SEEK};
+use crate::layout::{self, Stored, Target};
+use crate::snapshot::Snapshot;
+use crate::transactions::{StatusLookup, TransactionTable};
+
+const BYTES_MAX: usize = 512 << 10;
+/// Counts rows that do not show too.
+const ROWS_MAX: u64 = 16 << 10;
+
+#[derive(Default)]
+pub struct Delta {
+    bytes: Vec<u8>,
+    /// In key order.
+    pub versions: Vec<DeltaVersion>,
+}
+
+pub struct DeltaVersion {
+    key: Range<usize>,
+    /// Empty unless it is a whole row.
+    row: Range<usize>,
+    pub position: Lsn,
+    pub op: Op,
+}
+
+impl Delta {
+    pub fn key(&self, version: &DeltaVersion) -> &[u8] {
+        &self.bytes[version.key.clone()]
+    }
+
+    pub fn row(&self, version: &DeltaVersion) -> &[u8] {
+        &self.bytes[version.row.clone()]
+    }
+
+    /// Ends `stretch` early if the engine has too much in it. `transactions` is no newer than `cursor`.
+    pub fn read(
+        &mut self,
+        snapshot: &Snapshot,
+        table: TableId,
+        (transactions, mut cursor): (Arc<TransactionTable>, Box<dyn Cursor>),
+        stretch: &mut KeyRange,
+    ) -> Result<(), Fault> {
+        self.bytes.clear();
+        self.versions.clear();
+        let (span, mut statuses) = (layout::span(table, stretch), StatusLookup::new(transactions));
+        let (mut target, mut visited) = (Target::default(), 0);
+        // Versions of the row above the ceiling are passed over, and so are all once one has shown.
+        let (mut ceiling, mut passed) = (Lsn::ZERO, 0);
+        cursor.seek(&span.start);
+        while let Some(entry) = cursor.entry()?.filter(|(key, _)| *key < &span.end[..]) {
+            let version = Stored::decode(entry)?;
+            if version.prefix != target.prefix() {
+                if self.bytes.len() >= BYTES_MAX || visited == ROWS_MAX {
+                    stretch.end = Some(version.key().to_vec());
+                    break;
+                }
+                target.move_to_row(version.prefix);
+                (ceiling, passed, visited) = (snapshot.ceiling(), 0, visited + 1);
+            }
+            if version.position > ceiling {
+                passed += 1;
+                if passed % STEPS_BEFORE_SEEK == 0 {
+                    target.move_to_position(ceiling);
+                    cursor.seek(target.bytes());
+                    continue;
+                }
+            } else if snapshot.shows(&mut statuses, &version, &mut ceiling)? {
+                ceiling = Lsn::ZERO;
+                self.push(&version);
+            }
+            cursor.step();
+        }
+        snapshot.note_rows_scanned(table, self.versions.len() as u64);
+        Ok(())
+    }
+
+    fn push(&mut self, version: &Stored) {
+        let [key, row] = [version.key(), if is_whole_row(version.op) { version.row } else { &[] }].map(|part| {
+            self.bytes.extend_from_slice(part);
+            self.bytes.len() - part.len()..self.bytes.len()
+        });
+        self.versions.push(DeltaVersion { key, row, position: version.position, op: version.op });
+    }
+}

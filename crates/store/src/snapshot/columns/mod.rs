@@ -1,0 +1,163 @@
+//! A snapshot's rows in key order, by column.
+//!
+//! A scan goes through its range in *stretches*, each of which ends where another segment begins. From keys and
+//! positions alone it picks the version that shows of each row. Columns are then read under those picks.
+//!
+//! ```text
+//! engine               5@990                            the delta: what the engine shows, read row by row
+//! segment B       3@420   6@430 (deleted)
+//! segment A   1@110 ... 3@130 ... 9@190
+//! picks       A 1-2, B 3, A 4, delta 5, A 7-9
+//! ```
+//!
+//! Usually one segment covers the stretch, and all of it shows. Then it is [patched](patch) with the delta, and its keys
+//! are not read at all. Otherwise the keys are [merged](merge).
+//!
+//! Each stretch sees the engine and the segments as they were at one instant, and holds no cursor of the engine.
+
+mod batch;
+mod delta;
+mod merge;
+mod patch;
+mod source;
+
+use std::mem::take;
+
+use freshet_types::columnar::{ColumnScan, Values, Wanted};
+use freshet_types::{Fault, KeyRange, SqlResult, TableId};
+
+use self::batch::Batch;
+use self::delta::Delta;
+use self::merge::KeyMerge;
+use self::patch::Patch;
+use self::source::Source;
+use super::Snapshot;
+use crate::engine::Access;
+use crate::{layout, split};
+
+/// About what the strings of a batch may weigh.
+const BATCH_BYTES_MAX: usize = 1 << 20;
+/// For each column, shared among the segments of a stretch.
+const AHEAD_BYTES_MAX: usize = 64 << 10;
+
+pub struct SnapshotColumns {
+    wanted: Wanted,
+    /// What comes after the stretch.
+    rest: KeyRange,
+    sources: Vec<Source>,
+    delta: Delta,
+    picker: Option<Picker>,
+    batch: Batch,
+}
+
+enum Picker {
+    Patch(Patch),
+    Merge(KeyMerge),
+}
+
+impl SnapshotColumns {
+    pub fn new(snapshot: Snapshot, table: TableId, range: KeyRange, wanted: Wanted) -> SnapshotColumns {
+        let batch = Batch::new(snapshot, table);
+        SnapshotColumns { wanted, rest: range, sources: Vec::new(), delta: Delta::default(), picker: None, batch }
+    }
+
+    fn pick(&mut self, rows_max: usize) -> Result<Option<usize>, Fault> {
+        let mut picker = match self.picker.take() {
+            Some(picker) => picker,
+            None if self.rest.is_empty() => return Ok(None),
+            None => self.begin_stretch()?,
+        };
+        let row_bytes = self.sources.iter().map(|source| source.row_bytes).max().unwrap_or(0);
+        self.batch.begin(rows_max.min(BATCH_BYTES_MAX / row_bytes.max(1)).max(1), BATCH_BYTES_MAX);
+        let has_more = match &mut picker {
+            Picker::Patch(patch) => patch.pick(&self.delta, &mut self.batch)?,
+            Picker::Merge(merge) => merge.pick(&mut self.sources, &self.delta, &mut self.batch)?,
+        };
+        self.picker = has_more.then_some(picker);
+        Ok(Some(self.batch.finish()))
+    }
+
+    fn begin_stretch(&mut self) -> Result<Picker, Fault> {
+        let (snapshot, table) = (&self.batch.snapshot, self.batch.table);
+        let transactions = snapshot.shared.visibility.transactions.load();
+        let (cursor, set) = snapshot.shared.engine.capture(Access::Until(&layout::span(table, &self.rest).end));
+        let mut stretch = self.rest.clone();
+        let mut pieces = Vec::new();
+        for piece in set.overlapping(table, &self.rest).filter(|it| it.may_show(&transactions, snapshot.pin.lsn)) {
+            if piece.from > stretch.start {
+                stretch.end = Some(piece.from.clone());
+                break;
+            }
+            pieces.push(piece);
+        }
+        self.delta.read(snapshot, table, (transactions.clone(), cursor), &mut stretch)?;
+        self.rest.start = stretch.end.clone().unwrap_or_default();
+        if stretch.end.is_none() {
+            self.rest.end = Some(Vec::new());
+        }
+
+        // A segment that goes on from the last stretch keeps the pages that it has decoded.
+        let mut earlier = take(&mut self.sources);
+        for piece in &pieces {
+            self.sources.push(match earlier.iter().position(|source| source.segment.id() == piece.segment.id()) {
+                Some(index) => earlier.swap_remove(index),
+                None => {
+                    let ahead_bytes_max = AHEAD_BYTES_MAX / pieces.len();
+                    Source::open(piece, &transactions, snapshot.pin.lsn, &self.wanted, ahead_bytes_max)?
+                }
+            });
+        }
+        Ok(match &mut self.sources[..] {
+            [source] if source.shows_all() => Picker::Patch(Patch::new(source, &self.delta, &stretch)?),
+            sources => Picker::Merge(KeyMerge::new(sources, &self.delta, &stretch)?),
+        })
+    }
+}
+
+impl ColumnScan for SnapshotColumns {
+    fn advance(&mut self, rows_max: usize) -> SqlResult<Option<usize>> {
+        let picked = self.pick(rows_max);
+        Ok(self.batch.snapshot.shared.engine.manifest.damage.note(picked)?)
+    }
+
+    fn keep(&mut self, rows: &[u32]) {
+        self.batch.keep(rows);
+    }
+
+    fn read(&mut self, place: usize) -> SqlResult<Values> {
+        let values = self.batch.read(&mut self.sources, place);
+        Ok(self.batch.snapshot.shared.engine.manifest.damage.note(values)?)
+    }
+}
+
+/// Cuts `range` by the few keys that the segments' summaries have, unless the engine holds much of it.
+pub fn ranges(snapshot: &Snapshot, table: TableId, range: &KeyRange, parts: usize) -> Vec<KeyRange> {
+    let (engine, set) = (&snapshot.shared.engine, snapshot.shared.engine.manifest.set());
+    let transactions = snapshot.shared.visibility.transactions.load();
+    let shown = || set.of(table).iter().filter(|piece| piece.may_show(&transactions, snapshot.pin.lsn));
+    if snapshot.own.is_some() || shown().next().is_none() {
+        return Vec::new();
+    } else if parts < 2 || range.is_empty() {
+        return vec![range.clone()];
+    } else if engine.rows.span_bytes(&layout::span(table, range)) > set.bytes_in(table, range) / 4 {
+        return split::ranges(engine, table, range, parts);
+    }
+    let mut weighed = Vec::new();
+    for piece in shown() {
+        let (keys, versions) = (&piece.summary().keys, piece.summary().versions);
+        let within = keys[1..].iter().filter(|&key| *key > range.start && *key >= piece.from && range.contains(key));
+        weighed.extend(within.map(|key| (key, versions / (keys.len() as u64 - 1))));
+    }
+    weighed.sort_unstable();
+    let total: u64 = weighed.iter().map(|(_, versions)| versions).sum();
+    let (mut ranges, mut start, mut passed) = (Vec::new(), &range.start, 0);
+    for (key, versions) in weighed {
+        passed += versions;
+        if passed * parts as u64 >= total * (ranges.len() as u64 + 1) && ranges.len() + 1 < parts && key > start {
+            ranges.push(KeyRange { start: start.clone(), end: Some(key.clone()) });
+            start = key;
+        }
+    }
+    ranges.push(KeyRange { start: start.clone(), end: range.end.clone() });
+    ranges
+}

@@ -1,0 +1,73 @@
+//! A segment as one scan reads it, and which of its versions that scan's snapshot sees.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use freshet_segments::{Columns, Cursor, Head, Origin, Segment};
+use freshet_types::columnar::Wanted;
+use freshet_types::{Fault, KeyRange, Lsn, Op};
+
+use crate::segments::Piece;
+use crate::transactions::TransactionTable;
+
+pub struct Source {
+    pub segment: Arc<Segment>,
+    pub heads: Cursor,
+    pub columns: Columns,
+    /// The scan wants none of its rows. Its versions still hide older ones.
+    pub is_unwanted: bool,
+    /// About what the wanted strings of a row weigh.
+    pub row_bytes: usize,
+    lsn: Lsn,
+    /// Those that fall among its positions, ascending.
+    cuts: Vec<Range<Lsn>>,
+}
+
+impl Source {
+    /// If the piece is staged, its transaction has committed by `lsn`, so no more of it will be cut.
+    pub fn open(
+        piece: &Piece,
+        transactions: &TransactionTable,
+        lsn: Lsn,
+        wanted: &Wanted,
+        ahead_bytes_max: usize,
+    ) -> Result<Source, Fault> {
+        let columns = piece.segment.columns(ahead_bytes_max)?;
+        let transaction = piece.summary().staged_by.and_then(|xid| transactions.get(xid));
+        Ok(Source {
+            segment: piece.segment.clone(),
+            heads: piece.segment.cursor(),
+            is_unwanted: columns.has_whole_rows()
+                && wanted.bounds.iter().any(|(place, bounds)| !columns.may_hold(*place, bounds)),
+            row_bytes: wanted.places.iter().map(|&place| columns.string_bytes(place)).sum(),
+            columns,
+            lsn,
+            cuts: transaction.map_or_else(Vec::new, |it| it.cuts.among(&piece.summary().positions)),
+        })
+    }
+
+    /// Each of its versions is the whole of a different row, and the snapshot sees it.
+    pub fn shows_all(&self) -> bool {
+        let summary = self.segment.summary();
+        summary.is_plain && summary.committed_by <= self.lsn && self.cuts.is_empty() && self.columns.has_whole_rows()
+    }
+
+    #[inline]
+    pub fn shows(&self, head: &Head) -> bool {
+        head.op != Op::Lock
+            && match head.origin {
+                Origin::Committed(at) => at <= self.lsn,
+                Origin::Staged(_) => {
+                    let next = self.cuts.partition_point(|cut| cut.end <= head.position);
+                    self.cuts.get(next).is_none_or(|cut| head.position < cut.start)
+                }
+            }
+    }
+
+    /// The numbers of its versions in `stretch`.
+    pub fn numbers_in(&mut self, stretch: &KeyRange) -> Result<Range<u32>, Fault> {
+        let versions = self.segment.summary().versions as u32;
+        let end = stretch.end.as_ref().map_or(Ok(versions), |end| self.heads.count_below(end))?;
+        Ok(self.heads.count_below(&stretch.start)?..end)
+    }
+}
