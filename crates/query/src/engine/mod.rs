@@ -49,6 +49,7 @@ use self::window_memory::charge_windows;
 use crate::error::{Explained, panicked};
 use crate::joins::Samples;
 use crate::pool::Pool;
+use crate::scan::join_keys::pass_keys_to_scans;
 use crate::scan::reader::{BATCH_ROWS_MAX, BatchSizing};
 use crate::scan::table::PARTITION_BYTES_MIN;
 
@@ -259,7 +260,7 @@ impl Query {
         config.options_mut().optimizer.prefer_hash_join = tuning.hash_joins;
         let physical = planner.query_planner().create_physical_plan(plan, &planner).await;
         let physical =
-            physical.and_then(sequence_subqueries).and_then(charge_windows).and_then(yield_after_joins).explained()?;
+            physical.and_then(pass_keys_to_scans).and_then(sequence_subqueries).and_then(charge_windows).and_then(yield_after_joins).explained()?;
         let mut stream = execute_stream(physical, planner.task_ctx()).explained()?;
         Ok((stream.try_next().await.explained()?, stream))
     }
@@ -277,7 +278,7 @@ fn template(resources: Arc<RuntimeEnv>, pool: Arc<Pool>, pool_bytes: usize) -> S
     options.execution.skip_physical_aggregate_schema_check = true;
     // It may interleave a UNION's inputs, and then change their partitions.
     options.optimizer.prefer_existing_union = true;
-    // A scan here could do nothing with them.
+    // Scans are told the keys of joins in our own way.
     options.optimizer.enable_join_dynamic_filter_pushdown = false;
     options.optimizer.enable_topk_dynamic_filter_pushdown = false;
     options.optimizer.enable_aggregate_dynamic_filter_pushdown = false;

@@ -1,15 +1,21 @@
 //! The leaves of a plan: tables, read from a [`View`] into Arrow batches.
 //!
 //! ```text
-//! table       what DataFusion plans with        ranges   the keys that a scan's filters leave
-//! reader      decodes one partition's rows      cached   a zone's way through the cache
-//! hierarchy   a table with its descendants
+//! table       what DataFusion plans with           hierarchy   a table with its descendants
+//! ranges      the keys that its filters leave      join_keys   the keys that its joins leave, as a key_set
+//! reader      one partition, row by row            cached      a zone's way through the cache
+//! by_column   one partition, from segments         sieve       thins out its batches; arrays makes them Arrow's
 //! ```
 
+mod arrays;
+mod by_column;
 mod cached;
 pub mod hierarchy;
+pub mod join_keys;
+mod key_set;
 pub mod ranges;
 pub mod reader;
+mod sieve;
 pub mod table;
 
 use std::fmt;

@@ -2,6 +2,7 @@
 //! bounds on the next one. The ranges hold every row that passes, and the filters are still applied.
 
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator, lit};
+use freshet_types::row::Field;
 use freshet_types::{KeyRange, Table, Type, key};
 
 use crate::functions::comparable;
@@ -28,6 +29,17 @@ pub fn key_ranges(table: &Table, filters: &[Expr]) -> Vec<KeyRange> {
         }
     }
     prefixes.into_iter().map(KeyRange::with_prefix).collect()
+}
+
+/// The parts of `range` whose keys begin with one of these integers, dates or times, which ascend.
+pub fn beginning_with(values: &[i64], range: KeyRange) -> impl Iterator<Item = KeyRange> {
+    let within = move |&value: &i64| {
+        let mut prefix = Vec::new();
+        key::encode(Field::Int(value), Type::Int8, &mut prefix);
+        let KeyRange { start, end } = KeyRange::with_prefix(prefix);
+        KeyRange { start: start.max(range.start.clone()), end: end.into_iter().chain(range.end.clone()).min() }
+    };
+    values.iter().map(within).filter(|range| !range.is_empty())
 }
 
 fn bounded(prefix: Vec<u8>, bounds: &[(Operator, Vec<u8>)]) -> Option<KeyRange> {

@@ -1,5 +1,5 @@
-//! Reads one partition of a table into Arrow batches, decoding a row only as far as the last column
-//! that the query needs.
+//! Reads one partition of a table into Arrow batches: [by column](super::by_column) if the store keeps it so, and otherwise
+//! by decoding each row as far as the last column that the query needs.
 //!
 //! A scan yields its thread after every batch, which is where queries take turns and where a
 //! cancelled one stops. Batches start small and double, so that a LIMIT reads little more than it needs.
@@ -10,7 +10,7 @@
 
 use std::iter::Peekable;
 use std::sync::Arc;
-use std::vec;
+use std::{mem, vec};
 
 use datafusion::arrow::array::{Array, RecordBatch, RecordBatchOptions};
 use datafusion::arrow::datatypes::SchemaRef;
@@ -25,14 +25,18 @@ use freshet_types::wire::Cursor;
 use futures::stream;
 use parking_lot::Mutex;
 
-use super::StoredTable;
+use super::by_column::{ByColumn, ColumnPlan};
 use super::cached::CacheScan;
+use super::key_set::RequiredKeys;
+use super::{StoredTable, ranges};
 use crate::columns::{Builder, Decoded};
 use crate::error::{Explained, external, out_of_memory};
 use crate::pool::Pool;
 
 const BATCH_ROWS_FIRST: usize = 128;
 pub const BATCH_ROWS_MAX: usize = 4096;
+/// Before the sieves.
+const SIFTED_ROWS_MAX: usize = 4 * BATCH_ROWS_MAX;
 
 /// A batch ends with the row that takes it past this.
 const BATCH_BYTES_MAX: usize = 256 << 10;
@@ -92,7 +96,7 @@ impl BatchGauge {
 }
 
 /// What a scan is to read.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct ScanPlan {
     pub source: StoredTable,
     pub schema: SchemaRef,
@@ -101,6 +105,10 @@ pub struct ScanPlan {
     /// Its zones are the table's own, and not mere ranges.
     pub is_zoned: bool,
     pub limit: Option<usize>,
+    pub by_column: Option<ColumnPlan>,
+    pub required: Vec<RequiredKeys>,
+    /// So many keys cost less to look up than the scan does.
+    pub lookups_max: usize,
 }
 
 pub fn batches(plan: &ScanPlan, partition: usize, config: &SessionConfig) -> SendableRecordBatchStream {
@@ -117,6 +125,9 @@ pub fn batches(plan: &ScanPlan, partition: usize, config: &SessionConfig) -> Sen
         is_zoned: plan.is_zoned,
         scan: None,
         cache_scan: None,
+        by_column: plan.by_column.clone().map(|it| ByColumn::new(plan.source.clone(), plan.projection.clone(), it)),
+        required: plan.required.clone(),
+        lookups_max: plan.lookups_max,
         pool: config.get_extension().filter(|_| config.batch_size() == BATCH_ROWS_MAX),
         gauge: BatchGauge {
             sizing: config.get_extension().unwrap_or_default(),
@@ -130,8 +141,14 @@ pub fn batches(plan: &ScanPlan, partition: usize, config: &SessionConfig) -> Sen
         carried: None,
     };
     let batches = stream::try_unfold(reader, async |mut reader| {
-        tokio::task::yield_now().await;
-        Ok(reader.next().await.map_err(external)?.map(|batch| (batch, reader)))
+        reader.take_join_keys().await;
+        loop {
+            tokio::task::yield_now().await;
+            match reader.next().await.map_err(external)? {
+                Some(batch) if batch.num_rows() == 0 => {}
+                batch => return Ok(batch.map(|batch| (batch, reader))),
+            }
+        }
     });
     Box::pin(RecordBatchStreamAdapter::new(plan.schema.clone(), batches))
 }
@@ -146,6 +163,10 @@ struct Reader {
     is_zoned: bool,
     scan: Option<Box<dyn Scan>>,
     cache_scan: Option<CacheScan>,
+    by_column: Option<ByColumn>,
+    /// Until the first batch.
+    required: Vec<RequiredKeys>,
+    lookups_max: usize,
     /// Unless the query wants smaller batches than the cache has.
     pool: Option<Arc<Pool>>,
     gauge: BatchGauge,
@@ -158,6 +179,21 @@ struct Reader {
 }
 
 impl Reader {
+    async fn take_join_keys(&mut self) {
+        for required in mem::take(&mut self.required) {
+            let Some(keys) = required.keys.wait().await.clone() else { continue };
+            let (table, index) = (&self.source.table, self.projection[required.column]);
+            let few = keys.listed.as_ref().filter(|listed| listed.len() <= self.lookups_max);
+            if let Some(few) = few.filter(|few| few.is_empty() || table.primary_key.first() == Some(&index)) {
+                let ranges = self.zones.by_ref().flat_map(|zone| ranges::beginning_with(few, zone.range));
+                self.zones = Vec::from_iter(ranges.map(Zone::from)).into_iter().peekable();
+                self.is_zoned = false;
+            } else if let Some(by_column) = &mut self.by_column {
+                by_column.require(&required, keys);
+            }
+        }
+    }
+
     async fn next(&mut self) -> SqlResult<Option<RecordBatch>> {
         let Some((row_reservation, row_bytes_max)) = self.wide.clone() else { return self.read_batch() };
         self.carried.take_if(|(_, rows)| *rows == 0);
@@ -177,6 +213,9 @@ impl Reader {
 
     fn read_batch(&mut self) -> SqlResult<Option<RecordBatch>> {
         let Some(Decoded { rows, bytes, arrays }) = self.next_rows()? else { return Ok(None) };
+        if rows == 0 {
+            return Ok(Some(RecordBatch::new_empty(self.schema.clone())));
+        }
         self.rows_left -= rows;
         self.batch_rows = self.batch_rows.max(2 * rows);
         self.gauge.add(rows, bytes)?;
@@ -186,6 +225,18 @@ impl Reader {
     }
 
     fn next_rows(&mut self) -> SqlResult<Option<Decoded>> {
+        if let Some(by_column) = &mut self.by_column {
+            // A query that has asked for small batches gets none that is larger.
+            let wanted = self.gauge.batch_rows;
+            let rows_max = if wanted < BATCH_ROWS_MAX { wanted } else { SIFTED_ROWS_MAX };
+            loop {
+                match (by_column.next(wanted, rows_max)?, self.zones.peek()) {
+                    (None, Some(zone)) => by_column.begin(&zone.range),
+                    (batch, _) => return Ok(batch),
+                }
+                self.zones.next();
+            }
+        }
         while self.rows_left > 0 {
             let batch = match &mut self.cache_scan {
                 Some(CacheScan::Hit(hit)) => hit.next(),

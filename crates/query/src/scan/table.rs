@@ -18,10 +18,14 @@ use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr, PhysicalSor
 use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType, SchedulingType};
 use datafusion::physical_plan::statistics::StatisticsArgs;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties};
+use freshet_types::columnar::Wanted;
 use freshet_types::database::Zone;
 use freshet_types::{KeyRange, SqlError, SqlResult};
 
+use super::by_column::ColumnPlan;
+use super::key_set::RequiredKeys;
 use super::reader::{ScanPlan, batches};
+use super::sieve::{Sieve, bounds_of};
 use super::{StoredTable, ranges};
 use crate::columns;
 use crate::error::external;
@@ -33,6 +37,13 @@ pub const PARTITION_BYTES_MIN: u64 = 2 << 20;
 
 /// The store estimates bytes, and the planner thinks in rows.
 const COLUMN_BYTES_GUESS: u64 = 12;
+
+/// A filter may leave nothing to do in most of a table's segments, so each partition gets ranges from all over it.
+const RANGES_PER_PARTITION: usize = 4;
+
+/// How many rows a scan reads in the time that it takes to look up one key.
+const ROWS_FOR_A_LOOKUP: usize = 500;
+const ROWS_BY_COLUMN_FOR_A_LOOKUP: usize = 20_000;
 
 impl StoredTable {
     pub fn plan_scan(
@@ -49,9 +60,19 @@ impl StoredTable {
         let parts_max = if limit.is_some() { 1 } else { session.config().target_partitions() };
         let parts = ((bytes / PARTITION_BYTES_MIN) as usize).clamp(1, parts_max);
         let keys = if ranges == [KeyRange::default()] { "all".to_owned() } else { format!("{} ranges", ranges.len()) };
-        let pool = session.config().get_extension::<Pool>().filter(|_| limit.is_none() && bytes >= PARTITION_BYTES_MIN);
+        let by_column = self.deal_column_ranges(&ranges, parts).filter(|_| limit.is_none());
+        let is_by_column = by_column.is_some();
+        let is_cached = !is_by_column && limit.is_none() && bytes >= PARTITION_BYTES_MIN;
+        let pool = session.config().get_extension::<Pool>().filter(|_| is_cached);
         let dealt = pool.inspect(|pool| pool.cache.count_scan()).and_then(|_| self.deal_zones(&ranges, parts));
-        let (is_zoned, partitions) = (dealt.is_some(), dealt.unwrap_or_else(|| self.partition(ranges, parts)));
+        let (is_zoned, partitions) =
+            (dealt.is_some(), by_column.or(dealt).unwrap_or_else(|| self.partition(ranges, parts)));
+        let by_column = is_by_column.then(|| ColumnPlan {
+            wanted: self.wanted(&projection, filters),
+            sieves: Sieve::of_filters(filters, &schema, session),
+        });
+        let rows = (1 + bytes / (COLUMN_BYTES_GUESS * self.table.columns.len().max(1) as u64)) as usize;
+        let lookups_max = rows / if is_by_column { ROWS_BY_COLUMN_FOR_A_LOOKUP } else { ROWS_FOR_A_LOOKUP };
         let properties = PlanProperties::new(
             EquivalenceProperties::new_with_orderings(schema.clone(), [self.key_order(&projection)]),
             Partitioning::UnknownPartitioning(partitions.len()),
@@ -59,9 +80,9 @@ impl StoredTable {
             Boundedness::Bounded,
         );
         Ok(TableScan {
-            plan: ScanPlan { source: self.clone(), schema, projection, partitions, is_zoned, limit },
+            plan: ScanPlan { source: self.clone(), schema, projection, partitions, is_zoned, limit, by_column, required: Vec::new(), lookups_max },
             keys,
-            rows: (1 + bytes / (COLUMN_BYTES_GUESS * self.table.columns.len().max(1) as u64)) as usize,
+            rows,
             properties: Arc::new(properties.with_scheduling_type(SchedulingType::Cooperative)),
         })
     }
@@ -89,8 +110,30 @@ impl StoredTable {
     fn deal_zones(&self, ranges: &[KeyRange], parts: usize) -> Option<Vec<Vec<Zone>>> {
         let [range] = ranges else { return None };
         let zones = self.view.zones(self.table.id, range);
-        let hand = |first| zones.iter().skip(first).step_by(parts).cloned().collect();
-        (zones.len() > parts * 3 / 2).then(|| (0..parts).map(hand).collect())
+        (zones.len() > parts * 3 / 2).then(|| deal(&zones, parts))
+    }
+
+    /// `None` unless the table can be read by column. Wide rows are read one by one, under memory that is reserved for them.
+    fn deal_column_ranges(&self, ranges: &[KeyRange], parts: usize) -> Option<Vec<Vec<Zone>>> {
+        let pieces = if parts > 1 { (parts * RANGES_PER_PARTITION).div_ceil(ranges.len().max(1)) } else { 1 };
+        let mut cut = self.view.column_ranges(self.table.id, ranges.first()?, pieces);
+        if cut.is_empty() || self.row_bytes_max(ranges) > 0 {
+            return None;
+        }
+        for range in &ranges[1..] {
+            let more = if pieces > 1 { self.view.column_ranges(self.table.id, range, pieces) } else { Vec::new() };
+            cut.extend(if more.is_empty() { vec![range.clone()] } else { more });
+        }
+        Some(deal(&Vec::from_iter(cut.into_iter().map(Zone::from)), parts))
+    }
+
+    fn wanted(&self, projection: &[usize], filters: &[Expr]) -> Wanted {
+        let place = |index: usize| index + self.table.columns[..=index].iter().map(|it| it.gap as usize).sum::<usize>();
+        let bounds = filters.iter().filter_map(bounds_of);
+        Wanted {
+            places: projection.iter().copied().map(place).collect(),
+            bounds: bounds.filter_map(|(name, bounds)| Some((place(self.table.column_index(name)?), bounds))).collect(),
+        }
     }
 
     /// The leading key columns that are read, and that Arrow sorts as the store does.
@@ -103,6 +146,11 @@ impl StoredTable {
         };
         self.table.primary_key.iter().map_while(sorted).collect()
     }
+}
+
+/// In turn, to at most `parts` partitions.
+fn deal(zones: &[Zone], parts: usize) -> Vec<Vec<Zone>> {
+    (0..parts.min(zones.len())).map(|first| zones.iter().skip(first).step_by(parts).cloned().collect()).collect()
 }
 
 #[async_trait]
@@ -133,7 +181,7 @@ impl TableProvider for StoredTable {
     }
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct TableScan {
     plan: ScanPlan,
     /// For EXPLAIN.
@@ -142,12 +190,25 @@ pub struct TableScan {
     properties: Arc<PlanProperties>,
 }
 
+impl TableScan {
+    /// `None` if it could do nothing with the keys.
+    pub fn requiring(&self, required: RequiredKeys) -> Option<TableScan> {
+        let ScanPlan { source, projection, by_column, limit, lookups_max, .. } = &self.plan;
+        let can_look_up = *lookups_max > 0 && source.table.primary_key.first() == Some(&projection[required.column]);
+        let mut scan = (limit.is_none() && (can_look_up || by_column.is_some())).then(|| self.clone())?;
+        scan.plan.required.push(required);
+        Some(scan)
+    }
+}
+
 impl DisplayAs for TableScan {
     fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let table = &self.plan.source.table;
         let names: Vec<_> = self.plan.projection.iter().map(|&index| table.columns[index].name.as_str()).collect();
         let (keys, partitions) = (&self.keys, self.plan.partitions.len());
-        write!(f, "TableScan: {}, columns=[{}], keys={keys}, partitions={partitions}", table.name, names.join(", "))
+        write!(f, "TableScan: {}, columns=[{}], keys={keys}, partitions={partitions}", table.name, names.join(", "))?;
+        self.plan.by_column.iter().try_for_each(|_| f.write_str(", by column"))?;
+        self.plan.required.iter().try_for_each(|required| write!(f, ", join keys for {}", names[required.column]))
     }
 }
 

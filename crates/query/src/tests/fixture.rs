@@ -36,8 +36,12 @@ pub struct Fixture {
 
 impl Fixture {
     pub fn new(query_memory_bytes: u64) -> Fixture {
+        Fixture::with_segments(query_memory_bytes, 0)
+    }
+
+    pub fn with_segments(query_memory_bytes: u64, segment_bytes: u64) -> Fixture {
         let (env, directory) = (Env::system(), TempDir::new().unwrap());
-        let options = StoreOptions { memory_bytes: 256 << 20, engine: EngineKind::Rocks, segment_bytes: 0 };
+        let options = StoreOptions { memory_bytes: 256 << 20, engine: EngineKind::Rocks, segment_bytes };
         let store = Store::create(&env, &directory.path().join("store"), Lsn::FIRST, options).unwrap();
         let reports = Arc::new(Reports::new(query_memory_bytes, 4, &directory.path().join("spill")).unwrap());
         let context = Context {
@@ -115,21 +119,34 @@ impl Fixture {
     }
 
     pub fn view(&self) -> Arc<dyn View> {
-        Arc::new(Watched { view: self.store.snapshot(), read: self.read.clone(), has_zones: self.has_zones })
+        self.view_by_row(self.store.snapshot())
+    }
+
+    /// It has no columns, so it is read row by row.
+    pub fn view_by_row(&self, snapshot: Snapshot) -> Arc<dyn View> {
+        Arc::new(Watched { view: snapshot, read: self.read.clone(), has_zones: self.has_zones })
     }
 
     pub async fn start(&self, sql: &str, parameters: &[(Type, Value)]) -> SqlResult<Box<dyn QueryRows>> {
+        self.start_in(self.view(), sql, parameters)
+    }
+
+    fn start_in(&self, view: Arc<dyn View>, sql: &str, parameters: &[(Type, Value)]) -> SqlResult<Box<dyn QueryRows>> {
         self.context.query_engine.run(
             &parse(sql),
             parameters,
-            self.view(),
+            view,
             &self.context,
             RowReservation::new(self.context.memory.clone(), false),
         )
     }
 
     pub async fn try_query(&self, sql: &str, parameters: &[(Type, Value)]) -> SqlResult<Vec<String>> {
-        let (mut rows, mut lines) = (self.start(sql, parameters).await?, Vec::new());
+        self.try_query_in(self.view(), sql, parameters).await
+    }
+
+    pub async fn try_query_in(&self, view: Arc<dyn View>, sql: &str, parameters: &[(Type, Value)]) -> SqlResult<Vec<String>> {
+        let (mut rows, mut lines) = (self.start_in(view, sql, parameters)?, Vec::new());
         while let Some(batch) = rows.next().await? {
             for row in batch {
                 let cells = row.iter().zip(rows.columns()).map(|(value, column)| text(value, column.ty));

@@ -1,6 +1,7 @@
 //! What a client cannot see: how much is read, and what happens under pressure. What queries mean is
 //! held against PostgreSQL by the `report_*.slt` scripts.
 
+mod by_column;
 mod cache;
 mod fixture;
 mod hierarchy;

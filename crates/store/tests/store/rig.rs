@@ -5,6 +5,8 @@ use std::path::{Path, PathBuf};
 use freshet_env::Env;
 use freshet_env::sim::{Machine, World};
 use freshet_store::{EngineKind, Snapshot, Store, StoreOptions};
+use freshet_types::cell::{Cell, Kind};
+use freshet_types::columnar::Wanted;
 use freshet_types::database::View;
 use freshet_types::{Fault, KeyRange, Lsn, TableId};
 
@@ -108,5 +110,25 @@ pub fn scan(snapshot: &Snapshot, table: TableId, range: &KeyRange) -> Vec<(Vec<u
         }
     }
     assert!(fed.iter().eq(rows.iter().map(|(_, row)| row)));
+    check_columns(snapshot, table, range, &fed);
     rows
+}
+
+/// Read by column, they are as many rows, and those that are made of values have the same.
+fn check_columns(snapshot: &Snapshot, table: TableId, range: &KeyRange, rows: &[Vec<u8>]) {
+    let (ranges, mut rest) = (snapshot.column_ranges(table, range, 1 + rows.len() % 3), rows);
+    let are_values = rows.iter().all(|row| Cell::at(row, usize::MAX).is_ok());
+    for range in &ranges {
+        let mut scan = snapshot.scan_columns(table, range, &Wanted::default());
+        while let Some(count) = scan.advance(1 + rest.len() % 50).unwrap() {
+            let (expected, mut found) = (rest.split_off(..count).expect("too many rows"), vec![Vec::new(); count]);
+            let columns = (0..).take_while(|_| are_values).map(|place| scan.read(place).unwrap());
+            for values in columns.take_while(|values| (0..count).any(|row| values.cell(row).kind != Kind::ABSENT)) {
+                let present = (0..count).filter(|&row| values.cell(row).kind != Kind::ABSENT);
+                present.for_each(|row| values.cell(row).put(&mut found[row]));
+            }
+            assert!(!are_values || found == expected, "{found:?} by column, and {expected:?} by row");
+        }
+    }
+    assert!(ranges.is_empty() || rest.is_empty(), "too few rows");
 }
