@@ -4,6 +4,7 @@
 //! `make fuzz` runs them under libFuzzer, built with `--cfg fuzzing`. Every CRC is then zero, so that
 //! changed bytes reach the code behind it. `make test` runs them briefly, with the real CRCs.
 
+mod columnar;
 mod files;
 mod frames;
 mod peer;
@@ -21,12 +22,13 @@ pub struct Target {
     pub start: fn() -> Parser,
 }
 
-pub const TARGETS: [Target; 11] = [
+pub const TARGETS: [Target; 12] = [
     frames::FRAME,
     frames::ROW,
     files::SEGMENT,
     files::SPOOL,
     files::CONTROL,
+    columnar::COLUMNAR,
     peer::PEER,
     pgoutput::PGOUTPUT,
     sql::WIRE,
