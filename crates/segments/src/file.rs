@@ -57,7 +57,9 @@ impl SegmentFile {
         }
         let index = postcard::from_bytes(&before[..before.len() - SUFFIX_BYTES])
             .ok()
-            .filter(|index: &Index| index.is_sound(size, summary.row_bytes) && u64::from(index.versions) == summary.versions)
+            .filter(|index: &Index| {
+                index.is_sound(size, summary.row_bytes) && u64::from(index.versions) == summary.versions
+            })
             .ok_or_else(|| damaged(path, "its index is not that of this segment"))?;
         Ok(SegmentFile { path: path.to_owned(), file, index, locations: Mutex::default() })
     }

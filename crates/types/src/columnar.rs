@@ -66,7 +66,15 @@ impl Strings {
 impl Default for Values {
     fn default() -> Values {
         let strings = Strings { offsets: vec![0], bytes: Vec::new() };
-        Values { rows: 0, rows_expected: 0, kind: Kind::ABSENT, kinds: Vec::new(), numbers: Vec::new(), strings, codes: None }
+        Values {
+            rows: 0,
+            rows_expected: 0,
+            kind: Kind::ABSENT,
+            kinds: Vec::new(),
+            numbers: Vec::new(),
+            strings,
+            codes: None,
+        }
     }
 }
 

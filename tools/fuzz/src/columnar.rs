@@ -23,7 +23,10 @@ pub const COLUMNAR: Target = Target {
             on_a_machine(|env| {
                 env.disk.create(Path::new(PATH)).and_then(|file| file.write_at(0, input)).unwrap();
                 let found = read(env, Summary { file_bytes: input.len() as u64, ..summary.clone() });
-                assert!(cfg!(fuzzing) || found.ok().is_none_or(|found| found == rows()), "damage has passed the checksums");
+                assert!(
+                    cfg!(fuzzing) || found.ok().is_none_or(|found| found == rows()),
+                    "damage has passed the checksums"
+                );
 
                 let rows = cut(input);
                 assert_eq!(read(env, written(env, &rows)).unwrap(), rows);
@@ -41,7 +44,10 @@ fn rows() -> Vec<Vec<u8>> {
         let (mut bytes, state) = (Vec::new(), ["open", "paid"][number as usize % 2]);
         let price = Value::Numeric(Numeric { digits: (number * number).into(), scale: 2 });
         let price = if number % 3 == 0 { Value::Null } else { price };
-        row::encode(&[Value::Int(number), price, Value::Text(state.into()), Value::Text(number.to_string())], &mut bytes);
+        row::encode(
+            &[Value::Int(number), price, Value::Text(state.into()), Value::Text(number.to_string())],
+            &mut bytes,
+        );
         bytes
     };
     (0..40).map(row).collect()

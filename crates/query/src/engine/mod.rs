@@ -259,8 +259,12 @@ impl Query {
         config.set_extension(self.row_reservation.clone());
         config.options_mut().optimizer.prefer_hash_join = tuning.hash_joins;
         let physical = planner.query_planner().create_physical_plan(plan, &planner).await;
-        let physical =
-            physical.and_then(pass_keys_to_scans).and_then(sequence_subqueries).and_then(charge_windows).and_then(yield_after_joins).explained()?;
+        let physical = physical
+            .and_then(pass_keys_to_scans)
+            .and_then(sequence_subqueries)
+            .and_then(charge_windows)
+            .and_then(yield_after_joins)
+            .explained()?;
         let mut stream = execute_stream(physical, planner.task_ctx()).explained()?;
         Ok((stream.try_next().await.explained()?, stream))
     }

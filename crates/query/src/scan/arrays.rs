@@ -24,7 +24,10 @@ const BLOCK_BYTES: usize = 32;
 pub enum Read {
     Plain(ArrayRef),
     /// Each row has the index of its value among the entries, one of which may be NULL.
-    Coded { entries: ArrayRef, codes: Vec<i64> },
+    Coded {
+        entries: ArrayRef,
+        codes: Vec<i64>,
+    },
 }
 
 impl Read {

@@ -80,7 +80,17 @@ impl StoredTable {
             Boundedness::Bounded,
         );
         Ok(TableScan {
-            plan: ScanPlan { source: self.clone(), schema, projection, partitions, is_zoned, limit, by_column, required: Vec::new(), lookups_max },
+            plan: ScanPlan {
+                source: self.clone(),
+                schema,
+                projection,
+                partitions,
+                is_zoned,
+                limit,
+                by_column,
+                required: Vec::new(),
+                lookups_max,
+            },
             keys,
             rows,
             properties: Arc::new(properties.with_scheduling_type(SchedulingType::Cooperative)),

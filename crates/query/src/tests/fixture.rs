@@ -145,7 +145,12 @@ impl Fixture {
         self.try_query_in(self.view(), sql, parameters).await
     }
 
-    pub async fn try_query_in(&self, view: Arc<dyn View>, sql: &str, parameters: &[(Type, Value)]) -> SqlResult<Vec<String>> {
+    pub async fn try_query_in(
+        &self,
+        view: Arc<dyn View>,
+        sql: &str,
+        parameters: &[(Type, Value)],
+    ) -> SqlResult<Vec<String>> {
         let (mut rows, mut lines) = (self.start_in(view, sql, parameters)?, Vec::new());
         while let Some(batch) = rows.next().await? {
             for row in batch {
