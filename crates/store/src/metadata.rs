@@ -259,6 +259,19 @@ impl<'a> MetadataWriter<'a> {
         estimates.map(|estimate| (estimate.range(), estimate.replaced_bytes)).collect()
     }
 
+    /// Each transaction that has written to the table, with its estimate, and whether it is settled.
+    pub fn writers_of(&self, table: TableId, bounds: &Bounds) -> Vec<(Xid, GarbageEstimate, bool)> {
+        let writer = |(xid, _, summary, is_settled): (_, _, &WriteSummary, _)| {
+            Some((xid, summary.estimates.get(&table)?.clone(), is_settled))
+        };
+        self.transactions(bounds).filter_map(writer).collect()
+    }
+
+    pub fn settled_with_cuts(&self, bounds: &Bounds) -> Vec<Xid> {
+        let with_cuts = self.transactions(bounds).filter(|(_, it, _, is_settled)| *is_settled && !it.cuts.is_empty());
+        with_cuts.map(|(xid, ..)| xid).collect()
+    }
+
     pub fn tables_in_use(&self, bounds: &Bounds) -> BTreeSet<TableId> {
         let unsettled = self.transactions(bounds).filter(|(.., is_settled)| !is_settled);
         unsettled.flat_map(|(_, _, summary, _)| summary.estimates.keys().copied()).collect()

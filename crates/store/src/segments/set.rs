@@ -24,7 +24,8 @@ pub struct Piece {
     pub segment: Arc<Segment>,
     /// Versions with lower keys no longer count.
     pub from: Vec<u8>,
-    /// It was folded when no reader could tell its versions' commits apart, so folding it again would drop nothing.
+    /// Folding it by itself would drop nothing: it was folded when no reader could tell its versions' commits apart, or it
+    /// is plain, and its transaction has committed and cut none of it.
     pub is_final: bool,
 }
 

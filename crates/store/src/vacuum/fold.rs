@@ -1,6 +1,7 @@
 //! Rewrites some of a table's segments as one run, a segment at a time.
 //!
-//! A *merge* takes segments alone, and drops only what is void. A *fold* takes all that is committed in a range of keys,
+//! A *merge* takes segments alone, and drops only what is void. A *trim* is a merge that also drops what one later
+//! transaction has replaced: it reads the keys of that one's segments, and leaves them as they are. A *fold* takes all that is committed in a range of keys,
 //! from the engine too, and so may drop every kind of garbage. Each step has four parts, and after any of them, or after
 //! a crash, every snapshot shows what it did before:
 //!
@@ -15,7 +16,7 @@ use std::sync::Arc;
 
 use freshet_segments::{Head, Version};
 use freshet_types::partial::{PartialRow, RowAssembler};
-use freshet_types::{Fault, KeyRange, Lsn, Op, TableId};
+use freshet_types::{Fault, KeyRange, Lsn, Op, TableId, Xid};
 
 use crate::engine::{Access, Batch};
 use crate::garbage::{Collector, Disposition, VersionsSeen};
@@ -34,6 +35,8 @@ pub struct Rewrite {
     pub table: TableId,
     /// What is left of them, in the order of their first keys. All lie within `rest`.
     pub inputs: Vec<Arc<Piece>>,
+    /// For a trim: all of one transaction's pieces.
+    pub above: Vec<Arc<Piece>>,
     pub rest: KeyRange,
     /// If so, the inputs are all the pieces in the range that have committed by the horizon.
     pub is_fold: bool,
@@ -86,7 +89,8 @@ impl Rewrite {
         let collector = Collector::new(statuses(), bounds.clone(), moves_filled, VersionsSeen::All);
         let mut reading = Reading {
             statuses: statuses(),
-            collector: self.is_fold.then_some(collector),
+            collector: (self.is_fold || !self.above.is_empty()).then_some(collector),
+            above: self.above.first().and_then(|piece| piece.summary().staged_by),
             horizon: bounds.horizon,
             oldest,
             output: Output::default(),
@@ -135,6 +139,8 @@ impl Rewrite {
 struct Reading {
     statuses: StatusLookup,
     collector: Option<Collector>,
+    /// The transaction whose versions stay where they are.
+    above: Option<Xid>,
     horizon: Lsn,
     /// No reader of this table is before this commit.
     oldest: Lsn,
@@ -151,19 +157,21 @@ impl Reading {
         let mut engine = rewrite.is_fold.then(|| shared.engine.rows.cursor(Access::Bulk(&span.end)));
         engine.iter_mut().for_each(|cursor| cursor.seek(&span.start));
         let mut merge = Merge::default();
-        merge.seek(rewrite.inputs.iter().cloned(), &rewrite.rest.start)?;
+        let mut pieces = [&rewrite.inputs[..], &rewrite.above].concat();
+        pieces.sort_by(|a, b| a.from.cmp(&b.from));
+        merge.seek(pieces, &rewrite.rest.start)?;
         let mut passed = 0;
         loop {
             let entry = engine.as_ref().map(|cursor| cursor.entry()).transpose()?.flatten();
             let stored = entry.map(Stored::decode).transpose()?;
             let (order, head) = match (stored.as_ref().map(Stored::head), merge.head()) {
-                (None, None) => return self.end_row(rewrite.table).map(|()| None),
+                (None, None) => return self.end_row(rewrite).map(|()| None),
                 (Some(ours), Some(theirs)) if rank(&ours) >= rank(&theirs) => (rank(&ours).cmp(&rank(&theirs)), theirs),
                 (None, Some(theirs)) => (Ordering::Greater, theirs),
                 (Some(ours), _) => (Ordering::Less, ours),
             };
             if self.row.prefix.get(layout::TABLE_BYTES..) != Some(head.key) {
-                self.end_row(rewrite.table)?;
+                self.end_row(rewrite)?;
                 if self.memory_bytes().max(passed * BYTES_FOR_A_VERSION_PASSED) >= budget {
                     return Ok(Some(head.key.to_vec()));
                 }
@@ -210,12 +218,16 @@ impl Reading {
             None if status == VersionStatus::Void => Disposition::Void,
             None => Disposition::Keep,
         };
+        if self.above.is_some_and(|xid| origin == Origin::Staged(xid)) {
+            return Ok(());
+        }
         let commit = match status {
             VersionStatus::Committed(at) | VersionStatus::Retired(at) => Some(at).filter(|&at| at <= self.horizon),
             _ => None,
         };
         let deletions = match disposition {
-            Disposition::SpentMarker => {
+            // Only a fold sees all that lies beneath a marker.
+            Disposition::SpentMarker if rewrite.is_fold => {
                 self.row.is_beneath_marker = true;
                 &mut self.deletions.markers
             }
@@ -225,7 +237,7 @@ impl Reading {
             Disposition::Void | Disposition::Shadowed => &mut self.deletions.versions,
             // A write of it may be in flight, and the vacuum comes back for it.
             Disposition::Held(_) if status == VersionStatus::Void => return Ok(()),
-            Disposition::Keep | Disposition::Marker(_) | Disposition::Held(_) => {
+            Disposition::Keep | Disposition::Marker(_) | Disposition::SpentMarker | Disposition::Held(_) => {
                 if matches!(place, Place::Engine(row) if commit.is_none() || !fits_in_segment(rewrite.table, op, row)) {
                     self.row.is_split |= commit.is_some();
                     return Ok(());
@@ -244,11 +256,11 @@ impl Reading {
     }
 
     /// If every reader sees a partial version, it takes the values that it lacks from those beneath, which then go.
-    fn end_row(&mut self, table: TableId) -> Result<(), Fault> {
+    fn end_row(&mut self, &Rewrite { table, is_fold, .. }: &Rewrite) -> Result<(), Fault> {
         let Output { bytes, versions } = &self.output;
         let [newest, earlier @ ..] = &versions[self.row.first..] else { return Ok(()) };
         let is_for_all = matches!(newest.origin, Origin::Committed(at) if at <= self.oldest);
-        if newest.op != Op::Partial || !is_for_all || self.row.is_split || self.collector.is_none() {
+        if newest.op != Op::Partial || !is_for_all || self.row.is_split || !is_fold {
             return Ok(());
         }
         let decode = |kept: &Kept| PartialRow::decode(kept.op, &bytes[kept.row.clone()]);

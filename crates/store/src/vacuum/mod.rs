@@ -200,7 +200,8 @@ fn delete_garbage(shared: &Shared, table: TableId, rest: &mut Span, left: &mut L
 async fn retire(access: &TaskAccess) -> Result<(), Fault> {
     let retiring = access.with(|shared| {
         // A transaction with void versions goes only after a vacuum that found it settled, so it seals nothing later.
-        let sealed = shared.engine.manifest.set().all().filter_map(|piece| piece.summary().staged_by).collect();
+        let set = shared.engine.manifest.set();
+        let sealed = set.all().filter(|piece| !piece.is_final).filter_map(|piece| piece.summary().staged_by).collect();
         shared.metadata_writer().retire(&shared.visibility.bounds(), &sealed)
     })?;
     for xid in retiring {

@@ -3,6 +3,9 @@
 //! A range is folded once that wins an eighth of what it rewrites. Rows that the engine holds count as a gain only in a
 //! table that reports have been scanning, and only once the scans have lost about as much as the fold will cost. So a
 //! hot table that is read by key stays in the engine.
+//!
+//! A job that has replaced nearly every row of a range, in key order, is not folded at all. Its segments are what a fold
+//! would write, so the earlier ones are only trimmed to the few rows that it has left.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,11 +13,15 @@ use std::sync::Arc;
 use freshet_types::{KeyRange, Lsn, key};
 
 use super::EFFORT_MAX;
+use crate::estimate::GarbageEstimate;
 use crate::segments::{Piece, Run};
 
 /// A segment of less than this part of the usual size is small, and so many small ones in a row are joined.
 const SMALL_SHARE: u64 = 8;
 const SMALL_IN_A_ROW: usize = 8;
+/// Only a job of this many segments has earlier ones trimmed, and only if it has replaced this much of them.
+const TRIMMING_SEGMENTS_MIN: u64 = 4;
+const REPLACED_PERCENT_MIN: u64 = 80;
 
 /// What is known of one table.
 pub struct Survey<'a> {
@@ -52,7 +59,7 @@ impl Survey<'_> {
             let overlapping = shares.iter().filter(|(range, _)| stretch.pieces.iter().any(|it| it.overlaps(range)));
             let replaced = overlapping.map(|(_, share)| share * bytes as f64).sum::<f64>() as u64;
             let scanned = if is_scanned { in_engine * EFFORT_MAX } else { 0 };
-            let gain = stretch.bytes_outside_largest_run() + stretch.bytes_kept_for(self.oldest) + replaced + scanned;
+            let gain = overlap_bytes(stretch.pieces) + stretch.bytes_kept_for(self.oldest) + replaced + scanned;
             gain > 0 && gain * EFFORT_MAX >= bytes
         };
         let mut chosen = Vec::from_iter(stretches.iter().zip(&in_engine).map(is_worth_it));
@@ -99,11 +106,7 @@ fn stretches(pieces: &[Arc<Piece>]) -> Vec<Stretch<'_>> {
 
 impl Stretch<'_> {
     fn bytes(&self) -> u64 {
-        self.pieces.iter().map(|piece| piece.bytes()).sum()
-    }
-
-    fn bytes_outside_largest_run(&self) -> u64 {
-        self.bytes() - run_bytes(self.pieces).into_values().max().unwrap_or(0)
+        total_bytes(self.pieces)
     }
 
     /// Of pieces that hold markers or earlier versions, which no reader may need any longer.
@@ -112,6 +115,44 @@ impl Stretch<'_> {
             |piece: &Piece| !piece.summary().is_plain && !piece.is_final && piece.summary().committed_by <= oldest;
         self.pieces.iter().filter(|piece| is_due(piece)).map(|piece| piece.bytes()).sum()
     }
+}
+
+/// The least that must be taken from the pieces, which are in the order of their first keys, for none to overlap.
+fn overlap_bytes(pieces: &[Arc<Piece>]) -> u64 {
+    // The most that can stay of the pieces from each one on.
+    let mut staying = vec![0; pieces.len() + 1];
+    for (index, piece) in pieces.iter().enumerate().rev() {
+        let next = pieces.partition_point(|later| &later.from[..] <= piece.last_key());
+        staying[index] = staying[index + 1].max(piece.bytes() + staying[next]);
+    }
+    total_bytes(pieces) - staying[0]
+}
+
+fn total_bytes(pieces: &[Arc<Piece>]) -> u64 {
+    pieces.iter().map(|piece| piece.bytes()).sum()
+}
+
+/// The `others` that lie beneath a job's `own` pieces, if it is better to trim those than to fold them all.
+/// `engine_bytes` are in the job's range, and a trim leaves them.
+pub fn pieces_to_trim(
+    own: &[Arc<Piece>],
+    others: &[Arc<Piece>],
+    estimate: &GarbageEstimate,
+    engine_bytes: u64,
+    segment_bytes: u64,
+) -> Option<Vec<Arc<Piece>>> {
+    let (bytes, range) = (total_bytes(own), estimate.range());
+    let unfit: u64 = own.iter().filter(|piece| !piece.summary().is_plain).map(|piece| piece.bytes()).sum();
+    let is_large = bytes >= TRIMMING_SEGMENTS_MIN * segment_bytes;
+    let is_tidy = (unfit + overlap_bytes(own) + engine_bytes) * EFFORT_MAX <= bytes;
+    if !is_large || !is_tidy || 2 * estimate.replaced_bytes < estimate.written_bytes {
+        return None;
+    }
+    let last = own.iter().map(|piece| *piece.summary().positions.end()).max()?;
+    let is_beneath = |piece: &&Arc<Piece>| piece.overlaps(&range) && *piece.summary().positions.start() < last;
+    let beneath = Vec::from_iter(others.iter().filter(is_beneath).cloned());
+    let versions = |pieces: &[Arc<Piece>]| pieces.iter().map(|piece| piece.summary().versions).sum::<u64>();
+    (!beneath.is_empty() && 100 * versions(own) >= REPLACED_PERCENT_MIN * versions(&beneath)).then_some(beneath)
 }
 
 fn run_bytes(pieces: &[Arc<Piece>]) -> BTreeMap<Run, u64> {

@@ -15,7 +15,7 @@ use super::{SLICE_BYTES, TOMBSTONES_MAX, step, totals};
 use crate::engine::Engine;
 use crate::layout;
 use crate::readers::Bounds;
-use crate::segments::{Edit, Piece};
+use crate::segments::{Edit, Layers, Piece};
 use crate::shared::{Shared, TaskAccess};
 use crate::transactions::TransactionStatus;
 
@@ -65,22 +65,65 @@ impl Tending<'_> {
         for group in Vec::from_iter(self.groups()?.into_keys()) {
             self.merge_to_depth(group, self.depth_max).await?;
         }
-        let ranges =
-            if is_being_copied { Vec::new() } else { self.access.with(|shared| self.ranges_to_fold(shared))? };
+        let may_fold = !is_being_copied && self.trim().await?;
+        let ranges = if may_fold { self.access.with(|shared| self.ranges_to_fold(shared))? } else { Vec::new() };
         for rest in ranges.iter().cloned() {
             let inputs = self.group(None)?.into_iter().filter(|piece| piece.overlaps(&rest)).collect();
-            self.rewrite(Rewrite { table: self.table, inputs, rest, is_fold: true, is_committed: true, run: None })
-                .await?;
-            self.access.with(|shared| Ok(shared.engine.folds.fetch_add(1, Ordering::Relaxed)))?;
+            self.rewrite(Rewrite { rest, is_fold: true, ..self.merging(None, inputs) }).await?;
         }
         // What was too little to be worth a fold must still not pile up, nor keep its transaction from being retired.
         self.merge_to_depth(None, (self.depth_max / 4).max(2)).await?;
-        for piece in self.group(None)? {
-            if self.access.with(|shared| Ok(may_hold_void_versions(shared, &piece)))? {
-                self.merge(None, vec![piece]).await?;
-            }
+        for xid in self.access.with(|shared| Ok(shared.metadata_writer().settled_with_cuts(self.bounds)))? {
+            self.finalize(xid).await?;
         }
         Ok(!ranges.is_empty())
+    }
+
+    /// Returns false if a trim must wait for an old reader. A fold would then rewrite everything, and drop nothing.
+    async fn trim(&self) -> Result<bool, Fault> {
+        let writers = self.access.with(|shared| Ok(shared.metadata_writer().writers_of(self.table, self.bounds)))?;
+        let (mut pieces, mut is_waiting) = (self.group(None)?, false);
+        for (xid, estimate, is_settled) in writers {
+            let is_own = |piece: &Arc<Piece>| piece.summary().staged_by == Some(xid);
+            if !pieces.iter().any(|piece| is_own(piece) && !piece.is_final) {
+                continue;
+            }
+            let (above, others): (Vec<_>, Vec<_>) = pieces.iter().cloned().partition(is_own);
+            let beneath = self.access.with(|Shared { engine, .. }| {
+                let in_engine = engine.rows.span_bytes(&layout::span(self.table, &estimate.range()));
+                Ok(plan::pieces_to_trim(&above, &others, &estimate, in_engine, engine.manifest.segment_bytes))
+            })?;
+            is_waiting |= beneath.is_some() && !is_settled;
+            if let Some(inputs) = beneath.filter(|_| is_settled) {
+                // A file is removed only once nobody holds its piece.
+                drop((others, pieces));
+                self.rewrite(Rewrite { above, ..self.merging(None, inputs) }).await?;
+                self.finalize(xid).await?;
+                pieces = self.group(None)?;
+            }
+        }
+        Ok(!is_waiting)
+    }
+
+    /// Makes a settled transaction's pieces final, and rewrites only those that need it.
+    async fn finalize(&self, xid: Xid) -> Result<(), Fault> {
+        for piece in self.group(None)? {
+            if piece.summary().staged_by != Some(xid) || piece.is_final {
+                continue;
+            }
+            let is_final = step(self.access, |shared| {
+                let Layers { rows, manifest, .. } = &shared.engine;
+                if !piece.summary().is_plain || manifest.damage.note(holds_cut_version(shared, xid, &piece))? {
+                    return Ok(false);
+                }
+                let named = vec![Piece { is_final: true, ..Piece::clone(&piece) }];
+                manifest.edit(&**rows, self.table, Edit { named, ..Edit::default() }).map(|()| true)
+            });
+            if !is_final.await? {
+                self.rewrite(self.merging(None, vec![piece])).await?;
+            }
+        }
+        Ok(())
     }
 
     fn groups(&self) -> Result<Groups, Fault> {
@@ -117,7 +160,8 @@ impl Tending<'_> {
             |table: &TableId, rows: &mut u64| *table == self.table && *rows * BYTES_FOR_A_ROW_SCANNED >= cost;
         let is_scanned = layers.rows_scanned.lock().extract_if(.., has_paid).count() > 0;
         let pieces = self.groups_in(shared).remove(&None).unwrap_or_default();
-        let writers = pieces.iter().filter_map(|piece| piece.summary().staged_by).collect();
+        let writers =
+            pieces.iter().filter(|piece| !piece.is_final).filter_map(|piece| piece.summary().staged_by).collect();
         let replaced = shared.metadata_writer().replaced_in(self.table, &writers, self.bounds);
         let survey = Survey {
             pieces: &pieces,
@@ -136,14 +180,14 @@ impl Tending<'_> {
     async fn merge_to_depth(&self, group: Option<Xid>, depth_max: usize) -> Result<(), Fault> {
         for _ in 0..self.group(group)?.len() / depth_max {
             let Some(inputs) = plan::pieces_to_merge(&self.group(group)?, depth_max, self.depth_max) else { break };
-            self.merge(group, inputs).await?;
+            self.rewrite(self.merging(group, inputs)).await?;
         }
         Ok(())
     }
 
-    async fn merge(&self, group: Option<Xid>, inputs: Vec<Arc<Piece>>) -> Result<(), Fault> {
+    fn merging(&self, group: Option<Xid>, inputs: Vec<Arc<Piece>>) -> Rewrite {
         let (table, rest, is_committed) = (self.table, KeyRange::default(), group.is_none());
-        self.rewrite(Rewrite { table, inputs, rest, is_fold: false, is_committed, run: None }).await
+        Rewrite { table, inputs, above: Vec::new(), rest, is_fold: false, is_committed, run: None }
     }
 
     async fn rewrite(&self, mut rewrite: Rewrite) -> Result<(), Fault> {
@@ -166,11 +210,21 @@ impl Tending<'_> {
             })
             .await?;
         }
-        Ok(())
+        let drops_garbage = rewrite.is_fold || !rewrite.above.is_empty();
+        self.access.with(|shared| Ok(_ = shared.engine.folds.fetch_add(drops_garbage.into(), Ordering::Relaxed)))
     }
 }
 
-fn may_hold_void_versions(shared: &Shared, piece: &Piece) -> bool {
+fn holds_cut_version(shared: &Shared, xid: Xid, piece: &Piece) -> Result<bool, Fault> {
     let transactions = shared.visibility.transactions.load();
-    piece.summary().staged_by.and_then(|xid| transactions.get(xid)).is_some_and(|it| it.has_voided_changes())
+    let Some(cuts) = transactions.get(xid).map(|it| &it.cuts).filter(|cuts| !cuts.is_empty()) else { return Ok(false) };
+    let mut cursor = piece.segment.cursor();
+    cursor.seek(&piece.from)?;
+    while let Some(head) = cursor.head() {
+        if cuts.contains(head.position) {
+            return Ok(true);
+        }
+        cursor.step()?;
+    }
+    Ok(false)
 }

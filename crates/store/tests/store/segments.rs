@@ -1,5 +1,7 @@
 //! Sealing and folding change where rows lie, and never what a snapshot shows.
 
+use std::collections::BTreeSet;
+
 use freshet_types::database::View;
 use freshet_types::{KeyRange, Op, TableId};
 
@@ -80,6 +82,37 @@ fn a_load_in_key_order_is_written_once_and_one_in_any_other_is_folded() {
         history.collect().await;
         assert_eq!(history.rows(), repeated(&[(1000, "in order"), (2000, "scattered")]));
         assert_eq!(history.store.status().folds, 1);
+    });
+}
+
+#[test]
+fn a_job_that_replaces_nearly_every_row_in_key_order_is_written_once_night_after_night() {
+    with_segments(async |rig, mut history| {
+        job(&mut history, (0..40).map(|part| insert(part * 200..part * 200 + 200, "night 0")));
+        let mut expected = vec!["night 0".to_owned(); 8000];
+        for night in 1..=5 {
+            history.collect().await;
+            let (old, before) = (history.store.snapshot(), expected.clone());
+            let (xid, row) = (history.begin(), format!("night {night}"));
+            for part in 0..40 {
+                let savepoint = history.seal(xid, update(part * 200..part * 200 + 200, &row));
+                match part % 20 == night {
+                    true => history.cut(xid, savepoint),
+                    false => expected[part as usize * 200..][..200].fill(row.clone()),
+                }
+            }
+            history.commit(xid);
+            let files = || BTreeSet::from_iter(rig.env().disk.list(&rig.path("store")).unwrap());
+            let sealed = Vec::from_iter(files().into_iter().filter(|name| name.starts_with("segment-")).rev().take(40));
+            history.collect().await;
+            assert_eq!(rows(&old), before);
+
+            drop(old);
+            history.collect().await;
+            assert_eq!((history.rows(), history.versions(ORDERS)), (expected.clone(), 8000));
+            assert_eq!(sealed.iter().filter(|name| files().contains(*name)).count(), 38);
+            assert_eq!(history.store.status().transactions, 0);
+        }
     });
 }
 

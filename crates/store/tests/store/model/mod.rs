@@ -41,6 +41,13 @@ enum Event {
     Abort(Xid),
 }
 
+#[derive(Clone, Copy)]
+struct Shape {
+    keys: u64,
+    /// One job after another rewrites the first table in key order, and little else writes there.
+    is_nightly: bool,
+}
+
 /// A record, and the database after it.
 struct Step {
     span: Range<Lsn>,
@@ -78,10 +85,15 @@ impl State {
     }
 
     /// A few changes to rows that no other transaction holds.
-    fn draw_writes(&self, random: &mut StdRng, keys: u64, start: Lsn, writer: Option<Xid>) -> (Bytes, Vec<Write>) {
+    fn draw_writes(&self, random: &mut StdRng, shape: Shape, start: Lsn, writer: Option<Xid>) -> (Bytes, Vec<Write>) {
         let (mut bytes, mut writes) = (Vec::new(), Vec::<Write>::new());
         for _ in 0..random.random_range(1..5) {
-            let place = (*TABLES.choose(random).unwrap(), key(random.random_range(0..keys)));
+            let mut place = (*TABLES.choose(random).unwrap(), key(random.random_range(0..shape.keys)));
+            match writer.map(|xid| (self.open[&xid].len() + writes.len()) as u64) {
+                Some(next) if shape.is_nightly && next < shape.keys => place = (TABLES[0], key(next)),
+                _ if shape.is_nightly && random.random_bool(0.97) => place.0 = TABLES[1],
+                _ => {}
+            }
             if self.holder(&place).is_some_and(|(holder, _)| Some(holder) != writer) {
                 continue;
             }
@@ -91,6 +103,7 @@ impl State {
             };
             let op = match random.random_range(0..6) {
                 _ if !exists => Op::Insert,
+                _ if shape.is_nightly && writer.is_some() && random.random_bool(0.9) => Op::Update,
                 0 if writer.is_some() => Op::Lock,
                 1 | 2 => Op::Delete,
                 _ => Op::Update,
@@ -117,16 +130,17 @@ fn row_at(position: Lsn) -> Vec<u8> {
     bytes
 }
 
-fn draw_log(random: &mut StdRng, length: usize, keys: u64) -> Vec<Step> {
+fn draw_log(random: &mut StdRng, length: usize, shape: Shape) -> Vec<Step> {
     let (mut log, mut state, mut start) = (Vec::new(), State::default(), Lsn::FIRST);
+    let open_max = if shape.is_nightly { 1 } else { 3 };
     while log.len() < length || !state.open.is_empty() {
         let (event, span) = match (random.random_range(0..20), state.open.keys().copied().choose(random)) {
-            (0..2, _) if state.open.len() < 3 && log.len() < length => {
+            (0..2, _) if state.open.len() < open_max && log.len() < length => {
                 state.open.insert(Xid(start), Vec::new());
                 (Event::Begin, 1)
             }
             (2..9, Some(xid)) => {
-                let (changes, writes) = state.draw_writes(random, keys, start, Some(xid));
+                let (changes, writes) = state.draw_writes(random, shape, start, Some(xid));
                 if changes.is_empty() {
                     continue;
                 }
@@ -149,7 +163,7 @@ fn draw_log(random: &mut StdRng, length: usize, keys: u64) -> Vec<Step> {
                 }
             }
             _ => {
-                let (changes, writes) = state.draw_writes(random, keys, start, None);
+                let (changes, writes) = state.draw_writes(random, shape, start, None);
                 let span = changes.len() as u64 + 1;
                 state.commit(writes, start + span);
                 (Event::Small(changes), span)
@@ -409,9 +423,13 @@ async fn follow(rig: &Rig, seed: u64, source: Source) -> Tally {
     println!("seed {seed}");
     let mut random = StdRng::seed_from_u64(seed);
     let seals = rig.makes_segments();
-    let keys = if seals && source == Source::Primary && seed.is_multiple_of(3) { 5 * KEYS } else { KEYS };
+    let (keys, is_nightly) = match seed % 3 {
+        0 if seals && source == Source::Primary => (5 * KEYS, false),
+        1 if seals && source == Source::Primary => (KEYS / 2, true),
+        _ => (KEYS, false),
+    };
     let log = match source {
-        Source::Primary => draw_log(&mut random, 300, keys),
+        Source::Primary => draw_log(&mut random, 300, Shape { keys, is_nightly }),
         Source::Postgres => postgres::draw_log(&mut random, 300),
     };
     let mut follower = Follower {
