@@ -242,6 +242,13 @@ impl Cluster {
         }
     }
 
+    /// Each of them, since it last started. So the load is one under which faults meet that work.
+    pub async fn until_replicas_have_sealed_and_folded(&self) {
+        for Member { node, .. } in &self.members[REPLICAS] {
+            node.wait_until("has sealed and folded", |it| it.totals.sealed_segments > 0 && it.totals.folds > 0).await;
+        }
+    }
+
     /// Records the process's peak memory. Only a process that is still running has one.
     pub fn weigh(&self, number: usize, recorder: &Recorder) {
         let Member { node, memory_bytes, .. } = &self.members[number];

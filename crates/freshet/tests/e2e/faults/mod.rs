@@ -151,6 +151,7 @@ async fn run(name: &str, mut cluster: Cluster, job_rows: i64, schedule: fn(&mut 
         }
     }
     wait_for("enough to have happened", async || recorder.tally().is_enough().then_some(())).await;
+    cluster.until_replicas_have_sealed_and_folded().await;
     cluster.nodes().for_each(|node| cluster.weigh(node, &recorder));
 
     let history = recorder.finish().await;

@@ -49,6 +49,18 @@ async fn a_copy_that_a_kill_interrupts_starts_over() {
     assert_eq!(trio.copies().await, 0);
 }
 
+#[tokio::test]
+async fn the_first_copy_and_one_tables_copy_both_go_to_segments() {
+    let trio = Trio::start(&format!("{ORDERS} {}", many_orders(1))).await;
+    trio.assert_same("orders").await;
+    let first = trio.replica.status().await.totals.sealed_segments;
+    assert!(first > 0);
+
+    trio.run("ALTER TABLE orders ALTER note TYPE text USING note || '!'; DELETE FROM orders WHERE id = 7").await;
+    trio.assert_returns("orders").await;
+    assert!(trio.replica.status().await.totals.sealed_segments > first);
+}
+
 /// As on a managed service.
 #[tokio::test]
 async fn a_user_who_owns_only_some_tables_follows_those_and_the_others_once_it_may() {

@@ -93,6 +93,7 @@ async fn the_home_region_is_lost_and_a_far_replica_becomes_the_primary() {
     let _job = execute(&url, OPEN_JOB).await;
     let kept = Orders::start(&url).await.finish().await;
     kept.are_all_on(&chosen).await;
+    assert!(chosen.status().await.disk.segments > 0);
     // Its store's files are seconds behind what it has shown; only its stream has the rest.
     chosen.kill();
     let unseen = Taken::one(&url).await;
