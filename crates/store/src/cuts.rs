@@ -44,6 +44,30 @@ impl Cuts {
     }
 }
 
+/// Looks positions up in one [`Cuts`]. They tend to be close together, so it remembers the cut, or the gap between two,
+/// that held the last.
+#[derive(Default)]
+pub struct CutLookup {
+    around: Range<Lsn>,
+    is_cut: bool,
+}
+
+impl CutLookup {
+    #[inline]
+    pub fn is_cut(&mut self, Cuts(cuts): &Cuts, position: Lsn) -> bool {
+        if !self.around.contains(&position) {
+            (self.around, self.is_cut) = match cuts.get_prev(&position) {
+                Some((&start, &end)) if position < end => (start..end, true),
+                before => {
+                    let end = cuts.get_next(&position).map_or(Lsn::MAX, |(&start, _)| start);
+                    (before.map_or(Lsn::ZERO, |(_, &end)| end)..end, false)
+                }
+            };
+        }
+        self.is_cut
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
@@ -55,9 +79,11 @@ mod tests {
         fn cuts_in_any_order_void_exactly_their_positions(ranges in prop::collection::vec((0..200u64, 1..20u64), 0..40)) {
             let mut cuts = Cuts::default();
             ranges.iter().for_each(|&(start, length)| cuts.insert(Lsn(start)..Lsn(start + length)));
-            for position in 0..230 {
+            let mut lookup = CutLookup::default();
+            for position in (0..230).chain((0..230).rev()) {
                 let is_cut = ranges.iter().any(|&(start, length)| (start..start + length).contains(&position));
                 prop_assert_eq!(cuts.contains(Lsn(position)), is_cut);
+                prop_assert_eq!(lookup.is_cut(&cuts, Lsn(position)), is_cut);
                 prop_assert_eq!(cuts.covers(&(Lsn(position)..Lsn(position + 1))), is_cut);
             }
         }

@@ -9,6 +9,7 @@ use freshet_types::change::positioned;
 use freshet_types::{Change, Fault, Lsn, Op, TableId, Xid};
 
 use crate::Store;
+use crate::cuts::CutLookup;
 use crate::estimate::add_to_estimate;
 use crate::layout::{COPIED_POSITION, Origin};
 use crate::segments::{Edit, fits_in_segment};
@@ -25,9 +26,10 @@ impl Store {
         let (manifest, mut estimates) = (&shared.engine.manifest, BTreeMap::new());
         let Some(transaction) = shared.visibility.transactions.load().open(xid).cloned() else { return Ok(()) };
         let (mut tables, mut others) = (BTreeMap::<TableId, Vec<Version>>::new(), Vec::new());
+        let mut cuts = CutLookup::default();
         for change in runs.iter().flat_map(|(start, changes)| positioned(*start, changes)) {
             let (position, change @ Change { op, table, key, row }) = change?;
-            if transaction.cuts.contains(position) {
+            if cuts.is_cut(&transaction.cuts, position) {
                 continue;
             }
             add_to_estimate(&mut estimates, &change, xid.0);
@@ -68,12 +70,12 @@ fn put(writer: &mut VersionWriter, table: TableId, &Version { head, row }: &Vers
 /// Into the engine's order. Most keys differ in their first bytes, so those are compared as numbers, away from the rows.
 fn sort(versions: &mut Vec<Version>) {
     let compare = |a: &Version, b: &Version| a.head.key.cmp(b.head.key).then(b.head.position.cmp(&a.head.position));
-    if !versions.is_sorted_by(|a, b| compare(a, b).is_le()) {
+    if !versions.is_sorted_by(|a, b| compare(a, b).is_lt()) {
         let start = |key: &[u8]| u128::from_be_bytes(std::array::from_fn(|index| key.get(index).copied().unwrap_or(0)));
         let mut order = Vec::from_iter(versions.iter().enumerate().map(|(index, it)| (start(it.head.key), index)));
         order.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| compare(&versions[a.1], &versions[b.1])));
         *versions = order.into_iter().map(|(_, index)| versions[index]).collect();
+        // A copy that gave way and resumed may have sent a row twice.
+        versions.dedup_by(|a, b| a.head.position == b.head.position && a.head.key == b.head.key);
     }
-    // A copy that gave way and resumed may have sent a row twice.
-    versions.dedup_by(|a, b| compare(a, b).is_eq());
 }

@@ -55,7 +55,7 @@ impl Shared {
         (VersionCursor { statuses, cursor }, self.visibility.flush_boundary.level().max(in_segments))
     }
 
-    /// A large scan has taken this many rows from the engine. Once enough have, the vacuum folds them into segments.
+    /// A large scan has taken this many rows from the engine, or by merging segments. Once enough have, the vacuum folds them.
     pub fn note_rows_scanned(&self, table: TableId, rows: u64) {
         if self.engine.manifest.segment_bytes > 0 && rows > 0 {
             *self.engine.rows_scanned.lock().entry(table).or_default() += rows;

@@ -16,7 +16,7 @@ use freshet_types::{Lsn, Xid};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use crate::cuts::Cuts;
+use crate::cuts::{CutLookup, Cuts};
 use crate::layout::{Origin, Stored};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -125,7 +125,7 @@ pub enum VersionStatus {
 /// Gives versions their status. Neighbours tend to share an id, so it remembers the last one.
 pub struct StatusLookup {
     transactions: Arc<TransactionTable>,
-    last: Option<(Xid, Option<Arc<Transaction>>)>,
+    last: Option<(Xid, Option<Arc<Transaction>>, CutLookup)>,
 }
 
 impl StatusLookup {
@@ -140,8 +140,9 @@ impl StatusLookup {
             Origin::Staged(xid) => xid,
         };
         let retired = self.transactions.retired;
-        match self.transaction(xid) {
-            Some(transaction) if transaction.cuts.contains(version.position) => VersionStatus::Void,
+        let (transaction, cuts) = self.transaction(xid);
+        match transaction {
+            Some(transaction) if cuts.is_cut(&transaction.cuts, version.position) => VersionStatus::Void,
             Some(transaction) => match transaction.status {
                 TransactionStatus::Open => VersionStatus::Open(xid),
                 TransactionStatus::Committed(at) => VersionStatus::Committed(at),
@@ -153,12 +154,14 @@ impl StatusLookup {
     }
 
     pub fn is_held(&mut self, xid: Xid) -> bool {
-        self.transaction(xid).is_some_and(Transaction::is_held)
+        self.transaction(xid).0.is_some_and(Transaction::is_held)
     }
 
     #[inline]
-    fn transaction(&mut self, xid: Xid) -> Option<&Transaction> {
-        self.last.take_if(|(last, _)| *last != xid);
-        self.last.get_or_insert_with(|| (xid, self.transactions.get(xid).cloned())).1.as_deref()
+    fn transaction(&mut self, xid: Xid) -> (Option<&Transaction>, &mut CutLookup) {
+        self.last.take_if(|(last, ..)| *last != xid);
+        let look_up = || (xid, self.transactions.get(xid).cloned(), CutLookup::default());
+        let (_, transaction, cuts) = self.last.get_or_insert_with(look_up);
+        (transaction.as_deref(), cuts)
     }
 }

@@ -51,6 +51,13 @@ impl Nemesis {
             let fault = scene.pick(&scene.plan.faults);
             let victim = choose_victim(cluster, fault);
             self.strike(cluster, fault, victim, scene.outage());
+            // Few victims have segments, so one that has gets a flip too.
+            let has_segments = |node: &Node| node.status().is_some_and(|status| status.disk.segments > 0);
+            if fault == FaultKind::FlippedBit
+                && let Some(replica) = cluster.nodes.iter().position(has_segments)
+            {
+                self.strike(cluster, fault, replica, scene.outage());
+            }
         }
     }
 

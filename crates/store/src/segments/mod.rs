@@ -47,7 +47,8 @@ pub struct Layers {
     /// The engine alone, which keeps versions row by row.
     pub rows: Box<dyn Engine>,
     pub manifest: Manifest,
-    /// For each table, how many rows large scans have had to take from the engine since it was last folded for them.
+    /// For each table, how many rows large scans have had to take from the engine, or to merge, since it was last
+    /// folded for them.
     pub rows_scanned: Mutex<BTreeMap<TableId, u64>>,
     /// How many segments have been sealed since the store was opened, and how many ranges folded.
     pub sealed: AtomicU64,

@@ -5,7 +5,8 @@
 //! hot table that is read by key stays in the engine.
 //!
 //! A job that has replaced nearly every row of a range, in key order, is not folded at all. Its segments are what a fold
-//! would write, so the earlier ones are only trimmed to the few rows that it has left.
+//! would write, so the earlier ones are only trimmed to the few rows that it has left. Scans must then merge the two,
+//! so they may pay for a fold in the same way.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -32,7 +33,7 @@ pub struct Survey<'a> {
     pub oldest: Lsn,
     /// About how many bytes have been replaced or deleted in each of these ranges.
     pub replaced: &'a [(KeyRange, u64)],
-    /// Whether scans have paid for moving the engine's rows.
+    /// Whether scans have paid for moving the engine's rows, and for joining pieces that overlap.
     pub is_scanned: bool,
     pub engine_bytes: &'a dyn Fn(&KeyRange) -> u64,
 }
@@ -53,13 +54,15 @@ impl Survey<'_> {
         }));
         let stretches = stretches(self.pieces);
         let in_engine = Vec::from_iter(stretches.iter().map(|stretch| (self.engine_bytes)(&stretch.range)));
-        let is_scanned = self.is_scanned && in_engine.iter().sum::<u64>() >= small_bytes;
+        let is_much_in_engine = in_engine.iter().sum::<u64>() >= small_bytes;
         let is_worth_it = |(stretch, &in_engine): (&Stretch, &u64)| {
             let bytes = stretch.bytes() + in_engine;
             let overlapping = shares.iter().filter(|(range, _)| stretch.pieces.iter().any(|it| it.overlaps(range)));
             let replaced = overlapping.map(|(_, share)| share * bytes as f64).sum::<f64>() as u64;
-            let scanned = if is_scanned { in_engine * EFFORT_MAX } else { 0 };
-            let gain = overlap_bytes(stretch.pieces) + stretch.bytes_kept_for(self.oldest) + replaced + scanned;
+            let overlap = overlap_bytes(stretch.pieces);
+            let slow_to_scan = overlap + if is_much_in_engine { in_engine } else { 0 };
+            let scanned = if self.is_scanned { slow_to_scan * EFFORT_MAX } else { 0 };
+            let gain = overlap + stretch.bytes_kept_for(self.oldest) + replaced + scanned;
             gain > 0 && gain * EFFORT_MAX >= bytes
         };
         let mut chosen = Vec::from_iter(stretches.iter().zip(&in_engine).map(is_worth_it));

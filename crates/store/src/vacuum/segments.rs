@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use freshet_segments::Head;
 use freshet_types::{Fault, KeyRange, TableId, Xid};
 
 use super::fold::Rewrite;
@@ -217,11 +218,14 @@ impl Tending<'_> {
 
 fn holds_cut_version(shared: &Shared, xid: Xid, piece: &Piece) -> Result<bool, Fault> {
     let transactions = shared.visibility.transactions.load();
-    let Some(cuts) = transactions.get(xid).map(|it| &it.cuts).filter(|cuts| !cuts.is_empty()) else { return Ok(false) };
+    let cuts = transactions.get(xid).map_or_else(Vec::new, |it| it.cuts.among(&piece.summary().positions));
+    if cuts.is_empty() {
+        return Ok(false);
+    }
     let mut cursor = piece.segment.cursor();
     cursor.seek(&piece.from)?;
-    while let Some(head) = cursor.head() {
-        if cuts.contains(head.position) {
+    while let Some(Head { position, .. }) = cursor.head() {
+        if cuts.get(cuts.partition_point(|cut| cut.end <= position)).is_some_and(|cut| cut.start <= position) {
             return Ok(true);
         }
         cursor.step()?;

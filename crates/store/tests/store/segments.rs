@@ -117,6 +117,23 @@ fn a_job_that_replaces_nearly_every_row_in_key_order_is_written_once_night_after
 }
 
 #[test]
+fn the_rows_that_such_a_job_leaves_are_folded_in_once_reports_have_had_to_merge_them() {
+    with_segments(async |_, mut history| {
+        job(&mut history, (0..40).map(|part| insert(part * 200..part * 200 + 200, "old")));
+        job(&mut history, (0..40).map(|part| update(part * 200 + 10..part * 200 + 200, "new")));
+        history.collect().await;
+        history.collect().await;
+        assert_eq!((history.store.status().folds, history.versions(ORDERS)), (1, 8000));
+
+        let expected = repeated(&[(10, "old"), (190, "new")].repeat(40));
+        assert_eq!(history.rows(), expected);
+        history.collect().await;
+        assert!(history.store.status().folds > 1);
+        assert_eq!(history.rows(), expected);
+    });
+}
+
+#[test]
 fn a_delete_outlasts_the_segment_that_holds_its_row_and_then_goes_with_it() {
     with_segments(async |rig, mut history| {
         job(&mut history, [insert(0..1000, "sealed")]);

@@ -74,7 +74,11 @@ impl SnapshotColumns {
             Picker::Merge(merge) => merge.pick(&mut self.sources, &self.delta, &mut self.batch)?,
         };
         self.picker = has_more.then_some(picker);
-        Ok(Some(self.batch.finish()))
+        let rows = self.batch.finish();
+        if self.sources.len() > 1 {
+            self.batch.snapshot.note_rows_scanned(self.batch.table, rows as u64);
+        }
+        Ok(Some(rows))
     }
 
     fn begin_stretch(&mut self) -> Result<Picker, Fault> {
