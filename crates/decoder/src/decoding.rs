@@ -1,7 +1,8 @@
 //! Reads the committed log from one voter after another, and has it sorted.
 //!
-//! Invariant: a commit is released only once it, every earlier commit and all their spools are synced
-//! here. Chunks are offered at once, since they show nothing by themselves.
+//! Invariant: a commit is released only once it, every earlier commit and all their spools are written
+//! here. None waits for a sync: the voters have it, and give it again after a crash. Chunks are offered at once, since
+//! they show nothing by themselves.
 
 use freshet_net::peer::{Broken, Link, Message, PING_INTERVAL, Request, STALE_AFTER, WalReader, dial};
 use freshet_stream::Stream;
@@ -10,6 +11,7 @@ use freshet_types::{DatabaseId, Fault, Lsn, Record, RecoveryPoint};
 use tokio::time::Instant;
 use tracing::info;
 
+use crate::sealers::Durability;
 use crate::shell::Shell;
 use crate::sorter::Sorter;
 use crate::voters::Voters;
@@ -116,7 +118,7 @@ impl Decoding<'_> {
                 voters.on_frames(index, last.end);
                 shell.trouble.clear();
             }
-            self.sorter.sort(&frames).await?;
+            self.sorter.sort(&frames, Durability::AtCheckpoint).await?;
             stream.release();
 
             // A slow disk here holds back the primary's large writers, and not its small ones.

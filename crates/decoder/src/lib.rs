@@ -36,6 +36,7 @@ use tokio::time::{sleep, timeout};
 use crate::decoding::Decoding;
 pub use crate::followers::Followers;
 pub use crate::options::DecoderOptions;
+pub use crate::sealers::Durability;
 pub use crate::shell::{Decoder, FrontEnd, Shell, StreamEnd};
 pub use crate::sorter::Sorter;
 use crate::voters::Voters;

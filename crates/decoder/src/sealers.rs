@@ -16,8 +16,16 @@ use tokio::sync::{Semaphore, oneshot};
 
 use crate::reorder_buffer::Evicted;
 
-/// A commit waits for its spool's sync, so a spool is never left with more than this to sync.
+/// A commit may wait for its spool's sync, so a spool is never left with more than this to sync.
 const UNSYNCED_BYTES_MAX: u64 = 4 << 20;
+
+/// When a commit is synced, with its spool.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Durability {
+    AtOnce,
+    /// Enough if the source can give the same records again, at the same positions.
+    AtCheckpoint,
+}
 
 /// The first positions of the chunks that are queued.
 #[derive(Clone, Default)]
@@ -65,13 +73,21 @@ impl Sealers {
         self.submit(xid, job).await
     }
 
-    /// The answer comes once the spool is whole, matches the primary's checksum, and is synced.
-    pub async fn finish(&self, xid: Xid, last: Progress) -> Result<oneshot::Receiver<()>, Fault> {
+    /// The answer comes once the spool is whole, matches the primary's checksum, and is as durable as it must be.
+    pub async fn finish(
+        &self,
+        xid: Xid,
+        last: Progress,
+        durability: Durability,
+    ) -> Result<oneshot::Receiver<()>, Fault> {
         let (done, answer) = oneshot::channel();
         let job = move |stream: &Stream| {
             let spool = stream.spool(xid).filter(|spool| spool.progress() == last);
             let mismatch = || Fault::Inconsistent(format!("the spool of {xid} does not match its commit"));
-            stream.sync_spool(&*spool.ok_or_else(mismatch)?)?;
+            let spool = spool.ok_or_else(mismatch)?;
+            if durability == Durability::AtOnce {
+                stream.sync_spool(&spool)?;
+            }
             let _ = done.send(());
             Ok(())
         };

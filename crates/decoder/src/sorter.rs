@@ -16,7 +16,7 @@ use tokio::time::Instant;
 
 use crate::DecoderOptions;
 use crate::reorder_buffer::{Limits, ReorderBuffer};
-use crate::sealers::Sealers;
+use crate::sealers::{Durability, Sealers};
 
 /// Left out of the budget for code, stacks, the allocator's slack and each link's buffers.
 const OVERHEAD_BYTES: u64 = 96 << 20;
@@ -88,8 +88,9 @@ impl Sorter {
         self.sealers.unsealed.oldest().unwrap_or(self.position)
     }
 
-    /// On return the commit log is synced through the end of the frames, even if they held no record for it.
-    pub async fn sort(&mut self, frames: &[Frame]) -> Result<(), Fault> {
+    /// On return the commit log goes through the end of the frames, even if they held no record for it, and the spool
+    /// of every commit in it is whole.
+    pub async fn sort(&mut self, frames: &[Frame], durability: Durability) -> Result<(), Fault> {
         let stream = self.stream.clone();
         let _batch = stream.traces().begin_batch(Stage::Decode);
         let (received, now) = (stream.received(), Instant::now());
@@ -109,7 +110,7 @@ impl Sorter {
                             self.sealers.seal(tail).await?;
                         }
                         if is_new {
-                            finishing.push(self.sealers.finish(xid, last).await?);
+                            finishing.push(self.sealers.finish(xid, last, durability).await?);
                         }
                     }
                     Record::StreamAbort { xid } => drop(self.buffer.take(xid)),
@@ -136,7 +137,9 @@ impl Sorter {
         }
         if !commits.is_empty() {
             self.stream.append_commits(&commits)?;
-            self.stream.sync_commits()?;
+            if durability == Durability::AtOnce {
+                self.stream.sync_commits()?;
+            }
         }
         assert!(self.stream.received() >= self.position, "the commit log must cover all that was sorted");
         *self.handed_over.lock() = self.buffer.oldest().unwrap_or(self.position);

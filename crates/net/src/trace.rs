@@ -30,7 +30,7 @@ pub struct Hop {
     pub arrived: Timestamp,
     /// For how long before that it was not reading the link, because it was writing what had come earlier.
     pub busy: Duration,
-    /// When it was committed on a voter, synced on a decoder, or written on a replica.
+    /// When it was committed on a voter, or in the commit log of another node.
     pub released: Timestamp,
     pub sent: Timestamp,
     /// For how long the node's whole process stood still, from when the last node sent the heartbeat until this one did.
@@ -44,7 +44,7 @@ pub enum Stage {
     Upstream,
     /// On the primary, until a majority of the voters has synced it.
     Commit,
-    /// Sorting it and syncing the commit log.
+    /// Sorting it into a decoder's commit log.
     Decode,
     /// Writing it to a replica's commit log.
     Log,
