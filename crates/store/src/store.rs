@@ -286,12 +286,17 @@ impl Store {
         Snapshot::new(self.0.shared.clone())
     }
 
-    /// The highest key with any version, visible or not.
-    pub fn last_key(&self, table: TableId) -> Result<Option<Vec<u8>>, Fault> {
+    /// The next key with any version, visible or not.
+    pub fn key_after(&self, table: TableId, key: &[u8]) -> Result<Option<Vec<u8>>, Fault> {
         let mut cursor = self.0.shared.engine.cursor(Access::Until(&layout::table_span(table).end));
-        cursor.seek_last();
-        let last = cursor.entry()?.filter(|(key, _)| layout::table_of(key) == Some(table));
-        Ok(last.map(Stored::decode).transpose()?.map(|version| version.key().to_vec()))
+        cursor.seek(layout::Target::new(table, key, Lsn::MAX).bytes());
+        while let Some(version) = cursor.entry()?.map(Stored::decode).transpose()? {
+            if version.key() != key {
+                return Ok(Some(version.key().to_vec()));
+            }
+            cursor.step();
+        }
+        Ok(None)
     }
 
     /// `None` if no row has ever been wide.

@@ -5,7 +5,7 @@
 //! moment. A locker looks in the same order, so it cannot miss one that is moving.
 
 pub mod deadlock;
-mod frontier;
+mod gaps;
 mod recent;
 pub mod rows;
 pub mod tables;

@@ -17,7 +17,7 @@ use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
-use super::frontier::Frontiers;
+use super::gaps::Gaps;
 pub use super::recent::Committed;
 use super::recent::Recent;
 use super::{Locker, LockerId};
@@ -31,7 +31,7 @@ pub struct Overlay {
     shard_bytes_max: usize,
     /// The shards that are over that, each listed once.
     overfull: Mutex<Vec<usize>>,
-    pub frontiers: Frontiers,
+    pub gaps: Gaps,
 }
 
 #[derive(Default)]
@@ -65,7 +65,7 @@ impl Overlay {
             shards: (0..SHARDS).map(|_| Aligned::default()).collect(),
             shard_bytes_max: recent_bytes_max / SHARDS,
             overfull: Mutex::default(),
-            frontiers: Frontiers::default(),
+            gaps: Gaps::default(),
         }
     }
 
@@ -117,10 +117,14 @@ impl Overlay {
 
     /// Releases rows that a large transaction has staged: from now on only the store speaks for them.
     pub fn hand_to_store<'c>(&self, changes: impl Iterator<Item = Change<'c>> + Clone, locker: LockerId) {
-        self.frontiers.pass(changes.clone().map(|change| (change.table, change.key)));
+        self.gaps.exclude(changes.clone().map(|change| (change.table, change.key)));
         for row in changes.map(|change| RowId::of(&change)) {
             self.release_after(&row, locker, |recent| recent.forget(&row));
         }
+    }
+
+    pub fn is_overfull(&self) -> bool {
+        !self.overfull.lock().is_empty()
     }
 
     /// Drops versions that there is no room for, of those that are `applied`.
@@ -128,7 +132,7 @@ impl Overlay {
         let overfull = std::mem::take(&mut *self.overfull.lock());
         for index in overfull {
             let recent = &mut self.shards[index].0.lock().recent;
-            recent.age(applied, |rows| self.frontiers.pass(rows.map(|row| (row.table, &row.key[..]))));
+            recent.age(applied, |rows| self.gaps.exclude(rows.map(|row| (row.table, &row.key[..]))));
             if recent.is_over(self.shard_bytes_max) {
                 self.overfull.lock().push(index);
             }

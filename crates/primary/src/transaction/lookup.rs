@@ -126,15 +126,17 @@ impl<'a> RowLookup<'a> {
             self.read_footprints(&mut states, seen, xid);
         }
 
-        // The overlay's word is final, and so is its silence about a key beyond the frontier.
+        // The overlay's word is final, and so is its silence about a key in a gap.
         let is_unknown = |state: &RowState| state.own.is_none() && state.committed.is_none() && !state.is_as_seen;
         if !states.iter().any(is_unknown) {
             return Ok(states);
         }
-        let applied = self.node.applied.get();
-        let (mut cursor, frontier) = (None, self.node.overlay.frontiers.get(self.table, &self.node.store)?);
-        for state in states.iter_mut().filter(|state| is_unknown(state) && state.id.key[..] <= frontier[..]) {
+        let (applied, gaps, mut cursor) = (self.node.applied.get(), &self.node.overlay.gaps, None);
+        for state in states.iter_mut().filter(|state| is_unknown(state) && !gaps.contain(self.table, &state.id.key)) {
             let head = cursor.get_or_insert_with(|| self.node.store.newest(self.table)).find(&state.id.key)?;
+            if head == Head::default() {
+                gaps.note_miss(self.table, &state.id.key, &self.node.store)?;
+            }
             self.read_head(state, head, xid, applied);
         }
         Ok(states)
