@@ -25,6 +25,10 @@ impl WorkerPool {
 
     /// The workers run for as long as their tasks are kept. Jobs that are still queued then are dropped.
     pub fn start(env: &Env, name: &str, priority: Priority) -> (WorkerPool, Vec<Task>) {
+        WorkerPool::with_workers(env, name, priority, WorkerPool::WORKERS)
+    }
+
+    pub fn with_workers(env: &Env, name: &str, priority: Priority, workers: usize) -> (WorkerPool, Vec<Task>) {
         let start_worker = |_| {
             let (queue, mut jobs) = mpsc::channel::<Job>(JOBS_QUEUED_MAX);
             let work = async move {
@@ -35,13 +39,13 @@ impl WorkerPool {
             };
             (queue, env.spawn(name, priority, work))
         };
-        let (queues, tasks) = (0..WorkerPool::WORKERS).map(start_worker).unzip();
+        let (queues, tasks) = (0..workers).map(start_worker).unzip();
         (WorkerPool { queues, submitted: AtomicUsize::new(0) }, tasks)
     }
 
     /// Never waits: if the next worker cannot take the job, the caller runs it.
     pub fn submit(&self, job: impl FnOnce() + Send + 'static) {
-        let queue = &self.queues[self.submitted.fetch_add(1, Ordering::Relaxed) % WorkerPool::WORKERS];
+        let queue = &self.queues[self.submitted.fetch_add(1, Ordering::Relaxed) % self.queues.len()];
         if let Err(refused) = queue.try_send(Box::new(job)) {
             refused.into_inner()();
         }
@@ -49,7 +53,7 @@ impl WorkerPool {
 
     /// Jobs with the same key run one after another, in this order. Waits while their worker's queue is full.
     pub async fn submit_in_order(&self, key: u64, job: impl FnOnce() + Send + 'static) -> Result<(), Fault> {
-        let queue = &self.queues[(key % WorkerPool::WORKERS as u64) as usize];
+        let queue = &self.queues[(key % self.queues.len() as u64) as usize];
         queue.send(Box::new(job)).await.map_err(|_| Fault::Stopping)
     }
 
@@ -71,7 +75,7 @@ impl WorkerPool {
         share_min: usize,
         work: impl Fn(&[T]) -> Result<(), Fault> + Clone + Send + 'static,
     ) -> Result<(), Fault> {
-        let mut shares = WorkerPool::shares(items, share_min);
+        let mut shares = self.shares(items, share_min);
         let (own, mut outcomes) = (shares.pop(), Vec::new());
         for share in shares {
             let work = work.clone();
@@ -85,8 +89,8 @@ impl WorkerPool {
     }
 
     /// At most one share for each worker, and only the last has fewer than `share_min` items.
-    pub fn shares<T>(items: Vec<T>, share_min: usize) -> Vec<Vec<T>> {
-        let (share, mut items) = (items.len().div_ceil(WorkerPool::WORKERS).max(share_min), items.into_iter());
+    pub fn shares<T>(&self, items: Vec<T>, share_min: usize) -> Vec<Vec<T>> {
+        let (share, mut items) = (items.len().div_ceil(self.queues.len()).max(share_min), items.into_iter());
         (0..items.len().div_ceil(share)).map(|_| items.by_ref().take(share).collect()).collect()
     }
 }

@@ -13,9 +13,12 @@ use crate::node::{Node, Running};
 const GROUPS_AT_ONCE_MAX: usize = 1024;
 /// Fewer commits than this are not worth handing to another thread.
 pub const COMMITS_SHARED_MIN: usize = 32;
+/// Four could write only about as fast as sessions commit on a large machine.
+pub const APPLIER_WORKERS: usize = 8;
 
 pub async fn apply_groups(node: Running, mut proposed: mpsc::UnboundedReceiver<Vec<Located>>) -> Result<(), Fault> {
-    let (pool, _workers) = WorkerPool::start(&node.env, "applier-worker", Priority::Normal);
+    let (pool, _workers) = WorkerPool::with_workers(&node.env, "applier-worker", Priority::Normal, APPLIER_WORKERS);
+    let (trimmer, _trimming) = WorkerPool::with_workers(&node.env, "overlay-trimmer", Priority::Normal, 1);
     let mut groups = Vec::new();
     let end_of = |group: &Vec<Located>| group.last().expect("no group is empty").end();
     while !groups.is_empty() || proposed.recv_many(&mut groups, GROUPS_AT_ONCE_MAX).await > 0 {
@@ -28,7 +31,10 @@ pub async fn apply_groups(node: Running, mut proposed: mpsc::UnboundedReceiver<V
         node.store.publish(end, node.wal.replay_from(end))?;
         node.applied.advance_with(end, &pool);
         free_applied(&node, &records);
-        node.overlay.trim(end);
+        if node.overlay.is_overfull() {
+            let node = node.shared();
+            trimmer.submit(move || node.overlay.trim(node.applied.get()));
+        }
     }
     Ok(())
 }

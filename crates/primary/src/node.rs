@@ -170,6 +170,13 @@ impl Node {
 /// whatever reason, everything that waits fails.
 pub struct Running(Arc<Node>);
 
+impl Running {
+    /// A hold that halts nothing when it is dropped.
+    pub fn shared(&self) -> Arc<Node> {
+        self.0.clone()
+    }
+}
+
 impl Deref for Running {
     type Target = Node;
 

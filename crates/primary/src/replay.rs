@@ -16,7 +16,7 @@ use freshet_types::{Fault, Located, Lsn, Progress, Record, Term, Xid};
 use futures::FutureExt;
 use tokio::sync::oneshot;
 
-use crate::applier::{COMMITS_SHARED_MIN, apply_large};
+use crate::applier::{APPLIER_WORKERS, COMMITS_SHARED_MIN, apply_large};
 
 const BATCH_BYTES: usize = 1 << 20;
 const RUNS_IN_FLIGHT_MAX: usize = 2 * WorkerPool::WORKERS;
@@ -49,7 +49,8 @@ struct Staging {
 impl Replay {
     pub fn new(env: &Env, store: &Store, wal: &LogHandle, from: Lsn) -> Result<Replay, Fault> {
         let (point, reader) = (store.recovery_point(), wal.reader(from)?.ok_or_else(trimmed)?);
-        let (commit_workers, for_commits) = WorkerPool::start(env, "applier-worker", Priority::Normal);
+        let (commit_workers, for_commits) =
+            WorkerPool::with_workers(env, "applier-worker", Priority::Normal, APPLIER_WORKERS);
         let (run_workers, for_runs) = WorkerPool::start(env, "stager-worker", Priority::Bulk);
         Ok(Replay {
             store: store.clone(),
@@ -87,6 +88,10 @@ impl Replay {
             self.publish()?;
         }
         Ok(bytes > 0)
+    }
+
+    pub fn position(&self) -> Lsn {
+        self.position
     }
 
     /// Waits for the runs that are being staged.

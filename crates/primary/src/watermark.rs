@@ -42,7 +42,7 @@ impl Watermark {
         if satisfied.len() <= WAKES_SHARED_MIN {
             return drop(satisfied);
         }
-        WorkerPool::shares(satisfied, WAKES_SHARED_MIN).into_iter().for_each(|share| pool.submit(|| drop(share)));
+        pool.shares(satisfied, WAKES_SHARED_MIN).into_iter().for_each(|share| pool.submit(|| drop(share)));
     }
 
     fn take_satisfied(&self, to: Lsn) -> Vec<Waiter> {

@@ -19,6 +19,8 @@ use crate::Primary;
 use crate::replay::Replay;
 
 const PROGRESS_PERIOD: Duration = Duration::from_millis(50);
+/// A follower that has caught up lets entries gather for this long, since a store takes a batch for less than its parts.
+const REPLAY_PAUSE: Duration = Duration::from_millis(4);
 const TRIM_PERIOD: Duration = Duration::from_millis(100);
 
 pub async fn take_part(node: &Arc<Node>, wal: Wal, store: &Store, admission: &Admission) -> End {
@@ -86,7 +88,10 @@ async fn follow(node: &Node, part: &Participation, store: &Store, from: Lsn) -> 
         let elected = leadership.borrow_and_update().clone();
         let through = *committed.borrow_and_update();
         if replay.step(through).await? {
-            tokio::task::yield_now().await;
+            match replay.position() >= through && elected.is_none() {
+                true => sleep(REPLAY_PAUSE).await,
+                false => tokio::task::yield_now().await,
+            }
         } else if let Some(elected) = elected.filter(|elected| elected.start == through) {
             return replay.finish().await.map(|()| elected);
         } else {
