@@ -14,6 +14,11 @@ use parking_lot::Mutex;
 use crate::spool_table::SpoolTable;
 use crate::{Chunk, Spool, Stream};
 
+/// Only this many of the youngest open transactions may interrupt a chunk,
+const INTERRUPTERS_MAX: usize = 8;
+/// and only one of a transaction that is this many times as large.
+const INTERRUPTED_SIZE_MIN: u64 = 4;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FeedScope {
     Committed,
@@ -75,6 +80,34 @@ impl Feed {
             self.round.extend(table.open.values().cloned());
         }
         self.next_turn(&table)
+    }
+
+    /// A chunk that is more urgent than the last of those that the reader has begun, which are of these spools.
+    pub fn chunk_before(&mut self, begun: &[&Spool]) -> Result<Option<Due>, Broken> {
+        let (stream, current) = (self.stream.clone(), begun.last().expect("a chunk has been begun"));
+        let (table, is_begun) = (stream.spool_table(), |spool: &Spool| begun.iter().any(|it| it.xid() == spool.xid()));
+        for committed in table.committed_after(self.holdings.whole) {
+            // A spool's chunks arrive in order, so the one that is under way must be finished first.
+            if is_begun(&committed.spool) {
+                return Ok(None);
+            }
+            if let Some(due) = self.take(&committed.spool)? {
+                return Ok(Some(due));
+            }
+        }
+        for spool in table.open.values().rev().take(INTERRUPTERS_MAX) {
+            if !is_begun(spool)
+                && spool.stored_bytes() < current.stored_bytes() / INTERRUPTED_SIZE_MIN
+                && let Some(due) = self.take(spool)?
+            {
+                return Ok(Some(due));
+            }
+        }
+        Ok(None)
+    }
+
+    pub fn is_open(&self, spool: &Spool) -> bool {
+        self.stream.spool_table().open.contains_key(&spool.xid())
     }
 
     fn next_turn(&mut self, table: &SpoolTable) -> Result<Option<Due>, Broken> {

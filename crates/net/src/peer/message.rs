@@ -130,6 +130,8 @@ pub enum Message {
     Group(Bytes),
     /// Comes before the frame that holds its heartbeat.
     Trace(Trace),
+    /// On the bulk lane, the pieces so far are set aside until the next chunk is whole.
+    Interruption,
 }
 
 impl Message {
@@ -140,6 +142,7 @@ impl Message {
             Message::Refused(_) => "a refusal",
             Message::Group(_) => "a voter's message",
             Message::Trace(_) => "a trace",
+            Message::Interruption => "an interruption",
             Message::Ping => "a ping",
             Message::Frame(_) => "a frame",
             Message::Chunk { .. } => "a chunk",

@@ -6,12 +6,12 @@ use std::sync::Arc;
 
 use freshet_net::peer::{Broken, Link, Message, PING_INTERVAL, ProgressReport, Receiver, Request, STALE_AFTER, dial};
 use freshet_net::trace::{Stage, Trace};
-use freshet_types::frame::FRAME_BYTES_MAX;
 use freshet_types::{Comparison, Fault, Frame, Lsn, Record, Term, Tip};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::keep_listening;
+use super::pieces::Joiner;
 use crate::Stream;
 
 /// The follower's say in how fast the lanes run.
@@ -146,7 +146,7 @@ pub fn continuing(held: Lsn, frame: Frame) -> Result<Frame, Broken> {
 }
 
 async fn receive_chunks(stream: &Stream, mut link: Link, consumer: &dyn Consumer) -> Ended {
-    let (mut pinged, mut satisfied, mut pieces) = (Instant::now(), Instant::now(), Vec::new());
+    let (mut pinged, mut satisfied, mut pieces) = (Instant::now(), Instant::now(), Joiner::default());
     loop {
         let reply = tokio::select! {
             biased;
@@ -155,16 +155,17 @@ async fn receive_chunks(stream: &Stream, mut link: Link, consumer: &dyn Consumer
                 Message::Ping
             }
             message = link.receiver.receive(2 * STALE_AFTER), if consumer.has_room_for_chunks() => match message? {
-                Message::Piece(piece) if pieces.len() + piece.len() <= FRAME_BYTES_MAX => {
-                    pieces.extend_from_slice(&piece);
+                Message::Interruption => {
+                    pieces.on_interruption()?;
+                    continue;
+                }
+                Message::Piece(piece) => {
+                    pieces.on_piece(&piece)?;
                     satisfied = Instant::now();
                     Message::Receipt
                 }
-                Message::Chunk { xid, mut frame } => {
-                    if !pieces.is_empty() {
-                        pieces.extend_from_slice(&frame.payload);
-                        frame.payload = std::mem::take(&mut pieces).into();
-                    }
+                Message::Chunk { xid, frame } => {
+                    let frame = pieces.on_chunk(frame);
                     stream.count(|totals| totals.received_bytes += frame.payload.len() as u64);
                     stream.spool(xid).map_or(Ok(()), |spool| stream.append_chunk(&spool, frame))?;
                     satisfied = Instant::now();

@@ -3,6 +3,7 @@
 //! whose lanes to take.
 
 mod follow;
+mod pieces;
 mod progress;
 mod send;
 mod window;

@@ -5,13 +5,14 @@ use std::ops::Range;
 
 use freshet_log::{LogReader, Next};
 use freshet_net::peer::{Broken, Holdings, Link, Message, PING_INTERVAL, SILENCE_MAX, Sender};
-use freshet_types::{Comparison, Fault, Frame, Lsn, Tip, Xid};
+use freshet_types::{Comparison, Fault, Frame, Lsn, Tip};
 use tokio::sync::watch;
 use tokio::time::{Instant, MissedTickBehavior, sleep_until, timeout};
 
 use super::listen;
+use super::pieces::Splitter;
 use super::window::Window;
-use crate::{Due, Feed, FeedScope, Passage, Stream};
+use crate::{Feed, FeedScope, Passage, Stream};
 
 /// Frames are gathered up to about this for one write.
 const WRITE_BYTES: usize = 256 << 10;
@@ -101,14 +102,17 @@ pub async fn send_commits(stream: &Stream, after: Lsn, tip: Tip, link: &mut Link
 pub async fn send_spools(stream: &Stream, holdings: Holdings, tip: Tip, link: &mut Link) -> Result<(), Broken> {
     while_served(stream, async {
         await_tip(tip, stream.watch_released(), |tip| stream.compare(tip), &mut link.sender).await?;
-        let mut pieces = Pieces { feed: Feed::new(stream, holdings, FeedScope::All), rest: None };
+        let mut pieces = Splitter::new(Feed::new(stream, holdings, FeedScope::All));
         let mut spools = stream.watch_spools();
         let (mut window, mut pinged) = (Window::new(), Instant::now());
         loop {
             spools.mark_unchanged();
-            while window.has_room()
-                && let Some(message) = pieces.next(window.piece_bytes())?
-            {
+            loop {
+                pieces.choose()?.iter().for_each(|interruption| _ = link.sender.queue(interruption));
+                window.set_urgent(pieces.is_awaited());
+                let Some(message) = window.has_room().then(|| pieces.next_piece(window.piece_bytes())).flatten() else {
+                    break;
+                };
                 let bytes = link.sender.queue(&message) as u64;
                 window.on_sent(bytes, Instant::now());
                 link.sender.flush().await?;
@@ -125,31 +129,11 @@ pub async fn send_spools(stream: &Stream, holdings: Holdings, tip: Tip, link: &m
                     pinged = Instant::now();
                     link.sender.send(&Message::Ping).await?;
                 }
-                _ = spools.changed(), if window.has_room() => {}
+                _ = spools.changed() => {}
             }
         }
     })
     .await
-}
-
-struct Pieces {
-    feed: Feed,
-    /// What is left of the chunk that is being sent.
-    rest: Option<(Xid, Frame)>,
-}
-
-impl Pieces {
-    fn next(&mut self, bytes: usize) -> Result<Option<Message>, Broken> {
-        while self.rest.is_none()
-            && let Some(Due { spool, chunk, .. }) = self.feed.next_chunk()?
-        {
-            self.rest = spool.read(&chunk)?.map(|frame| (spool.xid(), frame));
-        }
-        Ok(match &mut self.rest {
-            Some((_, frame)) if frame.payload.len() > bytes => Some(Message::Piece(frame.payload.split_to(bytes))),
-            rest => rest.take().map(|(xid, frame)| Message::Chunk { xid, frame }),
-        })
-    }
 }
 
 /// Serves until the stream is closed, or found to be of a lost history. A fault in its files is for its owner to deal with.

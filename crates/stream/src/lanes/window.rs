@@ -3,7 +3,10 @@
 //! Bytes that have been sent cannot be overtaken: not by an urgent chunk on this connection, nor by
 //! the commit lane in the queue of a link that both share. So we keep only enough in flight to fill
 //! the link. The window grows while receipts come back promptly, and shrinks while they show a queue
-//! that does not go away. Chunks travel in pieces, since on a thin link one chunk is a long queue.
+//! that does not go away.
+//!
+//! The exception is the rest of a transaction that has committed. No later commit can show before it, so it may as well
+//! go ahead of them: a little of it is sent whatever the window says.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -21,8 +24,15 @@ const STANDING_AFTER: Duration = Duration::from_millis(10);
 /// A delay that outlasts this with the least window is not of our making: the link has grown longer.
 const NOT_OURS_AFTER: Duration = Duration::from_secs(1);
 
+/// The most that goes beyond the window in one urgent stretch: what the lane carries in this time, up to these bytes.
+const URGENT_TIME: Duration = Duration::from_millis(100);
+const URGENT_BYTES_MAX: u64 = 1 << 20;
+
 pub(super) struct Window {
     size: u64,
+    /// What may still go beyond it, while the lane is urgent.
+    urgent_bytes: Option<u64>,
+    last_round_trip: Option<Duration>,
     in_flight: VecDeque<Piece>,
     in_flight_bytes: u64,
     round_trip_min: Option<Duration>,
@@ -40,12 +50,27 @@ struct Piece {
 
 impl Window {
     pub fn new() -> Window {
-        let (in_flight, round_trip_min, late_since, open_at) = Default::default();
-        Window { size: BYTES_MIN, in_flight, in_flight_bytes: 0, round_trip_min, late_since, open_at }
+        let (urgent_bytes, last_round_trip, in_flight, round_trip_min, late_since, open_at) = Default::default();
+        Window {
+            size: BYTES_MIN,
+            urgent_bytes,
+            last_round_trip,
+            in_flight,
+            in_flight_bytes: 0,
+            round_trip_min,
+            late_since,
+            open_at,
+        }
+    }
+
+    pub fn set_urgent(&mut self, is_urgent: bool) {
+        let carried = |round_trip| (self.size as f64 * URGENT_TIME.div_duration_f64(round_trip)) as u64;
+        let allowed = || self.last_round_trip.map_or(0, carried).min(URGENT_BYTES_MAX);
+        self.urgent_bytes = is_urgent.then(|| self.urgent_bytes.unwrap_or_else(allowed));
     }
 
     pub fn has_room(&self) -> bool {
-        self.in_flight_bytes < self.size && self.in_flight.len() < PIECES_MAX
+        (self.in_flight_bytes < self.size || self.urgent_bytes > Some(0)) && self.in_flight.len() < PIECES_MAX
     }
 
     pub fn piece_bytes(&self) -> usize {
@@ -54,6 +79,7 @@ impl Window {
 
     pub fn on_sent(&mut self, bytes: u64, now: Instant) {
         assert!(self.has_room(), "a piece is sent only into an open window");
+        self.urgent_bytes = self.urgent_bytes.map(|left| left.saturating_sub(bytes));
         self.in_flight_bytes += bytes;
         self.in_flight.push_back(Piece { bytes, sent: now, among_bytes: self.in_flight_bytes });
     }
@@ -62,7 +88,7 @@ impl Window {
         let used = self.in_flight_bytes;
         let Some(Piece { bytes, sent, among_bytes }) = self.in_flight.pop_front() else { return };
         self.in_flight_bytes -= bytes;
-        let round_trip = now - sent;
+        let round_trip = *self.last_round_trip.insert(now - sent);
         let least = *self.round_trip_min.insert(self.round_trip_min.map_or(round_trip, |least| least.min(round_trip)));
         if round_trip <= prompt(least) {
             (self.late_since, self.open_at) = (None, Some(now));
