@@ -118,7 +118,7 @@ impl Decoding<'_> {
                 voters.on_frames(index, last.end);
                 shell.trouble.clear();
             }
-            self.sorter.sort(&frames, Durability::AtCheckpoint).await?;
+            self.sorter.sort(&frames, Durability::Afterwards).await?;
             stream.release();
 
             // A slow disk here holds back the primary's large writers, and not its small ones.

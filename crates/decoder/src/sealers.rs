@@ -19,12 +19,12 @@ use crate::reorder_buffer::Evicted;
 /// A commit may wait for its spool's sync, so a spool is never left with more than this to sync.
 const UNSYNCED_BYTES_MAX: u64 = 4 << 20;
 
-/// When a commit is synced, with its spool.
+/// Whether a commit and its spool are synced before it is released.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Durability {
-    AtOnce,
+    Beforehand,
     /// Enough if the source can give the same records again, at the same positions.
-    AtCheckpoint,
+    Afterwards,
 }
 
 /// The first positions of the chunks that are queued.
@@ -85,11 +85,11 @@ impl Sealers {
             let spool = stream.spool(xid).filter(|spool| spool.progress() == last);
             let mismatch = || Fault::Inconsistent(format!("the spool of {xid} does not match its commit"));
             let spool = spool.ok_or_else(mismatch)?;
-            if durability == Durability::AtOnce {
+            if durability == Durability::Beforehand {
                 stream.sync_spool(&spool)?;
             }
             let _ = done.send(());
-            Ok(())
+            stream.sync_spool(&spool)
         };
         self.submit(xid, job).await.map(|()| answer)
     }

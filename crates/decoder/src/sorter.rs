@@ -137,7 +137,7 @@ impl Sorter {
         }
         if !commits.is_empty() {
             self.stream.append_commits(&commits)?;
-            if durability == Durability::AtOnce {
+            if durability == Durability::Beforehand {
                 self.stream.sync_commits()?;
             }
         }

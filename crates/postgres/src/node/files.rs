@@ -96,7 +96,7 @@ impl Files {
             let versions = [&self.catalog].into_iter().chain(&catalogs).map(|(from, catalog)| (from, &**catalog));
             control::write(&self.env, &self.catalog_path, &versions.collect::<Vec<_>>())?;
         }
-        self.sorter.sort(frames, Durability::AtOnce).await?;
+        self.sorter.sort(frames, Durability::Beforehand).await?;
         self.catalog = catalogs.pop().unwrap_or_else(|| self.catalog.clone());
         self.source_position = Some(source_position);
         Ok(())

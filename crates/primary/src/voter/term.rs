@@ -88,7 +88,7 @@ async fn follow(node: &Node, part: &Participation, store: &Store, from: Lsn) -> 
         let elected = leadership.borrow_and_update().clone();
         let through = *committed.borrow_and_update();
         if replay.step(through).await? {
-            match replay.position() >= through && elected.is_none() {
+            match replay.position() >= through && node.group.is_following() {
                 true => sleep(REPLAY_PAUSE).await,
                 false => tokio::task::yield_now().await,
             }
