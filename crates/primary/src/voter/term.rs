@@ -151,9 +151,12 @@ async fn keep_trimming(node: &Node, store: &Store) -> Result<(), Fault> {
     let Ok((log, ..)) = node.group.committed_log() else { return Ok(()) };
     loop {
         let retain_bytes = node.env.room.retention(node.options.retain_bytes, log.bytes());
+        let is_disk_short = retain_bytes < node.options.retain_bytes;
+        // The WAL goes on growing until the next trim, and through the flush that may have to come first.
+        let retain_bytes = retain_bytes - retain_bytes / 16;
         log.maintain()?;
         let replay_from = store.flushed().replay_from;
-        node.group.trim(retain_bytes, replay_from, retain_bytes < node.options.retain_bytes)?;
+        node.group.trim(retain_bytes, replay_from, is_disk_short)?;
         let held_by_replay = store.applied() - replay_from > retain_bytes / 2;
         if log.bytes() > retain_bytes && held_by_replay {
             store.flush().or_else(Fault::unless_full_disk)?;
