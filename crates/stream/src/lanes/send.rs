@@ -109,6 +109,7 @@ pub async fn send_spools(stream: &Stream, holdings: Holdings, tip: Tip, link: &m
             spools.mark_unchanged();
             loop {
                 pieces.choose()?.iter().for_each(|interruption| _ = link.sender.queue(interruption));
+                window.end_pause(Instant::now());
                 window.set_urgent(pieces.is_awaited());
                 let Some(message) = window.has_room().then(|| pieces.next_piece(window.piece_bytes())).flatten() else {
                     break;

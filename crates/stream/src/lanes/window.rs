@@ -24,6 +24,10 @@ const STANDING_AFTER: Duration = Duration::from_millis(10);
 /// A delay that outlasts this with the least window is not of our making: the link has grown longer.
 const NOT_OURS_AFTER: Duration = Duration::from_secs(1);
 
+/// After a pause this long, the link may be thinner, or fuller of commits, than it was. The window then trusts it only
+/// for this many bytes a second, and doubles in each round trip until it is as large as before.
+const PAUSE_MIN: Duration = Duration::from_secs(1);
+const TRUSTED_BYTES_PER_SECOND: f64 = 8e6;
 /// The most that goes beyond the window in one urgent stretch: what the lane carries in this time, up to these bytes.
 const URGENT_TIME: Duration = Duration::from_millis(100);
 const URGENT_BYTES_MAX: u64 = 1 << 20;
@@ -32,7 +36,10 @@ pub(super) struct Window {
     size: u64,
     /// What may still go beyond it, while the lane is urgent.
     urgent_bytes: Option<u64>,
-    last_round_trip: Option<Duration>,
+    /// What it was before a pause, until the link shows a queue.
+    former_size: u64,
+    /// When it came, and its round trip.
+    last_receipt: Option<(Instant, Duration)>,
     in_flight: VecDeque<Piece>,
     in_flight_bytes: u64,
     round_trip_min: Option<Duration>,
@@ -50,11 +57,12 @@ struct Piece {
 
 impl Window {
     pub fn new() -> Window {
-        let (urgent_bytes, last_round_trip, in_flight, round_trip_min, late_since, open_at) = Default::default();
+        let (urgent_bytes, last_receipt, in_flight, round_trip_min, late_since, open_at) = Default::default();
         Window {
             size: BYTES_MIN,
             urgent_bytes,
-            last_round_trip,
+            former_size: 0,
+            last_receipt,
             in_flight,
             in_flight_bytes: 0,
             round_trip_min,
@@ -63,9 +71,20 @@ impl Window {
         }
     }
 
+    /// Comes before each piece.
+    pub fn end_pause(&mut self, now: Instant) {
+        if let (Some((at, _)), Some(least)) = (self.last_receipt, self.round_trip_min)
+            && self.in_flight.is_empty()
+            && now - at >= PAUSE_MIN
+        {
+            let trusted = (prompt(least).as_secs_f64() * TRUSTED_BYTES_PER_SECOND) as u64;
+            (self.former_size, self.size) = (self.former_size.max(self.size), self.size.min(trusted).max(BYTES_MIN));
+        }
+    }
+
     pub fn set_urgent(&mut self, is_urgent: bool) {
-        let carried = |round_trip| (self.size as f64 * URGENT_TIME.div_duration_f64(round_trip)) as u64;
-        let allowed = || self.last_round_trip.map_or(0, carried).min(URGENT_BYTES_MAX);
+        let carried = |(_, round_trip)| (self.size as f64 * URGENT_TIME.div_duration_f64(round_trip)) as u64;
+        let allowed = || self.last_receipt.map_or(0, carried).min(URGENT_BYTES_MAX);
         self.urgent_bytes = is_urgent.then(|| self.urgent_bytes.unwrap_or_else(allowed));
     }
 
@@ -88,12 +107,14 @@ impl Window {
         let used = self.in_flight_bytes;
         let Some(Piece { bytes, sent, among_bytes }) = self.in_flight.pop_front() else { return };
         self.in_flight_bytes -= bytes;
-        let round_trip = *self.last_round_trip.insert(now - sent);
+        let round_trip = now - sent;
+        self.last_receipt = Some((now, round_trip));
         let least = *self.round_trip_min.insert(self.round_trip_min.map_or(round_trip, |least| least.min(round_trip)));
         if round_trip <= prompt(least) {
             (self.late_since, self.open_at) = (None, Some(now));
             if 2 * used >= self.size {
-                self.size = (self.size + bytes / 4).min(BYTES_MAX);
+                let growth = if self.size < self.former_size { bytes } else { bytes / 4 };
+                self.size = (self.size + growth).min(BYTES_MAX);
             }
             return;
         }
@@ -113,7 +134,7 @@ impl Window {
             true => self.size.min(used.max(among_bytes)).saturating_sub(bytes / 4 * 3),
             false => self.size.saturating_sub(bytes / 4),
         };
-        self.size = size.max(BYTES_MIN);
+        (self.size, self.former_size) = (size.max(BYTES_MIN), 0);
     }
 }
 
@@ -184,6 +205,32 @@ mod tests {
     fn a_link_that_grows_thinner_is_not_taken_for_longer() {
         let (used, queue) = saturate(Window::new(), changing((500e6, ms(1)), (5e6, ms(1))), ms(4500));
         assert!(used > 0.95 && queue < ms(20), "{used} {queue:?}");
+    }
+
+    /// It had grown to `size` on this round trip, and has been idle since.
+    fn paused(size: u64, round_trip: Duration) -> Window {
+        let (round_trip_min, last_receipt) = (Some(round_trip), Some((Instant::now(), round_trip)));
+        let mut window = Window { size, round_trip_min, last_receipt, ..Window::new() };
+        window.end_pause(Instant::now() + PAUSE_MIN);
+        window
+    }
+
+    #[test]
+    fn after_a_pause_a_link_that_has_grown_thinner_is_not_flooded_and_a_long_one_is_soon_full() {
+        let (used, queue) = saturate(paused(4_000_000, ms(1)), |_| (5e6, ms(1)), Duration::ZERO);
+        assert!(used > 0.95 && queue < ms(15), "{used} {queue:?}");
+        let (used, _) = saturate(paused(17_000_000, ms(140)), |_| (125e6, ms(140)), ms(1000));
+        assert!(used > 0.9, "{used}");
+    }
+
+    #[test]
+    fn what_is_urgent_goes_beyond_the_window_once() {
+        let mut window = paused(BYTES_MIN, ms(10));
+        let mut fill = |is_urgent| {
+            window.set_urgent(is_urgent);
+            std::iter::from_fn(|| window.has_room().then(|| window.on_sent(BYTES_MIN, Instant::now()))).count()
+        };
+        assert_eq!([fill(false), fill(true), fill(true), fill(false)], [1, 10, 0, 0]);
     }
 
     #[test]
