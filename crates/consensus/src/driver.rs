@@ -15,11 +15,8 @@ use tokio_util::sync::CancellationToken;
 
 use crate::machine::{Confirmed, Leadership, Machine};
 use crate::members::VoterId;
-use crate::message::RaftMessage;
+use crate::outbox::Outbox;
 use crate::wal::Wal;
-
-/// Beyond this, messages to a voter are dropped. Raft sends them again when it answers.
-const QUEUED_BYTES_MAX: usize = 16 << 20;
 
 /// The primary, for the term that it leads.
 pub trait Proposer: Send + Sync {
@@ -43,33 +40,11 @@ pub enum End {
     Failed(Fault),
 }
 
-/// The messages that wait for the link to one voter.
-#[derive(Default)]
-pub(crate) struct Queue {
-    messages: Mutex<(Vec<RaftMessage>, usize)>,
-    pub filled: Notify,
-}
-
-impl Queue {
-    fn push(&self, message: RaftMessage) {
-        let (messages, bytes) = &mut *self.messages.lock();
-        if *bytes < QUEUED_BYTES_MAX {
-            *bytes += message.bytes();
-            messages.push(message);
-            self.filled.notify_one();
-        }
-    }
-
-    pub fn take(&self) -> Vec<RaftMessage> {
-        std::mem::take(&mut *self.messages.lock()).0
-    }
-}
-
 pub(crate) struct State {
     pub machine: Machine,
     /// With its term.
     pub proposer: Option<(u64, Arc<dyn Proposer>)>,
-    pub queues: BTreeMap<VoterId, Arc<Queue>>,
+    pub outboxes: BTreeMap<VoterId, Arc<Outbox>>,
     /// The one connection from each voter whose messages count, and the address at which it takes replies.
     pub callers: BTreeMap<VoterId, (u64, String)>,
     /// The committed position that was last passed on.
@@ -95,7 +70,7 @@ impl Driver {
             state: Mutex::new(State {
                 machine,
                 proposer: None,
-                queues: BTreeMap::new(),
+                outboxes: BTreeMap::new(),
                 callers: BTreeMap::new(),
                 passed_on: Lsn::ZERO,
             }),
@@ -121,9 +96,13 @@ impl Driver {
         let mut state = self.state.lock();
         let took_proposals = state.machine.takes_proposals();
         let outcome = event(&mut state);
-        let State { machine, proposer, queues, callers, passed_on } = &mut *state;
+        let State { machine, proposer, outboxes, callers, passed_on } = &mut *state;
+        let mut filled = BTreeMap::new();
         for (to, message) in machine.take_messages() {
-            queues.get(&to).into_iter().zip([message]).for_each(|(queue, message)| queue.push(message));
+            if let Some(outbox) = outboxes.get(&to) {
+                filled.entry(to).or_insert_with(|| outbox.clone()).push(message);
+                machine.wanted_by(to).inspect(|_| outbox.needs_task.notify_one());
+            }
         }
         if machine.has_writes() || machine.takes_proposals() && !took_proposals {
             self.has_work.notify_one();
@@ -146,6 +125,7 @@ impl Driver {
         let proposer = proposer.as_ref().filter(|_| has_moved).map(|(_, proposer)| proposer.clone());
         drop(state);
 
+        filled.values().for_each(|outbox| outbox.send());
         // These wake sessions, which may run at once, on this thread; and they take locks that their readers hold.
         deposed.into_iter().for_each(|(_, proposer)| proposer.on_deposed());
         proposer.into_iter().for_each(|proposer| proposer.on_commit(committed));

@@ -30,6 +30,7 @@ mod links;
 mod machine;
 mod members;
 mod message;
+mod outbox;
 mod outline;
 #[cfg(test)]
 mod scripts;

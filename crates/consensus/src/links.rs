@@ -14,10 +14,11 @@ use freshet_types::Fault;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::driver::{Driver, End, Queue};
+use crate::driver::{Driver, End};
 use crate::machine::MESSAGE_BYTES_MAX;
 use crate::members::VoterId;
 use crate::message::{self, Call, Disk, Packet, Report};
+use crate::outbox::{Outbox, Outlet};
 use crate::starts::{Incarnation, Start, Starts};
 use crate::wal::EntryReader;
 
@@ -67,22 +68,22 @@ impl Links {
             let callers = state.callers.iter().map(|(&id, (_, address))| (id, address.clone()));
             let mut wanted = BTreeMap::from_iter(members.chain(callers));
             wanted.remove(&state.machine.me);
-            state.queues.retain(|id, _| wanted.contains_key(id));
-            let with_queue = |(id, address)| (id, (address, state.queues.entry(id).or_default().clone()));
-            BTreeMap::from_iter(wanted.into_iter().map(with_queue))
+            state.outboxes.retain(|id, _| wanted.contains_key(id));
+            let with_outbox = |(id, address)| (id, (address, state.outboxes.entry(id).or_default().clone()));
+            BTreeMap::from_iter(wanted.into_iter().map(with_outbox))
         });
         dialers.retain(|id, (address, _)| wanted.get(id).is_some_and(|(wanted, _)| wanted == address));
-        for (id, (address, queue)) in wanted {
+        for (id, (address, outbox)) in wanted {
             dialers.entry(id).or_insert_with(|| {
-                let dialing = self.clone().keep_calling(id, address.clone(), queue);
+                let dialing = self.clone().keep_calling(id, address.clone(), outbox);
                 (address, self.env.spawn("voter-link", Priority::Normal, dialing))
             });
         }
     }
 
-    async fn keep_calling(self, to: VoterId, address: String, queue: Arc<Queue>) -> Result<(), Fault> {
+    async fn keep_calling(self, to: VoterId, address: String, outbox: Arc<Outbox>) -> Result<(), Fault> {
         loop {
-            match self.call(to, &address, &queue).await {
+            match self.call(to, &address, &outbox).await {
                 Err(Broken::Local(fault)) => self.driver.finish(End::Failed(fault)),
                 Err(broken) => tracing::debug!(%address, %broken, "the link to a voter has ended"),
             }
@@ -90,14 +91,14 @@ impl Links {
         }
     }
 
-    async fn call(&self, to: VoterId, address: &str, queue: &Queue) -> Result<Infallible, Broken> {
-        queue.take();
+    async fn call(&self, to: VoterId, address: &str, outbox: &Outbox) -> Result<Infallible, Broken> {
+        outbox.clear();
         let (from, own_address) = self.driver.read(|state| {
             let me = state.machine.newest_members().get(state.machine.me);
             (state.machine.me, me.map_or(&self.own_address, |me| &me.address).clone())
         });
         let call = Call::Replicate { from, to, address: own_address, report: self.report() };
-        let Link { mut sender, mut receiver } = message::call(&self.env, address, &call).await?;
+        let Link { sender, mut receiver } = message::call(&self.env, address, &call).await?;
         // Nothing is sent before this, so the callee knows that we were still alive after it took the call.
         receiver.receive(STALE_AFTER).await?;
         self.driver.drive(|state| state.machine.probe(to));
@@ -108,37 +109,33 @@ impl Links {
         };
         tokio::select! {
             biased;
-            ended = self.send(to, queue, &mut sender) => ended,
+            ended = self.send(to, outbox, sender) => ended,
             ended = listening => ended,
         }
     }
 
-    async fn send(&self, to: VoterId, queue: &Queue, sender: &mut Sender) -> Result<Infallible, Broken> {
-        let (mut wal, mut told_start) = (EntryReader::new(self.driver.log.clone()), None);
-        let mut progress_due = Instant::now();
+    async fn send(&self, to: VoterId, outbox: &Outbox, sender: Sender) -> Result<Infallible, Broken> {
+        let (mut wal, lent) = (EntryReader::new(self.driver.log.clone()), outbox.connect());
+        let (mut outlet, mut progress_due) = (Outlet::new(sender, self.starts.clone()), Instant::now());
         loop {
-            let messages = queue.take();
-            // Read after the messages were made, so that it has every start that they must not overtake.
-            let news = Some(self.starts.lock()).filter(|it| it.newest() != told_start).map(|it| it.latest());
-            if let Some(starts) = news {
-                told_start = starts.last().copied();
-                sender.queue(&message::wrap(&Packet::Starts(starts)));
-            }
-            messages.into_iter().for_each(|message| _ = sender.queue(&message::wrap(&Packet::Raft(message))));
+            outlet.take_from(outbox);
             if Instant::now() >= progress_due {
                 progress_due = Instant::now() + PROGRESS_INTERVAL;
                 let (synced, applied) = self.driver.read(|state| (state.machine.synced(), state.machine.applied));
                 let has_room = self.env.room.check().is_ok();
-                sender.queue(&message::wrap(&Packet::Progress { synced, applied, has_room }));
+                outlet.sender.queue(&message::wrap(&Packet::Progress { synced, applied, has_room }));
             }
-            sender.flush().await?;
+            outlet.sender.flush().await?;
+            outlet.is_blocked = false;
 
             if let Some((first, last)) = self.driver.read(|state| state.machine.wanted_by(to)) {
                 let mut entries = Vec::new();
                 wal.read(first, last, MESSAGE_BYTES_MAX, &mut entries)?;
                 self.driver.drive(|state| state.machine.send_fetched(to, entries));
             }
-            let _ = timeout_at(progress_due, queue.filled.notified()).await;
+            *lent.lock() = Some(outlet);
+            let _ = timeout_at(progress_due, outbox.needs_task.notified()).await;
+            outlet = lent.lock().take().expect("only this task takes it back");
         }
     }
 

@@ -14,6 +14,7 @@ use bytes::{Buf, BytesMut};
 use freshet_env::Connection;
 use freshet_types::frame::FRAME_BYTES_MAX;
 use freshet_types::{Lsn, WIRE_VERSION, crc32c};
+use futures::FutureExt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -76,10 +77,26 @@ impl Sender {
             self.written += transferred(write.await.ok(), NOT_READING)?;
         }
         in_time(timeout(SILENCE_MAX, self.socket.flush()).await.ok(), NOT_READING)?;
+        self.clear();
+        Ok(())
+    }
+
+    /// Never waits. Returns false if a [`Sender::flush`] must follow, to send the rest or to say what is wrong.
+    pub fn try_flush(&mut self) -> bool {
+        while self.written < self.buffer.len() {
+            let Some(Ok(bytes @ 1..)) = self.socket.write(&self.buffer[self.written..]).now_or_never() else {
+                return false;
+            };
+            self.written += bytes;
+        }
+        self.clear();
+        matches!(self.socket.flush().now_or_never(), Some(Ok(())))
+    }
+
+    fn clear(&mut self) {
         self.written = 0;
         self.buffer.clear();
         self.buffer.shrink_to(BUFFER_BYTES_KEPT);
-        Ok(())
     }
 }
 
