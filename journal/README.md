@@ -45,6 +45,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [03](03-positions.md) One number for every change, and one format for every log
 - [04](04-spools.md) Spools, and what a rollback costs
 - [05](05-two-lanes.md) Keeping commits out of the bulk's queue
+- [191](191-a-thin-link-again.md) A thin link again: pauses, interruptions and urgent chunks
 - [06](06-chunks-and-eviction.md) Chunk size and age, and what the reorder buffer evicts
 - [10](10-torn-tails.md) Telling a torn tail from damage
 - [11](11-segments.md) Growing, zero-filled or recycled segments
@@ -79,6 +80,8 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [72](72-shared-plans.md) One plan for all sessions, and for all literals
 - [73](73-cold-cores.md) A small transaction is slow because its core is cold
 - [81](81-the-commits-round-trip.md) A commit's round trip, and warm threads
+- [189](189-three-voters-latency.md) What three voters added to a commit
+- [190](190-gaps-between-keys.md) Gaps between keys, and what else a small transaction costs
 - [75](75-sharing-a-backlog.md) Sharing a replica's backlog among threads
 - [95](95-what-following-costs.md) What following costs, thread by thread
 
@@ -168,6 +171,7 @@ The protocol that Raft replaced, whose code is gone:
 
 - [29](29-finding-a-nodes-process.md) Finding a node's process
 - [45](45-naming-the-cause.md) Naming the cause of lag
+- [188](188-where-a-slow-commit-spent-its-time.md) Where a slow commit spent its time
 - [46](46-one-node-shows-all.md) How one node shows the whole cluster
 - [48](48-when-a-decoder-is-healthy.md) When a decoder is healthy
 - [62](62-a-full-disk.md) A full disk

@@ -4,16 +4,18 @@
 # A checked night on twelve replicas in three regions. While the job is open, a decoder, a region's lead and another
 # replica are each paused and then killed, and come back. The bench reads from the replicas that are left alone; for
 # each fault this prints the worst lag sampled on any other replica, and who came to follow whom. Needs curl and jq.
+#
+# VOTERS  how many (1)    For separate machines, see whole-night.sh.
 set -euo pipefail
 source "$(dirname "$0")/scratch-cluster.sh"
 
 faults=(pause:d1 kill:d2 pause:r5 kill:r9 pause:r7 kill:r2)
 outage_seconds=6
 
-start_cluster --replicas 12 --regions 3 --retain "${RETAIN:-200MB}"
+start_cluster --voters "${VOTERS:-1}" --replicas 12 --regions 3 --retain "${RETAIN:-200MB}"
 names=$(jq -c '.nodes | map({(.peer): .name}) | add' "$dir/cluster.json")
 
-load=(bench --primary "$(url 0)")
+load=(bench --primary "$(jq -r .write_url "$dir/cluster.json")")
 for number in {1..12}; do
     if [[ " ${faults[*]} " != *":r$number "* ]]; then load+=(--replica "$(url "$number")"); fi
 done
@@ -63,7 +65,7 @@ until is_as_laid_out; do sleep 0.2; done
 
 "$freshet" "${load[@]}" --skip-load 2>/dev/null >"$scratch/report" &
 meter=$!
-until [[ $(status primary '.open_transactions | length') -gt 0 ]]; do sleep 0.1; done
+until [[ $(status d1 '.open_transactions | length') -gt 0 ]]; do sleep 0.1; done
 for fault in "${faults[@]}"; do strike "${fault%:*}" "${fault#*:}"; done
 wait "$meter" || { cat "$scratch/report"; exit 1; }
 tail -n 1 "$scratch/report"
