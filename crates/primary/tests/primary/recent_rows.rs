@@ -1,5 +1,6 @@
 //! Lockers are often answered without a look at the store. The answer must be the store's all the same.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use freshet_env::sim::World;
@@ -60,5 +61,26 @@ fn the_highest_key_is_found_however_it_reached_the_store() {
         let primary = Primary::start(&machine.env(), forgetful).await.unwrap();
         assert!(is_taken(&primary, 499).await, "in an earlier life");
         assert!(!is_taken(&primary, 500).await);
+    });
+}
+
+#[test]
+fn keys_that_ascend_in_several_places_are_each_taken_once() {
+    World::run(1, async |world| {
+        let forgetful = PrimaryOptions { memory_bytes: 0, ..options(MIXED) };
+        let primary = Primary::start(&world.machine("primary").env(), forgetful).await.unwrap();
+        create_with(&primary, "u", &[]).await;
+        let mut taken = BTreeSet::new();
+        for step in 0..1000 {
+            // Mostly a branch's newest keys, and sometimes any at all, or enough for a large transaction.
+            let number = if world.random(20) == 0 { world.random(1000) } else { step + world.random(10) };
+            let first = world.random(3) * 1000 + number;
+            let rows = zeros(first..first + if world.random(200) == 0 { 100 } else { 1 });
+            let mut txn = Txn::begin(&primary);
+            for row in rows {
+                assert_eq!(txn.insert("u", &[row]).await.unwrap().is_empty(), taken.insert(row.0), "key {}", row.0);
+            }
+            txn.commit().await.unwrap();
+        }
     });
 }

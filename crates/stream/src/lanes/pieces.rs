@@ -91,3 +91,55 @@ impl Joiner {
         Frame { payload: pieces.into(), ..frame }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+
+    use freshet_env::sim::World;
+    use freshet_log::LogOptions;
+    use freshet_types::{Checksum, DatabaseId, FrameBuilder, Located, Lsn, Record, RecoveryPoint, Run, Xid};
+
+    use super::*;
+    use crate::{FeedScope, Stream, StreamOptions};
+
+    /// Adds a chunk of this many bytes, whose one run is at this position.
+    fn add_chunk(stream: &Stream, xid: Xid, at: u64, bytes: usize) -> Frame {
+        let spool = stream.spool(xid).unwrap();
+        let run = Run { length: 1, checksum: Checksum(at), packed: vec![at as u8; bytes].into() };
+        let mut chunk = FrameBuilder::new(spool.progress().through);
+        chunk.place(&Located { start: Lsn::FIRST + at, record: Record::Changes { xid, run } });
+        let chunk = chunk.finish();
+        stream.append_chunk(&spool, chunk.clone()).unwrap();
+        chunk
+    }
+
+    #[test]
+    fn a_modest_transactions_chunk_overtakes_a_huge_ones_and_both_arrive_whole() {
+        World::run(1, async |world| {
+            let (env, start) = (world.machine("decoder").env(), RecoveryPoint::at(Lsn::FIRST));
+            let options = StreamOptions { retain_bytes: 1 << 20, log: LogOptions { segment_bytes: 1 << 20 } };
+            let stream = Stream::create(&env, Path::new("/stream"), options, DatabaseId(1), &start).unwrap();
+            let mut splitter = Splitter::new(Feed::new(&stream, (&start).into(), FeedScope::All));
+            let (mut joiner, mut arrived) = (Joiner::default(), Vec::new());
+            let mut carry = |pieces| {
+                for _ in 0..pieces {
+                    for message in splitter.choose().unwrap().into_iter().chain(splitter.next_piece(1000)) {
+                        match message {
+                            Message::Interruption => joiner.on_interruption().unwrap(),
+                            Message::Piece(piece) => joiner.on_piece(&piece).unwrap(),
+                            Message::Chunk { frame, .. } => arrived.push(joiner.on_chunk(frame)),
+                            other => panic!("{other:?}"),
+                        }
+                    }
+                }
+            };
+            let [huge, modest, as_huge] = [0, 1, 2].map(|at| Xid(Lsn::FIRST + at));
+            let first = add_chunk(&stream, huge, 10, 50_000);
+            carry(5);
+            let (overtaking, last) = (add_chunk(&stream, modest, 20, 3000), add_chunk(&stream, as_huge, 30, 50_000));
+            carry(200);
+            assert_eq!(arrived, [overtaking, first, last]);
+        });
+    }
+}
