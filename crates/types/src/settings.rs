@@ -31,13 +31,15 @@ impl DatabaseSettings {
     pub(crate) const OVERRIDES_KEY: &[u8] = &[1];
     pub(crate) const DIGEST_KEY: &[u8] = &[2];
     /// The settings that change what a query means, or how its answer is written.
-    pub const FOLLOWED: [&str; 10] = [
+    pub const FOLLOWED: [&str; 12] = [
         "DateStyle",
         "IntervalStyle",
         "TimeZone",
         "array_nulls",
         "bytea_output",
         "extra_float_digits",
+        "lc_monetary",
+        "lc_numeric",
         "search_path",
         "standard_conforming_strings",
         "timezone_abbreviations",
@@ -48,6 +50,10 @@ impl DatabaseSettings {
     /// source would not tell.
     pub fn problem(name: &str, value: Option<&str>) -> Option<String> {
         let Some(value) = value else {
+            // Only `to_char` asks about these, and it refuses what it does not know.
+            if name.starts_with("lc_") {
+                return None;
+            }
             return Some(format!(
                 "the source's default for {name} is hidden by that of the decoder's own user, so queries are refused until \
                  their session sets it. Or set it on the source, with ALTER DATABASE."

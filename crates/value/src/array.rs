@@ -78,6 +78,12 @@ impl<'a> Array<'a> {
     }
 }
 
+/// The stored form of a list, given its elements as a row holds them.
+pub fn stored_list(count: usize, elements: &[u8]) -> Vec<u8> {
+    let dimension = [Dimension { length: count as i32, lower: 1 }];
+    [&header(&dimension[..count.min(1)]), elements].concat()
+}
+
 /// The stored form, up to the elements.
 pub(crate) fn header(dimensions: &[Dimension]) -> Vec<u8> {
     let mut stored = vec![dimensions.len() as u8];

@@ -5,7 +5,8 @@
 use std::collections::BTreeMap;
 
 use freshet_types::{SqlError, SqlResult, SqlState, Value};
-use serde::Deserialize;
+use serde::de::{MapAccess, Visitor};
+use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
 use crate::error::check_length;
@@ -58,9 +59,13 @@ impl Jsonb {
     }
 
     pub fn to_value(&self) -> Value {
+        Value::Text(self.to_text())
+    }
+
+    pub fn to_text(&self) -> String {
         let mut text = Vec::new();
         self.write(&mut text);
-        Value::Text(String::from_utf8(text).expect("JSON is UTF-8"))
+        String::from_utf8(text).expect("JSON is UTF-8")
     }
 
     fn write(&self, out: &mut Vec<u8>) {
@@ -100,16 +105,6 @@ impl Jsonb {
         index.ok().map(|index| &pairs[index].1)
     }
 
-    /// A negative index counts from the end. As in PostgreSQL, a scalar is an array of itself here.
-    pub fn item(&self, index: i64) -> Option<&Jsonb> {
-        let items = match self {
-            Jsonb::Object(_) => return None,
-            Jsonb::Array(items) => items,
-            scalar => std::slice::from_ref(scalar),
-        };
-        items.get(usize::try_from(if index < 0 { index + items.len() as i64 } else { index }).ok()?)
-    }
-
     /// The operator `@>`. Only at the top does an array contain a bare scalar.
     pub fn contains(&self, other: &Jsonb) -> bool {
         match (self, other) {
@@ -134,6 +129,47 @@ impl Jsonb {
             }
             _ => false,
         }
+    }
+}
+
+/// The texts of an array's items.
+pub fn items_of(array: &str) -> SqlResult<Vec<&str>> {
+    Ok(from_str::<Vec<&RawValue>>(array)?.into_iter().map(RawValue::get).collect())
+}
+
+/// An object's keys and the texts of their values, as they are written: in that order, and with any repeats.
+pub fn members_of(object: &str) -> SqlResult<Vec<(String, &str)>> {
+    from_str::<Members<'_>>(object)?.0.into_iter().map(|(key, value)| Ok((without_zero(key)?, value.get()))).collect()
+}
+
+pub fn string_of(quoted: &str) -> SqlResult<String> {
+    without_zero(from_str(quoted)?)
+}
+
+pub fn quoted(text: &str) -> String {
+    serde_json::to_string(text).expect("writing to memory")
+}
+
+struct Members<'a>(Vec<(String, &'a RawValue)>);
+
+impl<'a> Deserialize<'a> for Members<'a> {
+    fn deserialize<D: Deserializer<'a>>(deserializer: D) -> Result<Members<'a>, D::Error> {
+        deserializer.deserialize_map(Members(Vec::new()))
+    }
+}
+
+impl<'a> Visitor<'a> for Members<'a> {
+    type Value = Members<'a>;
+
+    fn expecting(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("an object")
+    }
+
+    fn visit_map<M: MapAccess<'a>>(mut self, mut map: M) -> Result<Members<'a>, M::Error> {
+        while let Some(member) = map.next_entry()? {
+            self.0.push(member);
+        }
+        Ok(self)
     }
 }
 

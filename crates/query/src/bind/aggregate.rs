@@ -16,9 +16,8 @@ use freshet_sql::scalar::Purpose;
 use freshet_sql::system::PG_CATALOG;
 use freshet_types::{SqlError, SqlResult, SqlState, Type};
 use freshet_value::arithmetic::Arithmetic;
-use freshet_value::format::type_name;
 use freshet_value::locale::Derivation;
-use freshet_value::typing::{check_known, is_collatable, is_string, unbounded};
+use freshet_value::typing::{Category, category, check_known, is_collatable, is_string, unbounded};
 use sqlparser::ast::{self, DuplicateTreatment, FunctionArg, FunctionArgExpr, FunctionArgumentClause};
 
 use super::arguments::{no_such_function, positional};
@@ -34,13 +33,17 @@ use crate::functions::extreme::extreme;
 use crate::functions::floats::Statistic;
 use crate::functions::in_order::in_order;
 use crate::functions::ordinal::{from_ordinal, to_ordinal};
+use crate::functions::pairs::Pairs;
 use crate::functions::sliding::{retracts, sliding};
 
 const NUMERIC: Type = Type::Numeric(None);
 
-const IN_AGGREGATE: &str = "aggregate functions";
+pub const IN_AGGREGATE: &str = "aggregate functions";
 
-const AGGREGATES: [&str; 17] = [
+const COLLECTING: [&str; 5] = ["array_agg", "json_agg", "jsonb_agg", "json_object_agg", "jsonb_object_agg"];
+
+const AGGREGATES: [&str; 18] = [
+    "bit_xor",
     "count",
     "sum",
     "avg",
@@ -61,16 +64,16 @@ const AGGREGATES: [&str; 17] = [
 ];
 
 /// The rows that an aggregate is fed.
-struct Feed {
-    distinct: bool,
-    filter: Option<Expr>,
-    order: Vec<SortExpr>,
-    window: Option<Window>,
+pub struct Feed {
+    pub distinct: bool,
+    pub filter: Option<Expr>,
+    pub order: Vec<SortExpr>,
+    pub window: Option<Window>,
 }
 
 impl Feed {
     /// An aggregate that names only an outer query's columns, even in FILTER or ORDER BY, is over that query's rows.
-    fn belongs_to_outer_query(&self, args: &[Typed], own: &[Attribute]) -> bool {
+    pub fn belongs_to_outer_query(&self, args: &[Typed], own: &[Attribute]) -> bool {
         let args = args.iter().map(|arg| &arg.expr);
         let exprs = args.chain(&self.filter).chain(self.order.iter().map(|sort| &sort.expr));
         let names = |wanted: &dyn Fn(&Column) -> bool| {
@@ -84,17 +87,21 @@ impl Binder<'_> {
     /// `None` for a scalar function.
     pub fn call(&mut self, call: &ast::Function) -> SqlResult<Option<Typed>> {
         let Some(name) = scalar::name_in_schema(&call.name, PG_CATALOG) else { return Ok(None) };
-        let is_aggregate = AGGREGATES.contains(&&*name);
+        let is_aggregate =
+            AGGREGATES.contains(&&*name) || COLLECTING.contains(&&*name) || Pairs::named(&name).is_some();
         let ast::FunctionArguments::List(list) = &call.args else { return Ok(None) };
         if name == "grouping" {
             return self.grouping(&positional(&list.args)?).map(Some);
+        }
+        if !call.within_group.is_empty() {
+            return self.within_group(&name, call, &positional(&list.args)?).map(Some);
         }
         if !is_aggregate && !window::FUNCTIONS.contains(&&*name) {
             return Ok(None);
         }
         let plain = call.parameters == ast::FunctionArguments::None && call.null_treatment.is_none();
         let order = match &list.clauses[..] {
-            [] if plain && call.within_group.is_empty() => &[][..],
+            [] if plain => &[][..],
             [FunctionArgumentClause::OrderBy(order)] if plain && is_aggregate && call.over.is_none() => order,
             _ => return Err(SqlError::unsupported(format_args!("this call of {name}"))),
         };
@@ -131,6 +138,23 @@ impl Binder<'_> {
                 [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)] if name == "count" && !distinct => {
                     vec![Typed::new(lit(1_i64), Type::Int8)]
                 }
+                [FunctionArg::Unnamed(FunctionArgExpr::Expr(row))]
+                    if name == "count"
+                        && let Some(fields) = scalar::row_fields(row) =>
+                {
+                    return binder.count_rows(&fields, feed).map(Some);
+                }
+                [arg]
+                    if name.contains("json")
+                        && let Some(row) = binder.row_as_json(arg)? =>
+                {
+                    refuse(distinct, "DISTINCT of whole rows")?;
+                    let feed = binder.in_input_order(feed);
+                    return binder.json_array(&name, row, true, &feed).map(Some);
+                }
+                args if name.contains("json") => {
+                    args.iter().map(|arg| binder.json_argument(arg)).collect::<SqlResult<_>>()?
+                }
                 args => positional(args)?.into_iter().map(|arg| binder.expr(arg)).collect::<SqlResult<_>>()?,
             };
             refuse(
@@ -155,10 +179,27 @@ impl Binder<'_> {
             if name == "count" && rest.is_empty() {
                 return Ok(self.fold(count::count_udaf(), vec![key], Int8, &feed));
             }
-            self.skip_repeats(key, &mut feed)?;
+            refuse(rest.iter().any(|other| other.expr.as_literal().is_none()), "DISTINCT of several values")?;
+            self.skip_repeats(vec![key], &mut feed)?;
         }
-        if feed.order.is_empty() {
-            feed.order = self.scope().input_order.clone();
+        let feed = self.in_input_order(feed);
+        if COLLECTING.contains(&name) {
+            return self.collecting(name, args, &feed);
+        }
+        if let (Some(statistic), [other]) = (Pairs::named(name), rest)
+            && [ty, other.ty].into_iter().all(|ty| category(ty) == Some(Category::Number))
+        {
+            let args = vec![self.cast(value.clone(), Float8)?, self.cast(other.clone(), Float8)?];
+            if statistic == Pairs::Count {
+                let both = args[0].clone().is_not_null().and(args[1].clone().is_not_null());
+                return Ok(self.fold(
+                    count::count_udaf(),
+                    vec![when(both, lit(1_i64)).end().explained()?],
+                    Int8,
+                    &feed,
+                ));
+            }
+            return Ok(self.fold_in_order(statistic.function(), args, Float8, &feed));
         }
         if matches!((name, rest), ("min" | "max", [])) && self.shows_order_of_ties(value, &feed)? {
             let is_char = matches!(ty, Char(_));
@@ -222,6 +263,7 @@ impl Binder<'_> {
             ("bool_and" | "every", Bool, []) => native(bool_and_or::bool_and_udaf(), Bool),
             ("bool_or", Bool, []) => native(bool_and_or::bool_or_udaf(), Bool),
             ("bit_and", Int2 | Int4 | Int8, []) => native(bit_and_or_xor::bit_and_udaf(), ty),
+            ("bit_xor", Int2 | Int4 | Int8, []) => native(bit_and_or_xor::bit_xor_udaf(), ty),
             ("bit_or", Int2 | Int4 | Int8, []) => native(bit_and_or_xor::bit_or_udaf(), ty),
             ("variance" | "var_samp" | "var_pop", Float4 | Float8, []) => {
                 floats(self, Statistic::Variance { of_sample }, Float8)
@@ -233,32 +275,48 @@ impl Binder<'_> {
                 self.exact_variance(value, name == "var_pop", &feed)
             }
             ("stddev" | "stddev_samp" | "stddev_pop", Int2 | Int4 | Int8 | Numeric(_), []) => {
-                Err(SqlError::unsupported(format_args!("{name} of {}", type_name(ty))).with_hint("Cast it to float8."))
+                let variance = self.exact_variance(value, name == "stddev_pop", &feed)?;
+                self.apply("deviation of", vec![variance])
             }
             ("string_agg", Text | Varchar(_) | Char(_) | Citext(_), [separator]) if separator.ty == Text => {
                 refuse(separator.expr.as_literal().is_none(), "a separator that varies")?;
                 let args = vec![self.cast(value.clone(), Text)?, separator.expr.clone()];
-                let joined = self.fold(string_agg::string_agg_udaf(), args, Text, &feed).expr;
+                let joined = self.fold_in_order(string_agg::string_agg_udaf(), args, Text, &feed).expr;
                 Ok(Typed::new(cast(joined, data_type(Text)), Text))
             }
             _ => check_known([ty]).and(Err(no_such_function(name, args))),
         }
     }
 
+    fn in_input_order(&mut self, feed: Feed) -> Feed {
+        if feed.order.is_empty() { Feed { order: self.scope().input_order.clone(), ..feed } } else { feed }
+    }
+
+    /// `count((a, b))`, to which no row is NULL.
+    fn count_rows(&mut self, fields: &[&ast::Expr], mut feed: Feed) -> SqlResult<Typed> {
+        let values = fields.iter().map(|field| self.expr(field)).collect::<SqlResult<Vec<_>>>()?;
+        refuse(feed.belongs_to_outer_query(&values, &self.scope().attributes), "aggregating an outer query's column")?;
+        if feed.distinct {
+            let keys = values.into_iter().map(|value| self.key(Purpose::Equality, value)).collect::<SqlResult<_>>()?;
+            self.skip_repeats(keys, &mut feed)?;
+        }
+        Ok(self.fold(count::count_udaf(), vec![lit(1_i64)], Type::Int8, &feed))
+    }
+
     /// Turns DISTINCT into a filter that lets through each value's first appearance in its group.
-    fn skip_repeats(&mut self, key: Expr, feed: &mut Feed) -> SqlResult<()> {
-        if feed.order.iter().any(|sort| sort.expr != key) {
+    fn skip_repeats(&mut self, keys: Vec<Expr>, feed: &mut Feed) -> SqlResult<()> {
+        if feed.order.iter().any(|sort| !keys.contains(&sort.expr)) {
             let message = "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list";
             return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
         }
         self.count_relations(1)?;
         let repeat = self.attribute("repeat", Type::Int8);
         let is_first = repeat.expr().eq(lit(1_u64));
-        self.scope().repeats.push((repeat, feed.filter.iter().cloned().chain([key.clone()]).collect()));
+        self.scope().repeats.push((repeat, feed.filter.iter().cloned().chain(keys.clone()).collect()));
         feed.filter = Some(feed.filter.take().into_iter().fold(is_first, Expr::and));
         feed.distinct = false;
         if feed.order.is_empty() {
-            feed.order.push(key.sort(true, false));
+            feed.order.extend(keys.into_iter().map(|key| key.sort(true, false)));
         }
         Ok(())
     }
@@ -296,21 +354,20 @@ impl Binder<'_> {
     }
 
     /// For a function whose result depends on the order of its values.
-    fn fold_in_order(&mut self, function: Arc<AggregateUDF>, args: Vec<Expr>, ty: Type, feed: &Feed) -> Typed {
+    pub fn fold_in_order(&mut self, function: Arc<AggregateUDF>, args: Vec<Expr>, ty: Type, feed: &Feed) -> Typed {
         let is_fed_in_order = feed.window.is_some() || feed.order.is_empty();
         let (function, args) = if is_fed_in_order { (function, args) } else { in_order(function, args, &feed.order) };
         self.fold(function, args, ty, feed)
     }
 
-    fn fold(&mut self, function: Arc<AggregateUDF>, args: Vec<Expr>, ty: Type, feed: &Feed) -> Typed {
+    pub fn fold(&mut self, function: Arc<AggregateUDF>, args: Vec<Expr>, ty: Type, feed: &Feed) -> Typed {
         let filter = feed.filter.clone().map(Box::new);
         if let Some(window) = &feed.window {
             let function =
                 if window.slides() && !retracts(&function, &data_type(ty)) { sliding(function) } else { function };
             return self.result_of(window.call(function.into(), args, filter), ty);
         }
-        let order = if function.name() == "string_agg" { feed.order.clone() } else { Vec::new() };
-        let call = AggregateFunction::new_udf(function, args, feed.distinct, filter, order, None);
+        let call = AggregateFunction::new_udf(function, args, feed.distinct, filter, Vec::new(), None);
         self.result_of(Expr::AggregateFunction(call), ty)
     }
 

@@ -128,6 +128,11 @@ impl Binder<'_> {
                 let calls = calls.collect::<SqlResult<Vec<_>>>()?;
                 Ok(Keyed { plan: build(plan, |plan| plan.window(calls))?, keys })
             }
+            LogicalPlan::Unnest(unnest) => {
+                let Keyed { plan, keys } = self.push(domain, &unnest.input)?;
+                let (columns, options) = (unnest.exec_columns.clone(), unnest.options.clone());
+                Ok(Keyed { plan: build(plan, |plan| plan.unnest_columns_with_options(columns, options))?, keys })
+            }
             LogicalPlan::Union(union) => {
                 let mut all = self.push_last(domain, &union.inputs[0], None)?;
                 for input in &union.inputs[1..] {

@@ -100,6 +100,33 @@ impl Binder<'_> {
         Ok(self.lowered(vec![value], |binder| Ok((binder.coerce(from, to, Coercion::Explicit)?, to)))?.expr)
     }
 
+    /// Calls a scalar function by its name.
+    pub fn apply(&mut self, name: &str, arguments: Vec<Typed>) -> SqlResult<Typed> {
+        self.apply_with(name, arguments, &[])
+    }
+
+    /// The same, with further arguments that have yet to be bound, and so may take their types from the function.
+    pub fn apply_with(&mut self, name: &str, first: Vec<Typed>, rest: &[&ast::Expr]) -> SqlResult<Typed> {
+        let mut operands: Vec<_> = first.iter().enumerate().map(|(index, value)| operand_of(index, value)).collect();
+        let mut collation = Derivation::Default;
+        let value = self.lowered(first, |binder| {
+            operands.extend(rest.iter().map(|argument| binder.bind(argument)).collect::<SqlResult<Vec<_>>>()?);
+            let value = binder.call(name, operands)?;
+            collation = value.collation.clone();
+            binder.settle(value)
+        })?;
+        Ok(Typed { collation, ..value })
+    }
+
+    /// What a call would return. Nothing is computed.
+    pub fn type_of_call(&mut self, name: &str, arguments: &[&ast::Expr]) -> SqlResult<Type> {
+        let null = self.lowered(Vec::new(), |binder| {
+            let arguments = arguments.iter().map(|argument| binder.bind(argument)).collect::<SqlResult<_>>()?;
+            Ok((scalar::Expr::Constant(Value::Null), binder.call(name, arguments)?.ty.unwrap_or(Type::Text)))
+        });
+        Ok(null?.ty)
+    }
+
     /// Computes in numerics.
     pub fn arithmetic(&mut self, left: Typed, operator: Arithmetic, right: Typed) -> SqlResult<Typed> {
         let ty = Type::Numeric(None);
@@ -241,6 +268,8 @@ impl Binder<'_> {
             ast::Expr::Identifier(name) if scalar::is_current_schema(name) => Ok(None),
             ast::Expr::Identifier(name) => self.column(std::slice::from_ref(name)).map(Some),
             ast::Expr::CompoundIdentifier(path) => self.column(path).map(Some),
+            ast::Expr::Function(call) if let Some(value) = self.set_in_select_list(call)? => Ok(Some(value)),
+            ast::Expr::Function(call) if let Some(value) = self.json_of_rows(call)? => Ok(Some(value)),
             ast::Expr::Function(call) if !is_array_of_query(expr) => self.call(call),
             _ if let Some(array) = empty_array(expr) => Ok(Some(array)),
             _ if self.scopes.last().is_some_and(|scope| scope.is_vacant) => self.uncomputed_subquery(expr),

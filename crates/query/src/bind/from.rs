@@ -1,4 +1,4 @@
-//! FROM: tables, subqueries, `generate_series` and joins.
+//! FROM: tables, subqueries, functions and joins.
 
 use std::sync::Arc;
 
@@ -9,13 +9,16 @@ use datafusion::datasource::provider_as_source;
 use datafusion::functions_table::generate_series::{GenSeriesArgs, GenerateSeriesTable};
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
 use freshet_sql::namespace::{Found, Reference, is_only};
-use freshet_sql::system::PG_CATALOG;
 use freshet_types::{SqlError, SqlResult, SqlState, Table, Type, Value};
 use freshet_value::locale::Derivation;
+use freshet_value::typing::{element_type, is_integer};
 use sqlparser::ast::{self, JoinConstraint, JoinOperator, TableFactor};
 
+use super::Binder;
 use super::relation::{Relation, Typed};
-use super::{Binder, identifier, refuse};
+use super::scope::Clause;
+use super::set_functions::TableCall;
+use crate::columns;
 use crate::error::Explained;
 use crate::scan::StoredTable;
 use crate::scan::hierarchy::Hierarchy;
@@ -29,11 +32,9 @@ impl Binder<'_> {
         for item in rest {
             product = if is_lateral(&item.relation) && item.joins.is_empty() {
                 self.lateral(product, &item.relation, JoinType::Inner, None)?
+            } else if is_lateral(&item.relation) || item.joins.iter().any(|join| is_lateral(&join.relation)) {
+                self.for_each_left_row(product, JoinType::Inner, None, |binder| binder.joined(item))?
             } else {
-                refuse(
-                    is_lateral(&item.relation) || item.joins.iter().any(|join| is_lateral(&join.relation)),
-                    "LATERAL in a JOIN after a comma",
-                )?;
                 let next = self.joined(item)?;
                 self.join(product, next, JoinType::Inner, None)?
             };
@@ -52,6 +53,7 @@ impl Binder<'_> {
                 JoinOperator::CrossJoin(JoinConstraint::None) => (JoinType::Inner, None),
                 _ => return Err(SqlError::unsupported("this kind of join")),
             };
+            self.has_outer_join |= kind != JoinType::Inner;
             left = if is_lateral(&join.relation) {
                 self.lateral(left, &join.relation, kind, constraint)?
             } else {
@@ -64,18 +66,17 @@ impl Binder<'_> {
 
     pub fn factor(&mut self, factor: &TableFactor) -> SqlResult<Relation> {
         match factor {
-            TableFactor::Table { name, alias, args, with_ordinality: false, sample: None, with_hints, .. }
-                if with_hints.is_empty() =>
-            {
+            _ if let Some(call) = TableCall::of(factor)? => match self.series(&call)? {
+                Some(series) => Ok(series),
+                None => self.from(&[]).and_then(|nothing| self.beside_rows_of(nothing, &call, true)),
+            },
+            TableFactor::Table {
+                name, alias, args: None, with_ordinality: false, sample: None, with_hints, ..
+            } if with_hints.is_empty() => {
                 let table = Reference::of(name)?;
-                let relation = match args {
-                    Some(args) => self.series(&table, &args.args, alias.as_ref())?.named(None, &table.table),
-                    None if table.schema.is_none()
-                        && let Some(relation) = self.common_table(&table.table)? =>
-                    {
-                        relation.named(None, &table.table)
-                    }
-                    None => {
+                let relation = match table.schema {
+                    None if let Some(relation) = self.common_table(&table.table)? => relation.named(None, &table.table),
+                    _ => {
                         let found =
                             table.find(&self.context.search_path, &self.context.locale.overrides, &*self.view)?;
                         match found.ok_or_else(|| table.undefined())? {
@@ -135,23 +136,25 @@ impl Binder<'_> {
         self.project(plan, values)
     }
 
-    fn series(
-        &mut self,
-        function: &Reference<'_>,
-        args: &[ast::FunctionArg],
-        alias: Option<&ast::TableAlias>,
-    ) -> SqlResult<Relation> {
+    /// `generate_series` of integer constants, which may be of any length. `None` for any other call.
+    fn series(&mut self, call: &TableCall<'_>) -> SqlResult<Option<Relation>> {
         let name = "generate_series";
-        refuse(!function.qualifies(Some(PG_CATALOG), name), format_args!("{function}() in FROM"))?;
+        if call.name != name || call.has_ordinality || call.names_a_column() {
+            return Ok(None);
+        }
+        let rows = Clause::Rows("functions in FROM");
+        let array = self.in_scope(Vec::new(), rows, |binder| binder.type_of_call("series of", &call.arguments))?;
+        if !element_type(array).is_some_and(is_integer) {
+            return Ok(None);
+        }
         let mut ty = Type::Int4;
         let mut bounds = Vec::new();
-        for arg in super::arguments::positional(args)? {
-            let (value, arg_type) = self.constant(arg, Type::Int4, "generate_series")?;
-            self.context.locale.overrides.check_call(name, &vec![Some(arg_type); args.len()])?;
-            let is_integer = matches!(arg_type, Type::Int2 | Type::Int4 | Type::Int8);
-            refuse(!is_integer, "generate_series of anything but integers")?;
-            ty = if arg_type == Type::Int8 { Type::Int8 } else { ty };
-            bounds.push(value);
+        for arg in &call.arguments {
+            let bound = self.in_scope(Vec::new(), rows, |it| it.expr_or(arg, Type::Int4))?;
+            let Some(value) = bound.expr.as_literal().filter(|_| is_integer(bound.ty)) else { return Ok(None) };
+            self.context.locale.overrides.check_call(name, &vec![Some(bound.ty); call.arguments.len()])?;
+            ty = if bound.ty == Type::Int8 { Type::Int8 } else { ty };
+            bounds.push(columns::value(value, bound.ty)?);
         }
         let series =
             |start, end, step| GenSeriesArgs::Int64Args { start, end, step, include_end: true, name: "series" };
@@ -165,11 +168,15 @@ impl Binder<'_> {
             _ => return Err(SqlError::new(SqlState::UNDEFINED_FUNCTION, "generate_series takes 2 or 3 arguments")),
         };
         let schema = Arc::new(Schema::new(vec![Field::new("value", DataType::Int64, false)]));
-        let column = alias.map_or(name.to_owned(), |alias| identifier(&alias.name));
-        self.scan(name, Arc::new(GenerateSeriesTable::new(schema, args)), [(column, ty)].into_iter())
+        let mut series =
+            self.scan(name, Arc::new(GenerateSeriesTable::new(schema, args)), [(call.table_name(), ty)].into_iter())?;
+        series.attributes[0].is_function_value = true;
+        series.named(None, name).aliased(call.alias).map(Some)
     }
 }
 
+/// A function's arguments may use the tables before it, whether or not it says LATERAL.
 fn is_lateral(factor: &TableFactor) -> bool {
     matches!(factor, TableFactor::Derived { lateral: true, .. })
+        || matches!(TableCall::of(factor), Ok(Some(call)) if call.names_a_column())
 }

@@ -8,8 +8,10 @@ use freshet_types::{SqlError, SqlResult, SqlState};
 use freshet_value::typing::common_type;
 use sqlparser::ast::{self, JoinConstraint, TableFactor};
 
+use super::domain::is_correlated;
 use super::relation::{Attribute, Relation, build, extend};
 use super::scope::{Clause, visible};
+use super::set_functions::TableCall;
 use super::shared::share;
 use super::{Binder, refuse};
 use crate::error::Explained;
@@ -50,8 +52,29 @@ impl Binder<'_> {
         kind: JoinType,
         constraint: Option<&JoinConstraint>,
     ) -> SqlResult<Relation> {
+        let is_always = |on: &ast::Expr| *on == ast::Expr::value(ast::Value::Boolean(true));
+        match (TableCall::of(right)?, kind, constraint) {
+            (Some(call), JoinType::Inner, None) => self.beside_rows_of(left, &call, true),
+            (Some(call), JoinType::Inner | JoinType::Left, Some(JoinConstraint::On(on))) if is_always(on) => {
+                self.beside_rows_of(left, &call, kind == JoinType::Inner)
+            }
+            _ => self.for_each_left_row(left, kind, constraint, |binder| binder.factor(right)),
+        }
+    }
+
+    /// Joins each row of `left` to the rows that `right` gives when it is bound with that row in sight.
+    pub fn for_each_left_row(
+        &mut self,
+        left: Relation,
+        kind: JoinType,
+        constraint: Option<&JoinConstraint>,
+        right: impl FnOnce(&mut Self) -> SqlResult<Relation>,
+    ) -> SqlResult<Relation> {
+        let right = self.in_scope(left.attributes.clone(), Clause::Rows("FROM"), right)?;
+        if !is_correlated(&right.plan) {
+            return self.join(left, right, kind, constraint);
+        }
         refuse(!matches!(kind, JoinType::Inner | JoinType::Left), "LATERAL in a RIGHT or FULL JOIN")?;
-        let right = self.in_scope(left.attributes.clone(), Clause::Rows("FROM"), |binder| binder.factor(right))?;
         let inner = self.unnest(right.plan)?;
         let outer = share(self.unnest(left.plan)?)?;
         let (inner, mut conditions) = self.for_each_row(&outer, inner)?;
@@ -122,7 +145,7 @@ fn column_name(name: &ast::ObjectName) -> SqlResult<String> {
     }
 }
 
-fn both(left: &[Attribute], right: &[Attribute]) -> SqlResult<Vec<Attribute>> {
+pub fn both(left: &[Attribute], right: &[Attribute]) -> SqlResult<Vec<Attribute>> {
     // Two tables of different schemas may keep their common name.
     let clashes = |new: &&Attribute| {
         let differ = |old: &Attribute| old.schema.is_some() && new.schema.is_some() && old.schema != new.schema;

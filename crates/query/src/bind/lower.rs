@@ -124,6 +124,10 @@ impl Lowering<'_> {
                 let (name, operands) = (call.function.name(), arguments.iter().zip(call.types.iter().copied()));
                 self.operation(name, Node::Generic(call.clone(), row(arguments.len())), operands, call.returns)?
             }
+            Node::Polymorphic(call, arguments) => {
+                let (node, types) = (Node::Polymorphic(call.clone(), row(arguments.len())), call.types.iter().copied());
+                self.operation(call.function.name, node, arguments.iter().zip(types), call.returns)?
+            }
             Node::Call(function, arguments) => {
                 let operands = arguments.iter().zip(function.arguments.iter().copied());
                 self.operation(function.name, Node::Call(function, row(arguments.len())), operands, function.returns)?
@@ -201,6 +205,7 @@ impl Lowering<'_> {
             Node::Column(index) => Some(self.columns[*index].ty),
             Node::Cast { to: ty, .. } | Node::Arithmetic { ty, .. } => Some(*ty),
             Node::Generic(call, _) => Some(call.returns),
+            Node::Polymorphic(call, _) => Some(call.returns),
             Node::Call(function, _) => Some(function.returns),
             Node::Concat(_) | Node::Md5(_) | Node::Output(..) => Some(Type::Text),
             Node::Case { branches, otherwise } | Node::Switch { branches, otherwise, .. } => {
@@ -241,6 +246,7 @@ fn may_fail(node: &Node) -> bool {
         Node::Cast { from: Type::Text | Type::Varchar(_) | Type::Char(_), .. } => true,
         Node::Call(function, arguments) => {
             matches!(function.returns, Type::Float8 | Type::Numeric(_) | Type::Interval)
+                || ["json", "to_", "make_"].iter().any(|prefix| function.name.starts_with(prefix))
                 || arguments.iter().any(may_fail)
         }
         Node::Cast { value, .. } | Node::In { value, .. } | Node::IsNull(value) | Node::Not(value) => may_fail(value),
@@ -253,6 +259,7 @@ fn may_fail(node: &Node) -> bool {
         | Node::Concat(values)
         | Node::Extreme { values, .. }
         | Node::Generic(_, values) => values.iter().any(may_fail),
+        Node::Polymorphic(call, arguments) => call.returns != Type::Bool || arguments.iter().any(may_fail),
         Node::Case { .. } | Node::Switch { .. } => true,
         _ => false,
     }

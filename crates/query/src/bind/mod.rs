@@ -6,6 +6,7 @@
 mod aggregate;
 mod arguments;
 mod collations;
+mod collected;
 mod domain;
 mod expr;
 mod from;
@@ -18,9 +19,11 @@ mod lower;
 mod order;
 mod query;
 mod relation;
+mod rows;
 mod scope;
 mod select;
 mod set;
+mod set_functions;
 mod shared;
 mod spelling;
 mod subquery;
@@ -67,6 +70,8 @@ struct Binder<'a> {
     /// Tables, subqueries and windows in the plan, counting each use of a WITH query.
     relations: usize,
     conditions: Conditions,
+    /// Whether a row of NULLs may stand for no row.
+    has_outer_join: bool,
 }
 
 /// A parameter that nothing gives a type is text. The caller may know of others, so none is an error.
@@ -104,8 +109,19 @@ impl<'a> Binder<'a> {
         parameters: &'a [(Type, Value)],
         parameter_types: Vec<Option<Type>>,
     ) -> Binder<'a> {
-        let (scopes, common_tables, ids, relations, conditions) = Default::default();
-        Binder { view, context, parameters, parameter_types, scopes, common_tables, ids, relations, conditions }
+        let (scopes, common_tables, ids, relations, conditions, has_outer_join) = Default::default();
+        Binder {
+            view,
+            context,
+            parameters,
+            parameter_types,
+            scopes,
+            common_tables,
+            ids,
+            relations,
+            conditions,
+            has_outer_join,
+        }
     }
 
     fn statement(&mut self, statement: &ast::Statement) -> SqlResult<Report> {

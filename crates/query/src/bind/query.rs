@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use datafusion::arrow::datatypes::{Field, Schema};
 use datafusion::catalog::cte_worktable::CteWorkTable;
-use datafusion::logical_expr::Expr;
+use datafusion::logical_expr::{Expr, lit};
 use freshet_sql::error::syntax_error;
 use freshet_sql::namespace::Reference;
 use freshet_sql::scalar::{Purpose, refuse_nondeterministic};
@@ -18,7 +18,7 @@ use super::order::named_output;
 use super::relation::{Attribute, Relation, Typed, build};
 use super::scope::Clause;
 use super::shared::{ROWS_MAX, share};
-use super::{Binder, identifier, refuse};
+use super::{Binder, identifier, refuse, window};
 use crate::columns::data_type;
 use crate::functions::comparable::sorts_as_stored;
 
@@ -63,7 +63,7 @@ impl Binder<'_> {
             }
         };
         self.common_tables.truncate(outer_tables);
-        self.limit(relation, limit_clause.as_ref(), fetch.as_ref())
+        self.limit(relation, limit_clause.as_ref(), fetch.as_ref(), order.len())
     }
 
     pub fn body(&mut self, usage: Usage, body: &SetExpr) -> SqlResult<Relation> {
@@ -189,6 +189,7 @@ impl Binder<'_> {
         relation: Relation,
         clause: Option<&LimitClause>,
         fetch: Option<&ast::Fetch>,
+        sort_keys: usize,
     ) -> SqlResult<Relation> {
         let (limit, offset) = match clause {
             None => (None, None),
@@ -204,12 +205,28 @@ impl Binder<'_> {
             Some(_) if limit.is_some() => return Err(syntax_error("multiple LIMIT clauses not allowed")),
             Some(ast::Fetch { with_ties: false, percent: false, quantity: None }) => Some(1),
             Some(ast::Fetch { with_ties: false, percent: false, quantity }) => count(quantity.as_ref())?,
+            Some(ast::Fetch { with_ties: true, percent: false, quantity }) if skip.is_none() && sort_keys > 0 => {
+                let count = if quantity.is_some() { count(quantity.as_ref())? } else { Some(1) };
+                return self.with_ties(relation, count.unwrap_or(ROWS_MAX), sort_keys);
+            }
             Some(fetch) => return Err(SqlError::unsupported(fetch)),
         };
         if skip.is_none() && take.is_none() {
             return Ok(relation);
         }
         Ok(Relation { plan: build(relation.plan, |plan| plan.limit(skip.unwrap_or(0), take))?, ..relation })
+    }
+
+    /// The first rows, and those that its ORDER BY cannot tell from the last of them.
+    fn with_ties(&mut self, relation: Relation, count: usize, keys: usize) -> SqlResult<Relation> {
+        let (plan, order) = self.with_sort_keys(relation.plan)?;
+        let rank = self.attribute("rank", Type::Int8);
+        let (ranked, shown) =
+            (rank.defined_as(window::rank(order[..keys].to_vec())), relation.attributes.iter().map(Attribute::expr));
+        let plan = build(plan, |plan| {
+            plan.window([ranked])?.filter(rank.expr().lt_eq(lit(count as u64)))?.sort(order)?.project(shown)
+        })?;
+        Ok(Relation { plan, ..relation })
     }
 
     fn row_count(

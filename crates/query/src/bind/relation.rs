@@ -44,6 +44,8 @@ pub struct Attribute {
     pub untyped: bool,
     /// An output that is the name of a `regclass` or its kin.
     pub is_oid_name: bool,
+    /// The only column of a function in FROM.
+    pub is_function_value: bool,
     /// Merged by USING, and so reached only through its table's name.
     pub merged: bool,
     /// Its table's primary key. A query grouped by that may use this column too.
@@ -116,6 +118,7 @@ impl Binder<'_> {
             collation: Derivation::Default,
             untyped: false,
             is_oid_name: false,
+            is_function_value: false,
             merged: false,
             key: None,
         }

@@ -34,6 +34,8 @@ pub struct Scope {
     /// The calls met so far, each with the column that will hold its result.
     pub aggregates: Vec<(Attribute, Expr)>,
     pub windows: Vec<(Attribute, Expr)>,
+    /// The arrays that set-returning functions give, each with the column that will hold its elements.
+    pub sets: Vec<(Attribute, Typed)>,
     /// The arguments of each call of `grouping`.
     pub groupings: Vec<(Attribute, Vec<Expr>)>,
     /// For DISTINCT aggregates: a column that numbers the repeats of these values within a group.
@@ -51,7 +53,7 @@ impl Binder<'_> {
         clause: Clause,
         bind: impl FnOnce(&mut Self) -> SqlResult<T>,
     ) -> SqlResult<T> {
-        let (input_order, named_windows, aggregates, windows, groupings, repeats) = Default::default();
+        let (input_order, named_windows, aggregates, windows, sets, groupings, repeats) = Default::default();
         self.scopes.push(Scope {
             attributes,
             clause,
@@ -60,6 +62,7 @@ impl Binder<'_> {
             named_windows,
             aggregates,
             windows,
+            sets,
             groupings,
             repeats,
         });
@@ -92,6 +95,13 @@ impl Binder<'_> {
                     return Err(SqlError::new(SqlState::UNDEFINED_COLUMN, message));
                 }
                 _ => {}
+            }
+        }
+        for scope in self.scopes.iter().rev().filter(|_| table.is_none()) {
+            let row: Vec<_> = scope.attributes.iter().filter(|column| column.table.as_ref() == Some(&name)).collect();
+            // The whole row of a function that has one column is its value.
+            if let [only @ Attribute { is_function_value: true, .. }] = row[..] {
+                return self.column(&[path[0].clone(), ast::Ident::with_quote('"', &only.name)]);
             }
         }
         let is_table = |scope: &Scope| scope.attributes.iter().any(|column| column.table.as_ref() == Some(&name));

@@ -1,5 +1,5 @@
 //! SELECT. Its clauses are all bound against FROM's columns first; only then is it known whether the
-//! query groups, and the plan is stacked: filter, group, having, windows, outputs, distinct, sort.
+//! query groups, and the plan is stacked: filter, group, having, windows, sets, outputs, distinct, sort.
 
 use datafusion::logical_expr::{SortExpr, lit};
 use freshet_sql::error::syntax_error;
@@ -14,6 +14,7 @@ use super::keys::GroupKeys;
 use super::order::{bad_reference, named_output};
 use super::relation::{Attribute, Relation, Typed, build};
 use super::scope::{Clause, columns_of};
+use super::set_functions::unnested;
 use super::window::{break_ties, reorders, row_number};
 use super::{Binder, identifier, refuse};
 
@@ -67,6 +68,15 @@ impl Binder<'_> {
             }
             let mut windows = std::mem::take(&mut binder.scope().windows);
             let aggregates = !binder.scope().aggregates.is_empty() || !binder.scope().groupings.is_empty();
+            let mut sets = std::mem::take(&mut binder.scope().sets);
+            if let Some(keys) = &keys {
+                let is_key = |(set, _): &mut (Attribute, _)| {
+                    keys.keys.iter().any(|it| it.value.expr.column_refs().contains(&set.id))
+                };
+                let grouped: Vec<_> = sets.extract_if(.., is_key).collect();
+                binder.scope().attributes.extend(grouped.iter().map(|(set, _)| set.clone()));
+                plan = unnested(plan, grouped, None, true)?;
+            }
             if keys.is_some() || having.is_some() || aggregates {
                 let (grouped, grouping) = binder.group(plan, keys.unwrap_or_else(GroupKeys::none))?;
                 plan = grouped;
@@ -76,6 +86,7 @@ impl Binder<'_> {
                     plan = build(plan, |plan| plan.filter(having))?;
                 }
                 let values = outputs.values.iter_mut().map(|(_, value)| &mut value.expr);
+                let values = values.chain(sets.iter_mut().map(|(_, array)| &mut array.expr));
                 for expr in values.chain(windows.iter_mut().map(|(_, call)| call)) {
                     *expr = grouping.rewrite(std::mem::take(expr))?;
                 }
@@ -87,7 +98,14 @@ impl Binder<'_> {
                 plan = build(plan, |plan| plan.window([result.defined_as(call)]))?;
             }
 
-            let (ties, first_tie) = (if keeps_order { input_order } else { Vec::new() }, outputs.values.len());
+            let (mut ties, first_tie) = (if keeps_order { input_order } else { Vec::new() }, outputs.values.len());
+            if !sets.is_empty() {
+                refuse(!distinct_on.is_empty(), "a set-returning function beside DISTINCT ON")?;
+                let is_sorted = !order.is_empty() || !ties.is_empty() || select.from.is_empty();
+                let place = (is_sorted && select.distinct.is_none()).then(|| binder.attribute("place", Type::Int8));
+                plan = unnested(plan, sets, place.as_ref(), true)?;
+                ties.extend(place.map(|place| place.expr().sort(true, false)));
+            }
             outputs
                 .values
                 .extend(ties.iter().map(|tie| ("sort".to_owned(), Typed::new(tie.expr.clone(), Type::Bytea))));

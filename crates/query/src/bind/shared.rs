@@ -131,7 +131,7 @@ pub fn varies_anywhere(plan: &LogicalPlan) -> bool {
 fn varies(node: &LogicalPlan) -> bool {
     let picks_by_order = |call: &Expr| {
         matches!(call.clone().unalias(), Expr::AggregateFunction(call)
-            if matches!(call.func.name(), "first_value" | "string_agg" | "exact_min" | "exact_max" | "in_order"))
+            if matches!(call.func.name(), "first_value" | "string_agg" | "collect" | "exact_min" | "exact_max" | "in_order"))
     };
     let depends_on_order = match node {
         LogicalPlan::Limit(_) | LogicalPlan::Window(_) => true,

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use datafusion::logical_expr::expr::{SetComparison, SetQuantifier};
 use datafusion::logical_expr::{Expr, Operator, Subquery, exists, scalar_subquery};
 use freshet_sql::error::syntax_error;
-use freshet_sql::scalar::Purpose;
+use freshet_sql::scalar::{Purpose, row_fields};
 use freshet_types::{SqlError, SqlResult, Type};
 use sqlparser::ast::{self, BinaryOperator};
 
 use super::expr::Usage;
-use super::relation::{Attribute, Relation, Typed, build};
+use super::relation::{Attribute, Typed, build};
 use super::{Binder, refuse};
 
 impl Binder<'_> {
@@ -18,6 +18,16 @@ impl Binder<'_> {
     pub fn subquery(&mut self, expr: &ast::Expr) -> SqlResult<Option<Typed>> {
         let (test, negated) = match expr {
             ast::Expr::Subquery(query) => return Ok(Some(self.scalar_subquery(Usage::Any, query)?.0)),
+            ast::Expr::Function(ast::Function { name, args: ast::FunctionArguments::Subquery(query), .. }) => {
+                refuse(
+                    !name.to_string().eq_ignore_ascii_case("array"),
+                    format_args!("a query as the argument of {name}"),
+                )?;
+                return self.array_of_query(query).map(Some);
+            }
+            ast::Expr::InSubquery { expr, subquery, negated } if let Some(row) = row_fields(expr) => {
+                (self.row_in_query(&row, subquery)?, *negated)
+            }
             ast::Expr::Exists { subquery, negated } => {
                 (exists(Arc::new(self.query_for(Usage::Comparison, subquery)?.plan)), *negated)
             }
@@ -36,7 +46,7 @@ impl Binder<'_> {
     /// Its value, and whether that is the name of a `regclass` or its kin.
     pub fn scalar_subquery(&mut self, usage: Usage, query: &ast::Query) -> SqlResult<(Typed, bool)> {
         let rows = self.query_for(usage, query)?;
-        let column = only_column(&rows)?;
+        let column = only_column(&rows.attributes)?;
         let (value, is_oid_name) = (column.typed().seen_from_outside(), column.is_oid_name);
         Ok((Typed { expr: scalar_subquery(Arc::new(rows.plan)), ..value }, is_oid_name))
     }
@@ -44,7 +54,7 @@ impl Binder<'_> {
     fn any(&mut self, value: &ast::Expr, operator: Operator, query: &ast::Query) -> SqlResult<Expr> {
         refuse(matches!(value, ast::Expr::Tuple(_)), "comparing a row with a subquery")?;
         let rows = self.query_for(Usage::Comparison, query)?;
-        let member = only_column(&rows)?.typed().seen_from_outside();
+        let member = only_column(&rows.attributes)?.typed().seen_from_outside();
         let value = self.expr_or(value, member.ty)?;
         let purpose =
             if matches!(operator, Operator::Eq | Operator::NotEq) { Purpose::Equality } else { Purpose::Order };
@@ -57,8 +67,8 @@ impl Binder<'_> {
     }
 }
 
-fn only_column(rows: &Relation) -> SqlResult<&Attribute> {
-    match &rows.attributes[..] {
+pub fn only_column(columns: &[Attribute]) -> SqlResult<&Attribute> {
+    match columns {
         [column] => Ok(column),
         _ => Err(syntax_error("subquery must return only one column")),
     }

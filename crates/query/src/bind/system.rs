@@ -49,7 +49,6 @@ impl Binder<'_> {
     /// still fails if it would compute that for the one row of an aggregate.
     pub fn uncomputed_subquery(&mut self, expr: &ast::Expr) -> SqlResult<Option<Typed>> {
         match self.subquery(expr) {
-            Ok(None) if is_array_of_query(expr) => {}
             Err(error) if error.state == SqlState::FEATURE_NOT_SUPPORTED => {}
             bound => return bound,
         }

@@ -16,7 +16,8 @@ use datafusion::functions_aggregate::min_max::max;
 use datafusion::logical_expr::expr::SetComparison;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{
-    Expr, ExprSchemable, LogicalPlan, binary_expr, exists, lit, out_ref_col, scalar_subquery, when,
+    BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, exists, lit, out_ref_col, scalar_subquery,
+    when,
 };
 use freshet_types::{SqlError, SqlResult, Type};
 
@@ -85,7 +86,7 @@ impl Binder<'_> {
         let columns = rows.schema().columns().into_iter().map(Expr::Column);
         let (nested, plain): (Vec<_>, _) = split_conjunction_owned(predicate).into_iter().partition(has_subquery);
         let (mut outer, mut rest) = (Outer::new(filtered(rows, plain)?)?, Vec::new());
-        for condition in nested {
+        for condition in nested.into_iter().map(without_unknown) {
             let (test, wanted) = match &condition {
                 Expr::Not(test) => (&**test, false),
                 test => (test, true),
@@ -225,6 +226,19 @@ impl Binder<'_> {
         let (inner, on) = self.for_each_row(&outer.rows, inner)?;
         outer.joined = build(outer.joined.clone(), |plan| plan.join_on(inner, JoinType::Left, on))?;
         Ok(())
+    }
+}
+
+/// `a OR (NULL AND b)` is true only where `a` is.
+fn without_unknown(condition: Expr) -> Expr {
+    match condition {
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Or, right })
+            if let Expr::BinaryExpr(BinaryExpr { left: first, op: Operator::And, .. }) = &*right
+                && first.as_literal().is_some_and(|it| it.is_null()) =>
+        {
+            *left
+        }
+        condition => condition,
     }
 }
 

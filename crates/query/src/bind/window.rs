@@ -7,16 +7,18 @@ use datafusion::logical_expr::expr::{WindowFunction, WindowFunctionParams};
 use datafusion::logical_expr::{
     Expr, SortExpr, WindowFrame, WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition, cast, lit,
 };
-use freshet_sql::scalar::Purpose;
-use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
+use freshet_sql::scalar::{Purpose, frame_distance};
+use freshet_types::{Interval, SqlError, SqlResult, SqlState, Type, Value};
+use freshet_value::interval::negate;
 use freshet_value::locale::Derivation;
-use freshet_value::typing::unbounded;
+use freshet_value::typing::{Category, category, unbounded};
 use sqlparser::ast::{self, NamedWindowExpr, WindowSpec, WindowType};
 
 use super::arguments::no_such_function;
 use super::expr::Usage;
 use super::relation::Typed;
 use super::{Binder, identifier, refuse};
+use crate::columns;
 use crate::error::Explained;
 
 pub const FUNCTIONS: [&str; 11] = [
@@ -68,6 +70,12 @@ pub fn row_number(partition_by: Vec<Expr>, order_by: Vec<SortExpr>) -> Expr {
     window.call(row_number::row_number_udwf().into(), Vec::new(), None)
 }
 
+/// Its result is unsigned.
+pub fn rank(order_by: Vec<SortExpr>) -> Expr {
+    let window = Window { partition_by: Vec::new(), order_by, frame: WindowFrame::new(Some(true)) };
+    window.call(rank::rank_udwf().into(), Vec::new(), None)
+}
+
 /// Has a call see the rows that its own order leaves tied in the order `ties`. Ranks, and frames of peers, must keep their ties.
 pub fn break_ties(call: &mut Expr, ties: &[SortExpr]) {
     let Expr::WindowFunction(call) = call else { return };
@@ -102,6 +110,10 @@ impl Binder<'_> {
         for item in &spec.order_by {
             let value = self.expr(&item.expr)?;
             order_types.push(value.ty);
+            let value = match &spec.window_frame {
+                Some(frame) if category(value.ty) == Some(Category::Time) => self.place_in_frame(value, frame, item)?,
+                _ => value,
+            };
             order_by.push(self.sort(value, item)?);
         }
         let start = ast::WindowFrameBound::Preceding(None);
@@ -111,6 +123,33 @@ impl Binder<'_> {
             order_by.iter_mut().for_each(|sort| sort.expr = cast(sort.expr.clone(), RANGE_TYPE));
         }
         Ok(Window { partition_by, order_by, frame })
+    }
+
+    /// Under RANGE with an offset, times are ordered as numbers from which each offset is a fixed distance.
+    fn place_in_frame(&mut self, time: Typed, frame: &ast::WindowFrame, item: &ast::OrderByExpr) -> SqlResult<Typed> {
+        use ast::WindowFrameBound::{Following, Preceding};
+        let (is_descending, mut steps) = (item.options.sort == Some(ast::OrderBySort::Desc), Vec::new());
+        for bound in [&frame.start_bound].into_iter().chain(&frame.end_bound) {
+            if let (Preceding(Some(offset)) | Following(Some(offset)), ast::WindowFrameUnits::Range) =
+                (bound, frame.units)
+            {
+                let offset = self.interval(offset)?;
+                let step = if matches!(bound, Preceding(_)) == is_descending { offset } else { negate(offset)? };
+                steps.push(Typed::new(lit(columns::scalar(&Value::Interval(step), Type::Interval)?), Type::Interval));
+            }
+        }
+        let (Some(first), Some(last)) = (steps.first().cloned(), steps.last().cloned()) else { return Ok(time) };
+        let ty = if time.ty == Type::Date { Type::Timestamp } else { time.ty };
+        let time = Typed::new(self.cast(time, ty)?, ty);
+        self.apply("place in frame", vec![time, first, last])
+    }
+
+    fn interval(&mut self, expr: &ast::Expr) -> SqlResult<Interval> {
+        match self.constant(expr, Type::Interval, "a window frame")? {
+            (Value::Interval(offset), _) if offset.is_finite() && offset.span() >= 0 => Ok(offset),
+            (Value::Null, _) if self.parameters.len() < self.parameter_types.len() => Ok(Interval::default()),
+            _ => Err(SqlError::unsupported("anything but a finite interval that is not negative in this frame")),
+        }
     }
 
     fn frame(&mut self, frame: &ast::WindowFrame, order: &[Type]) -> SqlResult<WindowFrame> {
@@ -132,20 +171,37 @@ impl Binder<'_> {
             (_, []) if !has_offset => return Ok(WindowFrame::new(None)),
             // Frames of peers are the same in both modes, and only this one takes every type.
             _ if !has_offset => WindowFrameUnits::Groups,
-            (_, [Type::Int2 | Type::Int4 | Type::Int8]) => WindowFrameUnits::Range,
-            (_, [_]) => return Err(SqlError::unsupported("RANGE with an offset over anything but integers")),
+            (_, [Type::Int2 | Type::Int4 | Type::Int8 | Type::Date | Type::Timestamp | Type::TimestampTz]) => {
+                WindowFrameUnits::Range
+            }
+            (_, [_]) => {
+                return Err(SqlError::unsupported(
+                    "RANGE with an offset over anything but integers, dates and timestamps",
+                ));
+            }
             _ => {
                 return Err(windowing_error(
                     "RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column",
                 ));
             }
         };
-        Ok(WindowFrame::new_bounds(units, self.bound(start, units)?, self.bound(end, units)?))
+        let is_of_times = units == WindowFrameUnits::Range && category(order[0]) == Some(Category::Time);
+        Ok(WindowFrame::new_bounds(units, self.bound(start, units, is_of_times)?, self.bound(end, units, is_of_times)?))
     }
 
-    fn bound(&mut self, bound: &ast::WindowFrameBound, units: WindowFrameUnits) -> SqlResult<WindowFrameBound> {
+    fn bound(
+        &mut self,
+        bound: &ast::WindowFrameBound,
+        units: WindowFrameUnits,
+        is_of_times: bool,
+    ) -> SqlResult<WindowFrameBound> {
         let mut offset = |expr: &Option<Box<ast::Expr>>| {
-            let offset = expr.as_ref().map(|expr| self.integer(expr, Type::Int8, "a window frame")).transpose()?;
+            let distance = |expr| match is_of_times {
+                true => i64::try_from(frame_distance(self.interval(expr)?))
+                    .map_err(|_| SqlError::unsupported("so long a frame")),
+                false => self.integer(expr, Type::Int8, "a window frame"),
+            };
+            let offset = expr.as_deref().map(distance).transpose()?;
             if offset.is_some_and(|offset| offset < 0) {
                 let message = "frame offset must not be negative";
                 return Err(SqlError::new(SqlState::INVALID_PRECEDING_OR_FOLLOWING_SIZE, message));

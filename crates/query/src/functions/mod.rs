@@ -10,6 +10,9 @@
 //! ```
 
 pub mod bound;
+//! collect      a group's values as an array
+//! pairs        correlation and regression       rows_of        an array as a list to unnest
+pub mod collect;
 pub mod comparable;
 pub mod exact;
 pub mod extreme;
@@ -19,5 +22,7 @@ pub mod numbered_copy;
 pub mod only;
 pub mod operation;
 pub mod ordinal;
+pub mod pairs;
+pub mod rows_of;
 pub mod same;
 pub mod sliding;

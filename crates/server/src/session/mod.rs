@@ -200,6 +200,7 @@ impl<'a> Session<'a> {
         self.context.search_path = self.settings.now().search_path().clone();
         self.context.locale.zone = self.settings.now().zone().clone();
         self.context.locale.escapes_bytea = self.settings.now().escapes_bytea();
+        self.context.locale.conventions = self.settings.now().conventions();
         self.context.locale.prepared_in = None;
         self.context.unfollowed_setting = self.settings.now().unfollowed().cloned();
         self.context.in_transaction = self.has_queried();

@@ -14,7 +14,7 @@ use freshet_value::generic::{Generic, Operands};
 use freshet_value::sort_key::SortKeys;
 use freshet_value::typing::is_integer;
 
-use super::{Function, Volatility, functions};
+use super::{Function, PolymorphicCall, Volatility, functions};
 use crate::statement::Context;
 
 #[derive(Clone, Debug)]
@@ -72,6 +72,7 @@ pub enum Expr {
     Output(Box<Expr>, Type),
     Call(&'static Function, Vec<Expr>),
     Generic(Box<GenericCall>, Vec<Expr>),
+    Polymorphic(Box<PolymorphicCall>, Vec<Expr>),
 }
 
 #[derive(Clone, Debug)]
@@ -169,6 +170,10 @@ impl Expr {
                 let collation = call.collation.map(|number| locale.collations.numbered(number).ok_or_else(mistyped));
                 let keys = SortKeys { collation: collation.transpose()?, locale };
                 call.function.apply(Operands { values: &values, types: &call.types, keys })?
+            }
+            Expr::Polymorphic(call, arguments) => {
+                let values: Vec<_> = arguments.iter().map(|value| value.value(scope)).collect::<SqlResult<_>>()?;
+                call.apply(&values, scope.context)?
             }
             Expr::Call(function, arguments) => {
                 let arguments: Vec<_> = arguments.iter().map(|value| value.value(scope)).collect::<SqlResult<_>>()?;
@@ -291,6 +296,7 @@ impl Expr {
             | Expr::Coalesce(values)
             | Expr::Extreme { values, .. }
             | Expr::Generic(_, values)
+            | Expr::Polymorphic(_, values)
             | Expr::Concat(values) => all(values),
             Expr::Case { branches, otherwise } => branches_are(branches) && otherwise.is_fixed(),
             Expr::Switch { subject, branches, otherwise } => {

@@ -16,10 +16,10 @@ mod types;
 
 pub use bind::{
     Binder, Purpose, Relation, SetSource, Subquery, SubqueryUse, Typed, check_overloads, comparison_type, elements_of,
-    has_oid_type, refuse_nondeterministic, refuse_oid_type, text_of_key,
+    has_oid_type, refuse_nondeterministic, refuse_oid_type, row_fields, text_of_key,
 };
 pub use expr::{Expr, GenericCall, OwnedScope, Scope};
-pub use functions::{Function, Volatility};
+pub use functions::{Function, PolymorphicCall, SetColumn, Volatility, frame_distance, set_columns};
 pub use labels::LiteralLabels;
 pub use names::{identifier, is_current_schema, name_in_schema, truncated, unparenthesized};
 pub use output_names::output_name;

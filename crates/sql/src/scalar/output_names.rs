@@ -47,6 +47,8 @@ fn own_name(mut expr: &ast::Expr) -> Option<Cow<'_, str>> {
         Extract { .. } => "extract",
         Ceil { .. } => "ceil",
         Floor { .. } => "floor",
+        Overlay { .. } => "overlay",
+        BinaryOp { op: ast::BinaryOperator::Overlaps, .. } => "overlaps",
         Position { .. } => "position",
         Substring { shorthand: true, .. } => "substr",
         Substring { .. } => "substring",
@@ -58,6 +60,15 @@ fn own_name(mut expr: &ast::Expr) -> Option<Cow<'_, str>> {
 fn fallback_name(expr: &ast::Expr) -> Option<Cow<'_, str>> {
     match unparenthesized(expr) {
         inner if let Some((operand, _)) = as_collate(inner) => fallback_name(operand),
+        ast::Expr::Cast { data_type: ast::DataType::Time(..), .. } => Some("time".into()),
+        ast::Expr::Cast { data_type: ast::DataType::Timestamp(_, zone), .. } => Some(
+            if matches!(zone, ast::TimezoneInfo::Tz | ast::TimezoneInfo::WithTimeZone) {
+                "timestamptz"
+            } else {
+                "timestamp"
+            }
+            .into(),
+        ),
         ast::Expr::Cast { data_type, .. } | ast::Expr::TypedString(ast::TypedString { data_type, .. }) => {
             type_of(data_type)
                 .ok()

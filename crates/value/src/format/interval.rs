@@ -36,7 +36,9 @@ pub fn parse(text: &str) -> SqlResult<Interval> {
         "infinity" | "+infinity" => return Ok(Interval::INFINITY),
         "-infinity" => return Ok(Interval::NEG_INFINITY),
         _ if let Some(iso) = text.strip_prefix('P') => read_iso(iso),
-        words => read_words(words.strip_prefix('@').unwrap_or(words).trim_ascii_start()),
+        words => read_words(
+            &words.strip_prefix('@').unwrap_or(words).trim_ascii_start().replace(" - ", " -").replace(" + ", " +"),
+        ),
     };
     let Some(Sum { months, days, micros, .. }) = sum else {
         return Err(SqlError::unsupported(format_args!("the interval '{text}'"))

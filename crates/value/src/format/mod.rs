@@ -12,6 +12,7 @@ mod network;
 pub(crate) mod numeric;
 mod opaque;
 mod opaque_binary;
+mod spelled_dates;
 mod text;
 mod time;
 mod time_of_day;
@@ -23,6 +24,7 @@ pub use identity::{
     with_modifier,
 };
 pub use opaque_binary::{CatalogType, has_binary_form};
+pub use spelled_dates::MONTHS;
 pub use text::{parse_printed, parse_text, utf8, write_text};
 
 pub use crate::calendar::{

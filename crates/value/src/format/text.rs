@@ -29,8 +29,10 @@ pub fn parse_text(text: &str, ty: Type, locale: &Locale) -> SqlResult<Value> {
         Type::Numeric(_) => numeric::parse(text)?,
         Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Citext(_) => Value::Text(text.to_owned()),
         Type::Bytea => Value::Bytes(parse_bytea(text)?),
-        Type::Date => Value::Date(time::parse_date(text)?),
-        Type::Timestamp | Type::TimestampTz => Value::Timestamp(time::parse_timestamp(text, ty, &locale.zone)?),
+        Type::Date => Value::Date(as_written_or_respelled(text, locale, time::parse_date)?),
+        Type::Timestamp | Type::TimestampTz => Value::Timestamp(as_written_or_respelled(text, locale, |text| {
+            time::parse_timestamp(text, ty, &locale.zone)
+        })?),
         Type::Uuid => Value::Uuid(parse_uuid(text).ok_or_else(|| invalid_text(text, ty))?),
         Type::Json => jsonb::from_str::<IgnoredAny>(text).map(|_| Value::Text(text.to_owned()))?,
         Type::Jsonb => Jsonb::parse(text)?.to_value(),
@@ -181,4 +183,10 @@ fn write_escaped(bytes: &[u8], out: &mut Vec<u8>) {
 fn write_hex(bytes: &[u8], out: &mut Vec<u8>) {
     const DIGITS: &[u8; 16] = b"0123456789abcdef";
     out.extend(bytes.iter().flat_map(|byte| [DIGITS[usize::from(byte >> 4)], DIGITS[usize::from(byte & 15)]]));
+}
+
+fn as_written_or_respelled<T>(text: &str, locale: &Locale, parse: impl Fn(&str) -> SqlResult<T>) -> SqlResult<T> {
+    parse(text).or_else(|error| {
+        super::spelled_dates::in_iso(text, locale.conventions).and_then(|iso| parse(&iso).ok()).ok_or(error)
+    })
 }

@@ -34,6 +34,20 @@ pub struct Locale {
     pub escapes_bytea: bool,
     /// The zone in which the running statement was prepared, if that was another.
     pub prepared_in: Option<TimeZone>,
+    pub conventions: Conventions,
+}
+
+/// What a few functions and forms of input ask of a session's settings.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Conventions {
+    /// Of PostgreSQL, whose versions differ in a few results.
+    pub major_version: u32,
+    /// In a date such as `01/02/2024`. `None` if that is not to be read.
+    pub is_day_first: Option<bool>,
+    /// Whether `lc_numeric` is known to write 1,234.5.
+    pub has_english_numbers: bool,
+    /// That of `lc_monetary`, if it is known.
+    pub currency: Option<&'static str>,
 }
 
 impl Locale {

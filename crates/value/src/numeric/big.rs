@@ -6,8 +6,9 @@ use num_bigint::{BigInt, Sign};
 use super::Rounding;
 
 /// The number `digits / 10^scale`.
+#[derive(Clone)]
 pub struct Big {
-    digits: BigInt,
+    pub digits: BigInt,
     pub scale: i64,
 }
 
@@ -70,7 +71,7 @@ impl Big {
     }
 }
 
-fn power_of_ten(exponent: i64) -> BigInt {
+pub fn power_of_ten(exponent: i64) -> BigInt {
     BigInt::from(10).pow(exponent as u32)
 }
 

@@ -4,6 +4,7 @@
 //! in 128 bits, and done again in [`big`] numbers if that overflows.
 
 mod big;
+pub mod powers;
 #[cfg(test)]
 mod tests;
 

@@ -13,12 +13,12 @@ use freshet_sql::setting::{duration, switch};
 use freshet_sql::statement::User;
 use freshet_types::settings::{CollationDefinition, DatabaseSettings};
 use freshet_types::{SqlError, SqlResult, SqlState};
-use freshet_value::locale::TimeZone;
+use freshet_value::locale::{Conventions, TimeZone};
 use pgwire::messages::startup::ParameterStatus;
 
 use self::known::{SETTINGS, find};
+use self::values::{conventions, message_level, search_path};
 pub use self::values::{isolation_level, isolation_of, on_or_off};
-use self::values::{message_level, search_path};
 use crate::client::Severity;
 use crate::source_defaults::SourceDefaults;
 
@@ -45,6 +45,7 @@ struct Values {
     search_path: Arc<SearchPath>,
     zone: TimeZone,
     escapes_bytea: bool,
+    conventions: Conventions,
     unfollowed: Option<Arc<SqlError>>,
 }
 
@@ -97,6 +98,7 @@ impl Settings {
                 .into(),
             unfollowed: unfollowed.map(|problem| Arc::new(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, problem))),
             zone: utc.for_session(texts.get("TimeZone")).unwrap_or(utc),
+            conventions: conventions(|name| texts.get(name)),
             escapes_bytea: texts.get("bytea_output").eq_ignore_ascii_case("escape"),
             ..Arc::unwrap_or_clone(texts.0)
         }))
@@ -172,6 +174,10 @@ impl Settings {
 
     pub fn escapes_bytea(&self) -> bool {
         self.0.escapes_bytea
+    }
+
+    pub fn conventions(&self) -> Conventions {
+        self.0.conventions
     }
 
     pub fn source(&self) -> Option<&Arc<SourceDefaults>> {

@@ -5,6 +5,8 @@ use freshet_sql::setting::invalid;
 use freshet_types::database::Isolation;
 use freshet_types::{SqlError, SqlResult};
 
+use freshet_value::locale::Conventions;
+
 use crate::client::Severity;
 
 pub fn on_or_off(on: bool) -> &'static str {
@@ -48,7 +50,6 @@ pub fn encoding(value: &str) -> SqlResult<String> {
     }
 }
 
-/// The order of day and month does not matter to us, who read only dates that begin with the year.
 pub fn date_style(value: &str, present: &str) -> SqlResult<String> {
     let (mut style, mut order) = present.split_once(", ").unwrap_or(("ISO", "MDY"));
     for word in value.to_ascii_lowercase().split(',').map(str::trim) {
@@ -86,5 +87,22 @@ pub fn message_level(value: &str) -> SqlResult<Severity> {
         "warning" => Ok(Severity::Warning),
         "error" => Ok(Severity::Error),
         _ => Err(invalid(value, "a level of messages")),
+    }
+}
+
+pub fn conventions<'a>(setting: impl Fn(&str) -> &'a str) -> Conventions {
+    let language = |name| setting(name).split('.').next().unwrap_or_default();
+    Conventions {
+        major_version: setting("server_version_num").parse().map_or(0, |number: u32| number / 10_000),
+        is_day_first: [("MDY", false), ("DMY", true)]
+            .into_iter()
+            .find(|it| setting("DateStyle").ends_with(it.0))
+            .map(|it| it.1),
+        has_english_numbers: matches!(language("lc_numeric"), "C" | "POSIX" | "en_US" | "en_GB"),
+        currency: match language("lc_monetary") {
+            "C" | "POSIX" => Some(" "),
+            "en_US" => Some("$"),
+            _ => None,
+        },
     }
 }

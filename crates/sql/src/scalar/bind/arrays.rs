@@ -1,6 +1,6 @@
 //! Arrays: building one, its elements, its size, and searching it.
 
-use freshet_types::{SqlError, SqlResult, SqlState, Type};
+use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::cast::Coercion;
 use freshet_value::compare::Comparison;
 use freshet_value::generic::Generic;
@@ -14,9 +14,22 @@ use crate::scalar::Expr;
 impl Binder<'_> {
     /// `ARRAY[a, b]`. Under a cast to an array type, each element is cast.
     pub(super) fn array(&mut self, elements: &[ast::Expr], cast_to: Option<Type>) -> SqlResult<Typed> {
-        let elements = elements.iter().map(|element| self.bind(element)).collect::<SqlResult<Vec<_>>>()?;
+        let bind = |element: &ast::Expr| match element {
+            ast::Expr::Array(inner) => self.array(&inner.elem, cast_to),
+            _ if let Some(ty) = cast_to => match self.bind(element)? {
+                inner @ Typed { ty: Some(Type::Array(_)), .. } => {
+                    Ok(Typed::new(self.coerce(inner, array_type(ty)?, Coercion::Explicit)?, array_type(ty)?))
+                }
+                element => Ok(element),
+            },
+            _ => self.bind(element),
+        };
+        let elements = elements.iter().map(bind).collect::<SqlResult<Vec<_>>>()?;
+        if elements.iter().any(|element| matches!(element.ty, Some(Type::Array(_)))) {
+            return self.call("array of arrays", elements);
+        }
         let ty = match cast_to {
-            Some(ty) if elements.iter().all(|element| element.ty.and_then(element_type).is_none()) => ty,
+            Some(ty) => ty,
             _ if elements.is_empty() => {
                 return Err(SqlError::new(SqlState::INDETERMINATE_DATATYPE, "cannot determine type of empty array"));
             }
@@ -34,7 +47,7 @@ impl Binder<'_> {
 
     /// `array[i]`, and `table.array[i][j]`.
     pub(super) fn subscript(&mut self, root: &ast::Expr, chain: &[AccessExpr]) -> SqlResult<Typed> {
-        let refuse = || SqlError::unsupported("a slice, a field, or a subscript of anything but an array");
+        let refuse = || SqlError::unsupported("a field, or a subscript of anything but an array or jsonb");
         let name_of = |part: &AccessExpr| match part {
             AccessExpr::Dot(ast::Expr::Identifier(name)) => Some(name.clone()),
             _ => None,
@@ -47,13 +60,52 @@ impl Binder<'_> {
             }
             _ => return Err(refuse()),
         };
+        let subscripts = chain[names.len()..].iter().map(|part| match part {
+            AccessExpr::Subscript(subscript) => Ok(subscript),
+            _ => Err(refuse()),
+        });
+        let subscripts = subscripts.collect::<SqlResult<Vec<_>>>()?;
+        if array.ty == Some(Type::Jsonb) {
+            return self.path_in_jsonb(array, &subscripts);
+        }
+        if subscripts.iter().any(|subscript| matches!(subscript, Subscript::Slice { .. })) {
+            return self.slice(array, &subscripts);
+        }
         let (ty, element) = array.ty.zip(array.ty.and_then(element_type)).ok_or_else(refuse)?;
         let mut operands = vec![(array, ty)];
-        for part in &chain[names.len()..] {
-            let AccessExpr::Subscript(Subscript::Index { index }) = part else { return Err(refuse()) };
+        for subscript in subscripts {
+            let Subscript::Index { index } = subscript else { return Err(refuse()) };
             operands.push((Typed::new(self.argument(index, Type::Int4, "a subscript")?, Type::Int4), Type::Int4));
         }
         self.generic(Generic::Subscript, operands, element, None)
+    }
+
+    /// Beside a slice, a lone subscript is the end of one that starts at 1.
+    fn slice(&mut self, array: Typed, subscripts: &[&Subscript]) -> SqlResult<Typed> {
+        let mut operands = vec![array];
+        for subscript in subscripts {
+            let bounds = match subscript {
+                Subscript::Index { index } => [(None, 1), (Some(index), 0)],
+                Subscript::Slice { lower_bound, upper_bound, stride: None } => {
+                    [(lower_bound.as_ref(), i32::MIN), (upper_bound.as_ref(), i32::MAX)]
+                }
+                _ => return Err(SqlError::unsupported("a slice with a stride")),
+            };
+            for (bound, default) in bounds {
+                let given = bound.map(|bound| self.argument(bound, Type::Int4, "a subscript")).transpose()?;
+                operands.push(Typed::new(given.unwrap_or(Expr::Constant(Value::Int(default.into()))), Type::Int4));
+            }
+        }
+        self.call("slice of", operands)
+    }
+
+    fn path_in_jsonb(&mut self, document: Typed, subscripts: &[&Subscript]) -> SqlResult<Typed> {
+        let mut operands = vec![document];
+        for subscript in subscripts {
+            let Subscript::Index { index } = subscript else { return Err(SqlError::unsupported("a slice of jsonb")) };
+            operands.push(Typed::new(self.argument(index, Type::Text, "a subscript")?, Type::Text));
+        }
+        self.call("jsonb_extract_path", operands)
     }
 
     /// `value = ANY (array)`, with any comparison, or with `ALL`.

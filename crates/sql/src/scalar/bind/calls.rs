@@ -14,7 +14,7 @@ use super::{
     Binder, Purpose, Typed, check_overloads, comparison_type, refuse_nondeterministic, text_of_key, unsupported,
 };
 use crate::scalar::names::trim_function;
-use crate::scalar::{Expr, Function, name_in_schema};
+use crate::scalar::{Expr, Function, PolymorphicCall, name_in_schema};
 use crate::system::PG_CATALOG;
 
 const AGGREGATES: [&str; 5] = ["count", "sum", "min", "max", "avg"];
@@ -30,7 +30,8 @@ impl Binder<'_> {
             && call.within_group.is_empty()
             && call.filter.is_none()
             && call.null_treatment.is_none();
-        let arguments = match &call.args {
+        let mut arguments = match &call.args {
+            FunctionArguments::List(list) if plain && name == "make_interval" => self.parts_of_interval(&list.args)?,
             FunctionArguments::None if plain => Vec::new(),
             FunctionArguments::List(list) if plain && list.duplicate_treatment.is_none() && list.clauses.is_empty() => {
                 self.arguments(&list.args)?
@@ -43,6 +44,17 @@ impl Binder<'_> {
             ("greatest", 1..) => self.extreme("GREATEST", Comparison::Greater, arguments),
             ("least", 1..) => self.extreme("LEAST", Comparison::Less, arguments),
             ("nullif", 2) => self.null_if(arguments),
+            ("date", 1) => {
+                Ok(Typed::new(self.coerce(arguments.remove(0), Type::Date, Coercion::Explicit)?, Type::Date))
+            }
+            ("age", 1) => {
+                let today = self.call("current_date", Vec::new())?;
+                self.call("age", vec![today, arguments.remove(0)])
+            }
+            ("current_timestamp" | "localtimestamp" | "localtime", 1) => {
+                let now = self.call(&name, Vec::new())?;
+                self.call("with precision", vec![now, arguments.remove(0)])
+            }
             ("concat", 1..) => self.concat(arguments),
             ("current_schemas", 1) => {
                 let (text, ty) = (self.call(&name, arguments)?, Type::array_of(Type::Text));
@@ -72,6 +84,9 @@ impl Binder<'_> {
         let (name, arguments): (_, Vec<&ast::Expr>) = match expr {
             Ceil { expr, field } if *field == NO_FIELD => ("ceil", vec![expr]),
             Floor { expr, field } if *field == NO_FIELD => ("floor", vec![expr]),
+            Overlay { expr, overlay_what, overlay_from, overlay_for } => {
+                ("overlay", [expr, overlay_what, overlay_from].into_iter().chain(overlay_for).map(|it| &**it).collect())
+            }
             Position { expr, r#in } => ("strpos", vec![r#in, expr]),
             Substring { expr, substring_from: from, substring_for: length, shorthand, .. }
                 if from.is_some() || length.is_some() =>
@@ -90,8 +105,13 @@ impl Binder<'_> {
         self.call(name, arguments)
     }
 
-    pub(super) fn call(&mut self, name: &str, arguments: Vec<Typed>) -> SqlResult<Typed> {
-        let function = Function::resolve(name, &arguments.iter().map(|argument| argument.ty).collect::<Vec<_>>())?;
+    pub fn call(&mut self, name: &str, arguments: Vec<Typed>) -> SqlResult<Typed> {
+        let given: Vec<_> = arguments.iter().map(|argument| argument.ty).collect();
+        if let Some(call) = PolymorphicCall::resolve(name, &given)? {
+            let arguments = arguments.into_iter().map(|it| self.oid_as_name(it)).collect::<SqlResult<_>>()?;
+            return self.polymorphic(call, arguments);
+        }
+        let function = Function::resolve(name, &given)?;
         if self.resolver.is_none() && function.reads_catalog() {
             return Err(SqlError::unsupported(format_args!("{name} outside a query")));
         }

@@ -2,7 +2,7 @@
 
 use freshet_types::{Column, SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::cast::{Coercion, can_cast, cannot_cast, cast, changes_nothing};
-use freshet_value::format::{parse_text, type_name};
+use freshet_value::format::{catalog_name, parse_text, type_name};
 use freshet_value::locale::Locale;
 use freshet_value::typing::{array_type, element_type, is_string, unbounded};
 use sqlparser::ast;
@@ -13,6 +13,14 @@ use crate::scalar::{Expr, type_of};
 
 impl Binder<'_> {
     pub(super) fn explicit_cast(&mut self, value: Typed, data_type: &ast::DataType) -> SqlResult<Typed> {
+        if let ast::DataType::Timestamp(Some(places @ ..6), zone) | ast::DataType::Time(Some(places @ ..6), zone) =
+            *data_type
+        {
+            let whole =
+                if let ast::DataType::Time(..) = data_type { ast::DataType::Time } else { ast::DataType::Timestamp };
+            let time = self.explicit_cast(value, &whole(None, zone))?;
+            return self.call("with precision", vec![time, Typed::constant(Value::Int(places as i64), Type::Int4)]);
+        }
         if positions::is_position_type(data_type) {
             return self.call("pg_lsn", vec![value]);
         }
@@ -22,7 +30,9 @@ impl Binder<'_> {
         let ty = self.type_of(data_type)?;
         let value = if ty == Type::Int8 { self.oid_as_number(value)? } else { value };
         if value.ty == Some(Type::Jsonb) && !can_cast(Type::Jsonb, ty, Coercion::Explicit) {
-            return Err(SqlError::unsupported(format_args!("a cast from jsonb to {}", type_name(ty))));
+            self.locale.overrides.check_cast(Type::Jsonb, ty, Coercion::Explicit)?;
+            let scalar = self.call(&format!("jsonb to {}", catalog_name(ty)), vec![value])?;
+            return Ok(Typed::new(self.coerce(scalar, ty, Coercion::Explicit)?, ty));
         }
         Ok(Typed::new(self.coerce(value, ty, Coercion::Explicit)?, ty))
     }
@@ -55,6 +65,9 @@ impl Binder<'_> {
                 (Expr::Parameter(index), *self.parameters[index].get_or_insert(unbounded(to)))
             }
             Typed { expr: Expr::Constant(Value::Text(text)), .. } if to != Type::Text => {
+                if let Some(time) = self.relative_time(&text, to)? {
+                    return Ok(time);
+                }
                 if element_type(to).unwrap_or(to) == Type::TimestampTz {
                     self.check_zone_of_literal(&text, to)?;
                     self.zoned_literals.push(text.clone());

@@ -103,7 +103,6 @@ impl<'a> Binder<'a> {
             "lower" => Some("collated lower"),
             "upper" => Some("collated upper"),
             "~~*" => Some("collated ~~*"),
-            "~" => Some("collated ~"),
             "~~" | "replace" | "split_part" | "starts_with" | "strpos" => None,
             _ => return Ok(Expr::Call(function, arguments)),
         };

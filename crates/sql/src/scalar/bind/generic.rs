@@ -1,14 +1,45 @@
-//! Calls of [generic functions](freshet_value::generic), which are told the types of their operands.
+//! Calls of [generic](freshet_value::generic) and polymorphic functions, which are told the types of their operands.
 
 use freshet_types::{SqlResult, Type};
 use freshet_value::cast::Coercion;
 use freshet_value::generic::Generic;
-use freshet_value::locale::Collation;
+use freshet_value::locale::{Collation, Derivation};
+use freshet_value::sort_key::check_comparable;
+use freshet_value::typing::{element_type, is_collatable};
 
-use super::{Binder, Typed};
-use crate::scalar::{Expr, GenericCall};
+use super::{Binder, Purpose, Typed, refuse_nondeterministic};
+use crate::scalar::functions::CollationUse;
+use crate::scalar::{Expr, GenericCall, PolymorphicCall};
 
 impl Binder<'_> {
+    pub(super) fn polymorphic(&mut self, mut call: PolymorphicCall, arguments: Vec<Typed>) -> SqlResult<Typed> {
+        let derived = Derivation::of_all(arguments.iter().map(|argument| &argument.collation))?;
+        let compared_by = |purpose| {
+            let element = element_type(call.types[0]).expect("a function that compares takes an array first");
+            check_comparable(element)?;
+            self.collation_for(purpose, element, [&Typed { collation: derived.clone(), ..arguments[0].clone() }])
+        };
+        let collation = match call.function.collation_use {
+            CollationUse::Nothing => None,
+            CollationUse::Equality => compared_by(Purpose::Equality)?,
+            CollationUse::Order => compared_by(Purpose::Order)?,
+            CollationUse::Characters => {
+                let collation = self.locale.collation(&derived)?;
+                refuse_nondeterministic(collation, "searching text")?;
+                Some(collation).filter(|it| !it.knows_only_ascii())
+            }
+        };
+        call.collation = collation.map(Collation::number);
+        let pairs = arguments.into_iter().zip(&call.types);
+        let arguments =
+            pairs.map(|(value, &ty)| self.coerce(value, ty, Coercion::Implicit)).collect::<SqlResult<_>>()?;
+        let (returns, expr) = (call.returns, Expr::Polymorphic(Box::new(call), arguments));
+        Ok(Typed {
+            collation: if is_collatable(returns) { derived } else { Derivation::Default },
+            ..Typed::new(expr, returns)
+        })
+    }
+
     /// Each operand is given the type beside it. `collation` is what [`Binder::collation_for`] gave.
     pub fn generic(
         &mut self,

@@ -1,12 +1,52 @@
-//! Interval literals: `interval '1 day'`, and `interval '1' day`.
+//! Times and intervals that have a syntax of their own: `interval '1' day`, `make_interval(days => 1)` and `'today'`.
 
-use freshet_types::{SqlError, SqlResult, Type};
+use freshet_types::{SqlError, SqlResult, Type, Value};
+use freshet_value::cast::Coercion;
 use freshet_value::format::parse_text;
-use sqlparser::ast::{self, DateTimeField};
+use sqlparser::ast::{self, DateTimeField, FunctionArg, FunctionArgExpr};
 
 use super::{Binder, Typed};
+use crate::scalar::{Expr, identifier};
 
 impl Binder<'_> {
+    /// The arguments of `make_interval`, which may be named, and are zero unless they are given.
+    pub(super) fn parts_of_interval(&mut self, given: &[FunctionArg]) -> SqlResult<Vec<Typed>> {
+        const NAMES: [&str; 7] = ["years", "months", "weeks", "days", "hours", "mins", "secs"];
+        let mut parts = [const { None }; NAMES.len()];
+        for (position, argument) in given.iter().enumerate() {
+            let refuse = || SqlError::unsupported(format_args!("the argument {argument}"));
+            let (index, value) = match argument {
+                FunctionArg::Unnamed(value) => (Some(position), value),
+                FunctionArg::Named { name, arg, .. }
+                | FunctionArg::ExprNamed { name: ast::Expr::Identifier(name), arg, .. } => {
+                    (NAMES.iter().position(|known| *known == identifier(name)), arg)
+                }
+                _ => return Err(refuse()),
+            };
+            match (index.and_then(|index| parts.get_mut(index)), value) {
+                (Some(part @ None), FunctionArgExpr::Expr(value)) => *part = Some(self.bind(value)?),
+                _ => return Err(refuse()),
+            }
+        }
+        Ok(parts.map(|part| part.unwrap_or(Typed::constant(Value::Int(0), Type::Int4))).into())
+    }
+
+    /// `'now'`, `'today'` and their kin. PostgreSQL would fix them when a statement is prepared, so there they are refused.
+    pub(super) fn relative_time(&mut self, word: &str, ty: Type) -> SqlResult<Option<Expr>> {
+        if self.labels.is_some() || !matches!(ty, Type::Date | Type::Timestamp | Type::TimestampTz) {
+            return Ok(None);
+        }
+        let time = match ["yesterday", "today", "tomorrow"].iter().position(|day| day.eq_ignore_ascii_case(word)) {
+            Some(index) => {
+                let today = self.call("current_date", Vec::new())?;
+                self.call("+", vec![today, Typed::constant(Value::Int(index as i64 - 1), Type::Int4)])?
+            }
+            None if word.eq_ignore_ascii_case("now") => self.call("now", Vec::new())?,
+            None => return Ok(None),
+        };
+        self.coerce(time, ty, Coercion::Explicit).map(Some)
+    }
+
     pub(super) fn interval(&mut self, literal: &ast::Interval) -> SqlResult<Typed> {
         let text = interval_text(literal).ok_or_else(|| SqlError::unsupported(literal))?;
         Ok(Typed::constant(parse_text(&text, Type::Interval, self.locale)?, Type::Interval))

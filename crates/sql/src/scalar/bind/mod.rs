@@ -30,6 +30,7 @@ use freshet_value::typing::{element_type, is_collatable, unbounded};
 pub use oids::{has_oid_type, refuse_oid_type};
 pub use overloads::check_overloads;
 pub use predicates::comparison_type;
+pub use rows::row_fields;
 pub use sets::{SetSource, Subquery, SubqueryUse, elements_of};
 use sqlparser::ast::{self, CastKind, Ident};
 
@@ -217,6 +218,9 @@ impl<'a> Binder<'a> {
             }
             UnaryOp { op, expr } => self.unary(op, expr),
             BinaryOp { left, op, right } => self.binary(left, op, right),
+            InList { expr, list, negated } if let Some(row) = row_fields(expr) => {
+                Ok(condition(self.row_in_list(&row, list)?, *negated))
+            }
             InList { expr, list, negated } => Ok(condition(self.in_list(expr, list)?, *negated)),
             AnyOp { left, compare_op: ast::BinaryOperator::Eq, right, .. }
                 if let Array(ast::Array { elem: list, named: true }) = &**right
@@ -230,6 +234,9 @@ impl<'a> Binder<'a> {
             {
                 let (value, array) = (self.bind(left)?, self.bind(right)?);
                 self.quantified(value, comparison, matches!(expr, AllOp { .. }), array)
+            }
+            AnyOp { left, compare_op, right, .. } | AllOp { left, compare_op, right } => {
+                self.matches_any(left, compare_op, right, matches!(expr, AllOp { .. }))
             }
             InSubquery { expr, subquery, negated } => Ok(condition(self.in_subquery(expr, subquery)?, *negated)),
             Exists { subquery, negated } => Ok(condition(self.exists(subquery)?, *negated)),
@@ -247,7 +254,9 @@ impl<'a> Binder<'a> {
                 let arguments = vec![self.bind(time_zone)?, self.bind(timestamp)?];
                 self.call("timezone", arguments)
             }
-            Ceil { .. } | Floor { .. } | Position { .. } | Substring { .. } | Trim { .. } => self.keyword_call(expr),
+            Ceil { .. } | Floor { .. } | Overlay { .. } | Position { .. } | Substring { .. } | Trim { .. } => {
+                self.keyword_call(expr)
+            }
             _ => self.predicate(expr),
         }
     }

@@ -9,9 +9,9 @@ use sqlparser::ast::{self, BinaryOperator, UnaryOperator};
 
 use super::errors::{ambiguous, describe, no_such_operator};
 use super::positions::is_position;
-use super::{Binder, Typed, condition, number};
+use super::{Binder, Typed, condition, number, row_fields};
 use crate::scalar::names::unparenthesized;
-use crate::scalar::{Expr, Function};
+use crate::scalar::{Expr, Function, PolymorphicCall};
 
 impl Binder<'_> {
     pub(super) fn unary(&mut self, operator: &UnaryOperator, value: &ast::Expr) -> SqlResult<Typed> {
@@ -68,6 +68,8 @@ impl Binder<'_> {
             | PGNotILikeMatch
             | PGRegexMatch
             | PGRegexNotMatch
+            | PGRegexIMatch
+            | PGRegexNotIMatch
             | PGCustomBinaryOperator(_)
                 if matches!(right, ast::Expr::BinaryOp { op: StringConcat, .. }) =>
             {
@@ -75,13 +77,18 @@ impl Binder<'_> {
             }
             PGLikeMatch | PGNotLikeMatch => return self.like("~~", left, right, None, *operator == PGNotLikeMatch),
             PGILikeMatch | PGNotILikeMatch => return self.like("~~*", left, right, None, *operator == PGNotILikeMatch),
-            PGRegexMatch | PGRegexNotMatch => return self.matches(left, right, *operator == PGRegexNotMatch),
-            PGCustomBinaryOperator(name) if name[..] == ["pg_catalog", "~"] => return self.matches(left, right, false),
+            PGRegexMatch | PGRegexNotMatch | PGRegexIMatch | PGRegexNotIMatch => {
+                return self.matches(&operator.to_string(), left, right);
+            }
+            PGCustomBinaryOperator(name) if name[..] == ["pg_catalog", "~"] => return self.matches("~", left, right),
             _ => {}
         }
-        if let (Some(comparison), ast::Expr::Tuple(left), ast::Expr::Tuple(right)) = (comparison(operator), left, right)
-        {
-            return Ok(condition(self.compare_rows(left, comparison, right)?, false));
+        match (comparison(operator), row_fields(left).zip(row_fields(right))) {
+            (Some(comparison), Some((left, right))) => {
+                return Ok(condition(self.compare_rows(&left, comparison, &right)?, false));
+            }
+            (None, Some((left, right))) if *operator == Overlaps => return self.overlaps(&left, &right),
+            _ => {}
         }
         let (left, right) = (self.bind(left)?, self.bind(right)?);
         if comparison(operator).is_none() {
@@ -107,8 +114,10 @@ impl Binder<'_> {
                 self.array_operator(&operator.to_string(), left, right)
             }
             Custom(symbol) if ["<<=", ">>="].contains(&&**symbol) => self.operator_call(symbol, left, right),
-            AtArrow | ArrowAt | PGOverlap | Arrow | LongArrow | Question
-                if left.ty != Some(Type::Json) && left.ty.or(right.ty).is_some() =>
+            PGStartsWith => self.call("starts_with", vec![left, right]),
+            AtArrow | ArrowAt | PGOverlap | Arrow | LongArrow | HashArrow | HashLongArrow | HashMinus | Question
+            | QuestionPipe | QuestionAnd
+                if left.ty.or(right.ty).is_some() =>
             {
                 self.operator_call(&operator.to_string(), left, right)
             }
@@ -136,7 +145,7 @@ impl Binder<'_> {
                     [self.coerce(left, ty, Coercion::Implicit)?, self.coerce(right, ty, Coercion::Implicit)?];
                 Ok(Typed::new(Expr::Arithmetic { operator, operands: Box::new(operands), ty }, ty))
             }
-            _ if [a, b].iter().any(|ty| matches!(ty, Type::Jsonb | Type::Inet | Type::Cidr)) => {
+            _ if [a, b].iter().any(|ty| matches!(ty, Type::Inet | Type::Cidr)) => {
                 Err(SqlError::unsupported(format_args!("operator {}", describe(&left, symbol, &right))))
             }
             Some(Type::Date) if operator == Arithmetic::Add && left.ty != right.ty => {
@@ -148,6 +157,9 @@ impl Binder<'_> {
 
     /// An operand whose type is open has the other's, if there is such an operator.
     pub(super) fn operator_call(&mut self, symbol: &str, mut left: Typed, mut right: Typed) -> SqlResult<Typed> {
+        if let Some(call) = PolymorphicCall::resolve(symbol, &[left.ty, right.ty])? {
+            return self.polymorphic(call, vec![left, right]);
+        }
         if let (Some(ty), None) | (None, Some(ty)) = (left.ty, right.ty)
             && Function::resolve(symbol, &[Some(ty); 2]).is_ok_and(|function| function.arguments == [ty; 2])
         {
@@ -168,17 +180,15 @@ impl Binder<'_> {
             check_known([joined.ty, next.ty].into_iter().flatten())?;
             self.check_operator("||", &joined, &next)?;
             joined = match (joined.ty, next.ty) {
-                (Some(Type::Array(_)), _) | (_, Some(Type::Array(_))) => {
-                    return Err(SqlError::unsupported("operator || on arrays"));
-                }
-                (Some(Type::Bytea), Some(Type::Bytea) | None) | (None, Some(Type::Bytea)) => {
+                (Some(Type::Array(_)), _)
+                | (_, Some(Type::Array(_)))
+                | (Some(Type::Jsonb), Some(Type::Jsonb) | None)
+                | (Some(Type::Bytea), Some(Type::Bytea) | None)
+                | (None, Some(Type::Bytea | Type::Jsonb)) => {
                     if parts.len() > super::DEPTH_MAX {
-                        return Err(SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, "too many bytea values in one ||"));
+                        return Err(SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, "too many values in one ||"));
                     }
-                    self.call("||", vec![joined, next])?
-                }
-                (Some(Type::Jsonb), Some(Type::Jsonb) | None) | (None, Some(Type::Jsonb)) => {
-                    return Err(SqlError::unsupported("operator || on jsonb"));
+                    self.operator_call("||", joined, next)?
                 }
                 (Some(a), Some(b)) if ![a, b].into_iter().any(|ty| is_string(ty) || matches!(ty, Type::Citext(_))) => {
                     return Err(no_such_operator(&describe(&joined, "||", &next)));

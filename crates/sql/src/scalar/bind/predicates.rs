@@ -1,6 +1,8 @@
 //! Comparisons, IS, BETWEEN and pattern matches.
 
+use freshet_types::row::Field;
 use freshet_types::{SqlError, SqlResult, Type, Value};
+use freshet_value::array::Array;
 use freshet_value::cast::Coercion;
 use freshet_value::compare::Comparison;
 use freshet_value::generic::Generic;
@@ -12,13 +14,50 @@ use sqlparser::ast;
 use super::collations::{self, Purpose, sort_key};
 use super::errors::{describe, no_such_operator};
 use super::positions::is_position;
-use super::{Binder, Typed, condition, number, unsupported};
-use crate::scalar::Expr;
+use super::{Binder, Typed, condition, number, row_fields, unsupported};
+use crate::scalar::{Expr, unparenthesized};
 
 impl Binder<'_> {
     pub(super) fn predicate(&mut self, expr: &ast::Expr) -> SqlResult<Typed> {
         use ast::Expr::*;
         match expr {
+            IsNull(row) | IsNotNull(row) if let Some(fields) = row_fields(row) => {
+                let is_null = |field| {
+                    Ok(condition(Expr::IsNull(Box::new(self.bind(field)?.expr)), matches!(expr, IsNotNull(_))).expr)
+                };
+                let tests =
+                    fields.into_iter().map(is_null).chain([Ok(Expr::Constant(freshet_types::Value::Bool(true)))]);
+                Ok(condition(Expr::And(tests.collect::<SqlResult<_>>()?), false))
+            }
+            IsDistinctFrom(left, right) | IsNotDistinctFrom(left, right)
+                if let Some((left, right)) = row_fields(left).zip(row_fields(right)) =>
+            {
+                Ok(condition(self.rows_differ(&left, &right)?, matches!(expr, IsNotDistinctFrom(..))))
+            }
+            Like { negated, any: true, expr: value, pattern, escape_char: None }
+            | ILike { negated, any: true, expr: value, pattern, escape_char: None } => {
+                use ast::BinaryOperator::*;
+                let operators = [[PGLikeMatch, PGNotLikeMatch], [PGILikeMatch, PGNotILikeMatch]];
+                let operator = &operators[usize::from(matches!(expr, ILike { .. }))][usize::from(*negated)];
+                self.matches_any(value, operator, pattern, false)
+            }
+            Like { negated, any: false, expr: value, pattern, escape_char: None }
+            | ILike { negated, any: false, expr: value, pattern, escape_char: None }
+                if let Some(patterns) = argument_of_all(pattern) =>
+            {
+                use ast::BinaryOperator::*;
+                let operators = [[PGLikeMatch, PGNotLikeMatch], [PGILikeMatch, PGNotILikeMatch]];
+                let operator = &operators[usize::from(matches!(expr, ILike { .. }))][usize::from(*negated)];
+                self.matches_any(value, operator, patterns, true)
+            }
+            SimilarTo { negated, expr, pattern, escape_char } => {
+                let value = self.bind(expr)?;
+                let operands =
+                    [pattern].into_iter().chain(escape_char).map(|it| self.bind(it)).collect::<SqlResult<_>>()?;
+                let pattern = self.call("similar_to_escape", operands)?;
+                self.check_operator(if *negated { "!~" } else { "~" }, &value, &pattern)?;
+                Ok(condition(self.operator_call("~", value, pattern)?.expr, *negated))
+            }
             IsNull(value) | IsNotNull(value) => {
                 let (value, negated) = (self.bind(value)?, matches!(expr, IsNotNull(_)));
                 match value.ty {
@@ -89,13 +128,45 @@ impl Binder<'_> {
         Ok(condition(self.call(symbol, vec![value, pattern, escape])?.expr, negated))
     }
 
-    pub(super) fn matches(&mut self, value: &ast::Expr, pattern: &ast::Expr, negated: bool) -> SqlResult<Typed> {
+    /// `symbol` is `~` or `~*`, with or without a `!` before it.
+    pub(super) fn matches(&mut self, symbol: &str, value: &ast::Expr, pattern: &ast::Expr) -> SqlResult<Typed> {
         let (value, pattern) = (self.bind(value)?, self.bind(pattern)?);
-        self.check_operator(if negated { "!~" } else { "~" }, &value, &pattern)?;
-        if matches!(value.ty, Some(Type::Char(_))) {
-            return Err(SqlError::unsupported("operator ~ on character").with_hint("Cast it to text."));
+        self.check_operator(symbol, &value, &pattern)?;
+        Ok(condition(self.operator_call(symbol.trim_start_matches('!'), value, pattern)?.expr, symbol.starts_with('!')))
+    }
+
+    /// `value LIKE ANY (ARRAY[a, b])` and its kin, as a test for each pattern.
+    pub(super) fn matches_any(
+        &mut self,
+        value: &ast::Expr,
+        operator: &ast::BinaryOperator,
+        patterns: &ast::Expr,
+        is_all: bool,
+    ) -> SqlResult<Typed> {
+        let refuse =
+            || SqlError::unsupported(format_args!("{operator} with ANY or ALL of anything but a list of patterns"));
+        let patterns = match unparenthesized(patterns) {
+            ast::Expr::Array(list) if list.named && !list.elem.is_empty() => list.elem.clone(),
+            ast::Expr::Value(_) => {
+                let patterns = self.bind(patterns)?;
+                let array = self.coerce(patterns, Type::array_of(Type::Text), Coercion::Implicit)?;
+                let Expr::Constant(array @ Value::Bytes(_)) = array else { return Err(refuse()) };
+                let literal = |pattern: Field<'_>| match pattern.to_value() {
+                    Ok(Value::Text(text)) => ast::Expr::value(ast::Value::SingleQuotedString(text)),
+                    _ => ast::Expr::value(ast::Value::Null),
+                };
+                Array::decode(&array)?.elements.into_iter().map(literal).collect()
+            }
+            _ => return Err(refuse()),
+        };
+        if patterns.is_empty() || !operator.to_string().contains('~') {
+            return Err(refuse());
         }
-        Ok(condition(self.operator_call("~", value, pattern)?.expr, negated))
+        let before = self.nodes;
+        let tests = patterns.iter().map(|pattern| Ok(self.binary(value, operator, pattern)?.expr));
+        let tests = tests.collect::<SqlResult<_>>()?;
+        self.allow_copies(self.nodes - before, 1)?;
+        Ok(condition(if is_all { Expr::And(tests) } else { Expr::Or(tests) }, false))
     }
 
     pub(super) fn compare(&mut self, left: Typed, comparison: Comparison, right: Typed) -> SqlResult<Expr> {
@@ -145,6 +216,15 @@ impl Binder<'_> {
             None => expr,
         })
     }
+}
+
+/// The parser takes the `ALL (patterns)` of a LIKE for a call.
+fn argument_of_all(expr: &ast::Expr) -> Option<&ast::Expr> {
+    let ast::Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(list), .. }) = expr else {
+        return None;
+    };
+    let [ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(patterns))] = &list.args[..] else { return None };
+    name.to_string().eq_ignore_ascii_case("all").then_some(patterns)
 }
 
 /// The type in which all of `values` can be compared.

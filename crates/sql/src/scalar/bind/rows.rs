@@ -1,23 +1,73 @@
 //! Comparisons of rows, such as `(a, b) > (1, 2)`, spelled out column by column so that a key can serve them.
 
-use freshet_types::{SqlError, SqlResult};
+use freshet_types::{SqlError, SqlResult, Type};
+use freshet_value::cast::Coercion;
 use freshet_value::compare::Comparison;
 use freshet_value::locale::Derivation;
 use sqlparser::ast;
 
-use super::Binder;
+use super::{Binder, Typed};
 use crate::error::syntax_error;
-use crate::scalar::Expr;
+use crate::scalar::{Expr, unparenthesized};
 
 /// Each column nests the next.
 const COLUMNS_MAX: usize = 32;
 
+/// The values of `(a, b)` or `ROW(a, b)`.
+pub fn row_fields(expr: &ast::Expr) -> Option<Vec<&ast::Expr>> {
+    match unparenthesized(expr) {
+        ast::Expr::Tuple(fields) => Some(fields.iter().collect()),
+        ast::Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(list), .. })
+            if name.to_string().eq_ignore_ascii_case("row") =>
+        {
+            let fields = list.args.iter().map(|field| match field {
+                ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(field)) => Some(field),
+                _ => None,
+            });
+            fields.collect()
+        }
+        _ => None,
+    }
+}
+
 impl Binder<'_> {
+    pub(super) fn row_in_list(&mut self, row: &[&ast::Expr], list: &[ast::Expr]) -> SqlResult<Expr> {
+        let tests = list.iter().map(|member| {
+            let member = row_fields(member).ok_or_else(|| SqlError::unsupported("comparing a row with this"))?;
+            self.compare_rows(row, Comparison::Equal, &member)
+        });
+        tests.collect::<SqlResult<_>>().map(Expr::Or)
+    }
+
+    pub(super) fn rows_differ(&mut self, left: &[&ast::Expr], right: &[&ast::Expr]) -> SqlResult<Expr> {
+        let Expr::And(tests) = self.compare_rows(left, Comparison::Equal, right)? else { unreachable!("see below") };
+        let differs = |test| if let Expr::Compare { operands, .. } = test { Expr::IsDistinct(operands) } else { test };
+        Ok(Expr::Or(tests.into_iter().map(differs).collect()))
+    }
+
+    /// `(start, end) OVERLAPS (start, end)`, where an end may be a length.
+    pub(super) fn overlaps(&mut self, left: &[&ast::Expr], right: &[&ast::Expr]) -> SqlResult<Typed> {
+        let mut ends: Vec<Typed> = Vec::new();
+        for end in left.iter().chain(right) {
+            let end = match (self.bind(end)?, ends.last()) {
+                (length @ Typed { ty: Some(Type::Interval), .. }, Some(start)) if ends.len() % 2 == 1 => {
+                    // PostgreSQL takes a date for a time with a zone here.
+                    let ty = start.ty.filter(|ty| *ty != Type::Date).unwrap_or(Type::TimestampTz);
+                    let start = Typed::new(self.coerce(start.clone(), ty, Coercion::Implicit)?, ty);
+                    self.call("+", vec![start, length])?
+                }
+                (end, _) => end,
+            };
+            ends.push(end);
+        }
+        self.call("overlaps", ends)
+    }
+
     pub(super) fn compare_rows(
         &mut self,
-        left: &[ast::Expr],
+        left: &[&ast::Expr],
         comparison: Comparison,
-        right: &[ast::Expr],
+        right: &[&ast::Expr],
     ) -> SqlResult<Expr> {
         if left.len() != right.len() {
             return Err(syntax_error("unequal number of entries in row expressions"));

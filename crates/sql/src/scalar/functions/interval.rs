@@ -6,7 +6,8 @@ use freshet_value::format::{MICROS_PER_DAY, midnight_of};
 use freshet_value::interval::{self, MICROS_PER_HOUR, MICROS_PER_MINUTE, negate};
 use freshet_value::locale::{Locale, TimeZone};
 
-use super::{Arguments, Function, NUMERIC, immutable, lacking};
+use super::time::field_named;
+use super::{Arguments, Function, NUMERIC, immutable};
 
 pub(super) static FUNCTIONS: &[Function] = &[
     immutable("-", &[Interval], Interval, |a| negate(a.interval(0)?).map(Value::Interval)),
@@ -36,8 +37,6 @@ pub(super) static FUNCTIONS: &[Function] = &[
     immutable("-", &[TimestampTz, TimestampTz], Interval, difference),
     immutable("age", &[Timestamp, Timestamp], Interval, |a| age(a, &Locale::c().zone)),
     immutable("age", &[TimestampTz, TimestampTz], Interval, |a| age(a, &a.context.locale.zone)),
-    lacking("age", &[TimestampTz]),
-    lacking("date_trunc", &[Text, Interval]),
     immutable("extract", &[Text, Interval], NUMERIC, |a| field(a.text(0)?, a.interval(1)?).map(Value::Numeric)),
     immutable("extract", &[Text, Time], NUMERIC, |a| clock_field(a.text(0)?, a.integer(1)?).map(Value::Numeric)),
     immutable("date_part", &[Text, Interval], Float8, |a| float_field(a.text(0)?, a.interval(1)?)),
@@ -79,7 +78,7 @@ fn age(a: Arguments<'_>, zone: &TimeZone) -> SqlResult<Value> {
 /// In an epoch a year has 365.25 days, and each month that is left over 30.
 fn field(name: &str, interval: freshet_types::Interval) -> SqlResult<Numeric> {
     let (years, months) = (i128::from(interval.months / 12), i128::from(interval.months % 12));
-    let (digits, scale) = match name.to_ascii_lowercase().as_str() {
+    let (digits, scale) = match &*field_named(name) {
         _ if !interval.is_finite() => return Err(SqlError::unsupported("a field of an infinite interval")),
         "year" => (years, 0),
         "month" => (months, 0),
@@ -94,7 +93,7 @@ fn field(name: &str, interval: freshet_types::Interval) -> SqlResult<Numeric> {
 }
 
 fn clock_field(name: &str, micros: i64) -> SqlResult<Numeric> {
-    let (digits, scale) = match name.to_ascii_lowercase().as_str() {
+    let (digits, scale) = match &*field_named(name) {
         "epoch" => (micros, 6),
         "hour" => (micros / MICROS_PER_HOUR, 0),
         "minute" => (micros / MICROS_PER_MINUTE % 60, 0),

@@ -1,12 +1,16 @@
-//! Functions of numbers. Those whose numeric result PostgreSQL works out to arbitrary precision exist
-//! only for float8.
+//! Functions of numbers. Those of floats are the C library's, as on the source.
 
 use freshet_types::Type::{Float4, Float8, Int2, Int4, Int8};
 use freshet_types::{Numeric, SqlError, SqlResult, SqlState, Value};
 use freshet_value::arithmetic::{Arithmetic, check_float, fit_integer};
-use freshet_value::numeric::{self, Rounding};
+use freshet_value::cast::output;
+use freshet_value::compare::compare;
+use freshet_value::locale::Locale;
+use freshet_value::numeric::{self, Rounding, powers};
 
-use super::{Arguments, Function, NUMERIC, immutable, lacking};
+use super::{Arguments, Function, NUMERIC, immutable};
+
+const RADIANS_PER_DEGREE: f64 = std::f64::consts::PI / 180.0;
 
 pub(super) static FUNCTIONS: &[Function] = &[
     immutable("-", &[Int2], Int2, negate),
@@ -45,11 +49,42 @@ pub(super) static FUNCTIONS: &[Function] = &[
     immutable("pow", &[Float8, Float8], Float8, power),
     immutable("exp", &[Float8], Float8, exponential),
     immutable("ln", &[Float8], Float8, logarithm),
-    lacking("sqrt", &[NUMERIC]),
-    lacking("power", &[NUMERIC, NUMERIC]),
-    lacking("pow", &[NUMERIC, NUMERIC]),
-    lacking("exp", &[NUMERIC]),
-    lacking("ln", &[NUMERIC]),
+    immutable("log", &[Float8], Float8, |a| logarithm(a).and(float(a, f64::log10))),
+    immutable("log10", &[Float8], Float8, |a| logarithm(a).and(float(a, f64::log10))),
+    immutable("sqrt", &[NUMERIC], NUMERIC, |a| powers::square_root(a.field(0))),
+    immutable("deviation of", &[NUMERIC], NUMERIC, |a| powers::root_at(a.field(0), numeric::scale(a.field(0)))),
+    immutable("power", &[NUMERIC, NUMERIC], NUMERIC, exact_power),
+    immutable("pow", &[NUMERIC, NUMERIC], NUMERIC, exact_power),
+    immutable("exp", &[NUMERIC], NUMERIC, |a| powers::exp(a.field(0))),
+    immutable("ln", &[NUMERIC], NUMERIC, |a| powers::ln(a.field(0))),
+    immutable("log", &[NUMERIC], NUMERIC, decimal_logarithm),
+    immutable("log10", &[NUMERIC], NUMERIC, decimal_logarithm),
+    immutable("log", &[NUMERIC, NUMERIC], NUMERIC, |a| powers::log(a.field(0), a.field(1))),
+    immutable("div", &[NUMERIC, NUMERIC], NUMERIC, |a| powers::whole_quotient(a.field(0), a.field(1))),
+    immutable("scale", &[NUMERIC], Int4, |a| {
+        Ok(numeric::special(a.field(0)).map_or(Value::Int(numeric::scale(a.field(0))), |_| Value::Null))
+    }),
+    immutable("trim_scale", &[NUMERIC], NUMERIC, |a| {
+        let printed = output(&a.values[0], NUMERIC, Locale::c())?;
+        let zeros = (printed.len() - printed.trim_end_matches('0').len()) as i64;
+        numeric::round(a.field(0), (numeric::scale(a.field(0)) - zeros).max(0), Rounding::Nearest)
+    }),
+    immutable("gcd", &[Int4, Int4], Int4, common_divisor),
+    immutable("gcd", &[Int8, Int8], Int8, common_divisor),
+    immutable("width_bucket", &[NUMERIC, NUMERIC, NUMERIC, Int4], Int4, bucket),
+    immutable("width_bucket", &[Float8, Float8, Float8, Int4], Int4, bucket),
+    immutable("radians", &[Float8], Float8, |a| scaled(a, |x| x * RADIANS_PER_DEGREE)),
+    immutable("degrees", &[Float8], Float8, |a| scaled(a, |x| x / RADIANS_PER_DEGREE)),
+    immutable("sin", &[Float8], Float8, |a| within_domain(a, f64::sin)),
+    immutable("cos", &[Float8], Float8, |a| within_domain(a, f64::cos)),
+    immutable("tan", &[Float8], Float8, |a| within_domain(a, f64::tan)),
+    immutable("asin", &[Float8], Float8, |a| within_domain(a, f64::asin)),
+    immutable("acos", &[Float8], Float8, |a| within_domain(a, f64::acos)),
+    immutable("atan", &[Float8], Float8, |a| float(a, f64::atan)),
+    immutable("atan2", &[Float8, Float8], Float8, |a| Ok(Value::Float(a.float(0)?.atan2(a.float(1)?)))),
+    immutable("sinh", &[Float8], Float8, |a| float(a, f64::sinh)),
+    immutable("cosh", &[Float8], Float8, |a| float(a, f64::cosh)),
+    immutable("tanh", &[Float8], Float8, |a| float(a, f64::tanh)),
     immutable("&", &[Int2, Int2], Int2, |a| bits(a, |x, y| x & y)),
     immutable("&", &[Int4, Int4], Int4, |a| bits(a, |x, y| x & y)),
     immutable("&", &[Int8, Int8], Int8, |a| bits(a, |x, y| x & y)),
@@ -138,4 +173,66 @@ fn logarithm(a: Arguments<'_>) -> SqlResult<Value> {
         return Err(SqlError::new(SqlState::INVALID_ARGUMENT_FOR_LOG, "only a positive number has a logarithm"));
     }
     float(a, f64::ln)
+}
+
+fn scaled(a: Arguments<'_>, function: fn(f64) -> f64) -> SqlResult<Value> {
+    let x = a.float(0)?;
+    check_float(function(x), x.is_infinite(), x == 0.0).map(Value::Float)
+}
+
+fn within_domain(a: Arguments<'_>, function: fn(f64) -> f64) -> SqlResult<Value> {
+    match (a.float(0)?, function(a.float(0)?)) {
+        (x, y) if y.is_nan() && !x.is_nan() => {
+            Err(SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, "input is out of range"))
+        }
+        (_, y) => Ok(Value::Float(y)),
+    }
+}
+
+fn exact_power(a: Arguments<'_>) -> SqlResult<Value> {
+    powers::power(a.field(0), a.field(1), a.context.locale.conventions.major_version)
+}
+
+fn decimal_logarithm(a: Arguments<'_>) -> SqlResult<Value> {
+    powers::log((&numeric::from_integer(10)).into(), a.field(0))
+}
+
+fn common_divisor(a: Arguments<'_>) -> SqlResult<Value> {
+    let (mut x, mut y) = (a.integer(0)?.unsigned_abs(), a.integer(1)?.unsigned_abs());
+    while y != 0 {
+        (x, y) = (y, x % y);
+    }
+    fit_integer(x.try_into().ok(), a.returns).map(Value::Int)
+}
+
+fn bucket(a: Arguments<'_>) -> SqlResult<Value> {
+    let (count, ty, direction) = (a.integer(3)?, a.types[0], compare(a.field(1), a.field(2)));
+    let special = |index| if ty == Float8 { a.float(index).ok() } else { numeric::special(a.field(index)) };
+    let is_bounded = [1, 2].into_iter().all(|index| special(index).is_none_or(f64::is_finite));
+    if count <= 0 || direction.is_eq() || !is_bounded || special(0).is_some_and(f64::is_nan) {
+        let message = "width_bucket takes a number, two finite bounds that differ, and a count above zero";
+        return Err(SqlError::new(SqlState::INVALID_ARGUMENT_FOR_WIDTH_BUCKET, message));
+    }
+    if compare(a.field(0), a.field(1)) == direction {
+        return Ok(Value::Int(0));
+    }
+    if compare(a.field(0), a.field(2)) != direction {
+        return fit_integer(Some(count + 1), Int4).map(Value::Int);
+    }
+    let from_start = |index: usize| Arithmetic::Subtract.apply(&a.values[index], &a.values[1], ty);
+    let before = match (from_start(0)?, from_start(2)?) {
+        // The two orders can round to different buckets.
+        (Value::Float(part), Value::Float(all)) if a.context.locale.conventions.major_version < 16 => {
+            (count as f64 * part / all) as i64
+        }
+        (Value::Float(part), Value::Float(all)) => ((count as f64 * (part / all)) as i64).min(count - 1),
+        (part, all) => {
+            let scaled = Arithmetic::Multiply.apply(&part, &numeric::from_integer(count), ty)?;
+            match powers::whole_quotient((&scaled).into(), (&all).into())? {
+                Value::Numeric(whole) => whole.digits as i64,
+                _ => count,
+            }
+        }
+    };
+    Ok(Value::Int(before + 1))
 }

@@ -1,13 +1,20 @@
 //! The table of functions, and the choice among those of one name. An operator that needs no speed
 //! is a function here too, under its symbol.
 
+mod arrays;
+mod calendar;
 mod catalog;
 mod collated;
+mod formatting;
 mod interval;
-mod jsonb;
+mod json;
 mod math;
 mod network;
-mod pattern;
+mod ordered;
+mod polymorphic;
+mod regex;
+mod sets;
+mod strings;
 mod system;
 mod text;
 mod time;
@@ -15,12 +22,20 @@ mod time;
 use std::cmp::Reverse;
 use std::fmt;
 
+pub use calendar::frame_distance;
+use freshet_types::row::Field;
 use freshet_types::{Interval, SqlError, SqlResult, SqlState, Type, Value};
+use freshet_value::array::{Array, stored_list};
 use freshet_value::cast::{Coercion, can_cast};
-use freshet_value::error::mistyped;
+use freshet_value::error::{check_length, mistyped};
 use freshet_value::format::type_name;
+use freshet_value::jsonb::Jsonb;
 use freshet_value::locale::Collation;
+use freshet_value::sort_key::SortKeys;
 use freshet_value::typing::{check_known, unbounded};
+use polymorphic::Polymorphic;
+pub use polymorphic::{CollationUse, PolymorphicCall};
+pub use sets::{SetColumn, set_columns};
 pub(super) use text::md5;
 
 use crate::statement::Context;
@@ -28,7 +43,8 @@ use crate::statement::Context;
 const NUMERIC: Type = Type::Numeric(None);
 
 /// The extension has versions of these that ignore case, so those for text must not stand in for them.
-const OF_CITEXT: [&str; 13] = [
+const OF_CITEXT: [&str; 14] = [
+    "matches of",
     "~",
     "~*",
     "!~",
@@ -86,15 +102,48 @@ fn named(name: &str) -> impl Iterator<Item = &'static Function> {
         math::FUNCTIONS,
         time::FUNCTIONS,
         interval::FUNCTIONS,
-        jsonb::FUNCTIONS,
+        json::read::FIXED,
         network::FUNCTIONS,
         system::FUNCTIONS,
-        pattern::FUNCTIONS,
+        strings::FIXED,
+        calendar::FIXED,
+        formatting::FUNCTIONS,
         collated::FUNCTIONS,
         catalog::FUNCTIONS,
         catalog::READERS,
     ];
     tables.into_iter().flatten().filter(move |function| function.name == name)
+}
+
+fn polymorphic(name: &str) -> impl Iterator<Item = &'static Polymorphic> {
+    let tables = [
+        arrays::FUNCTIONS,
+        calendar::FUNCTIONS,
+        json::build::FUNCTIONS,
+        json::change::FUNCTIONS,
+        json::read::FUNCTIONS,
+        ordered::FUNCTIONS,
+        regex::FUNCTIONS,
+        sets::FUNCTIONS,
+        strings::FUNCTIONS,
+    ];
+    tables.into_iter().flatten().filter(move |function| function.name == name)
+}
+
+fn refuse_citext(name: &str, given: &[Option<Type>]) -> SqlResult<()> {
+    if OF_CITEXT.contains(&name) && given.iter().any(|ty| matches!(ty, Some(Type::Citext(_)))) {
+        return Err(
+            SqlError::unsupported(format_args!("{name} of citext")).with_hint("Use lower(), or cast it to text.")
+        );
+    }
+    Ok(())
+}
+
+impl PolymorphicCall {
+    /// `None` if it is for [`Function::resolve`] to find the function, or to say that there is none.
+    pub fn resolve(name: &str, given: &[Option<Type>]) -> SqlResult<Option<PolymorphicCall>> {
+        refuse_citext(name, given).map(|()| PolymorphicCall::choose(polymorphic(name), given))
+    }
 }
 
 impl Function {
@@ -110,11 +159,7 @@ impl Function {
     /// argument whose type is still open, such as a quoted literal.
     pub fn resolve(name: &str, given: &[Option<Type>]) -> SqlResult<&'static Function> {
         check_known(given.iter().flatten().copied())?;
-        if OF_CITEXT.contains(&name) && given.iter().any(|ty| matches!(ty, Some(Type::Citext(_)))) {
-            return Err(
-                SqlError::unsupported(format_args!("{name} of citext")).with_hint("Use lower(), or cast it to text.")
-            );
-        }
+        refuse_citext(name, given)?;
         let scored = named(name).filter_map(|function| Some((function.score(given)?, function)));
         let signature = || {
             let names = given.iter().map(|ty| ty.map_or_else(|| "unknown".to_owned(), |ty| type_name(unbounded(ty))));
@@ -146,7 +191,9 @@ impl Function {
     pub fn call(&self, values: &[Value], context: &Context) -> SqlResult<Value> {
         match self.body {
             _ if values.iter().any(Value::is_null) => Ok(Value::Null),
-            Some(body) => body(Arguments { values, returns: self.returns, context }),
+            Some(body) => {
+                body(Arguments { values, types: self.arguments, returns: self.returns, collated: None, context })
+            }
             None => Err(SqlError::unsupported(self.name)),
         }
     }
@@ -161,7 +208,10 @@ impl fmt::Debug for Function {
 #[derive(Clone, Copy)]
 struct Arguments<'a> {
     values: &'a [Value],
+    types: &'a [Type],
     returns: Type,
+    /// A [polymorphic] function's collation, unless bytes and ASCII will do.
+    collated: Option<&'a Collation>,
     context: &'a Context,
 }
 
@@ -199,6 +249,27 @@ impl<'a> Arguments<'a> {
         if index < self.values.len() { self.text(index) } else { Ok(default) }
     }
 
+    fn field(self, index: usize) -> Field<'a> {
+        (&self.values[index]).into()
+    }
+
+    fn array(self, index: usize) -> SqlResult<Array<'a>> {
+        Array::decode(&self.values[index])
+    }
+
+    fn texts(self, index: usize) -> SqlResult<Vec<Option<&'a str>>> {
+        let text = |element| if let Field::Text(text) = element { Some(str::from_utf8(text)) } else { None };
+        self.array(index)?.elements.into_iter().map(|it| text(it).transpose().map_err(|_| mistyped())).collect()
+    }
+
+    fn jsonb(self, index: usize) -> SqlResult<Jsonb> {
+        Jsonb::parse(self.text(index)?)
+    }
+
+    fn keys(self) -> SortKeys<'a> {
+        SortKeys { collation: self.collated, locale: &self.context.locale }
+    }
+
     fn bytes(self, index: usize) -> SqlResult<&'a [u8]> {
         if let Value::Bytes(bytes) = &self.values[index] { Ok(bytes) } else { self.text(index).map(str::as_bytes) }
     }
@@ -206,4 +277,15 @@ impl<'a> Arguments<'a> {
 
 fn text(value: impl Into<String>) -> SqlResult<Value> {
     Ok(Value::Text(value.into()))
+}
+
+/// An array of one dimension.
+fn list(elements: impl IntoIterator<Item = SqlResult<Value>>) -> SqlResult<Value> {
+    let (mut count, mut stored) = (0, Vec::new());
+    for element in elements {
+        Field::from(&element?).encode(&mut stored);
+        check_length(stored.len())?;
+        count += 1;
+    }
+    Ok(Value::Bytes(stored_list(count, &stored)))
 }

@@ -33,7 +33,6 @@ pub(super) static FUNCTIONS: &[Function] = &[
     immutable("substring", &[Text, Int4, Int4], Text, substring),
     immutable("substring", &[Bytea, Int4], Bytea, substring),
     immutable("substring", &[Bytea, Int4, Int4], Bytea, substring),
-    lacking("substring", &[Text, Text]),
     lacking("substring", &[Text, Text, Text]),
     immutable("left", &[Text, Int4], Text, |a| text(split(a.text(0)?, a.integer(1)?, false).0)),
     immutable("right", &[Text, Int4], Text, |a| text(split(a.text(0)?, a.integer(1)?, true).1)),

@@ -1,17 +1,18 @@
 //! Functions of dates and timestamps. One with a time zone is taken apart on the session's clock.
 
+use std::borrow::Cow;
 use std::cell::RefCell;
 use std::time::SystemTime;
 
 use chrono::{DateTime, Datelike, Days, NaiveTime};
-use freshet_types::Type::{Date, Float8, Int4, Interval, Text, Timestamp, TimestampTz};
+use freshet_types::Type::{Date, Float8, Int4, Interval, Text, Time, Timestamp, TimestampTz};
 use freshet_types::{Numeric, SqlError, SqlResult, SqlState, Value};
 use freshet_value::format::{
     MICROS_PER_DAY, checked_date, checked_timestamp, date_of, is_infinite_date, is_infinite_timestamp,
 };
 use freshet_value::locale::TimeZone;
 
-use super::{Arguments, Function, NUMERIC, immutable, lacking, stable, volatile};
+use super::{Arguments, Function, NUMERIC, immutable, stable, volatile};
 
 pub(super) static FUNCTIONS: &[Function] = &[
     stable("now", TimestampTz, transaction_time),
@@ -21,8 +22,7 @@ pub(super) static FUNCTIONS: &[Function] = &[
     stable("statement_timestamp", TimestampTz, |a| Ok(Value::Timestamp(a.context.statement_time.0 as i64))),
     stable("current_date", Date, |a| Ok(Value::Date(date_of(local_time(a)?)))),
     volatile("clock_timestamp", TimestampTz, clock_time),
-    lacking("current_timestamp", &[Int4]),
-    lacking("localtimestamp", &[Int4]),
+    stable("localtime", Time, |a| Ok(Value::Int(local_time(a)?.rem_euclid(MICROS_PER_DAY)))),
     immutable("date_trunc", &[Text, TimestampTz], TimestampTz, |a| truncate_in(a, &a.context.locale.zone)),
     immutable("date_trunc", &[Text, TimestampTz, Text], TimestampTz, |a| truncate_in(a, &zone(a, 2)?)),
     immutable("date_trunc", &[Text, Timestamp], Timestamp, |a| {
@@ -48,6 +48,31 @@ pub(super) static FUNCTIONS: &[Function] = &[
     immutable("-", &[Date, Date], Int4, |a| days_between(a.date(1)?, a.date(0)?)),
     immutable("-", &[Date, Int4], Date, |a| add_days(a.date(0)?, -a.integer(1)?)),
 ];
+
+/// A unit's usual name, or nothing.
+pub(super) fn unit_named(name: &str) -> &'static str {
+    const UNITS: [&[&str]; 13] = [
+        &["year", "years", "y", "yr", "yrs"],
+        &["month", "months", "mon", "mons"],
+        &["day", "days", "d"],
+        &["week", "weeks", "w"],
+        &["quarter", "qtr"],
+        &["hour", "hours", "h", "hr", "hrs"],
+        &["minute", "minutes", "m", "min", "mins"],
+        &["second", "seconds", "s", "sec", "secs"],
+        &["milliseconds", "millisecond", "ms", "msec"],
+        &["microseconds", "microsecond", "us", "usec"],
+        &["decade", "decades"],
+        &["century", "centuries"],
+        &["millennium", "millennia"],
+    ];
+    UNITS.iter().find(|names| names.iter().any(|it| it.eq_ignore_ascii_case(name))).map_or("", |names| names[0])
+}
+
+/// The same for a field, which need not be a unit.
+pub(super) fn field_named(name: &str) -> Cow<'static, str> {
+    Some(unit_named(name)).filter(|unit| !unit.is_empty()).map_or_else(|| name.to_ascii_lowercase().into(), Cow::from)
+}
 
 fn transaction_time(a: Arguments<'_>) -> SqlResult<Value> {
     Ok(Value::Timestamp(a.context.transaction_time.0 as i64))
@@ -104,7 +129,7 @@ fn truncate_in(a: Arguments<'_>, zone: &TimeZone) -> SqlResult<Value> {
     let (unit, instant) = (a.text(0)?, a.integer(1)?);
     let local = zone.to_local(instant)?;
     let truncated = truncate(unit, local)?;
-    let is_short = ["milliseconds", "second", "minute", "hour"].iter().any(|short| short.eq_ignore_ascii_case(unit));
+    let is_short = ["microseconds", "milliseconds", "second", "minute", "hour"].contains(&unit_named(unit));
     Ok(Value::Timestamp(match is_short && !is_infinite_timestamp(instant) {
         true => checked_timestamp(i128::from(instant) - i128::from(local - truncated))?,
         false => zone.to_utc(truncated)?,
@@ -112,7 +137,6 @@ fn truncate_in(a: Arguments<'_>, zone: &TimeZone) -> SqlResult<Value> {
 }
 
 fn truncate(unit: &str, micros: i64) -> SqlResult<i64> {
-    let unit = unit.to_ascii_lowercase();
     if is_infinite_timestamp(micros) {
         return Ok(micros);
     }
@@ -120,7 +144,12 @@ fn truncate(unit: &str, micros: i64) -> SqlResult<i64> {
     let date = DateTime::from_timestamp_micros(micros).map(|time| time.date_naive());
     let midnight = |date: Option<chrono::NaiveDate>| Some(date?.and_time(NaiveTime::MIN).and_utc().timestamp_micros());
     let months = |span: u32| midnight(date?.with_day(1)?.with_month0(date?.month0() / span * span));
-    let truncated = match unit.as_str() {
+    let years = |span: i32, first: i32| {
+        let year = (Some(date?.year()).filter(|year| *year > 0)? - first) / span * span + first;
+        midnight(chrono::NaiveDate::from_yo_opt(year, 1))
+    };
+    let truncated = match unit_named(unit) {
+        "microseconds" => Some(micros),
         "milliseconds" => floor(1_000),
         "second" => floor(1_000_000),
         "minute" => floor(60_000_000),
@@ -130,6 +159,9 @@ fn truncate(unit: &str, micros: i64) -> SqlResult<i64> {
         "month" => months(1),
         "quarter" => months(3),
         "year" => months(12),
+        "decade" => years(10, 0),
+        "century" => years(100, 1),
+        "millennium" => years(1000, 1),
         _ => None,
     };
     truncated.ok_or_else(|| SqlError::unsupported(format_args!("date_trunc to \"{unit}\"")))
@@ -154,7 +186,7 @@ fn time_field(field: &str, micros: i64) -> SqlResult<Numeric> {
         return Err(SqlError::unsupported("a field of an infinite timestamp"));
     }
     let of_day = micros.rem_euclid(MICROS_PER_DAY);
-    let (digits, scale) = match field.to_ascii_lowercase().as_str() {
+    let (digits, scale) = match &*field_named(field) {
         "epoch" => (micros, 6),
         "hour" => (of_day / 3_600_000_000, 0),
         "minute" => (of_day / 60_000_000 % 60, 0),
@@ -171,10 +203,13 @@ fn date_field(field: &str, days: i64) -> SqlResult<Numeric> {
     let date = DateTime::from_timestamp(days * 86_400, 0).ok_or_else(refuse)?;
     // There is no year 0.
     let year = |year: i32| i64::from(if year > 0 { year } else { year - 1 });
-    let value = match field.to_ascii_lowercase().as_str() {
+    let value = match &*field_named(field) {
         "epoch" => days * 86_400,
         "year" => year(date.year()),
         "isoyear" => year(date.iso_week().year()),
+        "decade" if date.year() > 0 => (date.year() / 10).into(),
+        "century" if date.year() > 0 => ((date.year() + 99) / 100).into(),
+        "millennium" if date.year() > 0 => ((date.year() + 999) / 1000).into(),
         "quarter" => (date.month0() / 3 + 1).into(),
         "month" => date.month().into(),
         "week" => date.iso_week().week().into(),
