@@ -175,6 +175,9 @@ impl Server {
             search_path: Arc::default(),
             locale: Locale::default(),
             unfollowed_setting: None,
+            isolation: "",
+            settings: None,
+            setting_changes: Arc::default(),
             labels: None,
             catalog: None,
         }

@@ -1,10 +1,25 @@
-//! Switches and durations, as settings and the options of statements write them.
+//! A session's settings as a statement sees them, and switches and durations as they write them.
 
 use std::time::Duration;
 
 use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::format::parse_text;
 use freshet_value::locale::Locale;
+
+pub trait SettingValues: Send + Sync {
+    /// Each name, and its value as SHOW prints it.
+    fn all(&self) -> Vec<(String, String)>;
+
+    /// What SHOW would print after a SET. With no value, after a RESET.
+    fn checked(&self, name: &str, value: Option<&str>) -> SqlResult<String>;
+}
+
+/// What a call of `set_config` has asked for. The session makes the change when the statement has ended.
+pub struct SettingChange {
+    pub name: String,
+    pub value: Option<String>,
+    pub is_local: bool,
+}
 
 pub fn invalid(value: &str, expected: &str) -> SqlError {
     SqlError::new(SqlState::INVALID_PARAMETER_VALUE, format!("invalid value \"{value}\" for {expected}"))

@@ -10,6 +10,7 @@ use freshet_net::status_report::ReceivedReport;
 use freshet_types::database::{Database, Transaction, View};
 use freshet_types::{Lsn, SqlError, SqlResult, SqlState, Timestamp, Type, Value};
 use freshet_value::locale::Locale;
+use parking_lot::Mutex;
 use sqlparser::ast::Statement;
 
 use crate::interrupt::Interrupt;
@@ -17,6 +18,7 @@ use crate::memory::{Memory, RowReservation};
 use crate::namespace::SearchPath;
 use crate::plan::{Helpers, Plans};
 use crate::scalar::LiteralLabels;
+use crate::setting::{SettingChange, SettingValues};
 use crate::system::{Catalog, LazyCatalog};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -74,6 +76,10 @@ pub struct Context {
     pub after: Lsn,
     pub max_staleness: Option<Duration>,
     pub search_path: Arc<SearchPath>,
+    pub isolation: &'static str,
+    /// `None` outside a session.
+    pub settings: Option<Arc<dyn SettingValues>>,
+    pub setting_changes: Arc<Mutex<Vec<SettingChange>>>,
     pub locale: Locale,
     /// Why the session's queries are refused: it has a setting of the source's that we would not act on.
     pub unfollowed_setting: Option<Arc<SqlError>>,
@@ -86,6 +92,16 @@ pub struct Context {
 impl Context {
     pub fn with_catalog(&self, view: Arc<dyn View>) -> Context {
         Context { catalog: Some(Arc::new(LazyCatalog::new(view))), ..self.clone() }
+    }
+
+    /// Each setting's name and value.
+    pub fn all_settings(&self) -> SqlResult<Vec<(String, String)>> {
+        let of_transaction = |(name, value): (String, String)| match &*name {
+            "transaction_isolation" => (name, self.isolation.to_owned()),
+            "transaction_read_only" => (name, if self.read_only { "on" } else { "off" }.to_owned()),
+            _ => (name, value),
+        };
+        Ok(self.settings.iter().flat_map(|settings| settings.all()).map(of_transaction).collect())
     }
 
     pub fn with_labels(&self, labels: &Arc<LiteralLabels>) -> Box<Context> {

@@ -6,12 +6,12 @@
 //! only         the one row of a subquery        numbered_copy  a key of grouping sets that repeats
 //! exact        sum, min and max of numerics     sliding        any aggregate over a moving frame
 //! floats       sum, avg and variance of floats  in_order       any aggregate with an ORDER BY
-//! extreme      min and max where ties matter  bound  a numeric compared with a constant
+//! extreme      min and max where ties matter    bound          a numeric compared with a constant
+//! collect      a group's values as an array     rows_of        an array as a list to unnest
+//! pairs        correlation and regression
 //! ```
 
 pub mod bound;
-//! collect      a group's values as an array
-//! pairs        correlation and regression       rows_of        an array as a list to unnest
 pub mod collect;
 pub mod comparable;
 pub mod exact;

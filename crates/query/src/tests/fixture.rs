@@ -64,6 +64,9 @@ impl Fixture {
             search_path: Arc::default(),
             locale: Locale::default(),
             unfollowed_setting: None,
+            isolation: "",
+            settings: None,
+            setting_changes: Arc::default(),
             labels: None,
             catalog: None,
         };

@@ -1,9 +1,8 @@
 //! Runs one command, whichever half of the protocol it came by.
 
-use std::fmt;
 use std::pin::pin;
 
-use freshet_sql::plan::{self, Tag};
+use freshet_sql::plan;
 use freshet_sql::setting::switch;
 use freshet_sql::statement::{OutputColumn, RowSink};
 use freshet_sql::syntax::{Command, Modes};
@@ -12,36 +11,12 @@ use freshet_types::{Lsn, SqlError, SqlResult, SqlState, Type, Value};
 
 use super::Session;
 use super::name::Name;
-use super::rows::{Formats, RowWriter};
+use super::portal::Delivery;
+use super::rows::{Call, Outcome, RowWriter};
 use super::settings::{self, Settings};
 use super::transaction::Block;
 use crate::client::{Client, attend};
 use crate::copy;
-
-#[derive(Clone, Copy)]
-pub enum Call<'a> {
-    /// `alone` if the query has no other statement.
-    Simple { alone: bool },
-    /// The client knows the columns already.
-    Extended { formats: &'a Formats },
-}
-
-/// A command's tag.
-pub enum Outcome {
-    Data(Tag),
-    Copied(u64),
-    Done(&'static str),
-}
-
-impl fmt::Display for Outcome {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Outcome::Data(tag) => tag.fmt(f),
-            Outcome::Copied(rows) => write!(f, "COPY {rows}"),
-            Outcome::Done(tag) => f.write_str(tag),
-        }
-    }
-}
 
 impl Session<'_> {
     /// The caller must [hold the replies](Session::hold_replies) before it sends the tag.
@@ -79,6 +54,16 @@ impl Session<'_> {
                 self.settings.reset_all();
                 Outcome::Done("RESET")
             }
+            Command::Prepare(named) => Box::pin(self.prepare_named(named)).await.map(|()| Outcome::Done("PREPARE"))?,
+            Command::Execute { name, arguments } => Box::pin(self.execute_named(name, arguments, call)).await?,
+            Command::Declare { query, is_held } => {
+                Box::pin(self.declare(query, *is_held, call)).await.map(|()| Outcome::Done("DECLARE CURSOR"))?
+            }
+            Command::Fetch { cursor, count, sends_rows } => {
+                let delivery = if *sends_rows { Delivery::To(call) } else { Delivery::Nowhere };
+                Box::pin(self.fetch(cursor, *count, delivery)).await?
+            }
+            Command::Close(cursor) => Outcome::Done(self.close_cursor(cursor.as_deref())?),
             Command::Deallocate(name) => Outcome::Done(self.deallocate(name.as_deref())?),
             Command::DiscardAll => {
                 self.refuse_block("DISCARD ALL", alone)?;
@@ -96,6 +81,12 @@ impl Session<'_> {
             return Ok(());
         }
         Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, format!("{command} cannot run inside a transaction block")))
+    }
+
+    /// Makes the changes that a statement's calls of `set_config` have asked for.
+    pub(super) fn apply_set_config(&mut self) -> SqlResult<()> {
+        let changes = std::mem::take(&mut *self.context.setting_changes.lock());
+        changes.iter().try_for_each(|change| self.set(&change.name, change.value.as_deref(), change.is_local))
     }
 
     fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> SqlResult<()> {
@@ -123,6 +114,7 @@ impl Session<'_> {
     }
 
     async fn show(&mut self, name: Option<&str>, call: Call<'_>) -> SqlResult<&'static str> {
+        name.map_or(Ok(()), |name| self.settings.now().check_exists(name))?;
         self.send_rows(&show_columns(name)?, &self.shown_rows(name), call).await.map(|()| "SHOW")
     }
 
@@ -139,7 +131,7 @@ impl Session<'_> {
     async fn send_rows(&mut self, columns: &[OutputColumn], rows: &[Vec<Value>], call: Call<'_>) -> SqlResult<()> {
         let mut sink = match call {
             Call::Simple { .. } => RowWriter::announcing(&self.client.replies, false, &self.context.locale),
-            Call::Extended { formats } => {
+            Call::Extended { formats, .. } => {
                 RowWriter::described(&self.client.replies, columns, formats, false, &self.context.locale)
             }
         };
@@ -179,7 +171,7 @@ pub fn wait_columns() -> Vec<OutputColumn> {
 
 pub fn show_columns(setting: Option<&str>) -> SqlResult<Vec<OutputColumn>> {
     let names = match setting {
-        Some(name) => vec![Settings::proper_name(name)?],
+        Some(name) => vec![if name.contains('.') { name } else { Settings::proper_name(name)? }],
         None => vec!["name", "setting", "description"],
     };
     Ok(names.into_iter().map(|name| OutputColumn { name: name.to_owned(), ty: Type::Text }).collect())

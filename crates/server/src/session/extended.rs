@@ -16,11 +16,11 @@ use pgwire::messages::extendedquery::{Close, CloseComplete, Describe, Execute, P
 use pgwire::messages::response::EmptyQueryResponse;
 
 use super::Session;
-use super::commands::{Call, show_columns, wait_columns};
+use super::commands::{show_columns, wait_columns};
 use super::name::Name;
-use super::portal::Portal;
+use super::portal::{Delivery, Portal, no_portal};
 use super::prepared::{Body, Prepared};
-use super::rows::{Formats, description};
+use super::rows::{Call, Formats, description};
 use super::transaction::Block;
 use crate::client::{Bind, Client, attend, protocol_violation};
 
@@ -49,35 +49,71 @@ impl Session<'_> {
         self.enter(command.as_ref().is_none_or(Command::ends_failure))?;
         let body = self.prepare(command, &wording).await?;
         self.hold_replies();
+        self.keep_statement(name, body, wording, lookup)?;
+        self.client.replies.send(ParseComplete::new());
+        Ok(())
+    }
+
+    pub(super) fn keep_statement(
+        &mut self,
+        name: Name,
+        body: Body,
+        wording: Wording,
+        lookup: Option<&TypeLookup>,
+    ) -> SqlResult<()> {
         if self.statements.contains_key(&name) {
             let message = format!("prepared statement {name} already exists");
             return Err(SqlError::new(SqlState::DUPLICATE_PREPARED_STATEMENT, message));
         }
         check_room(self.statements.len(), STATEMENTS_MAX, "prepared statements")?;
-        let claim = self.client.requests.memory.for_prepared(&wording.text, name.is_given())?;
-        let prepared = Prepared {
+        let prepared = self.prepared(body, wording, lookup, name.is_given())?;
+        self.statements.insert(name, Arc::new(prepared));
+        Ok(())
+    }
+
+    pub(super) fn prepared(
+        &self,
+        body: Body,
+        wording: Wording,
+        lookup: Option<&TypeLookup>,
+        is_named: bool,
+    ) -> SqlResult<Prepared> {
+        let claim = self.client.requests.memory.for_prepared(&wording.text, is_named)?;
+        Ok(Prepared {
+            is_day_first: self.context.locale.conventions.is_day_first,
             lookup_signature: lookup.map(|lookup| lookup.signature(body.signature())),
             zone: self.context.locale.zone.clone(),
             wording: body.has_enum().then_some(wording),
             has_called_opaque_text: false.into(),
             claim: claim.into(),
             body,
-        };
-        self.statements.insert(name, Arc::new(prepared));
-        self.client.replies.send(ParseComplete::new());
-        Ok(())
+        })
     }
 
-    async fn prepare(&mut self, command: Option<Command>, wording: &Wording) -> SqlResult<Body> {
+    pub(super) async fn prepare(&mut self, command: Option<Command>, wording: &Wording) -> SqlResult<Body> {
         if let Some(Command::Data(statement)) = command {
             let Client { requests, replies } = &mut *self.client;
             let work = pin!(Plan::prepare(wording, statement, Block::query(&mut self.block), &self.context));
             return attend(requests, replies, &self.context.interrupt, work).await.map(Body::Planned);
         }
-        let parameters = wording.declared.iter().map(|ty| ty.unwrap_or(Type::Text)).collect();
+        let parameters = match &command {
+            Some(Command::Declare { query, .. }) => {
+                let wording = Wording { declared: wording.declared.clone(), ..query.wording.clone() };
+                let query = Box::pin(self.prepare(Some(Command::Data(query.statement.clone())), &wording)).await?;
+                query.signature().parameters.clone()
+            }
+            _ => wording.declared.iter().map(|ty| ty.unwrap_or(Type::Text)).collect(),
+        };
         let columns = match &command {
             Some(Command::Show(setting)) => Some(show_columns(setting.as_deref())?),
             Some(Command::Wait(_)) => Some(wait_columns()),
+            Some(Command::Execute { name, .. }) => {
+                self.statement(&Name::new(name.as_bytes()))?.signature().columns.clone()
+            }
+            Some(Command::Fetch { cursor, sends_rows: true, .. }) => {
+                let name = Name::new(cursor.as_bytes());
+                self.portals.get(&name).ok_or_else(|| no_portal(&name))?.statement.signature().columns.clone()
+            }
             _ => None,
         };
         let signature = Signature { parameters, columns };
@@ -94,19 +130,30 @@ impl Session<'_> {
 
     /// An enum's labels are a part of its type here, and no part of what a client is told. So a statement follows them.
     pub(super) async fn bind_to_present_labels(&mut self, bind: Bind<'_>) -> SqlResult<()> {
-        let name = Name::new(bind.statement);
-        let statement = self.statement(&name)?.clone();
+        self.follow_labels(&Name::new(bind.statement)).await?;
+        self.bind(bind)
+    }
+
+    pub(super) async fn follow_labels(&mut self, name: &Name) -> SqlResult<()> {
+        let statement = self.statement(name)?.clone();
         if let (Body::Planned(plan), Some(wording)) = (&statement.body, &statement.wording) {
             self.start_statement();
             self.enter(false)?;
             if let Body::Planned(later) = self.prepare(Some(Command::Data(plan.statement())), wording).await? {
                 plan.check_labels(&later)?;
                 if let Some(statement) = statement.with_plan(later) {
-                    self.statements.insert(name, Arc::new(statement));
+                    self.statements.insert(name.clone(), Arc::new(statement));
                 }
             }
         }
-        self.bind(bind)
+        Ok(())
+    }
+
+    pub(super) fn check_new_portal(&self, name: &Name) -> SqlResult<()> {
+        if name.is_given() && self.portals.contains_key(name) {
+            return Err(SqlError::new(SqlState::DUPLICATE_CURSOR, format!("cursor {name} already exists")));
+        }
+        check_room(self.portals.len(), PORTALS_MAX, "portals")
     }
 
     pub(super) fn bind(&mut self, bind: Bind) -> SqlResult<()> {
@@ -124,10 +171,7 @@ impl Session<'_> {
         self.start_statement();
         self.enter(statement.ends_failure())?;
         let name = Name::new(bind.portal);
-        if name.is_given() && self.portals.contains_key(&name) {
-            return Err(SqlError::new(SqlState::DUPLICATE_CURSOR, format!("cursor {name} already exists")));
-        }
-        check_room(self.portals.len(), PORTALS_MAX, "portals")?;
+        self.check_new_portal(&name)?;
         let mut parameters = Vec::with_capacity(types.len());
         for (index, (bytes, &ty)) in bind.parameters.zip(types).enumerate() {
             parameters.push(
@@ -151,17 +195,17 @@ impl Session<'_> {
         self.enter(portal.statement.ends_failure())?;
         let outcome = match &portal.statement.body {
             Body::Planned(_) => {
-                let (locale, zone) = (&mut self.context.locale, &portal.statement.zone);
-                locale.prepared_in = (*zone != locale.zone).then(|| zone.clone());
                 let limit = u64::try_from(execute.max_rows).ok().filter(|&limit| limit > 0);
-                self.run_portal(&mut portal, limit).await?
+                self.run_portal(&mut portal, limit, Delivery::AsBound).await?
             }
-            Body::Other(command, _) => {
+            Body::Other(command, signature) => {
                 portal.state.start_once()?;
-                Some(self.run_command(command, Call::Extended { formats: &portal.formats }).await?)
+                let call = Call::Extended { formats: &portal.formats, signature, parameters: &portal.parameters };
+                Some(self.run_command(command, call).await?)
             }
             Body::Empty(_) => None,
         };
+        self.apply_set_config()?;
         self.hold_replies();
         match (outcome, &portal.statement.body) {
             (Some(outcome), _) => self.client.replies.complete(outcome),
@@ -240,10 +284,6 @@ fn only_command(text: &str) -> SqlResult<Option<Command>> {
         return Err(syntax_error(message));
     }
     Ok(command)
-}
-
-fn no_portal(name: &Name) -> SqlError {
-    SqlError::new(SqlState::INVALID_CURSOR_NAME, format!("portal {name} does not exist"))
 }
 
 fn check_room(count: usize, count_max: usize, what: &str) -> SqlResult<()> {

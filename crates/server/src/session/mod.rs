@@ -4,6 +4,7 @@
 //! [`commands`], inside the transaction that [`transaction`] keeps.
 
 mod commands;
+mod cursors;
 mod extended;
 mod name;
 mod portal;
@@ -182,6 +183,7 @@ impl<'a> Session<'a> {
         self.hold_replies();
         self.client.replies.report(Severity::Error, &error);
         self.context.interrupt.clear();
+        self.context.setting_changes.lock().clear();
         self.abort().await;
         Ok(())
     }
@@ -202,6 +204,8 @@ impl<'a> Session<'a> {
         self.context.locale.escapes_bytea = self.settings.now().escapes_bytea();
         self.context.locale.conventions = self.settings.now().conventions();
         self.context.locale.prepared_in = None;
+        self.context.isolation = self.isolation();
+        self.settings.now().show_to(&mut self.context.settings);
         self.context.unfollowed_setting = self.settings.now().unfollowed().cloned();
         self.context.in_transaction = self.has_queried();
         self.context.max_staleness = self.settings.now().max_staleness();

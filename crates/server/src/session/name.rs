@@ -6,7 +6,7 @@ use freshet_sql::scalar::truncated;
 use smallvec::SmallVec;
 
 /// Empty for the unnamed one. Most are short enough to be made and compared with no look at the heap.
-#[derive(Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Default, PartialEq, Eq, Hash)]
 pub struct Name(SmallVec<[u8; 16]>);
 
 impl Name {

@@ -20,9 +20,9 @@ use futures::future::BoxFuture;
 use tokio::sync::mpsc;
 
 use super::Session;
-use super::commands::Outcome;
+use super::name::Name;
 use super::prepared::{Body, Prepared};
-use super::rows::{Formats, RowWriter};
+use super::rows::{Call, Formats, Outcome, RowWriter};
 use super::transaction::Block;
 use crate::client::{Client, attend};
 
@@ -34,8 +34,24 @@ pub struct Portal {
     /// The session's last when it was bound or began to run. A rollback to that or an earlier one ends it.
     pub mark: u64,
     pub state: State,
-    parameters: Vec<Value>,
+    /// It is a cursor WITH HOLD.
+    pub is_held: bool,
+    pub parameters: Vec<Value>,
     _claim: Claim,
+}
+
+/// Where a portal's rows go.
+#[derive(Clone, Copy)]
+pub enum Delivery<'a> {
+    /// To the client, as it asked when it bound the portal.
+    AsBound,
+    /// To the client, as the rows of an EXECUTE or a FETCH.
+    To(Call<'a>),
+    Nowhere,
+}
+
+pub fn no_portal(name: &Name) -> SqlError {
+    SqlError::new(SqlState::INVALID_CURSOR_NAME, format!("portal {name} does not exist"))
 }
 
 pub enum State {
@@ -47,7 +63,7 @@ pub enum State {
 
 impl Portal {
     pub fn new(statement: Arc<Prepared>, parameters: Vec<Value>, formats: Formats, mark: u64, _claim: Claim) -> Portal {
-        Portal { statement, formats, mark, state: State::Bound, parameters, _claim }
+        Portal { statement, formats, mark, state: State::Bound, is_held: false, parameters, _claim }
     }
 }
 
@@ -62,13 +78,23 @@ impl State {
 
 impl Session<'_> {
     /// Runs a planned statement. `None` if it has stopped at the limit.
-    pub(super) async fn run_portal(&mut self, portal: &mut Portal, limit: Option<u64>) -> SqlResult<Option<Outcome>> {
+    pub(super) async fn run_portal(
+        &mut self,
+        portal: &mut Portal,
+        limit: Option<u64>,
+        delivery: Delivery<'_>,
+    ) -> SqlResult<Option<Outcome>> {
         let Portal { statement, formats, mark, state, parameters, .. } = portal;
         let Body::Planned(plan) = &statement.body else { unreachable!("the caller has checked") };
+        let locale = &mut self.context.locale;
+        locale.prepared_in = (statement.zone != locale.zone).then(|| statement.zone.clone());
+        // PostgreSQL may have read the statement's dates in the order of that time.
+        locale.conventions.is_day_first.take_if(|it| Some(*it) != statement.is_day_first);
+        let formats = if let Delivery::To(Call::Extended { formats, .. }) = delivery { formats } else { &*formats };
         let Client { requests, replies } = &mut *self.client;
         let (transaction, context) = (Block::query(&mut self.block), &self.context);
         let substitute = statement.formats_in_place_of(formats);
-        let mut sink = RowWriter::described(
+        let mut writer = RowWriter::described(
             replies,
             statement.columns(),
             substitute.as_ref().unwrap_or(formats),
@@ -76,6 +102,11 @@ impl Session<'_> {
             &self.context.locale,
         );
         let has_rows = statement.signature().columns.is_some();
+        if has_rows && matches!(delivery, Delivery::To(Call::Simple { .. })) {
+            writer = RowWriter::announcing(replies, self.settings.now().wants_notices(), &self.context.locale);
+            writer.describe(statement.columns());
+        }
+        let sink: &mut dyn RowSink = if let Delivery::Nowhere = delivery { &mut Discard } else { &mut writer };
         let work = pin!(async {
             let (is_new, mut wait) = (matches!(state, State::Bound), TableWait::default());
             let tag = loop {
@@ -84,11 +115,11 @@ impl Session<'_> {
                     (*state, *mark) = (State::Open(Box::new(Box::pin(open).await?)), self.last_mark);
                 }
                 let attempt = match state {
-                    State::Open(cursor) => Box::pin(cursor.fetch(limit.unwrap_or(u64::MAX), &mut sink)).await,
+                    State::Open(cursor) => Box::pin(cursor.fetch(limit.unwrap_or(u64::MAX), sink)).await,
                     State::Done(Some(tag)) => Ok(Some(tag.with_rows(0))),
                     _ => {
                         state.start_once()?;
-                        plan.execute(parameters, transaction, context, &mut sink).await.map(Some)
+                        plan.execute(parameters, transaction, context, sink).await.map(Some)
                     }
                 };
                 match attempt {
@@ -165,6 +196,17 @@ impl Cursor {
         }
         Ok(None)
     }
+}
+
+struct Discard;
+
+#[async_trait]
+impl RowSink for Discard {
+    async fn rows(&mut self, _: &[Vec<Value>], _: Lsn) -> SqlResult<()> {
+        Ok(())
+    }
+
+    fn notice(&mut self, _: String) {}
 }
 
 struct Handover(mpsc::Sender<Vec<Vec<Value>>>);

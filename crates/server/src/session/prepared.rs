@@ -25,6 +25,7 @@ pub struct Prepared {
     pub lookup_signature: Option<Signature>,
     /// The session's when it was parsed.
     pub zone: TimeZone,
+    pub is_day_first: Option<bool>,
     /// Kept if the signature has an enum, since a change of its labels calls for a new plan.
     pub wording: Option<Wording>,
     pub has_called_opaque_text: AtomicBool,
@@ -95,6 +96,7 @@ impl Prepared {
             body: Body::Planned(plan),
             lookup_signature: None,
             zone: self.zone.clone(),
+            is_day_first: self.is_day_first,
             wording: self.wording.clone(),
             has_called_opaque_text: self.has_called_opaque_text.load(Relaxed).into(),
             claim: self.claim.clone(),

@@ -1,15 +1,42 @@
 //! Results as RowDescription and DataRow messages.
 
 use std::borrow::Cow;
+use std::fmt;
 
 use async_trait::async_trait;
-use freshet_sql::statement::{OutputColumn, RowSink};
+use freshet_sql::plan::Tag;
+use freshet_sql::statement::{OutputColumn, RowSink, Signature};
 use freshet_types::{Lsn, SqlError, SqlResult, SqlState, Value};
 use freshet_value::format::{Format, type_modifier, type_oid, type_size};
 use freshet_value::locale::Locale;
 use pgwire::messages::data::{FieldDescription, RowDescription};
 
 use crate::client::{Replies, Severity, protocol_violation, put_message};
+
+#[derive(Clone, Copy)]
+pub enum Call<'a> {
+    /// `alone` if the query has no other statement.
+    Simple { alone: bool },
+    /// The client knows the columns already.
+    Extended { formats: &'a Formats, signature: &'a Signature, parameters: &'a [Value] },
+}
+
+/// A command's tag.
+pub enum Outcome {
+    Data(Tag),
+    Copied(u64),
+    Done(&'static str),
+}
+
+impl fmt::Display for Outcome {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Outcome::Data(tag) => tag.fmt(f),
+            Outcome::Copied(rows) => write!(f, "COPY {rows}"),
+            Outcome::Done(tag) => f.write_str(tag),
+        }
+    }
+}
 
 /// What Bind's format codes say: there are none for text throughout, one for all values, or one for each.
 pub enum Formats {

@@ -8,9 +8,8 @@ use freshet_types::SqlResult;
 use pgwire::messages::response::EmptyQueryResponse;
 
 use super::Session;
-use super::commands::{Call, Outcome};
 use super::name::Name;
-use super::rows::RowWriter;
+use super::rows::{Call, Outcome, RowWriter};
 use super::transaction::Block;
 use crate::client::{Client, attend};
 
@@ -52,6 +51,7 @@ impl Session<'_> {
                 Step::Templated(templated) => self.run_templated(templated).await?,
                 Step::Parsed(command) => self.run_command(&command, Call::Simple { alone: count == 1 }).await?,
             };
+            self.apply_set_config()?;
             self.hold_replies();
             // The last statement's tag must not say that it is done if the commit then fails.
             if index + 1 == count {

@@ -210,17 +210,26 @@ impl Session<'_> {
     /// Cannot be cancelled: a commit that has begun has an outcome, and the client is told it.
     async fn commit(&mut self) -> SqlResult<()> {
         self.hold_replies();
-        self.portals.clear();
+        self.portals.retain(|_, portal| portal.is_held);
         let Some(Block { transaction: Some(transaction), start, .. }) = self.block.take() else { return Ok(()) };
-        let lsn = transaction.commit().await.inspect_err(|_| self.settings = start.settings)?;
+        let lsn = transaction.commit().await.inspect_err(|_| {
+            self.portals.retain(|_, portal| portal.mark < start.number);
+            self.settings = start.settings;
+        })?;
         self.client.replies.rest_on(lsn);
         self.context.after = self.context.after.max(lsn);
         self.settings.end_local();
         Ok(())
     }
 
+    /// Only the cursors that earlier transactions have held remain.
+    fn drop_portals(&mut self) {
+        let start = self.block.as_ref().map_or(u64::MAX, |block| block.start.number);
+        self.portals.retain(|_, portal| portal.is_held && portal.mark < start);
+    }
+
     fn rollback(&mut self) {
-        self.portals.clear();
+        self.drop_portals();
         if let Some(block) = self.block.take() {
             self.settings = block.start.settings;
         }
@@ -241,7 +250,7 @@ impl Session<'_> {
 
     /// Undoes the whole of a block that is still open for the client.
     fn give_up(&mut self) {
-        self.portals.clear();
+        self.drop_portals();
         let block = self.block();
         (block.failed, block.transaction, block.savepoints) = (true, None, Vec::new());
         self.settings = self.block().start.settings.clone();
@@ -269,7 +278,7 @@ impl Session<'_> {
         })
     }
 
-    fn require_block(&self, command: &str) -> SqlResult<()> {
+    pub(super) fn require_block(&self, command: &str) -> SqlResult<()> {
         if self.in_explicit_block() { Ok(()) } else { Err(needs_block(command)) }
     }
 

@@ -228,7 +228,7 @@ impl Tag {
         Tag { command, rows: None }
     }
 
-    fn counted(command: &'static str, rows: u64) -> Tag {
+    pub fn counted(command: &'static str, rows: u64) -> Tag {
         Tag { command, rows: Some(rows) }
     }
 

@@ -7,6 +7,7 @@
 //! than 38 digits is `22003`, and what is not implemented is `0A000`.
 
 mod bind;
+mod constant;
 mod expr;
 mod functions;
 mod labels;
@@ -18,6 +19,7 @@ pub use bind::{
     Binder, Purpose, Relation, SetSource, Subquery, SubqueryUse, Typed, check_overloads, comparison_type, elements_of,
     has_oid_type, refuse_nondeterministic, refuse_oid_type, row_fields, text_of_key,
 };
+pub use constant::constant;
 pub use expr::{Expr, GenericCall, OwnedScope, Scope};
 pub use functions::{Function, PolymorphicCall, SetColumn, Volatility, frame_distance, set_columns};
 pub use labels::LiteralLabels;

@@ -6,6 +6,7 @@
 mod control;
 mod copy;
 pub mod copy_options;
+mod cursors;
 mod depth;
 mod dialect;
 mod lists;
@@ -18,10 +19,12 @@ use std::sync::Arc;
 
 pub use self::dialect::as_collate;
 pub use control::{Control, Modes};
+pub use cursors::Named;
 use freshet_types::{SqlError, SqlResult};
 use lists::NumberLists;
 pub use split::{PARSED_ONCE_BYTES_MAX, statements, tokens_at_once};
 use sqlparser::ast;
+pub use sqlparser::ast::Expr;
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::tokenizer::Tokenizer;
 pub use template::{Template, Wording};
@@ -32,9 +35,9 @@ use crate::syntax::copy_options::Options;
 use crate::wait::Wait;
 
 /// PostgreSQL's other commands, by their first word.
-const UNSUPPORTED: [&str; 23] = [
-    "CALL", "CLOSE", "CLUSTER", "COMMENT", "DECLARE", "DO", "EXECUTE", "FETCH", "GRANT", "IMPORT", "LISTEN", "LOAD",
-    "LOCK", "MERGE", "MOVE", "NOTIFY", "PREPARE", "REASSIGN", "REFRESH", "REINDEX", "REVOKE", "SECURITY", "UNLISTEN",
+const UNSUPPORTED: [&str; 17] = [
+    "CALL", "CLUSTER", "COMMENT", "DO", "GRANT", "IMPORT", "LISTEN", "LOAD", "LOCK", "MERGE", "NOTIFY", "REASSIGN",
+    "REFRESH", "REINDEX", "REVOKE", "SECURITY", "UNLISTEN",
 ];
 
 #[derive(Debug)]
@@ -55,6 +58,24 @@ pub enum Command {
     /// One setting, or all.
     Reset(Option<String>),
     Show(Option<String>),
+    Prepare(Box<Named>),
+    Execute {
+        name: String,
+        arguments: Vec<ast::Expr>,
+    },
+    /// One that `is_held` outlasts its transaction.
+    Declare {
+        query: Box<Named>,
+        is_held: bool,
+    },
+    /// FETCH and MOVE. With no count, to the end.
+    Fetch {
+        cursor: String,
+        count: Option<u64>,
+        sends_rows: bool,
+    },
+    /// One cursor, or all.
+    Close(Option<String>),
     /// One prepared statement, or all.
     Deallocate(Option<String>),
     DiscardAll,
@@ -109,9 +130,20 @@ pub fn parse(statement: &str) -> SqlResult<Command> {
     let mut tokens = tokens.map_err(|cause| syntax_error(format!("syntax error: {cause}")))?;
     let maybe_deep = depth::check_tokens(&tokens)?;
     dialect::respell(&mut tokens)?;
-    let lists = NumberLists::set_aside(&mut tokens);
+    let mut lists = Some(NumberLists::set_aside(&mut tokens));
     let mut words = Words::new(tokens);
+    let mut data = |words: &mut Words| {
+        let mut tree = words.statement().map_err(|error| dialect::other_ddl(statement).unwrap_or(error))?;
+        words.end()?;
+        if maybe_deep {
+            depth::check_tree(&tree)?;
+        }
+        lists.take().expect("a command has one statement").put_back(&mut tree);
+        Ok(Arc::new(tree))
+    };
     let command = if let Some(command) = control::parse(&mut words)? {
+        command
+    } else if let Some(command) = cursors::parse(&mut words, statement, &mut data)? {
         command
     } else if words.take("copy") {
         copy::parse(&mut words)?
@@ -121,17 +153,14 @@ pub fn parse(statement: &str) -> SqlResult<Command> {
     } else if let Some(name) = UNSUPPORTED.iter().find(|name| words.take(name)) {
         return Err(SqlError::unsupported(name));
     } else {
-        let mut tree = words.statement().map_err(|error| dialect::other_ddl(statement).unwrap_or(error))?;
-        words.end()?;
-        if maybe_deep {
-            depth::check_tree(&tree)?;
-        }
-        lists.put_back(&mut tree);
-        return Ok(Command::Data(Arc::new(tree)));
+        return data(&mut words).map(Command::Data);
     };
     words.end()?;
     if let (Command::CopyTo(copy), true) = (&command, maybe_deep) {
         depth::check_tree(&copy.query)?;
+    }
+    if let (Command::Execute { .. }, true) = (&command, maybe_deep) {
+        return Err(depth::too_deep());
     }
     Ok(command)
 }

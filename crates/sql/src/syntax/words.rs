@@ -117,6 +117,14 @@ impl Words {
         self.0.parse_object_name(false).map_err(refused)
     }
 
+    pub fn data_type(&mut self) -> SqlResult<ast::DataType> {
+        self.0.parse_data_type().map_err(refused)
+    }
+
+    pub fn expr(&mut self) -> SqlResult<ast::Expr> {
+        self.0.parse_expr().map_err(refused)
+    }
+
     pub fn statement(&mut self) -> SqlResult<ast::Statement> {
         self.0.parse_statement().map_err(refused)
     }

@@ -14,6 +14,7 @@ mod locales;
 mod migrations;
 mod partitions;
 mod random;
+mod reports;
 mod restores;
 mod rollbacks;
 mod rows;

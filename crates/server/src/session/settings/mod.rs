@@ -1,4 +1,5 @@
-//! What SET and SHOW reach. A value that we would not act on is refused, never ignored. Behind PostgreSQL the source
+//! What SET and SHOW reach. A value that we would not act on is refused, unless it could change only how
+//! fast PostgreSQL answers. Behind PostgreSQL the source
 //! gives some defaults. If one of those is such a value, queries are refused until the session has set another.
 
 mod known;
@@ -9,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_sql::namespace::SearchPath;
-use freshet_sql::setting::{duration, switch};
+use freshet_sql::setting::{SettingValues, duration, duration_text, switch};
 use freshet_sql::statement::User;
 use freshet_types::settings::{CollationDefinition, DatabaseSettings};
 use freshet_types::{SqlError, SqlResult, SqlState};
@@ -25,6 +26,8 @@ use crate::source_defaults::SourceDefaults;
 /// Stands for a default that the source would not say.
 const UNKNOWN: &str = "(unknown)";
 
+const CUSTOM_BYTES_MAX: usize = 8192;
+
 /// A value for every setting. Cheap to clone, as each savepoint does.
 #[derive(Clone, Default)]
 pub struct Settings(Arc<Values>);
@@ -34,6 +37,8 @@ struct Values {
     changed: BTreeMap<&'static str, String>,
     /// What RESET goes back to, where that is not the default.
     at_login: BTreeMap<&'static str, String>,
+    /// Those that clients make up, whose names have a dot.
+    custom: BTreeMap<String, String>,
     source: Option<Arc<SourceDefaults>>,
     // What every statement asks for, read out of `changed`.
     statement_timeout: Duration,
@@ -72,7 +77,7 @@ impl Settings {
         for (name, value) in requested {
             settings = settings.with(name, Some(value))?;
         }
-        Ok(Settings::new(settings.0.changed.clone(), settings.0.changed.clone(), source))
+        Ok(Settings::new(settings.0.changed.clone(), settings.0.changed.clone(), source).with_customs_of(&settings))
     }
 
     fn new(
@@ -106,8 +111,15 @@ impl Settings {
 
     /// With no value, the setting is as it was at login.
     fn with(&self, name: &str, value: Option<&str>) -> SqlResult<Settings> {
+        if name.contains('.') {
+            return self.with_custom(name, value.unwrap_or_default());
+        }
         let setting = find(name)?;
         let value = match (value, self.0.at_login.get(setting.name)) {
+            // A replica takes no locks.
+            (Some(value), _) if setting.name == "lock_timeout" && self.get("in_hot_standby") == "on" => {
+                duration_text(duration(value)?)
+            }
             (None, Some(at_login)) if DatabaseSettings::FOLLOWED.contains(&setting.name) => at_login.clone(),
             (value, at_login) => setting.check(
                 value.or(at_login.map(String::as_str)).unwrap_or(setting.default),
@@ -117,7 +129,33 @@ impl Settings {
         };
         let mut changed = self.0.changed.clone();
         changed.insert(setting.name, value);
-        Ok(Settings::new(changed, self.0.at_login.clone(), self.0.source.clone()))
+        Ok(Settings::new(changed, self.0.at_login.clone(), self.0.source.clone()).with_customs_of(self))
+    }
+
+    fn with_custom(&self, name: &str, value: &str) -> SqlResult<Settings> {
+        let mut values = Values::clone(&self.0);
+        values.custom.insert(name.to_ascii_lowercase(), value.to_owned());
+        if values.custom.iter().map(|(name, value)| name.len() + value.len()).sum::<usize>() > CUSTOM_BYTES_MAX {
+            let message = format!("a session's own settings may take {CUSTOM_BYTES_MAX} bytes");
+            return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+        }
+        Ok(Settings(Arc::new(values)))
+    }
+
+    fn with_customs_of(mut self, other: &Settings) -> Settings {
+        Arc::make_mut(&mut self.0).custom = other.0.custom.clone();
+        self
+    }
+
+    pub fn check_exists(&self, name: &str) -> SqlResult<()> {
+        if self.0.custom.contains_key(name) { Ok(()) } else { find(name).map(drop) }
+    }
+
+    /// Makes these the settings that statements see.
+    pub fn show_to(&self, shown: &mut Option<Arc<dyn SettingValues>>) {
+        if !shown.as_ref().is_some_and(|shown| std::ptr::addr_eq(Arc::as_ptr(shown), Arc::as_ptr(&self.0))) {
+            *shown = Some(self.0.clone());
+        }
     }
 
     pub fn names() -> impl Iterator<Item = &'static str> {
@@ -130,6 +168,9 @@ impl Settings {
 
     /// The setting must exist.
     pub fn get(&self, name: &str) -> &str {
+        if let Some(value) = self.0.custom.get(name) {
+            return value;
+        }
         let setting = find(name).expect("the caller knows the setting");
         self.0.changed.get(setting.name).map_or(setting.default, |value| value)
     }
@@ -195,6 +236,19 @@ impl Settings {
 
     pub fn wants_notices(&self) -> bool {
         self.wants(Severity::Notice)
+    }
+}
+
+impl SettingValues for Values {
+    fn all(&self) -> Vec<(String, String)> {
+        let known = SETTINGS
+            .iter()
+            .map(|it| (it.name.to_owned(), self.changed.get(it.name).map_or(it.default, |it| it).to_owned()));
+        known.chain(self.custom.clone()).collect()
+    }
+
+    fn checked(&self, name: &str, value: Option<&str>) -> SqlResult<String> {
+        Ok(Settings(Arc::new(self.clone())).with(name, value)?.get(name).to_owned())
     }
 }
 

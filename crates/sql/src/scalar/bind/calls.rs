@@ -44,6 +44,9 @@ impl Binder<'_> {
             ("greatest", 1..) => self.extreme("GREATEST", Comparison::Greater, arguments),
             ("least", 1..) => self.extreme("LEAST", Comparison::Less, arguments),
             ("nullif", 2) => self.null_if(arguments),
+            ("set_config", 3) if arguments.iter().any(|it| matches!(it.expr, Expr::Constant(Value::Null))) => {
+                Err(refuse())
+            }
             ("date", 1) => {
                 Ok(Typed::new(self.coerce(arguments.remove(0), Type::Date, Coercion::Explicit)?, Type::Date))
             }

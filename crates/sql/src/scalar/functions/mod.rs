@@ -14,6 +14,7 @@ mod ordered;
 mod polymorphic;
 mod regex;
 mod sets;
+mod settings;
 mod strings;
 mod system;
 mod text;
@@ -106,6 +107,7 @@ fn named(name: &str) -> impl Iterator<Item = &'static Function> {
         network::FUNCTIONS,
         system::FUNCTIONS,
         strings::FIXED,
+        settings::FUNCTIONS,
         calendar::FIXED,
         formatting::FUNCTIONS,
         collated::FUNCTIONS,

@@ -1,0 +1,107 @@
+//! Cursors and prepared statements as SQL has them. They are the portals and statements of the extended protocol, under
+//! the same names.
+
+use std::sync::Arc;
+
+use freshet_sql::error::syntax_error;
+use freshet_sql::plan::Tag;
+use freshet_sql::scalar::constant;
+use freshet_sql::statement::OutputColumn;
+use freshet_sql::syntax::{Command, Expr, Named, Wording};
+use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
+
+use super::Session;
+use super::name::Name;
+use super::portal::{Delivery, Portal, no_portal};
+use super::prepared::Body;
+use super::rows::{Call, Formats, Outcome};
+
+impl Session<'_> {
+    pub(super) async fn prepare_named(&mut self, Named { name, statement, wording }: &Named) -> SqlResult<()> {
+        let body = self.prepare(Some(Command::Data(statement.clone())), wording).await?;
+        self.keep_statement(Name::new(name.as_bytes()), body, wording.clone(), None)
+    }
+
+    pub(super) async fn execute_named(&mut self, name: &str, arguments: &[Expr], call: Call<'_>) -> SqlResult<Outcome> {
+        let name = Name::new(name.as_bytes());
+        self.follow_labels(&name).await?;
+        let statement = self.statement(&name)?.clone();
+        let types = &statement.signature().parameters;
+        if arguments.len() != types.len() {
+            return Err(syntax_error(format!("wrong number of parameters for prepared statement {name}")));
+        }
+        let parameters = arguments.iter().zip(types).map(|(argument, ty)| constant(argument, *ty, &self.context));
+        let parameters = parameters.collect::<SqlResult<_>>()?;
+        let mut portal =
+            Portal::new(statement, parameters, Formats::All(Default::default()), self.last_mark, Default::default());
+        Ok(self.run_for(&mut portal, None, Delivery::To(call)).await?.expect("with no limit, it runs to its end"))
+    }
+
+    /// The cursor takes its snapshot now.
+    pub(super) async fn declare(&mut self, query: &Named, is_held: bool, call: Call<'_>) -> SqlResult<()> {
+        if !is_held && !matches!(call, Call::Simple { alone: false }) {
+            self.require_block("DECLARE CURSOR")?;
+        }
+        let (types, parameters): (&[Type], &[Value]) = match call {
+            Call::Extended { signature, parameters, .. } => (&signature.parameters, parameters),
+            Call::Simple { .. } => (&[], &[]),
+        };
+        let name = Name::new(query.name.as_bytes());
+        self.check_new_portal(&name)?;
+        let wording = Wording { declared: types.iter().copied().map(Some).collect(), ..query.wording.clone() };
+        let body = self.prepare(Some(Command::Data(query.statement.clone())), &wording).await?;
+        if body.signature().parameters.len() > parameters.len() {
+            return Err(freshet_sql::error::no_parameter(format_args!("${}", parameters.len() + 1)));
+        }
+        let (statement, claim) =
+            (Arc::new(self.prepared(body, wording, None, true)?), self.context.memory.for_portal(parameters)?);
+        let mut portal =
+            Portal::new(statement, parameters.to_vec(), Formats::All(Default::default()), self.last_mark, claim);
+        portal.is_held = is_held;
+        self.run_for(&mut portal, Some(0), Delivery::Nowhere).await?;
+        self.portals.insert(name, portal);
+        Ok(())
+    }
+
+    pub(super) async fn fetch(
+        &mut self,
+        cursor: &str,
+        count: Option<u64>,
+        delivery: Delivery<'_>,
+    ) -> SqlResult<Outcome> {
+        let name = Name::new(cursor.as_bytes());
+        let mut portal = self.portals.remove(&name).ok_or_else(|| no_portal(&name))?;
+        let rows = match self.run_for(&mut portal, count, delivery).await? {
+            Some(Outcome::Data(tag)) => tag.rows(),
+            _ => count.unwrap_or(0),
+        };
+        self.portals.insert(name, portal);
+        Ok(Outcome::Data(Tag::counted(if matches!(delivery, Delivery::Nowhere) { "MOVE" } else { "FETCH" }, rows)))
+    }
+
+    pub(super) fn close_cursor(&mut self, cursor: Option<&str>) -> SqlResult<&'static str> {
+        let Some(name) = cursor.map(|cursor| Name::new(cursor.as_bytes())) else {
+            self.portals.clear();
+            return Ok("CLOSE CURSOR ALL");
+        };
+        self.portals.remove(&name).map(|_| "CLOSE CURSOR").ok_or_else(|| no_portal(&name))
+    }
+
+    async fn run_for(
+        &mut self,
+        portal: &mut Portal,
+        limit: Option<u64>,
+        delivery: Delivery<'_>,
+    ) -> SqlResult<Option<Outcome>> {
+        if !matches!(portal.statement.body, Body::Planned(_)) {
+            return Err(SqlError::unsupported("EXECUTE or FETCH of this command"));
+        }
+        let types = |columns: &[OutputColumn]| columns.iter().map(|column| column.ty).collect::<Vec<_>>();
+        if let Delivery::To(Call::Extended { signature, .. }) = delivery
+            && signature.columns.as_deref().map(types) != portal.statement.signature().columns.as_deref().map(types)
+        {
+            return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, "cached plan must not change result type"));
+        }
+        self.run_portal(portal, limit, delivery).await
+    }
+}

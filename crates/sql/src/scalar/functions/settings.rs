@@ -1,0 +1,51 @@
+//! Functions that read and change a session's settings.
+
+use freshet_types::Type::{Bool, Text};
+use freshet_types::{SqlError, SqlResult, SqlState, Value};
+
+use super::{Arguments, Body, Function, Volatility, text};
+use crate::setting::SettingChange;
+
+const CHANGES_MAX: usize = 1024;
+
+pub(super) static FUNCTIONS: &[Function] = &[
+    function("current_setting", &[Text], Volatility::Stable, current),
+    function("current_setting", &[Text, Bool], Volatility::Stable, current),
+    function("set_config", &[Text, Text, Bool], Volatility::Volatile, change),
+];
+
+const fn function(
+    name: &'static str,
+    arguments: &'static [freshet_types::Type],
+    volatility: Volatility,
+    body: Body,
+) -> Function {
+    Function { name, arguments, returns: Text, volatility, body: Some(body) }
+}
+
+fn current(a: Arguments<'_>) -> SqlResult<Value> {
+    let name = a.text(0)?;
+    if a.context.setting_changes.lock().iter().any(|change| change.name.eq_ignore_ascii_case(name)) {
+        return Err(SqlError::unsupported("reading a setting in the statement that changes it"));
+    }
+    match a.context.all_settings()?.into_iter().find(|(known, _)| known.eq_ignore_ascii_case(name)) {
+        Some((_, value)) => text(value),
+        // The source may have a default for it that we do not know.
+        None if a.values.get(1) == Some(&Value::Bool(true)) && !a.context.locale.collations.is_from_source() => {
+            Ok(Value::Null)
+        }
+        None => {
+            Err(SqlError::new(SqlState::UNDEFINED_OBJECT, format!("unrecognized configuration parameter \"{name}\""))
+                .with_hint("SHOW ALL lists those that Freshet has. Give one of your own a value with SET."))
+        }
+    }
+}
+
+fn change(a: Arguments<'_>) -> SqlResult<Value> {
+    let (name, value) = (a.text(0)?.to_ascii_lowercase(), a.text(1)?);
+    let mut changes = a.context.setting_changes.lock();
+    let settings = a.context.settings.as_ref().filter(|_| changes.len() < CHANGES_MAX);
+    let shown = settings.ok_or_else(|| SqlError::unsupported("set_config here"))?.checked(&name, Some(value))?;
+    changes.push(SettingChange { name, value: Some(value.to_owned()), is_local: a.values[2] == Value::Bool(true) });
+    text(shown)
+}
