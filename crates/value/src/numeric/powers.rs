@@ -101,7 +101,9 @@ fn exp_at(exponent: &Big, wanted: i64) -> SqlResult<Big> {
 fn weight_of_ln(number: &Big) -> i64 {
     let tenths = |count: i64| number.clone().plus(Big { digits: (-count).into(), scale: 1 });
     if tenths(9).is_negative() || tenths(11).digits > BigInt::ZERO {
-        return (rough_log(number) * LN_10).abs().log10() as i64;
+        // It looks at just the first two digits in base 10,000.
+        let group = (number.magnitude().len() as i64 - 1 - number.scale).div_euclid(4);
+        return (rough_log(&number.clone().rounded(4 - 4 * group, Rounding::TowardZero)) * LN_10).abs().log10() as i64;
     }
     let distance = tenths(10);
     if distance.digits == BigInt::ZERO { 0 } else { distance.magnitude().len() as i64 - 1 - distance.scale }

@@ -106,6 +106,11 @@ impl Generator<'_> {
                 };
                 (call, format!(", {} ROWS {}", unique.join(", "), self.expand(bounds)))
             }
+            (65..90, _) if ["date", "timestamp", "timestamptz"].contains(&&*key.family.name) => {
+                let frame =
+                    " RANGE BETWEEN '«0|90 min|1 day|7 days|1 mon»' PRECEDING AND «CURRENT ROW|'1 day' FOLLOWING»";
+                (self.aggregate(None, rows, true), self.expand(frame))
+            }
             (65..80, _) => {
                 let units = if key.family == int { "«RANGE|GROUPS»" } else { "GROUPS" };
                 (self.aggregate(None, rows, true), self.expand(&format!(" {units} {bounds}")))

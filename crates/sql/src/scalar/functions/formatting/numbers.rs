@@ -104,6 +104,7 @@ pub fn write(a: Arguments<'_>) -> SqlResult<Value> {
         None => (if is_negative { "-" } else { blank }, ""),
     };
     let (mut out, mut cells, mut follows_digit) = (String::new(), layout.cells(whole, fraction).into_iter(), false);
+    let is_bare_zero = whole == "0" && layout.has_point && !layout.whole.contains(&true);
     for piece in &layout.pieces {
         match *piece {
             Piece::Plain(next) | Piece::Quoted(next) => out.push(next),
@@ -114,7 +115,7 @@ pub fn write(a: Arguments<'_>) -> SqlResult<Value> {
                     None => out += blank,
                 }
                 out += if cells.len() == 0 { after } else { "" };
-                follows_digit = cell.is_some_and(|it| it != '.');
+                follows_digit = cell.is_some_and(|it| it != '.') && !(is_bare_zero && cells.len() > fraction.len());
             }
             Piece::Field("," | "G", _) => out += if follows_digit { "," } else { blank },
             Piece::Field("L", _) => out += conventions.currency.ok_or_else(|| refusal(template))?,
