@@ -9,7 +9,7 @@ use freshet_value::typing::common_type;
 use sqlparser::ast::{self, JoinConstraint, TableFactor};
 
 use super::domain::is_correlated;
-use super::relation::{Attribute, Relation, build, extend};
+use super::relation::{Attribute, Relation, both, build, extend};
 use super::scope::{Clause, visible};
 use super::set_functions::TableCall;
 use super::shared::share;
@@ -142,20 +142,6 @@ fn column_name(name: &ast::ObjectName) -> SqlResult<String> {
     match &name.0[..] {
         [ast::ObjectNamePart::Identifier(name)] => Ok(super::identifier(name)),
         _ => Err(syntax_error("USING names columns without their tables")),
-    }
-}
-
-pub fn both(left: &[Attribute], right: &[Attribute]) -> SqlResult<Vec<Attribute>> {
-    // Two tables of different schemas may keep their common name.
-    let clashes = |new: &&Attribute| {
-        let differ = |old: &Attribute| old.schema.is_some() && new.schema.is_some() && old.schema != new.schema;
-        new.table.is_some() && left.iter().any(|old| old.table == new.table && !differ(old))
-    };
-    match right.iter().find(clashes).and_then(|attribute| attribute.table.as_deref()) {
-        Some(table) => {
-            Err(SqlError::new(SqlState::DUPLICATE_ALIAS, format!("table name \"{table}\" specified more than once")))
-        }
-        None => Ok([left, right].concat()),
     }
 }
 

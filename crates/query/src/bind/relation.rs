@@ -163,3 +163,18 @@ pub fn extend(plan: LogicalPlan, exprs: Vec<Expr>) -> SqlResult<LogicalPlan> {
     let kept = plan.schema().columns().into_iter().map(Expr::Column);
     build(plan, |plan| plan.project(kept.chain(exprs)))
 }
+
+/// The columns of a join.
+pub fn both(left: &[Attribute], right: &[Attribute]) -> SqlResult<Vec<Attribute>> {
+    // Two tables of different schemas may keep their common name.
+    let clashes = |new: &&Attribute| {
+        let differ = |old: &Attribute| old.schema.is_some() && new.schema.is_some() && old.schema != new.schema;
+        new.table.is_some() && left.iter().any(|old| old.table == new.table && !differ(old))
+    };
+    match right.iter().find(clashes).and_then(|attribute| attribute.table.as_deref()) {
+        Some(table) => {
+            Err(SqlError::new(SqlState::DUPLICATE_ALIAS, format!("table name \"{table}\" specified more than once")))
+        }
+        None => Ok([left, right].concat()),
+    }
+}

@@ -15,8 +15,7 @@ use sqlparser::ast::{self, TableFactor};
 
 use super::arguments::{no_such_function, positional};
 use super::expr::operand_of;
-use super::join::both;
-use super::relation::{Attribute, Relation, Typed, build, extend};
+use super::relation::{Attribute, Relation, Typed, both, build, extend};
 use super::scope::Clause;
 use super::{Binder, identifier, refuse};
 use crate::functions::rows_of::{places_in, rows_of};
