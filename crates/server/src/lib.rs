@@ -3,7 +3,7 @@
 //! ```text
 //! login, authentication        from a socket to a user
 //! registry, limits             how many sessions, how long, and how to cancel one
-//! scheduler, pool, migration   which thread a session runs on
+//! scheduler                    which thread a session runs on
 //! client                       a socket as messages; holds replies until they are durable
 //! session                      the simple and extended protocols, transaction blocks, settings
 //! source_defaults              what a session behind PostgreSQL starts with
@@ -15,8 +15,6 @@ mod client;
 mod copy;
 mod limits;
 mod login;
-mod migration;
-mod pool;
 mod registry;
 mod scheduler;
 mod session;
@@ -76,7 +74,9 @@ pub fn serve(
 ) -> Result<Task, Fault> {
     let reports = Arc::new(Reports::new(options.query_memory_bytes, options.query_threads, &options.spill_dir)?);
     let memory = Memory::new(options.query_memory_bytes as usize, reports.reservation("sessions"));
-    let env_of_sessions = Scheduler::within(env, memory.clone(), options.query_threads, options.limits.threads_max)?;
+    let node = Arc::downgrade(&sessions);
+    let report = move |wait| node.upgrade().into_iter().for_each(|node| node.note_queueing(wait));
+    let env_of_sessions = Scheduler::within(env, options.query_threads, report)?;
     let (helpers, plans) = (Arc::new(Helpers::new(options.query_threads)), Arc::default());
     let SqlOptions { cluster, limits, logins, .. } = options;
     let (registry, logins) = (Registry::new(limits.connections_max), logins.map(Arc::new));

@@ -5,8 +5,6 @@ use std::time::Duration;
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
     pub connections_max: usize,
-    /// Sessions with a thread of their own, which takes four file descriptors.
-    pub threads_max: usize,
     /// From the moment that a connection is accepted.
     pub login_timeout: Duration,
     /// How long a client may take none of the replies that are waiting for it.
@@ -22,7 +20,6 @@ impl Default for Limits {
     fn default() -> Limits {
         Limits {
             connections_max: 4096,
-            threads_max: usize::MAX,
             login_timeout: Duration::from_secs(20),
             send_timeout: Duration::from_secs(5 * 60),
             statement_timeout: Duration::ZERO,

@@ -17,6 +17,9 @@ use crate::{Checksum, KeyRange, Lsn, Malformed, SqlError, SqlResult, Table, Tabl
 pub trait Sessions: Send + Sync {
     /// Fails with `57P03` while the node is not ready to answer.
     fn open(&self) -> SqlResult<Arc<dyn Database>>;
+
+    /// Says how long short statements are now waiting for a thread. A primary steers its large transactions by it.
+    fn note_queueing(&self, _wait: Duration) {}
 }
 
 /// For a node whose role never changes.

@@ -4,7 +4,6 @@ use freshet_server::Limits;
 use humantime::Duration;
 use rustix::process::{Resource, getrlimit};
 
-const FILES_PER_THREAD: usize = 4;
 /// For the log, the store, and full peer and HTTP ports. A node that cannot open its log stops.
 const FILES_RESERVED: u64 = 4400;
 
@@ -36,14 +35,13 @@ impl LimitArgs {
     /// Call this once the process has raised its limit on open files.
     pub fn limits(&self) -> Limits {
         let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        // Half of the rest is for sockets, and half for threads.
+        // Half of the rest is for sockets, and half for the files of the store and of reports.
         let affordable = usize::try_from((files - FILES_RESERVED.min(files / 2)) / 2).unwrap_or(usize::MAX);
         if affordable < self.max_connections {
             tracing::info!("the limit of {files} open files leaves room for {affordable} SQL sessions");
         }
         Limits {
             connections_max: self.max_connections.min(affordable),
-            threads_max: affordable / FILES_PER_THREAD,
             login_timeout: self.login_timeout.into(),
             send_timeout: self.send_timeout.into(),
             statement_timeout: self.statement_timeout.map(Into::into).unwrap_or_default(),

@@ -35,6 +35,9 @@ use transaction::Block;
 use crate::client::{Bind, Client, Request, Severity, attend};
 use crate::source_defaults::{REFRESH_PERIOD, SourceDefaultsCache};
 
+/// A whole small transaction fits in this. A longer text is parsed in the background.
+const SHORT_TEXT_BYTES_MAX: usize = 4 << 10;
+
 pub struct Session<'a> {
     client: &'a mut Client,
     clock: Arc<dyn Clock>,
@@ -170,7 +173,9 @@ impl<'a> Session<'a> {
     async fn room_to_parse(&mut self, text: &str) -> SqlResult<Claim> {
         let Client { requests, replies } = &mut *self.client;
         let Some(wait) = requests.memory.for_parsing(text, self.block.is_some()) else { return Ok(Claim::default()) };
-        step_aside().await;
+        if text.len() > SHORT_TEXT_BYTES_MAX {
+            step_aside().await;
+        }
         // The wait is no part of the last statement, whose deadline this is.
         self.context.interrupt.set_deadline(None);
         Box::pin(attend(requests, replies, &self.context.interrupt, Box::pin(wait).as_mut())).await

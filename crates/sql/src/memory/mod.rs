@@ -30,10 +30,6 @@ pub use self::reservation::{ROW_COPIES, RowReservation};
 use crate::syntax;
 
 const CONNECTION_BYTES: usize = 24 << 10;
-/// A stack, a runtime and the allocator's cache.
-const THREAD_BYTES: usize = 160 << 10;
-/// The budget that pays for each session that has a thread to itself.
-const BYTES_FOR_A_THREAD: usize = 1 << 20;
 /// A token, and its part of the tree and of the plan.
 const TOKEN_BYTES: usize = 400;
 /// A message is held as it came, as values, as rows and as changes.
@@ -81,14 +77,6 @@ impl Memory {
     pub fn new(budget_bytes: usize, held: Box<dyn Reservation>) -> Arc<Memory> {
         let [messages, trees, copies, rows] = [3, 4, 1, 4].map(|share| Queue::new(budget_bytes / 32 * share));
         Arc::new(Memory { budget_bytes, held: Mutex::new(held), messages, trees, copies, rows })
-    }
-
-    pub fn threads_max(&self) -> usize {
-        self.budget_bytes / BYTES_FOR_A_THREAD
-    }
-
-    pub fn for_thread(self: &Arc<Self>) -> Option<Claim> {
-        self.hold(THREAD_BYTES)
     }
 
     pub fn for_connection(self: &Arc<Self>) -> SqlResult<Claim> {

@@ -23,7 +23,6 @@ use super::helpers::WideBatches;
 use super::lookups::Lookups;
 use super::rows::BATCH_ROWS_MAX;
 use crate::memory::Claim;
-use crate::placement::stay_dedicated;
 
 /// A batch closes after this many rows have been looked at, so that a search can be cancelled.
 const EXAMINED_ROWS_MAX: usize = 4096;
@@ -136,12 +135,12 @@ impl<'a> Cursor<'a> {
         if let Feed::LockedKey(table, key) = &feed {
             return Ok(execution.txn.writer()?.lock_key(*table, key, &qualifies).await?.map(|row| vec![row]));
         }
-        if std::mem::replace(&mut self.started, true) {
+        // A range may have few rows, so its first batch is an ordinary one, among the short statements.
+        let wide = self.wide.as_ref().filter(|_| self.started || matches!(feed, Feed::Lookups(_)));
+        let rows_max = rows_max.min(wide.map_or(BATCH_ROWS_MAX, |wide| wide.rows));
+        if std::mem::replace(&mut self.started, true) || wide.is_some() {
             execution.pause().await?;
-        } else if feed.may_be_many() {
-            stay_dedicated().await;
         }
-        let rows_max = rows_max.min(self.wide.as_ref().map_or(BATCH_ROWS_MAX, |wide| wide.rows));
         let portion = execution.take_permit(|| feed.rest()).await?;
         let (rows, has_more) = feed.steps(Portion { rows: rows_max.min(portion.rows), ..portion }, filter)?;
         if self.claim.is_some() {
@@ -160,15 +159,6 @@ impl<'a> Cursor<'a> {
 }
 
 impl Feed {
-    fn may_be_many(&self) -> bool {
-        match self {
-            Feed::LockedKey(..) => false,
-            Feed::Keys(.., keys) => keys.len() >= KEYS_TOGETHER_MIN,
-            Feed::Listed(rows) => rows.len() >= KEYS_TOGETHER_MIN,
-            Feed::Lookups(_) | Feed::Ranges(..) | Feed::Backwards(_) | Feed::Series { .. } => true,
-        }
-    }
-
     fn rest(&mut self) {
         match self {
             Feed::Lookups(lookups) => lookups.rest(),

@@ -1,0 +1,187 @@
+//! Threads that poll sessions, first come first served.
+//!
+//! All sessions' sockets and timers belong to one Tokio runtime, the *reactor*, which has no thread of its own. A
+//! foreground thread with nothing to do watches it, and polls the first session that it wakes. So a request to an idle
+//! node waits for one thread to wake, and not for two.
+//!
+//! Invariant: no thread sleeps while sessions are queued or the reactor is unwatched, unless another is on its way
+//! there. Tokio's own pool does not promise the second, and in it one long poll can hold up every socket.
+
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::task::{Poll, Waker};
+use std::thread::{self, Thread};
+use std::time::{Duration, Instant};
+
+use async_task::Runnable;
+use parking_lot::{Mutex, MutexGuard};
+use tokio::runtime::{Handle, Runtime};
+
+/// Parsing and planning recurse. Only the pages that are touched cost memory.
+const STACK_BYTES: usize = 8 << 20;
+/// Not so nice that a thread is starved while it holds a lock which the foreground needs.
+const BACKGROUND_NICENESS: i32 = 10;
+/// The reactor is looked at this often, even if there is always a session to poll.
+const UNWATCHED_MAX: Duration = Duration::from_millis(1);
+/// A pool none of whose threads has come for more work in this time is stuck.
+const STUCK_AFTER: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Kind {
+    Foreground,
+    Background,
+}
+
+impl Kind {
+    pub fn thread_name(self) -> &'static str {
+        match self {
+            Kind::Foreground => "session",
+            Kind::Background => "session-long",
+        }
+    }
+}
+
+pub struct Pool {
+    kind: Kind,
+    /// It has more only while threads are stuck.
+    threads_usual: usize,
+    reactor: Handle,
+    state: Mutex<State>,
+}
+
+struct State {
+    /// A session is here at most once, so the limit on connections bounds it.
+    queue: VecDeque<(Runnable, Instant)>,
+    threads: usize,
+    /// The last to have worked is the first to work again, while its caches are warm.
+    asleep: Vec<Thread>,
+    is_watched: bool,
+    watcher: Option<Waker>,
+    watched_at: Instant,
+    /// When a thread last came for work.
+    moved_at: Instant,
+    /// Since the last [`Pool::take_mean_wait`].
+    waited: Duration,
+    polls: u32,
+    is_closed: bool,
+}
+
+impl Pool {
+    /// It has no threads until [`Pool::add_threads_if_needed`] is called.
+    pub fn new(kind: Kind, threads_usual: usize, reactor: Handle) -> Arc<Pool> {
+        let state = State {
+            queue: VecDeque::new(),
+            threads: 0,
+            asleep: Vec::new(),
+            is_watched: false,
+            watcher: None,
+            watched_at: Instant::now(),
+            moved_at: Instant::now(),
+            waited: Duration::ZERO,
+            polls: 0,
+            is_closed: false,
+        };
+        Arc::new(Pool { kind, threads_usual, reactor, state: Mutex::new(state) })
+    }
+
+    pub fn push(&self, session: Runnable) {
+        let (now, mut state) = (Instant::now(), self.state.lock());
+        state.queue.push_back((session, now));
+        let watcher = state.watcher.take();
+        let sleeper = if state.is_watched { None } else { state.asleep.pop() };
+        drop(state);
+        watcher.into_iter().for_each(Waker::wake);
+        sleeper.iter().for_each(Thread::unpark);
+    }
+
+    /// How long the polls since the last call were queued, on average.
+    pub fn take_mean_wait(&self) -> Duration {
+        let mut state = self.state.lock();
+        std::mem::take(&mut state.waited).checked_div(std::mem::take(&mut state.polls)).unwrap_or_default()
+    }
+
+    pub fn add_threads_if_needed(self: &Arc<Pool>, reactor: &Arc<Runtime>) {
+        let state = self.state.lock();
+        let has_work = self.kind == Kind::Foreground || !state.queue.is_empty();
+        let is_stuck =
+            has_work && !state.is_watched && state.asleep.is_empty() && state.moved_at.elapsed() > STUCK_AFTER;
+        let missing = self.threads_usual.saturating_sub(state.threads).max(is_stuck.into());
+        drop(state);
+        for _ in 0..missing {
+            let (pool, reactor) = (self.clone(), reactor.clone());
+            let thread = thread::Builder::new().name(self.kind.thread_name().into()).stack_size(STACK_BYTES);
+            self.state.lock().threads += 1;
+            if let Err(error) = thread.spawn(move || pool.serve(&reactor)) {
+                self.state.lock().threads -= 1;
+                return tracing::error!(%error, "a thread for sessions could not start; raise the limit on threads");
+            }
+        }
+    }
+
+    /// Threads end once the queue is empty.
+    pub fn close(&self) {
+        let mut state = self.state.lock();
+        state.is_closed = true;
+        state.watcher.take().into_iter().for_each(Waker::wake);
+        state.asleep.drain(..).for_each(|sleeper| sleeper.unpark());
+    }
+
+    fn serve(&self, reactor: &Runtime) {
+        if self.kind == Kind::Background {
+            freshet_env::lower_priority(BACKGROUND_NICENESS);
+        }
+        while let Some(session) = self.next(reactor) {
+            // `block_on` lends it the reactor, and Tokio's budget, which ends a poll whose socket never runs dry.
+            let _ = catch_unwind(AssertUnwindSafe(|| self.reactor.block_on(async { session.run() })));
+        }
+    }
+
+    /// `None` if this thread is to end.
+    fn next(&self, reactor: &Runtime) -> Option<Runnable> {
+        let mut state = self.state.lock();
+        loop {
+            let now = Instant::now();
+            state.moved_at = now;
+            let lacks_watcher = self.kind == Kind::Foreground && !state.is_watched && !state.is_closed;
+            if lacks_watcher && (state.queue.is_empty() || now > state.watched_at + UNWATCHED_MAX) {
+                state.is_watched = true;
+                MutexGuard::unlocked(&mut state, || reactor.block_on(self.until_queued()));
+                (state.is_watched, state.watcher, state.watched_at) = (false, None, Instant::now());
+            } else if let Some((session, queued_at)) = state.queue.pop_front() {
+                state.waited += now.saturating_duration_since(queued_at);
+                state.polls = state.polls.saturating_add(1);
+                let relief = if lacks_watcher || !state.queue.is_empty() { state.asleep.pop() } else { None };
+                drop(state);
+                relief.iter().for_each(Thread::unpark);
+                return Some(session);
+            } else if state.is_closed || (state.threads > self.threads_usual && !state.asleep.is_empty()) {
+                state.threads -= 1;
+                return None;
+            } else {
+                let me = thread::current();
+                state.asleep.push(me.clone());
+                while state.asleep.iter().any(|sleeper| sleeper.id() == me.id()) {
+                    MutexGuard::unlocked(&mut state, thread::park);
+                }
+            }
+        }
+    }
+
+    /// Has the reactor look at sockets and timers at least once.
+    async fn until_queued(&self) {
+        if !self.state.lock().queue.is_empty() {
+            return tokio::task::yield_now().await;
+        }
+        let is_queued = poll_fn(|cx| {
+            let mut state = self.state.lock();
+            if state.is_closed || !state.queue.is_empty() {
+                return Poll::Ready(());
+            }
+            state.watcher = Some(cx.waker().clone());
+            Poll::Pending
+        });
+        is_queued.await;
+    }
+}
