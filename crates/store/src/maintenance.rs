@@ -93,6 +93,11 @@ impl Store {
         self.0.shared.engine.resize(memory_bytes)
     }
 
+    /// Holds compactions to so many bytes a second, counting 256 more for each version. One core does about 400 MB.
+    pub fn pace_compactions(&self, rate_max: Option<f64>) {
+        self.0.shared.engine.pace_compactions(rate_max);
+    }
+
     pub fn status(&self) -> StoreStatus {
         let Shared { engine, visibility, .. } = &*self.0.shared;
         let usage = engine.usage();

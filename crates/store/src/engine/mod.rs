@@ -106,6 +106,9 @@ pub trait Engine: Send + Sync {
 
     fn resize(&self, memory_bytes: u64) -> Result<(), Fault>;
 
+    /// See [`Store::pace_compactions`](crate::Store::pace_compactions).
+    fn pace_compactions(&self, rate_max: Option<f64>);
+
     /// Whether flushes or compactions are so far behind that bulk writers should wait. `slack`
     /// multiplies the limits on compactions.
     fn is_behind(&self, slack: u64) -> bool;

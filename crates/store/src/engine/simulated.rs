@@ -237,6 +237,8 @@ impl Engine for Simulated {
         Ok(())
     }
 
+    fn pace_compactions(&self, _rate_max: Option<f64>) {}
+
     fn is_behind(&self, _slack: u64) -> bool {
         self.below(LOOKS_PER_BACKLOG) == 0
     }

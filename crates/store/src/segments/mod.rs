@@ -144,6 +144,10 @@ impl Engine for Layers {
         self.rows.resize(memory_bytes.saturating_sub(self.manifest.reserved_bytes))
     }
 
+    fn pace_compactions(&self, rate_max: Option<f64>) {
+        self.rows.pace_compactions(rate_max);
+    }
+
     fn is_behind(&self, slack: u64) -> bool {
         self.rows.is_behind(slack)
     }

@@ -3,6 +3,7 @@
 mod cursor;
 mod filter;
 mod health;
+mod pacer;
 mod tuning;
 
 use std::path::Path;
@@ -20,6 +21,7 @@ use rust_rocksdb::{
 
 use self::filter::Factory;
 use self::health::{Events, Health, is_full};
+use self::pacer::Pacer;
 use self::tuning::{Budget, bulk_limits, shares};
 use super::{Access, Batch, Cursor, Engine, Setup, Usage};
 use crate::layout::Span;
@@ -38,6 +40,7 @@ pub struct Rocks {
     unlogged: WriteOptions,
     disk: Arc<dyn Disk>,
     health: Arc<Health>,
+    pacer: Arc<Pacer>,
     is_stopped: AtomicBool,
 }
 
@@ -52,13 +55,15 @@ impl Rocks {
         let budget = Budget::new(setup.memory_bytes);
         let mut options = budget.writing();
         options.create_if_missing(setup.create);
-        options.set_compaction_filter_factory(Factory(setup.filters));
+        let pacer = Arc::<Pacer>::default();
+        options.set_compaction_filter_factory(Factory(setup.filters, pacer.clone()));
         options.add_event_listener(Events { health: health.clone(), flush_boundary: setup.flush_boundary });
         let mut unlogged = WriteOptions::default();
         unlogged.disable_wal(true);
         unlogged.set_memtable_insert_hint_per_batch(true);
         let db = Arc::new(DB::open(&options, setup.dir).map_err(|error| health.fault_at_open(error))?);
-        let rocks = Rocks { db, budget, unlogged, disk: env.disk.clone(), health, is_stopped: AtomicBool::new(false) };
+        let rocks =
+            Rocks { db, budget, unlogged, disk: env.disk.clone(), health, pacer, is_stopped: AtomicBool::new(false) };
 
         // Until its first unlogged write has returned, RocksDB takes the memtable to be durable.
         let mut first = Batch::default();
@@ -225,6 +230,10 @@ impl Engine for Rocks {
         let (memtable_bytes, cache_bytes) = shares(memory_bytes);
         self.budget.cache.clone().set_capacity(cache_bytes as usize);
         self.db.set_options(&[("write_buffer_size", &memtable_bytes.to_string())]).map_err(self.failed())
+    }
+
+    fn pace_compactions(&self, rate_max: Option<f64>) {
+        self.pacer.set(rate_max);
     }
 
     fn is_behind(&self, slack: u64) -> bool {
