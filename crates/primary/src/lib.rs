@@ -13,6 +13,7 @@
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
+mod admission;
 mod applier;
 mod budget;
 mod catalog;
@@ -153,7 +154,14 @@ impl Primary {
                 Ok(())
             })
         };
+        let steered = node.running();
         let tasks = vec![
+            spawn(
+                "admission",
+                Box::pin(
+                    async move { steered.admission.run(&steered.store, &steered.durable, &steered.applied).await },
+                ),
+            ),
             spawn("heartbeat", Box::pin(proposer::log_heartbeats(node.running()))),
             spawn("applier", Box::pin(applier::apply_groups(node.running(), groups))),
             spawn("stager", Box::pin(stager::stage_batches(node.running(), jobs))),

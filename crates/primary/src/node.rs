@@ -15,6 +15,7 @@ use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
 use crate::PrimaryOptions;
+use crate::admission::Admission;
 use crate::budget::{self, Budget};
 use crate::catalog::Catalog;
 use crate::footprints::Stamps;
@@ -62,6 +63,7 @@ pub struct Node {
     /// Bounded by [`Budget::admit`].
     pub to_stage: mpsc::UnboundedSender<StagingJob>,
     pub budget: Budget,
+    pub admission: Admission,
     pub decoders: Pace,
     pub followers: Pace,
     /// The one link of `followers`.
@@ -109,6 +111,7 @@ impl Node {
             large: LargeTransactions::default(),
             to_stage,
             budget: Budget::new(options),
+            admission: Admission::new(),
             decoders: Pace::new(DECODER_LEAD_BYTES),
             successor: followers.link(),
             followers,

@@ -19,12 +19,12 @@ impl Primary {
             (node.followers.is_holding(end), "another voter's store"),
         ];
         let wait = waits.into_iter().find(|&(is_waiting, _)| is_waiting);
+        let wait = wait.map(|(_, what)| format!("large transactions are waiting for {what}"));
+        let wait = wait.or_else(|| node.admission.status());
         let holdup = self.are_commits_overdue().then_some(Holdup::Quorum);
         NodeStatus {
             is_pacing: holdup.is_none() && wait.is_some(),
-            cause: holdup
-                .map(|it| it.to_string())
-                .or(wait.map(|(_, what)| format!("large transactions are waiting for {what}"))),
+            cause: holdup.map(|it| it.to_string()).or(wait),
             holdup,
             position: node.durable.get(),
             followers: node.decoders.links(),

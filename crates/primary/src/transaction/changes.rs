@@ -16,6 +16,7 @@ use smallvec::SmallVec;
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::sent::SentBatches;
+use crate::admission::{self, PORTION_WORK, ROW_WORK};
 use crate::budget::{BATCH_BYTES_MAX, ROW_OVERHEAD_BYTES};
 use crate::locks::Locker;
 use crate::locks::rows::Ticket;
@@ -41,6 +42,10 @@ pub struct Changes {
     counted_bytes: usize,
     /// The node's budget has asked for the open batch to go.
     over_budget: bool,
+    /// Since it was last [admitted](crate::admission).
+    work: usize,
+    /// Once it has done enough to need admission.
+    ticket: Option<admission::Ticket>,
 }
 
 impl Changes {
@@ -55,6 +60,8 @@ impl Changes {
             open_count: 0,
             counted_bytes: 0,
             over_budget: false,
+            work: 0,
+            ticket: None,
         }
     }
 
@@ -64,6 +71,7 @@ impl Changes {
 
     pub fn keep(&mut self, ticket: Ticket) {
         self.bare_locks.insert(ticket.keep());
+        self.work += ROW_WORK;
     }
 
     /// If the row's lock is bare, the caller must now write the row.
@@ -79,6 +87,7 @@ impl Changes {
         self.checksum += Checksum::of(encoded).expect("a batch holds what it encoded");
         self.open_bytes += encoded.len();
         self.open_count += 1;
+        self.work += ROW_WORK + encoded.len();
     }
 
     /// How much may be written before [`Changes::make_room`] is due.
@@ -95,18 +104,23 @@ impl Changes {
         self.make_room().await
     }
 
-    /// Sends a full batch on its way, as soon as every throttle allows.
+    /// Sends a full batch on its way, and returns once every throttle allows more work.
     pub async fn make_room(&mut self) -> Result<(), Fault> {
         if self.bare_locks.is_empty() {
             // The room that a batch's locks took is not counted once they are written.
             self.bare_locks.shrink_to(BARE_LOCKS_KEPT);
         }
         self.recount();
-        if !self.over_budget && self.room_bytes() > 0 {
-            return Ok(());
+        if self.over_budget || self.room_bytes() == 0 {
+            self.node.env.room.check()?;
+            self.send_when_admitted().await?;
         }
-        self.node.env.room.check()?;
-        self.send_when_admitted().await
+        if self.work >= PORTION_WORK {
+            let (ticket, work) = (self.ticket.get_or_insert_default(), std::mem::take(&mut self.work));
+            let admitted = self.node.admission.admit(ticket, work, self.stream.is_some());
+            self.node.halted.run_until_cancelled(admitted).await.ok_or(Fault::Stopping)?;
+        }
+        Ok(())
     }
 
     /// A view keeps alive the batches that are not yet in the store when it is taken, however long its statement
@@ -208,6 +222,9 @@ impl Changes {
             }
             Ok::<_, Fault>(place.end)
         })?;
+        if self.ticket.is_none() {
+            node.admission.note_small_commit(at);
+        }
         self.bare_locks.extend(locks);
         self.open_count = 0;
         Ok(Some(at))

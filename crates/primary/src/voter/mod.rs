@@ -12,6 +12,7 @@ mod status;
 mod term;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use freshet_consensus::{Group, GroupOptions};
@@ -169,6 +170,12 @@ impl Sessions for Node {
             SqlError::new(SqlState::CANNOT_CONNECT_NOW, "this voter is catching up, or has no leader")
                 .with_hint("Try again shortly, or use another voter. `freshet status` shows what it is waiting for.")
         })
+    }
+
+    fn note_queueing(&self, wait: Duration) {
+        if let Role::Primary(primary) = &*self.role.borrow() {
+            primary.node.admission.note_queueing(wait);
+        }
     }
 }
 

@@ -1,5 +1,6 @@
 //! The primary, driven through the interface that the SQL front uses.
 
+mod admission;
 mod bank;
 mod crashes;
 mod footprints;
