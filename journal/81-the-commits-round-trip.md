@@ -49,7 +49,7 @@ copies of a commit at the same time".
 A session took 93 µs of user time for five short statements, and about 60 on a thread that serves many: the rest was cold
 caches. Sharing threads does nothing for the round trip, but frees a quarter of the primary's processor time, and that is
 what runs out at night. The price is that one long turn delays everyone on the thread. So a session
-[earns](../crates/server/src/migration.rs) its place there by short turns, and goes back to its own thread before a
+earns its place there by short turns, and goes back to its own thread before a
 report, a statement that may read many rows or a long parse, or after any turn of a few milliseconds. At first one long
 turn held up every shared thread: see [journal 83](83-checking-every-promise.md).
 

@@ -75,7 +75,7 @@ the other brisk sessions. The options were weighed, not measured.
 | More threads | Moves the bound, and cools them |
 | **Fetch the others home** | Needs to know nothing of why a turn is long. A turn costs one more uncontended lock |
 
-The [watchdog](../crates/server/src/pool.rs) already nudged each pool every 5 ms. If a nudge has not run after 35 ms, every
+The watchdog already nudged each pool every 5 ms. If a nudge has not run after 35 ms, every
 session that is not itself in a turn is taken back by its own thread. A timer that such a session had already set stays
 with the stalled pool, and is late. Sessions beyond the first few hundred have no thread of their own, and can still be held up by
 as many long turns as there are cores.
