@@ -14,6 +14,8 @@ use super::Env;
 pub enum Priority {
     /// On the path from a small commit to its visibility.
     Normal,
+    /// A large commit may come to wait for it. It gives way to `Normal` tasks a little, and goes before compactions.
+    Staging,
     /// Yields the processor to `Normal` tasks.
     Bulk,
 }

@@ -43,7 +43,7 @@ impl Life {
     async fn schedule(self, priority: Priority, mut work: BoxFuture<'static, ()>) {
         let delay_ms_max = match priority {
             Priority::Normal => 3,
-            Priority::Bulk => 20,
+            Priority::Staging | Priority::Bulk => 20,
         };
         loop {
             let stall_max = self.machine.0.process.lock().stall_max;

@@ -17,6 +17,7 @@ use crate::{Priority, Tasks};
 
 /// Parsing and planning SQL recurse. Only the pages that are touched cost memory.
 const STACK_BYTES: usize = 8 << 20;
+const STAGING_NICENESS: i32 = 3;
 const BULK_NICENESS: i32 = 10;
 const LAUNCHES_QUEUED_MAX: usize = 1024;
 
@@ -72,8 +73,10 @@ impl Launch {
 
     fn run(self) {
         let Launch { name, priority, work } = self;
-        if priority == Priority::Bulk {
-            lower_priority(BULK_NICENESS);
+        match priority {
+            Priority::Normal => {}
+            Priority::Staging => lower_priority(STAGING_NICENESS),
+            Priority::Bulk => lower_priority(BULK_NICENESS),
         }
         match tokio::runtime::Builder::new_current_thread().enable_all().build() {
             Ok(runtime) => runtime.block_on(work),

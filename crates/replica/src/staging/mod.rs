@@ -59,7 +59,7 @@ impl Staging {
         });
         let stager = |_| {
             let work = staging.clone().stage_all(stream.watch_spools());
-            node.env.spawn("stager", Priority::Bulk, stream.clone().supervise(work))
+            node.env.spawn("stager", Priority::Staging, stream.clone().supervise(work))
         };
         let tasks = (0..STAGERS).map(stager).collect();
         (staging, tasks)
