@@ -19,6 +19,10 @@ pub struct PassedOn {
     #[arg(long, value_name = "MODE")]
     pub apply: Option<Apply>,
 
+    /// Each replica's --seal-size
+    #[arg(long, value_name = "SIZE")]
+    pub seal_size: Option<ByteSize>,
+
     /// Every node's --retain
     #[arg(long, value_name = "SIZE")]
     pub retain: Option<ByteSize>,
@@ -78,6 +82,7 @@ impl PassedOn {
             Role::Replica => vec![
                 ("--memory", bytes(self.replica_memory)),
                 ("--query-memory", bytes(Some(self.query_memory.unwrap_or_else(|| machine::query_memory(replicas))))),
+                ("--seal-size", bytes(self.seal_size)),
                 ("--apply", self.apply.map(|apply| apply.to_string())),
             ],
         });

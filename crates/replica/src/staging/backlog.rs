@@ -32,8 +32,6 @@ const SHARES_IN_BATCH_MAX: u64 = 8;
 
 /// A chunk in its spool.
 pub trait Spooled {
-    /// Before compression.
-    fn change_bytes(&self) -> u64;
     fn progress(&self) -> Progress;
     /// Where its transaction has committed, and how far that goes.
     fn commit(&self) -> Option<(Lsn, Progress)>;
@@ -58,7 +56,8 @@ pub struct Backlog<C> {
 
 /// Never empty.
 struct Waiting<C> {
-    chunks: VecDeque<C>,
+    /// Each with its bytes.
+    chunks: VecDeque<(C, u64)>,
     bytes: u64,
     /// When the first chunk came, or the last batch was claimed.
     since: Instant,
@@ -71,10 +70,11 @@ impl<C: Spooled> Backlog<C> {
         Backlog { batch_bytes, free_stagers: stagers, staging_bytes: 0, waiting, claimed }
     }
 
-    pub fn add(&mut self, xid: Xid, chunk: C, now: Instant) {
+    /// `bytes` are those of ordinary rows that would be as much work.
+    pub fn add(&mut self, xid: Xid, chunk: C, bytes: u64, now: Instant) {
         let waiting = self.waiting.entry(xid).or_insert(Waiting { chunks: VecDeque::new(), bytes: 0, since: now });
-        waiting.bytes += chunk.change_bytes();
-        waiting.chunks.push_back(chunk);
+        waiting.bytes += bytes;
+        waiting.chunks.push_back((chunk, bytes));
     }
 
     /// When a batch will be ready, even if nothing arrives and no other batch is finished.
@@ -97,8 +97,8 @@ impl<C: Spooled> Backlog<C> {
         }
         let waiting = self.waiting.get_mut(&xid).expect("it was chosen from these");
         let (mut chunks, mut taken) = (Vec::new(), 0);
-        while let Some(chunk) = waiting.chunks.pop_front_if(|_| chunks.is_empty() || taken < bytes) {
-            taken += chunk.change_bytes();
+        while let Some((chunk, chunk_bytes)) = waiting.chunks.pop_front_if(|_| chunks.is_empty() || taken < bytes) {
+            taken += chunk_bytes;
             chunks.push(chunk);
         }
         (waiting.bytes, waiting.since) = (waiting.bytes - taken, now);
@@ -117,7 +117,7 @@ impl<C: Spooled> Backlog<C> {
     /// The first commit, and this stager's share of it. While much of a spool has yet to arrive, haste gains nothing.
     fn choose_committed(&self) -> Option<(Xid, u64)> {
         let committed = self.waiting.iter().filter_map(|(&xid, waiting)| {
-            let newest = waiting.chunks.back()?;
+            let (newest, _) = waiting.chunks.back()?;
             let (at, last) = newest.commit()?;
             let is_nearly_whole = last.through <= newest.progress().through + self.batch_bytes;
             (is_nearly_whole || waiting.bytes >= self.batch_bytes).then_some(((at, xid), waiting.bytes))
@@ -169,10 +169,6 @@ mod tests {
     type Commit = Rc<Cell<Option<(Lsn, Progress)>>>;
 
     impl Spooled for (Progress, Commit) {
-        fn change_bytes(&self) -> u64 {
-            CHUNK_BYTES
-        }
-
         fn progress(&self) -> Progress {
             self.0
         }
@@ -197,7 +193,7 @@ mod tests {
             let last = self.jobs.entry(job).or_insert((Progress::none(Xid(Lsn(job))), Commit::default()));
             for _ in 0..chunks {
                 last.0.through = last.0.through + CHUNK_BYTES;
-                self.backlog.add(Xid(Lsn(job)), last.clone(), self.now);
+                self.backlog.add(Xid(Lsn(job)), last.clone(), CHUNK_BYTES, self.now);
             }
             self.now += Duration::from_millis(1);
         }

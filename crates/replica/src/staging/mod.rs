@@ -9,7 +9,9 @@
 //! the first batch that is still being written.
 
 mod backlog;
+mod weight;
 
+use std::mem::take;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -17,12 +19,13 @@ use freshet_env::{Priority, Task};
 use freshet_net::peer::Holdings;
 use freshet_store::Store;
 use freshet_stream::{Due, Feed, FeedScope, Stream};
-use freshet_types::{Fault, Lsn, Progress, Record};
+use freshet_types::{Fault, Lsn, Progress, Record, Xid};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
 use self::backlog::{Backlog, Batch, Spooled};
+use self::weight::{Weight, Weights};
 use crate::Apply;
 use crate::node::Node;
 
@@ -38,6 +41,7 @@ pub(crate) struct Staging {
     store: Store,
     feed: Mutex<Feed>,
     backlog: Mutex<Backlog<Due>>,
+    weights: Mutex<Weights>,
     /// Changes whenever a batch is finished, and so a mark may have moved.
     finished: watch::Sender<()>,
 }
@@ -55,6 +59,7 @@ impl Staging {
             store: store.clone(),
             feed: Mutex::new(Feed::new(stream, holdings, scope)),
             backlog: Mutex::new(Backlog::new(node.options.batch_bytes(), STAGERS)),
+            weights: Mutex::default(),
             finished: Default::default(),
         });
         let stager = |_| {
@@ -72,9 +77,7 @@ impl Staging {
     async fn stage_all(self: Arc<Self>, mut spools: watch::Receiver<()>) -> Result<(), Fault> {
         let mut finished = self.watch();
         loop {
-            self.node.env.room.wait().await;
-            let slack = || if self.node.activity.lock().awaited.is_some() { SLACK_AT_COMMIT } else { SLACK };
-            self.store.admit_bulk_with_slack(slack).await;
+            self.admit().await;
             spools.mark_unchanged();
             finished.mark_unchanged();
             let Some(batch) = self.claim()? else {
@@ -89,7 +92,7 @@ impl Staging {
             };
             // Here, so that a simulation too sees chunks overtaken, cut and aborted once claimed.
             tokio::task::yield_now().await;
-            self.stage(&batch)?;
+            self.stage(&batch).await?;
             let mark = self.backlog.lock().finish(&batch);
             if let Some(progress) = mark {
                 self.store.mark_staged(batch.xid, progress)?;
@@ -98,39 +101,58 @@ impl Staging {
         }
     }
 
+    async fn admit(&self) {
+        self.node.env.room.wait().await;
+        let slack = || if self.node.activity.lock().awaited.is_some() { SLACK_AT_COMMIT } else { SLACK };
+        self.store.admit_bulk_with_slack(slack).await;
+    }
+
     fn claim(&self) -> Result<Option<Batch<Due>>, Fault> {
         let (mut feed, mut backlog, now) = (self.feed.lock(), self.backlog.lock(), Instant::now());
         let unfillable = |why| Fault::Inconsistent(format!("the spools cannot fill the store: {why}"));
         while let Some(due) = feed.next_chunk().map_err(unfillable)? {
-            backlog.add(due.spool.xid(), due, now);
+            let xid = due.spool.xid();
+            let bytes = self.weights.lock().guess(xid, due.chunk.change_bytes);
+            backlog.add(xid, due, bytes, now);
         }
         Ok(backlog.claim(now))
     }
 
-    /// Cuts go first, so that the store need not write what they void.
-    fn stage(&self, &Batch { xid, ref chunks, .. }: &Batch<Due>) -> Result<(), Fault> {
-        let mut runs: Vec<(Lsn, Bytes)> = Vec::new();
-        for Due { spool, chunk, held } in chunks.iter().filter(|due| !due.spool.has_cut(&due.chunk)) {
+    /// Cuts go first, so that the store need not write what they void. A batch that turns out to be too heavy is sealed
+    /// in parts.
+    async fn stage(&self, &Batch { xid, ref chunks, .. }: &Batch<Due>) -> Result<(), Fault> {
+        let weight_max = self.node.options.batch_bytes() * 5 / 4;
+        let (mut runs, mut weight) = (Vec::<(Lsn, Bytes)>::new(), Weight::default());
+        for Due { spool, chunk, held } in chunks {
             // A chunk that has gone meanwhile was cut or aborted, and the record that says so is to come.
-            let Some(frame) = spool.read(chunk)? else { continue };
+            let Some(frame) = (if spool.has_cut(chunk) { None } else { spool.read(chunk)? }) else { continue };
+            if !runs.is_empty() && weight.ordinary_bytes() >= weight_max {
+                self.seal(xid, take(&mut runs), take(&mut weight))?;
+                self.admit().await;
+            }
             self.store.begin(xid)?;
             for located in frame.records()?.iter().filter(|located| located.start >= *held) {
                 match &located.record {
-                    Record::Changes { run, .. } => runs.push((located.start, run.unpack()?.into())),
+                    Record::Changes { run, .. } => {
+                        let changes = run.unpack()?;
+                        weight.add(&changes)?;
+                        runs.push((located.start, changes.into()));
+                    }
                     Record::Cut { from, .. } => self.store.cut(xid, *from..located.end())?,
                     _ => unreachable!("a spool takes only runs and cuts"),
                 }
             }
         }
+        self.seal(xid, runs, weight)
+    }
+
+    fn seal(&self, xid: Xid, runs: Vec<(Lsn, Bytes)>, weight: Weight) -> Result<(), Fault> {
+        self.weights.lock().learn(xid, weight, |xid| self.store.staged(xid).is_some());
         self.store.seal(xid, &runs)
     }
 }
 
 impl Spooled for Due {
-    fn change_bytes(&self) -> u64 {
-        self.chunk.change_bytes
-    }
-
     fn progress(&self) -> Progress {
         self.chunk.progress
     }
