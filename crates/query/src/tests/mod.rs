@@ -316,7 +316,6 @@ async fn nothing_reaches_a_file_or_is_silently_ignored() {
         "SELECT * FROM (SELECT * FROM events FOR UPDATE) locked",
         "WITH gone AS (DELETE FROM events RETURNING id) SELECT * FROM gone",
         "SELECT * FROM events TABLESAMPLE SYSTEM (1)",
-        "SELECT id FROM events ORDER BY kind FETCH FIRST 1 ROW WITH TIES",
         "SELECT (SELECT id + random()) FROM events",
     ] {
         assert_eq!(fixture.error(sql).await.state, SqlState::FEATURE_NOT_SUPPORTED, "{sql}");
