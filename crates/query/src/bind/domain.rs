@@ -80,6 +80,8 @@ impl Binder<'_> {
         let held: Vec<_> = ids.iter().map(held).collect();
         let values = held.iter().zip(&ids).map(|(value, id)| value.clone().alias(&id.name));
         let values = build(outer.clone(), |plan| plan.project(values)?.aggregate(exprs(&ids), Vec::<Expr>::new()))?;
+        // They are few, may take long to find, and are often needed in several places.
+        let values = mark(values);
         let Keyed { plan, keys } = self.push(&Domain { ids, floats, values, marks: RefCell::default() }, &inner)?;
         Ok((plan, vec![same(held, exprs(&keys))]))
     }

@@ -31,7 +31,7 @@ use crate::functions::only::only;
 
 /// The rows that an expression is asked of.
 struct Outer {
-    /// As they were given.
+    /// As they were given, less some that `joined` no longer has.
     rows: LogicalPlan,
     /// With a column for each subquery that has been joined so far.
     joined: LogicalPlan,
@@ -41,6 +41,16 @@ impl Outer {
     fn new(rows: LogicalPlan) -> SqlResult<Outer> {
         let rows = share(rows)?;
         Ok(Outer { joined: rows.clone(), rows })
+    }
+
+    /// Spares later subqueries the rows that a semi or anti join removes, if a copy of that is sure to remove the same.
+    fn narrow(&mut self, inner: &LogicalPlan, kind: JoinType, on: &Expr) -> SqlResult<()> {
+        let is_at_hand = |id: &Column| self.rows.schema().has_column(id) || inner.schema().has_column(id);
+        let is_plain = !on.is_volatile() && !has_subquery(on) && !on.contains_outer();
+        if is_plain && on.column_refs().into_iter().all(is_at_hand) && !varies_anywhere(inner) {
+            self.rows = build(self.rows.clone(), |plan| plan.join_on(inner.clone(), kind, [on.clone()]))?;
+        }
+        Ok(())
     }
 }
 
@@ -124,7 +134,9 @@ impl Binder<'_> {
         let (inner, on) = match core {
             LogicalPlan::Filter(filter) if !is_correlated(&filter.input) => {
                 let own = |id: &Column| outer.joined.schema().has_column(id).then(|| id.clone().into());
-                ((*filter.input).clone(), vec![localize(filter.predicate.clone(), own)?])
+                let (inner, on) = ((*filter.input).clone(), localize(filter.predicate.clone(), own)?);
+                outer.narrow(&inner, kind, &on)?;
+                (inner, vec![on])
             }
             _ => self.for_each_row(&outer.rows, inner)?,
         };

@@ -10,7 +10,8 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use datafusion::common::tree_node::TreeNode;
-use datafusion::common::{Column, DFSchemaRef, JoinConstraint, JoinType, NullEquality, Result};
+use datafusion::common::{Column, DFSchema, JoinConstraint, JoinType, NullEquality, Result};
+use datafusion::logical_expr::expr_rewriter::replace_col;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{Expr, Filter, Join, LogicalPlan, Projection};
 
@@ -26,7 +27,8 @@ pub struct Graph {
     pub conditions: Vec<Part>,
     /// Each is expressions that the inner joins require to be equal.
     pub classes: Vec<Vec<Part>>,
-    schema: DFSchemaRef,
+    /// The columns of the plan that was taken apart, from those of the inputs.
+    outputs: Vec<Expr>,
 }
 
 pub struct Input {
@@ -70,7 +72,7 @@ impl Graph {
             let mut pieces = Pieces { joins_left, ..Pieces::default() };
             movable(plan).filter(|_| !matches!(plan, LogicalPlan::Projection(_)))?;
             pieces.take_apart(plan);
-            pieces.into_graph(plan.schema().clone())
+            pieces.into_graph(plan.schema())
         })
     }
 
@@ -79,9 +81,8 @@ impl Graph {
         self.inputs[inputs.trailing_zeros() as usize].attachment.as_ref().filter(|_| inputs.is_power_of_two())
     }
 
-    /// It has the columns of the plan that was taken apart.
     pub fn build(&self, shape: &Shape) -> Result<LogicalPlan> {
-        with_columns(self.assemble(shape)?.0, &self.schema)
+        projected(self.assemble(shape)?.0, self.outputs.clone())
     }
 
     /// Every condition that reads only the result's inputs holds in it, unless it is a lone attached input.
@@ -141,12 +142,11 @@ pub fn mirrored(join: Join) -> Result<LogicalPlan> {
     let Join { left, right, on, filter, join_type, join_constraint, schema, null_equality, null_aware, .. } = join;
     let on = on.into_iter().map(|(left, right)| (right, left)).collect();
     let join = Join::try_new(right, left, on, filter, join_type.swap(), join_constraint, null_equality, null_aware)?;
-    with_columns(LogicalPlan::Join(join), &schema)
+    projected(LogicalPlan::Join(join), schema.columns().into_iter().map(Expr::Column).collect())
 }
 
-fn with_columns(plan: LogicalPlan, schema: &DFSchemaRef) -> Result<LogicalPlan> {
-    Projection::try_new(schema.columns().into_iter().map(Expr::Column).collect(), Arc::new(plan))
-        .map(LogicalPlan::Projection)
+fn projected(plan: LogicalPlan, columns: Vec<Expr>) -> Result<LogicalPlan> {
+    Projection::try_new(columns, Arc::new(plan)).map(LogicalPlan::Projection)
 }
 
 fn filtered(plan: LogicalPlan, conditions: Vec<Expr>) -> Result<LogicalPlan> {
@@ -170,8 +170,15 @@ fn movable(plan: &LogicalPlan) -> Option<&Join> {
                 && join.filter.as_ref().is_none_or(|filter| !filter.is_volatile())
         }),
         LogicalPlan::Filter(filter) if is_plain(&filter.predicate) => movable(&filter.input),
-        LogicalPlan::Projection(only) if only.expr.iter().all(|it| it.try_as_col().is_some()) => movable(&only.input),
+        LogicalPlan::Projection(only) if only.expr.iter().all(|it| as_column(it).is_some()) => movable(&only.input),
         _ => None,
+    }
+}
+
+fn as_column(expr: &Expr) -> Option<&Column> {
+    match expr {
+        Expr::Alias(alias) => as_column(&alias.expr),
+        _ => expr.try_as_col(),
     }
 }
 
@@ -181,6 +188,8 @@ struct Pieces<'a> {
     inputs: Vec<(&'a LogicalPlan, Option<&'a Join>)>,
     conditions: Vec<&'a Expr>,
     equalities: Vec<&'a (Expr, Expr)>,
+    /// New names that are given to columns between the joins, each with the old one. The lowest come first.
+    renamed: Vec<(Column, &'a Column)>,
     joins_left: usize,
 }
 
@@ -208,22 +217,33 @@ impl<'a> Pieces<'a> {
                 self.take_apart(&filter.input);
                 self.conditions.extend(split_conjunction(&filter.predicate));
             }
-            _ => self.take_apart(plan.inputs()[0]),
+            LogicalPlan::Projection(projection) => {
+                self.take_apart(&projection.input);
+                let names = projection.schema.columns().into_iter().zip(projection.expr.iter().filter_map(as_column));
+                self.renamed.extend(names.filter(|(new, old)| new != *old));
+            }
+            _ => unreachable!("nothing else is movable"),
         }
     }
 
     /// `None` if a column does not come from exactly one input.
-    fn into_graph(self, schema: DFSchemaRef) -> Option<Graph> {
+    fn into_graph(self, schema: &DFSchema) -> Option<Graph> {
         let mut owners = HashMap::<Column, Inputs>::new();
         for (index, (plan, _)) in self.inputs.iter().enumerate() {
             for column in plan.schema().columns() {
                 owners.insert(column, 1 << index).is_none().then_some(())?;
             }
         }
+        let mut origins = HashMap::<&Column, &Column>::new();
+        for (new, old) in &self.renamed {
+            let origin = origins.get(old).copied().unwrap_or(old);
+            (!owners.contains_key(new) && origins.insert(new, origin).is_none()).then_some(())?;
+        }
         let part = |expr: &Expr| {
+            let expr = replace_col(expr.clone(), &origins).ok()?;
             let reads =
                 expr.column_refs().into_iter().try_fold(0, |reads, column| Some(reads | owners.get(column)?))?;
-            Some(Part { expr: expr.clone(), reads })
+            Some(Part { expr, reads })
         };
         let mut inputs = Vec::new();
         for (index, &(plan, join)) in self.inputs.iter().enumerate() {
@@ -236,23 +256,28 @@ impl<'a> Pieces<'a> {
         let mut classes: Vec<Vec<Part>> = Vec::new();
         for (left, right) in self.equalities {
             let mut class: Vec<Part> = Vec::new();
-            for expr in [left, right] {
-                let has_it = |class: &Vec<Part>| class.iter().any(|member| member.expr == *expr);
+            for part in [part(left)?, part(right)?] {
+                let has_it = |class: &Vec<Part>| class.iter().any(|member| member.expr == part.expr);
                 match classes.iter().position(has_it) {
                     Some(known) => class.extend(classes.remove(known)),
                     None if has_it(&class) => {}
-                    None => class.push(part(expr)?),
+                    None => class.push(part),
                 }
             }
             classes.push(class);
         }
         // One that reads nothing is asked of the first input, which is never attached.
         let condition = |expr| part(expr).map(|it| Part { reads: it.reads.max(1), ..it });
+        let output = |column: Column| match origins.get(&column) {
+            Some(&origin) => Expr::from(origin.clone()).alias_qualified(column.relation, column.name),
+            None => column.into(),
+        };
+        let outputs = schema.columns().into_iter().map(output).collect();
         Some(Graph {
             inputs,
             conditions: self.conditions.into_iter().map(condition).collect::<Option<_>>()?,
             classes,
-            schema,
+            outputs,
         })
     }
 }
@@ -261,8 +286,9 @@ fn attachment(join: &Join, own: Inputs, part: impl Fn(&Expr) -> Option<Part>) ->
     let is_mirrored = join.join_type == JoinType::Right;
     let pairs = join.on.iter().map(|(left, right)| if is_mirrored { (right, left) } else { (left, right) });
     let keys: Vec<_> = pairs.map(|(other, own)| Some((part(other)?, own.clone()))).collect::<Option<_>>()?;
-    let filter_reads = join.filter.as_ref().map_or(Some(0), |filter| Some(part(filter)?.reads))?;
+    let filter = join.filter.as_ref().map_or(Some(None), |filter| part(filter).map(Some))?;
+    let filter_reads = filter.as_ref().map_or(0, |filter| filter.reads);
     let needs = keys.iter().fold(filter_reads, |needs, (other, _)| needs | other.reads) & !own;
     let kind = if is_mirrored { JoinType::Left } else { join.join_type };
-    Some(Attachment { kind, needs, keys, filter: join.filter.clone() })
+    Some(Attachment { kind, needs, keys, filter: filter.map(|filter| filter.expr) })
 }

@@ -56,7 +56,9 @@ impl Planner<'_> {
             estimates.push(estimate);
         }
         let tree = search::cheapest(&graph, &estimates);
-        Ok((graph.build(&tree.shape)?, Estimate::joined(tree.rows, estimates)))
+        let plan = graph.build(&tree.shape)?;
+        let estimate = Estimate::of(&plan, vec![Estimate::joined(tree.rows, estimates)]);
+        Ok((plan, estimate))
     }
 
     fn order_below(&mut self, plan: LogicalPlan) -> Result<(LogicalPlan, Estimate)> {
