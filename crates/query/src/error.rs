@@ -31,6 +31,11 @@ fn explain(error: &DataFusionError) -> SqlError {
             out_of_memory()
         }
         DataFusionError::Execution(cause) if cause.contains("more than one row") => too_many_rows(),
+        _ if error.message().contains("used disk space during the spilling") => {
+            SqlError::new(SqlState::DISK_FULL, "reports have spilled to half of the disk's free space").with_hint(
+                "Run fewer reports at once, free some of the data directory's disk, or raise --query-memory.",
+            )
+        }
         DataFusionError::IoError(cause) => {
             let full = cause.kind() == std::io::ErrorKind::StorageFull;
             let state = if full { SqlState::DISK_FULL } else { SqlState::IO_ERROR };

@@ -32,24 +32,25 @@ impl Narrow {
         let scale = *array.value(first).last()?;
         let offsets = array.value_offsets();
         let bytes = &array.values()[offsets[0] as usize..offsets[array.len()] as usize];
-        let mut differences = 0;
-        let mut read = |&[kind, a, b, c, d, e, f, g, h, own_scale]: &[u8; NARROW_BYTES]| {
-            differences |= kind ^ NARROW | own_scale ^ scale;
-            i64::from_be_bytes([a, b, c, d, e, f, g, h]) ^ i64::MIN
+        let read = |&[kind, ref digits @ .., own_scale]: &[u8; NARROW_BYTES]| {
+            (kind == NARROW && own_scale == scale).then(|| i64::from_be_bytes(*digits) ^ i64::MIN)
         };
-        let digits = match &nulls {
+        let mut digits = vec![0; array.len()];
+        match &nulls {
             // A value that begins as a narrow one does is as long, so the next begins where it is looked for.
-            None if bytes.len() == NARROW_BYTES * array.len() => bytes.as_chunks().0.iter().map(read).collect(),
+            None if bytes.len() == NARROW_BYTES * array.len() => {
+                for (digits, bytes) in digits.iter_mut().zip(bytes.as_chunks().0) {
+                    *digits = read(bytes)?;
+                }
+            }
             None => return None,
             Some(nulls) => {
-                let mut digits = vec![0; array.len()];
                 for row in nulls.valid_indices() {
-                    digits[row] = read(array.value(row).try_into().ok()?);
+                    digits[row] = read(array.value(row).try_into().ok()?)?;
                 }
-                digits
             }
-        };
-        (differences == 0).then_some(Narrow { digits, scale, nulls })
+        }
+        Some(Narrow { digits, scale, nulls })
     }
 
     pub fn into_array(self) -> ArrayRef {

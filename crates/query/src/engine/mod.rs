@@ -12,11 +12,13 @@
 mod admission;
 mod cancel;
 mod estimate;
+mod few_groups;
 mod join_sides;
 mod optimizer;
 mod orderings;
 mod runtimes;
 mod semi_joins;
+mod spill_room;
 mod subquery_order;
 mod window_memory;
 
@@ -41,9 +43,11 @@ use tokio::task::AbortHandle;
 use self::admission::Admission;
 use self::cancel::{Cancellation, yield_after_joins};
 use self::estimate::Estimate;
+use self::few_groups::expect_few_groups;
 use self::optimizer::{first_rules, optimize};
 use self::orderings::physical_rules;
 use self::runtimes::Runtimes;
+use self::spill_room::SpillRoom;
 use self::subquery_order::sequence_subqueries;
 use self::window_memory::charge_windows;
 use crate::error::{Explained, panicked};
@@ -79,6 +83,7 @@ struct Shared {
     /// It has no catalog, functions or file formats: a plan brings all that it uses.
     template: SessionState,
     samples: Samples,
+    spill_room: SpillRoom,
     width_max: usize,
     threads: usize,
     admission: Admission,
@@ -132,11 +137,7 @@ impl Drop for Batches {
 
 impl Engine {
     pub fn new(memory_bytes: u64, threads: usize, spill_dir: &Path) -> Result<Engine, Fault> {
-        // A crash leaves its spill files behind.
-        if spill_dir.exists() {
-            std::fs::remove_dir_all(spill_dir).map_err(Fault::disk(spill_dir))?;
-        }
-        std::fs::create_dir_all(spill_dir).map_err(Fault::disk(spill_dir))?;
+        let spill_room = SpillRoom::new(spill_dir)?;
         let cannot_start = |cause: &dyn std::error::Error| Fault::Setup(format!("cannot start reports: {cause}"));
         // The rest of the budget is for what the pool does not see.
         let pool_bytes = (memory_bytes / 4 * 3) as usize;
@@ -151,6 +152,7 @@ impl Engine {
         let shared = Shared {
             template: template(resources, pool, pool_bytes),
             samples: Samples::new((memory_bytes / SAMPLES_DIVISOR) as usize),
+            spill_room,
             width_max: threads.min((memory_bytes / PARTITION_MEMORY_BYTES) as usize).max(1),
             threads,
             admission: Admission::new(memory_bytes as usize),
@@ -183,7 +185,7 @@ impl Engine {
 
 impl Query {
     async fn run(self: Arc<Self>, plan: LogicalPlan) -> SqlResult<()> {
-        let Shared { template, samples, admission, .. } = &*self.shared;
+        let Shared { template, samples, admission, spill_room, .. } = &*self.shared;
         let plan = optimize(&plan, samples, template);
         let plan = Arc::new(plan.and_then(|plan| self.cancellation.watch_joins(plan)).explained()?);
         let estimate = Estimate::of(&plan)?;
@@ -193,6 +195,7 @@ impl Query {
                 true => admission.first_attempt(estimate, self.row_reservation.in_transaction).await,
                 false => admission.second_attempt().await,
             };
+            spill_room.update_limit(template.runtime_env());
             let runtime = self.runtime(estimate, tuning)?;
             // Dropping `outcome` ends the attempt.
             let (attempt, outcome) = self.clone().attempt(plan.clone(), tuning, place).remote_handle();
@@ -263,6 +266,7 @@ impl Query {
             .and_then(pass_keys_to_scans)
             .and_then(sequence_subqueries)
             .and_then(charge_windows)
+            .and_then(expect_few_groups)
             .and_then(yield_after_joins)
             .explained()?;
         let mut stream = execute_stream(physical, planner.task_ctx()).explained()?;

@@ -6,9 +6,11 @@
 //! ```text
 //! numbers   arithmetic and casts       like   patterns that are a constant
 //! sums      exact sums of groups       days   functions of a day, computed once for each
+//! groups    numbers for a few groups
 //! ```
 
 pub mod days;
+pub mod groups;
 mod like;
 mod numbers;
 pub mod sums;

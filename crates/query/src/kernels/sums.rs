@@ -33,13 +33,17 @@ impl Sums {
     pub fn add_all(&mut self, numbers: &Narrow, groups: &[usize]) -> Vec<(usize, Numeric)> {
         let (is_same_scale, mut left_over) = (*self.scale.get_or_insert(numbers.scale) == numbers.scale, Vec::new());
         let sums = &mut self.digits[..];
+        let mut taken = 0;
+        if is_same_scale && numbers.nulls.is_none() {
+            taken = add_while_they_fit(sums, groups, &numbers.digits);
+        }
         let mut take = |group: usize, digits: i64| {
             if !(is_same_scale && add(&mut sums[group], digits)) {
                 left_over.push((group, Numeric { digits: digits.into(), scale: numbers.scale }));
             }
         };
         match &numbers.nulls {
-            None => groups.iter().zip(&numbers.digits).for_each(|(&group, &digits)| take(group, digits)),
+            None => groups.iter().zip(&numbers.digits).skip(taken).for_each(|(&group, &digits)| take(group, digits)),
             Some(nulls) => nulls.valid_indices().for_each(|row| take(groups[row], numbers.digits[row])),
         }
         left_over
@@ -54,6 +58,12 @@ impl Sums {
     pub fn bytes(&self) -> usize {
         self.digits.capacity() * size_of::<i64>()
     }
+}
+
+/// Returns how many it added.
+#[inline(never)]
+fn add_while_they_fit(sums: &mut [i64], groups: &[usize], digits: &[i64]) -> usize {
+    groups.iter().zip(digits).position(|(&group, &digits)| !add(&mut sums[group], digits)).unwrap_or(digits.len())
 }
 
 #[inline(always)]

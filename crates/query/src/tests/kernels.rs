@@ -3,8 +3,8 @@
 use freshet_types::{Type, Value};
 use freshet_value::format::parse_text;
 
-use super::MB;
 use super::fixture::Fixture;
+use super::{MB, events};
 
 const ROWS: usize = 300;
 
@@ -110,4 +110,21 @@ async fn a_groups_sum_outgrows_64_bits_and_keeps_its_own_scale() {
         "165.00|1.10|300",
     ];
     assert_eq!(fixture.query(sums).await, expected);
+}
+
+#[tokio::test]
+async fn groups_stay_apart_and_whole_when_a_few_become_many() {
+    let fixture = events(256 * MB, 200_000);
+    // Texts of every length around that of a word, an empty one and NULL.
+    let text = "repeat('x', nullif(id % 20, 19)::int)";
+    for (keys, groups) in [
+        (format!("{text}, kind = 0"), "40"),
+        (format!("{text}, greatest(id, 190000)"), "10020"),
+        ("CASE WHEN id > 199000 THEN note || note END".to_owned(), "1001"),
+    ] {
+        let grouped =
+            format!("SELECT count(*) n, sum(id) FILTER (WHERE kind > 0) + 0 * max(kind) s FROM events GROUP BY {keys}");
+        let totals = fixture.query(&format!("SELECT count(*), sum(n), sum(s) FROM ({grouped}) g")).await;
+        assert_eq!(totals, [format!("{groups}|200000|17142942858")], "{keys}");
+    }
 }
