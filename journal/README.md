@@ -94,6 +94,9 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [76](76-full-scans.md) Full scans, beside PostgreSQL
 - [120](120-repeated-values-and-heavy-neighbours.md) Values that repeat, and heavy reports beside light ones
 - [94](94-zones.md) Not reading a row twice: zones, and a cache of their columns
+- [177](177-kernels.md) Kernels that may give up, on numerics that stay bytes
+- [178](178-ordering-joins.md) Ordering joins from samples
+- [179](179-memory-for-reports.md) How much memory and disk reports get
 - [110](110-types-from-the-source.md) A column has the source's type, or is opaque
 - [111](111-numerics-of-any-size.md) Numerics of any size
 - [115](115-collations.md) Ordering text as the source does
