@@ -3,6 +3,7 @@
 //! It carries its own scale and may have any size, as in PostgreSQL, which Arrow's decimals cannot. So it is bytes, laid
 //! out so that those of one scale sort. Nearly every real array is [`Narrow`], and can be worked on as plain integers.
 
+use std::cell::RefCell;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{Array, ArrayRef, BinaryArray, BinaryBuilder};
@@ -16,6 +17,13 @@ const NARROW: u8 = 1;
 const WIDE_POSITIVE: u8 = 2;
 pub const BIG: u8 = 3;
 pub const NARROW_BYTES: usize = 10;
+
+const KEPT_OFFSETS_MAX: usize = 1 << 14;
+
+thread_local! {
+    /// Narrow arrays of one length have the same offsets, and most are as long as the one before.
+    static LAST_OFFSETS: RefCell<OffsetBuffer<i32>> = RefCell::new(OffsetBuffer::new_empty());
+}
 
 /// Numerics that all have one scale, and digits that fit 64 bits.
 pub struct Narrow {
@@ -56,7 +64,16 @@ impl Narrow {
     pub fn into_array(self) -> ArrayRef {
         let mut bytes = vec![[0; NARROW_BYTES]; self.digits.len()];
         bytes.iter_mut().zip(&self.digits).for_each(|(bytes, &digits)| write_narrow(digits, self.scale, bytes));
-        let offsets = OffsetBuffer::from_repeated_length(NARROW_BYTES, bytes.len());
+        let offsets = LAST_OFFSETS.with_borrow_mut(|last| {
+            if last.len() != bytes.len() + 1 {
+                let fresh = OffsetBuffer::from_repeated_length(NARROW_BYTES, bytes.len());
+                if bytes.len() > KEPT_OFFSETS_MAX {
+                    return fresh;
+                }
+                *last = fresh;
+            }
+            last.clone()
+        });
         Arc::new(BinaryArray::new(offsets, bytes.into_flattened().into(), self.nulls))
     }
 

@@ -18,8 +18,10 @@ mod optimizer;
 mod orderings;
 mod runtimes;
 mod semi_joins;
+mod slow_orders;
 mod spill_room;
 mod subquery_order;
+mod unordered;
 mod window_memory;
 
 use std::panic::AssertUnwindSafe;
@@ -292,7 +294,7 @@ fn template(resources: Arc<RuntimeEnv>, pool: Arc<Pool>, pool_bytes: usize) -> S
     options.optimizer.enable_aggregate_dynamic_filter_pushdown = false;
     SessionStateBuilder::new()
         .with_optimizer_rules(first_rules())
-        .with_physical_optimizer_rules(physical_rules())
+        .with_physical_optimizer_rules(physical_rules(pool_bytes))
         .with_config(config)
         .with_runtime_env(resources)
         .build()

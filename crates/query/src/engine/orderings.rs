@@ -11,42 +11,40 @@
 //! - It loses track of a UNION's order when one column repeats another, and then rejects its own plan.
 //! - It takes the columns of an aggregate's only row for constants, and may then plan a sort by nothing.
 
-use std::fmt;
 use std::sync::Arc;
 
+use datafusion::common::Result;
 use datafusion::common::config::ConfigOptions;
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Constraints, Result, Statistics};
-use datafusion::execution::{SendableRecordBatchStream, TaskContext};
-use datafusion::physical_expr::utils::collect_columns;
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::physical_expr::window::{PlainAggregateWindowExpr, WindowExpr};
-use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr, PhysicalSortExpr};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
+use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::execution_plan::{ChildrenPropertiesMode, ReplaceChildrenOptions};
 use datafusion::physical_plan::joins::{NestedLoopJoinExec, SortMergeJoinExec};
-use datafusion::physical_plan::statistics::{ChildStats, StatisticsArgs};
-use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::union::UnionExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
-use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
-use futures::StreamExt;
 
 use super::join_sides::HoldLeftSides;
-use crate::columns::under_schema;
+use super::slow_orders::AvoidSlowOrders;
+use super::unordered::Unordered;
 use crate::functions::sliding::retracts;
 
 type Plan = Arc<dyn ExecutionPlan>;
 
-pub fn physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
+pub fn physical_rules(pool_bytes: usize) -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
     let mut rules = PhysicalOptimizer::new().rules;
     // It answers an aggregate from statistics, which no table here has, and may take an inner aggregate for the outer one.
     rules.retain(|rule| rule.name() != "aggregate_statistics");
+    // Conditions have been moved down already, and these would only lengthen the planning.
+    rules.retain(|rule| !rule.name().starts_with("FilterPushdown"));
     let chooses_sides = rules.iter_mut().find(|rule| rule.name() == "join_selection");
     *chooses_sides.expect("DataFusion has this rule") = Arc::new(HoldLeftSides);
     let places_sorts = rules.iter().position(|rule| rule.name() == "EnsureRequirements");
-    rules.insert(places_sorts.expect("DataFusion has this rule"), Arc::new(HideOrderings));
+    let places_sorts = places_sorts.expect("DataFusion has this rule");
+    rules.insert(places_sorts, Arc::new(HideOrderings));
+    rules.insert(places_sorts, Arc::new(AvoidSlowOrders { pool_bytes }));
     rules
 }
 
@@ -105,79 +103,4 @@ fn window_calls(node: &Plan) -> Option<&[Arc<dyn WindowExpr>]> {
 fn can_run_backwards(call: &Arc<dyn WindowExpr>) -> bool {
     let running = call.as_any().downcast_ref::<PlainAggregateWindowExpr>().map(|call| call.get_aggregate_expr());
     running.is_none_or(|aggregate| retracts(aggregate.fun(), aggregate.field().data_type()))
-}
-
-/// Its input's rows, with no claim to unique columns, or to an order by any column from `first` on. If that is the first, nothing is
-/// claimed of them at all.
-#[derive(Debug)]
-struct Unordered {
-    input: Plan,
-    first: usize,
-    properties: Arc<PlanProperties>,
-}
-
-impl Unordered {
-    fn from_column(first: usize, input: &Plan) -> Plan {
-        let is_kept =
-            |sort: &&PhysicalSortExpr| collect_columns(&sort.expr).iter().all(|column| column.index() < first);
-        let mut claims = EquivalenceProperties::new(input.schema());
-        if first > 0 {
-            claims = input.properties().eq_properties.clone().with_constraints(Constraints::default());
-            claims.clear_orderings();
-            let claimed = input.properties().eq_properties.oeq_class();
-            claims.add_orderings(claimed.iter().map(|order| order.iter().take_while(is_kept).cloned()));
-        }
-        let properties = Arc::new(PlanProperties::clone(input.properties()).with_eq_properties(claims));
-        Arc::new(Unordered { input: input.clone(), first, properties })
-    }
-}
-
-impl DisplayAs for Unordered {
-    fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(self.name())
-    }
-}
-
-impl ExecutionPlan for Unordered {
-    fn name(&self) -> &str {
-        "Unordered"
-    }
-
-    fn properties(&self) -> &Arc<PlanProperties> {
-        &self.properties
-    }
-
-    fn children(&self) -> Vec<&Plan> {
-        vec![&self.input]
-    }
-
-    fn with_new_children(self: Arc<Self>, children: Vec<Plan>) -> Result<Plan> {
-        Ok(Unordered::from_column(self.first, &children[0]))
-    }
-
-    fn benefits_from_input_partitioning(&self) -> Vec<bool> {
-        vec![false]
-    }
-
-    fn apply_expressions(
-        &self,
-        _: &mut dyn FnMut(&Arc<dyn PhysicalExpr>) -> Result<TreeNodeRecursion>,
-    ) -> Result<TreeNodeRecursion> {
-        Ok(TreeNodeRecursion::Continue)
-    }
-
-    fn child_stats_requests(&self, partition: Option<usize>) -> Vec<ChildStats> {
-        vec![ChildStats::At(partition)]
-    }
-
-    fn statistics_from_inputs(&self, inputs: &[Arc<Statistics>], _: &StatisticsArgs) -> Result<Arc<Statistics>> {
-        Ok(inputs[0].clone())
-    }
-
-    /// Some operators, such as UNION, pass on batches whose schema is not quite their own. A nested loop refuses to keep those.
-    fn execute(&self, partition: usize, task: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        let schema = self.schema();
-        let batches = self.input.execute(partition, task)?.map(move |batch| Ok(under_schema(batch?, &schema)?));
-        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
-    }
 }
