@@ -24,6 +24,7 @@ use crate::scan::ranges::key_ranges;
 const ROWS_GUESS: f64 = 1000.0;
 const ROW_BYTES_GUESS: f64 = 100.0;
 const SELECTIVITY_GUESS: f64 = 0.25;
+const EXPANSION_GUESS: f64 = 20.0;
 
 /// A scan of a few keys is not worth the taking of a sample.
 const UNSAMPLED_BYTES_MAX: u64 = 64 << 10;
@@ -91,7 +92,8 @@ impl Estimate {
                 inputs.push(input);
                 Estimate::joined(all_rows, inputs)
             }
-            LogicalPlan::RecursiveQuery(_) => Estimate::of_rows(all_rows),
+            LogicalPlan::RecursiveQuery(_) => Estimate::of_rows((all_rows * EXPANSION_GUESS).min(ROWS_MAX)),
+            LogicalPlan::Unnest(_) => Estimate { rows: (input.rows * EXPANSION_GUESS).min(ROWS_MAX), ..input },
             _ => input,
         }
     }
