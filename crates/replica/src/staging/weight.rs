@@ -65,7 +65,7 @@ mod tests {
     fn weight_of(op: Op, row_bytes: usize) -> Weight {
         let (mut changes, mut weight) = (Vec::new(), Weight::default());
         (0..100)
-            .for_each(|_| Change { op, table: TableId(2), key: &[1], row: &vec![0; row_bytes] }.encode(&mut changes));
+            .for_each(|_| Change { op, table: TableId(20), key: &[1], row: &vec![0; row_bytes] }.encode(&mut changes));
         weight.add(&changes).unwrap();
         weight
     }

@@ -55,10 +55,14 @@ pub struct Layers {
     pub folds: AtomicU64,
 }
 
-/// The engine keeps the catalog, wide rows, and the versions that the vacuum rewrites in place.
+/// Freshet's own tables come before this one. In some, one key may begin with another, and a segment would then sort
+/// them otherwise than the engine does.
+const FIRST_TABLE: TableId = TableId(16);
+
+/// The engine keeps those tables, wide rows, and the versions that the vacuum rewrites in place.
 pub fn fits_in_segment(table: TableId, op: Op, row: &[u8]) -> bool {
     let is_ordinary = matches!(op, Op::Insert | Op::Update | Op::Copied | Op::Partial | Op::Delete);
-    is_ordinary && row.len() <= ORDINARY_ROW_BYTES_MAX && !table.is_catalog() && table != layout::SYSTEM
+    is_ordinary && row.len() <= ORDINARY_ROW_BYTES_MAX && table >= FIRST_TABLE
 }
 
 impl Layers {

@@ -8,7 +8,7 @@ use freshet_types::{Change, Column, KeyRange, Lsn, Op, Table, TableId, Type, Val
 use crate::rig::{self, key};
 
 /// A reserved id, so it needs no definition.
-pub const ORDERS: TableId = TableId(2);
+pub const ORDERS: TableId = TableId(20);
 
 pub fn changes(op: Op, table: TableId, keys: Range<u64>, row: &str) -> Vec<u8> {
     let mut changes = Vec::new();

@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use freshet_types::database::View;
-use freshet_types::{KeyRange, Op, TableId};
+use freshet_types::settings::DatabaseSettings;
+use freshet_types::{Change, KeyRange, Op, TableId};
 
 use crate::history::{History, ORDERS, changes, define, delete, insert, rows, rows_of, update};
 use crate::rig::{Rig, key, on_both_engines};
@@ -200,5 +201,21 @@ fn a_snapshot_outlasts_the_directory_of_a_store_that_has_been_replaced() {
         history.store.retire();
         rig.env().disk.remove_dir(&rig.path("store")).unwrap();
         assert_eq!(rows(&snapshot), repeated(&[(300, "sealed")]));
+    });
+}
+
+#[test]
+fn the_sources_settings_stay_in_the_engine_since_one_zones_name_may_begin_with_anothers() {
+    with_segments(async |_, mut history| {
+        let (table, mut changes) = (DatabaseSettings::TABLE, Vec::new());
+        for name in ["Etc/GMT", "Etc/GMT+1", "Etc/GMT+10"] {
+            Change { op: Op::Insert, table, key: name.as_bytes(), row: &[0; 2000] }.encode(&mut changes);
+        }
+        history.small(changes.clone());
+        history.store.snapshot().note_rows_scanned(table, 1000);
+        history.collect().await;
+        job(&mut history, [changes]);
+        assert_eq!(history.store.status().segments, 0);
+        assert!(history.store.snapshot().get(table, b"Etc/GMT").unwrap().is_some());
     });
 }

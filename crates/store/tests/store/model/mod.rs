@@ -22,7 +22,7 @@ use rand::prelude::*;
 use self::strikes::Tally;
 use crate::rig::{self, Rig, key};
 
-const TABLES: [TableId; 2] = [TableId(2), TableId(3)];
+const TABLES: [TableId; 2] = [TableId(20), TableId(21)];
 const KEYS: u64 = 12;
 
 /// The second and later of equal rows have a suffix after their eight bytes of key.
