@@ -1,0 +1,163 @@
+//! Cuts the WAL into records. They run on from page to page, around each page's header, and a sender's message may end
+//! anywhere in either.
+//!
+//! Invariant: a record is given out only if it names the last one as its predecessor, and its checksum holds. The
+//! exception is one that is too large to keep, of which only the pages' headers are checked.
+
+use bytes::{Buf, Bytes};
+use freshet_types::{Lsn, Malformed};
+
+use crate::fields::Fields;
+use crate::record::{HEADER_BYTES, Record};
+use crate::{Error, Version};
+
+pub const PAGE_BYTES: u64 = 8192;
+/// Of one record. It leaves room for the largest row that a replica can hold.
+pub const KEPT_BYTES_MAX: usize = 17 << 20;
+const RECORD_ALIGNMENT: u64 = 8;
+const PAGE_HEADER_BYTES: u64 = 24;
+/// The first page of a segment has more.
+const SEGMENT_HEADER_BYTES: u64 = 40;
+/// The page begins with the rest of a record.
+const CONTINUES: u16 = 1;
+const BUFFER_BYTES_KEPT: usize = 1 << 20;
+
+pub struct Pages {
+    version: Version,
+    segment_bytes: u64,
+    input: Bytes,
+    /// Of the first byte of `input`.
+    at: u64,
+    /// Nothing before this is wanted: it is padding, or comes before the first record.
+    wanted_from: u64,
+    /// As much as has come of the header of the page that `at` is in.
+    page_header: Vec<u8>,
+    partial: Option<Partial>,
+    /// The bytes of that record.
+    buffer: Vec<u8>,
+    /// The start of the last record.
+    previous: Option<Lsn>,
+    end: Lsn,
+}
+
+struct Partial {
+    start: Lsn,
+    /// `None` until the record's first four bytes have come.
+    missing_bytes: Option<usize>,
+}
+
+impl Pages {
+    /// `from` is the start of a record, or the end of one. The bytes must begin at [`Pages::page_of`] it.
+    pub fn new(version: Version, segment_bytes: u64, from: Lsn) -> Pages {
+        assert!(segment_bytes.is_power_of_two() && segment_bytes >= PAGE_BYTES, "a segment is made of pages");
+        let (input, page_header, partial, buffer, previous) = Default::default();
+        let (at, wanted_from, end) = (Pages::page_of(from).0, from.0, from);
+        Pages { version, segment_bytes, input, at, wanted_from, page_header, partial, buffer, previous, end }
+    }
+
+    pub fn page_of(lsn: Lsn) -> Lsn {
+        Lsn(lsn.0 - lsn.0 % PAGE_BYTES)
+    }
+
+    /// Of the last record.
+    pub fn end(&self) -> Lsn {
+        self.end
+    }
+
+    /// Call this only once [`Pages::next_record`] has given `None`.
+    pub fn push(&mut self, start: Lsn, bytes: Bytes) -> Result<(), Malformed> {
+        assert!(self.input.is_empty(), "the earlier bytes have been read");
+        self.input = bytes;
+        if start.0 == self.at { Ok(()) } else { Err(Malformed("the WAL has a gap")) }
+    }
+
+    /// `None` if more bytes must come first.
+    pub fn next_record(&mut self) -> Result<Option<Record<'_>>, Error> {
+        while !self.input.is_empty() {
+            let (page, offset) = (self.at - self.at % PAGE_BYTES, self.at % PAGE_BYTES);
+            let is_first = page.is_multiple_of(self.segment_bytes);
+            let header_bytes = if is_first { SEGMENT_HEADER_BYTES } else { PAGE_HEADER_BYTES };
+            let in_page = self.input.len().min((PAGE_BYTES - offset) as usize);
+            if page + PAGE_BYTES <= self.wanted_from {
+                // After a switch of segments, pages have no header.
+                self.advance(in_page);
+            } else if offset < header_bytes {
+                self.read_page_header(Lsn(page), header_bytes as usize)?;
+            } else if self.at < self.wanted_from {
+                self.advance(in_page.min((self.wanted_from - self.at) as usize));
+            } else if let Some((start, length)) = self.read_record(in_page)? {
+                return self.finish(start, length).map(Some);
+            }
+        }
+        Ok(None)
+    }
+
+    fn advance(&mut self, bytes: usize) {
+        self.input.advance(bytes);
+        self.at += bytes as u64;
+    }
+
+    fn read_page_header(&mut self, page: Lsn, header_bytes: usize) -> Result<(), Error> {
+        let taken = self.input.len().min(header_bytes - self.page_header.len());
+        self.page_header.extend_from_slice(&self.input[..taken]);
+        self.advance(taken);
+        if self.page_header.len() < header_bytes {
+            return Ok(());
+        }
+        let mut fields = Fields(&self.page_header);
+        let (magic, flags, address, rest_bytes) = (fields.u16()?, fields.u16()?, fields.skip(4)?.u64()?, fields.u32()?);
+        self.page_header.clear();
+        if magic != self.version.page_magic() && magic != 0 {
+            return Err(Error::Unknown("a page has another format than this version's"));
+        }
+        // A crash has cut the record short, and the server has gone on from here without it.
+        let abandons = if self.version.is_at_least(19) { 4 } else { 8 };
+        let is_in_place = match &self.partial {
+            Some(_) if flags & abandons != 0 => self.partial.take().is_some(),
+            Some(partial) => flags & CONTINUES != 0 && partial.missing_bytes == Some(rest_bytes as usize),
+            None => flags & CONTINUES == 0 || self.at < self.wanted_from,
+        };
+        if is_in_place && address == page.0 {
+            Ok(())
+        } else {
+            Err(Malformed("a page of the WAL is out of place").into())
+        }
+    }
+
+    /// Takes some of the next `in_page` bytes. Returns the record's start and length if they complete it.
+    fn read_record(&mut self, in_page: usize) -> Result<Option<(Lsn, usize)>, Malformed> {
+        if self.partial.is_none() {
+            self.buffer.clear();
+            self.buffer.shrink_to(BUFFER_BYTES_KEPT);
+        }
+        let partial = self.partial.get_or_insert(Partial { start: Lsn(self.at), missing_bytes: None });
+        let length_in = |bytes: &[u8]| bytes.first_chunk().map(|&length| u32::from_le_bytes(length) as usize);
+        if self.buffer.is_empty() {
+            partial.missing_bytes = length_in(&self.input[..in_page]);
+        }
+        let taken = in_page.min(partial.missing_bytes.unwrap_or_else(|| size_of::<u32>() - self.buffer.len()));
+        self.buffer.extend_from_slice(&self.input[..taken.min(KEPT_BYTES_MAX - self.buffer.len())]);
+        let length = length_in(&self.buffer);
+        if partial.missing_bytes == Some(0) || length.is_some_and(|length| length < HEADER_BYTES) {
+            return Err(Malformed("a record of the WAL is shorter than its header"));
+        }
+        partial.missing_bytes = match partial.missing_bytes {
+            Some(missing) => Some(missing - taken),
+            None => length.map(|length| length - self.buffer.len()),
+        };
+        let whole = self.partial.take_if(|partial| partial.missing_bytes == Some(0));
+        self.advance(taken);
+        Ok(whole.map(|whole| whole.start).zip(length))
+    }
+
+    fn finish(&mut self, start: Lsn, length: usize) -> Result<Record<'_>, Error> {
+        let mut record = Record::parse(self.version, start, &self.buffer, length)?;
+        if self.previous.replace(start).is_some_and(|previous| previous != record.previous) {
+            return Err(Malformed("a record of the WAL does not follow the last").into());
+        }
+        let unit = if record.ends_segment() { self.segment_bytes } else { RECORD_ALIGNMENT };
+        self.wanted_from = self.at.next_multiple_of(unit);
+        (self.end, record.end) = (Lsn(self.wanted_from), Lsn(self.wanted_from));
+        Ok(record)
+    }
+}

@@ -1,0 +1,148 @@
+//! What all records have in common.
+//!
+//! ```text
+//! header │ headers of blocks … │ top-level xid │ length of the main data │ each block's image and data … │ main data
+//! ```
+
+use freshet_types::{Lsn, Malformed, crc32c};
+
+use crate::fields::Fields;
+use crate::{Error, Oid, Version, Xid};
+
+pub const HEADER_BYTES: usize = 24;
+const CHECKSUM_OFFSET: usize = 20;
+
+/// The resource managers whose records bear on rows.
+pub mod manager {
+    pub const XLOG: u8 = 0;
+    pub const TRANSACTION: u8 = 1;
+    pub const STORAGE: u8 = 2;
+    pub const DATABASE: u8 = 4;
+    pub const HEAP2: u8 = 9;
+    pub const HEAP: u8 = 10;
+}
+
+mod tag {
+    pub const LAST_BLOCK: u8 = 32;
+    pub const TOP_XID: u8 = 252;
+    pub const ORIGIN: u8 = 253;
+    pub const LONG_MAIN_DATA: u8 = 254;
+    pub const SHORT_MAIN_DATA: u8 = 255;
+}
+
+/// Names a relation's storage. A number is unique only within its database and tablespace, and may be used again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct File {
+    pub tablespace: Oid,
+    pub database: Oid,
+    pub number: u32,
+}
+
+impl File {
+    pub(crate) fn read(fields: &mut Fields) -> Result<File, Malformed> {
+        Ok(File { tablespace: fields.u32()?, database: fields.u32()?, number: fields.u32()? })
+    }
+}
+
+pub struct Record<'a> {
+    pub start: Lsn,
+    pub end: Lsn,
+    /// Zero if no transaction wrote it.
+    pub xid: Xid,
+    /// Only the first record of a subtransaction has this.
+    pub top_xid: Option<Xid>,
+    pub(crate) version: Version,
+    pub(crate) previous: Lsn,
+    pub(crate) manager: u8,
+    /// Its kind among the manager's, and flags.
+    pub(crate) info: u8,
+    /// Of block 0, which in a heap record is the page that gets the new row, or loses the old.
+    pub(crate) file: Option<File>,
+    pub(crate) block_data: &'a [u8],
+    pub(crate) main_data: &'a [u8],
+    /// It was too large to keep, and its main data lacks an end.
+    pub(crate) is_cut_short: bool,
+}
+
+impl<'a> Record<'a> {
+    /// `bytes` are the first of its `length`.
+    pub(crate) fn parse(version: Version, start: Lsn, bytes: &'a [u8], length: usize) -> Result<Record<'a>, Error> {
+        let mut fields = Fields(bytes);
+        let (xid, previous) = (fields.skip(4)?.u32()?, Lsn(fields.u64()?));
+        let (info, manager, checksum) = (fields.u8()? & 0xf0, fields.u8()?, fields.skip(2)?.u32()?);
+        let lost_bytes = length - bytes.len();
+        if lost_bytes == 0 && checksum != crc32c(&[fields.0, &bytes[..CHECKSUM_OFFSET]]) {
+            return Err(Malformed("a record of the WAL fails its checksum").into());
+        }
+
+        let (mut top_xid, mut file, mut block_data, mut blocks_bytes, mut main_bytes) = (None, None, 0..0, 0, 0);
+        while main_bytes == 0 && fields.0.len() + lost_bytes > blocks_bytes {
+            match fields.u8()? {
+                tag::SHORT_MAIN_DATA => main_bytes = fields.u8()?.into(),
+                tag::LONG_MAIN_DATA => main_bytes = fields.u32()? as usize,
+                tag::ORIGIN => drop(fields.u16()?),
+                tag::TOP_XID => top_xid = Some(fields.u32()?),
+                id @ 0..=tag::LAST_BLOCK => {
+                    let block = BlockHeader::read(version, &mut fields)?;
+                    blocks_bytes += block.image_bytes + block.data_bytes;
+                    if id == 0 {
+                        (file, block_data) = (block.file, blocks_bytes - block.data_bytes..blocks_bytes);
+                    }
+                }
+                _ => return Err(Error::Unknown("a record has a part of an unknown kind")),
+            }
+        }
+        if fields.0.len() + lost_bytes != blocks_bytes + main_bytes {
+            return Err(Malformed("the parts of a record of the WAL do not add up to its length").into());
+        }
+        let block_data = &fields.take(blocks_bytes)?[block_data];
+        let (end, main_data, is_cut_short) = (start, fields.0, lost_bytes > 0);
+        Ok(Record {
+            start,
+            end,
+            xid,
+            top_xid,
+            version,
+            previous,
+            manager,
+            info,
+            file,
+            block_data,
+            main_data,
+            is_cut_short,
+        })
+    }
+
+    pub(crate) fn ends_segment(&self) -> bool {
+        const SWITCH: u8 = 0x40;
+        (self.manager, self.info) == (manager::XLOG, SWITCH)
+    }
+}
+
+struct BlockHeader {
+    /// `None` if it is that of the block before.
+    file: Option<File>,
+    image_bytes: usize,
+    data_bytes: usize,
+}
+
+impl BlockHeader {
+    fn read(version: Version, fields: &mut Fields) -> Result<BlockHeader, Malformed> {
+        const HAS_IMAGE: u8 = 0x10;
+        const SAME_FILE: u8 = 0x80;
+        const IMAGE_HAS_HOLE: u8 = 1;
+        let image_is_compressed = if version.is_at_least(15) { 0x1c } else { 0x02 };
+
+        let (flags, data_bytes, mut image_bytes) = (fields.u8()?, fields.u16()?.into(), 0);
+        if flags & HAS_IMAGE != 0 {
+            image_bytes = fields.u16()?.into();
+            let image_flags = fields.skip(2)?.u8()?;
+            if image_flags & IMAGE_HAS_HOLE != 0 && image_flags & image_is_compressed != 0 {
+                let _hole_bytes = fields.u16()?;
+            }
+        }
+        let file = (flags & SAME_FILE == 0).then(|| File::read(fields)).transpose()?;
+        let _block_number = fields.u32()?;
+        Ok(BlockHeader { file, image_bytes, data_bytes })
+    }
+}

@@ -1,0 +1,86 @@
+//! From a value as PostgreSQL stores it to ours.
+//!
+//! Invariant: the result is the very value that parsing PostgreSQL's text for it gives. A table with no key finds its
+//! rows by their bytes, and some of those rows came as text, in a copy.
+
+mod array;
+mod jsonb;
+mod opaque;
+
+use freshet_types::{Interval, Malformed, Type, Value};
+use freshet_value::format::parse_binary;
+use smallvec::SmallVec;
+
+use crate::fields::Fields;
+
+const UNREADABLE: Malformed = Malformed("a stored value is not of its type");
+
+pub fn is_readable(ty: Type) -> bool {
+    if let Type::Opaque(it) = ty { opaque::printer(it.name.oid).is_some() } else { true }
+}
+
+/// Whether the stored bytes are the value's text, in the database's encoding.
+#[inline]
+pub fn is_plain_text(ty: Type) -> bool {
+    matches!(ty, Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Json | Type::Citext(_))
+}
+
+/// `bytes` have no header, and are not compressed. An enum's label is not looked up.
+#[inline]
+pub fn read(bytes: &[u8], ty: Type) -> Result<Value, Malformed> {
+    // PostgreSQL prints every NaN alike.
+    let float = |float: f64| Value::Float(if float.is_nan() { f64::NAN } else { float });
+    let as_sent = |bytes: &[u8]| parse_binary(bytes, ty).map_err(|_| UNREADABLE);
+    Ok(match ty {
+        Type::Int2 => Value::Int(i16::from_le_bytes(exactly(bytes)?).into()),
+        Type::Int4 => Value::Int(i32::from_le_bytes(exactly(bytes)?).into()),
+        Type::Int8 => Value::Int(i64::from_le_bytes(exactly(bytes)?)),
+        Type::Enum(_) => Value::Int(u32::from_le_bytes(exactly(bytes)?).into()),
+        Type::Float4 => float(f32::from_le_bytes(exactly(bytes)?).into()),
+        Type::Float8 => float(f64::from_le_bytes(exactly(bytes)?)),
+        Type::Bool | Type::Uuid | Type::Bytea => as_sent(bytes)?,
+        Type::Date => as_sent(&u32::from_le_bytes(exactly(bytes)?).to_be_bytes())?,
+        Type::Time | Type::Timestamp | Type::TimestampTz => {
+            as_sent(&u64::from_le_bytes(exactly(bytes)?).to_be_bytes())?
+        }
+        Type::Interval => {
+            let mut fields = Fields(bytes);
+            let (micros, days, months) = (fields.u64()? as i64, fields.u32()? as i32, fields.u32()? as i32);
+            Value::Interval(Interval { months, days, micros })
+        }
+        Type::Inet | Type::Cidr => {
+            let (&[family, bits], address) = bytes.split_first_chunk().ok_or(UNREADABLE)?;
+            as_sent(&[&[family, bits, 0, address.len() as u8], address].concat())?
+        }
+        Type::Numeric(_) => numeric(bytes)?,
+        Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Json | Type::Citext(_) => Value::Text(text(bytes)?),
+        Type::Jsonb => jsonb::read(bytes, numeric)?,
+        Type::Array(element) => array::read(bytes, *element, |bytes| read(bytes, *element))?,
+        Type::Opaque(it) => Value::Text(opaque::printer(it.name.oid).and_then(|print| print(bytes)).ok_or(UNREADABLE)?),
+    })
+}
+
+fn exactly<const BYTES: usize>(bytes: &[u8]) -> Result<[u8; BYTES], Malformed> {
+    bytes.try_into().map_err(|_| UNREADABLE)
+}
+
+fn text(bytes: &[u8]) -> Result<String, Malformed> {
+    str::from_utf8(bytes).map(str::to_owned).map_err(|_| UNREADABLE)
+}
+
+/// Groups of four digits, as on the wire, behind a header of one word or two.
+fn numeric(bytes: &[u8]) -> Result<Value, Malformed> {
+    const NEGATIVE: u16 = 0x4000;
+    let mut fields = Fields(bytes);
+    let header = fields.u16()?;
+    let (sign, scale, weight) = match header >> 14 {
+        0b11 => (header & 0xf000, 0, 0),
+        0b10 => (header << 1 & NEGATIVE, header >> 7 & 0x3f, ((header << 9) as i16 >> 9) as u16),
+        _ => (header & NEGATIVE, header & 0x3fff, fields.u16()?),
+    };
+    let groups = fields.0.as_chunks().0.iter().copied().map(u16::from_le_bytes);
+    let count = u16::try_from(groups.len()).map_err(|_| UNREADABLE)?;
+    let sent: SmallVec<[[u8; 2]; 16]> =
+        [count, weight, sign, scale].into_iter().chain(groups).map(u16::to_be_bytes).collect();
+    parse_binary(sent.as_flattened(), Type::Numeric(None)).map_err(|_| UNREADABLE)
+}
