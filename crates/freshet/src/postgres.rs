@@ -2,7 +2,7 @@
 
 use anyhow::{Context, anyhow, bail};
 use bytesize::ByteSize;
-use freshet_postgres::{ColumnName, Obstacle, Selection, Source};
+use freshet_postgres::{ColumnName, FrontEnd, Obstacle, Selection, Source};
 use freshet_types::TableName;
 
 const SLOT_BYTES_MAX: usize = 63;
@@ -38,9 +38,24 @@ pub struct PostgresArgs {
     #[arg(long, value_name = "NAME", default_value = "freshet", value_parser = slot_name)]
     slot: String,
 
+    /// How to read the source's changes. To change it costs a fresh copy
+    #[arg(long, value_name = "HOW", value_enum, default_value_t)]
+    read: Read,
+
     /// Where replicas lack a collation of the source's, let them use another, unchecked, as in default=C
     #[arg(long, value_name = "COLLATION=OTHER,..", value_delimiter = ',', value_parser = stand_in)]
     collation_stand_in: Vec<(String, String)>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, clap::ValueEnum)]
+enum Read {
+    /// For now, always pgoutput
+    #[default]
+    Auto,
+    /// The source decodes its changes, for a logical slot
+    Pgoutput,
+    /// The decoder reads the source's physical WAL, which is faster and costs the source less
+    Wal,
 }
 
 impl PostgresArgs {
@@ -60,6 +75,7 @@ impl PostgresArgs {
         Ok(Source {
             server,
             slot: self.slot.clone(),
+            front_end: if self.read == Read::Wal { FrontEnd::Wal } else { FrontEnd::Pgoutput },
             wal_bytes_max: self.max_source_wal.unwrap_or(ByteSize::gb(250)).as_u64(),
             selection,
             excluded,
@@ -87,6 +103,8 @@ impl PostgresArgs {
     pub fn config(&self, url: &str) -> String {
         let mut settings = toml::toml! { source = url };
         settings.insert("slot".into(), self.slot.clone().into());
+        let read = clap::ValueEnum::to_possible_value(&self.read).filter(|_| self.read != Read::Auto);
+        settings.extend(read.map(|read| ("read".into(), read.get_name().into())));
         settings.extend(self.publication.clone().map(|name| ("publication".into(), name.into())));
         settings.extend((!self.tables.is_empty()).then(|| ("tables".into(), self.tables.clone().into())));
         settings.extend((!self.exclude.is_empty()).then(|| ("exclude".into(), self.exclude.clone().into())));

@@ -1,5 +1,5 @@
-//! A decoder whose source is a PostgreSQL server. It turns `pgoutput` into the records that Freshet's own
-//! primary logs, so the reorder buffer, the spools, the lanes and the replicas cannot tell the two apart.
+//! A decoder whose source is a PostgreSQL server. It turns `pgoutput`, or the server's physical WAL, into the records
+//! that Freshet's own primary logs, so the reorder buffer, the spools, the lanes and the replicas cannot tell the two apart.
 //!
 //! ```text
 //!               ┌─ copies of tables ─┐
@@ -34,6 +34,7 @@ pub struct Source {
     pub server: Server,
     /// Also the name of the publication that the decoder makes, if it makes one.
     pub slot: String,
+    pub front_end: FrontEnd,
     /// The most WAL that the slot may hold.
     pub wal_bytes_max: u64,
     pub selection: Selection,
@@ -45,6 +46,15 @@ pub struct Source {
     pub ignores_row_security: bool,
     /// For some of the source's collations, another that replicas are to use in its place, unchecked.
     pub collation_stand_ins: BTreeMap<String, String>,
+}
+
+/// How the source's changes are read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FrontEnd {
+    /// The source decodes its WAL, for a logical slot and a publication.
+    Pgoutput,
+    /// It sends its WAL as it is, for a physical slot.
+    Wal,
 }
 
 #[derive(Clone)]
@@ -67,7 +77,15 @@ pub enum Selection {
 
 impl Source {
     fn owns_publication(&self) -> bool {
-        !matches!(self.selection, Selection::Publication(_))
+        !self.is_given_publication() && !self.reads_wal()
+    }
+
+    fn is_given_publication(&self) -> bool {
+        matches!(self.selection, Selection::Publication(_))
+    }
+
+    fn reads_wal(&self) -> bool {
+        self.front_end == FrontEnd::Wal
     }
 
     fn publication(&self) -> &str {

@@ -45,7 +45,7 @@ pub use position::{DatabaseId, Epoch, Lsn, TableId, Timestamp, Xid};
 pub use record::{Located, Progress, Record, RecoveryPoint};
 pub use run::Run;
 pub use schema::{Column, Table};
-pub use source_position::{CommitRecord, SourcePosition};
+pub use source_position::{CommitRecord, Restart, SourcePosition};
 pub use sql_error::{SqlError, SqlResult, SqlState};
 pub use sql_type::{EnumType, OpaqueType, Times, Type, TypeName};
 pub use table_state::TableState;

@@ -5,12 +5,27 @@ use crate::database::View;
 use crate::wire::Cursor;
 use crate::{Change, Fault, Lsn, Op, SqlResult, TableId};
 
+/// In its row, before the note.
+const FIELDS: usize = 7;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct SourcePosition {
     /// Every commit up to this place in the source's WAL comes before the source position.
     pub passed: Lsn,
     /// The last of them that changed a row.
     pub last_commit: CommitRecord,
+    /// For a decoder that reads the physical WAL.
+    pub restart: Option<Restart>,
+}
+
+/// Where in the source's WAL the transactions have their changes that were open at a source position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Restart {
+    /// All of them, from here on.
+    pub from: Lsn,
+    /// Those with a later id than `latest_old_xid`, from here on.
+    pub recent_from: Lsn,
+    pub latest_old_xid: Option<u32>,
 }
 
 /// A commit record in the source's WAL. A source that was put back to an earlier day has another in its place.
@@ -26,11 +41,18 @@ impl SourcePosition {
     pub const TABLE: TableId = TableId(2);
     pub const KEY: &[u8] = &[0];
 
+    /// The source must keep for us all that it has logged from here on.
+    pub fn needed_from(self) -> Lsn {
+        self.restart.map_or(self.passed, |restart| restart.from)
+    }
+
     /// The note is for other decoders, and means nothing to a replica.
     pub fn to_changes(self, note: &[u8]) -> Vec<u8> {
-        let SourcePosition { passed, last_commit: CommitRecord { start, end, time } } = self;
-        let (mut changes, row) =
-            (Vec::new(), &[[passed.0, start.0, end.0, time].map(u64::to_le_bytes).as_flattened(), note].concat());
+        let SourcePosition { passed, last_commit: CommitRecord { start, end, time }, restart } = self;
+        let [from, recent_from, xid] =
+            restart.map_or([0; 3], |it| [it.from.0, it.recent_from.0, it.latest_old_xid.unwrap_or(0).into()]);
+        let fields: [u64; FIELDS] = [passed.0, start.0, end.0, time, from, recent_from, xid];
+        let (mut changes, row) = (Vec::new(), &[fields.map(u64::to_le_bytes).as_flattened(), note].concat());
         Change { op: Op::Update, table: SourcePosition::TABLE, key: SourcePosition::KEY, row }.encode(&mut changes);
         changes
     }
@@ -49,7 +71,7 @@ impl SourcePosition {
     }
 
     pub fn note_in(changes: &[u8]) -> Option<&[u8]> {
-        SourcePosition::row_in(changes)?.get(4 * size_of::<u64>()..)
+        SourcePosition::row_in(changes)?.get(FIELDS * size_of::<u64>()..)
     }
 
     #[inline]
@@ -59,10 +81,13 @@ impl SourcePosition {
     }
 
     pub fn from_row(row: &[u8]) -> Option<SourcePosition> {
-        let [passed, start, end, time] = row.as_chunks().0.first_chunk()?.map(u64::from_le_bytes);
+        let [passed, start, end, time, from, recent_from, xid] =
+            row.as_chunks().0.first_chunk()?.map(u64::from_le_bytes);
+        let latest_old_xid = (xid != 0).then_some(xid as u32);
         Some(SourcePosition {
             passed: Lsn(passed),
             last_commit: CommitRecord { start: Lsn(start), end: Lsn(end), time },
+            restart: (from != 0).then_some(Restart { from: Lsn(from), recent_from: Lsn(recent_from), latest_old_xid }),
         })
     }
 }

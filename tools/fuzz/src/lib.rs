@@ -9,6 +9,7 @@ mod files;
 mod frames;
 mod peer;
 mod pgoutput;
+mod pgwal;
 mod server;
 mod sql;
 
@@ -22,7 +23,7 @@ pub struct Target {
     pub start: fn() -> Parser,
 }
 
-pub const TARGETS: [Target; 12] = [
+pub const TARGETS: [Target; 13] = [
     frames::FRAME,
     frames::ROW,
     files::SEGMENT,
@@ -31,6 +32,7 @@ pub const TARGETS: [Target; 12] = [
     columnar::COLUMNAR,
     peer::PEER,
     pgoutput::PGOUTPUT,
+    pgwal::PGWAL,
     sql::WIRE,
     sql::VALUE,
     sql::COPY,

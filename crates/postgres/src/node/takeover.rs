@@ -44,7 +44,7 @@ impl Node {
         confirmed: Option<Lsn>,
         was_partner_silent: bool,
     ) -> Result<Verdict, Fault> {
-        let is_behind = |files: &Files| confirmed > Some(files.source_position.unwrap_or_default().passed);
+        let is_behind = |files: &Files| confirmed > Some(files.source_position.unwrap_or_default().needed_from());
         let is_first_start = confirmed.is_none() && !files.is_usable();
         if is_first_start || (self.decoders.is_empty() && !is_behind(files)) {
             return Ok(Verdict::GoOn);

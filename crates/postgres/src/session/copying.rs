@@ -7,8 +7,8 @@
 use std::collections::BTreeMap;
 
 use freshet_net::status::CopyProgress;
-use freshet_types::Lsn;
 use freshet_types::settings::DatabaseSettings;
+use freshet_types::{Lsn, Restart};
 use tracing::info;
 
 use super::{Outlet, Phase, Session};
@@ -16,7 +16,7 @@ use crate::source::catalog::KeptOff;
 use crate::source::copy::{Copied, Copier, Failure, Target, connect_at};
 use crate::source::poller::{CatalogPoller, Mailbox};
 use crate::source::settings::SettingsWatch;
-use crate::source::slot::Slot;
+use crate::source::slot::{Slot, SlotStart};
 use crate::source::{Connection, catalog, overrides, preflight, publication};
 use crate::translate::schema::TableSchema;
 use crate::translate::{Catalog, Replicated, Rows, Sequencer, report};
@@ -56,7 +56,7 @@ pub(super) async fn copy(
     if let Err(Interruption::Setup(_)) = copied {
         slot.clear().await?;
     }
-    copied.map(|()| log.source_position().passed)
+    copied.map(|()| log.source_position().needed_from())
 }
 
 async fn copy_tables(
@@ -70,7 +70,7 @@ async fn copy_tables(
     // The slot waits for the writers of a table only if that was published before it began to wait.
     let published = catalog::schemas(&mut outlet.sql, source).await?;
     let published: BTreeMap<_, _> = published.into_iter().map(|schema| (schema.oid, schema)).collect();
-    let (start, snapshot) = outlet.meanwhile(log, slot.create()).await??;
+    let SlotStart { lsn: start, snapshot, restart } = outlet.meanwhile(log, slot.create()).await??;
     let kept_off = KeptOff::among(log.catalog().tables.values().map(|table| &table.schema));
     let mut at_snapshot = connect_at(source, &snapshot).await?;
     let schemas = catalog::schemas_keeping_off(&mut at_snapshot, source, &kept_off).await?;
@@ -123,6 +123,7 @@ async fn copy_tables(
     settings.inspect(|settings| log.add_settings(xid, settings));
     log.commit(xid);
     log.restart_at(start);
+    restart.inspect(|&from| log.restart_from(Restart { from, recent_from: from, latest_old_xid: None }));
     info!("the copy is whole");
     outlet.send(log).await
 }

@@ -8,6 +8,7 @@ mod outlet;
 mod sender_failures;
 mod streaming;
 mod table_copies;
+mod wal_feed;
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -27,13 +28,14 @@ use crate::source::position_limit::PositionLimit;
 use crate::source::prober::{Probe, SlotStatus};
 use crate::source::settings::SettingsWatch;
 use crate::source::slot::{self, Slot};
-use crate::source::{Connection, hosts, in_time, preflight, prober, walsender};
+use crate::source::{Connection, hosts, in_time, preflight, prober, standby_slots, walsender};
 use crate::translate::pgoutput::Oid;
 use crate::translate::{Catalog, Sequencer, Translator, failover};
-use crate::{Interruption, Result, Source};
+use crate::{FrontEnd, Interruption, Result, Source};
 use sender_failures::SenderFailures;
-use streaming::Streaming;
+use streaming::{Reader, Streaming};
 use table_copies::TableCopies;
+use wal_feed::WalFeed;
 
 /// Nearly a minute's worth.
 const PROBES_QUEUED_MAX: usize = 1024;
@@ -165,7 +167,7 @@ impl Session {
                     let interruption = failover::disown_rows(&mut log);
                     return outlet.send(&mut log).await.and(Err(interruption));
                 }
-                let confirmed = slot.check_reaches(passed).await?;
+                let confirmed = slot.check_reaches(log.source_position().needed_from()).await?;
                 if timeline != slot.timeline {
                     failover::enter_timeline(&mut log, slot.timeline);
                 }
@@ -175,12 +177,19 @@ impl Session {
         let mailbox = Mailbox::default();
         let poller = CatalogPoller::start(&self.source, log.catalog(), &mailbox).await?;
         let failures = &self.status.sender_failures;
-        let connection = slot.start(log.source_position().last_commit.start, failures.allow_streaming()).await?;
+        let (position, mut translator) = (log.source_position(), Translator::new(log));
+        let (connection, reader) = if self.source.reads_wal() {
+            let (connection, feed) = WalFeed::start(&self.env, slot, &mut outlet.sql, position, confirmed).await?;
+            (connection, Reader::Wal(feed.into()))
+        } else {
+            translator.resume_at(confirmed);
+            let connection = slot.start(position.last_commit.start, failures.allow_streaming()).await?;
+            (connection, Reader::Pgoutput(Default::default()))
+        };
         *self.status.phase.lock() = Phase::Streaming;
 
         let (gatherer, arrived) = Gatherer::new();
-        let mut translator = Translator::new(log);
-        translator.resume_at(confirmed);
+        let physical_slot = slot::name_in_sql(&self.source, FrontEnd::Wal);
         let (changes, changed_settings) = mpsc::channel(1);
         let copies = TableCopies::new(&self.env, &self.source, &mailbox);
         let streaming = Streaming { session: self, copies, translator, outlet, mailbox: &mailbox };
@@ -189,8 +198,9 @@ impl Session {
                 Err(failures.note(ended))
             }
             ended = failures.wait_until_passed(&self.source, self.durable.clone()) => ended,
-            ended = streaming.run(arrived, probed, changed_settings) => ended,
+            ended = streaming.run(reader, arrived, probed, changed_settings) => ended,
             ended = poller.run() => ended,
+            never = standby_slots::keep(&self.source, &physical_slot, &self.durable) => match never {},
             ended = settings.run(&self.source, changes) => ended,
             () = self.status.copy_wanted.notified() => {
                 Err(Interruption::Recopy("a replica needs a base backup, and no other can give one".into()))

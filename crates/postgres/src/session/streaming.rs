@@ -2,19 +2,36 @@
 //! the answers to its questions, and tells it the time once the stream has come to a probe.
 
 use std::convert::Infallible;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use freshet_types::settings::DatabaseSettings;
 use tokio::sync::mpsc;
 
 use super::table_copies::TableCopies;
+use super::wal_feed::WalFeed;
 use super::{Outlet, Session};
 use crate::Result;
 use crate::source::poller::Mailbox;
 use crate::source::prober::Probe;
 use crate::source::xact_status;
 use crate::translate::pgoutput::{Message, Parser};
-use crate::translate::{Question, Translator};
+use crate::translate::{Awaited, Question, Translator, WalLane, WalNeed};
+
+/// What makes sense of the sender's messages.
+pub(super) enum Reader {
+    Pgoutput(Parser),
+    Wal(Box<WalFeed>),
+}
+
+impl Reader {
+    async fn await_backlog(&mut self) -> Result<()> {
+        match self {
+            Reader::Pgoutput(_) => std::future::pending().await,
+            Reader::Wal(feed) => feed.await_backlog().await,
+        }
+    }
+}
 
 pub(super) struct Streaming<'a> {
     pub session: &'a Session,
@@ -27,11 +44,12 @@ pub(super) struct Streaming<'a> {
 impl Streaming<'_> {
     pub async fn run(
         mut self,
+        mut reader: Reader,
         mut arrived: mpsc::Receiver<Vec<Bytes>>,
         mut probed: mpsc::Receiver<Probe>,
         mut changed_settings: mpsc::Receiver<DatabaseSettings>,
     ) -> Result<Infallible> {
-        let (mut parser, mut awaited) = (Parser::default(), None::<Probe>);
+        let mut awaited = None::<Probe>;
         loop {
             let (mut batch, mut copied, mut settings) = (Vec::new(), None, None);
             let input = async {
@@ -41,15 +59,22 @@ impl Streaming<'_> {
                     Some(changed) = changed_settings.recv() => settings = Some(changed),
                     next = self.copies.next() => copied = next,
                     probe = probed.recv(), if awaited.is_none() => awaited = probe,
+                    arrived = reader.await_backlog() => return arrived,
                 }
+                Ok(())
             };
-            self.outlet.meanwhile(&mut self.translator.log, input).await?;
+            self.outlet.meanwhile(&mut self.translator.log, input).await??;
             if let Some(settings) = settings {
                 self.translator.log.commit_settings(&settings);
             }
             self.translator.learn_catalog(&mut self.mailbox.readings.lock());
-            let messages = batch.iter().map(|bytes| Ok(parser.parse(bytes)?)).collect::<Result<Vec<_>>>()?;
-            self.translate(&messages).await?;
+            match &mut reader {
+                Reader::Pgoutput(parser) => {
+                    let messages = batch.iter().map(|bytes| Ok(parser.parse(bytes)?)).collect::<Result<Vec<_>>>()?;
+                    self.translate(&messages).await?;
+                }
+                Reader::Wal(feed) => self.translate_wal(feed, batch).await?,
+            }
             if self.translator.lacks_reading() {
                 self.mailbox.wanted.notify_one();
             }
@@ -86,6 +111,28 @@ impl Streaming<'_> {
             self.outlet.send_if_full(&mut self.translator.log).await?;
         }
         Ok(())
+    }
+
+    async fn translate_wal(&mut self, feed: &mut WalFeed, messages: Vec<Bytes>) -> Result<()> {
+        let mut messages = messages.into_iter();
+        loop {
+            match feed.reader.read(&mut self.translator) {
+                Ok(WalNeed::Catalog(awaited)) => {
+                    self.mailbox.has_catalog_changed.fetch_or(awaited == Awaited::Reading, Relaxed);
+                    self.await_reading().await?;
+                }
+                Ok(WalNeed::Bytes(_)) if feed.push_backlog()? => {}
+                Ok(WalNeed::Bytes(WalLane::Backlog)) => {
+                    self.outlet.meanwhile(&mut self.translator.log, feed.await_backlog()).await??;
+                }
+                Ok(WalNeed::Bytes(WalLane::Live)) => match messages.next() {
+                    Some(message) => feed.reader.push(WalLane::Live, message)?,
+                    None => return Ok(()),
+                },
+                Err(interruption) => return self.outlet.send(&mut self.translator.log).await.and(Err(interruption)),
+            }
+            self.outlet.send_if_full(&mut self.translator.log).await?;
+        }
     }
 
     /// One round trip also settles the subtransactions of the messages that are still `to_come`.

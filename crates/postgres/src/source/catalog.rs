@@ -2,14 +2,15 @@
 
 use std::collections::BTreeMap;
 
+use freshet_pgwal::value::is_readable;
 use freshet_types::TableName;
-use freshet_value::format::{array_oid, type_oid, types};
+use freshet_value::format::{array_oid, type_name, type_oid, types};
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 
 use super::{Connection, array};
 use crate::translate::NAMING_OBJECTS;
 use crate::translate::pgoutput::Oid;
-use crate::translate::schema::{MISSING_BYTES_MAX, TableSchema};
+use crate::translate::schema::{MISSING_BYTES_MAX, Obstacle, TableSchema};
 use crate::{ColumnName, Result, Selection, Source};
 
 /// SQL for a [`SourceSnapshot`](crate::translate::SourceSnapshot).
@@ -64,6 +65,7 @@ pub(super) async fn schemas_since(
     let query = without_comments(include_str!("schemas.sql"))
         .replace("$OBSTACLE", &without_comments(include_str!("obstacle.sql")))
         .replace("$EXPRESSION", &without_comments(include_str!("expression.sql")))
+        .replace("$STORAGE", &without_comments(include_str!("storage.sql")))
         .replace("$TYPES", &without_comments(include_str!("types.sql")))
         .replace("$SHARED_ROWS", &without_comments(include_str!("shared-rows.sql")))
         .replace("$NAMING_OBJECTS", &array(NAMING_OBJECTS.iter()))
@@ -71,6 +73,8 @@ pub(super) async fn schemas_since(
         .replace("$KNOWN", &array(known))
         .replace("$BUILT_IN", &array(types().flat_map(|ty| [type_oid(ty), array_oid(ty)])))
         .replace("$IS_OURS", &source.owns_publication().to_string())
+        .replace("$IS_GIVEN", &source.is_given_publication().to_string())
+        .replace("$READS_WAL", &source.reads_wal().to_string())
         .replace("$ALLOWS_ROW_SECURITY", &source.ignores_row_security.to_string())
         .replace("$LISTED_SCHEMAS", listed_schemas(sql).await?)
         .replace("$PUBLICATION", &escape_literal(source.publication()))
@@ -83,8 +87,24 @@ pub(super) async fn schemas_since(
         for column in schema.columns.iter_mut().chain(schema.computed.iter_mut().map(|(column, _)| column)) {
             (column.types, column.type_parts) = types.get(&column.type_oid).cloned().unwrap_or_default();
         }
+        if schema.storage.is_some() && schema.obstacle.is_none() {
+            schema.obstacle = unreadable_column(schema);
+        }
     }
     Ok((digests, schemas))
+}
+
+/// Only the source can print a value of some types.
+fn unreadable_column(schema: &TableSchema) -> Option<Obstacle> {
+    let column = schema.columns.iter().find(|column| !column.is_excluded && !is_readable(column.ty()))?;
+    Some(Obstacle {
+        reason: format!(
+            "its column {} is of type {}, which --read wal cannot decode",
+            column.name,
+            type_name(column.ty())
+        ),
+        remedy: "start the decoder with --read pgoutput, or name the column in --exclude-columns".into(),
+    })
 }
 
 /// Replaces the prepared statement `fingerprint`, whose answer changes whenever [`schemas`] may have another.

@@ -5,12 +5,15 @@ use crate::{Result, Source};
 
 const OF_THE_PRIMARY: &str = "
     SELECT to_json(ARRAY(SELECT CASE
+        WHEN current_setting('server_version_num')::int < 170000 AND $READS_WAL
+            THEN 'Freshet may be sent WAL that no standby has, and can be held back only from PostgreSQL 17'
         WHEN current_setting('server_version_num')::int < 170000
             THEN 'a standby keeps a copy of a logical slot only from PostgreSQL 17'
         ELSE 'Freshet may be sent commits that no standby has: '
              'name the standby''s slot in synchronized_standby_slots, on the primary' END
     WHERE NOT pg_is_in_recovery() AND coalesce(current_setting('synchronized_standby_slots', true), '') = ''
-        AND ($HAS_OTHER_HOSTS OR EXISTS (SELECT FROM pg_replication_slots WHERE slot_type = 'physical'))))";
+        AND ($HAS_OTHER_HOSTS OR EXISTS (SELECT FROM pg_replication_slots
+                                        WHERE slot_type = 'physical' AND slot_name !~ '_wal_[0-9]+$'))))";
 
 const OF_A_STANDBY: &str = "
     SELECT to_json(ARRAY(SELECT format('it keeps no copy of the slot: set %s there', name)
@@ -24,8 +27,10 @@ pub async fn failover_risks(source: &Source) -> Result<Vec<String>> {
     let others = server.hosts().into_iter().filter(|other| !server.wants_standby() && !other.is_same_host(server));
     let others: Vec<_> = others.collect();
     let query = OF_THE_PRIMARY.replace("$HAS_OTHER_HOSTS", &(!others.is_empty()).to_string());
+    let query = query.replace("$READS_WAL", &source.reads_wal().to_string());
     let mut risks: Vec<String> = Connection::for_sql(server).await?.ask(&query).await?;
-    for other in others {
+    // For the physical WAL, the decoder keeps slots on the standbys itself.
+    for other in others.into_iter().filter(|_| !source.reads_wal()) {
         let asked = async { Connection::for_sql(&other).await?.ask::<Vec<String>>(OF_A_STANDBY).await };
         let found = asked.await.unwrap_or_else(|why| vec![why.to_string()]);
         risks.extend(found.into_iter().map(|risk| format!("{other}: {risk}")));

@@ -4,12 +4,13 @@
 //! could pass only a read's worth of rows in each round trip. So batches grow as the answers get slower.
 
 use std::mem::take;
+use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use tokio::sync::mpsc;
 
 use super::Connection;
-use crate::{Interruption, Result};
+use crate::Result;
 
 /// Of the messages that the translator has not taken. One read more may hold the largest row twice over.
 const WAITING_BYTES_MAX: usize = 4 << 20;
@@ -32,8 +33,8 @@ impl Gatherer {
         self.queued_bytes + self.gathered_bytes >= WAITING_BYTES_MAX
     }
 
-    /// Reads once, or hands over a batch. Loses nothing if it is cancelled.
-    pub(super) async fn step(&mut self, connection: &mut Connection) -> Result<()> {
+    /// Reads once, or hands over a batch. Loses nothing if it is cancelled. Breaks where the sender has stopped.
+    pub(super) async fn step(&mut self, connection: &mut Connection) -> Result<ControlFlow<()>> {
         let mut next = tokio::select! {
             biased;
             room = self.batches.reserve(), if self.queued_bytes + self.gathered_bytes > 0 => {
@@ -43,7 +44,7 @@ impl Gatherer {
                 if !self.gathered.is_empty() {
                     room.send(take(&mut self.gathered));
                 }
-                return Ok(());
+                return Ok(ControlFlow::Continue(()));
             }
             message = connection.receive(), if !self.is_full() => Some(message?),
         };
@@ -53,12 +54,12 @@ impl Gatherer {
                     self.gathered_bytes += size_of::<Bytes>() + body.len();
                     self.gathered.push(body);
                 }
-                b'c' | b'C' => return Err(Interruption::Reconnect("it is shutting down".into())),
+                b'c' | b'C' => return Ok(ControlFlow::Break(())),
                 _ => {}
             }
             next = connection.buffered()?;
         }
-        Ok(())
+        Ok(ControlFlow::Continue(()))
     }
 }
 
@@ -78,14 +79,14 @@ mod tests {
         for _ in 0..sent {
             assert!(!gatherer.is_full());
             theirs.write_all(&message).await.unwrap();
-            gatherer.step(&mut connection).await.unwrap();
+            assert!(gatherer.step(&mut connection).await.unwrap().is_continue());
             if arrived.is_empty() {
-                gatherer.step(&mut connection).await.unwrap();
+                assert!(gatherer.step(&mut connection).await.unwrap().is_continue());
             }
         }
         assert!(gatherer.is_full());
         assert_eq!(arrived.try_recv().unwrap().len(), 1);
-        gatherer.step(&mut connection).await.unwrap();
+        assert!(gatherer.step(&mut connection).await.unwrap().is_continue());
         assert_eq!(arrived.try_recv().unwrap().len(), sent - 1);
     }
 }

@@ -16,6 +16,7 @@ pub(crate) mod prober;
 pub(crate) mod publication;
 pub(crate) mod settings;
 pub(crate) mod slot;
+pub(crate) mod standby_slots;
 pub(crate) mod wal;
 pub(crate) mod wal_limit;
 pub(crate) mod walsender;

@@ -1,5 +1,5 @@
 -- A part of schemas.sql: the first thing that keeps a table from being followed, and what mends it. $IS_OURS says
--- whether the publication is the decoder's own.
+-- whether the publication is the decoder's own, and $IS_GIVEN whether it is the operator's. With $READS_WAL it may be neither.
 SELECT json_build_object('reason', reason, 'remedy', remedy)
 FROM (SELECT) AS one LEFT JOIN publication ON true, LATERAL (VALUES (
     1, excluded_child IS NOT NULL,
@@ -26,7 +26,8 @@ FROM (SELECT) AS one LEFT JOIN publication ON true, LATERAL (VALUES (
     format('run ALTER TABLE %s REPLICA IDENTITY DEFAULT', name)
 ), (
     6, relkind = 'r' AND key IS NULL AND relreplident <> 'f',
-    'it has no replica identity, and publishing it would make its updates fail',
+    CASE WHEN $READS_WAL THEN 'it has no replica identity, so the WAL does not say which rows are deleted'
+         ELSE 'it has no replica identity, and publishing it would make its updates fail' END,
     coalesce(
         (SELECT format('run ALTER TABLE %s REPLICA IDENTITY USING INDEX %I', name, index.relname)
          FROM pg_index JOIN pg_class AS index ON index.oid = indexrelid
@@ -36,7 +37,7 @@ FROM (SELECT) AS one LEFT JOIN publication ON true, LATERAL (VALUES (
         format('run ALTER TABLE %s REPLICA IDENTITY FULL', name)
     )
 ), (
-    7, relkind = 'r' AND relreplident = 'f' AND computed IS NOT NULL
+    7, relkind = 'r' AND relreplident = 'f' AND computed IS NOT NULL AND NOT $READS_WAL
         AND current_setting('server_version_num')::int >= 180000,
     'it has REPLICA IDENTITY FULL and a generated column that is not sent, so publishing it makes its updates fail',
     CASE WHEN NOT has_virtual THEN format('run ALTER PUBLICATION %I SET (publish_generated_columns = stored)', $PUBLICATION)
@@ -59,7 +60,7 @@ FROM (SELECT) AS one LEFT JOIN publication ON true, LATERAL (VALUES (
     'only its owner may publish it',
     format('run GRANT %s TO %I', relowner::regrole, current_user)
 ), (
-    12, relkind = 'r' AND ways IS NULL AND NOT $IS_OURS,
+    12, relkind = 'r' AND ways IS NULL AND $IS_GIVEN,
     'it is not in the publication',
     format('run ALTER PUBLICATION %I ADD TABLE %s', $PUBLICATION, name)
 ), (
@@ -97,5 +98,9 @@ FROM (SELECT) AS one LEFT JOIN publication ON true, LATERAL (VALUES (
     20, renamed_secret IS NOT NULL,
     format('its column %s was excluded under another name', renamed_secret),
     format('add %s.%s to --exclude-columns, and restart the decoder', name, renamed_secret)
+), (
+    21, relkind = 'r' AND $READS_WAL AND relam <> (SELECT oid FROM pg_am WHERE amname = 'heap'),
+    'an extension stores its rows, and --read wal cannot decode them',
+    'start the decoder with --read pgoutput, or exclude the table'
 )) AS checks (rank, has_failed, reason, remedy)
 WHERE has_failed ORDER BY rank LIMIT 1

@@ -4,9 +4,13 @@
 //! a fingerprint of the catalog's rows, and for the schemas and overrides when that has changed.
 //! Readings go on however far
 //! the stream lags, which keeps short the stretch of WAL in which a change is known to lie.
+//!
+//! The physical WAL says which commits have changed a catalog. The others need only a *glance*, which tells that they
+//! show on the source, and costs the same however large the catalog is.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use freshet_types::Lsn;
@@ -30,6 +34,8 @@ const PAUSE_MAX: Duration = Duration::from_millis(250);
 const PAUSE_FACTOR: u32 = 3;
 /// The pause is this many times as long if nobody is waiting.
 const IDLE_FACTOR: u32 = 8;
+/// Glances stand in for readings for at most this long.
+const GLANCES_MAX: Duration = Duration::from_millis(500);
 
 /// Where the poller leaves its readings.
 #[derive(Default)]
@@ -38,6 +44,8 @@ pub(crate) struct Mailbox {
     pub filled: Notify,
     /// Asks for a reading as soon as may be.
     pub wanted: Notify,
+    /// A glance will not do.
+    pub has_catalog_changed: AtomicBool,
 }
 
 impl Mailbox {
@@ -82,7 +90,8 @@ impl<'a> CatalogPoller<'a> {
             parents,
             moment,
         };
-        let flushed = wal::flushed(&mut poller.sql).await?;
+        let flushed =
+            poller.sql.ask::<String>(&format!("SELECT to_json({})", wal::releasable(source))).await?.parse()?;
         poller.read_schemas(flushed).await?;
         Ok(poller)
     }
@@ -96,21 +105,44 @@ impl<'a> CatalogPoller<'a> {
     }
 
     async fn poll(mut self) -> Result<Infallible> {
-        let statements =
-            format!("BEGIN; SELECT to_json({}); EXECUTE fingerprint; COMMIT; {}", wal::FLUSHED, parents::PROBE);
+        let statements = format!(
+            "BEGIN; SELECT to_json({}); EXECUTE fingerprint; COMMIT; {}",
+            wal::releasable(self.source),
+            parents::PROBE
+        );
+        let glance = format!("json_build_array({}, {})", wal::releasable(self.source), catalog::SNAPSHOT);
+        self.sql.execute(&format!("PREPARE glance AS SELECT {glance}")).await?;
+        let mut read_at = Instant::now();
         loop {
             let began = Instant::now();
-            let (flushed, (fingerprint, snapshot), probed): (String, (String, _), _) =
-                self.sql.ask_each(&statements).await?;
-            let (flushed, pause) = (flushed.parse()?, (began.elapsed() * PAUSE_FACTOR).clamp(PAUSE_MIN, PAUSE_MAX));
-            if fingerprint == self.fingerprint {
-                self.deliver(flushed, snapshot, BTreeMap::new(), None, Some(probed)).await?;
+            let has_changed = self.mailbox.has_catalog_changed.swap(false, Relaxed);
+            let mut pause = PAUSE_MIN;
+            if self.source.reads_wal() && !has_changed && began - read_at < GLANCES_MAX {
+                self.glance().await?;
             } else {
-                self.read_schemas(flushed).await?;
+                let (flushed, (fingerprint, snapshot), probed): (String, (String, _), _) =
+                    self.sql.ask_each(&statements).await?;
+                if has_changed || !self.source.reads_wal() {
+                    pause = (began.elapsed() * PAUSE_FACTOR).clamp(PAUSE_MIN, PAUSE_MAX);
+                }
+                if fingerprint == self.fingerprint {
+                    self.deliver(flushed.parse()?, snapshot, BTreeMap::new(), None, Some(probed)).await?;
+                } else {
+                    self.read_schemas(flushed.parse()?).await?;
+                }
+                read_at = Instant::now();
             }
             sleep_until(began + pause).await;
             let _ = timeout_at(began + pause * IDLE_FACTOR, self.mailbox.wanted.notified()).await;
         }
+    }
+
+    async fn glance(&mut self) -> Result<()> {
+        let (flushed, snapshot): (String, _) = self.sql.ask("EXECUTE glance").await?;
+        self.mailbox.readings.lock().latest =
+            Moment { number: self.moment.number, flushed: flushed.parse()?, snapshot };
+        self.mailbox.filled.notify_one();
+        Ok(())
     }
 
     async fn read_schemas(&mut self, flushed: Lsn) -> Result<()> {
@@ -161,6 +193,7 @@ impl<'a> CatalogPoller<'a> {
         let mut readings = self.mailbox.readings.lock();
         change.into_iter().for_each(|change| readings.push(change));
         readings.latest.clone_from(&moment);
+        readings.latest_whole.clone_from(&moment);
         self.moment = moment;
         self.mailbox.filled.notify_one();
         Ok(())

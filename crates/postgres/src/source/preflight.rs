@@ -5,9 +5,9 @@ use freshet_types::{TableName, Type};
 use freshet_value::format::type_name;
 use postgres_protocol::escape::escape_literal;
 
-use super::{Connection, catalog};
+use super::{Connection, catalog, slot, wal};
 use crate::translate::schema::{Obstacle, TableSchema};
-use crate::{Interruption, Result, Selection, Source};
+use crate::{FrontEnd, Interruption, Result, Selection, Source};
 
 /// Each chosen table, with what would have it set aside. Or an error that lists all that should change.
 pub async fn check(source: &Source) -> Result<Vec<(String, Option<Obstacle>)>> {
@@ -51,11 +51,27 @@ fn verdict(problems: Vec<String>) -> Result<()> {
 }
 
 async fn server_problems(sql: &mut Connection, source: &Source) -> Result<Vec<String>> {
-    let query = include_str!("server-problems.sql").replace("$SLOT", &escape_literal(&source.slot));
-    sql.ask(&query.replace("$IS_OURS", &source.owns_publication().to_string())).await
+    let query = include_str!("server-problems.sql")
+        .replace("$SLOT", &escape_literal(&source.slot))
+        .replace("$PHYSICAL_SLOT", &slot::name_in_sql(source, FrontEnd::Wal))
+        .replace("$IS_ORPHAN", &slot::is_orphan_in_sql(source))
+        .replace("$READS_WAL", &source.reads_wal().to_string())
+        .replace("$IS_OURS", &source.owns_publication().to_string());
+    let mut problems: Vec<String> = sql.ask(&query).await?;
+    if source.reads_wal() {
+        problems.extend(sql.ask::<Vec<String>>(include_str!("wal-problems.sql")).await?);
+        match wal::format(sql).await {
+            Err(Interruption::Setup(problem)) => problems.push(problem),
+            format => drop(format?),
+        }
+    }
+    Ok(problems)
 }
 
 async fn publication_problems(sql: &mut Connection, source: &Source) -> Result<Vec<String>> {
+    if !source.owns_publication() && !source.is_given_publication() {
+        return Ok(Vec::new());
+    }
     let query = include_str!("publication-problems.sql")
         .replace("$IS_OURS", &source.owns_publication().to_string())
         .replace("$PUBLICATION", &escape_literal(source.publication()));

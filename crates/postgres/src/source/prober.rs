@@ -12,13 +12,12 @@ use std::time::Duration;
 use freshet_env::Env;
 use freshet_types::{Lsn, Timestamp};
 use parking_lot::Mutex;
-use postgres_protocol::escape::escape_literal;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 use tracing::warn;
 
 use super::catalog::SNAPSHOT;
-use super::slot::SILENCE_BEFORE_TAKEOVER;
+use super::slot::{self, SILENCE_BEFORE_TAKEOVER};
 use super::{Connection, wal, wal_limit};
 use crate::translate::SourceSnapshot;
 use crate::{Result, Source};
@@ -78,7 +77,7 @@ pub(crate) async fn run(
         inserted = wal::INSERTED,
         flushed = wal::FLUSHED,
         holder = holder.unwrap_or(0),
-        name = escape_literal(&source.slot),
+        name = slot::name_in_sql(source, source.front_end),
     );
     let (mut last_inserted, mut last_flushed, mut alarm) = (Lsn::ZERO, Lsn::ZERO, Alarm::default());
     let mut sender_seen_at = Instant::now();
@@ -99,9 +98,15 @@ pub(crate) async fn run(
         }
         (last_inserted, last_flushed) = (inserted, flushed);
         if instant - sender_seen_at > SENDER_PERIOD {
-            let wait = format!("SELECT to_json(wait_event) FROM pg_stat_get_activity({})", holder.unwrap_or(0));
-            let wait: Option<String> = sql.ask(&wait).await?;
-            slot.is_held_back.store(wait.is_some_and(|wait| wait == "WaitForStandbyConfirmation"), Relaxed);
+            let waiting = match source.reads_wal() {
+                true => format!("{} WHERE active IS NOT true", wal::AWAITED_SLOTS),
+                false => format!(
+                    "pg_stat_get_activity({}) WHERE wait_event = 'WaitForStandbyConfirmation'",
+                    holder.unwrap_or(0)
+                ),
+            };
+            slot.is_held_back
+                .store(sql.ask(&format!("SELECT to_json(EXISTS (SELECT FROM {waiting}))")).await?, Relaxed);
             sender_seen_at = instant;
         }
         slot.retained_bytes.store(retained, Relaxed);

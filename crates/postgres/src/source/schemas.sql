@@ -4,15 +4,15 @@
 WITH RECURSIVE publication AS (
     SELECT oid, xmin, to_jsonb(pg_publication) AS settings, pubname, puballtables, pubviaroot,
            pubinsert AND pubupdate AND pubdelete AND pubtruncate AS is_complete
-    FROM pg_publication WHERE pubname = $PUBLICATION
+    FROM pg_publication WHERE pubname = $PUBLICATION AND ($IS_OURS OR $IS_GIVEN)
 ), sends_generated AS (
-    -- From PostgreSQL 18 a publication can send stored generated columns, and the decoder's own does.
-    SELECT coalesce((SELECT settings ->> 'pubgencols' IS NOT DISTINCT FROM 's' FROM publication),
+    -- From PostgreSQL 18 a publication can send stored generated columns, and the decoder's own does. The WAL has them all.
+    SELECT $READS_WAL OR coalesce((SELECT settings ->> 'pubgencols' IS NOT DISTINCT FROM 's' FROM publication),
                     current_setting('server_version_num')::int >= 180000)
 ), candidate AS (
     SELECT class.oid, class.xmin, schema.xmin AS schema_xmin,
            nspname, relname, relkind, relpersistence, relispartition, relnamespace, reltype,
-           relfilenode, relnatts, relowner, relreplident, relrowsecurity, format('%I.%I', nspname, relname) AS name
+           relfilenode, reltablespace, relam, relnatts, relowner, relreplident, relrowsecurity, format('%I.%I', nspname, relname) AS name
     FROM pg_class AS class JOIN pg_namespace AS schema ON schema.oid = relnamespace
     WHERE relkind IN ('r', 'p', 'f') AND relpersistence <> 't' AND nspname NOT IN ('pg_catalog', 'information_schema')
 ), link AS (
@@ -96,7 +96,8 @@ SELECT json_build_array(
         coalesce(key_oid::int8, 0) AS key_oid,
         relreplident = 'f' AS logs_whole_rows,
         coalesce(children, '[]') AS children,
-        coalesce(ways, '{}') AS memberships,
+        CASE WHEN NOT $READS_WAL THEN coalesce(ways, '{}') WHEN relkind = 'r' THEN '{wal}' ELSE '{}' END AS memberships,
+        CASE WHEN $READS_WAL THEN ($STORAGE) END AS storage,
         coalesce(is_listed, false) AS is_listed,
         pg_has_role(relowner, 'USAGE') AS is_owned,
         ($OBSTACLE) AS obstacle
@@ -143,7 +144,8 @@ SELECT json_build_array(
     ) AS attributes
     LEFT JOIN LATERAL (
         -- The replica identity. Under FULL, any index will do that could have been it.
-        SELECT key, coalesce((SELECT pg_constraint.oid FROM pg_constraint
+        SELECT key, pg_index.xmin AS key_altered_by,
+               coalesce((SELECT pg_constraint.oid FROM pg_constraint
                               WHERE conrelid = indrelid AND conindid = indexrelid AND contype IN ('p', 'u')),
                              indexrelid) AS key_oid
         FROM pg_index, LATERAL (SELECT (indkey::int2[])[0:indnkeyatts - 1] AS key) AS key_columns

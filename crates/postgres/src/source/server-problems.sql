@@ -1,4 +1,5 @@
 -- What keeps the server from giving this user the slot $SLOT. $IS_OURS says whether we are to make the publication.
+-- With $READS_WAL the slot is $PHYSICAL_SLOT, and a copy takes another for a while.
 SELECT to_json(ARRAY(SELECT advice FROM (VALUES
     (
         current_setting('server_version_num')::int < 140000,
@@ -24,8 +25,8 @@ SELECT to_json(ARRAY(SELECT advice FROM (VALUES
         current_setting('max_wal_senders')::int = 0,
         'max_wal_senders is 0: run ALTER SYSTEM SET max_wal_senders = 10, and restart the server'
     ), (
-        (SELECT count(*) FROM pg_replication_slots WHERE slot_name <> $SLOT)
-            >= current_setting('max_replication_slots')::int,
+        (SELECT count(*) FROM pg_replication_slots WHERE slot_name NOT IN ($SLOT, $PHYSICAL_SLOT) AND NOT $IS_ORPHAN)
+            + $READS_WAL::int >= current_setting('max_replication_slots')::int,
         'no replication slot is free: drop one, or raise max_replication_slots and restart the server'
     ), (
         EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = $SLOT

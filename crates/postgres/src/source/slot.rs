@@ -1,4 +1,7 @@
 //! The slot. With [the publication](super::publication), it is all that the decoder keeps on the source.
+//!
+//! To read the physical WAL it is a physical slot. That is confirmed up to the first change of the oldest open
+//! transaction, since the source keeps nothing else for it.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -8,11 +11,45 @@ use postgres_protocol::escape::{escape_identifier, escape_literal};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::publication::COMMENT;
-use super::{Connection, hosts, wal};
-use crate::{Interruption, Result, Selection, Source};
+use super::walsender::Sender;
+use super::{Connection, hosts, in_time, standby_slots, wal};
+use crate::{FrontEnd, Interruption, Result, Selection, Source};
 
 /// With a decoder standing by, the source lets go of one that has been silent for this long.
 pub(crate) const SILENCE_BEFORE_TAKEOVER: Duration = Duration::from_secs(3);
+
+/// SQL for how far a slot of either kind has been confirmed.
+const CONFIRMED: &str = "CASE slot_type WHEN 'physical' THEN restart_lsn ELSE confirmed_flush_lsn END";
+
+/// SQL for the slot's name. A physical slot belongs to no database, so its name has the oid of ours.
+pub(crate) fn name_in_sql(source: &Source, front_end: FrontEnd) -> String {
+    let name = escape_literal(&source.slot);
+    match front_end {
+        FrontEnd::Pgoutput => name,
+        FrontEnd::Wal => {
+            format!("(SELECT left({name}, 48) || '_wal_' || oid FROM pg_database WHERE datname = current_database())")
+        }
+    }
+}
+
+/// SQL for whether a row of `pg_replication_slots` is a physical slot of ours whose database has been dropped. The server
+/// drops only logical slots with their database, and this one would keep its WAL for ever.
+pub(super) fn is_orphan_in_sql(source: &Source) -> String {
+    format!(
+        "(slot_type = 'physical' AND NOT active AND slot_name ~ ('^' || left({}, 48) || '_wal_[0-9]+$')
+          AND substring(slot_name FROM '[0-9]+$') NOT IN (SELECT oid::text FROM pg_database))",
+        escape_literal(&source.slot)
+    )
+}
+
+/// Where a new slot starts.
+pub(crate) struct SlotStart {
+    pub lsn: Lsn,
+    /// The name of a snapshot of that moment. It lasts only until the slot's connection is next used.
+    pub snapshot: String,
+    /// Of a physical slot: every transaction that the snapshot does not see has all its changes from here on.
+    pub restart: Option<Lsn>,
+}
 
 /// The sole right to make, use and drop the slot, for as long as its connection lasts. The server's own
 /// guard does not cover a copy, during which the slot is idle.
@@ -56,8 +93,8 @@ impl<'a> Slot<'a> {
 
     /// `None` if there is no slot yet.
     pub async fn confirmed(&mut self) -> Result<Option<Lsn>> {
-        let name = escape_literal(&self.source.slot);
-        let query = format!("SELECT to_json(confirmed_flush_lsn) FROM pg_replication_slots WHERE slot_name = {name}");
+        let name = name_in_sql(self.source, self.source.front_end);
+        let query = format!("SELECT to_json({CONFIRMED}) FROM pg_replication_slots WHERE slot_name = {name}");
         Ok(self.connection.ask::<Option<String>>(&query).await?.map(|lsn| lsn.parse()).transpose()?)
     }
 
@@ -83,7 +120,7 @@ impl<'a> Slot<'a> {
                 return Ok(true);
             };
             // A slot that is confirmed past the switch has been read since: a standby changes timeline under its reader.
-            if self.confirmed().await? <= Some(switch) {
+            if self.source.reads_wal() || self.confirmed().await? <= Some(switch) {
                 shared = switch;
             }
         }
@@ -94,14 +131,14 @@ impl<'a> Slot<'a> {
     /// would go on from there without a word. Returns how far it has been.
     pub async fn check_reaches(&mut self, passed: Lsn) -> Result<Lsn> {
         let query = format!(
-            "SELECT json_build_array(confirmed_flush_lsn, CASE
+            "SELECT json_build_array({CONFIRMED}, CASE
                  WHEN wal_status = 'lost' OR to_json(slot) ->> 'invalidation_reason' IS NOT NULL
                      THEN 'the source has given up the WAL that our slot held'
-                 WHEN coalesce(confirmed_flush_lsn > '{passed}', true)
+                 WHEN coalesce({CONFIRMED} > '{passed}', true)
                      THEN 'the slot has gone past what this decoder holds'
                  ELSE '' END)
              FROM pg_replication_slots AS slot WHERE slot_name = {}",
-            escape_literal(&self.source.slot)
+            name_in_sql(self.source, self.source.front_end)
         );
         match self.connection.ask::<Option<(Option<String>, String)>>(&query).await? {
             Some((Some(confirmed), problem)) if problem.is_empty() => Ok(confirmed.parse()?),
@@ -110,17 +147,27 @@ impl<'a> Slot<'a> {
         }
     }
 
-    /// Drops the slot, and the publication if it is ours. Returns what there was to drop.
+    /// Drops the slot of either front end, and the publication if it is ours. Returns what there was to drop.
     pub async fn clear(&mut self) -> Result<Vec<String>> {
         let (name, mut dropped) = (&self.source.slot, Vec::new());
         let (literal, comment) = (escape_literal(name), escape_literal(COMMENT));
-        let drop_slot = format!(
-            "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots
-             WHERE slot_name = {literal} AND database = current_database()"
-        );
-        if !self.connection.execute(&drop_slot).await?.is_empty() {
-            dropped.push(format!("slot {name}"));
+        for front_end in [FrontEnd::Pgoutput, FrontEnd::Wal] {
+            let drop_slot = format!(
+                "SELECT slot_name, pg_drop_replication_slot(slot_name) FROM pg_replication_slots
+                 WHERE slot_name = {} AND database IS NOT DISTINCT FROM {}",
+                name_in_sql(self.source, front_end),
+                if front_end == FrontEnd::Wal { "NULL" } else { "current_database()" }
+            );
+            dropped.extend(self.connection.execute(&drop_slot).await?.first().map(|name| format!("slot {name}")));
         }
+        let drop_orphans = format!(
+            "SELECT to_json(ARRAY(SELECT concat('slot ', slot_name, pg_drop_replication_slot(slot_name))
+                                  FROM pg_replication_slots WHERE {}))",
+            is_orphan_in_sql(self.source)
+        );
+        dropped.extend(self.connection.ask::<Vec<String>>(&drop_orphans).await?);
+        let standbys = standby_slots::drop_all(self.source, &name_in_sql(self.source, FrontEnd::Wal)).await;
+        dropped.extend(standbys.into_iter().map(|standby| format!("the slot on {standby}")));
         let find_publication = format!(
             "SELECT 1 FROM pg_publication
              WHERE pubname = {literal} AND obj_description(oid, 'pg_publication') = {comment}"
@@ -133,16 +180,48 @@ impl<'a> Slot<'a> {
         Ok(dropped)
     }
 
-    /// Waits for every transaction that is open on the source. Returns where the slot starts, and the name of a
-    /// snapshot of that moment, which lasts only until the connection is next used.
-    pub async fn create(&mut self) -> Result<(Lsn, String)> {
-        let name = escape_identifier(&self.source.slot);
-        create_slot(&mut self.connection, self.source, &name, Lifetime::Lasting).await
+    /// Waits for every transaction that is open on the source.
+    pub async fn create(&mut self) -> Result<SlotStart> {
+        let (mut name, mut lifetime, mut restart) = (escape_identifier(&self.source.slot), Lifetime::Lasting, None);
+        if self.source.reads_wal() {
+            // A physical slot waits for nobody and has no snapshot, so a logical one is made for that alone.
+            let physical = name_in_sql(self.source, FrontEnd::Wal);
+            self.connection.execute(&format!("SELECT pg_create_physical_replication_slot({physical}, true)")).await?;
+            (name, lifetime) = (self.name_for_snapshot(), Lifetime::Temporary);
+            // It begins at the last checkpoint, which may be further back than it is allowed to hold.
+            let now = wal::inserted(&mut self.connection).await?;
+            let advance = format!("SELECT pg_replication_slot_advance({physical}, '{now}')");
+            self.connection.attempt(&advance, |_, _| Ok(())).await?;
+            restart = Some(now);
+        }
+        let (lsn, snapshot) = create_slot(&mut self.connection, self.source, &name, lifetime).await?;
+        Ok(SlotStart { lsn, snapshot, restart })
+    }
+
+    fn name_for_snapshot(&self) -> String {
+        format!("freshet_copy_{}", self.holder)
+    }
+
+    /// Another connection, for WAL that the slot holds. It begins at the start of the page that `from` is in.
+    pub async fn start_beside(&self, from: Lsn) -> Result<Sender> {
+        in_time(Sender::physical(Connection::for_replication(&self.source.server).await?, "", self.timeline, from))
+            .await
+    }
+
+    /// The connection goes on to carry the physical WAL, from the start of the page that `from` is in.
+    pub async fn start_physical(mut self, from: Lsn) -> Result<Sender> {
+        let (for_snapshot, physical) = (self.name_for_snapshot(), name_in_sql(self.source, FrontEnd::Wal));
+        let drop_spent = format!(
+            "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = '{for_snapshot}'"
+        );
+        self.connection.execute(&drop_spent).await?;
+        let name: String = self.connection.ask(&format!("SELECT to_json({physical})")).await?;
+        Sender::physical(self.connection, &format!("SLOT {}", escape_identifier(&name)), self.timeline, from).await
     }
 
     /// The connection goes on to carry every transaction that commits at `from` or later, unless the slot
     /// has been confirmed past it.
-    pub async fn start(mut self, from: Lsn, streams: bool) -> Result<Connection> {
+    pub async fn start(mut self, from: Lsn, streams: bool) -> Result<Sender> {
         let publication = escape_identifier(self.source.publication()).replace('\'', "''");
         let start = format!(
             "START_REPLICATION SLOT {} LOGICAL {from} \
@@ -150,7 +229,7 @@ impl<'a> Slot<'a> {
             escape_identifier(&self.source.slot)
         );
         self.connection.take_over_conversion().await?;
-        self.connection.execute(&start).await.map(|_| self.connection)
+        Sender::start(self.connection, [start].into()).await
     }
 }
 

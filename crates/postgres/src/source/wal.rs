@@ -1,9 +1,11 @@
 //! Where the source's WAL ends, and a way to move that on. On a standby it ends where replay has come to.
 
+use freshet_pgwal::Version;
 use freshet_types::Lsn;
 
 use super::Connection;
-use crate::Result;
+use crate::translate::WalFormat;
+use crate::{Interruption, Result, Source};
 
 pub(super) const PAGE_BYTES: u64 = 8192;
 /// The longest header of a page. No record both begins and ends within this much of a page's start.
@@ -16,8 +18,34 @@ pub(super) const FLUSHED: &str =
 pub(super) const INSERTED: &str =
     "CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_insert_lsn() END";
 
+/// SQL for the rows of `pg_replication_slots` that logical senders wait for. One that is missing is all NULLs.
+pub(super) const AWAITED_SLOTS: &str =
+    "regexp_split_to_table(lower(nullif(current_setting('synchronized_standby_slots', true), '')), ',') AS name
+     LEFT JOIN pg_replication_slots ON slot_name = btrim(name, ' \"')";
+
+/// SQL for how far commits may be passed on. A physical sender waits for no standby, so that is left to us.
+pub(super) fn releasable(source: &Source) -> String {
+    match source.reads_wal() {
+        true => format!("least({FLUSHED}, (SELECT min(coalesce(restart_lsn, '0/0')) FROM {AWAITED_SLOTS}))"),
+        false => FLUSHED.into(),
+    }
+}
+
 pub(crate) async fn flushed(sql: &mut Connection) -> Result<Lsn> {
     Ok(sql.ask::<String>(&format!("SELECT to_json({FLUSHED})")).await?.parse()?)
+}
+
+pub(crate) async fn format(sql: &mut Connection) -> Result<WalFormat> {
+    let query = "SELECT json_build_array(current_setting('server_version_num')::int / 10000,
+                                         pg_size_bytes(current_setting('wal_segment_size')), oid::int8)
+                 FROM pg_database WHERE datname = current_database()";
+    let (major, segment_bytes, database): (u32, u64, _) = sql.ask(query).await?;
+    match Version::new(major).filter(|_| segment_bytes.is_power_of_two() && segment_bytes >= PAGE_BYTES) {
+        Some(version) => Ok(WalFormat { version, segment_bytes, database }),
+        None => Err(Interruption::Setup(format!(
+            "Freshet does not know the WAL of PostgreSQL {major}: use --read pgoutput"
+        ))),
+    }
 }
 
 /// Beyond every commit that any session can see, even one made with `synchronous_commit = off`. The prober sees to
@@ -42,9 +70,14 @@ pub(crate) async fn push(sql: &mut Connection, bytes: u64) -> Result<bool> {
 /// The last LSN that a timeline shares with a later one, from the later one's history file. `None` if it is no
 /// ancestor of that.
 pub(super) fn switch_point(history: &str, ancestor: u32) -> Option<Lsn> {
-    history.lines().find_map(|line| {
+    ancestors(history).find(|&(timeline, _)| timeline == ancestor).map(|(_, end)| end)
+}
+
+/// Those in a history file, oldest first, each with its end.
+pub(super) fn ancestors(history: &str) -> impl Iterator<Item = (u32, Lsn)> {
+    history.lines().filter_map(|line| {
         let mut fields = line.split_whitespace();
-        (fields.next()?.parse() == Ok(ancestor)).then(|| fields.next()?.parse().ok())?
+        Some((fields.next()?.parse().ok()?, fields.next()?.parse().ok()?))
     })
 }
 

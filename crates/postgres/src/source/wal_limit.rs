@@ -2,10 +2,9 @@
 //! costs only a fresh copy. Only a running decoder can enforce this; `max_slot_wal_keep_size` covers one that is down.
 
 use freshet_types::DatabaseId;
-use postgres_protocol::escape::escape_literal;
 use tracing::error;
 
-use super::slot::Slot;
+use super::slot::{self, Slot};
 use super::{hosts, in_time, wal};
 use crate::{Interruption, Result, Source};
 
@@ -24,7 +23,7 @@ pub(crate) async fn enforce(source: &Source, database: DatabaseId) -> Result<()>
     let retained = format!(
         "SELECT greatest({} - restart_lsn, 0) FROM pg_replication_slots WHERE slot_name = {}",
         wal::FLUSHED,
-        escape_literal(&source.slot)
+        slot::name_in_sql(&source, source.front_end)
     );
     let retained_bytes = slot.connection.ask::<Option<u64>>(&retained).await?.unwrap_or(0);
     if slot.database == database && retained_bytes > source.wal_bytes_max {

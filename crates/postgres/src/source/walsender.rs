@@ -1,20 +1,62 @@
 //! The replication connection, once it streams. Reports go out on a timer of their own, so the sender
 //! never takes us for dead, however long the messages that we have read must wait.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 
 use bytes::BufMut;
 use freshet_env::Env;
+use freshet_pgwal::pages::Pages;
 use freshet_types::{Lsn, SourcePosition, Timestamp};
-use postgres_protocol::message::frontend::CopyData;
+use postgres_protocol::message::frontend::{self, CopyData};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
-use super::Connection;
 use super::gatherer::Gatherer;
 use super::prober::PERIOD;
 use super::wire::SILENCE_MAX;
+use super::{Connection, in_time, wal};
 use crate::{Interruption, Result};
+
+/// A connection that has begun to stream.
+pub(crate) struct Sender {
+    connection: Connection,
+    /// A physical sender stops at the end of each timeline. These commands have it go on with the next.
+    to_come: VecDeque<String>,
+}
+
+impl Sender {
+    pub(super) async fn start(mut connection: Connection, mut commands: VecDeque<String>) -> Result<Sender> {
+        connection.execute(&commands.pop_front().expect("one command starts it")).await?;
+        Ok(Sender { connection, to_come: commands })
+    }
+
+    /// It begins at the start of the page that `from` is in, which may be on an ancestor of the server's `timeline`.
+    pub(super) async fn physical(mut connection: Connection, slot: &str, timeline: u32, from: Lsn) -> Result<Sender> {
+        let (mut start, mut commands) = (Pages::page_of(from), VecDeque::new());
+        let history =
+            if timeline > 1 { connection.execute(&format!("TIMELINE_HISTORY {timeline}")).await?.pop() } else { None };
+        for (timeline, end) in wal::ancestors(&history.unwrap_or_default()).chain([(timeline, Lsn::MAX)]) {
+            if start < end {
+                commands.push_back(format!("START_REPLICATION {slot} PHYSICAL {start} TIMELINE {timeline}"));
+                start = end;
+            }
+        }
+        Sender::start(connection, commands).await
+    }
+
+    async fn go_on(&mut self) -> Result<()> {
+        let command = self.to_come.pop_front().ok_or_else(|| Interruption::Reconnect("it is shutting down".into()))?;
+        self.connection
+            .send(|out| {
+                frontend::copy_done(out);
+                Ok(())
+            })
+            .await?;
+        while self.connection.next_row().await?.is_some() {}
+        self.connection.execute(&command).await.map(drop)
+    }
+}
 
 /// Passes on the sender's messages, and confirms what is `durable`.
 ///
@@ -22,19 +64,19 @@ use crate::{Interruption, Result};
 /// source's, and a slot that is confirmed can no longer be asked.
 pub(crate) async fn run(
     env: &Env,
-    mut connection: Connection,
+    mut sender: Sender,
     start: Lsn,
     mut gatherer: Gatherer,
     durable: watch::Receiver<SourcePosition>,
 ) -> Result<Infallible> {
     let (mut report_due, mut heard) = (Instant::now(), Instant::now());
-    let inherited = durable.borrow().passed;
+    let inherited = durable.borrow().needed_from();
     loop {
         tokio::select! {
             biased;
             () = sleep_until(report_due) => {
-                let confirmed = Some(durable.borrow().passed).filter(|&it| it != inherited).unwrap_or(start);
-                report(&mut connection, confirmed, env.clock.now()).await?;
+                let confirmed = Some(durable.borrow().needed_from()).filter(|&it| it != inherited).unwrap_or(start);
+                report(&mut sender.connection, confirmed, env.clock.now()).await?;
                 report_due = Instant::now() + PERIOD;
                 if gatherer.is_full() {
                     heard = Instant::now();
@@ -42,8 +84,10 @@ pub(crate) async fn run(
                     return Err(Interruption::Reconnect("its sender has gone silent".into()));
                 }
             }
-            stepped = gatherer.step(&mut connection) => {
-                stepped?;
+            stepped = gatherer.step(&mut sender.connection) => {
+                if stepped?.is_break() {
+                    in_time(sender.go_on()).await?;
+                }
                 heard = Instant::now();
             }
         }

@@ -68,6 +68,17 @@ pub struct Transition {
     /// In the source's WAL.
     pub until: Lsn,
     pub is_drop: bool,
+    pub alterations: Alterations,
+}
+
+/// How far a transition has come, by the physical WAL. It tells which rows were written under a known replica identity.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Alterations {
+    #[default]
+    NoneYet,
+    Committed,
+    /// They are right only if no other alteration follows.
+    FollowedByUpdates,
 }
 
 impl Catalog {
@@ -82,6 +93,12 @@ impl Catalog {
         let coming = coming.map(|table| (table.schema.name(), table));
         let held = self.tables.values().filter_map(|table| Some((table.held_name()?, table)));
         coming.chain(held).map(|(name, table)| (name.clone(), Table { name, ..self.definition(table) })).collect()
+    }
+
+    /// Whether no other table still holds the name that this one is about to have.
+    pub fn has_free_name(&self, table: &Replicated) -> bool {
+        let name = Some(table.schema.name());
+        self.tables.values().all(|other| other.schema.oid == table.schema.oid || other.held_name() != name)
     }
 
     pub fn definition(&self, table: &Replicated) -> Table {

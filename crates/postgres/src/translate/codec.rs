@@ -1,4 +1,4 @@
-//! From the source's rows, whose values are text, to changes.
+//! From the source's rows, whose values are text or as it stores them, to changes.
 //!
 //! | The source sends | Table with a key | Table with none, under `REPLICA IDENTITY FULL` |
 //! |---|---|---|
@@ -132,18 +132,21 @@ impl Codec {
             (place + 1..column.number).for_each(|_| Field::Null.encode(row));
             place = column.number;
             let datum = if column.is_excluded { Datum::Null } else { datum };
-            let Datum::Text(text) = datum else {
-                unchanged.extend((datum == Datum::Unchanged).then_some(usize::from(place) - 1));
-                Field::Null.encode(row);
-                continue;
-            };
-            if column.ty.is_stored_as_text() {
-                Field::Text(utf8(column, text)?.as_bytes()).encode(row);
-                uses.extend(type_use(column, None));
-            } else {
-                let value = parse(column, text)?;
-                Field::from(&value).encode(row);
-                uses.extend(type_use(column, Some(&value)));
+            match datum {
+                Datum::Null | Datum::Unchanged => {
+                    unchanged.extend((datum == Datum::Unchanged).then_some(usize::from(place) - 1));
+                    Field::Null.encode(row);
+                    continue;
+                }
+                Datum::Text(text) if column.ty.is_stored_as_text() => {
+                    Field::Text(utf8(column, text)?.as_bytes()).encode(row);
+                    uses.extend(type_use(column, None));
+                }
+                Datum::Text(_) | Datum::Stored(_) => {
+                    let value = parse(column, datum)?;
+                    Field::from(&value).encode(row);
+                    uses.extend(type_use(column, Some(&value)));
+                }
             }
             significant_bytes = row.len();
         }
@@ -163,10 +166,8 @@ impl Codec {
         self.check_width(values)?;
         key.clear();
         for &index in &self.key {
-            let (column, Datum::Text(text)) = (&self.columns[index], values[index]) else {
-                return Err(unfit("a row came without its key".into()));
-            };
-            let value = parse(column, text)?;
+            let column = &self.columns[index];
+            let value = parse(column, values[index])?;
             key::encode(&value, column.ty, key);
             uses.extend(type_use(column, Some(&value)));
         }
@@ -196,9 +197,13 @@ fn utf8<'a>(column: &SentColumn, text: &'a [u8]) -> Result<&'a str> {
 }
 
 /// The reason leaves the value out, since it is shown where rows are not.
-fn parse(column: &SentColumn, text: &[u8]) -> Result<Value> {
-    parse_printed(utf8(column, text)?, column.ty)
-        .map_err(|_| unfit(format!("its column {} has a value that a replica cannot hold", column.name)))
+fn parse(column: &SentColumn, datum: Datum) -> Result<Value> {
+    let value = match datum {
+        Datum::Text(text) => parse_printed(utf8(column, text)?, column.ty).ok(),
+        Datum::Stored(bytes) => freshet_pgwal::value::read(bytes, column.ty).ok(),
+        Datum::Null | Datum::Unchanged => return Err(unfit("a row came without its key".into())),
+    };
+    value.ok_or_else(|| unfit(format!("its column {} has a value that a replica cannot hold", column.name)))
 }
 
 fn check_size(what: &str, bytes: &[u8], limit: usize) -> Result<()> {

@@ -24,6 +24,7 @@ mod transaction;
 mod transcoder;
 mod type_parts;
 mod types;
+mod wal;
 
 use std::sync::Arc;
 
@@ -36,6 +37,7 @@ use pgoutput::{Description, Edit, Message, Oid, SourceXid};
 pub use readings::{CopySnapshot, Moment, OverridesChange, Readings, SchemaChange, SourceSnapshot};
 use relation::Relation;
 use rustc_hash::FxHashMap;
+use schema::TableSchema;
 pub use sequencer::{Batch, Committed, Sequencer};
 pub use tables::Tables;
 pub(crate) use tables::report;
@@ -43,6 +45,7 @@ pub use transaction::XactStatuses;
 use transaction::{TableEvent, Transaction};
 pub use transcoder::Transcoder;
 pub(crate) use types::NAMING_OBJECTS;
+pub use wal::{Awaited, WalFormat, WalLane, WalNeed, WalReader};
 
 use crate::{Interruption, Result};
 
@@ -209,10 +212,7 @@ impl Translator {
                 _ => return Ok(Some(ask_statuses(transaction, statuses, None))),
             }
         }
-        // Before the new change and not after it: see `overtaking`.
-        if transaction.pending.len() >= (PENDING_BYTES_MAX / (self.streams.len() + 1)).clamp(RUN_BYTES_MIN, RUN_BYTES) {
-            transaction.place(log, races);
-        }
+        transaction.make_room(run_bytes(self.streams.len()), log, races);
 
         let oids = match edit {
             Edit::Insert(oid, _) | Edit::Update(oid, ..) | Edit::Delete(oid, _) | Edit::Oversized(oid) => {
@@ -279,6 +279,38 @@ impl Translator {
             transaction.note(TableEvent::Spoiled(oid, why.to_string()));
         }
         Ok(None)
+    }
+
+    /// A change from the physical WAL, by a subtransaction that has not been rolled back. `encode` is called if replicas
+    /// need it. Stored values mean the same whatever has become of their types' labels, so no use of those is noted.
+    fn change_stored(
+        &mut self,
+        subxid: SourceXid,
+        oid: Oid,
+        encode: impl FnOnce(&TableSchema, TableId, &mut Scratch, &mut Vec<u8>) -> Result<()>,
+    ) {
+        let Translator { log, tables, races, scratch, .. } = self;
+        let (transaction, is_streamed) = self.current.as_mut().expect("a change comes within a transaction");
+        transaction.make_room(run_bytes(self.streams.len()), log, races);
+        if *is_streamed {
+            transaction.switch_to(subxid);
+            transaction.written.insert(oid);
+        }
+        let Some(table) = tables.receiving(log, oid, transaction) else { return };
+        let Some(id) = transaction.destination(oid, table.id) else { return };
+        if let Err(why) = encode(&table.schema, id, scratch, &mut transaction.pending) {
+            transaction.note(TableEvent::Spoiled(oid, why.to_string()));
+        }
+        scratch.uses.clear();
+    }
+
+    /// Voids the latest changes of a streamed transaction, for as long as `has_aborted` holds for those who made them.
+    fn roll_back(&mut self, xid: SourceXid, has_aborted: impl Fn(SourceXid) -> bool) {
+        let transaction = self.streams.get_mut(&xid).expect("it is streamed");
+        let aborted = transaction.subtransactions().take_while(|&subxid| has_aborted(subxid)).count();
+        let statuses = transaction.subtransactions().take(aborted + 1).map(|subxid| (subxid, has_aborted(subxid)));
+        let is_settled = transaction.cut_aborted(&statuses.collect(), &mut self.log, &mut self.races);
+        assert!(is_settled, "the first that survives is among the statuses");
     }
 
     /// The sender may speak of a transaction that it never streamed.
@@ -383,6 +415,11 @@ impl Translator {
             transaction.pending.extend(change);
         }
     }
+}
+
+/// How much a transaction gathers before it is placed, beside this many others.
+fn run_bytes(streams: usize) -> usize {
+    (PENDING_BYTES_MAX / (streams + 1)).clamp(RUN_BYTES_MIN, RUN_BYTES)
 }
 
 /// Each question goes twice as deep as the answers so far, so a deep rollback takes few.

@@ -68,6 +68,8 @@ pub enum Datum<'a> {
     /// A TOASTed value that an update has left as it was.
     Unchanged,
     Text(&'a [u8]),
+    /// As the source stores it. Only the physical WAL has these.
+    Stored(&'a [u8]),
 }
 
 pub type Row<'a> = SmallVec<[Datum<'a>; 16]>;

@@ -18,6 +18,11 @@ pub fn doubt(before: &TableSchema, after: &TableSchema) -> Option<String> {
     let is_rewritten = before.file != after.file;
     let doubt = if !after.can_stream() || !before.stays_published_until(after) {
         "some of its changes may not have been published"
+    } else if before.place() != after.place() {
+        // The WAL names files, and there may have been others between these two.
+        "it has been truncated or rewritten"
+    } else if after.storage.is_some() && before.key_oid != after.key_oid {
+        "its key has changed"
     } else if is_rewritten && !(before.is_listed && after.is_listed) {
         // SET UNLOGGED and SET LOGGED around a load leave the same trace as VACUUM FULL.
         "it has been rewritten, and may have been unlogged meanwhile"

@@ -67,7 +67,7 @@ impl CopySnapshot {
 pub struct Moment {
     /// Counts the readings of this session.
     pub number: u64,
-    /// The end of the source's WAL, just before the snapshot.
+    /// The end of the source's WAL just before the snapshot, or less if a standby that must have it does not.
     pub flushed: Lsn,
     pub snapshot: SourceSnapshot,
 }
@@ -106,7 +106,11 @@ impl OverridesChange {
 pub struct Readings {
     /// Those that the stream has yet to come to, in order.
     pub changes: VecDeque<SchemaChange>,
+    /// With the physical WAL this may be of a mere glance, which vouches for the catalog only up to the next commit that
+    /// changes it.
     pub latest: Moment,
+    /// Never of a glance.
+    pub latest_whole: Moment,
 }
 
 impl Readings {
@@ -128,5 +132,6 @@ impl Readings {
     pub fn take_from(&mut self, newer: &mut Readings) {
         newer.changes.drain(..).for_each(|change| self.push(change));
         self.latest.clone_from(&newer.latest);
+        self.latest_whole.clone_from(&newer.latest_whole);
     }
 }

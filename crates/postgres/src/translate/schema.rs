@@ -7,6 +7,7 @@
 use std::sync::Arc;
 
 use super::types::{SourceType, column_type, loses_modifier};
+use freshet_pgwal::tuple::Shape;
 use freshet_types::{TableName, Type};
 use serde::{Deserialize, Serialize};
 
@@ -49,6 +50,18 @@ pub struct TableSchema {
     /// The user may add it to a publication.
     pub is_owned: bool,
     pub obstacle: Option<Obstacle>,
+    /// Only if its rows are read from the physical WAL.
+    pub storage: Option<Storage>,
+}
+
+/// How a table's rows lie in its file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Storage {
+    pub tablespace: Oid,
+    /// One for each column that it has ever had.
+    pub shapes: Vec<Shape>,
+    /// The transaction that last wrote the catalog row of its key's index.
+    pub key_altered_by: SourceXid,
 }
 
 /// What keeps a table from being followed.
@@ -89,6 +102,11 @@ impl TableSchema {
     /// As replicas spell it.
     pub fn name(&self) -> String {
         TableName::new(&self.schema, &self.table).to_string()
+    }
+
+    /// Its file's tablespace and number, if its rows are read from the physical WAL.
+    pub fn place(&self) -> Option<(Oid, u32)> {
+        self.storage.as_ref().map(|storage| storage.tablespace).zip(self.file)
     }
 
     pub fn column(&self, number: ColumnNumber) -> Option<&Attribute> {

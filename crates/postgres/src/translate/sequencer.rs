@@ -14,8 +14,8 @@ use std::mem::{replace, take};
 use freshet_types::overrides::Overrides;
 use freshet_types::settings::DatabaseSettings;
 use freshet_types::{
-    Change, CommitRecord, Frame, FrameBuilder, Located, Lsn, Op, Progress, Record, Run, SourcePosition, Table, TableId,
-    Timestamp, Xid,
+    Change, CommitRecord, Frame, FrameBuilder, Located, Lsn, Op, Progress, Record, Restart, Run, SourcePosition, Table,
+    TableId, Timestamp, Xid,
 };
 
 use super::catalog::Catalog;
@@ -49,6 +49,7 @@ pub struct Sequencer {
     open: BTreeMap<Xid, Progress>,
     source_position: SourcePosition,
     catalog: Catalog,
+    catalog_version: u64,
     /// Since the last frame.
     is_catalog_changed: bool,
     /// The replicas' catalog before the changes that they have yet to be told of, if there are any.
@@ -70,6 +71,7 @@ impl Sequencer {
             source_position,
             sent_catalog: EncodedCatalog::of(&catalog),
             catalog,
+            catalog_version: 0,
             is_catalog_changed: false,
             told: None,
             are_overrides_untold: false,
@@ -106,7 +108,20 @@ impl Sequencer {
     /// A copy as of this LSN has been appended. The source may have been put back, so it need not be later.
     pub fn restart_at(&mut self, source_lsn: Lsn) {
         let last_commit = CommitRecord { start: source_lsn, end: source_lsn, time: 0 };
-        self.source_position = SourcePosition { passed: source_lsn, last_commit };
+        self.source_position = SourcePosition { passed: source_lsn, last_commit, restart: None };
+    }
+
+    /// For the next session, if it reads the physical WAL. It must describe a place that the source position has passed.
+    pub fn restart_from(&mut self, restart: Restart) {
+        // The slot may have been confirmed up to the last one.
+        if self.source_position.restart.is_none_or(|last| last.from <= restart.from) {
+            self.source_position.restart = Some(restart);
+        }
+    }
+
+    /// Changes whenever the catalog may have.
+    pub fn catalog_version(&self) -> u64 {
+        self.catalog_version
     }
 
     pub fn catalog(&self) -> &Catalog {
@@ -114,6 +129,7 @@ impl Sequencer {
     }
 
     pub fn catalog_mut(&mut self) -> &mut Catalog {
+        self.catalog_version += 1;
         self.is_catalog_changed = true;
         self.told.get_or_insert_with(|| self.catalog.definitions());
         &mut self.catalog

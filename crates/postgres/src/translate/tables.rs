@@ -127,18 +127,19 @@ impl Tables {
         let id = log.new_table_id();
         let tables = &mut log.catalog_mut().tables;
         let Some(table) = tables.get_mut(&oid) else {
-            let transition = Some(Transition { from: None, until, is_drop: false });
+            let transition = Some(Transition { from: None, until, is_drop: false, alterations: Default::default() });
             let new =
                 |schema| Replicated { transition, ..Replicated::new(id, schema, Rows::Stale("it is new".into())) };
             return tables.extend(schema.map(|schema| (oid, new(schema))));
         };
         let earlier = table.transition.take();
         let was_dropped = earlier.as_ref().is_some_and(|earlier| earlier.is_drop);
+        let alterations = earlier.as_ref().map(|earlier| earlier.alterations).unwrap_or_default();
         let from = earlier.map_or_else(|| Some(table.schema.clone()), |earlier| earlier.from);
         if let Some(schema) = &schema {
             table.written_parts.note(from.as_ref().unwrap_or(&table.schema), schema, until);
         }
-        table.transition = Some(Transition { from, until, is_drop: schema.is_none() });
+        table.transition = Some(Transition { from, until, is_drop: schema.is_none(), alterations });
         let doubt = match schema {
             Some(schema) if !was_dropped => adopt(table, schema),
             unchosen_meanwhile => {
@@ -259,13 +260,9 @@ impl Tables {
     pub fn awaits_copy(&self, log: &Sequencer, table: &Replicated) -> bool {
         let oid = table.schema.oid;
         let is_due = table.rows != Rows::Current && !self.copies.contains_key(&oid) && !self.unwritten.contains(&oid);
-        let has_free_name = || {
-            let name = Some(table.schema.name());
-            log.catalog().tables.values().all(|other| other.schema.oid == oid || other.held_name() != name)
-        };
         is_due
             && table.schema.can_stream()
-            && (table.transition.is_none() || self.is_published_from_birth(oid) && has_free_name())
+            && (table.transition.is_none() || self.is_published_from_birth(oid) && log.catalog().has_free_name(table))
     }
 
     /// If so, its copy need not wait for any writer whose rows the stream has yet to bring.

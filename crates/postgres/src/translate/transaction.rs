@@ -135,6 +135,13 @@ impl Transaction {
         latest.unwrap_or(Some(id))
     }
 
+    /// Call this before a new change and not after it: see [`overtaking`](super::overtaking).
+    pub fn make_room(&mut self, run_bytes: usize, log: &mut Sequencer, races: &mut Races) {
+        if self.pending.len() >= run_bytes {
+            self.place(log, races);
+        }
+    }
+
     /// Gives the pending changes their positions. There must be some.
     pub fn place(&mut self, log: &mut Sequencer, races: &mut Races) {
         let xid = *self.xid.get_or_insert_with(|| log.begin());

@@ -1,0 +1,89 @@
+//! A commit that bears on our database. It is translated once the catalog has been read after it.
+
+use freshet_pgwal::event::Ending;
+use freshet_pgwal::record::File;
+use freshet_types::CommitRecord;
+
+use super::open::Open;
+use super::rows::RowReaders;
+use super::{identity, new_files};
+use crate::Result;
+use crate::translate::pgoutput::{Message, Oid, SourceXid};
+use crate::translate::transaction::TableEvent;
+use crate::translate::{Question, Translator, XactStatuses};
+
+/// Of the source's catalog, from after a commit. Either comes by [`Translator::learn_catalog`].
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Awaited {
+    Reading,
+    Glance,
+}
+
+pub(super) struct Commit {
+    xid: SourceXid,
+    record: CommitRecord,
+    has_changed_catalog: bool,
+    transaction: Open,
+    /// The relations whose definitions it may have changed. Zero stands for all.
+    altered: Vec<Oid>,
+    dropped: Vec<File>,
+}
+
+impl Commit {
+    /// `None` if it has changed neither a row of the database nor a catalog.
+    pub fn of(transaction: Open, ending: &Ending, record: CommitRecord, database: Oid) -> Option<Commit> {
+        let altered: Vec<_> = ending.invalidated(database).collect();
+        let dropped = ending.dropped_files().filter(|file| file.database == database).collect();
+        let has_changed_catalog = ending.has_changed_catalog();
+        let matters = transaction.has_edits() || has_changed_catalog;
+        matters.then_some(Commit { xid: ending.xid, record, has_changed_catalog, transaction, altered, dropped })
+    }
+
+    /// Brings the tables to where they stand at this commit, or says what that must wait for.
+    pub fn approach(&self, translator: &mut Translator) -> Result<(), Awaited> {
+        let (Commit { xid, record, .. }, readings) = (self, &translator.tables.readings);
+        if self.has_changed_catalog && !readings.latest_whole.follows(*xid, record.start) {
+            return Err(Awaited::Reading);
+        }
+        let is_near = record.end <= readings.latest.flushed && translator.approach_commit(*xid, record.start);
+        if is_near { Ok(()) } else { Err(Awaited::Glance) }
+    }
+
+    /// Call [`Commit::approach`] first.
+    pub fn translate(self, readers: &mut RowReaders, translator: &mut Translator) -> Result<()> {
+        let Commit { xid, record, mut transaction, altered, dropped, .. } = self;
+        if !altered.is_empty() {
+            new_files::spare_copies(xid, &mut transaction, &altered, &mut translator.log);
+        }
+        let is_streamed = transaction.is_streamed;
+        translator.take(&if is_streamed { Message::StreamStart(xid) } else { Message::Begin(xid, record.start) })?;
+        readers.translate(&mut transaction, translator);
+        // It counts as a commit with changes, so that no later session takes it again, when other tables may be known.
+        translator.current.as_mut().expect("it has begun").0.note(TableEvent::Skipped);
+        if is_streamed {
+            translator.take(&Message::StreamStop)?;
+        }
+
+        let Translator { log, tables, .. } = translator;
+        identity::check(log, tables, &altered, &transaction.updated_without_key);
+        for oid in readers.still_named(&dropped, log) {
+            tables.recopy(log, oid, "its file has been replaced by another with the same number".into());
+        }
+
+        let message = if is_streamed { Message::StreamCommit(xid, record) } else { Message::Commit(record) };
+        while let Some(question) = translator.take(&message)? {
+            match question {
+                Question::Statuses(subxids) => translator.learn_statuses(none_aborted(subxids)),
+                Question::Outcome { xid, subxids } => translator.learn_outcome(xid, none_aborted(subxids)),
+                Question::Catalog | Question::Table(_) => unreachable!("the catalog has been read"),
+            }
+        }
+        translator.forget_statuses();
+        Ok(())
+    }
+}
+
+/// Each rollback has been applied as it came, so the translator asks only about subtransactions that survive.
+fn none_aborted(subxids: Vec<SourceXid>) -> XactStatuses {
+    subxids.into_iter().map(|subxid| (subxid, false)).collect()
+}

@@ -1,0 +1,168 @@
+//! The second front end: it reads the source's physical WAL, and does here what a logical sender does there.
+//!
+//! ```text
+//! WAL ─→ records ─→ each transaction's buffer ─→ at its commit, or when it is full ─→ rows ─→ the translator
+//! ```
+//!
+//! The WAL names files and not tables, and describes no column. Both come from the readings of the catalog:
+//!
+//! - A commit that has changed any catalog waits for a reading from after it. So each table's schema includes all the
+//!   DDL that has gone by, and by [`freshet_pgwal::tuple`] it reads any row of its file that another transaction wrote.
+//! - Rows in a file that no schema names are skipped. If that file was ever one of our tables', then the table is new or
+//!   has another file than before, and either way it is copied, unless [`new_files`] can spare it that.
+//! - A row that its table's schema cannot read has that table copied, if the row commits.
+//! - [`identity`] proves that an update with no old key has left the key alone.
+//!
+//! Invariant: every transaction that commits after the source position's last commit has all its changes at or after
+//! its [`Restart`]. A session reads again from there. So that commits need not wait for an hour's job to be read again,
+//! a second cursor does that, and the two become one when it has caught up.
+//!
+//! ```text
+//!  a job begins                          the last session ended
+//!  ├───────────────────────────────────────────┬───────┬──────────────→
+//!  backlog ─→ old transactions only            live ─→ all others
+//! ```
+
+mod buffer;
+mod commit;
+mod cursor;
+mod identity;
+mod new_files;
+mod open;
+mod rows;
+
+use bytes::Bytes;
+pub use commit::Awaited;
+use cursor::{Cursor, Scope, Stop};
+use freshet_pgwal::Version;
+use freshet_types::{Lsn, Malformed, Restart, SourcePosition};
+
+use super::Translator;
+use super::pgoutput::{Message, Oid};
+use crate::Result;
+
+/// A transaction that began this much WAL ago is old: the next session will leave it to the backlog's cursor.
+const RECENT_BYTES: u64 = 32 << 20;
+
+/// What must be known of a server to read its WAL.
+#[derive(Clone, Copy)]
+pub struct WalFormat {
+    pub version: Version,
+    pub segment_bytes: u64,
+    /// The one that is followed.
+    pub database: Oid,
+}
+
+/// Each has a connection of its own.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum WalLane {
+    Live,
+    Backlog,
+}
+
+/// What the reader must have before it can go on.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum WalNeed {
+    /// All that has been pushed is translated.
+    Bytes(WalLane),
+    Catalog(Awaited),
+}
+
+pub struct WalReader {
+    live: Cursor,
+    backlog: Option<Cursor>,
+    /// Where `live` began.
+    live_from: Lsn,
+    /// The record that `live` has just read is the commit of an old transaction.
+    is_live_held: bool,
+    /// How a session could start, once the source position has passed this place.
+    next_restart: Option<(Lsn, Restart)>,
+}
+
+impl WalReader {
+    /// Where the backlog would begin, if there is enough of it to be worth a cursor. `confirmed` is the slot's position.
+    pub fn backlog_start(position: SourcePosition, confirmed: Lsn) -> Option<Lsn> {
+        let restart = position.restart.filter(|restart| restart.latest_old_xid.is_some())?;
+        (restart.from < live_start(position, restart.recent_from, confirmed)).then_some(restart.from)
+    }
+
+    /// The backlog's bytes must come from `backlog_start`, if that is given, and the others from [`WalReader::live_from`].
+    pub fn new(format: WalFormat, position: SourcePosition, confirmed: Lsn, backlog_start: Option<Lsn>) -> WalReader {
+        let old = position.restart.zip(backlog_start);
+        let old = old.and_then(|(restart, from)| Some((from, restart.recent_from, restart.latest_old_xid?)));
+        let needed_from = old.map_or(position.needed_from(), |(_, recent_from, _)| recent_from);
+        let live_from = live_start(position, needed_from, confirmed);
+        let mut live = Cursor::new(format, live_from, old.map_or(Scope::All, |(.., xid)| Scope::After(xid)));
+        live.resume_after(position.last_commit);
+        let backlog = old.map(|(from, _, xid)| Cursor::new(format, from, Scope::Through(xid)));
+        WalReader { live, backlog, live_from, is_live_held: false, next_restart: None }
+    }
+
+    pub fn live_from(&self) -> Lsn {
+        self.live_from
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        self.backlog.is_some()
+    }
+
+    /// The backlog's cursor must stop at the end of a record that the other has read, so that one must have begun.
+    pub fn takes_backlog(&self) -> bool {
+        self.has_backlog() && self.live.end() > self.live_from
+    }
+
+    /// `message` is the body of one CopyData. [`WalReader::read`] must have used up the lane's last.
+    pub fn push(&mut self, lane: WalLane, message: Bytes) -> Result<(), Malformed> {
+        match lane {
+            WalLane::Live => self.live.push(message),
+            WalLane::Backlog => self.backlog.as_mut().map_or(Ok(()), |backlog| backlog.push(message)),
+        }
+    }
+
+    /// Translates as much as it can. Errors are as for [`Translator::take`].
+    pub fn read(&mut self, translator: &mut Translator) -> Result<WalNeed> {
+        loop {
+            if let Some(backlog) = &mut self.backlog {
+                match backlog.read(self.live.end(), translator)? {
+                    Stop::Catalog(awaited) => return Ok(WalNeed::Catalog(awaited)),
+                    Stop::Limit => {
+                        self.live.take_over(self.backlog.take().expect("it has just been read"), translator);
+                        self.is_live_held = false;
+                    }
+                    _ if self.is_live_held => return Ok(WalNeed::Bytes(WalLane::Backlog)),
+                    _ => {}
+                }
+            }
+            match self.live.read(Lsn::MAX, translator)? {
+                Stop::Catalog(awaited) => return Ok(WalNeed::Catalog(awaited)),
+                Stop::OthersCommit(start) => {
+                    self.backlog.as_mut().expect("only that narrows the scope").commit_from(start);
+                    self.is_live_held = true;
+                }
+                Stop::Bytes | Stop::Limit => break,
+            }
+        }
+        translator.take(&Message::Keepalive(self.live.end()))?;
+        if self.backlog.is_none() && self.live.has_found_last_commit() {
+            self.move_restart(translator);
+        }
+        Ok(WalNeed::Bytes(WalLane::Live))
+    }
+
+    fn move_restart(&mut self, translator: &mut Translator) {
+        let (passed, end) = (translator.log.source_position().passed, self.live.end());
+        if let Some((_, restart)) = self.next_restart.take_if(|(at, _)| *at <= passed) {
+            translator.log.restart_from(restart);
+        }
+        // While commits are read again, transactions are open here that are known only in part, and have long ended.
+        if self.next_restart.is_none() && end >= passed {
+            self.next_restart = Some((end, self.live.open.restart(Lsn(end.0.saturating_sub(RECENT_BYTES)), end)));
+        }
+    }
+}
+
+/// From the last commit if the slot still has that, to see that it is where it was.
+fn live_start(position: SourcePosition, needed_from: Lsn, confirmed: Lsn) -> Lsn {
+    let last_commit = position.last_commit.start;
+    if last_commit >= confirmed { needed_from.min(last_commit) } else { needed_from }
+}

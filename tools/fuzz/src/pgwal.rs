@@ -1,0 +1,123 @@
+//! A PostgreSQL source's physical WAL. The input is read as it is, as one stored value of each type, and as the insides
+//! of records, which are given their headers here. Those are translated, and the frame that results must be well formed.
+
+use bytes::Bytes;
+use freshet_pgwal::pages::{PAGE_BYTES, Pages};
+use freshet_pgwal::tuple::Shape;
+use freshet_pgwal::{Version, toast, value};
+use freshet_postgres::translate::schema::{Attribute, Storage, TableSchema};
+use freshet_postgres::translate::{
+    Catalog, Moment, Replicated, Rows, Sequencer, SourceSnapshot, Translator, WalFormat, WalLane, WalReader,
+};
+use freshet_types::wire::{Cursor, put_counted};
+use freshet_types::{Lsn, SourcePosition, TableId, Type, crc32c};
+use freshet_value::format::types;
+
+use crate::Target;
+
+pub const PGWAL: Target = Target { name: "pgwal", samples, start: || Box::new(read) };
+
+const SEGMENT_BYTES: u64 = 16 << 20;
+const FIRST_RECORD: Lsn = Lsn(PAGE_BYTES + 24);
+/// Its tablespace, database and number.
+const FILE: [u32; 3] = [1663, 5, 20_000];
+/// An integer key, text, a numeric, a jsonb and an array of integers.
+const TYPES: [u32; 5] = [23, 25, 1700, 3802, 1007];
+
+fn version() -> Version {
+    Version::new(19).unwrap()
+}
+
+fn words(words: &[u32]) -> Vec<u8> {
+    words.iter().flat_map(|word| word.to_le_bytes()).collect()
+}
+
+fn samples() -> Vec<Vec<u8>> {
+    let short = |value: &[u8]| [&[(value.len() as u8 + 1) << 1 | 1], value].concat();
+    let (numeric, jsonb) = ([0, 0x81, 1, 0, 0x88, 0x13], [words(&[0x2000_0001, 1, 0x3000_0000]), b"k".into()].concat());
+    let array = words(&[1, 32, 23, 2, 1, 1, 0, 7]);
+    let row = |text: &[u8]| {
+        [&[5, 0, 0, 0, 24, 0, 1, 0, 0, 0], text, &short(&numeric), &short(&jsonb), &short(&array)].concat()
+    };
+    let (plain, external) = (row(&short(b"note")), row(&[&[1, 18][..], &words(&[9, 4, 77, 78])].concat()));
+    let compressed = [&words(&[3])[..], &[0], b"abc"].concat();
+    let chunk = [&[3, 0, 0, 0, 24, 0][..], &words(&[77, 0]), &short(&compressed[..4])].concat();
+
+    // A record's xid, kind and resource manager, and then all that follows its header.
+    let heap = |xid: u8, info: u8, data: &[u8], main: &[u8]| {
+        let block = [&[0, 0x20, data.len() as u8, 0][..], &words(&FILE), &[0; 4]].concat();
+        [
+            &[xid, info, 10][..],
+            &block,
+            &[252, 8, 0, 0, 0][..usize::from(xid > 8) * 5],
+            &[255, main.len() as u8],
+            data,
+            main,
+        ]
+        .concat()
+    };
+    let end = |xid: u8, info: u8| vec![xid, info, 1, 255, 8, 0, 0, 0, 0, 0, 0, 0, 0];
+    let with_old = |flags: u8, gap: usize| [&[0, 0, 0, 0, 0, 0, 0, flags][..], &vec![0; gap], &plain].concat();
+    let records = [
+        heap(8, 0x00, &plain, &[0, 0, 8]),
+        heap(9, 0x10, &[], &with_old(2, 0)),
+        end(9, 0x20),
+        heap(8, 0x00, &chunk, &[0, 0, 24]),
+        heap(8, 0x20, &external, &with_old(20, 6)),
+        heap(8, 0x00, &plain, &[0, 0, 12]),
+        heap(8, 0x50, &[], &[0, 0]),
+        end(8, 0x00),
+    ];
+    let mut counted = Vec::new();
+    records.iter().for_each(|record| put_counted(&mut counted, record));
+    vec![page_of(Cursor(&counted)), counted, numeric.into(), jsonb, array, compressed]
+}
+
+/// One page, with as many of the records as it holds.
+fn page_of(mut records: Cursor) -> Vec<u8> {
+    let mut page = [u64::from(version().page_magic()), PAGE_BYTES, 0].map(u64::to_le_bytes).concat();
+    let mut previous = 0;
+    while let Ok(&[xid, info, manager, ref body @ ..]) = records.counted() {
+        let header =
+            words(&[24 + body.len() as u32, xid.into(), previous, 0, u32::from_le_bytes([info, manager, 0, 0])]);
+        previous = (PAGE_BYTES as usize + page.len()) as u32;
+        page.extend([&header[..], &crc32c(&[body, &header]).to_le_bytes(), body].concat());
+        page.resize(page.len().next_multiple_of(8), 0);
+    }
+    page.truncate(PAGE_BYTES as usize);
+    page
+}
+
+fn read(input: &[u8]) {
+    for ty in types().flat_map(|ty| [ty, Type::array_of(ty)]) {
+        let _ = value::read(input, ty);
+    }
+    let _ = toast::decompress(input);
+    translate(input);
+    translate(&page_of(Cursor(input)));
+}
+
+fn translate(wal: &[u8]) {
+    let column = |(number, type_oid)| Attribute { number, type_oid, type_modifier: -1, ..Attribute::default() };
+    let shapes = [4, -1, -1, -1, -1].map(|bytes| Shape { bytes, alignment: 4 }).into();
+    let schema = TableSchema {
+        file: Some(FILE[2]),
+        columns: (1..).zip(TYPES).map(column).collect(),
+        key: vec![1],
+        storage: Some(Storage { tablespace: FILE[0], shapes, key_altered_by: 0 }),
+        ..TableSchema::default()
+    };
+    let tables = [(schema.oid, Replicated::new(TableId(9), schema, Rows::Current))].into();
+    let catalog = Catalog { tables, ..Catalog::default() };
+    let mut translator = Translator::new(Sequencer::new(Lsn::FIRST, Lsn::FIRST, SourcePosition::default(), catalog));
+    translator.tables.readings.latest =
+        Moment { number: 1, flushed: Lsn::MAX, snapshot: SourceSnapshot { next: 1 << 30, running: Vec::new() } };
+
+    let format = WalFormat { version: version(), segment_bytes: SEGMENT_BYTES, database: FILE[1] };
+    let position = SourcePosition { passed: FIRST_RECORD, ..SourcePosition::default() };
+    let mut reader = WalReader::new(format, position, FIRST_RECORD, None);
+    let message = [b"w", &Pages::page_of(FIRST_RECORD).0.to_be_bytes()[..], &[0; 16], wal].concat();
+    reader.push(WalLane::Live, Bytes::from(message)).unwrap();
+    let _ = reader.read(&mut translator);
+    translator.log.finish_frame().frame.records().unwrap();
+}
