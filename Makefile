@@ -7,7 +7,7 @@ override RUSTFLAGS += --cfg tokio_unstable
 export RUSTFLAGS
 endif
 
-.PHONY: build test deny simulate faults differential upheaval fuzz demo
+.PHONY: build test deny simulate faults differential upheaval front-ends fuzz demo
 
 ## Leaves the binary at target/release/freshet.
 build:
@@ -47,7 +47,11 @@ faults: build
 ## Random migrations and faults behind PostgreSQL, checked from recorded reads: make upheaval MINUTES=60 SEED=7
 MINUTES ?= 10
 upheaval: build
-	UPHEAVAL_MINUTES=$(MINUTES) UPHEAVAL_SEED=$(SEED) cargo test $(CARGO_FLAGS) --test e2e upheaval -- --nocapture
+	UPHEAVAL_MINUTES=$(MINUTES) UPHEAVAL_SEED=$(SEED) cargo test $(CARGO_FLAGS) --test e2e upheaval -- --nocapture --skip front_ends
+
+## Random work and crashes, read through pgoutput and the physical WAL at once: make front-ends MINUTES=60 SEED=2
+front-ends: build
+	UPHEAVAL_MINUTES=$(MINUTES) UPHEAVAL_SEED=$(SEED) cargo test $(CARGO_FLAGS) --test e2e front_ends -- --nocapture
 
 ## Random queries on a PostgreSQL source and its replica, 4,000 for each seed: make differential QUERY_SEEDS=1000..1300
 QUERY_SEEDS ?= $(SEED)..$(shell expr $(SEED) + 25)

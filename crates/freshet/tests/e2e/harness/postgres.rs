@@ -107,6 +107,12 @@ impl Postgres {
         .await;
     }
 
+    /// The setting is `name=value`, and overrules any earlier one.
+    pub async fn restart_with(&mut self, setting: &str) {
+        self.settings.push(setting.into());
+        self.restart().await;
+    }
+
     pub fn crash(&mut self) {
         if let Some(mut process) = self.process.take() {
             let _ = kill_process(Pid::from_child(&process), Signal::QUIT);

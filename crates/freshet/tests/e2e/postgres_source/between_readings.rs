@@ -31,7 +31,7 @@ fn swap_labels() -> String {
 }
 
 /// In `pg_stat_activity`, the decoder's session that reads the catalog.
-const POLLER: &str = "query LIKE 'BEGIN; %EXECUTE fingerprint; COMMIT; %'";
+const POLLER: &str = "query ~ '^(BEGIN; .*EXECUTE fingerprint; COMMIT; |EXECUTE glance)'";
 
 /// Waits until the decoder has read the catalog as it now is.
 async fn wait_for_reading(trio: &Trio) {
@@ -50,7 +50,7 @@ impl Stopped {
         let pid = Pid::from_raw(pid[0].parse().unwrap()).unwrap();
         // With the decoder paused it goes to sleep, and so holds no lock.
         trio.decoder.pause();
-        let asleep = "wait_event IN ('ClientRead', 'WalSenderWaitForWAL', 'WalSenderWaitForWal')";
+        let asleep = "wait_event IN ('ClientRead', 'WalSenderWaitForWAL', 'WalSenderWaitForWal', 'WalSenderMain')";
         trio.wait_on_source(&format!("{asleep} FROM pg_stat_activity WHERE pid = {}", pid.as_raw_nonzero())).await;
         kill_process(pid, Signal::STOP).unwrap();
         trio.decoder.resume();

@@ -31,8 +31,10 @@ async fn with_failover_slot() -> (Trio, Postgres) {
     let (primary, standby) = servers(17).await;
     let decoder = decoder_at(&hosts(&primary, &standby), &[]);
     let trio = follow(primary, decoder).await;
-    let (on_standby, synced) =
-        (standby.connect().await, "SELECT FROM pg_replication_slots WHERE synced AND NOT temporary");
+    let (on_standby, synced) = (
+        standby.connect().await,
+        "SELECT FROM pg_replication_slots WHERE synced AND NOT temporary OR slot_name ~ '_wal_'",
+    );
     wait_for("the slot to be synced", async || {
         trio.run("SELECT pg_log_standby_snapshot(), pg_logical_emit_message(true, 'test', '')").await;
         sql(&on_standby, synced).await.pop()
@@ -201,7 +203,10 @@ async fn both_decoders_find_the_new_primary_and_copy_it_only_if_it_has_no_slot()
         [&trio.decoder, &second].iter().for_each(|decoder| decoder.pause());
         trio.promote(&mut other).await;
         if !has_slot {
-            trio.run("SELECT pg_drop_replication_slot('freshet')").await;
+            trio.run(
+                "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name ~ '^freshet'",
+            )
+            .await;
         }
         [&trio.decoder, &second].iter().for_each(|decoder| decoder.resume());
         load.stop().await;

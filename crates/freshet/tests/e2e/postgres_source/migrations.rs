@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use tokio_postgres::error::SqlState;
 
-use super::{ORDERS, Trio, many_orders};
+use super::{ORDERS, Trio, many_orders, reads_wal};
 use crate::harness::sql;
 
 const SHIPS: &str = "CREATE TYPE rig AS ENUM ('sloop', 'ketch');
@@ -28,7 +28,10 @@ async fn migrate(migrations: &[(&str, usize)]) {
             is_done.set(true);
         });
         trio.assert_returns("ships").await;
-        assert_eq!(trio.copies_of("ships") - copied, copies, "{migration}");
+        // The WAL proves other things than pgoutput does: see `wal::catalog`.
+        if !reads_wal() {
+            assert_eq!(trio.copies_of("ships") - copied, copies, "{migration}");
+        }
     }
     assert_eq!((trio.copies().await, trio.copies_of("orders")), (1, 0));
 }

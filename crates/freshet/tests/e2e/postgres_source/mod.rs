@@ -27,6 +27,7 @@ mod takeover;
 mod types;
 mod upheaval;
 mod verify;
+mod wal;
 
 use freshet_net::status::Role;
 use freshet_types::Lsn;
@@ -62,7 +63,13 @@ fn decoder_at(address: &str, flags: &[&str]) -> Node {
 
 fn decoder_as(user: &str, address: &str, flags: &[&str]) -> Node {
     let url = format!("postgres://{user}@{address}/postgres?options=-clogical_decoding_work_mem%3D64kB");
-    Node::new(Role::Decoder, &[&["--source", &url], flags].concat())
+    let read: &[&str] = if reads_wal() && !flags.contains(&"--read") { &["--read", "wal"] } else { &[] };
+    Node::new(Role::Decoder, &[&["--source", &url], read, flags].concat())
+}
+
+/// With `READ=wal`, decoders read the source's physical WAL.
+fn reads_wal() -> bool {
+    std::env::var("READ").is_ok_and(|read| read == "wal")
 }
 
 impl Trio {
@@ -139,8 +146,8 @@ impl Trio {
         self.catch_up(&self.replica).await;
         // The slot must be confirmed past the open transactions' rows, or they would not be spilled.
         let written = &self.run("SELECT pg_current_wal_lsn()").await[0];
-        let slot = "FROM pg_replication_slots WHERE slot_type = 'logical'";
-        self.wait_on_source(&format!("confirmed_flush_lsn >= '{written}' {slot}")).await;
+        let slot = "FROM pg_replication_slots WHERE starts_with(slot_name, 'freshet')";
+        self.wait_on_source(&format!("slot_type = 'physical' OR confirmed_flush_lsn >= '{written}' {slot}")).await;
         self.run(&format!("SELECT pg_terminate_backend(active_pid, 60000) {slot}")).await;
         self.catch_up(&self.replica).await;
     }

@@ -2,7 +2,7 @@
 
 use tokio_postgres::error::SqlState;
 
-use super::{ORDERS, Trio, many_orders};
+use super::{ORDERS, Trio, many_orders, reads_wal};
 use crate::harness::{Node, assert_mentions, connect, freshet, output_of, sql};
 
 const VOYAGES: &str = "
@@ -47,7 +47,7 @@ async fn a_job_that_fills_a_new_partition_streams_and_the_parent_answers_meanwhi
     trio.wait_for_staging().await;
     sql(&job, "COMMIT").await;
     trio.assert_same("voyages").await;
-    assert_eq!(trio.copies_of("day3"), 1, "only while it was empty");
+    assert_eq!(trio.copies_of("day3"), usize::from(!reads_wal()), "only while it was empty");
 }
 
 /// Here a partition is published only while it is attached.

@@ -1,6 +1,6 @@
 //! Types, schemas, and changes to tables, of which the stream says little.
 
-use super::{ORDERS, Trio, many_orders};
+use super::{ORDERS, Trio, many_orders, reads_wal};
 use crate::harness::{assert_mentions, sql, wait_for};
 
 #[tokio::test]
@@ -84,7 +84,9 @@ async fn a_change_that_the_catalog_cannot_prove_has_its_table_copied_before_its_
     for (id, (change, copies)) in (2..).zip(changes) {
         trio.run(&format!("ALTER TABLE orders {change}; INSERT INTO orders VALUES ({id})")).await;
         trio.assert_returns("orders").await;
-        assert_eq!(trio.copies_of("orders"), copies, "after {change}");
+        if !reads_wal() {
+            assert_eq!(trio.copies_of("orders"), copies, "after {change}");
+        }
     }
     assert_eq!(trio.copies().await, 1);
     assert_eq!(trio.replica.status().await.totals.base_backups, 1, "the replica went on from what it had");

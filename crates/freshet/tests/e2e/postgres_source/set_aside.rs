@@ -19,7 +19,10 @@ impl Trio {
         self.assert_same("orders").await;
         assert_eq!(self.copies().await, 1);
         let written = &self.run("SELECT pg_current_wal_lsn()").await[0];
-        self.wait_on_source(&format!("confirmed_flush_lsn >= '{written}' FROM pg_replication_slots")).await;
+        self.wait_on_source(&format!(
+            "coalesce(confirmed_flush_lsn, restart_lsn) >= '{written}' FROM pg_replication_slots"
+        ))
+        .await;
     }
 }
 

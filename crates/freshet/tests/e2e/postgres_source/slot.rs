@@ -9,14 +9,14 @@ use crate::harness::{Node, assert_mentions, sql, wait_for};
 async fn a_slot_that_is_gone_or_has_been_moved_on_brings_a_fresh_copy() {
     let mut trio = Trio::start(ORDERS).await;
     let tamperings = [
-        ("pg_replication_slot_advance('freshet', pg_current_wal_lsn())", "has gone past"),
-        ("pg_drop_replication_slot('freshet')", "is gone"),
+        ("pg_replication_slot_advance(slot_name, pg_current_wal_lsn())", "has gone past"),
+        ("pg_drop_replication_slot(slot_name)", "is gone"),
     ];
     for (id, (tampering, cause)) in tamperings.into_iter().enumerate() {
         trio.decoder.kill();
         trio.wait_on_source("NOT active FROM pg_replication_slots").await;
         trio.run(&format!("INSERT INTO orders VALUES ({id})")).await;
-        trio.run(&format!("SELECT {tampering}")).await;
+        trio.run(&format!("SELECT {tampering} FROM pg_replication_slots")).await;
         trio.decoder.restart().await;
         trio.assert_same("orders").await;
         assert_mentions(&trio.decoder.log(), &[cause]);
@@ -60,7 +60,11 @@ async fn a_decoder_with_a_full_disk_confirms_nothing_and_loses_nothing() {
     sql(&job, "COMMIT; INSERT INTO orders VALUES (-1)").await;
     trio.decoder.wait_until("is full", |status| status.cause.iter().any(|cause| cause.contains("is full"))).await;
     trio.decoder.wait_until("shows the WAL that it holds", |it| it.disk.source_retained_bytes > Some(1_000_000)).await;
-    assert_eq!(trio.run(&format!("SELECT confirmed_flush_lsn <= '{before}' FROM pg_replication_slots")).await, ["t"]);
+    assert_eq!(
+        trio.run(&format!("SELECT coalesce(confirmed_flush_lsn, restart_lsn) <= '{before}' FROM pg_replication_slots"))
+            .await,
+        ["t"]
+    );
 
     trio.decoder.flags.truncate(trio.decoder.flags.len() - 2);
     trio.decoder.restart().await;
@@ -92,7 +96,8 @@ async fn while_a_commit_is_in_doubt_nothing_is_confirmed_and_the_sender_still_he
             let last = &trio.run("SELECT reply_time FROM pg_stat_replication").await[0];
             trio.wait_on_source(&format!("reply_time > '{last}' FROM pg_stat_replication")).await;
         }
-        let confirmed = format!("SELECT confirmed_flush_lsn < '{committed}' FROM pg_replication_slots");
+        let confirmed =
+            format!("SELECT coalesce(confirmed_flush_lsn, restart_lsn) < '{committed}' FROM pg_replication_slots");
         assert_eq!(trio.run(&confirmed).await, ["t"]);
         assert_eq!(sql(&trio.replica.connect().await, "SELECT count(*) FROM orders").await, ["0"]);
         set_standby("").await;

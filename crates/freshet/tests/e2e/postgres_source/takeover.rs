@@ -88,7 +88,11 @@ impl Pair {
     /// Waits until the slot has let go of all that has been committed so far.
     async fn wait_for_confirmation(&self) {
         let written = &self.trio.run("SELECT pg_current_wal_lsn()").await[0];
-        self.trio.wait_on_source(&format!("confirmed_flush_lsn >= '{written}' FROM pg_replication_slots")).await;
+        self.trio
+            .wait_on_source(&format!(
+                "coalesce(confirmed_flush_lsn, restart_lsn) >= '{written}' FROM pg_replication_slots"
+            ))
+            .await;
     }
 
     fn set_partner_links(&self, state: State) {

@@ -10,6 +10,7 @@
 //! `make upheaval MINUTES=60` runs for longer, and also demands that nobody waited 200 ms for a lock of Freshet's.
 
 mod archive;
+mod front_ends;
 mod locks;
 mod nodes;
 mod readers;
