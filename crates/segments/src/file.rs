@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use crate::index::{Index, Page, SUFFIX_BYTES};
-use crate::version::{Location, Summary};
+use crate::version::{Location, Pick, Summary};
 
 /// So many bytes may be read beyond the end of a page.
 pub const PADDING_BYTES: usize = 16;
@@ -22,15 +22,20 @@ pub struct SegmentFile {
     path: PathBuf,
     file: Arc<dyn File>,
     pub index: Index,
-    pub locations: Mutex<Locations>,
+    pub recalled: Mutex<Recalled>,
 }
 
-/// The keys that have been [located](crate::Segment::locate) since the file was opened.
+/// What scans have [worked out](crate::recall) since the file was opened.
 #[derive(Default)]
-pub struct Locations {
-    pub by_key: FxHashMap<Box<[u8]>, Location>,
-    pub bytes: usize,
+pub struct Recalled {
+    pub locations: FxHashMap<Box<[u8]>, Location>,
+    pub location_bytes: usize,
+    /// The oldest first.
+    pub merges: Vec<(MergeInputs, Arc<[Pick]>)>,
 }
+
+/// Each segment's id, and the numbers of the versions that were merged.
+pub type MergeInputs = Vec<(u64, Range<u32>)>;
 
 impl SegmentFile {
     pub fn open(disk: &dyn Disk, path: &Path, summary: &Summary) -> Result<SegmentFile, Fault> {
@@ -61,11 +66,13 @@ impl SegmentFile {
                 index.is_sound(size, summary.row_bytes) && u64::from(index.versions) == summary.versions
             })
             .ok_or_else(|| damaged(path, "its index is not that of this segment"))?;
-        Ok(SegmentFile { path: path.to_owned(), file, index, locations: Mutex::default() })
+        Ok(SegmentFile { path: path.to_owned(), file, index, recalled: Mutex::default() })
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.index.memory_bytes() + self.locations.lock().bytes
+        let recalled = self.recalled.lock();
+        let merges = recalled.merges.iter().map(|(inputs, picks)| size_of_val(&inputs[..]) + size_of_val(&picks[..]));
+        self.index.memory_bytes() + recalled.location_bytes + merges.sum::<usize>()
     }
 
     pub fn damaged(&self, cause: impl Display) -> Fault {

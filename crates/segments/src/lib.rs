@@ -10,7 +10,7 @@
 //! | `encode`, `write` | Columns into pages; versions into a file |
 //! | `file`, `decode`, `deltas` | Checked bytes out of a file; values out of pages |
 //! | `cache`, `segment` | Open files, and a handle on one |
-//! | `cursor`, `columns`, `locate` | Reading version by version; column by column; and finding many keys |
+//! | `cursor`, `columns`, `recall` | Reading version by version; column by column; and what scans need not work out again |
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
@@ -22,7 +22,7 @@ mod deltas;
 mod encode;
 mod file;
 mod index;
-mod locate;
+mod recall;
 mod segment;
 mod version;
 mod write;
@@ -30,6 +30,7 @@ mod write;
 pub use cache::Cache;
 pub use columns::Columns;
 pub use cursor::Cursor;
+pub use file::MergeInputs;
 pub use segment::Segment;
-pub use version::{Head, Location, Origin, Summary, Version, is_whole_row};
+pub use version::{Head, Location, Origin, Pick, Summary, Version, is_whole_row};
 pub use write::write;

@@ -1,6 +1,6 @@
 //! What a segment holds, and what is known of it without opening its file.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use freshet_types::{Lsn, Op, Xid};
 use serde::{Deserialize, Serialize};
@@ -28,12 +28,20 @@ pub struct Version<'a> {
 }
 
 /// Where a key is in a segment, or would be.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Location {
-    /// How many versions have lower keys.
-    pub number: u32,
-    /// Of the key's newest version, if it has one.
+    /// Of its versions. It starts with how many versions have lower keys.
+    pub numbers: Range<u32>,
+    /// Of its newest version, if it has one.
     pub position: Option<Lsn>,
+}
+
+/// Some versions that follow one another in one of several segments.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Pick {
+    /// An index among those segments.
+    pub source: u32,
+    pub numbers: Range<u32>,
 }
 
 /// A segment is never empty. Either one transaction staged all of its versions, or all are committed.

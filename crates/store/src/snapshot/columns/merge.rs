@@ -2,16 +2,14 @@
 //! one with the highest position.
 
 use std::cmp::Ordering;
+use std::ops::Range;
 
-use freshet_segments::is_whole_row;
-use freshet_types::{Fault, KeyRange, Lsn, Op};
+use freshet_segments::Pick;
+use freshet_types::{Fault, Lsn, Op};
 
 use super::batch::Batch;
 use super::delta::Delta;
 use super::source::Source;
-
-/// A stretch may be nearly all deleted, and no step may take long.
-const ROWS_PASSED_MAX: usize = 64 << 10;
 
 pub struct KeyMerge {
     /// The next version of each input that has one, as a binary heap with the lowest key first.
@@ -98,51 +96,74 @@ impl Inputs<'_> {
 }
 
 impl KeyMerge {
-    pub fn new(sources: &mut [Source], delta: &Delta, stretch: &KeyRange) -> Result<KeyMerge, Fault> {
+    /// It merges the versions that have these `numbers` in each source.
+    pub fn new(sources: &mut [Source], numbers: &[Range<u32>], delta: &Delta) -> Result<KeyMerge, Fault> {
         let (mut inputs, mut heap) = (Inputs { sources, delta }, Vec::new());
-        for input in 0..=inputs.sources.len() {
-            let numbers = inputs.sources.get_mut(input).map_or(Ok(0..0), |source| source.numbers_in(stretch))?;
-            heap.extend(inputs.next(input as u32, numbers.start, numbers.end)?);
+        for (input, numbers) in (0..).zip(numbers.iter().chain([&(0..0)])) {
+            heap.extend(inputs.next(input, numbers.start, numbers.end)?);
         }
         heap.sort_by(|a, b| inputs.compare(a, b));
         Ok(KeyMerge { heap, long_key: Vec::new() })
     }
 
+    /// What the sources alone show. `None` if some row is not in one version's columns.
+    pub fn picks(sources: &mut [Source], numbers: &[Range<u32>]) -> Result<Option<Vec<Pick>>, Fault> {
+        let (delta, mut picks) = (&Delta::default(), Vec::<Pick>::new());
+        let (mut merge, mut inputs) = (KeyMerge::new(sources, numbers, delta)?, Inputs { sources, delta });
+        while let Some(Next { input, number, op, .. }) = merge.newest_of_next_row(&mut inputs)? {
+            match picks.last_mut() {
+                _ if op == Op::Delete => {}
+                _ if !inputs.sources[input as usize].has_in_columns(op) => return Ok(None),
+                Some(last) if (last.source, last.numbers.end) == (input, number) => last.numbers.end += 1,
+                _ => picks.push(Pick { source: input, numbers: number..number + 1 }),
+            }
+        }
+        Ok(Some(picks))
+    }
+
     /// Returns whether the stretch has more.
     pub fn pick(&mut self, sources: &mut [Source], delta: &Delta, batch: &mut Batch) -> Result<bool, Fault> {
         let mut inputs = Inputs { sources, delta };
-        for _ in 0..ROWS_PASSED_MAX {
-            let Some(&first) = self.heap.first().filter(|_| batch.room() > 0) else { break };
-            if !first.key.is_whole() {
-                inputs.key(&first).clone_into(&mut self.long_key);
-            }
-            let mut newest = first;
-            self.step(&mut inputs)?;
-            while let Some(next) = self.heap.first()
-                && next.key == first.key
-                && (first.key.is_whole() || inputs.key(next) == self.long_key)
-            {
-                if next.position > newest.position {
-                    newest = *next;
-                }
-                self.step(&mut inputs)?;
-            }
+        for _ in 0..batch.room() {
+            let Some(newest) = self.newest_of_next_row(&mut inputs)? else { break };
             match inputs.sources.get(newest.input as usize) {
                 None => batch.add_from_delta(delta, &delta.versions[newest.number as usize])?,
-                Some(source) if is_whole_row(newest.op) && source.columns.has_whole_rows() => {
+                Some(source) if source.has_in_columns(newest.op) => {
                     if !source.is_unwanted {
                         batch.add(newest.input, newest.number..newest.number + 1);
                     }
                 }
                 Some(_) if newest.op == Op::Delete => {}
-                Some(_) if first.key.is_whole() => {
-                    let bytes = first.key.0.map(u64::to_be_bytes);
+                Some(_) if newest.key.is_whole() => {
+                    let bytes = newest.key.0.map(u64::to_be_bytes);
                     batch.look_up(&bytes.as_flattened()[..bytes[2][7].into()])?;
                 }
                 Some(_) => batch.look_up(&self.long_key)?,
             }
+            if batch.room() == 0 {
+                break;
+            }
         }
         Ok(!self.heap.is_empty())
+    }
+
+    #[inline]
+    fn newest_of_next_row(&mut self, inputs: &mut Inputs) -> Result<Option<Next>, Fault> {
+        let Some(mut newest) = self.heap.first().copied() else { return Ok(None) };
+        if !newest.key.is_whole() {
+            inputs.key(&newest).clone_into(&mut self.long_key);
+        }
+        self.step(inputs)?;
+        while let Some(next) = self.heap.first()
+            && next.key == newest.key
+            && (next.key.is_whole() || inputs.key(next) == self.long_key)
+        {
+            if next.position > newest.position {
+                newest = *next;
+            }
+            self.step(inputs)?;
+        }
+        Ok(Some(newest))
     }
 
     /// Replaces the first of the heap with its input's next.

@@ -11,7 +11,8 @@
 //! ```
 //!
 //! Usually one segment covers the stretch, and all of it shows. Then it is [patched](patch) with the delta, and its keys
-//! are not read at all. Otherwise the keys are [merged](merge).
+//! are not read at all. Where a few overlap, their keys are [merged](merge) once, and later scans patch the same picks.
+//! Where many do, or the delta is large, every scan merges them all.
 //!
 //! Each stretch sees the engine and the segments as they were at one instant, and holds no cursor of the engine.
 
@@ -22,7 +23,10 @@ mod patch;
 mod source;
 
 use std::mem::take;
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
 
+use freshet_segments::Pick;
 use freshet_types::columnar::{ColumnScan, Values, Wanted};
 use freshet_types::{Fault, KeyRange, SqlResult, TableId};
 
@@ -39,6 +43,13 @@ use crate::{layout, split};
 const BATCH_BYTES_MAX: usize = 1 << 20;
 /// For each column, shared among the segments of a stretch.
 const AHEAD_BYTES_MAX: usize = 64 << 10;
+
+/// A merge that is to be remembered is done in one step. That of many segments has too many picks to keep.
+const REMEMBERED_VERSIONS: RangeInclusive<usize> = 16..=1 << 20;
+const REMEMBERED_SOURCES_MAX: usize = 8;
+const VERSIONS_FOR_A_PICK: usize = 4;
+/// Merging this many versions costs as much as locating one key in one segment.
+const VERSIONS_FOR_A_LOCATION: usize = 4;
 
 pub struct SnapshotColumns {
     wanted: Wanted,
@@ -70,7 +81,7 @@ impl SnapshotColumns {
         let row_bytes = self.sources.iter().map(|source| source.row_bytes).max().unwrap_or(0);
         self.batch.begin(rows_max.min(BATCH_BYTES_MAX / row_bytes.max(1)).max(1), BATCH_BYTES_MAX);
         let has_more = match &mut picker {
-            Picker::Patch(patch) => patch.pick(&self.delta, &mut self.batch)?,
+            Picker::Patch(patch) => patch.pick(&self.sources, &self.delta, &mut self.batch)?,
             Picker::Merge(merge) => merge.pick(&mut self.sources, &self.delta, &mut self.batch)?,
         };
         self.picker = has_more.then_some(picker);
@@ -111,10 +122,39 @@ impl SnapshotColumns {
                 }
             });
         }
-        Ok(match &mut self.sources[..] {
-            [source] if source.shows_all() => Picker::Patch(Patch::new(source, &self.delta, &stretch)?),
-            sources => Picker::Merge(KeyMerge::new(sources, &self.delta, &stretch)?),
+        let numbers: Vec<_> = self.sources.iter_mut().map(|it| it.numbers_in(&stretch)).collect::<Result<_, _>>()?;
+        Ok(match self.picks(&numbers)? {
+            Some(picks) => Picker::Patch(Patch::new(&self.sources, picks, &self.delta)?),
+            None => Picker::Merge(KeyMerge::new(&mut self.sources, &numbers, &self.delta)?),
         })
+    }
+
+    /// What the sources alone show of the versions with these `numbers`, if it pays to know that apart from the delta.
+    fn picks(&mut self, numbers: &[Range<u32>]) -> Result<Option<Arc<[Pick]>>, Fault> {
+        let (sources, versions) = (&mut self.sources[..], numbers.iter().map(Range::len).sum::<usize>());
+        let keeper = match &sources {
+            [only] if only.shows_all() => {
+                let all = Pick { source: 0, numbers: numbers[0].clone() };
+                return Ok(Some([all].into_iter().filter(|_| versions > 0).collect()));
+            }
+            [.., last] => last.segment.clone(),
+            [] => return Ok(None),
+        };
+        let is_worth_it = sources.len() <= REMEMBERED_SOURCES_MAX
+            && REMEMBERED_VERSIONS.contains(&versions)
+            && self.delta.versions.len() * sources.len() * VERSIONS_FOR_A_LOCATION <= versions;
+        if !is_worth_it || !sources.iter().all(Source::has_all_committed) {
+            return Ok(None);
+        }
+        let inputs = sources.iter().map(|source| source.segment.id()).zip(numbers.iter().cloned()).collect();
+        if let Some(picks) = keeper.recall_merge(&inputs)? {
+            return Ok(Some(picks));
+        }
+        let picks = KeyMerge::picks(sources, numbers)?.map(Arc::<[Pick]>::from);
+        if let Some(picks) = picks.as_ref().filter(|picks| picks.len() * VERSIONS_FOR_A_PICK <= versions) {
+            keeper.remember_merge(inputs, picks.clone())?;
+        }
+        Ok(picks)
     }
 }
 

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use freshet_segments::{Columns, Cursor, Head, Origin, Segment};
+use freshet_segments::{Columns, Cursor, Head, Origin, Segment, is_whole_row};
 use freshet_types::columnar::Wanted;
 use freshet_types::{Fault, KeyRange, Lsn, Op};
 
@@ -46,22 +46,34 @@ impl Source {
         })
     }
 
+    /// Then every later snapshot sees just what this one does of it.
+    pub fn has_all_committed(&self) -> bool {
+        self.segment.summary().committed_by <= self.lsn
+    }
+
     /// Each of its versions is the whole of a different row, and the snapshot sees it.
     pub fn shows_all(&self) -> bool {
-        let summary = self.segment.summary();
-        summary.is_plain && summary.committed_by <= self.lsn && self.cuts.is_empty() && self.columns.has_whole_rows()
+        let is_plain = self.segment.summary().is_plain && self.columns.has_whole_rows();
+        is_plain && self.has_all_committed() && self.cuts.is_empty()
     }
 
     #[inline]
     pub fn shows(&self, head: &Head) -> bool {
-        head.op != Op::Lock
-            && match head.origin {
-                Origin::Committed(at) => at <= self.lsn,
-                Origin::Staged(_) => {
-                    let next = self.cuts.partition_point(|cut| cut.end <= head.position);
-                    self.cuts.get(next).is_none_or(|cut| head.position < cut.start)
-                }
-            }
+        match head.origin {
+            Origin::Committed(at) => at <= self.lsn,
+            Origin::Staged(_) => !self.has_cut(head.position),
+        }
+    }
+
+    /// Whether a version with this operation has its whole row in the columns.
+    #[inline]
+    pub fn has_in_columns(&self, op: Op) -> bool {
+        is_whole_row(op) && self.columns.has_whole_rows()
+    }
+
+    #[inline]
+    pub fn has_cut(&self, position: Lsn) -> bool {
+        self.cuts.get(self.cuts.partition_point(|cut| cut.end <= position)).is_some_and(|cut| cut.start <= position)
     }
 
     /// The numbers of its versions in `stretch`.
