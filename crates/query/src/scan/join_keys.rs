@@ -35,7 +35,14 @@ type Plan = Arc<dyn ExecutionPlan>;
 const KEYS_MAX: usize = 4 << 20;
 
 /// Each passes on its input's columns, and a row for each of its input's.
-const PASSING: [&str; 4] = ["RepartitionExec", "CoalescePartitionsExec", "CooperativeExec", "Unordered"];
+const PASSING: [&str; 6] = [
+    "RepartitionExec",
+    "CoalescePartitionsExec",
+    "CooperativeExec",
+    "SortExec",
+    "SortPreservingMergeExec",
+    "Unordered",
+];
 
 pub fn pass_keys_to_scans(plan: Plan) -> Result<Plan> {
     // It runs its joins again and again, on other rows each time.

@@ -46,7 +46,7 @@ impl KeySet {
         let (min, max) = keys.iter().fold((i64::MAX, i64::MIN), |(min, max), &key| (min.min(key), max.max(key)));
         let span = if keys.is_empty() { 0 } else { max.abs_diff(min) };
         let (bits, hash_shift) = match (HASHED_BITS_PER_KEY * keys.len().max(1024)).next_power_of_two() {
-            _ if span < (EXACT_BITS.0 * keys.len()).max(EXACT_BITS.1) as u64 => (span as usize + 1, 0),
+            _ if span < (EXACT_BITS.0 * keys.len()).max(EXACT_BITS.1) as u64 => (span as usize + 2, 0),
             bits => (bits, u64::BITS - bits.ilog2()),
         };
         charge.try_resize(bits / 8 + size_of::<i64>() * LISTED_MAX.min(keys.len())).ok()?;
@@ -66,12 +66,16 @@ impl KeySet {
 
     /// True for every key, and for a few other values within the bounds. A NULL is no key.
     pub fn may_hold(&self, values: &Int64Array) -> BooleanBuffer {
-        let (numbers, words, (min, max)) = (&values.values()[..], &self.words[..], self.bounds.clone().into_inner());
-        let held = BooleanBuffer::collect_bool(numbers.len(), |row| {
-            let (value, bit) = (numbers[row], self.bit_of(numbers[row]));
-            // Any bit will do for a value beyond the bounds, and choosing one takes no branch.
-            (words[(bit / 64).min(words.len() - 1)] >> (bit % 64) & 1 == 1) & (min <= value) & (value <= max)
-        });
+        let (words, min, max) = (&self.words[..], *self.bounds.start(), *self.bounds.end());
+        let last_bit = 64 * words.len() - 1;
+        let is_set = |bit: usize| words[bit / 64] >> (bit % 64) & 1;
+        let held = match self.hash_shift {
+            // The last bit is never set, and stands for all that lies beyond the bounds.
+            0 => test_each(values.values(), |value| is_set((value.wrapping_sub(min) as usize).min(last_bit))),
+            _ => {
+                test_each(values.values(), |value| is_set(self.bit_of(value)) & u64::from(min <= value && value <= max))
+            }
+        };
         values.nulls().map_or_else(|| held.clone(), |nulls| &held & nulls.inner())
     }
 
@@ -82,4 +86,11 @@ impl KeySet {
             shift => ((key as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> shift) as usize,
         }
     }
+}
+
+/// `test` gives 0 or 1.
+#[inline(always)]
+fn test_each(values: &[i64], test: impl Fn(i64) -> u64) -> BooleanBuffer {
+    let word = |values: &[i64]| values.iter().rev().fold(0, |word, &value| word << 1 | test(value)).to_le();
+    BooleanBuffer::new(Vec::from_iter(values.chunks(64).map(word)).into(), 0, values.len())
 }

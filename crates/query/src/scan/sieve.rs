@@ -19,8 +19,11 @@ use datafusion::physical_expr::PhysicalExpr;
 use super::key_set::KeySet;
 use crate::functions::bound::specialize;
 
-/// A sieve that passes more than this share of a batch is ignored, and rests for so many batches.
+/// A sieve pays if it passes no more than this share of a batch.
 const PASSED_MAX: f64 = 0.6;
+/// So does a filter that removes any row, and takes less than this for each: the query's own would have to copy the rest.
+const CHEAP_FILTER_SECONDS: f64 = 5e-9;
+/// After a batch in which it did not pay.
 const BATCHES_OF_REST: usize = 16;
 
 #[derive(Clone, Debug)]
@@ -84,7 +87,8 @@ impl Sieve {
     /// Notes how a batch went, and says whether leaving out the rows that failed is worth it.
     pub fn has_paid(&mut self, passed: usize, rows: usize, took: Duration) -> bool {
         self.cost = took.as_secs_f64() / (rows - passed).max(1) as f64;
-        let has_paid = self.never_rests || passed as f64 <= PASSED_MAX * rows as f64;
+        let is_cheap = matches!(self.test, Test::Filter(..)) && took.as_secs_f64() < CHEAP_FILTER_SECONDS * rows as f64;
+        let has_paid = self.never_rests || (is_cheap && passed < rows) || passed as f64 <= PASSED_MAX * rows as f64;
         self.rests_for = if has_paid { 0 } else { BATCHES_OF_REST };
         has_paid
     }

@@ -1,6 +1,6 @@
 //! A snapshot's rows in key order, by column.
 //!
-//! A scan goes through its range in *stretches*, each of which ends where another segment begins. From keys and
+//! A scan goes through its range in *stretches*, in each of which the same segments lie over one another. From keys and
 //! positions alone it picks the version that shows of each row. Columns are then read under those picks.
 //!
 //! ```text
@@ -28,7 +28,7 @@ use std::sync::Arc;
 
 use freshet_segments::Pick;
 use freshet_types::columnar::{ColumnScan, Values, Wanted};
-use freshet_types::{Fault, KeyRange, SqlResult, TableId};
+use freshet_types::{Fault, KeyRange, SqlResult, TableId, key};
 
 use self::batch::Batch;
 use self::delta::Delta;
@@ -104,6 +104,11 @@ impl SnapshotColumns {
                 break;
             }
             pieces.push(piece);
+        }
+        // Neighbours often overlap by a few keys, and only those need merging.
+        if (2..=REMEMBERED_SOURCES_MAX).contains(&pieces.len()) {
+            let first_end = pieces.iter().map(|piece| piece.last_key()).min().and_then(key::successor);
+            stretch.end = stretch.end.into_iter().chain(first_end).min();
         }
         self.delta.read(snapshot, table, (transactions.clone(), cursor), &mut stretch)?;
         self.rest.start = stretch.end.clone().unwrap_or_default();
