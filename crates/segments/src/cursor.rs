@@ -88,6 +88,19 @@ impl Cursor {
         self.current.map(|current| current.number)
     }
 
+    /// For how many versions, from those that they stand on, both cursors are known to have the same keys. It looks no
+    /// further than the pages in hand.
+    pub fn keys_in_common(&self, other: &Cursor) -> u32 {
+        self.number().zip(other.number()).map_or(0, |(ours, theirs)| self.keys.count_equal(ours, &other.keys, theirs))
+    }
+
+    /// Of the version that has `number` others before it. The cursor stays where it is.
+    #[inline]
+    pub fn position_of(&mut self, number: u32) -> Result<Lsn, Fault> {
+        let file = opened(&mut self.file, &self.segment)?;
+        Ok(Lsn(self.positions.get(file, &file.index.positions, number)? as u64))
+    }
+
     /// Of the version that the cursor stands on.
     pub fn row(&mut self) -> Result<&[u8], Fault> {
         let number = self.current.expect("only a version has a row").number;

@@ -11,6 +11,8 @@ use crate::index::{Codec, Numbers, Page, Strings};
 
 /// A merge has many cursors, so each reads little ahead.
 const CURSOR_AHEAD_BYTES_MAX: usize = 4 << 10;
+/// Before each plain string.
+const LENGTH_BYTES: usize = size_of::<u32>();
 
 #[derive(Default)]
 pub struct PlaceReader {
@@ -116,6 +118,20 @@ impl StringReader {
         self.first_row + self.spans.partition_point(|span| self.at(span) < bound) as u32
     }
 
+    /// How many strings of the plain page that was last read, from `row` on, are those of `other`'s from `its_row` on.
+    pub fn count_equal(&self, row: u32, other: &StringReader, its_row: u32) -> u32 {
+        // Each string is behind its length, so equal bytes are equal strings.
+        let [(spans, ours), (_, theirs)] = [(self, row), (other, its_row)].map(|(reader, row)| {
+            let spans = &reader.spans[(row - reader.first_row) as usize..];
+            (spans, &reader.bytes[spans[0].start as usize - LENGTH_BYTES..])
+        });
+        let words = ours.as_chunks::<32>().0.iter().zip(theirs.as_chunks::<32>().0);
+        let mut equal = 32 * words.take_while(|(ours, theirs)| ours == theirs).count();
+        equal += ours[equal..].iter().zip(&theirs[equal..]).take_while(|(ours, theirs)| ours == theirs).count();
+        let end = self.bytes.len() - ours.len() + equal;
+        spans.partition_point(|span| span.end as usize <= end) as u32
+    }
+
     #[inline(always)]
     fn at(&self, span: &Range<u32>) -> &[u8] {
         &self.bytes[span.start as usize..span.end as usize]
@@ -137,7 +153,7 @@ impl StringReader {
         };
         let mut end = 0;
         let span = |_| {
-            let start = end + 4;
+            let start = end + LENGTH_BYTES;
             end = start + u32::from_le_bytes(*bytes.get(end..)?.first_chunk()?) as usize;
             Some(start as u32..end as u32)
         };

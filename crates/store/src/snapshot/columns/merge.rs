@@ -11,6 +11,9 @@ use super::batch::Batch;
 use super::delta::Delta;
 use super::source::Source;
 
+/// Once this many rows in a row have come from one source, more are likely to.
+const STREAK_BEFORE_LEAP: usize = 8;
+
 pub struct KeyMerge {
     /// The next version of each input that has one, as a binary heap with the lowest key first.
     heap: Vec<Next>,
@@ -110,15 +113,64 @@ impl KeyMerge {
     pub fn picks(sources: &mut [Source], numbers: &[Range<u32>]) -> Result<Option<Vec<Pick>>, Fault> {
         let (delta, mut picks) = (&Delta::default(), Vec::<Pick>::new());
         let (mut merge, mut inputs) = (KeyMerge::new(sources, numbers, delta)?, Inputs { sources, delta });
-        while let Some(Next { input, number, op, .. }) = merge.newest_of_next_row(&mut inputs)? {
+        let mut streak = 0;
+        loop {
+            let pick = if streak >= STREAK_BEFORE_LEAP { merge.leap(&mut inputs)? } else { None };
+            let pick = match pick {
+                Some(pick) => pick,
+                None => match merge.newest_of_next_row(&mut inputs)? {
+                    None => return Ok(Some(picks)),
+                    Some(Next { op: Op::Delete, .. }) => continue,
+                    Some(next) if !inputs.sources[next.input as usize].has_in_columns(next.op) => return Ok(None),
+                    Some(Next { input, number, .. }) => Pick { source: input, numbers: number..number + 1 },
+                },
+            };
+            streak = if streak >= STREAK_BEFORE_LEAP { pick.numbers.len() } else { streak + 1 };
             match picks.last_mut() {
-                _ if op == Op::Delete => {}
-                _ if !inputs.sources[input as usize].has_in_columns(op) => return Ok(None),
-                Some(last) if (last.source, last.numbers.end) == (input, number) => last.numbers.end += 1,
-                _ => picks.push(Pick { source: input, numbers: number..number + 1 }),
+                Some(last) if (last.source, last.numbers.end) == (pick.source, pick.numbers.start) => {
+                    last.numbers.end = pick.numbers.end;
+                }
+                _ => {
+                    streak = pick.numbers.len();
+                    picks.push(pick);
+                }
             }
         }
-        Ok(Some(picks))
+    }
+
+    /// Takes many rows at once: where one source has them to itself, or has the very keys of others that are all older.
+    /// That is how a job in key order lies over its table. The delta must be empty.
+    fn leap(&mut self, inputs: &mut Inputs) -> Result<Option<Pick>, Fault> {
+        // A sorted heap is still a heap.
+        self.heap.sort_by(|a, b| inputs.compare(a, b).then(b.position.cmp(&a.position)));
+        let Some(&newest) = self.heap.first() else { return Ok(None) };
+        let equal = self.heap.iter().take_while(|next| inputs.compare(next, &newest).is_eq()).count();
+        let bound = self.heap.get(equal).map(|next| inputs.key(next).to_vec());
+        let (source, mut end) = (&inputs.sources[newest.input as usize], newest.end);
+        for next in &self.heap[1..equal] {
+            let older = &inputs.sources[next.input as usize];
+            let (theirs, ours) = (older.segment.summary(), source.segment.summary());
+            let is_hidden = theirs.is_plain && theirs.positions.end() < ours.positions.start();
+            end = end.min(newest.number + if is_hidden { source.heads.keys_in_common(&older.heads) } else { 0 });
+        }
+        if end == newest.number || !source.is_plain() {
+            return Ok(None);
+        }
+
+        let source = &mut inputs.sources[newest.input as usize];
+        if let Some(bound) = bound {
+            // Keys that are in common lie in the page in hand, and a bound beyond them is not worth finding.
+            source.heads.go_to(if equal > 1 { end - 1 } else { newest.number })?;
+            if equal == 1 || source.heads.head().is_some_and(|last| last.key >= &bound[..]) {
+                end = end.min(source.heads.count_below(&bound)?);
+            }
+        }
+        let numbers = newest.number..source.first_cut(newest.number..end)?;
+        for next in self.heap.drain(..equal).collect::<Vec<_>>() {
+            self.heap.extend(inputs.next(next.input, next.number + numbers.len() as u32, next.end)?);
+        }
+        self.heap.sort_by(|a, b| inputs.compare(a, b));
+        Ok(Some(Pick { source: newest.input, numbers }))
     }
 
     /// Returns whether the stretch has more.

@@ -80,13 +80,14 @@ impl SnapshotColumns {
         };
         let row_bytes = self.sources.iter().map(|source| source.row_bytes).max().unwrap_or(0);
         self.batch.begin(rows_max.min(BATCH_BYTES_MAX / row_bytes.max(1)).max(1), BATCH_BYTES_MAX);
+        let is_merged = matches!(picker, Picker::Merge(_)) && self.sources.len() > 1;
         let has_more = match &mut picker {
             Picker::Patch(patch) => patch.pick(&self.sources, &self.delta, &mut self.batch)?,
             Picker::Merge(merge) => merge.pick(&mut self.sources, &self.delta, &mut self.batch)?,
         };
         self.picker = has_more.then_some(picker);
         let rows = self.batch.finish();
-        if self.sources.len() > 1 {
+        if is_merged {
             self.batch.snapshot.note_rows_scanned(self.batch.table, rows as u64);
         }
         Ok(Some(rows))
@@ -156,6 +157,7 @@ impl SnapshotColumns {
             return Ok(Some(picks));
         }
         let picks = KeyMerge::picks(sources, numbers)?.map(Arc::<[Pick]>::from);
+        self.batch.snapshot.note_rows_scanned(self.batch.table, versions as u64);
         if let Some(picks) = picks.as_ref().filter(|picks| picks.len() * VERSIONS_FOR_A_PICK <= versions) {
             keeper.remember_merge(inputs, picks.clone())?;
         }

@@ -51,10 +51,23 @@ impl Source {
         self.segment.summary().committed_by <= self.lsn
     }
 
-    /// Each of its versions is the whole of a different row, and the snapshot sees it.
+    /// Each of its versions is the whole of a different row, and the snapshot sees it unless it is cut.
+    pub fn is_plain(&self) -> bool {
+        self.segment.summary().is_plain && self.columns.has_whole_rows() && self.has_all_committed()
+    }
+
     pub fn shows_all(&self) -> bool {
-        let is_plain = self.segment.summary().is_plain && self.columns.has_whole_rows();
-        is_plain && self.has_all_committed() && self.cuts.is_empty()
+        self.is_plain() && self.cuts.is_empty()
+    }
+
+    /// The first of `numbers` whose version is cut, or their end.
+    pub fn first_cut(&mut self, numbers: Range<u32>) -> Result<u32, Fault> {
+        for number in numbers.clone().take_while(|_| !self.cuts.is_empty()) {
+            if is_among(&self.cuts, self.heads.position_of(number)?) {
+                return Ok(number);
+            }
+        }
+        Ok(numbers.end)
     }
 
     #[inline]
@@ -73,7 +86,7 @@ impl Source {
 
     #[inline]
     pub fn has_cut(&self, position: Lsn) -> bool {
-        self.cuts.get(self.cuts.partition_point(|cut| cut.end <= position)).is_some_and(|cut| cut.start <= position)
+        is_among(&self.cuts, position)
     }
 
     /// The numbers of its versions in `stretch`.
@@ -82,4 +95,9 @@ impl Source {
         let end = stretch.end.as_ref().map_or(Ok(versions), |end| self.heads.count_below(end))?;
         Ok(self.heads.count_below(&stretch.start)?..end)
     }
+}
+
+#[inline]
+fn is_among(cuts: &[Range<Lsn>], position: Lsn) -> bool {
+    cuts.get(cuts.partition_point(|cut| cut.end <= position)).is_some_and(|cut| cut.start <= position)
 }
