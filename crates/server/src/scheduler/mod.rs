@@ -9,6 +9,7 @@
 //! the foreground, which is how a primary learns that its large transactions leave too little of the processors.
 
 mod pool;
+mod queue;
 
 use std::future::poll_fn;
 use std::sync::Arc;
@@ -28,6 +29,8 @@ use self::pool::{Kind, Pool};
 const THREADS_MIN: usize = 4;
 /// After so many polls without stepping aside, a session is back in the foreground. A job has a few between its statements.
 const SHORT_POLLS_TO_RETURN: u32 = 6;
+/// After so many it is a [regular](queue).
+const SHORT_POLLS_OF_A_REGULAR: u32 = 32;
 const WATCH_PERIOD: Duration = Duration::from_millis(10);
 
 pub struct Scheduler {
@@ -72,18 +75,18 @@ impl Scheduler {
 
 impl Tasks for Scheduler {
     fn start(&self, _: &str, _: Priority, mut work: BoxFuture<'static, ()>) {
-        let background_polls = Arc::new(AtomicU32::new(0));
-        let polls = background_polls.clone();
+        let short_polls = Arc::new(AtomicU32::new(SHORT_POLLS_TO_RETURN));
+        let polls = short_polls.clone();
         let session = poll_fn(move |cx| {
             let outcome = work.poll_unpin(cx);
-            let is_long = STEPS_ASIDE.take();
-            polls.store(if is_long { SHORT_POLLS_TO_RETURN } else { polls.load(Relaxed).saturating_sub(1) }, Relaxed);
+            polls.store(if STEPS_ASIDE.take() { 0 } else { polls.load(Relaxed).saturating_add(1) }, Relaxed);
             outcome
         });
         let (foreground, background) = (self.foreground.clone(), self.background.clone());
-        let (session, task) = async_task::spawn(session, move |session| match background_polls.load(Relaxed) {
-            0 => foreground.push(session),
-            _ => background.push(session),
+        let (session, task) = async_task::spawn(session, move |session| {
+            let short_polls = short_polls.load(Relaxed);
+            let pool = if short_polls < SHORT_POLLS_TO_RETURN { &background } else { &foreground };
+            pool.push(session, short_polls >= SHORT_POLLS_OF_A_REGULAR);
         });
         task.detach();
         session.schedule();

@@ -1,13 +1,15 @@
-//! Threads that poll sessions, first come first served.
+//! Threads that poll sessions.
 //!
 //! All sessions' sockets and timers belong to one Tokio runtime, the *reactor*, which has no thread of its own. A
 //! foreground thread with nothing to do watches it, and polls the first session that it wakes. So a request to an idle
 //! node waits for one thread to wake, and not for two.
 //!
+//! That poll may be long, and waking another watcher for each would cost more than most polls do. So while the node is
+//! busy one idle thread, the *deputy*, only naps, and takes over if it finds the reactor unwatched.
+//!
 //! Invariant: no thread sleeps while sessions are queued or the reactor is unwatched, unless another is on its way
-//! there. Tokio's own pool does not promise the second, and in it one long poll can hold up every socket.
+//! there or is the deputy. Tokio's own pool does not promise this, and in it one long poll can hold up every socket.
 
-use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -19,12 +21,16 @@ use async_task::Runnable;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::runtime::{Handle, Runtime};
 
+use super::queue::Queue;
+
 /// Parsing and planning recurse. Only the pages that are touched cost memory.
 const STACK_BYTES: usize = 8 << 20;
 /// Not so nice that a thread is starved while it holds a lock which the foreground needs.
 const BACKGROUND_NICENESS: i32 = 10;
 /// The reactor is looked at this often, even if there is always a session to poll.
 const UNWATCHED_MAX: Duration = Duration::from_millis(1);
+/// A node on which no session has woken for this long needs no deputy.
+const IDLE_AFTER: Duration = Duration::from_millis(50);
 /// A pool none of whose threads has come for more work in this time is stuck.
 const STUCK_AFTER: Duration = Duration::from_millis(20);
 
@@ -53,13 +59,14 @@ pub struct Pool {
 
 struct State {
     /// A session is here at most once, so the limit on connections bounds it.
-    queue: VecDeque<(Runnable, Instant)>,
+    queue: Queue<(Runnable, Instant)>,
     threads: usize,
     /// The last to have worked is the first to work again, while its caches are warm.
     asleep: Vec<Thread>,
     is_watched: bool,
     watcher: Option<Waker>,
     watched_at: Instant,
+    has_deputy: bool,
     /// When a thread last came for work.
     moved_at: Instant,
     /// Since the last [`Pool::take_mean_wait`].
@@ -72,12 +79,13 @@ impl Pool {
     /// It has no threads until [`Pool::add_threads_if_needed`] is called.
     pub fn new(kind: Kind, threads_usual: usize, reactor: Handle) -> Arc<Pool> {
         let state = State {
-            queue: VecDeque::new(),
+            queue: Queue::new(),
             threads: 0,
             asleep: Vec::new(),
             is_watched: false,
             watcher: None,
             watched_at: Instant::now(),
+            has_deputy: false,
             moved_at: Instant::now(),
             waited: Duration::ZERO,
             polls: 0,
@@ -86,9 +94,9 @@ impl Pool {
         Arc::new(Pool { kind, threads_usual, reactor, state: Mutex::new(state) })
     }
 
-    pub fn push(&self, session: Runnable) {
+    pub fn push(&self, session: Runnable, is_regular: bool) {
         let (now, mut state) = (Instant::now(), self.state.lock());
-        state.queue.push_back((session, now));
+        state.queue.push((session, now), is_regular);
         let watcher = state.watcher.take();
         let sleeper = if state.is_watched { None } else { state.asleep.pop() };
         drop(state);
@@ -149,22 +157,21 @@ impl Pool {
                 state.is_watched = true;
                 MutexGuard::unlocked(&mut state, || reactor.block_on(self.until_queued()));
                 (state.is_watched, state.watcher, state.watched_at) = (false, None, Instant::now());
-            } else if let Some((session, queued_at)) = state.queue.pop_front() {
+            } else if let Some((session, queued_at)) = state.queue.pop() {
                 state.waited += now.saturating_duration_since(queued_at);
                 state.polls = state.polls.saturating_add(1);
-                let relief = if lacks_watcher || !state.queue.is_empty() { state.asleep.pop() } else { None };
+                let needs_relief = (lacks_watcher && !state.has_deputy) || !state.queue.is_empty();
+                let relief = if needs_relief { state.asleep.pop() } else { None };
                 drop(state);
                 relief.iter().for_each(Thread::unpark);
                 return Some(session);
             } else if state.is_closed || (state.threads > self.threads_usual && !state.asleep.is_empty()) {
                 state.threads -= 1;
                 return None;
+            } else if self.kind == Kind::Foreground && !state.has_deputy && now < state.watched_at + IDLE_AFTER {
+                nap(&mut state);
             } else {
-                let me = thread::current();
-                state.asleep.push(me.clone());
-                while state.asleep.iter().any(|sleeper| sleeper.id() == me.id()) {
-                    MutexGuard::unlocked(&mut state, thread::park);
-                }
+                sleep(&mut state);
             }
         }
     }
@@ -183,5 +190,23 @@ impl Pool {
             Poll::Pending
         });
         is_queued.await;
+    }
+}
+
+/// As the deputy, which is the last to be woken for other work.
+fn nap(state: &mut MutexGuard<State>) {
+    let me = thread::current();
+    state.has_deputy = true;
+    state.asleep.insert(0, me.clone());
+    MutexGuard::unlocked(state, || thread::park_timeout(UNWATCHED_MAX));
+    state.asleep.retain(|sleeper| sleeper.id() != me.id());
+    state.has_deputy = false;
+}
+
+fn sleep(state: &mut MutexGuard<State>) {
+    let me = thread::current();
+    state.asleep.push(me.clone());
+    while state.asleep.iter().any(|sleeper| sleeper.id() == me.id()) {
+        MutexGuard::unlocked(state, thread::park);
     }
 }
