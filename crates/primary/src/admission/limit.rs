@@ -10,8 +10,8 @@
 use std::fmt;
 use std::time::Duration;
 
-/// In [work](super::ROW_WORK) a second. It is about 10,000 updates of rows that have 300 bytes.
-pub const FLOOR: f64 = 8e6;
+/// In [work](super::ROW_WORK) a second. It updates 60 million rows of 330 bytes in a little under an hour.
+pub const FLOOR: f64 = 16e6;
 /// Less than this is not the cause of any delay.
 const BLAMELESS: f64 = FLOOR / 8.0;
 /// A limit this high holds nothing back.

@@ -42,12 +42,12 @@ async fn beside_orders<T>(primary: &Primary, work: impl Future<Output = T>) -> T
     }
 }
 
-/// Inserts rows of 10 kB, and returns the transaction's last status.
+/// Inserts rows of 20 kB, and returns the transaction's last status.
 async fn job(primary: &Primary, keys: Range<u64>) -> Option<String> {
     let mut txn = Txn::begin(primary);
     let table = txn.table("t").await.unwrap();
     for key in keys {
-        txn.writer().insert(table, &[KeyedRow { row: vec![0; 10_000], ..keyed(key, 0) }]).await.unwrap();
+        txn.writer().insert(table, &[KeyedRow { row: vec![0; 20_000], ..keyed(key, 0) }]).await.unwrap();
     }
     let cause = primary.status().cause;
     txn.commit().await.unwrap();
