@@ -1,9 +1,10 @@
 //! Rewrites some of a table's segments as one run, a segment at a time.
 //!
 //! A *merge* takes segments alone, and drops only what is void. A *trim* is a merge that also drops what one later
-//! transaction has replaced: it reads the keys of that one's segments, and leaves them as they are. A *fold* takes all that is committed in a range of keys,
-//! from the engine too, and so may drop every kind of garbage. Each step has four parts, and after any of them, or after
-//! a crash, every snapshot shows what it did before:
+//! transaction has replaced: it reads the keys of that one's segments, and leaves them as they are. A *fold* takes all that
+//! is committed in a range of keys, from the engine too, and so may drop every kind of garbage.
+//!
+//! Each step has four parts, and after any of them, or after a crash, every snapshot shows what it did before:
 //!
 //! 1. The engine loses the versions beneath delete markers that are about to go.
 //! 2. One edit names the new segment, and cuts the keys that it covers off the old ones.
@@ -164,6 +165,13 @@ impl Reading {
         loop {
             let entry = engine.as_ref().map(|cursor| cursor.entry()).transpose()?.flatten();
             let stored = entry.map(Stored::decode).transpose()?;
+            // Rows that were read with a wrong guess at their key may have keys that begin with others', which the engine
+            // orders differently. Their table is about to be replaced by a copy, and they stay where they are.
+            let reached = self.row.prefix.get(layout::TABLE_BYTES..).unwrap_or(&rewrite.rest.start);
+            if stored.is_some_and(|stored| stored.key() < reached) {
+                engine.iter_mut().for_each(|cursor| cursor.step());
+                continue;
+            }
             let (order, head) = match (stored.as_ref().map(Stored::head), merge.head()) {
                 (None, None) => return self.end_row(rewrite).map(|()| None),
                 (Some(ours), Some(theirs)) if rank(&ours) >= rank(&theirs) => (rank(&ours).cmp(&rank(&theirs)), theirs),

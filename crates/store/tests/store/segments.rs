@@ -219,3 +219,17 @@ fn the_sources_settings_stay_in_the_engine_since_one_zones_name_may_begin_with_a
         assert!(history.store.snapshot().get(table, b"Etc/GMT").unwrap().is_some());
     });
 }
+
+#[test]
+fn a_key_that_begins_with_another_does_not_stop_a_fold() {
+    with_segments(async |_, mut history| {
+        job(&mut history, [insert(0..1000, "first")]);
+        let mut longer = Vec::new();
+        Change { op: Op::Insert, table: ORDERS, key: &[key(7), key(0)].concat(), row: b"stray" }.encode(&mut longer);
+        history.small([longer, update(7..8, "small")].concat());
+        job(&mut history, [update(100..1000, "second")]);
+        history.collect().await;
+        assert!(history.store.status().folds > 0);
+        assert_eq!(history.store.snapshot().get(ORDERS, &key(500)).unwrap().unwrap(), b"second");
+    });
+}
