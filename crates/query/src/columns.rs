@@ -33,6 +33,7 @@ pub fn data_type(ty: Type) -> DataType {
         | Type::Timestamp
         | Type::TimestampTz
         | Type::Time
+        | Type::Oid(_)
         | Type::Enum(_) => DataType::Int64,
         Type::Float4 | Type::Float8 => DataType::Float64,
         Type::Text
@@ -150,7 +151,9 @@ impl<'a> Reader<'a> {
     pub fn new(array: &'a dyn Array, ty: Type) -> Reader<'a> {
         match ty {
             Type::Bool => Reader::Bool(array.as_boolean()),
-            Type::Int2 | Type::Int4 | Type::Int8 | Type::Time | Type::Enum(_) => Reader::Int(array.as_primitive()),
+            Type::Int2 | Type::Int4 | Type::Int8 | Type::Time | Type::Oid(_) | Type::Enum(_) => {
+                Reader::Int(array.as_primitive())
+            }
             Type::Date => Reader::Date(array.as_primitive()),
             Type::Timestamp | Type::TimestampTz => Reader::Timestamp(array.as_primitive()),
             Type::Float4 | Type::Float8 => Reader::Float(array.as_primitive()),

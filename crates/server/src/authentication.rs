@@ -36,8 +36,14 @@ pub async fn encrypt(mut socket: Connection, logins: &Logins) -> io::Result<(Con
     Ok((Box::new(join(io::Cursor::new(opening.to_be_bytes()).chain(reader), writer)), false))
 }
 
-pub async fn authenticate(client: &mut Client, logins: &Logins, user: &str) -> SqlResult<Access> {
-    let (secret, access) = read_users(logins)?.challenge(user);
+/// Returns what the user may do, and the only tables that they may read, if there is such a list.
+pub async fn authenticate(
+    client: &mut Client,
+    logins: &Logins,
+    user: &str,
+) -> SqlResult<(Access, Option<Vec<String>>)> {
+    let users = read_users(logins)?;
+    let ((secret, access), tables) = (users.challenge(user), users.tables_of(user).map(<[_]>::to_vec));
     let refusal = |cause| match cause {
         PgWireError::InvalidPassword(_) => wrong_password(user),
         other => protocol_violation(format!("malformed SCRAM message: {other}")),
@@ -56,7 +62,7 @@ pub async fn authenticate(client: &mut Client, logins: &Logins, user: &str) -> S
     let signature = scram.on_client_final_message(&proof.data).map_err(refusal)?;
     let access = access.ok_or_else(|| wrong_password(user))?;
     client.replies.send(Authentication::SASLFinal(signature.into()));
-    Ok(access)
+    Ok((access, tables))
 }
 
 async fn answer(client: &mut Client) -> SqlResult<PasswordMessageFamily> {

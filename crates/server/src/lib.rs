@@ -28,7 +28,7 @@ use std::time::Duration;
 use freshet_env::{Acceptor, Connection, Env, HandshakeQueue, Listener, Priority, Task};
 use freshet_net::credentials::Logins;
 use freshet_query::Reports;
-use freshet_sql::interrupt::Interrupt;
+use freshet_sql::activity::Activity;
 use freshet_sql::memory::Memory;
 use freshet_sql::plan::{Helpers, Plans};
 use freshet_sql::statement::{Cluster, Context, User};
@@ -131,7 +131,7 @@ impl Server {
         let identified = timeout_at(deadline, login::identify(&mut client, &self, is_encrypted)).await;
         match identified.unwrap_or_else(|_| Err(login::timed_out())) {
             Ok(Some(login)) => Some(async move {
-                let outcome = self.run_session(&mut client, login).await;
+                let outcome = self.run_session(&mut client, login, &peer).await;
                 part(client, &peer, outcome).await;
             }),
             outcome => {
@@ -141,20 +141,25 @@ impl Server {
         }
     }
 
-    async fn run_session(&self, client: &mut Client, login: Login) -> SqlResult<()> {
-        let (settings, slot) = login.admit(client, self).await?;
+    async fn run_session(&self, client: &mut Client, login: Login, peer: &str) -> SqlResult<()> {
+        let (settings, slot) = login.admit(client, self, peer).await?;
         let _claim = self.memory.for_connection()?;
-        let context = self.context(login.user, login.database.clone(), slot.interrupt());
+        let context = self.context(login.user, login.database.clone(), slot.activity.clone());
         // In a set of its own it is polled only when it is woken, and not with each of the session's messages.
-        let mut ended = FuturesUnordered::from_iter([login.database.ended()]);
+        let mut ended = FuturesUnordered::from_iter([async {
+            tokio::select! {
+                () = login.database.ended() => role_ended(),
+                () = slot.activity.terminate.notified() => terminated(),
+            }
+        }]);
         tokio::select! {
             biased;
-            _ = ended.next() => Err(role_ended()),
+            ended = ended.next() => Err(ended.expect("the set is not empty")),
             outcome = Session::new(client, settings, context, self.env.clock.clone(), &self.source_defaults).run() => outcome,
         }
     }
 
-    fn context(&self, user: User, database: Arc<dyn Database>, interrupt: Interrupt) -> Context {
+    fn context(&self, user: User, database: Arc<dyn Database>, activity: Arc<Activity>) -> Context {
         Context {
             transaction_time: Timestamp::default(),
             statement_time: Timestamp::default(),
@@ -163,7 +168,7 @@ impl Server {
             cluster: self.cluster.clone(),
             user,
             logins: self.logins.clone(),
-            interrupt,
+            interrupt: activity.interrupt.clone(),
             query_engine: self.reports.clone(),
             helpers: self.helpers.clone(),
             plans: self.plans.clone(),
@@ -180,8 +185,16 @@ impl Server {
             setting_changes: Arc::default(),
             labels: None,
             catalog: None,
+            source: None,
+            awaited_mark: Arc::default(),
+            activities: self.registry.activities(),
+            activity,
         }
     }
+}
+
+fn terminated() -> SqlError {
+    SqlError::new(SqlState::ADMIN_SHUTDOWN, "terminating connection due to administrator command")
 }
 
 fn role_ended() -> SqlError {

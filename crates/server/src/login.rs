@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_net::credentials::Access;
+use freshet_sql::activity::Activity;
 use freshet_sql::error::syntax_error;
 use freshet_sql::statement::User;
 use freshet_types::database::Database;
@@ -48,11 +49,18 @@ pub async fn identify(client: &mut Client, server: &Server, is_encrypted: bool) 
 }
 
 impl Login {
-    pub async fn admit<'a>(&self, client: &mut Client, server: &'a Server) -> SqlResult<(Settings, Slot<'a>)> {
+    pub async fn admit<'a>(
+        &self,
+        client: &mut Client,
+        server: &'a Server,
+        peer: &str,
+    ) -> SqlResult<(Settings, Slot<'a>)> {
         let source = server.source_defaults.get(&*self.database, Duration::ZERO).await?;
         let requested = [server.limits.settings(), self.settings.clone()].concat();
         let settings = Settings::at_login(&self.user, self.database.is_replica(), source, &requested)?;
-        let slot = server.registry.admit(&*server.env.random)?;
+        let (user, peer, started) = (self.user.name.clone(), peer.to_owned(), server.env.clock.now());
+        let slot =
+            server.registry.admit(&*server.env.random, Activity { user, peer, started, ..Activity::default() })?;
         settings.reported().for_each(|status| client.replies.send(status));
         client.replies.send(BackendKeyData::new(slot.key.process, SecretKey::I32(slot.key.secret)));
         Ok((settings, slot))
@@ -100,15 +108,15 @@ fn negotiate_version(client: &Client, startup: &Startup) -> SqlResult<()> {
 async fn authenticate(client: &mut Client, server: &Server, startup: &Startup, is_encrypted: bool) -> SqlResult<User> {
     let refused = |message| SqlError::new(SqlState::INVALID_AUTHORIZATION_SPECIFICATION, message);
     let name = startup.parameters.get("user").ok_or_else(|| refused("no user name specified in startup packet"))?;
-    let access = match &server.logins {
-        None => Access::ReadWrite,
+    let (access, tables) = match &server.logins {
+        None => (Access::ReadWrite, None),
         Some(logins) if is_encrypted => authentication::authenticate(client, logins, name).await?,
         Some(_) => {
             return Err(refused("this node takes only encrypted connections")
                 .with_hint("Connect with sslmode=verify-full, and sslrootcert set to the cluster's ca.crt."));
         }
     };
-    Ok(User { name: name.as_str().into(), may_write: access == Access::ReadWrite })
+    Ok(User { name: name.as_str().into(), may_write: access == Access::ReadWrite, tables: tables.map(Into::into) })
 }
 
 fn requested_settings(startup: &Startup) -> SqlResult<Vec<(String, String)>> {

@@ -1,9 +1,10 @@
 //! The sessions that have logged in: how many there are, and how to cancel what each is doing.
 
 use std::collections::hash_map::Entry;
+use std::sync::Arc;
 
 use freshet_env::Random;
-use freshet_sql::interrupt::Interrupt;
+use freshet_sql::activity::{Activities, Activity};
 use freshet_types::{SqlError, SqlResult, SqlState};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -15,8 +16,11 @@ pub struct CancelKey {
     pub secret: i32,
 }
 
+type Sessions = FxHashMap<i32, (i32, Arc<Activity>)>;
+
 pub struct Registry {
-    sessions: Mutex<FxHashMap<CancelKey, Interrupt>>,
+    /// By process id, each with its secret.
+    sessions: Arc<Mutex<Sessions>>,
     sessions_max: usize,
 }
 
@@ -24,14 +28,15 @@ pub struct Registry {
 pub struct Slot<'a> {
     registry: &'a Registry,
     pub key: CancelKey,
+    pub activity: Arc<Activity>,
 }
 
 impl Registry {
     pub fn new(sessions_max: usize) -> Registry {
-        Registry { sessions: Mutex::default(), sessions_max }
+        Registry { sessions: Arc::default(), sessions_max }
     }
 
-    pub fn admit(&self, random: &dyn Random) -> SqlResult<Slot<'_>> {
+    pub fn admit(&self, random: &dyn Random, activity: Activity) -> SqlResult<Slot<'_>> {
         let mut sessions = self.sessions.lock();
         if sessions.len() >= self.sessions_max {
             return Err(SqlError::new(SqlState::TOO_MANY_CONNECTIONS, "sorry, too many clients already")
@@ -40,31 +45,33 @@ impl Registry {
         loop {
             let bits = random.next_u64();
             let key = CancelKey { process: (bits >> 33) as i32 | 1, secret: bits as i32 };
-            if let Entry::Vacant(entry) = sessions.entry(key) {
-                entry.insert(Interrupt::default());
-                return Ok(Slot { registry: self, key });
+            if let Entry::Vacant(entry) = sessions.entry(key.process) {
+                let activity = Arc::new(Activity { pid: key.process, ..activity });
+                entry.insert((key.secret, activity.clone()));
+                return Ok(Slot { registry: self, key, activity });
             }
         }
     }
 
     pub fn interrupt(&self, key: CancelKey) {
-        self.sessions.lock().get(&key).inspect(|interrupt| interrupt.raise());
+        if let Some((_, session)) = self.sessions.lock().get(&key.process).filter(|(secret, _)| *secret == key.secret) {
+            session.interrupt.raise();
+        }
     }
 
     pub fn stop_all(&self) {
-        self.sessions.lock().values().for_each(Interrupt::stop);
+        self.sessions.lock().values().for_each(|(_, session)| session.interrupt.stop());
     }
-}
 
-impl Slot<'_> {
-    pub fn interrupt(&self) -> Interrupt {
-        self.registry.sessions.lock()[&self.key].clone()
+    pub fn activities(&self) -> Activities {
+        let sessions = self.sessions.clone();
+        Arc::new(move || sessions.lock().values().map(|(_, session)| session.clone()).collect())
     }
 }
 
 impl Drop for Slot<'_> {
     fn drop(&mut self) {
-        self.registry.sessions.lock().remove(&self.key);
+        self.registry.sessions.lock().remove(&self.key.process);
     }
 }
 
@@ -77,9 +84,9 @@ mod tests {
     #[test]
     fn a_stopping_node_does_not_say_that_the_user_cancelled() {
         let registry = Registry::new(1);
-        let slot = registry.admit(&*Env::system().random).unwrap();
+        let slot = registry.admit(&*Env::system().random, Activity::default()).unwrap();
         registry.stop_all();
-        slot.interrupt().clear();
-        assert_eq!(slot.interrupt().check().unwrap_err().state, SqlState::ADMIN_SHUTDOWN);
+        slot.activity.interrupt.clear();
+        assert_eq!(slot.activity.interrupt.check().unwrap_err().state, SqlState::ADMIN_SHUTDOWN);
     }
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_types::database::{Database, Isolation, View};
-use freshet_types::settings::DatabaseSettings;
+use freshet_types::settings::{DatabaseSettings, SourceIdentity};
 use freshet_types::{Lsn, SqlResult};
 use freshet_value::locale::{Collations, SourceOverrides, TimeZone};
 use parking_lot::Mutex;
@@ -25,6 +25,7 @@ pub struct SourceDefaults {
     pub utc: TimeZone,
     pub collations: Arc<Collations>,
     pub overrides: Arc<SourceOverrides>,
+    pub identity: Arc<SourceIdentity>,
     row: Vec<u8>,
 }
 
@@ -51,13 +52,14 @@ impl SourceDefaultsCache {
 
 impl SourceDefaults {
     fn read(row: Vec<u8>, view: &dyn View) -> SqlResult<SourceDefaults> {
-        let DatabaseSettings { defaults: settings, collations, .. } = DatabaseSettings::from_main_row(&row)?;
+        let DatabaseSettings { defaults: settings, collations, identity, .. } = DatabaseSettings::from_main_row(&row)?;
         let utc = TimeZone::utc_among(DatabaseSettings::read_zones(view)?);
         Ok(SourceDefaults {
             settings,
             utc,
             overrides: SourceOverrides::read(view)?.into(),
             collations: Collations::of_source(&collations).into(),
+            identity: identity.into(),
             row,
         })
     }

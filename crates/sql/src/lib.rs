@@ -6,10 +6,13 @@
 //! namespace   which table a name means            system   pg_catalog and other computed tables
 //! plan        writes, DDL and reads by key        wait     reading one's own writes on a replica
 //! statement   what a running statement is given   memory   what sessions may hold
+//! lookup      finding it, and who may read it     activity what each session is doing
 //! ```
 
+pub mod activity;
 pub mod error;
 pub mod interrupt;
+pub mod lookup;
 pub mod memory;
 pub mod namespace;
 pub mod placement;

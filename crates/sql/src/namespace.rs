@@ -3,21 +3,26 @@
 
 use std::borrow::Cow;
 use std::fmt;
-use std::sync::Arc;
 
-use freshet_types::database::View;
+pub use freshet_types::name::PG_CATALOG;
 use freshet_types::name::{PUBLIC, split_names};
-use freshet_types::{SqlError, SqlResult, SqlState, Table, TableName};
-use freshet_value::locale::SourceOverrides;
+use freshet_types::{SqlError, SqlResult, SqlState, TableName};
 use sqlparser::ast::{Ident, ObjectName};
 
 use crate::error::syntax_error;
 use crate::scalar::identifier;
-use crate::system::{self, DATABASE, PG_CATALOG, SystemTable};
+
+pub const DATABASE: &str = "freshet";
+pub const INFORMATION_SCHEMA: &str = "information_schema";
+
+/// Whether only system tables can be in the schema.
+pub fn is_reserved(schema: &str) -> bool {
+    [PG_CATALOG, INFORMATION_SCHEMA].contains(&schema)
+}
 
 /// The schemas that `search_path` names, whether or not they exist.
 #[derive(Debug)]
-pub struct SearchPath(Vec<String>);
+pub struct SearchPath(pub(crate) Vec<String>);
 
 impl Default for SearchPath {
     fn default() -> SearchPath {
@@ -37,7 +42,7 @@ impl SearchPath {
     }
 
     /// `pg_catalog` comes first, unless it has been given another place.
-    fn searched(&self) -> impl Iterator<Item = &str> + Send {
+    pub(crate) fn searched(&self) -> impl Iterator<Item = &str> + Send {
         self.named().all(|schema| schema != PG_CATALOG).then_some(PG_CATALOG).into_iter().chain(self.named())
     }
 }
@@ -47,11 +52,6 @@ impl SearchPath {
 pub struct Reference<'a> {
     pub schema: Option<Cow<'a, str>>,
     pub table: Cow<'a, str>,
-}
-
-pub enum Found {
-    Stored(Arc<Table>),
-    System(&'static SystemTable),
 }
 
 /// Whether the name came after ONLY, and so leaves out its table's descendants. The parser is given `ONLY t` as `ONLY.t`,
@@ -98,27 +98,6 @@ impl<'a> Reference<'a> {
         self.schema.as_deref().into_iter().chain(searched).map(|schema| TableName::new(schema, &*self.table))
     }
 
-    pub fn find(&self, path: &SearchPath, overrides: &SourceOverrides, view: &dyn View) -> SqlResult<Option<Found>> {
-        for name in self.candidates(path) {
-            if let Some(table) = system::find(&name) {
-                return Ok(Some(Found::System(table)));
-            }
-            if name.schema != PG_CATALOG
-                && let Some(table) = view.table(&name.spelled())?
-            {
-                view.check_available(&table)?;
-                return Ok(Some(Found::Stored(table)));
-            }
-            if self.schema.is_none() && overrides.have_relation(&name.schema, &name.table) {
-                let message =
-                    format!("relation \"{self}\" means {name} on the source, which this replica does not have");
-                return Err(SqlError::new(SqlState::UNDEFINED_TABLE, message)
-                    .with_hint("If you mean another, give its schema."));
-            }
-        }
-        Ok(None)
-    }
-
     /// Whether it can qualify a column of this table. One that has an alias has no schema.
     pub fn qualifies(&self, schema: Option<&str>, table: &str) -> bool {
         self.table == table && self.schema.as_deref().is_none_or(|wanted| schema == Some(wanted))
@@ -126,10 +105,8 @@ impl<'a> Reference<'a> {
 
     pub fn undefined(&self) -> SqlError {
         match &self.schema {
-            Some(schema) if system::is_reserved(schema) => {
-                SqlError::unsupported(format_args!("the system table {self}"))
-                    .with_hint(format!("In psql, \\dv {schema}.* lists those that Freshet has."))
-            }
+            Some(schema) if is_reserved(schema) => SqlError::unsupported(format_args!("the system table {self}"))
+                .with_hint(format!("In psql, \\dv {schema}.* lists those that Freshet has.")),
             _ => SqlError::new(SqlState::UNDEFINED_TABLE, format!("relation \"{self}\" does not exist")),
         }
     }

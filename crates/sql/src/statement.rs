@@ -8,18 +8,20 @@ use freshet_env::Random;
 use freshet_net::credentials::Logins;
 use freshet_net::status_report::ReceivedReport;
 use freshet_types::database::{Database, Transaction, View};
-use freshet_types::{Lsn, SqlError, SqlResult, SqlState, Timestamp, Type, Value};
+use freshet_types::settings::SourceIdentity;
+use freshet_types::{Lsn, SqlError, SqlResult, SqlState, TableName, Timestamp, Type, Value};
 use freshet_value::locale::Locale;
 use parking_lot::Mutex;
 use sqlparser::ast::Statement;
 
+use crate::activity::{Activities, Activity};
 use crate::interrupt::Interrupt;
 use crate::memory::{Memory, RowReservation};
-use crate::namespace::SearchPath;
+use crate::namespace::{DATABASE, SearchPath};
 use crate::plan::{Helpers, Plans};
 use crate::scalar::LiteralLabels;
 use crate::setting::{SettingChange, SettingValues};
-use crate::system::{Catalog, LazyCatalog};
+use crate::system::{AwaitedMark, Catalog, Relations};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct OutputColumn {
@@ -49,6 +51,20 @@ pub struct User {
     pub name: Arc<str>,
     /// If not, every transaction of theirs is read-only.
     pub may_write: bool,
+    /// The only tables and views that they may read, each as SQL names it or as `schema.*`. `None` is all.
+    pub tables: Option<Arc<[String]>>,
+}
+
+impl User {
+    pub fn may_read(&self, name: &TableName<'_>) -> bool {
+        let covers = |it: TableName<'_>| it.schema == name.schema && (it.table == "*" || it.table == name.table);
+        self.tables.as_ref().is_none_or(|tables| tables.iter().filter_map(|it| TableName::parse(it)).any(covers))
+    }
+
+    /// Whether they may see what the session is doing, and end it.
+    pub fn may_oversee(&self, session: &Activity) -> bool {
+        self.may_write || self.name == session.user
+    }
 }
 
 /// Every node that this one can hear of. It may block for a moment, while it asks.
@@ -86,12 +102,18 @@ pub struct Context {
     /// Only a prepared statement has them.
     pub labels: Option<Arc<LiteralLabels>>,
     /// Only an analytical query has one.
-    pub catalog: Option<Arc<LazyCatalog>>,
+    pub catalog: Option<Arc<Catalog>>,
+    /// `None` unless the database follows PostgreSQL.
+    pub source: Option<Arc<SourceIdentity>>,
+    pub awaited_mark: Arc<AwaitedMark>,
+    /// The session's own.
+    pub activity: Arc<Activity>,
+    pub activities: Activities,
 }
 
 impl Context {
     pub fn with_catalog(&self, view: Arc<dyn View>) -> Context {
-        Context { catalog: Some(Arc::new(LazyCatalog::new(view))), ..self.clone() }
+        Context { catalog: Some(Arc::new(Catalog::new(view))), ..self.clone() }
     }
 
     /// Each setting's name and value.
@@ -109,7 +131,19 @@ impl Context {
     }
 
     pub fn catalog(&self) -> SqlResult<&Catalog> {
-        self.catalog.as_ref().ok_or_else(|| SqlError::unsupported("reading the catalog here"))?.get()
+        self.catalog.as_deref().ok_or_else(|| SqlError::unsupported("reading the catalog here"))
+    }
+
+    pub fn relations(&self) -> SqlResult<&Relations> {
+        self.catalog()?.relations()
+    }
+
+    pub fn has_source(&self) -> bool {
+        self.source.is_some()
+    }
+
+    pub fn database_name(&self) -> &str {
+        self.source.as_ref().map_or(DATABASE, |source| &source.database)
     }
 
     /// A view for one statement, no staler than the session allows.

@@ -9,6 +9,7 @@ use std::borrow::Cow;
 use std::fmt;
 
 pub const PUBLIC: &str = "public";
+pub const PG_CATALOG: &str = "pg_catalog";
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct TableName<'a> {
@@ -26,6 +27,10 @@ impl<'a> TableName<'a> {
         let mut parts = split_names(spelled, '.')?;
         let (table, schema) = (parts.pop()?, parts.pop().unwrap_or(PUBLIC.into()));
         parts.is_empty().then_some(TableName { schema, table })
+    }
+
+    pub fn into_owned(self) -> TableName<'static> {
+        TableName::new(self.schema.into_owned(), self.table.into_owned())
     }
 
     /// The same as `to_string`, but free for most tables.

@@ -23,6 +23,9 @@ pub struct Overrides {
     /// The name and oid of each collation of its own. Their definitions come later, with the settings, and by then a
     /// name may have passed to another.
     pub collations: BTreeSet<(String, u32)>,
+    /// The schema and name of each view, and a digest of its definition. The definition itself comes later, with the
+    /// [mirror](crate::mirror). A view that is changing has two entries.
+    pub views: BTreeSet<(String, String, i64)>,
 }
 
 /// A function or operator of the source's own that has the name of a built-in one.
@@ -54,6 +57,10 @@ impl Overrides {
         self.overloads.extend(other.overloads);
         self.casts.extend(other.casts);
         self.collations.extend(other.collations);
+        // No digest is zero. The entry keeps a view that is coming or going from being read meanwhile.
+        let changing = self.views.symmetric_difference(&other.views);
+        let changing: Vec<_> = changing.map(|(schema, name, _)| (schema.clone(), name.clone(), 0)).collect();
+        self.views.extend(other.views.into_iter().chain(changing));
     }
 
     /// Two rows: they themselves, and a digest that is cheap for every statement to read.

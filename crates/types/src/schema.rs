@@ -64,13 +64,29 @@ pub struct Table {
     /// Its partitions, or the tables that inherit from it. A query of it reads them too, and finds their columns by name.
     pub children: Vec<String>,
     pub state: TableState,
+    /// If it is a view of our own primary's, and so has no rows.
+    pub view: Option<ViewQuery>,
+}
+
+/// What a view stands for.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ViewQuery {
+    pub sql: String,
+    /// The schemas in which its names were looked for.
+    pub search_path: Vec<String>,
+    /// The tables and views that those names meant, each with the number of columns that it had then.
+    pub reads: Vec<(String, usize)>,
+    /// Its reader needs access to the tables beneath it.
+    pub is_security_invoker: bool,
+    /// Its reader's conditions must not see the rows that it leaves out.
+    pub is_security_barrier: bool,
 }
 
 impl Table {
     /// With no columns yet.
     pub fn new(id: TableId, name: impl Into<String>) -> Table {
-        let (columns, primary_key, children, state) = Default::default();
-        Table { id, name: name.into(), columns, primary_key, children, state }
+        let (columns, primary_key, children, state, view) = Default::default();
+        Table { id, name: name.into(), columns, primary_key, children, state, view }
     }
 
     /// The key of the named table's row in [`TableId::CATALOG`].

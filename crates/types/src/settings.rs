@@ -21,6 +21,15 @@ pub struct DatabaseSettings {
     pub zones: BTreeMap<String, ZoneHistory>,
     /// The database's own is among them, as [`CollationDefinition::DEFAULT`].
     pub collations: Vec<CollationDefinition>,
+    pub identity: SourceIdentity,
+}
+
+/// What a replica calls itself. Tools choose their queries of the catalog by the version.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SourceIdentity {
+    pub database: String,
+    /// As `server_version_num`.
+    pub version: u32,
 }
 
 impl DatabaseSettings {

@@ -42,6 +42,25 @@ pub enum Type {
     /// A type whose meaning we do not know. A value is the text that the source prints for it. It can be selected,
     /// tested for NULL and cast to text, and anything else is refused.
     Opaque(Interned<OpaqueType>),
+    /// Only system tables and expressions have it. It is stored nowhere.
+    Oid(OidKind),
+}
+
+/// What an oid is the number of, where its type says: `Class` is `regclass`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum OidKind {
+    Plain,
+    Class,
+    Type,
+    Namespace,
+    Role,
+    Proc,
+    Procedure,
+    Oper,
+    Operator,
+    Config,
+    Dictionary,
+    Collation,
 }
 
 /// What the source calls a type that is not built into Freshet.

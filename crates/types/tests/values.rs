@@ -123,6 +123,7 @@ fn a_row_from_before_add_column_reads_the_missing_value() {
         columns,
         primary_key: vec![0],
         children: Vec::new(),
+        view: None,
         state: Default::default(),
     };
     assert_eq!(Table::from_catalog_row(&table.to_catalog_row()).as_ref(), Ok(&table));

@@ -1,6 +1,6 @@
 //! Conversions between types, and when each may happen unasked.
 
-use freshet_types::{Interval, Numeric, SqlError, SqlResult, SqlState, Type, Value};
+use freshet_types::{Interval, Numeric, OidKind, SqlError, SqlResult, SqlState, Type, Value};
 
 use crate::arithmetic::{check_float, fit_integer};
 use crate::array::Array;
@@ -29,6 +29,9 @@ pub fn can_cast(from: Type, to: Type, coercion: Coercion) -> bool {
         _ if unbounded(from) == unbounded(to) || is_string(from) && is_string(to) => Coercion::Implicit,
         (_, _, Some((a, from)), Some((b, to))) if a == b && from < to => Coercion::Implicit,
         (_, _, Some((a, _)), Some((b, _))) if a == b => Coercion::Assignment,
+        (Type::Oid(_) | Type::Int2 | Type::Int4 | Type::Int8, Type::Oid(_), ..) => Coercion::Implicit,
+        (Type::Text | Type::Varchar(_), Type::Oid(OidKind::Class), ..) => Coercion::Implicit,
+        (Type::Oid(_), Type::Int4 | Type::Int8, ..) => Coercion::Assignment,
         (Type::Json, Type::Jsonb, ..) | (Type::Jsonb, Type::Json, ..) => Coercion::Assignment,
         (Type::Opaque(it), ..) if it.has_own_cast => return false,
         (_, Type::Opaque(_), ..) => return false,
@@ -53,7 +56,7 @@ pub fn changes_nothing(from: Type, to: Type) -> bool {
     use Type::*;
     from == to
         || unbounded(from) == to
-        || matches!((from, to), (Int2, Int4 | Int8) | (Int4, Int8) | (Float4, Float8))
+        || matches!((from, to), (Int2, Int4 | Int8) | (Int4, Int8) | (Float4, Float8) | (Oid(_), Oid(_) | Int8))
         || matches!((from, to), (Varchar(_), Text) | (Text, Varchar(None)) | (Cidr, Inet))
 }
 
@@ -113,6 +116,9 @@ fn convert(value: Value, from: Type, to: Type, locale: &Locale) -> SqlResult<Val
         (Value::Bool(value), _) if is_text(to) => Value::Text(value.to_string()),
         (value, _) if is_text(to) => Value::Text(output(&value, from, locale)?),
 
+        (Value::Int(value), Type::Oid(_)) => crate::format::oid::from_integer(value)
+            .ok_or_else(|| SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, "OID out of range"))?,
+        (Value::Int(oid), Type::Int4) if matches!(from, Type::Oid(_)) => Value::Int((oid as i32).into()),
         (Value::Bool(value), Type::Int4) => Value::Int(value.into()),
         (Value::Int(value), Type::Bool) => Value::Bool(value != 0),
         (value, _) if is_integer(to) => Value::Int(fit_integer(to_integer(&value)?, to)?),

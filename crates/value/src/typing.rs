@@ -109,6 +109,8 @@ fn wider(left: Type, right: Type) -> Option<Type> {
         }
         _ if left == right => Some(left),
         _ => match (left, right) {
+            (Type::Oid(_), Type::Oid(_)) => Some(crate::format::oid::OID),
+            (oid @ Type::Oid(_), other) | (other, oid @ Type::Oid(_)) if is_integer(other) => Some(oid),
             (Type::Citext(_), other) | (other, Type::Citext(_)) if is_string(other) => Some(Type::Text),
             _ => None,
         },

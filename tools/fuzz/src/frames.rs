@@ -113,6 +113,7 @@ fn sample_table() -> Table {
         columns,
         primary_key: vec![0],
         children: Vec::new(),
+        view: None,
         state: Default::default(),
     }
 }

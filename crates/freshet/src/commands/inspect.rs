@@ -10,6 +10,7 @@ use anyhow::{Context, ensure};
 use freshet_consensus::Entry;
 use freshet_env::Env;
 use freshet_monitor::text::size;
+use freshet_types::mirror::Mirror;
 use freshet_types::partial::PartialRow;
 use freshet_types::settings::DatabaseSettings;
 use freshet_types::{
@@ -168,6 +169,7 @@ fn describe_change(Change { op, table, key, row }: Change) -> anyhow::Result<Str
             format!("Source position {at} in the source's WAL")
         }
         _ if table == DatabaseSettings::TABLE => "The source's settings".into(),
+        _ if table == Mirror::TABLE => "The mirror of the source's catalog".into(),
         Op::Insert | Op::Update if is_catalog => {
             let Table { id, name, columns, .. } = Table::from_catalog_row(row)?;
             let columns: Vec<_> = columns.into_iter().map(|column| column.name).collect();

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anyhow::ensure;
 use freshet_monitor::text::table;
 use freshet_net::credentials::{Access, Users};
+use freshet_types::TableName;
 use rand::distr::{Alphanumeric, SampleString};
 
 const PASSWORD_LENGTH: usize = 24;
@@ -15,6 +16,7 @@ These change users.toml in the directory. Copy that file to every node: it count
 Examples:
   freshet user set billing --credentials secrets
   freshet user set analyst --credentials secrets --read-only --password-stdin < password.txt
+  freshet user set sales --credentials secrets --tables 'orders,reports.*'
   freshet user list --credentials secrets
   freshet user remove analyst --credentials secrets";
 
@@ -33,6 +35,10 @@ pub enum Command {
         /// The user cannot write or lock, even on the primary
         #[arg(long)]
         read_only: bool,
+
+        /// The user can read only these tables and views, and write nothing. `schema.*` is all that are in a schema
+        #[arg(long, value_name = "TABLE,TABLE", value_delimiter = ',', value_parser = table_pattern)]
+        tables: Option<Vec<String>>,
 
         /// Take the password from the first line of standard input instead
         #[arg(long)]
@@ -61,10 +67,11 @@ pub struct Directory {
 
 pub fn run(command: Command) -> anyhow::Result<()> {
     match command {
-        Command::Set { name, directory, read_only, password_stdin } => {
+        Command::Set { name, directory, read_only, tables, password_stdin } => {
             let mut users = Users::read_or_begin(&directory.credentials)?;
             let password = if password_stdin { given_password()? } else { new_password() };
             users.set(&name, if read_only { Access::ReadOnly } else { Access::ReadWrite }, &password);
+            tables.into_iter().for_each(|tables| users.hold_to_tables(&name, tables));
             users.write(&directory.credentials)?;
             if !password_stdin {
                 println!("{password}");
@@ -77,11 +84,16 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         }
         Command::List(directory) => {
             let users = Users::read(&directory.credentials)?;
-            let rows = users.list().map(|(name, access)| vec![name.to_owned(), access.to_string()]);
-            print!("{}", table(&["USER", "ACCESS"], rows));
+            let tables = |name| users.tables_of(name).map_or("all".to_owned(), |tables| tables.join(","));
+            let rows = users.list().map(|(name, access)| vec![name.to_owned(), access.to_string(), tables(name)]);
+            print!("{}", table(&["USER", "ACCESS", "TABLES"], rows));
         }
     }
     Ok(())
+}
+
+fn table_pattern(given: &str) -> Result<String, &'static str> {
+    TableName::parse(given).map(|_| given.to_owned()).ok_or("write table, schema.table or schema.*")
 }
 
 fn new_password() -> String {

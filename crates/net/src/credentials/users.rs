@@ -1,4 +1,4 @@
-//! `users.toml`: who may log in, and whether they may write. It holds no password, only a SCRAM-SHA-256
+//! `users.toml`: who may log in, what they may read, and whether they may write. It holds no password, only a SCRAM-SHA-256
 //! verifier in the form that PostgreSQL keeps.
 
 use std::collections::BTreeMap;
@@ -42,6 +42,9 @@ pub struct Users {
 #[serde(deny_unknown_fields)]
 struct User {
     access: Access,
+    /// The only tables and views that the user may read, as SQL names them, or as `schema.*`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    tables: Option<Vec<String>>,
     verifier: String,
 }
 
@@ -53,6 +56,11 @@ impl Users {
         let users: Users = toml::from_str(&files::read_private(&path)?)
             .map_err(|_| anyhow!("{} is damaged; copy it again from another node", path.display()))?;
         for (name, user) in &users.users {
+            let is_consistent = user.tables.is_none() || user.access == Access::ReadOnly;
+            ensure!(
+                is_consistent,
+                "{name} has a list of tables, and so must be read-only; mend it with `freshet user set`"
+            );
             parse(&user.verifier)
                 .with_context(|| format!("{name}'s verifier is damaged; renew it with `freshet user set`"))?;
         }
@@ -72,7 +80,19 @@ impl Users {
 
     pub fn set(&mut self, name: &str, access: Access, password: &str) {
         let verifier = postgres_protocol::password::scram_sha_256(password.as_bytes());
-        self.users.insert(name.to_owned(), User { access, verifier });
+        self.users.insert(name.to_owned(), User { access, tables: None, verifier });
+    }
+
+    /// The user then writes nothing either.
+    pub fn hold_to_tables(&mut self, name: &str, tables: Vec<String>) {
+        if let Some(user) = self.users.get_mut(name) {
+            (user.access, user.tables) = (Access::ReadOnly, Some(tables));
+        }
+    }
+
+    /// `None` if the user may read them all.
+    pub fn tables_of(&self, name: &str) -> Option<&[String]> {
+        self.users.get(name)?.tables.as_deref()
     }
 
     /// Returns whether there was such a user.

@@ -35,7 +35,7 @@ pub fn read(bytes: &[u8], ty: Type) -> Result<Value, Malformed> {
         Type::Int2 => Value::Int(i16::from_le_bytes(exactly(bytes)?).into()),
         Type::Int4 => Value::Int(i32::from_le_bytes(exactly(bytes)?).into()),
         Type::Int8 => Value::Int(i64::from_le_bytes(exactly(bytes)?)),
-        Type::Enum(_) => Value::Int(u32::from_le_bytes(exactly(bytes)?).into()),
+        Type::Enum(_) | Type::Oid(_) => Value::Int(u32::from_le_bytes(exactly(bytes)?).into()),
         Type::Float4 => float(f32::from_le_bytes(exactly(bytes)?).into()),
         Type::Float8 => float(f64::from_le_bytes(exactly(bytes)?)),
         Type::Bool | Type::Uuid | Type::Bytea => as_sent(bytes)?,

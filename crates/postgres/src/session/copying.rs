@@ -117,7 +117,10 @@ async fn copy_tables(
     tables.values().for_each(report);
     let catalog = log.catalog_mut();
     (catalog.tables, catalog.timeline) = (tables, Some(slot.timeline));
+    // A replica that begins with this copy has none of them.
+    catalog.mirror_pages.clear();
     *log.overrides_mut() = overrides;
+    log.mark_change();
     let swap = log.catalog_changes();
     log.add_changes(xid, &swap);
     settings.inspect(|settings| log.add_settings(xid, settings));

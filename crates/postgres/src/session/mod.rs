@@ -23,6 +23,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, watch};
 
 use crate::source::gatherer::Gatherer;
+use crate::source::mirror::MirrorReader;
 use crate::source::poller::{CatalogPoller, Mailbox};
 use crate::source::position_limit::PositionLimit;
 use crate::source::prober::{Probe, SlotStatus};
@@ -191,6 +192,7 @@ impl Session {
         let (gatherer, arrived) = Gatherer::new();
         let physical_slot = slot::name_in_sql(&self.source, FrontEnd::Wal);
         let (changes, changed_settings) = mpsc::channel(1);
+        let (mirror, mirrored) = MirrorReader::new(&self.source, &mailbox, translator.log.catalog());
         let copies = TableCopies::new(&self.env, &self.source, &mailbox);
         let streaming = Streaming { session: self, copies, translator, outlet, mailbox: &mailbox };
         tokio::select! {
@@ -198,7 +200,8 @@ impl Session {
                 Err(failures.note(ended))
             }
             ended = failures.wait_until_passed(&self.source, self.durable.clone()) => ended,
-            ended = streaming.run(reader, arrived, probed, changed_settings) => ended,
+            ended = streaming.run(reader, arrived, probed, changed_settings, mirrored) => ended,
+            ended = mirror.run() => ended,
             ended = poller.run() => ended,
             never = standby_slots::keep(&self.source, &physical_slot, &self.durable) => match never {},
             ended = settings.run(&self.source, changes) => ended,

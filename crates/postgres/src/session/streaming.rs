@@ -12,6 +12,7 @@ use super::table_copies::TableCopies;
 use super::wal_feed::WalFeed;
 use super::{Outlet, Session};
 use crate::Result;
+use crate::source::mirror::Mirrored;
 use crate::source::poller::Mailbox;
 use crate::source::prober::Probe;
 use crate::source::xact_status;
@@ -48,15 +49,20 @@ impl Streaming<'_> {
         mut arrived: mpsc::Receiver<Vec<Bytes>>,
         mut probed: mpsc::Receiver<Probe>,
         mut changed_settings: mpsc::Receiver<DatabaseSettings>,
+        mut mirrored: mpsc::Receiver<Mirrored>,
     ) -> Result<Infallible> {
-        let mut awaited = None::<Probe>;
+        let (mut awaited, mut waiting_mirror) = (None::<Probe>, None);
         loop {
-            let (mut batch, mut copied, mut settings) = (Vec::new(), None, None);
+            let (mut batch, mut copied, mut settings, mut page) = (Vec::new(), None, None, None);
             let input = async {
                 tokio::select! {
                     Some(messages) = arrived.recv() => batch = messages,
                     () = self.mailbox.filled.notified() => {}
                     Some(changed) = changed_settings.recv() => settings = Some(changed),
+                    Some(part) = mirrored.recv() => match part {
+                        Mirrored::Page(change) => page = Some(change),
+                        Mirrored::Index(index) => waiting_mirror = Some(index),
+                    },
                     next = self.copies.next() => copied = next,
                     probe = probed.recv(), if awaited.is_none() => awaited = probe,
                     arrived = reader.await_backlog() => return arrived,
@@ -67,6 +73,7 @@ impl Streaming<'_> {
             if let Some(settings) = settings {
                 self.translator.log.commit_settings(&settings);
             }
+            self.translator.log.commit_changes(page.as_slice());
             self.translator.learn_catalog(&mut self.mailbox.readings.lock());
             match &mut reader {
                 Reader::Pgoutput(parser) => {
@@ -94,6 +101,13 @@ impl Streaming<'_> {
             }
             if awaited.as_ref().is_some_and(|probe| probe.lsn == translator.log.source_position().passed) {
                 mailbox.wanted.notify_one();
+            }
+            let passed = translator.log.source_position().passed;
+            if let Some(index) =
+                waiting_mirror.take_if(|it| it.until <= passed && translator.tables.has_reached(it.after))
+            {
+                translator.tables.commit_mirror(&mut translator.log, index.mirror, index.after);
+                let _ = index.committed.send(());
             }
             translator.log.commit_catalog();
             outlet.send_unless_empty(&mut translator.log).await?;

@@ -8,13 +8,14 @@ SELECT json_build_array(concat(count(*), ' ', sum(hashint8extended(version::text
 FROM (
     SELECT oid, xmin FROM class
     UNION ALL SELECT attrelid, xmin FROM pg_attribute
-        WHERE attrelid = ANY ($TABLES::oid[] || ARRAY(SELECT oid FROM class WHERE relkind = 'c')) AND attnum > 0
+        WHERE attrelid = ANY ($TABLES::oid[] || ARRAY(SELECT oid FROM class WHERE relkind IN ('c', 'v'))) AND attnum > 0
     UNION ALL SELECT indexrelid, xmin FROM pg_index WHERE indisunique AND indrelid = ANY ($TABLES::oid[])
     UNION ALL SELECT inhrelid, xmin FROM pg_inherits
     UNION ALL SELECT oid, xmin FROM pg_enum
     UNION ALL SELECT oid, xmin FROM pg_type WHERE oid >= 16384 AND typrelid = 0 AND typelem = 0
     UNION ALL SELECT oid, xmin FROM pg_proc WHERE oid >= 16384
     UNION ALL SELECT oid, xmin FROM pg_operator WHERE oid >= 16384
+    UNION ALL SELECT oid, xmin FROM pg_rewrite WHERE oid >= 16384
     UNION ALL SELECT oid, xmin FROM pg_cast WHERE oid >= 16384
     UNION ALL SELECT oid, xmin FROM pg_publication_rel
     UNION ALL SELECT oid, xmin FROM $LISTED_SCHEMAS AS listed

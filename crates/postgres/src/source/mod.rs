@@ -7,6 +7,7 @@ pub(crate) mod copy;
 mod failover;
 pub(crate) mod gatherer;
 pub(crate) mod hosts;
+pub(crate) mod mirror;
 pub(crate) mod overrides;
 mod parents;
 pub(crate) mod poller;

@@ -46,6 +46,8 @@ pub(crate) struct Mailbox {
     pub wanted: Notify,
     /// A glance will not do.
     pub has_catalog_changed: AtomicBool,
+    /// A reading has differed from the one before it.
+    pub changed: Notify,
 }
 
 impl Mailbox {
@@ -191,7 +193,10 @@ impl<'a> CatalogPoller<'a> {
         }
         let moment = Moment { number: self.moment.number + 1, flushed, snapshot };
         let mut readings = self.mailbox.readings.lock();
-        change.into_iter().for_each(|change| readings.push(change));
+        if let Some(change) = change {
+            readings.push(change);
+            self.mailbox.changed.notify_one();
+        }
         readings.latest.clone_from(&moment);
         readings.latest_whole.clone_from(&moment);
         self.moment = moment;

@@ -24,6 +24,9 @@ const FINGERPRINTS: &str = "
         (SELECT concat_ws(' ', current_date, count(*), sum(hashint8(xmin::text::int8))) FROM pg_collation),
         current_date)";
 
+const IDENTITY: &str =
+    "SELECT json_build_object('database', current_database(), 'version', current_setting('server_version_num')::int)";
+
 type Defaults = BTreeMap<String, Option<String>>;
 
 #[derive(Default)]
@@ -55,7 +58,7 @@ impl SettingsWatch {
             }
         };
         let (collations, zones) = tokio::try_join!(collations, zones)?;
-        let settings = DatabaseSettings { defaults, zones, collations };
+        let settings = DatabaseSettings { defaults, zones, collations, identity: sql.ask(IDENTITY).await? };
         let is_new = settings != self.settings;
         *self = SettingsWatch { fingerprints, settings };
         Ok(is_new.then(|| self.settings.clone()))

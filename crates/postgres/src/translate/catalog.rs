@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use freshet_types::mirror::PageId;
 use freshet_types::overrides::Overrides;
 use freshet_types::{Column, Lsn, Table, TableId, TableState, Value};
 use serde::{Deserialize, Serialize};
@@ -31,6 +32,8 @@ pub struct Catalog {
     /// As replicas have them.
     pub overrides: Overrides,
     pub tables: BTreeMap<Oid, Replicated>,
+    /// Those of the last index that replicas have.
+    pub mirror_pages: BTreeSet<PageId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -11,6 +11,7 @@
 use std::collections::BTreeMap;
 use std::mem::{replace, take};
 
+use freshet_types::mirror::Mirror;
 use freshet_types::overrides::Overrides;
 use freshet_types::settings::DatabaseSettings;
 use freshet_types::{
@@ -55,6 +56,7 @@ pub struct Sequencer {
     /// The replicas' catalog before the changes that they have yet to be told of, if there are any.
     told: Option<BTreeMap<String, Table>>,
     are_overrides_untold: bool,
+    untold_mark: Option<Lsn>,
     /// As of the last frame.
     sent_catalog: EncodedCatalog,
     committed: Vec<Committed>,
@@ -75,6 +77,7 @@ impl Sequencer {
             is_catalog_changed: false,
             told: None,
             are_overrides_untold: false,
+            untold_mark: None,
             committed,
         };
         sequencer.append(Record::Epoch { after });
@@ -140,6 +143,18 @@ impl Sequencer {
         &mut self.catalog_mut().overrides
     }
 
+    /// The tables or views are changing here, so the [`Mirror`] that replicas have is out of date.
+    pub fn mark_change(&mut self) -> Lsn {
+        self.catalog_mut();
+        *self.untold_mark.insert(self.next)
+    }
+
+    /// Its pages have been committed.
+    pub fn commit_mirror(&mut self, mirror: &Mirror) {
+        let former = replace(&mut self.catalog_mut().mirror_pages, mirror.pages());
+        self.commit_changes(&[mirror.to_changes(&former)]);
+    }
+
     /// The changes that bring the replicas' catalog up to ours. They must be committed together, in this frame.
     pub fn catalog_changes(&mut self) -> Vec<Vec<u8>> {
         let Some(told) = self.told.take() else { return Vec::new() };
@@ -154,6 +169,7 @@ impl Sequencer {
         let overrides = take(&mut self.are_overrides_untold).then(|| self.catalog.overrides.to_changes());
         gone.chain(changed.map(|table| change(Op::Update, &table.name, &table.to_catalog_row())))
             .chain(overrides)
+            .chain(self.untold_mark.take().map(Mirror::mark))
             .collect()
     }
 
@@ -163,9 +179,14 @@ impl Sequencer {
             return;
         }
         let changes = self.catalog_changes();
+        self.commit_changes(&changes);
+    }
+
+    /// As one transaction, which is small if it can be.
+    pub fn commit_changes(&mut self, changes: &[Vec<u8>]) {
         if changes.iter().map(Vec::len).sum::<usize>() > SMALL_COMMIT_BYTES_MAX {
             let xid = self.begin();
-            self.add_changes(xid, &changes);
+            self.add_changes(xid, changes);
             self.commit(xid);
         } else if !changes.is_empty() {
             self.commit_small(changes.concat());

@@ -16,6 +16,7 @@
 
 use std::collections::BTreeSet;
 
+use freshet_types::mirror::Mirror;
 use freshet_types::overrides::Overrides;
 use freshet_types::{Lsn, Run, TableId, Xid, copy};
 use freshet_value::format::parse_printed;
@@ -31,6 +32,9 @@ use super::sequencer::Sequencer;
 use super::transaction::Transaction;
 use super::types::enum_of;
 
+/// Later marks are covered only once these are.
+const UNMIRRORED_MAX: usize = 256;
+
 pub struct Tables {
     pub readings: Readings,
     copies: FxHashMap<Oid, TableCopy>,
@@ -42,6 +46,8 @@ pub struct Tables {
     next_end: Lsn,
     /// From this place in the source's WAL on, replicas need no overrides but these.
     coming_overrides: Option<(Lsn, Overrides)>,
+    /// For each change that no mirror shows yet: the number of the last reading without it, and where it was marked.
+    unmirrored: Vec<(u64, Lsn)>,
     has_news: bool,
 }
 
@@ -62,6 +68,7 @@ impl Default for Tables {
             published_from_birth,
             next_end: Lsn::ZERO,
             coming_overrides: None,
+            unmirrored: Vec::new(),
             has_news: true,
         }
     }
@@ -94,6 +101,11 @@ impl Tables {
     fn begin_change(&mut self, log: &mut Sequencer) {
         let SchemaChange { since, until, schemas, overrides } =
             self.readings.changes.pop_front().expect("one is queued");
+        let mark = log.mark_change();
+        match &mut self.unmirrored.get_mut(UNMIRRORED_MAX - 1) {
+            Some((last_without, _)) => *last_without = since.number,
+            None => self.unmirrored.push((since.number, mark)),
+        }
         if let Some(OverridesChange { seen, last }) = overrides {
             log.overrides_mut().extend(seen);
             self.coming_overrides = Some((until, last));
@@ -210,6 +222,20 @@ impl Tables {
                 self.recopy(log, oid, "the type of a column was altered just as it was written".into());
             }
         }
+    }
+
+    /// Whether the stream has come to every change that the reading with this number showed.
+    pub fn has_reached(&self, reading: u64) -> bool {
+        let Readings { changes, latest, .. } = &self.readings;
+        latest.number >= reading && changes.front().is_none_or(|change| change.since.number >= reading)
+    }
+
+    /// The mirror was read after that reading, which the stream [has reached](Tables::has_reached).
+    pub fn commit_mirror(&mut self, log: &mut Sequencer, mirror: Mirror, reading: u64) {
+        log.commit_catalog();
+        self.unmirrored.retain(|&(last_without, _)| last_without >= reading);
+        let covers = self.unmirrored.first().map_or(log.position(), |&(_, mark)| mark);
+        log.commit_mirror(&Mirror { covers, ..mirror });
     }
 
     /// Whether a table may have come to await a copy since the last call.

@@ -237,6 +237,7 @@ impl Binder<'_> {
             ("min" | "max", Int2 | Int4 | Int8 | Date | Timestamp | TimestampTz | Bytea | Time, []) => {
                 native(extreme(), ty)
             }
+            ("min" | "max", Oid(_), []) => native(extreme(), freshet_value::format::oid::OID),
             ("min" | "max", Inet | Cidr, []) => native(extreme(), Inet),
             ("min" | "max", Interval | Enum(_) | Citext(_) | Array(_), []) => {
                 self.keyed_extreme(value.clone(), |binder, keyed| binder.fold(extreme(), vec![keyed], Bytea, &feed))

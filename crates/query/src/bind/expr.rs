@@ -15,59 +15,19 @@ use super::Binder;
 use super::lower::Lowering;
 use super::relation::Typed;
 use super::scope::Clause;
-use super::system::{empty_array, is_array_of_query};
 use crate::columns;
 
 type Bound<const N: usize> = [(scalar::Expr, Type); N];
-
-/// What may become of a query's values.
-#[derive(Clone, Copy)]
-pub enum Usage {
-    /// They go straight to the client, so a `regclass` may be its name.
-    Answer,
-    Any,
-    /// They are never shown, as under IN, so a `regclass` may be its number.
-    Comparison,
-}
-
-impl Usage {
-    /// For a query whose rows are sorted or combined before they are used in this way.
-    pub fn inner(self) -> Usage {
-        if let Usage::Answer = self { Usage::Any } else { self }
-    }
-}
 
 impl Binder<'_> {
     pub fn expr(&mut self, expr: &ast::Expr) -> SqlResult<Typed> {
         self.derived(|binder| binder.bind(expr), |binder, value| binder.settle(value))
     }
 
-    /// An item of a select list, and whether that is the name of a `regclass` or its kin.
-    pub fn output(&mut self, usage: Usage, expr: &ast::Expr) -> SqlResult<(Typed, bool)> {
-        if let (Usage::Answer, ast::Expr::Subquery(query), false) = (usage, expr, self.scope().is_vacant) {
-            return self.scalar_subquery(usage, query);
-        }
-        let mut is_oid_name = false;
-        let bind = |binder: &mut scalar::Binder| {
-            let value = binder.bind(expr)?;
-            is_oid_name = scalar::has_oid_type(&value)?;
-            binder.oid_as_name(value)
-        };
-        let value = match usage {
-            Usage::Answer => self.derived(bind, |binder, value| binder.settle(value)),
-            Usage::Any => self.passed_on(expr, "the select list of a subquery or a UNION"),
-            Usage::Comparison => self.expr(expr),
-        };
-        Ok((value?, is_oid_name))
-    }
-
-    /// An expression whose value `construct` passes on as its own.
-    pub fn passed_on(&mut self, expr: &ast::Expr, construct: &str) -> SqlResult<Typed> {
-        let bind = |binder: &mut scalar::Binder| {
-            let value = binder.bind(expr)?;
-            scalar::refuse_oid_type(&value, construct).map(|()| value)
-        };
-        self.derived(bind, |binder, value| binder.settle(value))
+    /// A `regclass` or its kin as the client is to see it.
+    pub fn oid_as_name(&mut self, value: Typed) -> SqlResult<Typed> {
+        let oid = operand(0, value.ty);
+        self.lowered(vec![value], |binder| binder.oid_as_name(oid).and_then(|name| binder.settle(name)))
     }
 
     /// An expression that has the type `ty` unless it has one of its own.
@@ -110,7 +70,11 @@ impl Binder<'_> {
         let mut operands: Vec<_> = first.iter().enumerate().map(|(index, value)| operand_of(index, value)).collect();
         let mut collation = Derivation::Default;
         let value = self.lowered(first, |binder| {
-            operands.extend(rest.iter().map(|argument| binder.bind(argument)).collect::<SqlResult<Vec<_>>>()?);
+            operands.extend(
+                rest.iter()
+                    .map(|argument| binder.bind(argument).and_then(|it| binder.vector_as_array(it)))
+                    .collect::<SqlResult<Vec<_>>>()?,
+            );
             let value = binder.call(name, operands)?;
             collation = value.collation.clone();
             binder.settle(value)
@@ -217,7 +181,7 @@ impl Binder<'_> {
         let context = self.context;
         binder.labels = context.labels.as_deref();
         binder.source_types = Some(Box::new(|reference| {
-            let types: Vec<_> = context.catalog()?.source_types().collect();
+            let types: Vec<_> = context.relations()?.source_types().collect();
             let in_schema =
                 |schema: &str| types.iter().find(|(it, _)| it.schema == schema && it.name == reference.table);
             let has_one = |schema: &&str| {
@@ -270,9 +234,7 @@ impl Binder<'_> {
             ast::Expr::CompoundIdentifier(path) => self.column(path).map(Some),
             ast::Expr::Function(call) if let Some(value) = self.set_in_select_list(call)? => Ok(Some(value)),
             ast::Expr::Function(call) if let Some(value) = self.json_of_rows(call)? => Ok(Some(value)),
-            ast::Expr::Function(call) if !is_array_of_query(expr) => self.call(call),
-            _ if let Some(array) = empty_array(expr) => Ok(Some(array)),
-            _ if self.scopes.last().is_some_and(|scope| scope.is_vacant) => self.uncomputed_subquery(expr),
+            ast::Expr::Function(call) if !matches!(call.args, ast::FunctionArguments::Subquery(_)) => self.call(call),
             _ => self.subquery(expr),
         }
     }

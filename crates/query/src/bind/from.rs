@@ -8,7 +8,8 @@ use datafusion::common::{Column, JoinType, TableReference};
 use datafusion::datasource::provider_as_source;
 use datafusion::functions_table::generate_series::{GenSeriesArgs, GenerateSeriesTable};
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
-use freshet_sql::namespace::{Found, Reference, is_only};
+use freshet_sql::lookup::Found;
+use freshet_sql::namespace::{Reference, is_only};
 use freshet_types::{SqlError, SqlResult, SqlState, Table, Type, Value};
 use freshet_value::locale::Derivation;
 use freshet_value::typing::{element_type, is_integer};
@@ -76,14 +77,11 @@ impl Binder<'_> {
                 let table = Reference::of(name)?;
                 let relation = match table.schema {
                     None if let Some(relation) = self.common_table(&table.table)? => relation.named(None, &table.table),
-                    _ => {
-                        let found =
-                            table.find(&self.context.search_path, &self.context.locale.overrides, &*self.view)?;
-                        match found.ok_or_else(|| table.undefined())? {
-                            Found::Stored(table) => self.stored(table, is_only(name))?,
-                            Found::System(table) => self.system_table(table)?.named(Some(table.schema), table.name),
-                        }
-                    }
+                    _ => match self.find(&table)? {
+                        Found::Stored(table) => self.stored(table, is_only(name))?,
+                        Found::System(table) => self.system_table(table)?,
+                        Found::View(name, query) => self.expand_view(&name, query)?,
+                    },
                 };
                 relation.aliased(alias.as_ref())
             }

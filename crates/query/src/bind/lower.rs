@@ -129,6 +129,10 @@ impl Lowering<'_> {
                 self.operation(call.function.name, node, arguments.iter().zip(types), call.returns)?
             }
             Node::Call(function, arguments) => {
+                // A statement can wait for the catalog only before it has begun.
+                if function.reads_catalog() {
+                    self.context.catalog()?.mirror(self.context)?;
+                }
                 let operands = arguments.iter().zip(function.arguments.iter().copied());
                 self.operation(function.name, Node::Call(function, row(arguments.len())), operands, function.returns)?
             }

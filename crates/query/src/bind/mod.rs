@@ -29,6 +29,7 @@ mod spelling;
 mod subquery;
 mod system;
 mod unnest;
+mod views;
 mod window;
 
 use std::fmt::Display;
@@ -40,10 +41,9 @@ use freshet_sql::error::no_parameter;
 use freshet_sql::scalar;
 use freshet_sql::statement::{Context, OutputColumn, Signature};
 use freshet_types::database::View;
-use freshet_types::{SqlError, SqlResult, Type, Value};
+use freshet_types::{SqlError, SqlResult, Type, Value, ViewQuery};
 use sqlparser::ast;
 
-use self::expr::Usage;
 use self::limits::Conditions;
 use self::query::CommonTable;
 use self::relation::build;
@@ -65,6 +65,8 @@ struct Binder<'a> {
     parameter_types: Vec<Option<Type>>,
     scopes: Vec<Scope>,
     common_tables: Vec<CommonTable>,
+    /// Those whose queries are being bound, innermost last.
+    views: Vec<Arc<ViewQuery>>,
     /// The last number given to a column.
     ids: usize,
     /// Tables, subqueries and windows in the plan, counting each use of a WITH query.
@@ -109,7 +111,7 @@ impl<'a> Binder<'a> {
         parameters: &'a [(Type, Value)],
         parameter_types: Vec<Option<Type>>,
     ) -> Binder<'a> {
-        let (scopes, common_tables, ids, relations, conditions, has_outer_join) = Default::default();
+        let (scopes, common_tables, views, ids, relations, conditions, has_outer_join) = Default::default();
         Binder {
             view,
             context,
@@ -117,6 +119,7 @@ impl<'a> Binder<'a> {
             parameter_types,
             scopes,
             common_tables,
+            views,
             ids,
             relations,
             conditions,
@@ -127,7 +130,8 @@ impl<'a> Binder<'a> {
     fn statement(&mut self, statement: &ast::Statement) -> SqlResult<Report> {
         match statement {
             ast::Statement::Query(query) => {
-                let relation = self.query_for(Usage::Answer, query)?;
+                let relation = self.query(query)?;
+                let relation = self.with_oids_as_names(relation)?;
                 let columns = relation.attributes.into_iter().map(|it| OutputColumn { name: it.name, ty: it.ty });
                 Ok(Report { plan: self.finish(relation.plan)?, columns: columns.collect(), explains: false })
             }
@@ -136,7 +140,7 @@ impl<'a> Binder<'a> {
                     return Err(SqlError::unsupported("EXPLAIN of anything but a query"));
                 };
                 let analyze = *analyze || options.as_deref().map_or(Ok(false), asks_to_analyze)?;
-                let plan = self.query_for(Usage::Answer, query)?.plan;
+                let plan = self.query(query)?.plan;
                 let plan = build(self.finish(plan)?, |plan| plan.explain(false, analyze))?;
                 let columns = vec![OutputColumn { name: "QUERY PLAN".to_owned(), ty: Type::Text }];
                 Ok(Report { plan, columns, explains: true })

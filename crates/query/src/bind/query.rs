@@ -13,7 +13,6 @@ use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::format::type_name;
 use sqlparser::ast::{self, LimitClause, SetExpr, SetOperator, SetQuantifier};
 
-use super::expr::Usage;
 use super::order::named_output;
 use super::relation::{Attribute, Relation, Typed, build};
 use super::scope::Clause;
@@ -31,10 +30,6 @@ pub struct CommonTable {
 
 impl Binder<'_> {
     pub fn query(&mut self, query: &ast::Query) -> SqlResult<Relation> {
-        self.query_for(Usage::Any, query)
-    }
-
-    pub fn query_for(&mut self, usage: Usage, query: &ast::Query) -> SqlResult<Relation> {
         let ast::Query { with, body, order_by, limit_clause, fetch, locks, for_clause, settings, .. } = query;
         if let Some(lock) = locks.first() {
             return Err(SqlError::unsupported(format!("{lock} in this query"))
@@ -56,9 +51,9 @@ impl Binder<'_> {
             self.with(with)?;
         }
         let relation = match &**body {
-            SetExpr::Select(select) => self.select(usage, select, order)?,
+            SetExpr::Select(select) => self.select(select, order)?,
             body => {
-                let relation = self.body(if order.is_empty() { usage } else { usage.inner() }, body)?;
+                let relation = self.body(body)?;
                 self.order(relation, order, matches!(body, SetExpr::SetOperation { .. }))?
             }
         };
@@ -66,13 +61,13 @@ impl Binder<'_> {
         self.limit(relation, limit_clause.as_ref(), fetch.as_ref(), order.len())
     }
 
-    pub fn body(&mut self, usage: Usage, body: &SetExpr) -> SqlResult<Relation> {
+    pub fn body(&mut self, body: &SetExpr) -> SqlResult<Relation> {
         match body {
-            SetExpr::Select(select) => self.select(usage, select, &[]),
-            SetExpr::Query(query) => self.query_for(usage, query),
-            SetExpr::Values(values) => self.values(usage, values),
+            SetExpr::Select(select) => self.select(select, &[]),
+            SetExpr::Query(query) => self.query(query),
+            SetExpr::Values(values) => self.values(values),
             SetExpr::SetOperation { left, op, set_quantifier, right } => {
-                let (left, right) = (self.body(usage.inner(), left)?, self.body(usage.inner(), right)?);
+                let (left, right) = (self.body(left)?, self.body(right)?);
                 self.set_operation(left, *op, keeps_duplicates(*set_quantifier)?, right)
             }
             SetExpr::Table(_) => Err(SqlError::unsupported("TABLE").with_hint("Write SELECT * FROM instead.")),
@@ -110,7 +105,7 @@ impl Binder<'_> {
         refuse(!plain || !locks.is_empty(), "WITH, ORDER BY, LIMIT or FOR UPDATE around a recursive UNION")?;
 
         let name = identifier(&cte.alias.name);
-        let start = self.body(Usage::Any, left)?.aliased(Some(&cte.alias))?;
+        let start = self.body(left)?.aliased(Some(&cte.alias))?;
         let work_name = self.attribute(&name, Type::Bool).id.name;
         let field = |column: &Attribute| Field::new(&column.id.name, data_type(column.ty), true);
         let schema = Arc::new(Schema::new(start.attributes.iter().map(field).collect::<Vec<_>>()));
@@ -118,7 +113,7 @@ impl Binder<'_> {
         let relation = self.scan(&work_name, Arc::new(CteWorkTable::new(&work_name, schema)), columns)?;
         let relation = relation.collated(start.attributes.iter().map(|column| column.collation.weakened()));
         self.common_tables.push(CommonTable { name: name.clone(), relation, uses: 0 });
-        let step = self.body(Usage::Any, right)?;
+        let step = self.body(right)?;
         match self.common_tables.pop().map_or(0, |table| table.uses) {
             0 => return Ok(None),
             1 => {}

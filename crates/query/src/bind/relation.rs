@@ -42,8 +42,8 @@ pub struct Attribute {
     pub collation: Derivation,
     /// A quoted literal or NULL: text, unless a UNION finds it another type.
     pub untyped: bool,
-    /// An output that is the name of a `regclass` or its kin.
-    pub is_oid_name: bool,
+    /// A system column, which `*` leaves out.
+    pub is_system: bool,
     /// The only column of a function in FROM.
     pub is_function_value: bool,
     /// Merged by USING, and so reached only through its table's name.
@@ -117,7 +117,7 @@ impl Binder<'_> {
             ty,
             collation: Derivation::Default,
             untyped: false,
-            is_oid_name: false,
+            is_system: false,
             is_function_value: false,
             merged: false,
             key: None,

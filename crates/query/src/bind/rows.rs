@@ -11,7 +11,6 @@ use freshet_types::{SqlResult, Type};
 use sqlparser::ast::{self, FunctionArg, FunctionArgExpr};
 
 use super::arguments::positional;
-use super::expr::Usage;
 use super::relation::{Attribute, Relation, Typed, build};
 use super::scope::{Clause, columns_of};
 use super::shared::{is_volatile, share};
@@ -43,7 +42,7 @@ impl Binder<'_> {
     pub fn json_argument(&mut self, arg: &FunctionArg) -> SqlResult<Typed> {
         match self.row_as_json(arg)? {
             Some(row) => Ok(row),
-            None => self.passed_on(positional(std::slice::from_ref(arg))?[0], "JSON"),
+            None => self.expr(positional(std::slice::from_ref(arg))?[0]).and_then(|value| self.oid_as_name(value)),
         }
     }
 
@@ -109,7 +108,7 @@ impl Binder<'_> {
 
     /// `(a, b) IN (SELECT …)`, which is true if a member is equal, and otherwise unknown if one may be.
     pub fn row_in_query(&mut self, row: &[&ast::Expr], query: &ast::Query) -> SqlResult<Expr> {
-        let Relation { plan, attributes } = self.query_for(Usage::Comparison, query)?;
+        let Relation { plan, attributes } = self.query(query)?;
         if attributes.len() != row.len() {
             return Err(syntax_error("the subquery does not have as many columns as the row"));
         }

@@ -28,8 +28,6 @@ pub struct Scope {
     pub clause: Clause,
     /// The order of its rows, if they come straight from a sorted subquery.
     pub input_order: Vec<SortExpr>,
-    /// It is sure to have no rows.
-    pub is_vacant: bool,
     pub named_windows: Vec<ast::NamedWindowDefinition>,
     /// The calls met so far, each with the column that will hold its result.
     pub aggregates: Vec<(Attribute, Expr)>,
@@ -58,7 +56,6 @@ impl Binder<'_> {
             attributes,
             clause,
             input_order,
-            is_vacant: false,
             named_windows,
             aggregates,
             windows,

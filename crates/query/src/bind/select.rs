@@ -9,7 +9,6 @@ use freshet_sql::statement::check_width;
 use freshet_types::{SqlError, SqlResult, Type};
 use sqlparser::ast::{self, Distinct, SelectItem, SelectItemQualifiedWildcardKind};
 
-use super::expr::Usage;
 use super::keys::GroupKeys;
 use super::order::{bad_reference, named_output};
 use super::relation::{Attribute, Relation, Typed, build};
@@ -23,8 +22,6 @@ struct Outputs {
     values: Vec<(String, Typed)>,
     shown: usize,
     untyped: Vec<bool>,
-    /// Those that are the name of a `regclass` or its kin, which PostgreSQL would sort by its oid.
-    oid_names: Vec<usize>,
 }
 
 impl Outputs {
@@ -37,7 +34,7 @@ impl Outputs {
 }
 
 impl Binder<'_> {
-    pub fn select(&mut self, usage: Usage, select: &ast::Select, order: &[ast::OrderByExpr]) -> SqlResult<Relation> {
+    pub fn select(&mut self, select: &ast::Select, order: &[ast::OrderByExpr]) -> SqlResult<Relation> {
         check_clauses(select)?;
         self.count_relations(select.named_window.len())?;
         let Relation { plan, attributes } = self.from(&select.from)?;
@@ -45,8 +42,7 @@ impl Binder<'_> {
         self.in_scope(attributes, Clause::Output, |binder| {
             binder.scope().named_windows = select.named_window.clone();
             binder.scope().input_order = input_order.clone();
-            binder.scope().is_vacant = super::system::is_vacant(&select.from);
-            let mut outputs = binder.outputs(usage, &select.projection)?;
+            let mut outputs = binder.outputs(&select.projection)?;
             if let Some(filter) = &select.selection {
                 let filter = binder.in_clause(Clause::Rows("WHERE"), |binder| binder.condition(filter, "WHERE"))?;
                 plan = build(plan, |plan| plan.filter(filter))?;
@@ -128,7 +124,6 @@ impl Binder<'_> {
                 plan = build(plan, |plan| plan.sort(sorts))?;
             }
             attributes.truncate(outputs.shown);
-            outputs.oid_names.iter().for_each(|&index| attributes[index].is_oid_name = true);
             if plan.schema().fields().len() > attributes.len() || select.distinct.is_some() {
                 plan = build(plan, |plan| plan.project(attributes.iter().map(Attribute::expr)))?;
             }
@@ -136,8 +131,8 @@ impl Binder<'_> {
         })
     }
 
-    fn outputs(&mut self, usage: Usage, items: &[SelectItem]) -> SqlResult<Outputs> {
-        let (mut values, mut untyped, mut oid_names) = (Vec::new(), Vec::new(), Vec::new());
+    fn outputs(&mut self, items: &[SelectItem]) -> SqlResult<Outputs> {
+        let (mut values, mut untyped) = (Vec::new(), Vec::new());
         for item in items {
             check_width(values.len())?;
             let plain =
@@ -159,17 +154,16 @@ impl Binder<'_> {
             };
             untyped.resize(values.len(), false);
             untyped.push(self.is_untyped(expr));
-            let (value, is_oid_name) = self.output(usage, expr)?;
-            oid_names.extend(is_oid_name.then_some(values.len()));
-            values.push((name, value));
+            values.push((name, self.expr(expr)?));
         }
         check_width(values.len())?;
-        Ok(Outputs { shown: values.len(), values, untyped, oid_names })
+        Ok(Outputs { shown: values.len(), values, untyped })
     }
 
     fn expand(&mut self, table: Option<&Reference<'_>>) -> SqlResult<Vec<(String, Typed)>> {
         let columns = columns_of(&self.scope().attributes, table)?
             .into_iter()
+            .filter(|column| !column.is_system)
             .map(|column| (column.name.clone(), column.typed()));
         match (columns.collect::<Vec<_>>(), table) {
             (columns, _) if !columns.is_empty() => Ok(columns),
@@ -187,10 +181,6 @@ impl Binder<'_> {
     ) -> SqlResult<Vec<usize>> {
         let place = |expr| {
             let index = match named_output(expr, &outputs.values[..outputs.shown], clause)? {
-                Some(index) if clause == "ORDER BY" && outputs.oid_names.contains(&index) => {
-                    return Err(SqlError::unsupported("ORDER BY an output that is a regclass or its kin")
-                        .with_hint("Cast it to text or to oid."));
-                }
                 Some(index) => index,
                 None => outputs.index_of(self.expr(expr)?),
             };

@@ -11,7 +11,6 @@ use freshet_value::typing::{common_type, unbounded};
 use sqlparser::ast::{self, SetOperator};
 
 use super::Binder;
-use super::expr::Usage;
 use super::relation::{Attribute, Relation, Typed, build};
 use super::scope::Clause;
 use super::unnest::has_subquery;
@@ -20,7 +19,7 @@ use crate::error::Explained;
 use crate::functions::same::same;
 
 impl Binder<'_> {
-    pub fn values(&mut self, usage: Usage, values: &ast::Values) -> SqlResult<Relation> {
+    pub fn values(&mut self, values: &ast::Values) -> SqlResult<Relation> {
         let width = values.rows.first().map_or(0, |row| row.len());
         if width == 0 || values.rows.iter().any(|row| row.len() != width) {
             return Err(syntax_error("VALUES lists must all be the same length"));
@@ -31,7 +30,7 @@ impl Binder<'_> {
         self.in_scope(Vec::new(), Clause::Rows("VALUES"), |binder| {
             for index in 0..width {
                 let cells: Vec<_> = values.rows.iter().map(|row| &row[index]).collect();
-                let (cells, ty, collation) = binder.alike(usage, &cells, "VALUES")?;
+                let (cells, ty, collation) = binder.alike(&cells, "VALUES")?;
                 rows.iter_mut().zip(cells).for_each(|(row, cell)| row.push(cell));
                 collations.push(collation.weakened());
                 columns.push((format!("column{}", index + 1), ty));
@@ -61,17 +60,8 @@ impl Binder<'_> {
     }
 
     /// Binds expressions that must have one type, and one collation.
-    pub fn alike(
-        &mut self,
-        usage: Usage,
-        exprs: &[&ast::Expr],
-        construct: &str,
-    ) -> SqlResult<(Vec<Expr>, Type, Derivation)> {
-        let typed = exprs.iter().map(|expr| match usage {
-            _ if self.is_untyped(expr) => Ok(None),
-            Usage::Answer | Usage::Any => self.passed_on(expr, construct).map(Some),
-            Usage::Comparison => self.expr(expr).map(Some),
-        });
+    pub fn alike(&mut self, exprs: &[&ast::Expr], construct: &str) -> SqlResult<(Vec<Expr>, Type, Derivation)> {
+        let typed = exprs.iter().map(|expr| (!self.is_untyped(expr)).then(|| self.expr(expr)).transpose());
         let typed = typed.collect::<SqlResult<Vec<_>>>()?;
         let mut ty = common_type(typed.iter().flatten().map(|value| value.ty), construct)?;
         if typed.contains(&None) {

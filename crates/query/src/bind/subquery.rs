@@ -9,7 +9,6 @@ use freshet_sql::scalar::{Purpose, row_fields};
 use freshet_types::{SqlError, SqlResult, Type};
 use sqlparser::ast::{self, BinaryOperator};
 
-use super::expr::Usage;
 use super::relation::{Attribute, Typed, build};
 use super::{Binder, refuse};
 
@@ -17,7 +16,7 @@ impl Binder<'_> {
     /// `None` for any other expression.
     pub fn subquery(&mut self, expr: &ast::Expr) -> SqlResult<Option<Typed>> {
         let (test, negated) = match expr {
-            ast::Expr::Subquery(query) => return Ok(Some(self.scalar_subquery(Usage::Any, query)?.0)),
+            ast::Expr::Subquery(query) => return Ok(Some(self.scalar_subquery(query)?)),
             ast::Expr::Function(ast::Function { name, args: ast::FunctionArguments::Subquery(query), .. }) => {
                 refuse(
                     !name.to_string().eq_ignore_ascii_case("array"),
@@ -28,9 +27,7 @@ impl Binder<'_> {
             ast::Expr::InSubquery { expr, subquery, negated } if let Some(row) = row_fields(expr) => {
                 (self.row_in_query(&row, subquery)?, *negated)
             }
-            ast::Expr::Exists { subquery, negated } => {
-                (exists(Arc::new(self.query_for(Usage::Comparison, subquery)?.plan)), *negated)
-            }
+            ast::Expr::Exists { subquery, negated } => (exists(Arc::new(self.query(subquery)?.plan)), *negated),
             ast::Expr::InSubquery { expr, subquery, negated } => (self.any(expr, Operator::Eq, subquery)?, *negated),
             ast::Expr::AnyOp { left, compare_op, right, .. } if let ast::Expr::Subquery(query) = &**right => {
                 (self.any(left, comparison(compare_op)?.0, query)?, false)
@@ -43,17 +40,15 @@ impl Binder<'_> {
         Ok(Some(Typed::new(if negated { Expr::Not(Box::new(test)) } else { test }, Type::Bool)))
     }
 
-    /// Its value, and whether that is the name of a `regclass` or its kin.
-    pub fn scalar_subquery(&mut self, usage: Usage, query: &ast::Query) -> SqlResult<(Typed, bool)> {
-        let rows = self.query_for(usage, query)?;
-        let column = only_column(&rows.attributes)?;
-        let (value, is_oid_name) = (column.typed().seen_from_outside(), column.is_oid_name);
-        Ok((Typed { expr: scalar_subquery(Arc::new(rows.plan)), ..value }, is_oid_name))
+    fn scalar_subquery(&mut self, query: &ast::Query) -> SqlResult<Typed> {
+        let rows = self.query(query)?;
+        let value = only_column(&rows.attributes)?.typed().seen_from_outside();
+        Ok(Typed { expr: scalar_subquery(Arc::new(rows.plan)), ..value })
     }
 
     fn any(&mut self, value: &ast::Expr, operator: Operator, query: &ast::Query) -> SqlResult<Expr> {
         refuse(matches!(value, ast::Expr::Tuple(_)), "comparing a row with a subquery")?;
-        let rows = self.query_for(Usage::Comparison, query)?;
+        let rows = self.query(query)?;
         let member = only_column(&rows.attributes)?.typed().seen_from_outside();
         let value = self.expr_or(value, member.ty)?;
         let purpose =

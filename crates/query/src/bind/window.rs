@@ -15,7 +15,6 @@ use freshet_value::typing::{Category, category, unbounded};
 use sqlparser::ast::{self, NamedWindowExpr, WindowSpec, WindowType};
 
 use super::arguments::no_such_function;
-use super::expr::Usage;
 use super::relation::Typed;
 use super::{Binder, identifier, refuse};
 use crate::columns;
@@ -236,13 +235,12 @@ impl Binder<'_> {
                 (ntile::ntile_udwf(), vec![positive(tiles, SqlState::INVALID_ARGUMENT_FOR_NTILE)?], Type::Int4)
             }
             ("nth_value", [value, nth]) => {
-                let (nth, value) =
-                    (positive(nth, SqlState::INVALID_ARGUMENT_FOR_NTH_VALUE)?, self.passed_on(value, name)?);
+                let (nth, value) = (positive(nth, SqlState::INVALID_ARGUMENT_FOR_NTH_VALUE)?, self.expr(value)?);
                 collation = value.collation;
                 (nth_value::nth_value_udwf(), vec![value.expr, nth], value.ty)
             }
             ("first_value" | "last_value", [value]) => {
-                let value = self.passed_on(value, name)?;
+                let value = self.expr(value)?;
                 collation = value.collation;
                 let function =
                     if name == "first_value" { nth_value::first_value_udwf } else { nth_value::last_value_udwf };
@@ -250,7 +248,7 @@ impl Binder<'_> {
             }
             ("lag" | "lead", [value, rest @ ..]) if rest.len() <= 2 => {
                 let (mut args, ty, common) =
-                    self.alike(Usage::Any, &[&[*value], rest.get(1..).unwrap_or_default()].concat(), name)?;
+                    self.alike(&[&[*value], rest.get(1..).unwrap_or_default()].concat(), name)?;
                 refuse(args[1..].iter().any(|default| default.as_literal().is_none()), "a default that varies")?;
                 let offset = rest.first().map_or(Ok(1), |expr| self.integer(expr, Type::Int4, "an offset"))?;
                 collation = common;

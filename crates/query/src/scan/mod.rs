@@ -16,6 +16,7 @@ mod key_set;
 pub mod ranges;
 pub mod reader;
 mod sieve;
+pub mod system;
 pub mod table;
 
 use std::fmt;

@@ -69,6 +69,10 @@ impl Fixture {
             setting_changes: Arc::default(),
             labels: None,
             catalog: None,
+            source: None,
+            awaited_mark: Default::default(),
+            activity: Default::default(),
+            activities: Arc::new(Vec::new),
         };
         Fixture { store, context, reports, read: Arc::default(), has_zones: false, directory }
     }
@@ -92,6 +96,7 @@ impl Fixture {
             columns: columns.iter().enumerate().map(column).collect(),
             primary_key: (0..key_columns).collect(),
             children: Vec::new(),
+            view: None,
             state: Default::default(),
         };
         self.define(&table);

@@ -116,18 +116,27 @@ pub async fn copy_to(
 ) -> SqlResult<u64> {
     let Client { requests, replies } = client;
     let encoder = Err(SqlError::unsupported("COPY of a statement that returns no rows"));
-    let mut writer = CopyWriter { replies, options: &copy.options, locale: &context.locale, encoder };
+    let mut writer =
+        CopyWriter { replies, options: &copy.options, locale: &context.locale, encoder, unsent: Vec::new() };
     let work = async {
-        if let Some(table) = &copy.table {
-            plan::check_copy_of_table(table, &copy.columns, transaction, context).await?;
-        }
-        plan::run(&copy.query, transaction, context, &mut writer).await
+        let query = match &copy.table {
+            Some(table) if plan::check_copy_of_table(table, &copy.columns, transaction, context).await? => {
+                copy.of_own_rows()?
+            }
+            _ => copy.query.clone(),
+        };
+        plan::run(&query, transaction, context, &mut writer).await
     };
     let tag = attend(requests, replies, &context.interrupt, pin!(work)).await?;
     writer.encoder?;
     replies.rest_on(transaction.rests_on());
     if copy.options.layout == Layout::Binary {
-        replies.append(|out| put_message(out, b'd', encode::binary_trailer));
+        replies.append(|out| {
+            put_message(out, b'd', |out| {
+                out.append(&mut writer.unsent);
+                encode::binary_trailer(out);
+            })
+        });
     }
     replies.send(CopyDone::new());
     Ok(tag.rows())
@@ -139,6 +148,8 @@ struct CopyWriter<'a> {
     locale: &'a Locale,
     /// An error until the columns are known to suit the options.
     encoder: SqlResult<Encoder<'a>>,
+    /// The binary header. PostgreSQL sends it in one message with what follows, and DuckDB counts on that.
+    unsent: Vec<u8>,
 }
 
 #[async_trait]
@@ -149,7 +160,9 @@ impl RowSink for CopyWriter<'_> {
         let (format, formats) = format_codes(self.options, columns);
         self.replies.withhold();
         self.replies.send(CopyOutResponse::new(format, formats.len() as i16, formats));
-        if encoder.has_header() {
+        if self.options.layout == Layout::Binary {
+            encoder.header(&mut self.unsent);
+        } else if encoder.has_header() {
             self.replies.append(|out| put_message(out, b'd', |out| encoder.header(out)));
         }
     }
@@ -158,7 +171,11 @@ impl RowSink for CopyWriter<'_> {
         let encoder = self.encoder.as_mut().map_err(|error| error.clone())?;
         self.replies.rest_on(rests_on);
         for row in rows {
-            if self.replies.append(|out| put_message(out, b'd', |out| encoder.row(row, out))) {
+            let write = |out: &mut Vec<u8>| {
+                out.append(&mut self.unsent);
+                encoder.row(row, out);
+            };
+            if self.replies.append(|out| put_message(out, b'd', write)) {
                 self.replies.flush().await?;
             }
         }

@@ -3,6 +3,7 @@
 use std::pin::pin;
 use std::sync::Arc;
 
+use freshet_sql::activity;
 use freshet_sql::error::syntax_error;
 use freshet_sql::memory::Claim;
 use freshet_sql::plan::Plan;
@@ -10,7 +11,8 @@ use freshet_sql::statement::Signature;
 use freshet_sql::syntax::{self, Command, Wording};
 use freshet_sql::system::TypeLookup;
 use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
-use freshet_value::format::{type_of_oid, type_oid};
+use freshet_value::format::oid::system_type;
+use freshet_value::format::type_oid;
 use pgwire::messages::data::{NoData, ParameterDescription};
 use pgwire::messages::extendedquery::{Close, CloseComplete, Describe, Execute, Parse, ParseComplete, PortalSuspended};
 use pgwire::messages::response::EmptyQueryResponse;
@@ -81,6 +83,7 @@ impl Session<'_> {
         let claim = self.client.requests.memory.for_prepared(&wording.text, is_named)?;
         Ok(Prepared {
             is_day_first: self.context.locale.conventions.is_day_first,
+            text: activity::shown(&wording.text).into(),
             lookup_signature: lookup.map(|lookup| lookup.signature(body.signature())),
             zone: self.context.locale.zone.clone(),
             wording: body.has_enum().then_some(wording),
@@ -191,6 +194,7 @@ impl Session<'_> {
     pub(super) async fn execute(&mut self, execute: Execute) -> SqlResult<()> {
         let name = Name::from(execute.name);
         let mut portal = self.portals.remove(&name).ok_or_else(|| no_portal(&name))?;
+        self.context.activity.begin(&portal.statement.text, self.context.statement_time);
         self.start_statement();
         self.enter(portal.statement.ends_failure())?;
         let outcome = match &portal.statement.body {
@@ -267,7 +271,7 @@ impl Session<'_> {
 /// `None` leaves the type to be inferred.
 fn declared_type(oid: u32) -> SqlResult<Option<Type>> {
     const UNKNOWN: u32 = 705;
-    match type_of_oid(oid) {
+    match system_type(oid) {
         None if oid != 0 && oid != UNKNOWN => {
             Err(SqlError::unsupported(format_args!("a parameter of the type with OID {oid}")))
         }

@@ -18,12 +18,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_env::Clock;
+use freshet_sql::activity::State;
 use freshet_sql::memory::Claim;
 use freshet_sql::placement::step_aside;
 use freshet_sql::statement::Context;
 use freshet_types::{SqlError, SqlResult, SqlState};
 use name::Name;
 use pgwire::messages::PgWireFrontendMessage as Frontend;
+use pgwire::messages::response::TransactionStatus;
 use portal::Portal;
 use prepared::Prepared;
 use rustc_hash::FxHashMap;
@@ -68,7 +70,9 @@ impl<'a> Session<'a> {
         if let Some(source) = settings.source() {
             context.locale.collations = source.collations.clone();
             context.locale.overrides = source.overrides.clone();
+            context.source = Some(source.identity.clone());
         }
+        context.activity.doing.lock().application = settings.get("application_name").to_owned();
         Session {
             client,
             clock,
@@ -198,7 +202,13 @@ impl<'a> Session<'a> {
             let known: Vec<_> = std::mem::replace(&mut self.reported, self.settings.now().clone()).reported().collect();
             let changed = self.reported.reported().filter(|status| !known.contains(status));
             changed.for_each(|status| self.client.replies.send(status));
+            self.reported.get("application_name").clone_into(&mut self.context.activity.doing.lock().application);
         }
+        self.context.activity.rest(match self.status() {
+            TransactionStatus::Idle => State::Idle,
+            TransactionStatus::Transaction => State::InTransaction,
+            TransactionStatus::Error => State::InFailedTransaction,
+        });
         self.client.replies.send_short(b'Z', &[self.status() as u8]);
     }
 

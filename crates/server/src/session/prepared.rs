@@ -21,6 +21,8 @@ use super::rows::Formats;
 
 pub struct Prepared {
     pub body: Body,
+    /// As much of it as other sessions are shown.
+    pub text: Box<str>,
     /// What the client is told, if the body stands in for its [lookup of a type](freshet_sql::system::TypeLookup).
     pub lookup_signature: Option<Signature>,
     /// The session's when it was parsed.
@@ -94,6 +96,7 @@ impl Prepared {
             as_described(old).eq(as_described(new)) && self.columns().iter().map(|column| &column.name).eq(new_names);
         (old != new && looks_the_same).then(|| Prepared {
             body: Body::Planned(plan),
+            text: self.text.clone(),
             lookup_signature: None,
             zone: self.zone.clone(),
             is_day_first: self.is_day_first,

@@ -29,7 +29,7 @@ impl Session<'_> {
                 None => syntax::parse(statement).map(Step::Parsed),
             };
             let steps = syntax::statements(text).map(|statement| step(statement?)).collect::<SqlResult<Vec<_>>>()?;
-            return self.run_all(steps.len(), steps.into_iter().map(Ok)).await;
+            return self.run_all(text, steps.len(), steps.into_iter().map(Ok)).await;
         }
         let mut commands = syntax::commands(text);
         let first = commands.next();
@@ -37,16 +37,22 @@ impl Session<'_> {
         let (first, others) = (first.transpose()?, others?);
         let count = usize::from(first.is_some()) + others;
         let commands = first.map(Ok).into_iter().chain(syntax::commands_after(text, 1));
-        self.run_all(count, commands.map(|command| command.map(Step::Parsed))).await
+        self.run_all(text, count, commands.map(|command| command.map(Step::Parsed))).await
     }
 
-    async fn run_all(&mut self, count: usize, steps: impl Iterator<Item = SqlResult<Step<'_>>>) -> SqlResult<()> {
+    async fn run_all(
+        &mut self,
+        text: &str,
+        count: usize,
+        steps: impl Iterator<Item = SqlResult<Step<'_>>>,
+    ) -> SqlResult<()> {
         if count == 0 {
             self.commit_implicit().await?;
             self.client.replies.send(EmptyQueryResponse::new());
         }
         for (index, step) in steps.enumerate() {
             self.start_statement();
+            self.context.activity.begin(text, self.context.statement_time);
             let outcome = match step? {
                 Step::Templated(templated) => self.run_templated(templated).await?,
                 Step::Parsed(command) => self.run_command(&command, Call::Simple { alone: count == 1 }).await?,

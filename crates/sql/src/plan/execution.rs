@@ -107,7 +107,7 @@ impl<'a> Execution<'a> {
         lock: TableLock,
     ) -> SqlResult<Option<Arc<Table>>> {
         for name in table.candidates(&self.context.search_path) {
-            if system::find(&name).is_some() {
+            if system::is_reserved(&name.schema) && system::computed(&name).is_some() {
                 return Err(changes_system_table());
             }
             if name.schema != PG_CATALOG
@@ -125,7 +125,8 @@ impl<'a> Execution<'a> {
         table: &Reference<'_>,
         lock: TableLock,
     ) -> SqlResult<Arc<Table>> {
-        self.lock_first(command, table, lock).await?.ok_or_else(|| table.undefined())
+        let table = self.lock_first(command, table, lock).await?.ok_or_else(|| table.undefined())?;
+        if table.view.is_some() { Err(writes_view()) } else { Ok(table) }
     }
 
     /// The first step of anything that writes.
@@ -182,4 +183,8 @@ impl<'a> Execution<'a> {
 
 pub fn changes_system_table() -> SqlError {
     SqlError::unsupported("changing or locking a system table")
+}
+
+pub fn writes_view() -> SqlError {
+    SqlError::unsupported("changing or locking a view").with_hint("Name the table beneath it.")
 }

@@ -7,12 +7,14 @@ use freshet_types::database::{TableLock, Transaction};
 use freshet_types::{Column, SqlError, SqlResult, SqlState, Table, TableName};
 use sqlparser::ast::{self, Ident, ObjectName, Statement};
 
-use super::execution::{Execution, changes_system_table};
+use super::execution::{Execution, changes_system_table, writes_view};
 use super::simple_query::{Named, Origin, SimpleQuery};
-use crate::namespace::{Found, Reference};
+use crate::lookup::Found;
+use crate::namespace::Reference;
 use crate::quote::quote_name;
 use crate::scalar::{Relation, identifier};
 use crate::statement::Context;
+use crate::system::names::kind_of_relation;
 
 /// What must be found in the catalog before a statement can be planned or run.
 pub enum Subject<'a> {
@@ -45,6 +47,7 @@ impl<'a> Subject<'a> {
             Statement::Explain { .. } => Ok(Subject::Read(None)),
             Statement::CreateSchema { .. }
             | Statement::CreateTable(_)
+            | Statement::CreateView(_)
             | Statement::Drop { .. }
             | Statement::Truncate(_)
             | Statement::AlterTable(_) => Ok(Subject::Schema),
@@ -70,19 +73,13 @@ impl<'a> Subject<'a> {
             // Even a query of no table fixes the snapshot of a REPEATABLE READ transaction.
             Subject::Read(None) => execution.view().await.map(|_| None),
             Subject::Read(Some(table)) | Subject::Write { table, .. } => {
-                match (
-                    table.find(
-                        &execution.context.search_path,
-                        &execution.context.locale.overrides,
-                        &*execution.view().await?,
-                    )?,
-                    self,
-                ) {
+                match (table.find(execution.context, &*execution.view().await?)?, self) {
                     // Only the engine for analytical queries computes generated columns.
                     (Some(Found::Stored(table)), Subject::Read(_)) if table.has_computed_columns() => Ok(None),
                     (Some(Found::Stored(table)), _) => Ok(Some(table)),
                     (_, Subject::Read(_)) => Ok(None),
                     (Some(Found::System(_)), _) => Err(changes_system_table()),
+                    (Some(Found::View(..)), _) => Err(writes_view()),
                     (None, _) => Err(table.undefined()),
                 }
             }
@@ -100,26 +97,34 @@ impl<'a> Subject<'a> {
     }
 }
 
-/// PostgreSQL's COPY leaves out the tables that inherit from this one but not its partitions, and we do not tell them apart.
-/// It leaves out generated columns too, which the query that stands for it here would not.
+/// Returns whether other tables inherit from this one, since COPY leaves those out. It leaves out generated columns too,
+/// which the query that stands for it here would not.
 pub async fn check_copy_of_table(
     name: &ObjectName,
     columns: &[Ident],
     transaction: &mut dyn Transaction,
     context: &Context,
-) -> SqlResult<()> {
+) -> SqlResult<bool> {
     let view = Execution::new(transaction, context).view().await?;
     for candidate in Reference::of(name)?.candidates(&context.search_path) {
         match view.table(&candidate.spelled())? {
-            Some(table) if table.children.is_empty() => return refuse_copy_of_generated(&table, name, columns),
+            Some(table) if table.children.is_empty() => {
+                return refuse_copy_of_generated(&table, name, columns).map(|()| false);
+            }
+            Some(table)
+                if kind_of_relation(&Reference::of(name)?, &context.with_catalog(view.clone()))?.as_deref()
+                    == Some("r") =>
+            {
+                return refuse_copy_of_generated(&table, name, columns).map(|()| true);
+            }
             Some(_) => {
                 let hint = format!("Write COPY (SELECT * FROM {name}), or COPY (SELECT * FROM ONLY {name}).");
-                return Err(SqlError::unsupported("COPY of a table with partitions or children").with_hint(hint));
+                return Err(SqlError::unsupported("COPY of a table with partitions").with_hint(hint));
             }
             None => {}
         }
     }
-    Ok(())
+    Ok(false)
 }
 
 fn refuse_copy_of_generated(table: &Table, name: &ObjectName, columns: &[Ident]) -> SqlResult<()> {

@@ -17,7 +17,7 @@ mod types;
 
 pub use bind::{
     Binder, Purpose, Relation, SetSource, Subquery, SubqueryUse, Typed, check_overloads, comparison_type, elements_of,
-    has_oid_type, refuse_nondeterministic, refuse_oid_type, row_fields, text_of_key,
+    refuse_nondeterministic, row_fields, system_type, text_of_key,
 };
 pub use constant::constant;
 pub use expr::{Expr, GenericCall, OwnedScope, Scope};

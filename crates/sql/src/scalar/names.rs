@@ -2,9 +2,8 @@
 
 use std::borrow::Cow;
 
+use freshet_types::name::PG_CATALOG;
 use sqlparser::ast::{self, Ident, ObjectName, ObjectNamePart, TrimWhereField};
-
-use crate::system::PG_CATALOG;
 
 const IDENTIFIER_BYTES_MAX: usize = 63;
 

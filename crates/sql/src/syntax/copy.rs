@@ -38,7 +38,14 @@ pub fn parse(words: &mut Words) -> SqlResult<Command> {
     })))
 }
 
-fn select(table: &ast::ObjectName, columns: &[ast::Ident]) -> SqlResult<Arc<ast::Statement>> {
+impl CopyTo {
+    /// Its query of a table, without the tables that inherit from that.
+    pub fn of_own_rows(&self) -> SqlResult<Arc<ast::Statement>> {
+        self.table.as_ref().map_or(Ok(self.query.clone()), |table| select(format_args!("ONLY {table}"), &self.columns))
+    }
+}
+
+fn select(table: impl std::fmt::Display, columns: &[ast::Ident]) -> SqlResult<Arc<ast::Statement>> {
     let columns: Vec<String> = columns.iter().map(ToString::to_string).collect();
     let columns = if columns.is_empty() { "*".to_owned() } else { columns.join(", ") };
     match super::parse(&format!("SELECT {columns} FROM {table}"))? {

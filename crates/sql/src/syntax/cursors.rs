@@ -10,7 +10,7 @@ use sqlparser::tokenizer::Token;
 use super::words::Words;
 use super::{Command, Wording, only_reads};
 use crate::error::syntax_error;
-use crate::scalar::type_of;
+use crate::scalar::{system_type, type_of};
 
 /// A statement under a name.
 #[derive(Debug)]
@@ -32,8 +32,13 @@ pub fn parse(words: &mut Words, text: &str, inner: Inner<'_>) -> SqlResult<Optio
     Ok(Some(if words.take("prepare transaction") {
         return Err(SqlError::unsupported("two-phase commit"));
     } else if words.take("prepare") {
-        let (name, types) =
-            (words.name()?, words.bracketed(|words| type_of(&words.data_type()?).map(|ty| Some(unbounded(ty))))?);
+        let (name, types) = (
+            words.name()?,
+            words.bracketed(|words| {
+                let declared = words.data_type()?;
+                system_type(&declared).map_or_else(|| type_of(&declared), Ok).map(|ty| Some(unbounded(ty)))
+            })?,
+        );
         words.expect("as")?;
         Command::Prepare(named(name, inner(words)?, types))
     } else if words.take("execute") {

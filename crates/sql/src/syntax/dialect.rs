@@ -79,7 +79,25 @@ pub fn respell(tokens: &mut Vec<TokenWithSpan>) -> SqlResult<()> {
         *tokens = spell_out_null_tests(std::mem::take(tokens), &null_tests);
     }
     respell_collate(tokens);
+    respell_qualified_any(tokens);
     Ok(())
+}
+
+/// The parser takes no qualified operator before ANY, and pg_dump writes `OPERATOR(pg_catalog.=) ANY (array[…])`.
+fn respell_qualified_any(tokens: &mut [TokenWithSpan]) {
+    const SPELLING: [&str; 10] = ["operator", "(", "pg_catalog", ".", "=", ")", "any", "(", "array", "["];
+    for start in 0..tokens.len() {
+        if !matches!(&tokens[start].token, Token::Word(word) if word.keyword == Keyword::OPERATOR) {
+            continue;
+        }
+        let visible = (start..tokens.len()).filter(|&at| !matches!(tokens[at].token, Token::Whitespace(_)));
+        let places: Vec<_> = visible.take(SPELLING.len()).collect();
+        if places.iter().map(|&at| tokens[at].token.to_string().to_lowercase()).eq(SPELLING) {
+            [0, 1, 2, 3, 5]
+                .into_iter()
+                .for_each(|part| tokens[places[part]].token = Token::Whitespace(Whitespace::Space));
+        }
+    }
 }
 
 const COLLATE: &str = "COLLATE";

@@ -9,6 +9,7 @@ pub mod copy_options;
 mod cursors;
 mod depth;
 mod dialect;
+mod expansions;
 mod lists;
 mod split;
 mod template;
@@ -35,9 +36,9 @@ use crate::syntax::copy_options::Options;
 use crate::wait::Wait;
 
 /// PostgreSQL's other commands, by their first word.
-const UNSUPPORTED: [&str; 17] = [
-    "CALL", "CLUSTER", "COMMENT", "DO", "GRANT", "IMPORT", "LISTEN", "LOAD", "LOCK", "MERGE", "NOTIFY", "REASSIGN",
-    "REFRESH", "REINDEX", "REVOKE", "SECURITY", "UNLISTEN",
+const UNSUPPORTED: [&str; 16] = [
+    "CALL", "CLUSTER", "COMMENT", "DO", "GRANT", "IMPORT", "LISTEN", "LOAD", "MERGE", "NOTIFY", "REASSIGN", "REFRESH",
+    "REINDEX", "REVOKE", "SECURITY", "UNLISTEN",
 ];
 
 #[derive(Debug)]
@@ -131,6 +132,7 @@ pub fn parse(statement: &str) -> SqlResult<Command> {
     let maybe_deep = depth::check_tokens(&tokens)?;
     dialect::respell(&mut tokens)?;
     let mut lists = Some(NumberLists::set_aside(&mut tokens));
+    let has_expansions = expansions::are_needed(&tokens);
     let mut words = Words::new(tokens);
     let mut data = |words: &mut Words| {
         let mut tree = words.statement().map_err(|error| dialect::other_ddl(statement).unwrap_or(error))?;
@@ -139,6 +141,9 @@ pub fn parse(statement: &str) -> SqlResult<Command> {
             depth::check_tree(&tree)?;
         }
         lists.take().expect("a command has one statement").put_back(&mut tree);
+        if has_expansions {
+            expansions::expand(&mut tree);
+        }
         Ok(Arc::new(tree))
     };
     let command = if let Some(command) = control::parse(&mut words)? {
@@ -147,6 +152,8 @@ pub fn parse(statement: &str) -> SqlResult<Command> {
         command
     } else if words.take("copy") {
         copy::parse(&mut words)?
+    } else if words.take("lock") {
+        lock(&mut words)?
     } else if words.take("table") {
         let rest = &statement["table".len()..];
         return parse(&format!("SELECT * FROM {rest}"));
@@ -163,6 +170,17 @@ pub fn parse(statement: &str) -> SqlResult<Command> {
         return Err(depth::too_deep());
     }
     Ok(command)
+}
+
+/// A reader's snapshot keeps its tables as they are, which is all that the weakest lock is for.
+fn lock(words: &mut Words) -> SqlResult<Command> {
+    words.take("table");
+    words.list(Words::object_name)?;
+    if !words.take("in access share mode") {
+        return Err(SqlError::unsupported("LOCK in any mode but ACCESS SHARE"));
+    }
+    words.take("nowait");
+    Ok(Command::Maintenance("LOCK TABLE"))
 }
 
 #[cfg(test)]

@@ -1,232 +1,62 @@
-//! The tables of one view, arranged as PostgreSQL arranges its own: schemas and relations, each with an
-//! oid. A primary key is a relation too, and a system table is a view.
-//!
-//! An oid is made from a table's id, so it is the same on every node and in every statement until the
-//! table takes a new id.
+//! What one statement reads of the system tables. Behind PostgreSQL they are the [mirror](freshet_types::mirror) of the
+//! source's, and otherwise they are computed. Functions look things up in them, and need not know which.
 
-use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use freshet_types::database::View;
-use freshet_types::name::PUBLIC;
-use freshet_types::{Column, KeyRange, SqlResult, Table, TableId, TableName, TableState, Type, TypeName, Value};
-use freshet_value::format::{source_name, type_name, types};
-use freshet_value::typing::{array_type, element_type, is_string, unbounded};
+use freshet_types::mirror::{ANSWERS, Mirror};
+use freshet_types::{Lsn, SqlResult, Timestamp};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 
-use super::{PG_CATALOG, SystemTable};
-use crate::namespace::{Reference, SearchPath};
-use crate::quote::quote_name;
+use super::Relations;
 
-const FIRST_SYSTEM_OID: i64 = 12_000;
-const FIRST_USER_OID: i64 = 16_384;
-/// For a table, its key's index, its key's constraint and, if it is the oldest there, its schema.
-const OIDS_PER_TABLE: i64 = 4;
-
-/// Read when it is first asked for, since most statements never ask.
-pub struct LazyCatalog {
-    view: Arc<dyn View>,
-    read: OnceLock<SqlResult<Catalog>>,
-}
-
-impl LazyCatalog {
-    pub fn new(view: Arc<dyn View>) -> LazyCatalog {
-        LazyCatalog { view, read: OnceLock::new() }
-    }
-
-    pub fn get(&self) -> SqlResult<&Catalog> {
-        self.read.get_or_init(|| Catalog::read(self.view.clone())).as_ref().map_err(Clone::clone)
-    }
-}
-
+/// Each part is read when it is first asked for, since most statements never ask.
 pub struct Catalog {
-    view: Arc<dyn View>,
-    /// The oid of each.
-    pub schemas: BTreeMap<String, i64>,
-    types: Vec<Type>,
-    relations: BTreeMap<i64, Relation>,
-    oids: BTreeMap<TableName<'static>, i64>,
+    pub(super) view: Arc<dyn View>,
+    relations: OnceLock<SqlResult<Relations>>,
+    pub(super) mirror: OnceLock<SqlResult<Mirror>>,
+    pub(super) indexes: Mutex<FxHashMap<Index, Arc<Entries>>>,
 }
 
-pub struct Relation {
-    pub oid: i64,
-    pub name: TableName<'static>,
-    pub kind: Kind,
-    /// An index has its table's.
-    pub definition: Arc<Table>,
+/// One column of a system table, by the values of others.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Index {
+    pub schema: &'static str,
+    pub table: &'static str,
+    pub key: &'static [&'static str],
+    pub value: &'static str,
 }
 
-#[derive(Clone, Copy, PartialEq)]
-pub enum Kind {
-    Table,
-    Index,
-    View,
+pub(super) type Entries = FxHashMap<String, Option<String>>;
+
+impl Index {
+    pub const fn of(table: &'static str, key: &'static [&'static str], value: &'static str) -> Index {
+        Index { schema: super::PG_CATALOG, table, key, value }
+    }
+
+    /// What the function gives, by its arguments.
+    pub const fn of_answers(function: &'static str) -> Index {
+        Index { schema: ANSWERS, table: function, key: &["arguments"], value: "answer" }
+    }
 }
 
-pub fn type_schema(ty: Type) -> &'static str {
-    source_name(element_type(ty).unwrap_or(ty)).map_or(PG_CATALOG, |name| &name.schema)
-}
+/// The mark that a session's statement found when it first asked for the mirror. It waits for no later one, so it gets
+/// its turn however often the source's schema changes.
+#[derive(Default)]
+pub struct AwaitedMark(pub(super) Mutex<Option<(Timestamp, Lsn)>>);
 
 impl Catalog {
-    /// The types of columns that are not built in, and the elements of those that are arrays. Each is listed once.
-    pub fn source_types(&self) -> impl Iterator<Item = (&'static TypeName, Type)> {
-        self.types().filter_map(|ty| Some((source_name(ty)?, ty)))
+    pub fn new(view: Arc<dyn View>) -> Catalog {
+        Catalog { view, relations: OnceLock::new(), mirror: OnceLock::new(), indexes: Mutex::default() }
     }
 
-    fn read(view: Arc<dyn View>) -> SqlResult<Catalog> {
-        let mut tables = view.tables()?;
-        tables.sort_by_key(|table| table.id);
-        let schemas = [(PG_CATALOG.to_owned(), 11), (PUBLIC.to_owned(), 2200)].into();
-        let mut catalog =
-            Catalog { view, schemas, types: Vec::new(), relations: BTreeMap::new(), oids: BTreeMap::new() };
-        for (table, oid) in super::all().zip((FIRST_SYSTEM_OID..).step_by(OIDS_PER_TABLE as usize)) {
-            catalog.add(oid, Kind::View, Arc::new(definition(table)));
-        }
-        for table in tables {
-            catalog.add(
-                (table.id.0 as i64).wrapping_mul(OIDS_PER_TABLE).wrapping_add(FIRST_USER_OID),
-                Kind::Table,
-                table,
-            );
-        }
-        let of_columns = catalog.columns().map(|(.., column)| element_type(column.ty).unwrap_or(column.ty));
-        let from_source: BTreeMap<_, _> = of_columns.filter_map(|ty| Some((source_name(ty)?.oid, ty))).collect();
-        // A schema that holds only types is numbered down from the last oid, far from those of tables.
-        for (&ty, oid) in from_source.values().zip((0..=u32::MAX).rev()) {
-            catalog.schemas.entry(type_schema(ty).to_owned()).or_insert(oid.into());
-        }
-        let with_arrays = |ty| [ty].into_iter().chain(array_type(ty).ok());
-        catalog.types = types().chain(from_source.into_values()).flat_map(with_arrays).collect();
-        Ok(catalog)
+    pub fn view(&self) -> &dyn View {
+        &*self.view
     }
 
-    /// Every type that a client may be told of.
-    pub fn types(&self) -> impl Iterator<Item = Type> {
-        self.types.iter().copied()
-    }
-
-    fn add(&mut self, oid: i64, kind: Kind, definition: Arc<Table>) {
-        let TableName { schema, table } = definition.names();
-        self.schemas.entry(schema.to_string()).or_insert(oid + 3);
-        let own = (!definition.is_schema()).then(|| (oid, table.to_string(), kind));
-        let index = (!definition.primary_key.is_empty()).then(|| (oid + 1, format!("{table}_pkey"), Kind::Index));
-        for (oid, name, kind) in own.into_iter().chain(index) {
-            let name = TableName::new(schema.to_string(), name);
-            self.oids.insert(name.clone(), oid);
-            self.relations.insert(oid, Relation { oid, name, kind, definition: definition.clone() });
-        }
-    }
-
-    pub fn relations(&self) -> impl Iterator<Item = &Relation> {
-        self.relations.values()
-    }
-
-    pub fn of_kind(&self, kind: Kind) -> impl Iterator<Item = &Relation> {
-        self.relations().filter(move |relation| relation.kind == kind)
-    }
-
-    /// Each column of each relation, with its number there.
-    pub fn columns(&self) -> impl Iterator<Item = (&Relation, i64, &Column)> {
-        self.relations().flat_map(|it| it.columns().into_iter().zip(1..).map(move |(column, at)| (it, at, column)))
-    }
-
-    pub fn relation(&self, oid: i64) -> Option<&Relation> {
-        self.relations.get(&oid)
-    }
-
-    /// The index that has this constraint.
-    pub fn constraint(&self, oid: i64) -> Option<&Relation> {
-        self.relation(oid.wrapping_sub(1)).filter(|relation| relation.kind == Kind::Index)
-    }
-
-    pub fn schema_oid(&self, relation: &Relation) -> i64 {
-        self.schemas[&*relation.name.schema]
-    }
-
-    pub fn find(&self, reference: &Reference<'_>, path: &SearchPath) -> Option<i64> {
-        let owned = |name: TableName<'_>| TableName::new(name.schema.into_owned(), name.table.into_owned());
-        reference.candidates(path).find_map(|name| self.oids.get(&owned(name)).copied())
-    }
-
-    /// Whether its name alone means it.
-    pub fn is_visible(&self, relation: &Relation, path: &SearchPath) -> bool {
-        self.find(&Reference { schema: None, table: (*relation.name.table).into() }, path) == Some(relation.oid)
-    }
-
-    /// As a statement would have to name it.
-    pub fn quoted_name(&self, relation: &Relation, path: &SearchPath) -> String {
-        let TableName { schema, table } = &relation.name;
-        let schema = if self.is_visible(relation, path) { String::new() } else { quote_name(schema) + "." };
-        schema + &quote_name(table)
-    }
-
-    pub fn state_of(&self, relation: &Relation) -> SqlResult<TableState> {
-        self.view.state_of(&relation.definition)
-    }
-
-    pub fn estimate_bytes(&self, relation: &Relation) -> i64 {
-        let estimate = || self.view.estimate_bytes(relation.definition.id, &KeyRange::default()) as i64;
-        if relation.kind == Kind::Table { estimate() } else { 0 }
-    }
-}
-
-impl Relation {
-    pub fn schema(&self) -> &str {
-        &self.name.schema
-    }
-
-    pub fn name(&self) -> &str {
-        &self.name.table
-    }
-
-    pub fn columns(&self) -> Vec<&Column> {
-        let Table { columns, primary_key, .. } = &*self.definition;
-        match self.kind {
-            Kind::Index => primary_key.iter().map(|&index| &columns[index]).collect(),
-            Kind::Table | Kind::View => columns.iter().collect(),
-        }
-    }
-
-    /// A string is shown with its type, as PostgreSQL shows it.
-    pub fn default_of(&self, column: &Column) -> Option<String> {
-        let sql = column.default.as_ref().filter(|_| self.kind == Kind::Table)?;
-        let inside = sql.strip_prefix('\'').and_then(|rest| rest.strip_suffix('\''));
-        Some(match column.ty {
-            _ if inside.is_none_or(|text| text.replace("''", "").contains('\'')) => sql.clone(),
-            Type::Char(_) => format!("{sql}::bpchar"),
-            ty => format!("{sql}::{}", type_name(unbounded(ty))),
-        })
-    }
-
-    /// Of an index.
-    pub fn table_oid(&self) -> i64 {
-        self.oid - 1
-    }
-
-    /// Of an index.
-    pub fn constraint_oid(&self) -> i64 {
-        self.oid + 1
-    }
-}
-
-fn definition(table: &SystemTable) -> Table {
-    let column = |&(name, ty): &(&str, Type)| Column {
-        name: name.to_owned(),
-        ty,
-        not_null: false,
-        default: None,
-        missing: Value::Null,
-        gap: 0,
-        is_generated: false,
-        computed: None,
-        collation: is_string(ty).then(|| "C".to_owned()),
-    };
-    let (name, columns) = (TableName::new(table.schema, table.name), table.columns.iter().map(column));
-    Table {
-        id: TableId::CATALOG,
-        name: name.to_string(),
-        columns: columns.collect(),
-        primary_key: Vec::new(),
-        children: Vec::new(),
-        state: Default::default(),
+    /// The tables that this node holds.
+    pub fn relations(&self) -> SqlResult<&Relations> {
+        self.relations.get_or_init(|| Relations::read(self.view.clone())).as_ref().map_err(Clone::clone)
     }
 }

@@ -52,7 +52,7 @@ pub const TABLES: &[SystemTable] = &[
 ];
 
 fn table_states(context: &Context) -> SqlResult<Vec<(&Relation, TableState)>> {
-    let catalog = context.catalog()?;
+    let catalog = context.relations()?;
     catalog.of_kind(Kind::Table).map(|table| Ok((table, catalog.state_of(table)?))).collect()
 }
 

@@ -29,13 +29,13 @@ static LOOKUPS: [TypeLookup; 4] = [
         ],
         equivalent: "SELECT typname, typtype, typelem::text, NULL AS rngsubtype, typbasetype::text, nspname, typrelid::text
                      FROM pg_catalog.pg_type t JOIN pg_catalog.pg_namespace n ON n.oid = typnamespace
-                     WHERE t.oid = $1::text::int8",
+                     WHERE t.oid = $1::text::oid",
         parameter: Some(Oid),
         columns: &[("typtype", Char), ("typelem", Oid), ("rngsubtype", Oid), ("typbasetype", Oid), ("typrelid", Oid)],
     },
     TypeLookup {
         phrases: &["SELECT enumlabel FROM pg_catalog.pg_enum WHERE enumtypid", "$1 ORDER BY enumsortorder"],
-        equivalent: "SELECT enumlabel FROM pg_catalog.pg_enum WHERE enumtypid = $1::text::int8 ORDER BY enumsortorder",
+        equivalent: "SELECT enumlabel FROM pg_catalog.pg_enum WHERE enumtypid = $1::text::oid ORDER BY enumsortorder",
         parameter: Some(Oid),
         columns: &[],
     },
@@ -62,7 +62,7 @@ static LOOKUPS: [TypeLookup; 4] = [
                          JOIN pg_catalog.pg_type t ON t.oid = asked.oid OR t.oid = asked.typelem
                          JOIN pg_catalog.pg_namespace n ON n.oid = t.typnamespace
                          LEFT JOIN pg_catalog.pg_type element ON element.oid = t.typelem
-                     WHERE asked.oid = ANY ($1::text::int8[]) ORDER BY depth DESC",
+                     WHERE asked.oid = ANY ($1::text::oid[]) ORDER BY depth DESC",
         parameter: Some(OidArray),
         columns: &[
             ("oid", Oid),

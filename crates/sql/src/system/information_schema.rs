@@ -6,7 +6,7 @@ use freshet_types::Value::Null;
 use freshet_value::format::{catalog_name, type_name};
 use freshet_value::typing::unbounded;
 
-use super::catalog::type_schema;
+use super::relations::type_schema;
 use super::{DATABASE, Kind, OWNER, PG_CATALOG, SystemTable};
 
 pub static TABLES: &[SystemTable] = &[
@@ -20,6 +20,15 @@ pub static TABLES: &[SystemTable] = &[
         table_schema: Text = it.schema(),
         table_name: Text = it.name(),
         table_type: Text = if it.kind == Kind::Table { "BASE TABLE" } else { "VIEW" },
+    }),
+    table!(information_schema.views, |catalog| for it in catalog.of_kind(Kind::View) => {
+        table_catalog: Text = DATABASE,
+        table_schema: Text = it.schema(),
+        table_name: Text = it.name(),
+        view_definition: Text = it.view_definition(),
+    }),
+    table!(information_schema.character_sets, |_| for name in ["UTF8"] => {
+        character_set_name: Text = name,
     }),
     table!(information_schema.columns, |catalog| for (it, number, column) in
         catalog.columns().filter(|(it, ..)| it.kind != Kind::Index) => {

@@ -1,13 +1,13 @@
-//! Tables that are stored nowhere. Their rows are worked out for each statement that reads them, from
-//! that statement's view, and an analytical query can then do with them what it does with any table.
+//! The system tables. Behind PostgreSQL most are the source's own, from the [mirror](freshet_types::mirror).
 //!
-//! They have those of PostgreSQL's columns that psql and reporting tools ask for, in the types that we
-//! have: an `oid` is a bigint, and a `name`, a `"char"` or an array is text.
+//! The others are stored nowhere. Their rows are worked out for each statement that reads them, from that statement's
+//! view, and an analytical query can then do with them what it does with any table. They have those of PostgreSQL's
+//! columns that psql and reporting tools ask for.
 
-/// A table with a row for each of the items, which are taken from the [`Catalog`], or from what `with` a function reads.
+/// A table with a row for each of the items, which are taken from the [`Relations`], or from what `with` a function reads.
 macro_rules! table {
     ($schema:ident.$name:ident, |$($rest:tt)*) => {
-        table!($schema.$name with crate::statement::Context::catalog, |$($rest)*)
+        table!($schema.$name with crate::statement::Context::relations, |$($rest)*)
     };
     ($schema:ident.$name:ident with $read:path, |$facts:pat_param| for $item:pat in $items:expr => {
         $($column:ident: $ty:ident = $value:expr,)*
@@ -15,7 +15,7 @@ macro_rules! table {
         super::SystemTable {
             schema: stringify!($schema),
             name: stringify!($name),
-            columns: &[$((stringify!($column), freshet_types::Type::$ty)),*],
+            columns: &[$((stringify!($column), super::ColumnType::$ty)),*],
             rows: |context| {
                 let $facts = $read(context)?;
                 Ok($items.into_iter().map(|$item| vec![$(super::Cell::value($value)),*]).collect())
@@ -24,50 +24,88 @@ macro_rules! table {
     };
 }
 
+mod answers;
 mod catalog;
 mod cluster;
 mod drivers;
 mod information_schema;
+pub(crate) mod names;
 mod pg_catalog;
+mod reading;
+mod relations;
 mod roles;
+mod sessions;
 mod vacant;
+pub(crate) mod views;
 
-pub use catalog::{Catalog, Kind, LazyCatalog, Relation};
+pub use catalog::{AwaitedMark, Catalog, Index};
 pub use drivers::TypeLookup;
-use freshet_types::{SqlResult, TableName, Type, Value};
+use freshet_types::{SqlResult, TableName, Value};
+pub use reading::SystemRelation;
+pub(crate) use reading::current_mirror;
+pub use relations::{Kind, Relation, Relations};
 pub use roles::read_users;
-pub use vacant::is_vacant;
 
+pub use crate::namespace::{DATABASE, INFORMATION_SCHEMA, PG_CATALOG, is_reserved};
 use crate::statement::Context;
 
 /// Clients choose their SQL by the first number.
 pub const SERVER_VERSION: &str = concat!("15.0 (Freshet ", env!("CARGO_PKG_VERSION"), ")");
-pub const DATABASE: &str = "freshet";
-pub const PG_CATALOG: &str = "pg_catalog";
-pub const ARRAY_INPUT: &str = "array_in";
+/// Drivers tell an array by these functions.
+const ARRAY_INPUT: (i64, &str) = (750, "array_in");
+const ARRAY_RECEIVE: (i64, &str) = (2400, "array_recv");
 /// Objects have no owners of their own, so all show this one.
 pub const OWNER: (i64, &str) = (10, "freshet");
+
+/// What a replica gives as its version, behind a source that has this `server_version_num`.
+pub fn server_version(number: u32) -> String {
+    format!("{}.{} (Freshet {})", number / 10_000, number % 10_000, env!("CARGO_PKG_VERSION"))
+}
 
 pub struct SystemTable {
     pub schema: &'static str,
     pub name: &'static str,
-    pub columns: &'static [(&'static str, Type)],
+    pub columns: &'static [(&'static str, ColumnType)],
+    /// A value of any type may be given as its text.
     pub rows: fn(&Context) -> SqlResult<Vec<Vec<Value>>>,
 }
 
+/// The types of system tables' columns, by their oids.
+#[derive(Clone, Copy)]
+pub enum ColumnType {
+    Bool = 16,
+    Int8 = 20,
+    Int2 = 21,
+    Int2Vector = 22,
+    Int4 = 23,
+    RegProc = 24,
+    Text = 25,
+    Oid = 26,
+    OidVector = 30,
+    Float4 = 700,
+    Float8 = 701,
+    Inet = 869,
+    Int2Array = 1005,
+    TextArray = 1009,
+    OidArray = 1028,
+    TimestampTz = 1184,
+}
+
+/// Those that describe the node, and so are its own even behind PostgreSQL.
+pub(crate) fn of_node() -> impl Iterator<Item = &'static SystemTable> {
+    [cluster::TABLES, sessions::TABLES].into_iter().flatten()
+}
+
 fn all() -> impl Iterator<Item = &'static SystemTable> {
-    [pg_catalog::TABLES, vacant::TABLES, roles::TABLES, information_schema::TABLES, cluster::TABLES]
+    [pg_catalog::TABLES, vacant::TABLES, roles::TABLES, information_schema::TABLES]
         .into_iter()
         .flatten()
+        .chain(of_node())
 }
 
-pub fn find(name: &TableName<'_>) -> Option<&'static SystemTable> {
-    all().find(|table| table.name == name.table && table.schema == name.schema)
-}
-
-/// Whether only system tables can be in the schema.
-pub fn is_reserved(schema: &str) -> bool {
-    [PG_CATALOG, "information_schema"].contains(&schema)
+pub fn computed(name: &TableName<'_>) -> Option<&'static SystemTable> {
+    let tables = is_reserved(&name.schema).then(all).into_iter().flatten();
+    tables.chain(answers::TABLES).find(|table| table.name == name.table && table.schema == name.schema)
 }
 
 /// What can stand in a system table's row.

@@ -6,10 +6,10 @@ use freshet_types::settings::{CollationDefinition, CollationProvider};
 use freshet_types::{SqlResult, crc32c};
 use freshet_value::format::{array_oid, catalog_name, type_modifier, type_oid, type_size};
 use freshet_value::locale::Derivation;
-use freshet_value::typing::{element_type, is_collatable};
+use freshet_value::typing::{Category, category, element_type, is_collatable};
 
-use super::catalog::type_schema;
-use super::{ARRAY_INPUT, DATABASE, Kind, OWNER, Relation, SystemTable};
+use super::relations::type_schema;
+use super::{ARRAY_INPUT, ARRAY_RECEIVE, DATABASE, Kind, OWNER, Relation, SystemTable};
 use crate::statement::Context;
 
 const PG_CATALOG: i64 = 11;
@@ -19,9 +19,9 @@ const COLLATIONS: [(i64, &str); 3] = [(100, "default"), (950, "C"), (951, "POSIX
 
 pub static TABLES: &[SystemTable] = &[
     table!(pg_catalog.pg_database with default_collation, |collation| for (name, collation) in [(DATABASE, collation)] => {
-        oid: Int8 = 1,
+        oid: Oid = 1,
         datname: Text = name,
-        datdba: Int8 = OWNER.0,
+        datdba: Oid = OWNER.0,
         encoding: Int4 = 6,
         datlocprovider: Text = if collation.provider == CollationProvider::Icu { "i" } else { "c" },
         datistemplate: Bool = false,
@@ -29,44 +29,45 @@ pub static TABLES: &[SystemTable] = &[
         datcollate: Text = collation.locale.as_str(),
         datctype: Text = collation.ctype.as_str(),
         daticulocale: Text = (collation.provider == CollationProvider::Icu).then_some(collation.locale.as_str()),
-        datacl: Text = Null,
+        datacl: TextArray = Null,
     }),
     table!(pg_catalog.pg_namespace, |catalog| for (name, oid) in &catalog.schemas => {
-        oid: Int8 = *oid,
+        oid: Oid = *oid,
         nspname: Text = name.as_str(),
-        nspowner: Int8 = OWNER.0,
-        nspacl: Text = Null,
+        nspowner: Oid = OWNER.0,
+        nspacl: TextArray = Null,
     }),
     table!(pg_catalog.pg_class, |catalog| for it in catalog.relations() => {
-        oid: Int8 = it.oid,
+        oid: Oid = it.oid,
         relname: Text = it.name(),
-        relnamespace: Int8 = catalog.schema_oid(it),
-        reloftype: Int8 = 0,
-        relowner: Int8 = OWNER.0,
-        relam: Int8 = by_kind(it, [ACCESS_METHODS[0].0, ACCESS_METHODS[1].0, 0]),
-        reltablespace: Int8 = 0,
+        relnamespace: Oid = catalog.schema_oid(it),
+        reloftype: Oid = 0,
+        relowner: Oid = OWNER.0,
+        relam: Oid = by_kind(it, [ACCESS_METHODS[0].0, ACCESS_METHODS[1].0, 0]),
+        reltablespace: Oid = 0,
+        relpages: Int4 = 0,
         reltuples: Float4 = Value::Float(-1.0),
-        reltoastrelid: Int8 = 0,
+        reltoastrelid: Oid = 0,
         relhasindex: Bool = has_index(it),
         relpersistence: Text = "p",
         relkind: Text = by_kind(it, ["r", "i", "v"]),
         relnatts: Int2 = it.columns().len() as i64,
         relchecks: Int2 = 0,
-        relhasrules: Bool = false,
+        relhasrules: Bool = it.definition.view.is_some(),
         relhastriggers: Bool = false,
         relhassubclass: Bool = false,
         relrowsecurity: Bool = false,
         relforcerowsecurity: Bool = false,
         relreplident: Text = by_kind(it, ["d", "n", "n"]),
         relispartition: Bool = false,
-        relacl: Text = Null,
-        reloptions: Text = Null,
+        relacl: TextArray = Null,
+        reloptions: TextArray = Null,
         relpartbound: Text = Null,
     }),
     table!(pg_catalog.pg_attribute, |catalog| for (it, number, column) in catalog.columns() => {
-        attrelid: Int8 = it.oid,
+        attrelid: Oid = it.oid,
         attname: Text = column.name.as_str(),
-        atttypid: Int8 = i64::from(type_oid(column.ty)),
+        atttypid: Oid = i64::from(type_oid(column.ty)),
         attlen: Int2 = i64::from(type_size(column.ty)),
         attnum: Int2 = number,
         attndims: Int4 = 0,
@@ -79,17 +80,17 @@ pub static TABLES: &[SystemTable] = &[
         attidentity: Text = "",
         attgenerated: Text = "",
         attisdropped: Bool = false,
-        attcollation: Int8 = collation(column.ty, column.collation.as_deref()),
+        attcollation: Oid = collation(column.ty, column.collation.as_deref()),
     }),
     table!(pg_catalog.pg_attrdef, |catalog| for (it, number, sql) in
         catalog.columns().filter_map(|(it, number, column)| Some((it, number, it.default_of(column)?))) => {
-        adrelid: Int8 = it.oid,
+        adrelid: Oid = it.oid,
         adnum: Int2 = number,
         adbin: Text = sql,
     }),
     table!(pg_catalog.pg_index, |catalog| for it in catalog.of_kind(Kind::Index) => {
-        indexrelid: Int8 = it.oid,
-        indrelid: Int8 = it.table_oid(),
+        indexrelid: Oid = it.oid,
+        indrelid: Oid = it.table_oid(),
         indnatts: Int2 = it.columns().len() as i64,
         indnkeyatts: Int2 = it.columns().len() as i64,
         indisunique: Bool = true,
@@ -99,56 +100,81 @@ pub static TABLES: &[SystemTable] = &[
         indisclustered: Bool = false,
         indisvalid: Bool = true,
         indisreplident: Bool = false,
-        indkey: Text = key_numbers(it).join(" "),
+        indkey: Int2Vector = key_numbers(it).join(" "),
+        indclass: OidVector = vec!["0"; it.columns().len()].join(" "),
+        indoption: Int2Vector = vec!["0"; it.columns().len()].join(" "),
         indexprs: Text = Null,
         indpred: Text = Null,
     }),
     table!(pg_catalog.pg_constraint, |catalog| for it in catalog.of_kind(Kind::Index) => {
-        oid: Int8 = it.constraint_oid(),
+        oid: Oid = it.constraint_oid(),
         conname: Text = it.name(),
-        connamespace: Int8 = catalog.schema_oid(it),
+        connamespace: Oid = catalog.schema_oid(it),
         contype: Text = "p",
         condeferrable: Bool = false,
         condeferred: Bool = false,
         convalidated: Bool = true,
-        conrelid: Int8 = it.table_oid(),
-        conindid: Int8 = it.oid,
-        conparentid: Int8 = 0,
-        confrelid: Int8 = 0,
-        conkey: Text = format!("{{{}}}", key_numbers(it).join(",")),
-        confkey: Text = Null,
+        conrelid: Oid = it.table_oid(),
+        conindid: Oid = it.oid,
+        conparentid: Oid = 0,
+        confrelid: Oid = 0,
+        confupdtype: Text = " ",
+        confdeltype: Text = " ",
+        conkey: Int2Array = format!("{{{}}}", key_numbers(it).join(",")),
+        confkey: Int2Array = Null,
     }),
     table!(pg_catalog.pg_type, |catalog| for ty in catalog.types() => {
-        oid: Int8 = i64::from(type_oid(ty)),
+        oid: Oid = i64::from(type_oid(ty)),
         typname: Text = catalog_name(ty),
-        typnamespace: Int8 = catalog.schemas[type_schema(ty)],
+        typnamespace: Oid = catalog.schemas[type_schema(ty)],
         typlen: Int2 = i64::from(type_size(ty)),
         typtype: Text = kind_of_type(ty),
+        typcategory: Text = category_of_type(ty),
+        typisdefined: Bool = true,
         typdelim: Text = if catalog_name(ty) == "box" { ";" } else { "," },
-        typrelid: Int8 = 0,
-        typelem: Int8 = i64::from(element_type(ty).map_or(0, type_oid)),
-        typarray: Int8 = i64::from(array_oid(ty)),
-        typinput: Text = element_type(ty).map(|_| ARRAY_INPUT),
+        typrelid: Oid = 0,
+        typelem: Oid = i64::from(element_type(ty).map_or(0, type_oid)),
+        typarray: Oid = i64::from(array_oid(ty)),
+        typinput: RegProc = element_type(ty).map(|_| ARRAY_INPUT.0),
+        typreceive: RegProc = element_type(ty).map(|_| ARRAY_RECEIVE.0),
+        typdefault: Text = Null,
         typnotnull: Bool = false,
-        typbasetype: Int8 = 0,
+        typbasetype: Oid = 0,
         typtypmod: Int4 = -1,
-        typcollation: Int8 = collation(ty, None),
+        typcollation: Oid = collation(ty, None),
     }),
     table!(pg_catalog.pg_enum, |catalog| for (ty, place, (oid, label)) in catalog.types().flat_map(labels) => {
-        oid: Int8 = i64::from(*oid),
-        enumtypid: Int8 = i64::from(type_oid(ty)),
+        oid: Oid = i64::from(*oid),
+        enumtypid: Oid = i64::from(type_oid(ty)),
         enumsortorder: Float4 = f64::from(place),
         enumlabel: Text = label.as_str(),
     }),
+    table!(pg_catalog.pg_proc, |_| for (oid, name) in [ARRAY_INPUT, ARRAY_RECEIVE] => {
+        oid: Oid = oid,
+        proname: Text = name,
+        pronamespace: Oid = PG_CATALOG,
+    }),
+    table!(pg_catalog.pg_stat_user_tables, |catalog| for it in catalog.of_kind(Kind::Table) => {
+        relid: Oid = it.oid,
+        schemaname: Text = it.schema(),
+        relname: Text = it.name(),
+        n_live_tup: Int8 = Null,
+    }),
     table!(pg_catalog.pg_am, |_| for (oid, name, kind) in ACCESS_METHODS => {
-        oid: Int8 = oid,
+        oid: Oid = oid,
         amname: Text = name,
         amtype: Text = kind,
     }),
     table!(pg_catalog.pg_collation with collations, |all| for (oid, name, schema) in all => {
-        oid: Int8 = oid,
+        oid: Oid = oid,
         collname: Text = name,
-        collnamespace: Int8 = schema,
+        collnamespace: Oid = schema,
+    }),
+    table!(pg_catalog.pg_views, |catalog| for it in catalog.of_kind(Kind::View) => {
+        schemaname: Text = it.schema(),
+        viewname: Text = it.name(),
+        viewowner: Text = OWNER.1,
+        definition: Text = it.view_definition(),
     }),
     table!(pg_catalog.pg_tables, |catalog| for it in catalog.of_kind(Kind::Table) => {
         schemaname: Text = it.schema(),
@@ -175,6 +201,19 @@ fn kind_of_type(ty: Type) -> &'static str {
         Enum(_) => "e",
         Type::Opaque(it) if it.is_composite => "c",
         _ => "b",
+    }
+}
+
+fn category_of_type(ty: Type) -> &'static str {
+    match (ty, category(ty)) {
+        (Type::Array(_), _) => "A",
+        (Type::Bool, _) => "B",
+        (Type::Interval, _) => "T",
+        (Type::Time, _) | (_, Some(Category::Time)) => "D",
+        (Type::Oid(_), _) | (_, Some(Category::Number)) => "N",
+        (_, Some(Category::String)) => "S",
+        (_, Some(Category::Network)) => "I",
+        _ => "U",
     }
 }
 
@@ -207,7 +246,7 @@ fn default_collation(context: &Context) -> SqlResult<&CollationDefinition> {
 
 /// Each one's oid, its name, and its schema's oid.
 fn collations(context: &Context) -> SqlResult<Vec<(i64, &str, i64)>> {
-    let schemas = &context.catalog()?.schemas;
+    let schemas = &context.relations()?.schemas;
     let described = context.locale.collations.iter().map(|collation| {
         let name = collation.definition().name.as_str();
         let in_schema = name.split_once('.').and_then(|(schema, bare)| Some((bare, *schemas.get(schema)?)));

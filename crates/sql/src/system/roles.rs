@@ -12,7 +12,7 @@ const FIRST_OID: i64 = 100;
 
 pub const TABLES: &[SystemTable] = &[
     table!(pg_catalog.pg_roles with users, |users| for ((name, access), oid) in users.into_iter().zip(FIRST_OID..) => {
-        oid: Int8 = if name == OWNER.1 { OWNER.0 } else { oid },
+        oid: Oid = if name == OWNER.1 { OWNER.0 } else { oid },
         rolname: Text = name,
         rolsuper: Bool = access == Access::ReadWrite,
         rolinherit: Bool = true,

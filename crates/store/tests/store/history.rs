@@ -48,6 +48,7 @@ pub fn define(name: &str, id: Option<TableId>) -> Vec<u8> {
             columns: vec![column],
             primary_key: vec![],
             children: Vec::new(),
+            view: None,
             state: Default::default(),
         }
         .to_catalog_row()

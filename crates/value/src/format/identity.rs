@@ -1,6 +1,6 @@
 //! How PostgreSQL names and numbers each type.
 
-use freshet_types::{Type, TypeName};
+use freshet_types::{OidKind, Type, TypeName};
 
 /// The type, its OID, that of its arrays, its size (-1 if it varies), its name in SQL and its name in the catalog.
 type Entry = (Type, u32, u32, i16, &'static str, &'static str);
@@ -29,6 +29,22 @@ const TYPES: [Entry; 21] = [
     (Type::Cidr, 650, 651, -1, "cidr", "cidr"),
 ];
 
+/// Each kind of oid with its name, its own oid, and that of its arrays.
+pub(super) const OID_KINDS: [(OidKind, &str, u32, u32); 12] = [
+    (OidKind::Plain, "oid", 26, 1028),
+    (OidKind::Class, "regclass", 2205, 2210),
+    (OidKind::Type, "regtype", 2206, 2211),
+    (OidKind::Namespace, "regnamespace", 4089, 4090),
+    (OidKind::Role, "regrole", 4096, 4097),
+    (OidKind::Proc, "regproc", 24, 1008),
+    (OidKind::Procedure, "regprocedure", 2202, 2207),
+    (OidKind::Oper, "regoper", 2203, 2208),
+    (OidKind::Operator, "regoperator", 2204, 2209),
+    (OidKind::Config, "regconfig", 3734, 3735),
+    (OidKind::Dictionary, "regdictionary", 3769, 3770),
+    (OidKind::Collation, "regcollation", 4191, 4192),
+];
+
 /// A modifier counts the bytes of a length.
 const HEADER: i32 = 4;
 /// A numeric's scale is a signed number of this many bits.
@@ -54,6 +70,10 @@ fn entry(ty: Type) -> Entry {
     if let Some(name) = source_name(ty) {
         let size = if matches!(ty, Type::Enum(_)) { 4 } else { -1 };
         return (ty, name.oid, name.array_oid, size, &name.spelled, &name.name);
+    }
+    if let Type::Oid(kind) = ty {
+        let &(_, name, oid, array_oid) = OID_KINDS.iter().find(|it| it.0 == kind).expect("every kind is listed");
+        return (ty, oid, array_oid, 4, name, name);
     }
     let same_kind = |entry: &Entry| std::mem::discriminant(&entry.0) == std::mem::discriminant(&ty);
     TYPES.into_iter().find(same_kind).expect("every type is listed")

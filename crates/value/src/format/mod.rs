@@ -10,6 +10,7 @@ mod identity;
 mod interval;
 mod network;
 pub(crate) mod numeric;
+pub mod oid;
 mod opaque;
 mod opaque_binary;
 mod spelled_dates;
@@ -47,9 +48,12 @@ impl Format {
         }
     }
 
-    /// Call this before writing values of the type. Only an opaque one can fail.
+    /// Call this before writing values of the type. Only an opaque one, or one like `regclass`, can fail.
     pub fn check_writable(self, ty: Type, locale: &Locale) -> SqlResult<()> {
-        if let Type::Opaque(ty) = ty { opaque::check_writable(ty, self, locale) } else { Ok(()) }
+        match ty {
+            Type::Opaque(ty) => opaque::check_writable(ty, self, locale),
+            _ => oid::named_kind(ty).map_or(Ok(()), |kind| Err(oid::needs_names(kind))),
+        }
     }
 
     /// Writes a value behind its length, as rows and binary COPY have it. NULL is a length of -1.

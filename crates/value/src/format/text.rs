@@ -36,6 +36,7 @@ pub fn parse_text(text: &str, ty: Type, locale: &Locale) -> SqlResult<Value> {
         Type::Uuid => Value::Uuid(parse_uuid(text).ok_or_else(|| invalid_text(text, ty))?),
         Type::Json => jsonb::from_str::<IgnoredAny>(text).map(|_| Value::Text(text.to_owned()))?,
         Type::Jsonb => Jsonb::parse(text)?.to_value(),
+        Type::Oid(_) => super::oid::parse(text, ty)?,
         Type::Time => Value::Int(time_of_day::parse(text)?),
         Type::Interval => Value::Interval(interval::parse(text)?),
         Type::Inet | Type::Cidr => network::parse(text, ty)?,

@@ -42,6 +42,14 @@ impl SourceOverrides {
         !self.listed.relations.is_empty() && self.listed.relations.contains(&(schema.to_owned(), name.to_owned()))
     }
 
+    /// The digests of the view's definition: one, or several while it is changing.
+    pub fn view_digests(&self, schema: &str, name: &str) -> impl Iterator<Item = i64> {
+        let entry = |digest| (schema.to_owned(), name.to_owned(), digest);
+        let entries =
+            (!self.listed.views.is_empty()).then(|| self.listed.views.range(entry(i64::MIN)..=entry(i64::MAX)));
+        entries.into_iter().flatten().map(|&(.., digest)| digest)
+    }
+
     pub fn have_type(&self, schema: &str, name: &str) -> bool {
         self.listed.types.contains(&(schema.to_owned(), name.to_owned()))
     }

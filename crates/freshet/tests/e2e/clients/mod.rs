@@ -83,12 +83,13 @@ async fn pgbench_balances_add_up_in_every_protocol() {
 /// One that has psycopg and asyncpg.
 pub fn python() -> Command {
     let has_drivers = |python: &&str| {
-        Command::new(python).args(["-c", "import psycopg, asyncpg"]).output().is_ok_and(|run| run.status.success())
+        Command::new(python)
+            .args(["-c", "import psycopg, asyncpg, sqlalchemy, pandas"])
+            .output()
+            .is_ok_and(|run| run.status.success())
     };
     let python = ["python3", "/usr/bin/python3"].into_iter().find(has_drivers);
-    Command::new(
-        python.expect("this test needs psycopg 3 and asyncpg: apt-get install python3-psycopg python3-asyncpg"),
-    )
+    Command::new(python.expect("this test needs Python's drivers: run scripts/install-dependencies test"))
 }
 
 /// A script that uses a primary as an application would.

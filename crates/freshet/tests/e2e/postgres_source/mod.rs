@@ -24,9 +24,11 @@ mod setup;
 mod slot;
 mod table_copies;
 mod takeover;
+mod tools;
 mod types;
 mod upheaval;
 mod verify;
+mod views;
 mod wal;
 
 use freshet_net::status::Role;

@@ -86,7 +86,10 @@ async fn a_change_of_users_counts_from_the_next_login_and_a_damaged_file_lets_no
     fs::write(secrets.file("typed"), "correct-horse\n").unwrap();
     output_of(secrets.command("user set ann --password-stdin").stdin(File::open(secrets.file("typed")).unwrap()));
     secrets.run("user remove analyst");
-    assert_eq!(secrets.run("user list"), "USER     ACCESS\nann      read-write\nfreshet  read-write");
+    assert_eq!(
+        secrets.run("user list"),
+        "USER     ACCESS      TABLES\nann      read-write  all\nfreshet  read-write  all"
+    );
     let ann = secrets.log_in(&primary, "ann", "correct-horse").await.unwrap();
     assert_eq!(sql(&ann, "SELECT rolname FROM pg_roles WHERE rolsuper ORDER BY 1").await, ["ann", "freshet"]);
     assert_mentions(&refusal(secrets.log_in(&primary, "analyst", &secrets.analyst_password).await), &["28P01"]);

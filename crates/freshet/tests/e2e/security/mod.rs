@@ -1,5 +1,6 @@
 //! A cluster with credentials, and those who should get nothing from it.
 
+mod access;
 mod files;
 mod floods;
 mod logins;

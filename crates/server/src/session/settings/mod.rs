@@ -12,6 +12,7 @@ use std::time::Duration;
 use freshet_sql::namespace::SearchPath;
 use freshet_sql::setting::{SettingValues, duration, duration_text, switch};
 use freshet_sql::statement::User;
+use freshet_sql::system::server_version;
 use freshet_types::settings::{CollationDefinition, DatabaseSettings};
 use freshet_types::{SqlError, SqlResult, SqlState};
 use freshet_value::locale::{Conventions, TimeZone};
@@ -70,6 +71,8 @@ impl Settings {
             for (name, value) in &source.settings {
                 changed.insert(find(name)?.name, value.clone().unwrap_or_else(|| UNKNOWN.to_owned()));
             }
+            changed.insert("server_version", server_version(source.identity.version));
+            changed.insert("server_version_num", source.identity.version.to_string());
             let default = source.collations.find(CollationDefinition::DEFAULT);
             changed.extend(default.map(|collation| ("lc_collate", collation.definition().locale.clone())));
         }

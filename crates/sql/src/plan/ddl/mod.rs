@@ -3,7 +3,9 @@
 
 mod alter;
 mod definition;
+mod readers;
 mod schema;
+mod view;
 
 use freshet_types::database::TableLock;
 use freshet_types::{SqlError, SqlResult, SqlState, Table};
@@ -19,6 +21,7 @@ use crate::statement::RowSink;
 pub async fn execute(statement: &Statement, execution: &mut Execution<'_>, sink: &mut dyn RowSink) -> SqlResult<Tag> {
     let (command, done) = match statement {
         Statement::CreateTable(create) => ("CREATE TABLE", create_table(create, execution, sink).await),
+        Statement::CreateView(create) => ("CREATE VIEW", Box::pin(view::create(create, execution)).await),
         Statement::CreateSchema { .. } => ("CREATE SCHEMA", schema::create(statement, execution, sink).await),
         Statement::Drop { object_type: ObjectType::Schema, if_exists, names, cascade, purge: false, .. } => {
             ("DROP SCHEMA", schema::drop(names, *if_exists, *cascade, execution, sink).await)
@@ -26,15 +29,19 @@ pub async fn execute(statement: &Statement, execution: &mut Execution<'_>, sink:
         Statement::AlterTable(alter) => ("ALTER TABLE", alter::alter_table(alter, execution, sink).await),
         Statement::Truncate(tables) => ("TRUNCATE TABLE", truncate(tables, execution).await),
         Statement::Drop {
-            object_type: ObjectType::Table,
+            object_type: kind @ (ObjectType::Table | ObjectType::View),
+            cascade,
             if_exists,
             names,
             purge: false,
             temporary: false,
             table: None,
             ..
-        } => ("DROP TABLE", drop_tables(names, *if_exists, execution, sink).await),
-        _ => return Err(SqlError::unsupported("dropping anything but a table or a schema")),
+        } => {
+            let command = if *kind == ObjectType::View { "DROP VIEW" } else { "DROP TABLE" };
+            (command, drop_tables(command, names, *if_exists, *cascade, execution, sink).await)
+        }
+        _ => return Err(SqlError::unsupported("dropping anything but a table, a view or a schema")),
     };
     done.map(|()| Tag::plain(command))
 }
@@ -82,28 +89,27 @@ fn check_clauses(create: &ast::CreateTable) -> SqlResult<()> {
     ])
 }
 
-/// Nothing can depend on a table, so CASCADE and RESTRICT are the same.
+/// Or views.
 async fn drop_tables(
+    command: &str,
     names: &[ObjectName],
     if_exists: bool,
+    cascade: bool,
     execution: &mut Execution<'_>,
     sink: &mut dyn RowSink,
 ) -> SqlResult<()> {
     let mut tables = Vec::new();
     for name in names {
         let name = Reference::of(name)?;
-        match execution.lock_first("DROP TABLE", &name, TableLock::Exclusive).await? {
-            Some(table) => tables.push(table),
+        match execution.lock_first(command, &name, TableLock::Exclusive).await? {
+            Some(table) => view::check_kind(&table, command == "DROP VIEW").map(|()| tables.push(table))?,
             None => {
-                let message = format!("table \"{}\" does not exist", name.table);
+                let message = format!("{} \"{}\" does not exist", command["DROP ".len()..].to_lowercase(), name.table);
                 skip_if(if_exists, SqlError::new(SqlState::UNDEFINED_TABLE, message), sink)?;
             }
         }
     }
-    for table in tables {
-        execution.txn.writer()?.define_table(&table.name, None).await?;
-    }
-    Ok(())
+    readers::drop_with_readers(tables, cascade, execution).await
 }
 
 /// The table takes a new id, and its old rows are vacuumed later. With no sequences, foreign keys or

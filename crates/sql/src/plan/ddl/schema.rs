@@ -66,10 +66,10 @@ pub async fn drop(
             return Err(SqlError::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
                 .with_hint("Use DROP SCHEMA ... CASCADE to drop its tables too."));
         }
-        for table in entries {
+        for table in &entries {
             writer.lock_table(&table.name, TableLock::Exclusive).await?;
-            writer.define_table(&table.name, None).await?;
         }
+        super::readers::drop_with_readers(entries, cascade, execution).await?;
     }
     Ok(())
 }

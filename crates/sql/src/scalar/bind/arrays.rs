@@ -33,10 +33,7 @@ impl Binder<'_> {
             _ if elements.is_empty() => {
                 return Err(SqlError::new(SqlState::INDETERMINATE_DATATYPE, "cannot determine type of empty array"));
             }
-            _ => {
-                elements.iter().try_for_each(|element| super::oids::refuse_oid_type(element, "ARRAY"))?;
-                common_type(elements.iter().filter_map(|element| element.ty), "ARRAY")?
-            }
+            _ => common_type(elements.iter().filter_map(|element| element.ty), "ARRAY")?,
         };
         let returns = array_type(ty)?;
         let ty = element_type(returns).expect("it is an array");
@@ -67,6 +64,13 @@ impl Binder<'_> {
         let subscripts = subscripts.collect::<SqlResult<Vec<_>>>()?;
         if array.ty == Some(Type::Jsonb) {
             return self.path_in_jsonb(array, &subscripts);
+        }
+        // A `name` is an array of its bytes, and pg_dump asks for the first.
+        if let (Some(Type::Text), [Subscript::Index { index }]) = (array.ty, &subscripts[..])
+            && array.collation == freshet_value::locale::Derivation::implicit("C")
+            && index.to_string() == "0"
+        {
+            return self.call("left", vec![array, Typed::constant(freshet_types::Value::Int(1), Type::Int4)]);
         }
         if subscripts.iter().any(|subscript| matches!(subscript, Subscript::Slice { .. })) {
             return self.slice(array, &subscripts);
@@ -118,10 +122,6 @@ impl Binder<'_> {
     ) -> SqlResult<Typed> {
         let element = match array.ty {
             None => None,
-            // An array in a system table is text.
-            Some(Type::Text) if comparison == Comparison::Equal && !is_all => {
-                return self.call("= ANY", vec![value, array]);
-            }
             Some(ty) => Some(element_type(ty).ok_or_else(|| SqlError::unsupported("ANY or ALL of this type"))?),
         };
         let ty = comparison_type([&value, &Typed { ty: element, ..Typed::open(Expr::Column(0)) }])?;

@@ -15,14 +15,19 @@ use super::{
 };
 use crate::scalar::names::trim_function;
 use crate::scalar::{Expr, Function, PolymorphicCall, name_in_schema};
-use crate::system::PG_CATALOG;
+use crate::system::{INFORMATION_SCHEMA, PG_CATALOG};
 
 const AGGREGATES: [&str; 5] = ["count", "sum", "min", "max", "avg"];
 
 impl Binder<'_> {
     pub(super) fn function(&mut self, call: &ast::Function) -> SqlResult<Typed> {
         let refuse = || SqlError::unsupported(format_args!("this call of {}", call.name));
-        let name = name_in_schema(&call.name, PG_CATALOG).filter(|_| call.over.is_none()).ok_or_else(refuse)?;
+        let name = name_in_schema(&call.name, PG_CATALOG)
+            .or_else(|| {
+                name_in_schema(&call.name, INFORMATION_SCHEMA).map(|name| format!("{INFORMATION_SCHEMA}.{name}").into())
+            })
+            .filter(|_| call.over.is_none())
+            .ok_or_else(refuse)?;
         if AGGREGATES.contains(&&*name) {
             return Err(SqlError::new(SqlState::GROUPING_ERROR, "aggregate functions are not allowed here"));
         }
@@ -59,11 +64,7 @@ impl Binder<'_> {
                 self.call("with precision", vec![now, arguments.remove(0)])
             }
             ("concat", 1..) => self.concat(arguments),
-            ("current_schemas", 1) => {
-                let (text, ty) = (self.call(&name, arguments)?, Type::array_of(Type::Text));
-                Ok(Typed::new(self.coerce(text, ty, Coercion::Explicit)?, ty))
-            }
-            ("format_type", 2) => self.format_type(arguments),
+            _ if let Some(value) = self.catalog_call(&name, &arguments)? => Ok(value),
             _ if let Some(ty @ Type::Array(_)) = arguments.first().and_then(|first| first.ty) => {
                 self.array_function(&name, ty, arguments)
             }
@@ -111,7 +112,7 @@ impl Binder<'_> {
     pub fn call(&mut self, name: &str, arguments: Vec<Typed>) -> SqlResult<Typed> {
         let given: Vec<_> = arguments.iter().map(|argument| argument.ty).collect();
         if let Some(call) = PolymorphicCall::resolve(name, &given)? {
-            let arguments = arguments.into_iter().map(|it| self.oid_as_name(it)).collect::<SqlResult<_>>()?;
+            let arguments = arguments.into_iter().map(|it| self.as_argument_of(name, it)).collect::<SqlResult<_>>()?;
             return self.polymorphic(call, arguments);
         }
         let function = Function::resolve(name, &given)?;
@@ -138,13 +139,6 @@ impl Binder<'_> {
             Ok(Expr::Coalesce(vec![Expr::Output(Box::new(expr), ty), Expr::Constant(Value::Text(String::new()))]))
         });
         Ok(Typed::new(Expr::Concat(parts.collect::<SqlResult<_>>()?), Type::Text))
-    }
-
-    /// NULL stands for no modifier.
-    fn format_type(&mut self, mut arguments: Vec<Typed>) -> SqlResult<Typed> {
-        let modifiers = vec![arguments.remove(1), Typed::constant(Value::Int(-1), Type::Int4)];
-        arguments.push(self.unify("format_type", modifiers).map(|(all, ty)| Typed::new(Expr::Coalesce(all), ty))?);
-        self.call("format_type", arguments)
     }
 
     fn extreme(&mut self, name: &str, beats: Comparison, arguments: Vec<Typed>) -> SqlResult<Typed> {

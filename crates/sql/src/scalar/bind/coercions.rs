@@ -4,7 +4,7 @@ use freshet_types::{Column, SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::cast::{Coercion, can_cast, cannot_cast, cast, changes_nothing};
 use freshet_value::format::{catalog_name, parse_text, type_name};
 use freshet_value::locale::Locale;
-use freshet_value::typing::{array_type, element_type, is_string, unbounded};
+use freshet_value::typing::{array_type, element_type, unbounded};
 use sqlparser::ast;
 
 use super::{Binder, Typed, positions};
@@ -28,7 +28,6 @@ impl Binder<'_> {
             return Ok(value);
         }
         let ty = self.type_of(data_type)?;
-        let value = if ty == Type::Int8 { self.oid_as_number(value)? } else { value };
         if value.ty == Some(Type::Jsonb) && !can_cast(Type::Jsonb, ty, Coercion::Explicit) {
             self.locale.overrides.check_cast(Type::Jsonb, ty, Coercion::Explicit)?;
             let scalar = self.call(&format!("jsonb to {}", catalog_name(ty)), vec![value])?;
@@ -39,7 +38,7 @@ impl Binder<'_> {
 
     /// A type that is built in, or one that a column of the source has.
     pub(super) fn type_of(&self, data_type: &ast::DataType) -> SqlResult<Type> {
-        match (type_of(data_type), data_type) {
+        match (super::oids::system_type(data_type).map_or_else(|| type_of(data_type), Ok), data_type) {
             (Err(error), ast::DataType::Array(ast::ArrayElemTypeDef::SquareBracket(element, _)))
                 if matches!(**element, ast::DataType::Custom(..)) =>
             {
@@ -58,7 +57,7 @@ impl Binder<'_> {
     }
 
     pub fn coerce(&mut self, value: Typed, to: Type, coercion: Coercion) -> SqlResult<Expr> {
-        let value = if coercion == Coercion::Explicit && is_string(to) { self.oid_as_name(value)? } else { value };
+        let value = self.with_names(value, to, coercion)?;
         let (expr, from) = match value {
             Typed { expr, ty: Some(ty), .. } => (expr, ty),
             Typed { expr: Expr::Parameter(index), .. } => {

@@ -27,7 +27,7 @@ use freshet_value::format::{parse_text, type_name};
 use freshet_value::locale::{Derivation, Locale};
 use freshet_value::numeric::NUMERIC;
 use freshet_value::typing::{element_type, is_collatable, unbounded};
-pub use oids::{has_oid_type, refuse_oid_type};
+pub use oids::system_type;
 pub use overloads::check_overloads;
 pub use predicates::comparison_type;
 pub use rows::row_fields;
@@ -164,10 +164,11 @@ impl<'a> Binder<'a> {
                 }
             }
         };
-        if self.depth > 0 {
-            self.operand_collations = self.operand_collations.merge(&value.collation)?;
+        if self.depth == 0 {
+            return Ok(value);
         }
-        Ok(value)
+        self.operand_collations = self.operand_collations.merge(&value.collation)?;
+        self.vector_as_array(value)
     }
 
     /// Accounts for `copies` more of an operand that took `nodes` to bind.

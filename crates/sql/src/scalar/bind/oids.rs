@@ -1,20 +1,23 @@
-//! `regclass` and its kin. There are no such types: a value of one is its oid, a bigint. Where it is
-//! plainly such a value that is selected or made into text, its name is put in its place, and where we would
-//! lose track of it, it is refused. Like all names in system tables, it sorts by its bytes, so psql works whatever the collation of the database.
+//! The types of the system tables. A `regclass` and its kin are oids, which the catalog turns into names and back.
+//! A `name` and a `"char"` are text. Like all names in system tables they sort by their bytes, so psql works whatever the
+//! collation of the database.
 
-use freshet_types::{SqlError, SqlResult, Type, Value};
+use freshet_types::{OidKind, SqlError, SqlResult, Type, Value};
 use freshet_value::cast::Coercion;
+use freshet_value::format::oid::{OID, kind_name, kind_named, named_kind, needs_names, vector_element};
 use freshet_value::locale::Derivation;
-use sqlparser::ast::DataType;
+use freshet_value::typing::{element_type, is_string};
+use sqlparser::ast::{self, DataType};
 
 use super::{Binder, Typed};
-use crate::scalar::Expr;
 use crate::scalar::names::system_type_name;
-use crate::system::ARRAY_INPUT;
+use crate::scalar::{Expr, name_in_schema};
+use crate::system::INFORMATION_SCHEMA;
 
-const OID_TYPES: [&str; 3] = ["regclass", "regnamespace", "regtype"];
-const GIVE_NAMES: [&str; 8] = [
+const VECTOR_AS_ARRAY: &str = "vector as array";
+const GIVE_NAMES: [&str; 10] = [
     "name",
+    "name of oid",
     "user",
     "current_user",
     "session_user",
@@ -22,21 +25,71 @@ const GIVE_NAMES: [&str; 8] = [
     "current_catalog",
     "current_schema",
     "current_schemas",
+    "pg_get_userbyid",
 ];
 
+/// One that no table of ours can have.
+pub fn system_type(data_type: &DataType) -> Option<Type> {
+    if let DataType::Array(ast::ArrayElemTypeDef::SquareBracket(element, _)) = data_type {
+        return system_type(element).filter(|ty| element_type(*ty).is_none()).map(Type::array_of);
+    }
+    Some(match &*type_name(data_type)? {
+        "name" | "char" | "aclitem" | "pg_node_tree" | "sql_identifier" => Type::Text,
+        "character_data" | "yes_or_no" => Type::Varchar(None),
+        "cardinal_number" => Type::Int4,
+        "time_stamp" => Type::TimestampTz,
+        "xid" => OID,
+        name => Type::Oid(kind_named(name)?),
+    })
+}
+
+fn type_name(data_type: &DataType) -> Option<std::borrow::Cow<'_, str>> {
+    const DOMAINS: [&str; 5] = ["sql_identifier", "character_data", "yes_or_no", "cardinal_number", "time_stamp"];
+    match data_type {
+        DataType::Custom(name, _)
+            if name.0.len() == 2
+                && let Some(domain) = name_in_schema(name, INFORMATION_SCHEMA) =>
+        {
+            Some(domain).filter(|domain| DOMAINS.contains(&&**domain))
+        }
+        _ => system_type_name(data_type).filter(|name| !DOMAINS.contains(&&**name)),
+    }
+}
+
 impl Binder<'_> {
-    /// `None` unless the type is one that only system tables have.
+    /// `None` unless the type is one of the system's that is held as text, and limits it.
     pub(super) fn catalog_cast(&mut self, value: &Typed, data_type: &DataType) -> SqlResult<Option<Typed>> {
-        let Some(name) = system_type_name(data_type) else { return Ok(None) };
-        let ty = match &*name {
-            "oid" => Type::Int8,
-            "name" => Type::Text,
-            "regproc" => return array_input(value).map(Some),
-            name if OID_TYPES.contains(&name) => return self.call(name, vec![value.clone()]).map(Some),
+        let function = match type_name(data_type).as_deref() {
+            Some("name" | "sql_identifier") => "name",
+            Some("char") if value.ty.is_none_or(is_string) => "\"char\"",
+            Some("char" | "aclitem" | "pg_node_tree") if !matches!(value.expr, Expr::Constant(Value::Null)) => {
+                return Err(SqlError::unsupported(format_args!("this cast to {data_type}")));
+            }
+            Some("character_data" | "yes_or_no") => {
+                self.derive_collation_of_name("name");
+                return Ok(None);
+            }
             _ => return Ok(None),
         };
-        let value = Typed::new(self.coerce(value.clone(), ty, Coercion::Explicit)?, ty);
-        self.call(&name, vec![value]).map(Some)
+        let value = Typed::new(self.coerce(value.clone(), Type::Text, Coercion::Explicit)?, Type::Text);
+        self.call(function, vec![value]).map(Some)
+    }
+
+    /// `None` unless the function takes or gives what the table of functions cannot say.
+    pub(super) fn catalog_call(&mut self, name: &str, arguments: &[Typed]) -> SqlResult<Option<Typed>> {
+        let element = match (name, arguments) {
+            ("current_schemas" | "acldefault", _) => Type::Text,
+            ("partition ancestors", _) => Type::Oid(OidKind::Class),
+            ("format_type", [ty, modifier]) => {
+                let none = Expr::Constant(Value::Int(i32::MIN.into()));
+                let modifier =
+                    Expr::Coalesce(vec![self.coerce(modifier.clone(), Type::Int4, Coercion::Implicit)?, none]);
+                return self.call(name, vec![ty.clone(), Typed::new(modifier, Type::Int4)]).map(Some);
+            }
+            _ => return Ok(None),
+        };
+        let text = self.call(name, arguments.to_vec())?;
+        Ok(Some(array_from(text.expr, element)))
     }
 
     /// In PostgreSQL some functions give a `name`, whose collation is C.
@@ -46,58 +99,64 @@ impl Binder<'_> {
         }
     }
 
-    /// Any other value is left as it is.
+    /// A value that is to become one of the type `to`, with any name looked up that that takes.
+    pub(super) fn with_names(&mut self, value: Typed, to: Type, coercion: Coercion) -> SqlResult<Typed> {
+        if let Some(kind) = named_kind(to) {
+            if self.resolver.is_none() {
+                return Err(needs_names(kind));
+            }
+            let is_name =
+                value.ty.is_none_or(|ty| is_string(ty) && (coercion == Coercion::Explicit || kind == OidKind::Class));
+            if is_name && element_type(to).is_none() {
+                return Ok(Typed::new(self.call("oid of name", vec![value, name_of(kind)])?.expr, to));
+            }
+        }
+        let to_text = coercion == Coercion::Explicit && is_string(element_type(to).unwrap_or(to));
+        match value.ty {
+            Some(_) if to_text && is_string(to) => self.oid_as_name(value),
+            Some(ty) if to_text && named_kind(ty).is_some() => self.oid_as_name(value),
+            _ => Ok(value),
+        }
+    }
+
+    /// A function that writes its arguments as text is given their names.
+    pub(super) fn as_argument_of(&mut self, function: &str, value: Typed) -> SqlResult<Typed> {
+        let writes = function.contains("json")
+            || ["format", "concat_ws", "quote_literal", "quote_nullable"].contains(&function)
+            || function == "array_to_string" && value.ty.and_then(named_kind).is_some();
+        if writes { self.oid_as_name(value) } else { Ok(value) }
+    }
+
+    /// What a `regclass` or its kin, an array of those, or a vector is written as. Any other value is left as it is.
     pub fn oid_as_name(&mut self, value: Typed) -> SqlResult<Typed> {
-        let Some(name) = oid_type(&value.expr)? else { return Ok(value) };
-        let collation = Derivation::implicit("C");
-        self.operand_collations = self.operand_collations.merge(&collation)?;
-        Ok(Typed { collation, ..self.call(&format!("name of {name}"), vec![value])? })
-    }
-
-    /// After a cast to an integer, it is no longer shown as a name.
-    pub(super) fn oid_as_number(&mut self, value: Typed) -> SqlResult<Typed> {
-        if let Ok(None) = oid_type(&value.expr) { Ok(value) } else { self.call("oid", vec![value]) }
-    }
-}
-
-pub fn has_oid_type(value: &Typed) -> SqlResult<bool> {
-    Ok(oid_type(&value.expr)?.is_some())
-}
-
-/// For a construct whose result would be such a value too, with nothing left to tell it from a number.
-pub fn refuse_oid_type(value: &Typed, construct: &str) -> SqlResult<()> {
-    oid_type(&value.expr)?.map_or(Ok(()), |name| {
-        Err(SqlError::unsupported(format_args!("a {name} in {construct}")).with_hint("Cast it to text or to oid."))
-    })
-}
-
-/// Which of [`OID_TYPES`] the expression has in PostgreSQL, if any.
-fn oid_type(expr: &Expr) -> SqlResult<Option<&'static str>> {
-    let results: Vec<&Expr> = match expr {
-        Expr::Call(function, _) => {
-            return Ok(OID_TYPES.into_iter().find(|name| *name == function.name.trim_start_matches("to_")));
+        if let Expr::Cast { value: text, .. } = &value.expr
+            && let Expr::Call(function, vector) = &**text
+            && function.name == VECTOR_AS_ARRAY
+        {
+            return Ok(Typed::new(vector[0].clone(), Type::Text));
         }
-        Expr::Coalesce(values) | Expr::Extreme { values, .. } => values.iter().collect(),
-        Expr::Case { branches, otherwise } | Expr::Switch { branches, otherwise, .. } => {
-            branches.iter().map(|(_, result)| result).chain([&**otherwise]).collect()
-        }
-        _ => return Ok(None),
-    };
-    let results = results.into_iter().filter(|result| !matches!(result, Expr::Constant(Value::Null)));
-    let types = results.map(oid_type).collect::<SqlResult<Vec<_>>>()?;
-    if types.windows(2).any(|pair| pair[0] != pair[1]) {
-        return Err(SqlError::unsupported("a choice between a regclass or its kin and another type")
-            .with_hint("Cast each to text or to oid."));
+        let Some(kind) = value.ty.and_then(named_kind) else { return Ok(value) };
+        let named = if let Some(Type::Array(_)) = value.ty {
+            let numbers = Typed::new(Expr::Output(Box::new(value.expr), Type::array_of(OID)), Type::Text);
+            array_from(self.call("names of oids", vec![numbers, name_of(kind)])?.expr, Type::Text)
+        } else {
+            self.call("name of oid", vec![value, name_of(kind)])?
+        };
+        Ok(Typed { collation: Derivation::implicit("C"), ..named })
     }
-    Ok(types.first().copied().flatten())
+
+    /// An `int2vector` or an `oidvector` as the array that it is. Any other value is left as it is.
+    pub fn vector_as_array(&mut self, value: Typed) -> SqlResult<Typed> {
+        let Some(element) = value.ty.and_then(vector_element) else { return Ok(value) };
+        Ok(array_from(self.call(VECTOR_AS_ARRAY, vec![Typed::new(value.expr, Type::Text)])?.expr, element))
+    }
 }
 
-/// The one `regproc` that we know. Drivers tell an array by its input function.
-fn array_input(name: &Typed) -> SqlResult<Typed> {
-    match &name.expr {
-        Expr::Constant(Value::Text(name)) if name.trim_start_matches("pg_catalog.") == ARRAY_INPUT => {
-            Ok(Typed::constant(Value::Text(ARRAY_INPUT.to_owned()), Type::Text))
-        }
-        _ => Err(SqlError::unsupported("type regproc")),
-    }
+fn name_of(kind: OidKind) -> Typed {
+    Typed::constant(Value::Text(kind_name(kind).to_owned()), Type::Text)
+}
+
+fn array_from(text: Expr, element: Type) -> Typed {
+    let to = Type::array_of(element);
+    Typed::new(Expr::Cast { value: Box::new(text), from: Type::Text, to, coercion: Coercion::Explicit }, to)
 }

@@ -80,7 +80,9 @@ impl Binder<'_> {
             PGRegexMatch | PGRegexNotMatch | PGRegexIMatch | PGRegexNotIMatch => {
                 return self.matches(&operator.to_string(), left, right);
             }
-            PGCustomBinaryOperator(name) if name[..] == ["pg_catalog", "~"] => return self.matches("~", left, right),
+            PGCustomBinaryOperator(name) if let [schema, symbol] = &name[..] => {
+                return self.qualified_operator(left, schema, symbol, right);
+            }
             _ => {}
         }
         match (comparison(operator), row_fields(left).zip(row_fields(right))) {
@@ -122,6 +124,31 @@ impl Binder<'_> {
                 self.operator_call(&operator.to_string(), left, right)
             }
             _ => Err(SqlError::unsupported(format_args!("operator {operator}"))),
+        }
+    }
+
+    /// `OPERATOR(schema.=)`, if that is the operator which its symbol alone would mean.
+    fn qualified_operator(
+        &mut self,
+        left: &ast::Expr,
+        schema: &str,
+        symbol: &str,
+        right: &ast::Expr,
+    ) -> SqlResult<Typed> {
+        use BinaryOperator::*;
+        let known =
+            [Eq, NotEq, Lt, LtEq, Gt, GtEq, PGRegexMatch, PGRegexNotMatch, PGLikeMatch, PGNotLikeMatch, PGILikeMatch];
+        let before = self.nodes;
+        let types = [self.bind(left)?.ty, self.bind(right)?.ty];
+        self.allow_copies(self.nodes - before, 1)?;
+        let home = match types {
+            [Some(Type::Citext(citext)), Some(Type::Citext(_)) | None] => citext.get().schema.as_str(),
+            [Some(Type::Citext(_)), _] | [_, Some(Type::Citext(_))] => "",
+            _ => crate::system::PG_CATALOG,
+        };
+        match known.into_iter().find(|operator| schema == home && operator.to_string() == symbol) {
+            Some(operator) => self.binary(left, &operator, right),
+            None => Err(SqlError::unsupported(format_args!("operator {schema}.{symbol}"))),
         }
     }
 

@@ -239,6 +239,7 @@ pub fn comparison_type<'v>(values: impl IntoIterator<Item = &'v Typed>) -> SqlRe
         Type::Json => Err(no_such_operator("json = json")),
         Type::Varchar(_) => Ok(Type::Text),
         Type::Cidr => Ok(Type::Inet),
+        Type::Oid(_) => Ok(freshet_value::format::oid::OID),
         ty => check_comparable(ty).map(|()| unbounded(ty)),
     }
 }

@@ -112,9 +112,8 @@ fn named(name: &str) -> impl Iterator<Item = &'static Function> {
         formatting::FUNCTIONS,
         collated::FUNCTIONS,
         catalog::FUNCTIONS,
-        catalog::READERS,
     ];
-    tables.into_iter().flatten().filter(move |function| function.name == name)
+    tables.into_iter().flatten().chain(catalog::readers()).filter(move |function| function.name == name)
 }
 
 fn polymorphic(name: &str) -> impl Iterator<Item = &'static Polymorphic> {
@@ -154,7 +153,7 @@ impl Function {
     }
 
     pub fn reads_catalog(&self) -> bool {
-        catalog::READERS.iter().any(|reader| reader.name == self.name)
+        catalog::readers().any(|reader| reader.name == self.name)
     }
 
     /// Chooses as PostgreSQL does: the most exact matches, then the most preferred types. `None` is an
@@ -193,9 +192,14 @@ impl Function {
     pub fn call(&self, values: &[Value], context: &Context) -> SqlResult<Value> {
         match self.body {
             _ if values.iter().any(Value::is_null) => Ok(Value::Null),
-            Some(body) => {
-                body(Arguments { values, types: self.arguments, returns: self.returns, collated: None, context })
-            }
+            Some(body) => body(Arguments {
+                name: self.name,
+                values,
+                types: self.arguments,
+                returns: self.returns,
+                collated: None,
+                context,
+            }),
             None => Err(SqlError::unsupported(self.name)),
         }
     }
@@ -209,6 +213,7 @@ impl fmt::Debug for Function {
 
 #[derive(Clone, Copy)]
 struct Arguments<'a> {
+    name: &'static str,
     values: &'a [Value],
     types: &'a [Type],
     returns: Type,

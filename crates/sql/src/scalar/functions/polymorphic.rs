@@ -144,6 +144,13 @@ impl PolymorphicCall {
         }
         let numbered = |number| context.locale.collations.numbered(number).ok_or_else(mistyped);
         let collated = self.collation.map(numbered).transpose()?;
-        (self.function.body)(Arguments { values, types: &self.types, returns: self.returns, collated, context })
+        (self.function.body)(Arguments {
+            name: self.function.name,
+            values,
+            types: &self.types,
+            returns: self.returns,
+            collated,
+            context,
+        })
     }
 }

@@ -1,28 +1,51 @@
 //! Functions that ask about the node, or draw on its randomness. A position in the log is given as text.
 
-use freshet_types::Type::{Bool, Float8, Text, Uuid};
+use freshet_types::Type::{Bool, Float8, Int4, Text, Uuid};
 use freshet_types::{Lsn, Numeric, SqlError, SqlResult, SqlState, Value};
 
 use super::{Arguments, Function, NUMERIC, immutable, stable, text, volatile};
-use crate::system::{DATABASE, SERVER_VERSION};
+use crate::activity::Activity;
+use crate::system::{SERVER_VERSION, server_version};
 use crate::wait::parse_lsn;
 
 pub(super) static FUNCTIONS: &[Function] = &[
     volatile("random", Float8, |a| Ok(Value::Float((a.context.random.next_u64() >> 11) as f64 / (1_u64 << 53) as f64))),
     volatile("gen_random_uuid", Uuid, random_uuid),
-    stable("version", Text, |_| text(format!("PostgreSQL {SERVER_VERSION}"))),
-    stable("current_database", Text, |_| text(DATABASE)),
-    stable("current_catalog", Text, |_| text(DATABASE)),
+    stable("version", Text, |a| {
+        let version = a.context.source.as_ref().map_or(SERVER_VERSION.to_owned(), |it| server_version(it.version));
+        text(format!("PostgreSQL {version}"))
+    }),
+    stable("current_database", Text, |a| text(a.context.database_name())),
+    stable("current_catalog", Text, |a| text(a.context.database_name())),
     stable("current_user", Text, |a| text(&*a.context.user.name)),
     stable("session_user", Text, |a| text(&*a.context.user.name)),
     stable("user", Text, |a| text(&*a.context.user.name)),
     stable("pg_is_in_recovery", Bool, |a| Ok(Value::Bool(a.context.database.is_replica()))),
+    stable("current_role", Text, |a| text(&*a.context.user.name)),
+    stable("pg_backend_pid", Int4, |a| Ok(Value::Int(a.context.activity.pid.into()))),
+    Function { arguments: &[Int4], ..volatile("pg_cancel_backend", Bool, |a| signal(a, |it| it.interrupt.raise())) },
+    Function { arguments: &[Int4], ..volatile("pg_terminate_backend", Bool, |a| signal(a, Activity::end)) },
     volatile("pg_current_wal_lsn", Text, primary_position),
     volatile("pg_current_wal_flush_lsn", Text, primary_position),
     volatile("pg_last_wal_replay_lsn", Text, replica_position),
     immutable("pg_lsn", &[Text], Text, |a| text(position(a, 0)?.to_string())),
     immutable("pg_wal_lsn_diff", &[Text, Text], NUMERIC, distance),
 ];
+
+/// Gives false if there is no such session.
+fn signal(a: Arguments<'_>, send: fn(&Activity)) -> SqlResult<Value> {
+    let (pid, sessions) = (a.integer(0)?, (a.context.activities)());
+    let Some(session) = sessions.iter().find(|it| i64::from(it.pid) == pid) else { return Ok(Value::Bool(false)) };
+    if !a.context.user.may_oversee(session) {
+        return Err(SqlError::new(
+            SqlState::INSUFFICIENT_PRIVILEGE,
+            "permission denied to signal another user's session",
+        )
+        .with_hint("Log in as that user, or as one who may write."));
+    }
+    send(session);
+    Ok(Value::Bool(true))
+}
 
 fn random_uuid(a: Arguments<'_>) -> SqlResult<Value> {
     let random = &a.context.random;

@@ -91,7 +91,7 @@ async fn no_commit_shows_before_a_definition_that_it_follows() {
         ("CREATE FUNCTION lower(varchar) RETURNS text LANGUAGE sql AS $$SELECT 'own'$$", "lower(name)", "overloads"),
         ("CREATE CAST (mood AS text) WITH FUNCTION face", "mood::text", "own cast"),
         ("CREATE DOMAIN tenant.mood AS char(1)", "'sad'::mood", "a cast to mood"),
-        ("CREATE VIEW tenant.items AS SELECT * FROM public.items WHERE false", "id", "tenant.items"),
+        ("CREATE MATERIALIZED VIEW tenant.items AS SELECT * FROM public.items WHERE false", "id", "tenant.items"),
     ];
     for (step, (definition, output, reason)) in (1..).zip(steps) {
         let query = format!("SELECT {output} FROM items WHERE id = 1");
@@ -110,7 +110,7 @@ async fn no_commit_shows_before_a_definition_that_it_follows() {
 }
 
 #[tokio::test]
-async fn a_regclass_shows_as_a_name_or_is_refused() {
+async fn a_regclass_shows_as_a_name_wherever_it_goes() {
     let schema = "CREATE TABLE items (id int PRIMARY KEY); INSERT INTO items VALUES (1), (2)";
     let shop = Shop::start(Postgres::start_with(&["wal_level=logical"]).await, "", schema, &[]).await;
     let sessions = shop.sessions().await;
@@ -123,7 +123,7 @@ async fn a_regclass_shows_as_a_name_or_is_refused() {
             "(SELECT * FROM (VALUES ($)) AS listed)",
         ] {
             let query = format!("SELECT {} FROM items", output.replace('$', value));
-            assert_mentions(&sessions.assert_refused(&query).await, &["Cast it to text"]);
+            sessions.assert_same(&query).await;
             sessions.assert_same(&query.replace(value, &format!("{value}::text"))).await;
         }
         sessions

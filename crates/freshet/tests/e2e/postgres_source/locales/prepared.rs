@@ -133,7 +133,7 @@ async fn a_choice_among_regclasses_shows_a_name() {
              SELECT 'orders'::regclass::bigint::text ~ '^[0-9]+$'",
         )
         .await;
-    sessions.assert_refused("SELECT coalesce('orders'::regclass, 0)").await;
+    sessions.assert_same("SELECT coalesce('orders'::regclass, 0)").await;
 }
 
 #[tokio::test]
@@ -157,7 +157,7 @@ async fn escaped_bytes_names_and_sums_that_overflow_are_as_on_the_source() {
     sessions.assert_same(&format!("SHOW bytea_output \n {bytes}")).await;
     sessions.assert_refused("SELECT parcel FROM orders").await;
     sessions.assert_same(&format!("SET bytea_output = hex \n {bytes} \n SELECT parcel FROM orders ORDER BY at")).await;
-    sessions.assert_refused("SELECT (-1)::oid").await;
+    sessions.assert_same("SELECT (-1)::oid").await;
     sessions
         .assert_same(
             "SELECT clerk::text FROM orders ORDER BY 1

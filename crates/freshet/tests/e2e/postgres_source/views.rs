@@ -1,0 +1,86 @@
+//! The source's views and its catalog, as they change.
+
+use tokio_postgres::Client;
+
+use super::{ORDERS, Trio};
+use crate::harness::{assert_mentions, sql, wait_for};
+
+/// The SQLSTATE and all that is said.
+async fn refusal(client: &Client, query: &str) -> String {
+    let error = client.simple_query(query).await.expect_err(query);
+    let said = error.as_db_error().unwrap();
+    format!("{} {} {}", said.code().code(), said.message(), said.detail().unwrap_or_default())
+}
+
+#[tokio::test]
+async fn a_view_and_the_catalog_are_never_older_than_the_rows() {
+    let trio = Trio::start(&format!(
+        "{ORDERS} INSERT INTO orders VALUES (1, 'a'), (2, 'b');
+         CREATE TYPE stage AS ENUM ('new', 'paid');
+         CREATE TABLE stages (id int PRIMARY KEY, stage stage); INSERT INTO stages VALUES (1, 'new'), (2, 'paid');
+         CREATE VIEW notes AS SELECT * FROM orders JOIN stages USING (id) WHERE stage = 'paid';
+         CREATE VIEW outermost (number) AS WITH orders AS (SELECT id + 1 AS id FROM notes) SELECT * FROM orders"
+    ))
+    .await;
+    for change in [
+        "SELECT",
+        "CREATE OR REPLACE VIEW notes AS SELECT *, 7 AS more FROM orders JOIN stages USING (id) WHERE stage = 'new'",
+        "BEGIN; ALTER TABLE orders RENAME TO former; CREATE TABLE orders (id int PRIMARY KEY, note text); COMMIT",
+        "ALTER TYPE stage RENAME VALUE 'new' TO 'open'",
+        "ALTER VIEW notes RENAME COLUMN note TO remark; ALTER TABLE former ADD COLUMN stage int",
+    ] {
+        trio.run(change).await;
+        let replica = trio.catch_up(&trio.replica).await;
+        for query in [
+            "SELECT table_name, column_name FROM information_schema.columns WHERE table_schema = 'public' ORDER BY 1, 2",
+            "SELECT * FROM notes",
+            "SELECT number FROM public.outermost",
+        ] {
+            assert_eq!(sql(&replica, query).await, trio.run(query).await, "after {change}");
+        }
+    }
+    trio.run("DROP VIEW outermost").await;
+    assert_mentions(&refusal(&trio.catch_up(&trio.replica).await, "TABLE outermost").await, &["42P01"]);
+
+    trio.run("COMMENT ON TABLE stages IS 'later'").await;
+    let comment = "SELECT obj_description('stages'::regclass, 'pg_class')";
+    wait_for("the comment", async || (trio.read(comment).await == ["later"]).then_some(())).await;
+}
+
+#[tokio::test]
+async fn a_view_that_cannot_be_run_is_listed_and_refused_with_the_reason() {
+    let schema = format!(
+        "{ORDERS} CREATE TABLE secrets (id int PRIMARY KEY);
+         CREATE FUNCTION twice(int) RETURNS int LANGUAGE sql RETURN 2 * $1;
+         CREATE VIEW doubled AS SELECT twice(id) FROM orders;
+         CREATE VIEW leak AS TABLE secrets;
+         CREATE MATERIALIZED VIEW kept AS TABLE orders"
+    );
+    let trio = Trio::start_with(&schema, &["--exclude", "secrets"]).await;
+    let replica = trio.catch_up(&trio.replica).await;
+    assert_eq!(
+        sql(&replica, "SELECT viewname FROM pg_views WHERE schemaname = 'public' ORDER BY 1").await,
+        ["doubled", "leak"]
+    );
+    assert_mentions(&refusal(&replica, "TABLE doubled").await, &["0A000", "view doubled", "twice"]);
+    assert_mentions(&refusal(&replica, "TABLE leak").await, &["0A000", "view leak", "secrets", "not replicated"]);
+    assert_mentions(&refusal(&replica, "TABLE kept").await, &["materialized view"]);
+    assert_mentions(&refusal(&replica, "SELECT ev_action FROM pg_rewrite").await, &["0A000"]);
+    assert_mentions(&refusal(&replica, "SELECT rolpassword FROM pg_authid").await, &["0A000"]);
+    assert_eq!(sql(&replica, "SELECT has_table_privilege('secrets', 'SELECT')").await, ["f"]);
+}
+
+#[tokio::test]
+async fn a_locked_table_keeps_only_its_own_definitions_from_the_mirror() {
+    let trio = Trio::start(&format!("{ORDERS} CREATE TABLE locked (id int PRIMARY KEY, n int DEFAULT 7)")).await;
+    trio.catch_up(&trio.replica).await;
+    let migration = trio.begin("LOCK TABLE locked").await;
+    trio.run("CREATE VIEW counted AS SELECT count(*) FROM orders").await;
+    let replica = trio.catch_up(&trio.replica).await;
+    assert_eq!(sql(&replica, "TABLE counted").await, ["0"]);
+    let definition = "SELECT pg_get_indexdef('locked_pkey'::regclass)";
+    assert_mentions(&refusal(&replica, definition).await, &["55000", "locked"]);
+
+    sql(&migration, "COMMIT").await;
+    wait_for("the definition", async || replica.simple_query(definition).await.ok()).await;
+}

@@ -1,0 +1,249 @@
+//! Reads the source's catalog for the [`Mirror`], beside the stream: at once when the poller has seen a change, and
+//! otherwise when a fingerprint of all the catalog's rows has changed.
+//!
+//! It must not harm the source. It rests for longer than it reads, so a large catalog makes the mirror late and takes no
+//! more of a core. To print a definition PostgreSQL locks the relation as a reader would, so definitions are asked for a
+//! few relations at a time, with almost no patience. Those of a locked relation are left out until a later reading.
+
+mod pages;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::time::Duration;
+
+use freshet_types::Lsn;
+use freshet_types::mirror::{ANSWERS, Mirror, MirroredRelation, PageId, VIEWS};
+use postgres_protocol::escape::escape_identifier;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep_until, timeout};
+use tracing::debug;
+
+use self::pages::Pages;
+use super::overrides::VIEWS as VIEW_DIGESTS;
+use super::poller::Mailbox;
+use super::{Connection, array, in_time, wal};
+use crate::translate::Catalog;
+use crate::translate::pgoutput::{Datum, Oid, data_row};
+use crate::{Result, Source};
+
+/// A reading is followed by a rest this many times as long, and by the longer one unless replicas are waiting.
+const REST_FACTOR: u32 = 2;
+const IDLE_REST_FACTOR: u32 = 15;
+const FINGERPRINT_PAUSE_MIN: Duration = Duration::from_secs(1);
+/// Estimates of rows change in place, which no fingerprint shows.
+const AGE_MAX: Duration = Duration::from_secs(600);
+const RELATIONS_AT_ONCE: usize = 32;
+const ROWS_AT_ONCE: usize = 2000;
+const REGPROC: u32 = 24;
+const LOCK_NOT_AVAILABLE: &str = "55P03";
+
+pub(crate) enum Mirrored {
+    /// The change that stores it.
+    Page(Vec<u8>),
+    Index(MirrorIndex),
+}
+
+pub(crate) struct MirrorIndex {
+    pub mirror: Mirror,
+    /// The number of a reading of the poller's that came before it.
+    pub after: u64,
+    /// Every commit that it shows lies before this place in the source's WAL.
+    pub until: Lsn,
+    pub committed: oneshot::Sender<()>,
+}
+
+pub(crate) struct MirrorReader<'a> {
+    source: &'a Source,
+    mailbox: &'a Mailbox,
+    held: BTreeSet<PageId>,
+    parts: mpsc::Sender<Mirrored>,
+}
+
+/// By name: whether it is a table, and its columns.
+type Relations = BTreeMap<String, (bool, MirroredRelation)>;
+
+impl<'a> MirrorReader<'a> {
+    pub fn new(source: &'a Source, mailbox: &'a Mailbox, known: &Catalog) -> (Self, mpsc::Receiver<Mirrored>) {
+        let (parts, receiver) = mpsc::channel(1);
+        (MirrorReader { source, mailbox, held: known.mirror_pages.clone(), parts }, receiver)
+    }
+
+    pub async fn run(mut self) -> Result<Infallible> {
+        let mut sql = Connection::for_sql(&self.source.server).await?;
+        let relations: Relations = sql.ask(include_str!("relations.sql")).await?;
+        let fingerprint = fingerprint_query(&relations);
+        loop {
+            let (began, after) = (Instant::now(), self.mailbox.readings.lock().latest.number);
+            let known: String = sql.ask(&fingerprint).await?;
+            let pages = Pages::beside(std::mem::take(&mut self.held));
+            let mirror = Reading { sql: &mut sql, pages, parts: &self.parts }.run(&relations).await?;
+            let (took, ended, until) = (began.elapsed(), Instant::now(), wal::inserted(&mut sql).await?);
+            debug!(?took, pages = mirror.pages().len(), mirror.has_gaps, "the catalog has been mirrored");
+
+            let (has_gaps, (committed, is_committed)) = (mirror.has_gaps, oneshot::channel());
+            self.held = mirror.pages();
+            let _ = self.parts.send(Mirrored::Index(MirrorIndex { mirror, after, until, committed })).await;
+            let _ = is_committed.await;
+            let mut pause = took * IDLE_REST_FACTOR;
+            while timeout(pause.max(FINGERPRINT_PAUSE_MIN), self.mailbox.changed.notified()).await.is_err() {
+                let asked = Instant::now();
+                if has_gaps || ended.elapsed() > AGE_MAX || sql.ask::<String>(&fingerprint).await? != known {
+                    break;
+                }
+                pause = asked.elapsed() * IDLE_REST_FACTOR;
+            }
+            sleep_until(ended + took * REST_FACTOR).await;
+        }
+    }
+}
+
+/// Only one who may read all of a table may read the versions of its rows.
+fn fingerprint_query(relations: &Relations) -> String {
+    let is_watched = |name: &str| !["pg_authid", "pg_subscription", "pg_largeobject_metadata"].contains(&name);
+    let tables = relations.iter().filter(|(name, (is_table, _))| *is_table && is_watched(name));
+    let versions: Vec<_> = tables.map(|(name, _)| format!("SELECT xmin FROM {name}")).collect();
+    let digest = "concat(count(*), ' ', sum(hashint8(xmin::text::int8)))";
+    format!("SELECT to_json({digest}) FROM ({}) AS versions", versions.join(" UNION ALL "))
+}
+
+struct Reading<'a> {
+    sql: &'a mut Connection,
+    pages: Pages,
+    parts: &'a mpsc::Sender<Mirrored>,
+}
+
+impl Reading<'_> {
+    async fn run(mut self, relations: &Relations) -> Result<Mirror> {
+        let begin = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL lock_timeout = '2ms'; SAVEPOINT clean";
+        in_time(self.sql.execute(begin)).await?;
+        for (name, (_, relation)) in relations {
+            self.read_relation(name, relation).await?;
+        }
+        let keywords = "pg_catalog.pg_get_keywords";
+        self.pages.declare(keywords, &["word", "catcode", "barelabel", "catdesc", "baredesc"]);
+        self.read("SELECT * FROM pg_get_keywords()", |pages, row| pages.add(keywords, row)).await?;
+        let is_whole = self.read(include_str!("answers.sql"), add_answer).await?;
+        self.pages.mirror.has_gaps |= !is_whole;
+
+        let listed = "SELECT json_agg(oid::int8 ORDER BY oid) FROM pg_class
+                      WHERE relkind IN ('r', 'p', 'v', 'm', 'f') AND relpersistence <> 't'";
+        let oids: Vec<Oid> = [vec![0], self.sql.ask(listed).await?].concat();
+        let digests = format!("SELECT coalesce(json_object_agg(oid, digest), '{{}}') FROM ({VIEW_DIGESTS}) AS views");
+        let before: BTreeMap<String, i64> = self.sql.ask(&digests).await?;
+        let mut views = Vec::new();
+        let mut batches: Vec<_> = oids.chunks(RELATIONS_AT_ONCE).rev().collect();
+        while let Some(batch) = batches.pop() {
+            match self.read_definitions(batch, &mut views).await? {
+                true => {}
+                false if batch.len() == 1 => self.pages.mirror.has_gaps = true,
+                false => batches.extend(batch.chunks(batch.len().div_ceil(4)).rev()),
+            }
+        }
+        in_time(self.sql.execute("COMMIT")).await?;
+
+        // A definition is printed with the latest names, and not those of the snapshot.
+        let after: BTreeMap<String, i64> = self.sql.ask(&digests).await?;
+        self.pages.declare(VIEWS, &["schema", "name", "digest", "options", "query"]);
+        for [oid, schema, name, options, query] in &views {
+            let digest = before.get(oid).map(i64::to_string);
+            let is_carried = before.get(oid) == after.get(oid)
+                && self.pages.add(VIEWS, &[Some(schema), Some(name), digest.as_deref(), Some(options), Some(query)]);
+            self.pages.mirror.has_gaps |= !is_carried;
+        }
+        self.pages.close_all();
+        self.send_pages().await;
+        Ok(self.pages.mirror)
+    }
+
+    async fn read_relation(&mut self, name: &str, relation: &MirroredRelation) -> Result<()> {
+        let columns = relation.columns.iter().map(|column| match column.type_oid {
+            _ if column.is_withheld => "NULL".to_owned(),
+            REGPROC => format!("{}::oid", escape_identifier(&column.name)),
+            _ => escape_identifier(&column.name),
+        });
+        // Of a table that is withheld altogether, replicas need know only whether it is empty.
+        let limit = if relation.columns.iter().all(|column| column.is_withheld) { "1" } else { "ALL" };
+        let readable = if name == "pg_authid" { "pg_roles" } else { name };
+        let query = format!("SELECT {} FROM {readable} LIMIT {limit}", columns.collect::<Vec<_>>().join(", "));
+        let name = format!("pg_catalog.{name}");
+        self.pages.mirror.relations.insert(name.clone(), relation.clone());
+        if !self.read(&query, |pages, row| pages.add(&name, row)).await? {
+            self.pages.give_up(&name);
+        }
+        Ok(())
+    }
+
+    /// Returns false if any of the relations is locked. Each view is added as its oid, schema, name, options and query.
+    async fn read_definitions(&mut self, relations: &[Oid], views: &mut Vec<[String; 5]>) -> Result<bool> {
+        let relations = format!("{}::oid[]", array(relations));
+        let queries = format!(
+            "SELECT class.oid, nspname, relname, concat(reloptions), concat(pg_get_viewdef(class.oid))
+             FROM pg_class AS class JOIN pg_namespace ON pg_namespace.oid = relnamespace
+             WHERE relkind = 'v' AND class.oid = ANY ({relations});\n{};\nROLLBACK TO clean",
+            include_str!("definitions.sql").replace("$RELATIONS", &relations)
+        );
+        let mut rows = Vec::new();
+        let keep = |row: &[Option<&str>]| rows.push(row.iter().map(|it| it.map(str::to_owned)).collect::<Vec<_>>());
+        let is_whole = attempt(self.sql, &queries, keep).await?.is_none();
+        for row in rows.into_iter().filter(|_| is_whole) {
+            match <[_; 5]>::try_from(row) {
+                Ok(view) => views.push(view.map(Option::unwrap_or_default)),
+                Err(row) => drop(add_answer(&mut self.pages, &row.iter().map(Option::as_deref).collect::<Vec<_>>())),
+            }
+        }
+        self.send_pages().await;
+        Ok(is_whole)
+    }
+
+    /// Hands each row to `add`, and returns whether the source gave them all and each was taken.
+    async fn read(&mut self, query: &str, add: impl Fn(&mut Pages, &[Option<&str>]) -> bool) -> Result<bool> {
+        let mut statements = format!("DECLARE rows NO SCROLL CURSOR FOR {query}\n; FETCH {ROWS_AT_ONCE} FROM rows");
+        loop {
+            let (mut count, mut are_taken, Reading { sql, pages, .. }) = (0, true, &mut *self);
+            let take = |row: &[Option<&str>]| (count, are_taken) = (count + 1, add(pages, row) && are_taken);
+            let refusal = attempt(sql, &statements, take).await?;
+            self.pages.mirror.has_gaps |= refusal.as_deref() == Some(LOCK_NOT_AVAILABLE);
+            self.send_pages().await;
+            if count < ROWS_AT_ONCE || refusal.is_some() || !are_taken {
+                in_time(self.sql.execute("ROLLBACK TO clean")).await?;
+                return Ok(refusal.is_none() && are_taken);
+            }
+            statements = format!("FETCH {ROWS_AT_ONCE} FROM rows");
+        }
+    }
+
+    async fn send_pages(&mut self) {
+        for change in self.pages.unsent.drain(..) {
+            let _ = self.parts.send(Mirrored::Page(change)).await;
+        }
+    }
+}
+
+/// Returns the SQLSTATE if the source refuses, and then leaves the transaction fit for more.
+async fn attempt(
+    sql: &mut Connection,
+    statements: &str,
+    mut take: impl FnMut(&[Option<&str>]),
+) -> Result<Option<String>> {
+    let refusal = in_time(sql.attempt(statements, |tag, body| {
+        if tag == b'D' {
+            take(&data_row(body)?.into_iter().map(text).collect::<Vec<_>>());
+        }
+        Ok(())
+    }));
+    let Some(refusal) = refusal.await? else { return Ok(None) };
+    debug!(refusal.message, "a part of the catalog is not mirrored");
+    in_time(sql.execute("ROLLBACK TO clean")).await.map(|_| Some(refusal.code))
+}
+
+fn text(datum: Datum<'_>) -> Option<&str> {
+    if let Datum::Text(text) = datum { str::from_utf8(text).ok() } else { None }
+}
+
+/// The row is a function's name, its arguments and its answer.
+fn add_answer(pages: &mut Pages, row: &[Option<&str>]) -> bool {
+    let [Some(function), answer @ ..] = row else { return false };
+    let relation = format!("{ANSWERS}.{function}");
+    pages.declare(&relation, &["arguments", "answer"]);
+    pages.add(&relation, answer)
+}

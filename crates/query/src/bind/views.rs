@@ -1,0 +1,69 @@
+//! A view in FROM is its query, bound afresh. It sees none of the names around it.
+
+use std::sync::Arc;
+
+use freshet_sql::lookup::Found;
+use freshet_sql::namespace::Reference;
+use freshet_sql::syntax::{self, Command};
+use freshet_types::{SqlError, SqlResult, SqlState, TableName, ViewQuery};
+use sqlparser::ast::Statement;
+
+use super::Binder;
+use super::relation::{Relation, build};
+use super::shared::ROWS_MAX;
+
+/// Binding recurses, and a source's views may even form a loop.
+const DEPTH_MAX: usize = 32;
+
+impl Binder<'_> {
+    pub fn find(&self, table: &Reference<'_>) -> SqlResult<Found> {
+        let found = match self.views.last() {
+            Some(within) => table.find_for_view(within, self.context, &*self.view)?,
+            None => table.find(self.context, &*self.view)?,
+        };
+        found.ok_or_else(|| table.missing(self.context))
+    }
+
+    pub fn expand_view(&mut self, name: &TableName<'_>, query: ViewQuery) -> SqlResult<Relation> {
+        if self.views.len() == DEPTH_MAX {
+            return Err(SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, format!("views are nested {DEPTH_MAX} deep")));
+        }
+        let query = Arc::new(query);
+        let outer = (std::mem::take(&mut self.scopes), std::mem::take(&mut self.common_tables));
+        self.views.push(query.clone());
+        let bound = self.view_query(&query.sql).map_err(|error| refusal(name, error));
+        self.views.pop();
+        (self.scopes, self.common_tables) = outer;
+        let Relation { plan, mut attributes } = self.renumber(bound?)?;
+        // Our own primary's may have been given other names.
+        if let Some(entry) = self.view.table(&name.spelled())? {
+            attributes
+                .iter_mut()
+                .zip(&entry.columns)
+                .for_each(|(attribute, column)| attribute.name.clone_from(&column.name));
+            let read = self.views.last().and_then(|outer| outer.reads.iter().find(|(read, _)| *read == entry.name));
+            if let Some(&(_, width)) = read.filter(|&&(_, width)| width < attributes.len()) {
+                let kept = attributes[..width].iter().map(|it| (it.name.clone(), it.typed()));
+                return Ok(self.project(plan, kept)?.named(Some(&name.schema), &name.table));
+            }
+        }
+        // DataFusion moves no filter past a limit.
+        let plan = if query.is_security_barrier { build(plan, |plan| plan.limit(0, Some(ROWS_MAX)))? } else { plan };
+        Ok(Relation { plan, attributes }.named(Some(&name.schema), &name.table))
+    }
+
+    fn view_query(&mut self, sql: &str) -> SqlResult<Relation> {
+        match &syntax::parse(sql)? {
+            Command::Data(statement) if let Statement::Query(query) = &**statement => self.query(query),
+            _ => Err(SqlError::unsupported("this query")),
+        }
+    }
+}
+
+/// The query was valid where it was made, so any fault that we find in it is something that we lack. What is said of a
+/// table's state, or of access to it, stands.
+fn refusal(view: &TableName<'_>, error: SqlError) -> SqlError {
+    let stands = error.state.code().starts_with("55") || error.state == SqlState::INSUFFICIENT_PRIVILEGE;
+    let state = if stands { error.state } else { SqlState::FEATURE_NOT_SUPPORTED };
+    SqlError { state, message: format!("view {view} cannot be read here: {}", error.message), ..error }
+}

@@ -1,0 +1,84 @@
+//! What each session is doing, so that another can find a runaway statement and end it.
+
+use std::sync::Arc;
+
+use freshet_types::Timestamp;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::interrupt::Interrupt;
+
+/// As much of a statement as PostgreSQL shows by default.
+const QUERY_BYTES_MAX: usize = 1023;
+
+/// Every session of this node.
+pub type Activities = Arc<dyn Fn() -> Vec<Arc<Activity>> + Send + Sync>;
+
+#[derive(Default)]
+pub struct Activity {
+    pub pid: i32,
+    pub user: Arc<str>,
+    /// Its client's address and port.
+    pub peer: String,
+    pub started: Timestamp,
+    pub interrupt: Interrupt,
+    /// Ends the session.
+    pub terminate: Notify,
+    pub doing: Mutex<Doing>,
+}
+
+#[derive(Clone, Default)]
+pub struct Doing {
+    pub state: State,
+    pub application: String,
+    /// The statement that is running, or else the last one.
+    pub query: String,
+    pub query_start: Option<Timestamp>,
+    pub transaction_start: Option<Timestamp>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum State {
+    #[default]
+    Idle,
+    Active,
+    InTransaction,
+    InFailedTransaction,
+}
+
+impl State {
+    pub fn name(self) -> &'static str {
+        match self {
+            State::Idle => "idle",
+            State::Active => "active",
+            State::InTransaction => "idle in transaction",
+            State::InFailedTransaction => "idle in transaction (aborted)",
+        }
+    }
+}
+
+pub fn shown(query: &str) -> &str {
+    &query[..query.floor_char_boundary(QUERY_BYTES_MAX)]
+}
+
+impl Activity {
+    pub fn begin(&self, query: &str, now: Timestamp) {
+        let mut doing = self.doing.lock();
+        doing.query.clear();
+        doing.query.push_str(shown(query));
+        (doing.state, doing.query_start) = (State::Active, Some(now));
+        doing.transaction_start.get_or_insert(now);
+    }
+
+    /// A statement that is computing sees only its interrupt.
+    pub fn end(&self) {
+        self.terminate.notify_one();
+        self.interrupt.raise();
+    }
+
+    pub fn rest(&self, state: State) {
+        let mut doing = self.doing.lock();
+        doing.state = state;
+        doing.transaction_start.take_if(|_| state == State::Idle);
+    }
+}

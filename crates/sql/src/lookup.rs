@@ -1,0 +1,121 @@
+//! Finds the table or view that a name means, in a statement's view. This is where a user's access to it is checked.
+
+use std::sync::Arc;
+
+use freshet_types::database::View;
+use freshet_types::{SqlError, SqlResult, SqlState, Table, TableName, ViewQuery};
+
+use crate::namespace::{PG_CATALOG, Reference, SearchPath};
+use crate::statement::Context;
+use crate::system::names::kind_of_relation;
+use crate::system::{self, SystemRelation, current_mirror, views};
+
+pub enum Found {
+    Stored(Arc<Table>),
+    System(SystemRelation),
+    View(TableName<'static>, ViewQuery),
+}
+
+impl Reference<'_> {
+    /// What it means to the session's user, who must have access to that.
+    pub fn find(&self, context: &Context, view: &dyn View) -> SqlResult<Option<Found>> {
+        for name in self.candidates(&context.search_path) {
+            if let Some(found) = find_exactly(&name, true, context, view)? {
+                return Ok(Some(found));
+            }
+            if self.schema.is_none() && context.locale.overrides.have_relation(&name.schema, &name.table) {
+                let message =
+                    format!("relation \"{self}\" means {name} on the source, which this replica does not have");
+                return Err(SqlError::new(SqlState::UNDEFINED_TABLE, message)
+                    .with_hint("If you mean another, give its schema."));
+            }
+        }
+        Ok(None)
+    }
+
+    /// What it meant when the view was made. A source prints every name of a view with its schema.
+    pub fn find_for_view(&self, within: &ViewQuery, context: &Context, view: &dyn View) -> SqlResult<Option<Found>> {
+        for name in self.candidates(&SearchPath(within.search_path.clone())) {
+            let width = within.reads.iter().find(|(read, _)| *read == name.spelled()).map(|&(_, width)| width);
+            if width.is_none() && !context.has_source() && !system::is_reserved(&name.schema) {
+                continue;
+            }
+            match (find_exactly(&name, within.is_security_invoker, context, view)?, width) {
+                // A `*` in the view does not stand for the columns that have been added since.
+                (Some(Found::Stored(table)), Some(width)) if width < table.columns.len() => {
+                    let mut table = Arc::unwrap_or_clone(table);
+                    table.columns.truncate(width);
+                    if table.primary_key.iter().any(|&column| column >= width) {
+                        table.primary_key.clear();
+                    }
+                    return Ok(Some(Found::Stored(Arc::new(table))));
+                }
+                (None, _) => {}
+                (found, _) => return Ok(found),
+            }
+        }
+        Ok(None)
+    }
+
+    /// [`Reference::undefined`], unless the source has a relation of this name that replicas lack.
+    pub fn missing(&self, context: &Context) -> SqlError {
+        let error = self.undefined();
+        let kind = || kind_of_relation(self, context).ok()?;
+        match context.has_source().then(kind).flatten().as_deref() {
+            _ if error.state != SqlState::UNDEFINED_TABLE => error,
+            Some(_) if self.table.starts_with("pg_") => SqlError::unsupported(format_args!("the system table {self}")),
+            Some("S") => error
+                .with_detail("It is a sequence on the source, and those are not replicated.")
+                .with_hint("For pg_dump, leave out the sequences' values with --exclude-table-data='*.*_seq'."),
+            Some("m") => error.with_detail("It is a materialized view on the source, and those are not replicated."),
+            Some(_) => error.with_detail("The source has it, but it is not replicated."),
+            None => error,
+        }
+    }
+}
+
+fn find_exactly(
+    name: &TableName<'_>,
+    needs_access: bool,
+    context: &Context,
+    view: &dyn View,
+) -> SqlResult<Option<Found>> {
+    if system::is_reserved(&name.schema) {
+        return find_in_system(name, context, view);
+    }
+    let check_access = |kind| match needs_access && !context.user.may_read(name) {
+        true => {
+            Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, format!("permission denied for {kind} {}", name.table))
+                .with_hint("An operator can allow it, with `freshet user set --tables`."))
+        }
+        false => Ok(()),
+    };
+    let Some(table) = view.table(&name.spelled())? else {
+        let Some(query) = views::source_view(name, &context.locale.overrides, view)? else { return Ok(None) };
+        return check_access("view").map(|()| Some(Found::View(name.clone().into_owned(), query)));
+    };
+    if let Some(query) = &table.view {
+        return check_access("view").map(|()| Some(Found::View(name.clone().into_owned(), query.clone())));
+    }
+    check_access("table")?;
+    view.check_available(&table).map(|()| Some(Found::Stored(table)))
+}
+
+/// The schema must be a reserved one.
+fn find_in_system(name: &TableName<'_>, context: &Context, view: &dyn View) -> SqlResult<Option<Found>> {
+    // Every name with no schema is first looked for here.
+    if name.schema == PG_CATALOG && !name.table.starts_with("pg_") && !name.table.starts_with("freshet_") {
+        return Ok(None);
+    }
+    if !context.has_source()
+        || name.table.starts_with("freshet_")
+        || system::of_node().any(|table| table.name == name.table)
+    {
+        return Ok(system::computed(name).map(SystemRelation::computed).map(Found::System));
+    }
+    let mirror = current_mirror(view, context)?;
+    if let Some(table) = SystemRelation::mirrored(name, &mirror) {
+        return Ok(Some(Found::System(table)));
+    }
+    Ok(views::find(name, None, &mirror, view)?.map(|query| Found::View(name.clone().into_owned(), query)))
+}

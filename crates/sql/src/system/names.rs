@@ -1,0 +1,137 @@
+//! From an object's name to its oid, and back, along the session's search path.
+
+use std::borrow::Cow;
+
+use freshet_types::name::split_names;
+use freshet_types::{SqlError, SqlResult, SqlState, TableName};
+
+use super::{Index, PG_CATALOG};
+use crate::namespace::Reference;
+use crate::statement::Context;
+
+/// A system table of objects that lie in schemas.
+pub struct Objects {
+    table: &'static str,
+    /// The columns that hold an object's schema and its name.
+    columns: &'static [&'static str; 2],
+}
+
+pub const RELATIONS: Objects = Objects { table: "pg_class", columns: &["relnamespace", "relname"] };
+pub const TYPES: Objects = Objects { table: "pg_type", columns: &["typnamespace", "typname"] };
+pub const FUNCTIONS: Objects = Objects { table: "pg_proc", columns: &["pronamespace", "proname"] };
+pub const COLLATIONS: Objects = Objects { table: "pg_collation", columns: &["collnamespace", "collname"] };
+pub const OPERATOR_CLASSES: Objects = Objects { table: "pg_opclass", columns: &["opcnamespace", "opcname"] };
+pub const OPERATOR_FAMILIES: Objects = Objects { table: "pg_opfamily", columns: &["opfnamespace", "opfname"] };
+pub const CONFIGURATIONS: Objects = Objects { table: "pg_ts_config", columns: &["cfgnamespace", "cfgname"] };
+pub const STATISTICS: Objects = Objects { table: "pg_statistic_ext", columns: &["stxnamespace", "stxname"] };
+
+/// `None` if no row has the key, or its value is NULL.
+pub fn look_up(index: Index, key: &str, context: &Context) -> SqlResult<Option<String>> {
+    Ok(context.catalog()?.look_up(index, key, context)?.flatten())
+}
+
+pub fn schema_oid(name: &str, context: &Context) -> SqlResult<Option<String>> {
+    look_up(Index::of("pg_namespace", &["nspname"], "oid"), name, context)
+}
+
+pub fn schema_name(oid: &str, context: &Context) -> SqlResult<Option<String>> {
+    look_up(Index::of("pg_namespace", &["oid"], "nspname"), oid, context)
+}
+
+/// Its `relkind`.
+pub fn kind_of_relation(name: &Reference<'_>, context: &Context) -> SqlResult<Option<String>> {
+    let Some((_, oid)) = RELATIONS.find(name, context)? else { return Ok(None) };
+    look_up(Index::of("pg_class", &["oid"], "relkind"), &oid, context)
+}
+
+/// A name as SQL spells it, in a string.
+pub fn parse_name(spelled: &str) -> SqlResult<Reference<'_>> {
+    let parts =
+        split_names(spelled, '.').ok_or_else(|| SqlError::new(SqlState::INVALID_NAME, "invalid name syntax"))?;
+    Reference::of_parts(parts.into_iter())
+}
+
+impl Objects {
+    /// The schema that it is found in, and its oid.
+    pub fn find(&self, reference: &Reference<'_>, context: &Context) -> SqlResult<Option<(String, String)>> {
+        for TableName { schema, table: name } in reference.candidates(&context.search_path) {
+            if let Some(namespace) = schema_oid(&schema, context)?
+                && let Some(oid) =
+                    look_up(Index::of(self.table, self.columns, "oid"), &format!("{namespace} {name}"), context)?
+            {
+                return Ok(Some((schema.into_owned(), oid)));
+            }
+        }
+        Ok(None)
+    }
+
+    pub fn name(&self, oid: &str, context: &Context) -> SqlResult<Option<TableName<'static>>> {
+        let [namespace, name] =
+            self.columns.map(|column| look_up(Index::of(self.table, &["oid"], column), oid, context));
+        let Some((namespace, name)) = namespace?.zip(name?) else { return Ok(None) };
+        Ok(schema_name(&namespace, context)?.map(|schema| TableName::new(schema, name)))
+    }
+
+    /// Whether its name alone means it.
+    pub fn is_visible(&self, name: &TableName<'_>, context: &Context) -> SqlResult<bool> {
+        let found = self.find(&Reference { schema: None, table: (*name.table).into() }, context)?;
+        Ok(found.is_some_and(|(schema, _)| schema == name.schema))
+    }
+}
+
+/// Takes out of a definition the schemas that the search path makes needless, as PostgreSQL does when it prints one. The
+/// schema of a name that follows `ON` stays, if it `keeps_target`.
+pub fn without_needless_schemas(sql: &str, keeps_target: bool, context: &Context) -> SqlResult<String> {
+    let (mut shortened, mut rest) = (String::new(), sql);
+    while !rest.is_empty() {
+        let (first, after) = rest.split_at(token_length(rest));
+        rest = after;
+        if let Some(inside) =
+            first.strip_prefix('\'').and_then(|it| it.strip_suffix('\'')).filter(|_| rest.starts_with("::reg"))
+        {
+            shortened.extend(["'", &without_needless_schemas(inside, false, context)?, "'"]);
+            continue;
+        }
+        let is_kept =
+            shortened.ends_with('.') || keeps_target && [" ON ", " ON ONLY "].iter().any(|it| shortened.ends_with(it));
+        if let Some(named) = rest.strip_prefix('.').filter(|named| !is_kept && !named.is_empty())
+            && let Some([schema, name]) =
+                split_names(&format!("{first}.{}", &named[..token_length(named)]), '.').as_deref()
+            && is_needless(schema, name, context)?
+        {
+            rest = named;
+            continue;
+        }
+        shortened.push_str(first);
+    }
+    Ok(shortened)
+}
+
+fn is_needless(schema: &str, name: &str, context: &Context) -> SqlResult<bool> {
+    if schema == PG_CATALOG || context.search_path.named().all(|named| named != schema) {
+        return Ok(false);
+    }
+    let reference = Reference { schema: Some(Cow::Borrowed(schema)), table: Cow::Borrowed(name) };
+    for objects in [RELATIONS, TYPES, FUNCTIONS, COLLATIONS, OPERATOR_CLASSES] {
+        if objects.find(&reference, context)?.is_some() {
+            return objects.is_visible(&TableName::new(schema, name), context);
+        }
+    }
+    Ok(false)
+}
+
+/// Of the word, quoted name, string or other character that the text begins with.
+fn token_length(text: &str) -> usize {
+    let is_of_word = |it: char| it.is_alphanumeric() || matches!(it, '_' | '$');
+    match text.chars().next() {
+        Some(quote @ ('\'' | '"')) => {
+            let mut length = 0;
+            while text[length..].starts_with(quote) {
+                length = text[length + 1..].find(quote).map_or(text.len(), |end| length + end + 2);
+            }
+            length
+        }
+        Some(first) if !is_of_word(first) => first.len_utf8(),
+        _ => text.find(|it| !is_of_word(it)).unwrap_or(text.len()),
+    }
+}

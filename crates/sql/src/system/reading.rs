@@ -1,0 +1,142 @@
+//! Reads a system table, from the mirror or by computing it, and looks things up in one.
+
+use std::sync::Arc;
+
+use freshet_types::database::View;
+use freshet_types::mirror::{ANSWERS, Mirror, MirroredRelation};
+use freshet_types::{SqlError, SqlResult, SqlState, TableName, Type, Value};
+use freshet_value::cast::output;
+use freshet_value::format::oid::system_type;
+use freshet_value::format::parse_printed;
+use freshet_value::locale::Locale;
+
+use super::SystemTable;
+use super::catalog::{Catalog, Entries, Index};
+use crate::statement::Context;
+
+/// Fails, in a way that waiting will mend, while the mirror is older than the tables were when the statement began.
+pub(crate) fn current_mirror(view: &dyn View, context: &Context) -> SqlResult<Mirror> {
+    let (last, mut awaited) = (Mirror::last_mark(view)?, context.awaited_mark.0.lock());
+    awaited.take_if(|(statement, _)| *statement != context.statement_time);
+    let (_, mark) = *awaited.get_or_insert((context.statement_time, last));
+    Mirror::read(view)?.filter(|mirror| mirror.covers > mark).ok_or_else(|| {
+        SqlError::new(SqlState::OBJECT_IN_USE, "the catalog is being read from the source")
+            .with_hint("Try again shortly.")
+    })
+}
+
+impl Catalog {
+    /// `None` if the database has no source.
+    pub fn mirror(&self, context: &Context) -> SqlResult<Option<&Mirror>> {
+        let read = || self.mirror.get_or_init(|| current_mirror(&*self.view, context)).as_ref().map_err(Clone::clone);
+        context.has_source().then(read).transpose()
+    }
+
+    /// The key is the text of its columns, with spaces between. The outer `None` is a key that no row has.
+    pub fn look_up(&self, index: Index, key: &str, context: &Context) -> SqlResult<Option<Option<String>>> {
+        Ok(self.entries(index, context)?.get(key).cloned())
+    }
+
+    pub fn entries(&self, index: Index, context: &Context) -> SqlResult<Arc<Entries>> {
+        if let Some(entries) = self.indexes.lock().get(&index) {
+            return Ok(entries.clone());
+        }
+        let (name, mut entries) = (TableName::new(index.schema, index.table), Entries::default());
+        let table = match self.mirror(context)? {
+            Some(mirror) => SystemRelation::mirrored(&name, mirror),
+            None => super::computed(&name).map(SystemRelation::computed),
+        };
+        if let Some(table) = table {
+            let place = |&name| table.columns.iter().position(|column| column.name == name);
+            let wanted: Option<Vec<_>> = index.key.iter().chain([&index.value]).map(place).collect();
+            let wanted = wanted.ok_or_else(|| SqlError::unsupported(format_args!("this use of {name}")))?;
+            table.scan(&wanted, &*self.view, context, |row| {
+                let text = |(value, &at): (&Value, &usize)| {
+                    (!value.is_null()).then(|| output(value, table.columns[at].ty, Locale::c())).transpose()
+                };
+                let mut texts = row.iter().zip(&wanted).map(text).collect::<SqlResult<Vec<_>>>()?;
+                let value = texts.pop().flatten();
+                entries.insert(texts.into_iter().flatten().collect::<Vec<_>>().join(" "), value);
+                Ok(())
+            })?;
+        } else if context.has_source() && index.schema != ANSWERS {
+            return Err(SqlError::unsupported(format_args!("{name}, which the decoder may not read,")));
+        }
+        Ok(self.indexes.lock().entry(index).or_insert(Arc::new(entries)).clone())
+    }
+}
+
+/// A system table, wherever its rows come from.
+pub struct SystemRelation {
+    pub name: TableName<'static>,
+    pub columns: Vec<SystemColumn>,
+    rows: Rows,
+}
+
+pub struct SystemColumn {
+    pub name: String,
+    pub ty: Type,
+}
+
+enum Rows {
+    Computed(&'static SystemTable),
+    Mirrored(MirroredRelation),
+}
+
+/// A type that we lack is shown as text.
+fn column(name: &str, type_oid: u32) -> SystemColumn {
+    SystemColumn { name: name.to_owned(), ty: system_type(type_oid).unwrap_or(Type::Text) }
+}
+
+impl SystemRelation {
+    pub(crate) fn computed(table: &'static SystemTable) -> SystemRelation {
+        let columns = table.columns.iter().map(|&(name, ty)| column(name, ty as u32)).collect();
+        SystemRelation { name: TableName::new(table.schema, table.name), columns, rows: Rows::Computed(table) }
+    }
+
+    pub(crate) fn mirrored(name: &TableName<'_>, mirror: &Mirror) -> Option<SystemRelation> {
+        let relation = mirror.relations.get(&format!("{}.{}", name.schema, name.table))?;
+        Some(SystemRelation {
+            name: TableName::new(name.schema.to_string(), name.table.to_string()),
+            columns: relation.columns.iter().map(|it| column(&it.name, it.type_oid)).collect(),
+            rows: Rows::Mirrored(relation.clone()),
+        })
+    }
+
+    /// What its system column `tableoid` holds, if it has one.
+    pub fn oid(&self) -> Option<u32> {
+        if let Rows::Mirrored(relation) = &self.rows { Some(relation.oid) } else { None }
+    }
+
+    /// Hands over the wanted columns of each row.
+    pub fn scan(
+        &self,
+        wanted: &[usize],
+        view: &dyn View,
+        context: &Context,
+        mut take: impl FnMut(&[Value]) -> SqlResult<()>,
+    ) -> SqlResult<()> {
+        let parse = |text: &str, at: usize| parse_printed(text, self.columns[at].ty);
+        match &self.rows {
+            Rows::Computed(table) => (table.rows)(context)?.iter().try_for_each(|row| {
+                let value =
+                    |&at: &usize| if let Value::Text(text) = &row[at] { parse(text, at) } else { Ok(row[at].clone()) };
+                take(&wanted.iter().map(value).collect::<SqlResult<Vec<_>>>()?)
+            }),
+            Rows::Mirrored(relation) => {
+                let is_withheld = |at: &usize| relation.columns[*at].is_withheld;
+                let all_withheld = (0..self.columns.len()).all(|at| is_withheld(&at)).then_some(0);
+                let withheld = wanted.iter().copied().find(is_withheld).or(all_withheld);
+                if let Some(at) = withheld.filter(|_| !relation.pages.is_empty()) {
+                    let (table, column) = (&self.name.table, &self.columns[at].name);
+                    return Err(SqlError::unsupported(format_args!("reading {table}.{column} on a replica"))
+                        .with_hint("It is not replicated. Ask the source."));
+                }
+                relation.scan(view, |row| {
+                    let value = |&at: &usize| row[at].map_or(Ok(Value::Null), |text| parse(text, at));
+                    take(&wanted.iter().map(value).collect::<SqlResult<Vec<_>>>()?)
+                })
+            }
+        }
+    }
+}

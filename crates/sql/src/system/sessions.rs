@@ -1,0 +1,78 @@
+//! This node's own sessions, and the settings of the one that asks. As in PostgreSQL, a user who is no superuser sees only that another's exist.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use freshet_types::Value::{self, Null};
+use freshet_types::{SqlResult, Timestamp};
+
+use super::SystemTable;
+use crate::activity::{Activity, Doing, State};
+use crate::setting::duration;
+use crate::statement::Context;
+
+pub const TABLES: &[SystemTable] = &[
+    table!(pg_catalog.pg_stat_activity with sessions, |all| for Seen { session, database, application, doing, peer } in all => {
+        datname: Text = database,
+        pid: Int4 = i64::from(session.pid),
+        leader_pid: Int4 = Null,
+        usename: Text = &*session.user,
+        application_name: Text = application,
+        client_addr: Inet = peer.map(|peer| peer.ip().to_string()),
+        client_hostname: Text = Null,
+        client_port: Int4 = peer.map(|peer| i64::from(peer.port())),
+        backend_start: TimestampTz = doing.as_ref().map(|_| time(session.started)),
+        xact_start: TimestampTz = doing.as_ref().and_then(|it| it.transaction_start).map(time),
+        query_start: TimestampTz = doing.as_ref().and_then(|it| it.query_start).map(time),
+        wait_event_type: Text = is_idle(&doing).then_some("Client"),
+        wait_event: Text = is_idle(&doing).then_some("ClientRead"),
+        state: Text = doing.as_ref().map(|it| it.state.name()),
+        query: Text = doing.as_ref().map_or("<insufficient privilege>", |it| &it.query),
+        backend_type: Text = doing.as_ref().map(|_| "client backend"),
+    }),
+    table!(pg_catalog.pg_settings with Context::all_settings, |all| for (name, (setting, unit)) in
+        all.into_iter().map(|(name, shown)| (name.clone(), in_base_unit(&name, shown))) => {
+        name: Text = name,
+        setting: Text = setting,
+        unit: Text = unit,
+    }),
+];
+
+/// SHOW gives a time or a size in the largest unit that fits, and `pg_settings` in the smallest.
+fn in_base_unit(name: &str, shown: String) -> (String, Option<&'static str>) {
+    let kilobytes = [("kB", 0), ("MB", 10), ("GB", 20), ("TB", 30)]
+        .into_iter()
+        .find_map(|(unit, shift)| Some(shown.strip_suffix(unit)?.parse::<u64>().ok()? << shift));
+    match (duration(&shown), kilobytes) {
+        (Ok(time), _) if name.ends_with("_timeout") || name == "max_staleness" => {
+            (time.as_millis().to_string(), Some("ms"))
+        }
+        (_, Some(size)) if name.ends_with("_mem") => (size.to_string(), Some("kB")),
+        _ => (shown, None),
+    }
+}
+
+struct Seen<'a> {
+    session: Arc<Activity>,
+    database: &'a str,
+    application: String,
+    doing: Option<Doing>,
+    peer: Option<SocketAddr>,
+}
+
+fn sessions(context: &Context) -> SqlResult<Vec<Seen<'_>>> {
+    let seen = |session: Arc<Activity>| {
+        let (doing, is_shown) = (session.doing.lock().clone(), context.user.may_oversee(&session));
+        let (application, peer) = (doing.application.clone(), session.peer.parse().ok().filter(|_| is_shown));
+        Seen { session, database: context.database_name(), application, doing: is_shown.then_some(doing), peer }
+    };
+    Ok((context.activities)().into_iter().map(seen).collect())
+}
+
+fn is_idle(doing: &Option<Doing>) -> bool {
+    doing.as_ref().is_some_and(|doing| doing.state != State::Active)
+}
+
+fn time(time: Timestamp) -> Value {
+    Value::Timestamp(time.0 as i64)
+}

@@ -1,0 +1,120 @@
+//! The mirror of a PostgreSQL source's system catalog, from which replicas answer the tools that ask about a schema.
+//!
+//! It has the rows of the source's own catalog tables, as text, and what the source's functions said of them: only
+//! PostgreSQL can print the definition of an index or a view. Rows lie in pages, whose keys are their digests. So a
+//! page that has not changed is not sent again, and one may arrive at any time before the index that names it.
+//!
+//! The mirror is read beside the stream, and no commit waits for it. Instead the stream marks each change of its tables
+//! and views. Until an index covers the last mark, the mirror is older than the tables, and its readers wait.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use crate::database::View;
+use crate::{Change, Lsn, Malformed, Op, SqlResult, TableId};
+
+const UNREADABLE: Malformed = Malformed("the mirror of the source's catalog does not decode");
+const INDEX_KEY: &[u8] = &[0];
+const MARK_KEY: &[u8] = &[1];
+
+/// The schema of the relations that hold a function's answers. Each has the columns `arguments` and `answer`.
+pub const ANSWERS: &str = "answers";
+/// Every view, with the columns `schema`, `name`, `digest`, `options` and `query`.
+pub const VIEWS: &str = "views";
+
+/// A page's digest.
+pub type PageId = u64;
+
+/// The index of one reading of the catalog.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mirror {
+    /// It shows every change that was marked before this position.
+    pub covers: Lsn,
+    /// Some relation was locked, so what functions would say of it is missing.
+    pub has_gaps: bool,
+    /// By schema and name, with a dot between.
+    pub relations: BTreeMap<String, MirroredRelation>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MirroredRelation {
+    pub oid: u32,
+    pub columns: Vec<MirroredColumn>,
+    pub pages: Vec<PageId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MirroredColumn {
+    pub name: String,
+    pub type_oid: u32,
+    /// Its values are left on the source, and NULL stands for each.
+    pub is_withheld: bool,
+}
+
+impl Mirror {
+    pub const TABLE: TableId = TableId(5);
+
+    pub fn read(view: &dyn View) -> SqlResult<Option<Mirror>> {
+        let row = view.get(Mirror::TABLE, INDEX_KEY)?;
+        Ok(row.map(|row| postcard::from_bytes(&row).map_err(|_| UNREADABLE)).transpose()?)
+    }
+
+    pub fn pages(&self) -> BTreeSet<PageId> {
+        self.relations.values().flat_map(|relation| &relation.pages).copied().collect()
+    }
+
+    /// Puts this index in the place of one that had the `former` pages.
+    pub fn to_changes(&self, former: &BTreeSet<PageId>) -> Vec<u8> {
+        let mut changes = change(Op::Update, INDEX_KEY, &postcard::to_stdvec(self).expect("an index is plain data"));
+        for page in former.difference(&self.pages()) {
+            changes.extend(change(Op::Delete, &page_key(*page), &[]));
+        }
+        changes
+    }
+
+    /// The change that marks a change of the tables or views at this position.
+    pub fn mark(position: Lsn) -> Vec<u8> {
+        change(Op::Update, MARK_KEY, &position.0.to_be_bytes())
+    }
+
+    pub fn last_mark(view: &dyn View) -> SqlResult<Lsn> {
+        let Some(row) = view.get(Mirror::TABLE, MARK_KEY)? else { return Ok(Lsn::ZERO) };
+        Ok(Lsn(u64::from_be_bytes(row.try_into().map_err(|_| UNREADABLE)?)))
+    }
+
+    /// The change that stores a page, which is [encoded rows](encode_row) back to back.
+    pub fn store_page(id: PageId, page: &[u8]) -> Vec<u8> {
+        change(Op::Update, &page_key(id), page)
+    }
+}
+
+impl MirroredRelation {
+    pub fn scan(&self, view: &dyn View, mut take: impl FnMut(&[Option<&str>]) -> SqlResult<()>) -> SqlResult<()> {
+        for id in &self.pages {
+            let page = view.get(Mirror::TABLE, &page_key(*id))?.ok_or(UNREADABLE)?;
+            let mut rest = &page[..];
+            while !rest.is_empty() {
+                let (row, after): (Vec<Option<&str>>, _) = postcard::take_from_bytes(rest).map_err(|_| UNREADABLE)?;
+                take(Some(&row).filter(|row| row.len() == self.columns.len()).ok_or(UNREADABLE)?)?;
+                rest = after;
+            }
+        }
+        Ok(())
+    }
+}
+
+pub fn encode_row(row: &[Option<&str>]) -> Vec<u8> {
+    postcard::to_stdvec(row).expect("a row is plain data")
+}
+
+/// No key of a table may begin with another.
+fn page_key(id: PageId) -> Vec<u8> {
+    [&[2][..], &id.to_be_bytes()].concat()
+}
+
+fn change(op: Op, key: &[u8], row: &[u8]) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    Change { op, table: Mirror::TABLE, key, row }.encode(&mut bytes);
+    bytes
+}
