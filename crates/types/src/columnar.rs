@@ -137,6 +137,21 @@ impl Values {
         &mut self.strings
     }
 
+    /// Its row `i` is row `order[i]` of these, which are finished.
+    pub fn reordered(self, order: &[u32]) -> Values {
+        fn reorder<T: Copy>(values: Vec<T>, order: &[u32]) -> Vec<T> {
+            if values.is_empty() { values } else { order.iter().map(|&row| values[row as usize]).collect() }
+        }
+        let mut strings = self.strings;
+        if self.codes.is_none() && strings.count() > 0 {
+            let empty = Strings { offsets: vec![0], bytes: Vec::with_capacity(strings.bytes.len()) };
+            let unordered = std::mem::replace(&mut strings, empty);
+            order.iter().for_each(|&row| strings.push(unordered.get(row as usize)));
+        }
+        let (kinds, numbers) = (reorder(self.kinds, order), reorder(self.numbers, order));
+        Values { kinds, numbers, strings, codes: self.codes.map(|codes| reorder(codes, order)), ..self }
+    }
+
     /// Comes after the last row.
     pub fn finish(mut self) -> Values {
         if !self.numbers.is_empty() {

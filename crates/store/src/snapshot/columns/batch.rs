@@ -1,5 +1,6 @@
 //! The rows of one batch: which version of which source each is. Those that are in no segment's columns are held whole.
 
+use std::mem::replace;
 use std::ops::Range;
 
 use freshet_types::cell::Cell;
@@ -15,6 +16,8 @@ use crate::snapshot::Snapshot;
 
 /// In place of a source's index.
 const HELD: u32 = u32::MAX;
+/// If spans are shorter than this, it is cheaper to read each source at once, and to put the values in order afterwards.
+const SPAN_ROWS_MIN: usize = 16;
 
 pub struct Batch {
     pub snapshot: Snapshot,
@@ -26,14 +29,24 @@ pub struct Batch {
     spans: Vec<Span>,
     held: Vec<Range<usize>>,
     held_bytes: Vec<u8>,
+    grouped: Option<Grouped>,
     /// Only while rows are being picked.
     versions: Option<VersionCursor>,
 }
 
 /// Rows that follow one another and have one source. It begins where the one before it ends.
+#[derive(Clone, Copy)]
 struct Span {
     source: u32,
     end: u32,
+}
+
+/// The same rows, with one span for each source.
+struct Grouped {
+    numbers: Vec<u32>,
+    spans: Vec<Span>,
+    /// For each row of the batch, where it is among these.
+    order: Vec<u32>,
 }
 
 impl Batch {
@@ -47,6 +60,7 @@ impl Batch {
             spans: Vec::new(),
             held: Vec::new(),
             held_bytes: Vec::new(),
+            grouped: None,
             versions: None,
         }
     }
@@ -55,6 +69,7 @@ impl Batch {
         (self.rows_max, self.held_bytes_max) = (rows_max, held_bytes_max);
         self.numbers.clear();
         self.spans.clear();
+        self.grouped = None;
         self.held.clear();
         self.held_bytes.clear();
     }
@@ -111,36 +126,73 @@ impl Batch {
             self.numbers[kept] = self.numbers[row as usize];
         }
         self.numbers.truncate(rows.len());
-        let mut kept = 0;
-        self.spans.retain_mut(|span| {
+        self.grouped = None;
+        let (mut start, mut kept, mut spans) = (0, 0, 0);
+        for index in 0..self.spans.len() {
+            let Span { source, end } = self.spans[index];
             // A span has no more rows to keep than it has rows.
-            let rest = &rows[kept..rows.len().min(span.end as usize)];
-            let count = rest.partition_point(|&row| row < span.end);
-            kept += count;
-            span.end = kept as u32;
-            count > 0
-        });
+            let candidates = &rows[kept..rows.len().min(kept + (end - start) as usize)];
+            let count = candidates.partition_point(|&row| row < end);
+            (start, kept) = (end, kept + count);
+            if count > 0 {
+                spans += usize::from(spans == 0 || self.spans[spans - 1].source != source);
+                self.spans[spans - 1] = Span { source, end: kept as u32 };
+            }
+        }
+        self.spans.truncate(spans);
     }
 
-    pub fn read(&self, sources: &mut [Source], place: usize) -> Result<Values, Fault> {
-        let mut segments = self.spans.iter().map(|span| span.source).filter(|&source| source != HELD);
+    pub fn read(&mut self, sources: &mut [Source], place: usize) -> Result<Values, Fault> {
+        if self.grouped.is_none() && self.spans.len() * SPAN_ROWS_MIN > self.numbers.len() {
+            self.grouped = Some(self.group(sources.len()));
+        }
+        let (numbers, spans) =
+            self.grouped.as_ref().map_or((&self.numbers, &self.spans), |it| (&it.numbers, &it.spans));
+        let mut segments = spans.iter().map(|span| span.source).filter(|&source| source != HELD);
         let mut values = match segments.next() {
             Some(only) if segments.all(|source| source == only) => sources[only as usize].columns.own_values(place),
             _ => Values::default(),
         };
-        values.rows_expected = self.numbers.len();
-        let mut start = 0;
-        for &Span { source, end } in &self.spans {
-            let numbers = &self.numbers[start..end as usize];
-            start = end as usize;
+        values.rows_expected = numbers.len();
+        for (source, rows) in with_rows(spans) {
             if source != HELD {
-                sources[source as usize].columns.read(place, numbers, &mut values)?;
+                sources[source as usize].columns.read(place, &numbers[rows], &mut values)?;
                 continue;
             }
-            for &index in numbers {
+            for &index in &numbers[rows] {
                 values.push(Cell::at(&self.held_bytes[self.held[index as usize].clone()], place)?);
             }
         }
-        Ok(values.finish())
+        Ok(match &self.grouped {
+            Some(grouped) => values.finish().reordered(&grouped.order),
+            None => values.finish(),
+        })
     }
+
+    fn group(&self, sources: usize) -> Grouped {
+        // The held rows come last.
+        let (group_of, mut next) = (|source: u32| sources.min(source as usize), vec![0; sources + 1]);
+        with_rows(&self.spans).for_each(|(source, rows)| next[group_of(source)] += rows.len() as u32);
+        let (mut spans, mut end) = (Vec::new(), 0);
+        for (source, next) in (0..sources as u32).chain([HELD]).zip(&mut next) {
+            let count = replace(next, end);
+            end += count;
+            spans.extend((count > 0).then_some(Span { source, end }));
+        }
+        let (mut numbers, mut order) = (vec![0; self.numbers.len()], Vec::with_capacity(self.numbers.len()));
+        for (source, rows) in with_rows(&self.spans) {
+            let next = &mut next[group_of(source)];
+            for &number in &self.numbers[rows] {
+                numbers[*next as usize] = number;
+                order.push(*next);
+                *next += 1;
+            }
+        }
+        Grouped { numbers, spans, order }
+    }
+}
+
+/// Each span's source, and its rows.
+fn with_rows(spans: &[Span]) -> impl Iterator<Item = (u32, Range<usize>)> {
+    spans.iter().scan(0, |start, span| Some((span.source, replace(start, span.end as usize)..span.end as usize)))
 }

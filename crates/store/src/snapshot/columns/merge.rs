@@ -89,6 +89,13 @@ impl Inputs<'_> {
         }
     }
 
+    /// Which way it goes cannot be foreseen, so it takes no branch on that.
+    #[inline(always)]
+    fn is_below(&self, a: &Next, b: &Next) -> bool {
+        let [ours, theirs] = [a, b].map(|next| u128::from(next.key.0[0]) << 64 | u128::from(next.key.0[1]));
+        if ours == theirs { self.compare(a, b).is_lt() } else { ours < theirs }
+    }
+
     #[inline]
     fn compare(&self, a: &Next, b: &Next) -> Ordering {
         match a.key.cmp(&b.key) {
@@ -228,9 +235,9 @@ impl KeyMerge {
         };
         let (heap, mut hole) = (&mut self.heap[..], 0);
         while let Some(left) = heap.get(2 * hole + 1) {
-            let is_right_lower = heap.get(2 * hole + 2).is_some_and(|right| inputs.compare(right, left).is_lt());
+            let is_right_lower = heap.get(2 * hole + 2).is_some_and(|right| inputs.is_below(right, left));
             let child = 2 * hole + 1 + usize::from(is_right_lower);
-            if inputs.compare(&heap[child], &sinking).is_ge() {
+            if !inputs.is_below(&heap[child], &sinking) {
                 break;
             }
             heap[hole] = heap[child];
