@@ -94,6 +94,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [76](76-full-scans.md) Full scans, beside PostgreSQL
 - [120](120-repeated-values-and-heavy-neighbours.md) Values that repeat, and heavy reports beside light ones
 - [94](94-zones.md) Not reading a row twice: zones, and a cache of their columns
+- [175](175-sieves-and-join-keys.md) Filters and the keys of joins, inside the scan
 - [177](177-kernels.md) Kernels that may give up, on numerics that stay bytes
 - [178](178-ordering-joins.md) Ordering joins from samples
 - [179](179-memory-for-reports.md) How much memory and disk reports get
@@ -123,6 +124,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [101](101-raft-over-the-wal.md) Raft over the WAL
 - [102](102-old-groups.md) Keeping an old group from coming back
 - [170](170-segments-as-one-more-layer.md) Segments as one more layer of the store
+- [173](173-the-segment-format.md) Parquet as a container, with an index of our own
 - [140](140-derived-nodes-and-forks.md) Decoders and replicas that count for nothing, and how they tell a fork
 - [145](145-finding-the-leader.md) Finding the leader, in four drivers
 - [146](146-restoring.md) Restoring from a voter or a replica
