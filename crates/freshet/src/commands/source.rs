@@ -6,6 +6,7 @@ use anyhow::{Context, bail};
 use freshet_monitor::overview::Observation;
 use freshet_net::peer::{self, Broken, Message, Request};
 use freshet_net::status::{Duty, Role};
+use freshet_postgres::{FrontEnd, Source};
 use freshet_types::TableState;
 
 use super::status::Nodes;
@@ -91,6 +92,7 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
                 println!("  {table}, because {}: {}", obstacle.reason, obstacle.remedy);
             }
             let source = postgres.chosen_source(&source).await?;
+            println!("{}", front_end_advice(&source, ready.len()).await);
             let problems = freshet_postgres::locale_problems(&source).await?;
             if !problems.is_empty() {
                 println!(
@@ -119,6 +121,21 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
         }
     }
     Ok(())
+}
+
+/// Which front end a decoder would use, and whether the faster one would do as well.
+async fn front_end_advice(source: &Source, tables_ready: usize) -> String {
+    if source.front_end == FrontEnd::Wal {
+        return "It would read the physical WAL, as --read says.".into();
+    }
+    let other = match freshet_postgres::check(&Source { front_end: FrontEnd::Wal, ..source.clone() }).await {
+        Err(problems) => format!("would not do: {}", problems.to_string().lines().next().unwrap_or_default()),
+        Ok(tables) if tables.iter().filter(|(_, obstacle)| obstacle.is_none()).count() < tables_ready => {
+            "would set more tables aside; check with it to see which".into()
+        }
+        Ok(_) => "is faster, and should do if the server allows physical replication".into(),
+    };
+    format!("It would read pgoutput, as it does unless it is given --read wal. That {other}.")
 }
 
 async fn recopy(RecopyArgs { table, nodes, credentials }: RecopyArgs) -> anyhow::Result<()> {

@@ -189,3 +189,20 @@ fn interruption(error: Error, lsn: Lsn) -> Interruption {
         Error::Unknown(_) => Interruption::Setup(format!("{why}; start the decoder with --read pgoutput")),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn old_and_recent_transactions_are_told_apart_where_their_ids_wrap() {
+        let (mut open, recent) = (OpenTransactions::default(), 9);
+        for (xid, start) in [(u32::MAX - 5, 10), (4, 20), (recent, 500)] {
+            open.add_subtransaction(xid, xid + 1, Lsn(start));
+        }
+        let restart = open.restart(Lsn(100), Lsn(600));
+        assert_eq!((restart.from, restart.recent_from, restart.latest_old_xid), (Lsn(10), Lsn(500), Some(4)));
+        let taken = |scope: Scope| [u32::MAX - 5, 4, recent].map(|xid| scope.has(xid));
+        assert_eq!([Scope::Through(4), Scope::After(4)].map(taken), [[true, true, false], [false, false, true]]);
+    }
+}

@@ -143,3 +143,24 @@ async fn after_a_restart_a_job_is_read_again_beside_new_commits() {
         trio.replica.wait_until("has no open transaction", |status| status.open_transactions.is_empty()).await;
     }
 }
+
+/// A commit that waits for a synchronous standby is in the WAL, and no reading of the catalog or copy would see it yet.
+#[tokio::test]
+async fn a_commit_is_passed_on_only_once_it_shows_on_the_source() {
+    let trio = Trio::reading_wal(ORDERS).await;
+    let replica = trio.catch_up(&trio.replica).await;
+    trio.run_each(&["ALTER SYSTEM SET synchronous_standby_names = 'absent'", "SELECT pg_reload_conf()"]).await;
+    // Commits wait only once the checkpointer has taken the setting in.
+    trio.wait_on_source("current_setting('synchronous_standby_names') = 'absent'").await;
+    trio.run("CHECKPOINT").await;
+
+    tokio::join!(trio.run("INSERT INTO orders VALUES (1)"), async {
+        trio.wait_on_source("EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep')").await;
+        let committed = &trio.run("SELECT pg_current_wal_lsn()").await[0];
+        trio.wait_on_source(&format!("sent_lsn >= '{committed}' FROM pg_stat_replication")).await;
+        assert_eq!(sql(&replica, &format!("SELECT wait_for_lsn('{committed}', '500ms')")).await, ["timeout"]);
+        assert_eq!(sql(&replica, "SELECT count(*) FROM orders").await, ["0"]);
+        trio.run_each(&["ALTER SYSTEM RESET synchronous_standby_names", "SELECT pg_reload_conf()"]).await;
+    });
+    trio.assert_streamed("orders").await;
+}
