@@ -145,6 +145,13 @@ impl Binder<'_> {
                     return binder.count_rows(&fields, feed).map(Some);
                 }
                 [arg]
+                    if name == "count"
+                        && !distinct
+                        && let Some(row) = binder.row_as_json(arg)? =>
+                {
+                    vec![row]
+                }
+                [arg]
                     if name.contains("json")
                         && let Some(row) = binder.row_as_json(arg)? =>
                 {
@@ -199,7 +206,12 @@ impl Binder<'_> {
                     &feed,
                 ));
             }
-            return Ok(self.fold_in_order(statistic.function(), args, Float8, &feed));
+            return Ok(self.fold_in_order(
+                statistic.function(self.context.locale.conventions.major_version),
+                args,
+                Float8,
+                &feed,
+            ));
         }
         if matches!((name, rest), ("min" | "max", [])) && self.shows_order_of_ties(value, &feed)? {
             let is_char = matches!(ty, Char(_));
@@ -289,7 +301,8 @@ impl Binder<'_> {
         }
     }
 
-    fn in_input_order(&mut self, feed: Feed) -> Feed {
+    fn in_input_order(&mut self, mut feed: Feed) -> Feed {
+        feed.order.retain(|sort| sort.expr.as_literal().is_none());
         if feed.order.is_empty() { Feed { order: self.scope().input_order.clone(), ..feed } } else { feed }
     }
 
@@ -341,6 +354,7 @@ impl Binder<'_> {
         let n = self.fold(count::count_udaf(), vec![value.expr.clone()], Type::Int8, feed);
         let total = self.fold(Fold::Sum.function(), vec![value.expr.clone()], NUMERIC, feed);
         let squares = self.fold(Fold::Sum.function(), vec![square.expr], NUMERIC, feed);
+        let total = self.apply("with exact square", vec![total])?;
         let int = |value: i64| Typed::new(lit(value), Type::Int8);
         let lost = int(if population { 0 } else { 1 });
         let (scaled, squared) =

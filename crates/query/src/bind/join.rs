@@ -1,16 +1,17 @@
 //! Joins two relations, and works out which names the result has.
 
 use datafusion::common::JoinType;
-use datafusion::logical_expr::{Expr, Operator, binary_expr, lit, when};
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::logical_expr::{Expr, LogicalPlan, Operator, binary_expr, lit, when};
 use freshet_sql::error::{ambiguous_column, syntax_error};
 use freshet_sql::scalar::Purpose;
-use freshet_types::{SqlError, SqlResult, SqlState};
+use freshet_types::{SqlError, SqlResult, SqlState, Type};
 use freshet_value::typing::common_type;
 use sqlparser::ast::{self, JoinConstraint, TableFactor};
 
 use super::domain::is_correlated;
 use super::relation::{Attribute, Relation, both, build, extend};
-use super::scope::{Clause, visible};
+use super::scope::{Clause, columns_used, visible};
 use super::set_functions::TableCall;
 use super::shared::share;
 use super::{Binder, refuse};
@@ -28,8 +29,12 @@ impl Binder<'_> {
         let plan = match constraint {
             None => build(left.plan, |plan| plan.cross_join(right.plan))?,
             Some(JoinConstraint::On(on)) => {
-                let on = self.on(on, &attributes)?;
-                build(left.plan, |plan| plan.join_on(right.plan, kind, [on]))?
+                let (mut on, mut sides) = (self.on(on, &attributes)?, [left.plan, right.plan]);
+                if kind != JoinType::Inner {
+                    (on, sides) = self.compute_subqueries_before(on, sides)?;
+                }
+                let [left, right] = sides;
+                build(left, |plan| plan.join_on(right, kind, [on]))?
             }
             Some(JoinConstraint::Using(names)) => {
                 let names = names.iter().map(column_name).collect::<SqlResult<_>>()?;
@@ -85,6 +90,25 @@ impl Binder<'_> {
             Some(_) => return Err(SqlError::unsupported("a LATERAL join without ON")),
         }
         Ok(Relation { plan: build(outer, |plan| plan.join_on(inner, kind, conditions))?, attributes })
+    }
+
+    /// A subquery in an outer join's condition cannot become a join of its own there. If it uses the columns of just one side,
+    /// it becomes a column of that side.
+    fn compute_subqueries_before(&mut self, on: Expr, sides: [LogicalPlan; 2]) -> SqlResult<(Expr, [LogicalPlan; 2])> {
+        let mut computed = [Vec::new(), Vec::new()];
+        let on = on.transform_down(|node| {
+            let uses =
+                |side: &LogicalPlan| node.exists(|part| Ok(columns_used(part).any(|id| side.schema().has_column(id))));
+            let is_subquery = matches!(node, Expr::ScalarSubquery(_) | Expr::Exists(_) | Expr::SetComparison(_));
+            if !is_subquery || uses(&sides[0])? == uses(&sides[1])? {
+                return Ok(Transformed::no(node));
+            }
+            let (side, column) = (usize::from(uses(&sides[1])?), self.attribute("subquery", Type::Bool));
+            computed[side].push(column.defined_as(node));
+            Ok(Transformed::yes(column.expr()))
+        });
+        let (on, [left, right], [ours, theirs]) = (on.explained()?.data, sides, computed);
+        Ok((on, [extend(left, ours)?, extend(right, theirs)?]))
     }
 
     fn on(&mut self, condition: &ast::Expr, attributes: &[Attribute]) -> SqlResult<Expr> {

@@ -11,6 +11,7 @@ use super::order::named_output;
 use super::relation::{Attribute, Typed};
 use super::scope::Clause;
 use super::spelling::{is_name_or_literal, spelling, two_spellings};
+use super::unnest::has_subquery;
 use super::{Binder, aggregate, identifier, window};
 use crate::functions::numbered_copy::numbered_copy;
 
@@ -115,6 +116,11 @@ impl Binder<'_> {
             if written.iter().any(|(other, it)| other == index && spelling(it.clone()) != spelling(expr.clone())) {
                 return Err(two_spellings());
             }
+        }
+        // No two subqueries are bound alike, so the same one in the select list would not become NULL with its key.
+        if keys.sets.len() > 1 && keys.keys.iter().any(|key| key.output.is_none() && has_subquery(&key.value.expr)) {
+            return Err(SqlError::unsupported("a subquery as a key of grouping sets")
+                .with_hint("Put it in the select list, and group by its position."));
         }
         keys.separate(outputs)?;
         Ok((!items.is_empty()).then_some(keys))

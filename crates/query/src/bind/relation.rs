@@ -46,6 +46,8 @@ pub struct Attribute {
     pub is_system: bool,
     /// The only column of a function in FROM.
     pub is_function_value: bool,
+    /// A stored table's column that an alias has given another name.
+    pub is_renamed: bool,
     /// Merged by USING, and so reached only through its table's name.
     pub merged: bool,
     /// Its table's primary key. A query grouped by that may use this column too.
@@ -87,6 +89,7 @@ impl Relation {
             return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
         }
         for (attribute, column) in self.attributes.iter_mut().zip(&alias.columns) {
+            attribute.is_renamed |= attribute.schema.is_some();
             attribute.name = identifier(&column.name);
         }
         Ok(self.named(None, &table))
@@ -119,6 +122,7 @@ impl Binder<'_> {
             untyped: false,
             is_system: false,
             is_function_value: false,
+            is_renamed: false,
             merged: false,
             key: None,
         }

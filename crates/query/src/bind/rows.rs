@@ -90,6 +90,7 @@ impl Binder<'_> {
         }
         // That of a function would be its value, and not an object.
         refuse(matches!(columns[..], [only] if only.is_function_value), "the whole row of a function")?;
+        refuse(columns.iter().any(|column| column.is_renamed), "the whole row of a table whose columns have aliases")?;
         let (has_key, mut members) = (columns[0].key.is_some(), Vec::new());
         for column in columns {
             members.extend([

@@ -20,7 +20,7 @@ use super::scope::Clause;
 use super::{Binder, identifier, refuse};
 use crate::functions::rows_of::{places_in, rows_of};
 
-const RECORD_SETS: [&str; 2] = ["json_to_recordset", "jsonb_to_recordset"];
+const RECORD_SETS: [&str; 4] = ["json_to_record", "jsonb_to_record", "json_to_recordset", "jsonb_to_recordset"];
 
 /// A function in FROM.
 pub struct TableCall<'a> {
@@ -111,9 +111,12 @@ impl Binder<'_> {
                 arrays.iter().map(|array| self.array_of(name, &columns[0], name, &[array])).collect()
             }
             (Some(columns), arguments) => columns.iter().map(|it| self.array_of(name, it, &table, arguments)).collect(),
-            (None, arguments) if RECORD_SETS.contains(&name) => {
-                Ok(vec![self.array_of(name, &plain("records of"), &table, arguments)?])
-            }
+            (None, arguments) if RECORD_SETS.contains(&name) => Ok(vec![self.array_of(
+                name,
+                &plain(if name.ends_with("set") { "records of" } else { "record of" }),
+                &table,
+                arguments,
+            )?]),
             // Any other function is a table of one row.
             (None, arguments) => {
                 let value = self.apply_with(name, Vec::new(), arguments)?;

@@ -17,6 +17,8 @@ impl Binder<'_> {
         let mut parts = [parts_of(&select.projection), parts_of(&select.having), parts_of(&select.group_by)].concat();
         parts.extend(order.iter().flat_map(parts_of));
         let mut spellings = vec![Vec::<String>::new(); keys.len()];
+        // A part of a subquery may call a set-returning function, which must not repeat the rows of this query.
+        let sets = self.scope().sets.clone();
         for part in parts {
             // A part that has an aggregate, or means nothing by itself, is no key.
             let Ok(value) = self.in_clause(Clause::Rows("GROUP BY"), |binder| binder.expr(&part)) else { continue };
@@ -28,6 +30,7 @@ impl Binder<'_> {
             }
             spellings[index].push(new);
         }
+        self.scope().sets = sets;
         Ok(())
     }
 }

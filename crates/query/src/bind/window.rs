@@ -5,18 +5,19 @@ use datafusion::common::ScalarValue;
 use datafusion::functions_window::{cume_dist, lead_lag, nth_value, ntile, rank, row_number};
 use datafusion::logical_expr::expr::{WindowFunction, WindowFunctionParams};
 use datafusion::logical_expr::{
-    Expr, SortExpr, WindowFrame, WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition, cast, lit,
+    Expr, SortExpr, WindowFrame, WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition, cast, lit, when,
 };
-use freshet_sql::scalar::{Purpose, frame_distance};
+use freshet_sql::scalar::{Purpose, frame_distance, frame_place};
 use freshet_types::{Interval, SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::interval::negate;
 use freshet_value::locale::Derivation;
+use freshet_value::numeric;
 use freshet_value::typing::{Category, category, unbounded};
 use sqlparser::ast::{self, NamedWindowExpr, WindowSpec, WindowType};
 
 use super::arguments::no_such_function;
 use super::relation::Typed;
-use super::{Binder, identifier, refuse};
+use super::{Binder, identifier};
 use crate::columns;
 use crate::error::Explained;
 
@@ -111,6 +112,9 @@ impl Binder<'_> {
             order_types.push(value.ty);
             let value = match &spec.window_frame {
                 Some(frame) if category(value.ty) == Some(Category::Time) => self.place_in_frame(value, frame, item)?,
+                Some(frame) if matches!(value.ty, Type::Numeric(_)) && has_range_offset(frame) => {
+                    self.apply("place in frame", vec![value])?
+                }
                 _ => value,
             };
             order_by.push(self.sort(value, item)?);
@@ -170,12 +174,21 @@ impl Binder<'_> {
             (_, []) if !has_offset => return Ok(WindowFrame::new(None)),
             // Frames of peers are the same in both modes, and only this one takes every type.
             _ if !has_offset => WindowFrameUnits::Groups,
-            (_, [Type::Int2 | Type::Int4 | Type::Int8 | Type::Date | Type::Timestamp | Type::TimestampTz]) => {
-                WindowFrameUnits::Range
-            }
+            (
+                _,
+                [
+                    Type::Int2
+                    | Type::Int4
+                    | Type::Int8
+                    | Type::Date
+                    | Type::Timestamp
+                    | Type::TimestampTz
+                    | Type::Numeric(_),
+                ],
+            ) => WindowFrameUnits::Range,
             (_, [_]) => {
                 return Err(SqlError::unsupported(
-                    "RANGE with an offset over anything but integers, dates and timestamps",
+                    "RANGE with an offset over anything but integers, numerics, dates and timestamps",
                 ));
             }
             _ => {
@@ -184,21 +197,26 @@ impl Binder<'_> {
                 ));
             }
         };
-        let is_of_times = units == WindowFrameUnits::Range && category(order[0]) == Some(Category::Time);
-        Ok(WindowFrame::new_bounds(units, self.bound(start, units, is_of_times)?, self.bound(end, units, is_of_times)?))
+        let ty = if units == WindowFrameUnits::Range { order[0] } else { Type::Int8 };
+        Ok(WindowFrame::new_bounds(units, self.bound(start, units, ty)?, self.bound(end, units, ty)?))
     }
 
     fn bound(
         &mut self,
         bound: &ast::WindowFrameBound,
         units: WindowFrameUnits,
-        is_of_times: bool,
+        ty: Type,
     ) -> SqlResult<WindowFrameBound> {
         let mut offset = |expr: &Option<Box<ast::Expr>>| {
-            let distance = |expr| match is_of_times {
-                true => i64::try_from(frame_distance(self.interval(expr)?))
+            let distance = |expr| match ty {
+                Type::Numeric(_) => match self.constant(expr, ty, "a window frame")? {
+                    (Value::Int(offset), _) => frame_place(&numeric::from_integer(offset)),
+                    (offset @ Value::Numeric(_), _) => frame_place(&offset),
+                    _ => self.integer(expr, Type::Int8, "a window frame"),
+                },
+                Type::Date | Type::Timestamp | Type::TimestampTz => i64::try_from(frame_distance(self.interval(expr)?))
                     .map_err(|_| SqlError::unsupported("so long a frame")),
-                false => self.integer(expr, Type::Int8, "a window frame"),
+                _ => self.integer(expr, Type::Int8, "a window frame"),
             };
             let offset = expr.as_deref().map(distance).transpose()?;
             if offset.is_some_and(|offset| offset < 0) {
@@ -249,11 +267,19 @@ impl Binder<'_> {
             ("lag" | "lead", [value, rest @ ..]) if rest.len() <= 2 => {
                 let (mut args, ty, common) =
                     self.alike(&[&[*value], rest.get(1..).unwrap_or_default()].concat(), name)?;
-                refuse(args[1..].iter().any(|default| default.as_literal().is_none()), "a default that varies")?;
                 let offset = rest.first().map_or(Ok(1), |expr| self.integer(expr, Type::Int4, "an offset"))?;
                 collation = common;
                 args.insert(1, lit(offset));
-                (if name == "lag" { lead_lag::lag_udwf() } else { lead_lag::lead_udwf() }, args, ty)
+                let function = if name == "lag" { lead_lag::lag_udwf() } else { lead_lag::lead_udwf() };
+                // DataFusion takes only a constant for the default.
+                if let Some(default) = args.pop_if(|last| last.as_literal().is_none() && rest.len() == 2) {
+                    let mut other_row =
+                        |args| self.result_of(window.call(function.clone().into(), args, None), unbounded(ty));
+                    let (is_there, value) = (other_row(vec![lit(true), lit(offset)]), other_row(args));
+                    let expr = when(is_there.expr.is_null(), default).otherwise(value.expr).explained()?;
+                    return Ok(Typed { expr, collation, ..value });
+                }
+                (function, args, ty)
             }
             _ => {
                 let args = args.iter().map(|arg| self.expr(arg)).collect::<SqlResult<Vec<_>>>()?;
@@ -274,6 +300,13 @@ impl Binder<'_> {
             _ => Err(SqlError::unsupported(format_args!("anything but an integer in {clause}"))),
         }
     }
+}
+
+fn has_range_offset(frame: &ast::WindowFrame) -> bool {
+    use ast::WindowFrameBound::{Following, Preceding};
+    let mut bounds = [&frame.start_bound].into_iter().chain(&frame.end_bound);
+    frame.units == ast::WindowFrameUnits::Range
+        && bounds.any(|it| matches!(it, Preceding(Some(_)) | Following(Some(_))))
 }
 
 /// A definition may build only on those before it.

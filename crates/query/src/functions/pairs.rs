@@ -51,8 +51,16 @@ impl Pairs {
         NAMES.iter().find(|known| known.0 == name).map(|known| known.1)
     }
 
-    pub fn function(self) -> Arc<AggregateUDF> {
-        Arc::new(Function { statistic: self, signature: Signature::any(2, Volatility::Immutable) }.into())
+    /// Before version 19, PostgreSQL found in a constant whatever spread its roundings left.
+    pub fn function(self, major_version: u32) -> Arc<AggregateUDF> {
+        Arc::new(
+            Function {
+                statistic: self,
+                knows_constants: major_version >= 19,
+                signature: Signature::any(2, Volatility::Immutable),
+            }
+            .into(),
+        )
     }
 
     fn of(self, [n, x, y, xx, yy, xy]: Moments) -> Option<f64> {
@@ -79,6 +87,7 @@ impl Pairs {
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct Function {
     statistic: Pairs,
+    knows_constants: bool,
     signature: Signature,
 }
 
@@ -96,24 +105,42 @@ impl AggregateUDFImpl for Function {
     }
 
     fn state_fields(&self, call: StateFieldsArgs) -> Result<Vec<FieldRef>> {
-        Ok((0..6).map(|part| Arc::new(Field::new(format!("{}[{part}]", call.name), DataType::Float64, true))).collect())
+        Ok((0..8).map(|part| Arc::new(Field::new(format!("{}[{part}]", call.name), DataType::Float64, true))).collect())
     }
 
     fn accumulator(&self, _: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
-        Ok(Box::new(Total { statistic: self.statistic, moments: Moments::default() }))
+        Ok(Box::new(Total {
+            statistic: self.statistic,
+            knows_constants: self.knows_constants,
+            moments: Moments::default(),
+            constants: [0.0; 2],
+        }))
     }
 }
 
 #[derive(Debug)]
 struct Total {
     statistic: Pairs,
+    knows_constants: bool,
     moments: Moments,
+    /// The one value of x and of y so far, or NaN.
+    constants: [f64; 2],
+}
+
+impl Total {
+    /// Call it before the values are counted.
+    fn meet(&mut self, values: [f64; 2]) {
+        for (constant, value) in self.constants.iter_mut().zip(values) {
+            *constant = if self.moments[0] == 0.0 || *constant == value { value } else { f64::NAN };
+        }
+    }
 }
 
 impl Accumulator for Total {
     fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
         let [ys, xs] = [0, 1].map(|index| values[index].as_primitive::<Float64Type>().iter());
         for (new_y, new_x) in ys.zip(xs).filter_map(|(y, x)| y.zip(x)) {
+            self.meet([new_x, new_y]);
             let [before, x, y, xx, yy, xy] = self.moments;
             let (n, x, y) = (before + 1.0, x + new_x, y + new_y);
             let (dx, dy, scale) = (new_x * n - x, new_y * n - y, if before > 0.0 { 1.0 / (n * before) } else { 0.0 });
@@ -125,6 +152,9 @@ impl Accumulator for Total {
     fn merge_batch(&mut self, state: &[ArrayRef]) -> Result<()> {
         for row in 0..state[0].len() {
             let other: Moments = std::array::from_fn(|part| state[part].as_primitive::<Float64Type>().value(row));
+            if other[0] > 0.0 {
+                self.meet([6, 7].map(|part| state[part].as_primitive::<Float64Type>().value(row)));
+            }
             let ([n1, x1, y1, ..], [n2, x2, y2, ..]) = (self.moments, other);
             let (dx, dy) = if n1 * n2 > 0.0 { (x1 / n1 - x2 / n2, y1 / n1 - y2 / n2) } else { (0.0, 0.0) };
             let between = [0.0, 0.0, 0.0, dx * dx, dy * dy, dx * dy].map(|it| n1 * n2 * it / (n1 + n2).max(1.0));
@@ -134,15 +164,23 @@ impl Accumulator for Total {
     }
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
-        // The versions of PostgreSQL disagree on these.
-        if !self.moments.iter().all(|part| part.is_finite()) {
-            return Err(external(SqlError::unsupported("correlation or regression of infinities or NaN")));
+        let mut moments = self.moments;
+        for (spread, constant) in [3, 4].into_iter().zip(self.constants) {
+            if self.knows_constants && !constant.is_nan() {
+                (moments[spread], moments[5]) = (0.0, 0.0);
+            }
         }
-        Ok(self.statistic.of(self.moments).into())
+        // The versions of PostgreSQL disagree where a product of these overflows or vanishes.
+        if !moments.iter().all(|part| *part == 0.0 || (1e-100..1e100).contains(&part.abs())) {
+            return Err(external(SqlError::unsupported(
+                "correlation or regression of NaN, or of numbers so large or so small",
+            )));
+        }
+        Ok(self.statistic.of(moments).into())
     }
 
     fn state(&mut self) -> Result<Vec<ScalarValue>> {
-        Ok(self.moments.map(ScalarValue::from).into())
+        Ok(self.moments.into_iter().chain(self.constants).map(ScalarValue::from).collect())
     }
 
     fn size(&self) -> usize {

@@ -21,7 +21,7 @@ pub use bind::{
 };
 pub use constant::constant;
 pub use expr::{Expr, GenericCall, OwnedScope, Scope};
-pub use functions::{Function, PolymorphicCall, SetColumn, Volatility, frame_distance, set_columns};
+pub use functions::{Function, PolymorphicCall, SetColumn, Volatility, frame_distance, frame_place, set_columns};
 pub use labels::LiteralLabels;
 pub use names::{identifier, is_current_schema, name_in_schema, truncated, unparenthesized};
 pub use output_names::output_name;

@@ -29,6 +29,7 @@ fn own_name(mut expr: &ast::Expr) -> Option<Cow<'_, str>> {
         Identifier(name) => return Some(identifier(name)),
         CompoundIdentifier(parts) => return parts.last().map(identifier),
         Function(function) => return function.name.0.last()?.as_ident().map(identifier),
+        Subquery(query) if matches!(*query.body, ast::SetExpr::Values(_)) => "column1",
         Subquery(query) => match query.body.as_select()?.projection.first()? {
             ast::SelectItem::UnnamedExpr(expr) => return Some(Cow::Owned(output_name(expr))),
             ast::SelectItem::ExprWithAlias { alias, .. } => return Some(identifier(alias)),

@@ -37,6 +37,7 @@ const OTHER_OBJECTS: [&str; 24] = [
 /// - `FOR NO KEY UPDATE` becomes `FOR UPDATE`, and `FOR KEY SHARE` becomes `FOR SHARE`. The weaker locks
 ///   exist for the sake of foreign keys.
 /// - `ONLY t`, where a table is read or updated, becomes [`ONLY.t`](crate::namespace::is_only).
+/// - `trim(LEADING FROM x)` is given the space that it trims.
 /// - `x ISNULL` becomes `x IS NULL`.
 /// - `x::text COLLATE c`, which the parser cannot read, becomes [`x::text::"COLLATE".c`](as_collate).
 pub fn respell(tokens: &mut Vec<TokenWithSpan>) -> SqlResult<()> {
@@ -80,6 +81,7 @@ pub fn respell(tokens: &mut Vec<TokenWithSpan>) -> SqlResult<()> {
     }
     respell_collate(tokens);
     respell_qualified_any(tokens);
+    respell_trim(tokens);
     Ok(())
 }
 
@@ -136,6 +138,19 @@ fn respell_collate(tokens: &mut Vec<TokenWithSpan>) {
             tokens.extend(cast.map(|part| TokenWithSpan::new(part, token.span)));
         } else {
             tokens.push(token);
+        }
+    }
+}
+
+fn respell_trim(tokens: &mut [TokenWithSpan]) {
+    let keyword =
+        |it: &TokenWithSpan| if let Token::Word(word) = &it.token { word.keyword } else { Keyword::NoKeyword };
+    for index in 3..tokens.len() {
+        if keyword(&tokens[index]) == Keyword::FROM
+            && matches!(keyword(&tokens[index - 2]), Keyword::LEADING | Keyword::TRAILING | Keyword::BOTH)
+            && let [Token::LParen, Token::Whitespace(_)] = [&tokens[index - 3].token, &tokens[index - 1].token]
+        {
+            tokens[index - 1].token = Token::SingleQuotedString(" ".to_owned());
         }
     }
 }

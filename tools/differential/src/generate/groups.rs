@@ -96,9 +96,10 @@ impl Generator<'_> {
             (25..30, _) => (Expr::exact(self.expand("«percent_rank|cume_dist»()"), family("float")), String::new()),
             (30..65, Some(unique)) => {
                 let value = self.any_value(rows, 0);
-                let call = match self.dice.random_range(0..4) {
+                let call = match self.dice.random_range(0..5) {
                     0 => Expr::exact(self.expand("«row_number()|ntile(3)»"), int),
                     1 => self.aggregate(None, rows, true),
+                    2 => Expr { sql: format!("{}({1}, 2, {1})", self.expand("«lag|lead»"), value.sql), ..value },
                     _ => Expr {
                         sql: format!("{}({})", self.expand("«lag|lead|first_value|last_value»"), value.sql),
                         ..value
@@ -112,7 +113,8 @@ impl Generator<'_> {
                 (self.aggregate(None, rows, true), self.expand(frame))
             }
             (65..80, _) => {
-                let units = if key.family == int { "«RANGE|GROUPS»" } else { "GROUPS" };
+                let units =
+                    if key.family == int || key.family.name == "numeric" { "«RANGE|GROUPS»" } else { "GROUPS" };
                 (self.aggregate(None, rows, true), self.expand(&format!(" {units} {bounds}")))
             }
             _ => (self.aggregate(None, rows, true), String::new()),

@@ -154,7 +154,10 @@ impl Generator<'_> {
             rows.columns.extend(right.columns);
             rows.unique = rows.unique.zip(right.unique).map(|(left, right)| [left, right].concat());
             if self.chance(25) {
-                on += &format!(" AND {}", self.condition(&rows, 1));
+                on += &format!(
+                    " AND {}",
+                    self.condition(&Scope { subqueries: outer.subqueries.min(1), ..rows.clone() }, 1)
+                );
             }
             let join = match (is_lateral, on.split(' ').nth(1) == Some("=")) {
                 (true, _) => "«JOIN|LEFT JOIN» LATERAL",

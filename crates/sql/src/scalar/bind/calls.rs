@@ -3,7 +3,7 @@
 use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::cast::Coercion;
 use freshet_value::compare::Comparison;
-use freshet_value::format::type_name;
+use freshet_value::format::{catalog_name, type_name};
 use freshet_value::generic::Generic;
 use freshet_value::locale::Derivation;
 use freshet_value::sort_key::{check_comparable, needs_key};
@@ -17,6 +17,9 @@ use crate::scalar::names::trim_function;
 use crate::scalar::{Expr, Function, PolymorphicCall, name_in_schema};
 use crate::system::{INFORMATION_SCHEMA, PG_CATALOG};
 
+/// The casts that may be written as calls, such as `date(placed)`.
+const CALLED_CASTS: [Type; 7] =
+    [Type::Date, Type::Text, Type::Int2, Type::Int4, Type::Int8, Type::Float4, Type::Float8];
 const AGGREGATES: [&str; 5] = ["count", "sum", "min", "max", "avg"];
 
 impl Binder<'_> {
@@ -52,8 +55,8 @@ impl Binder<'_> {
             ("set_config", 3) if arguments.iter().any(|it| matches!(it.expr, Expr::Constant(Value::Null))) => {
                 Err(refuse())
             }
-            ("date", 1) => {
-                Ok(Typed::new(self.coerce(arguments.remove(0), Type::Date, Coercion::Explicit)?, Type::Date))
+            (_, 1) if let Some(ty) = CALLED_CASTS.into_iter().find(|ty| catalog_name(*ty) == name) => {
+                Ok(Typed::new(self.coerce(arguments.remove(0), ty, Coercion::Explicit)?, ty))
             }
             ("age", 1) => {
                 let today = self.call("current_date", Vec::new())?;

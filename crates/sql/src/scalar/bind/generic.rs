@@ -15,7 +15,7 @@ impl Binder<'_> {
     pub(super) fn polymorphic(&mut self, mut call: PolymorphicCall, arguments: Vec<Typed>) -> SqlResult<Typed> {
         let derived = Derivation::of_all(arguments.iter().map(|argument| &argument.collation))?;
         let compared_by = |purpose| {
-            let element = element_type(call.types[0]).expect("a function that compares takes an array first");
+            let element = element_type(call.types[0]).unwrap_or(call.types[0]);
             check_comparable(element)?;
             self.collation_for(purpose, element, [&Typed { collation: derived.clone(), ..arguments[0].clone() }])
         };

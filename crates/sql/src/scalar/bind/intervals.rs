@@ -16,6 +16,12 @@ impl Binder<'_> {
         for (position, argument) in given.iter().enumerate() {
             let refuse = || SqlError::unsupported(format_args!("the argument {argument}"));
             let (index, value) = match argument {
+                FunctionArg::Unnamed(FunctionArgExpr::Expr(ast::Expr::BinaryOp {
+                    op: ast::BinaryOperator::Assignment,
+                    ..
+                })) => {
+                    return Err(refuse().with_hint("Write => in place of :=."));
+                }
                 FunctionArg::Unnamed(value) => (Some(position), value),
                 FunctionArg::Named { name, arg, .. }
                 | FunctionArg::ExprNamed { name: ast::Expr::Identifier(name), arg, .. } => {

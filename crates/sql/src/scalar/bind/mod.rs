@@ -237,7 +237,7 @@ impl<'a> Binder<'a> {
                 self.quantified(value, comparison, matches!(expr, AllOp { .. }), array)
             }
             AnyOp { left, compare_op, right, .. } | AllOp { left, compare_op, right } => {
-                self.matches_any(left, compare_op, right, matches!(expr, AllOp { .. }))
+                self.matches_any(left, &compare_op.to_string(), right, matches!(expr, AllOp { .. }))
             }
             InSubquery { expr, subquery, negated } => Ok(condition(self.in_subquery(expr, subquery)?, *negated)),
             Exists { subquery, negated } => Ok(condition(self.exists(subquery)?, *negated)),
@@ -247,8 +247,10 @@ impl<'a> Binder<'a> {
             }
             Function(function) => self.function(function),
             Extract { field, syntax: ast::ExtractSyntax::From, expr } => {
-                let arguments =
-                    vec![Typed::constant(freshet_types::Value::Text(field.to_string()), Type::Text), self.bind(expr)?];
+                let arguments = vec![
+                    Typed::constant(freshet_types::Value::Text(field.to_string().replace(['\'', '"'], "")), Type::Text),
+                    self.bind(expr)?,
+                ];
                 self.call("extract", arguments)
             }
             AtTimeZone { timestamp, time_zone } => {

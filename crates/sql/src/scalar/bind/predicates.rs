@@ -1,21 +1,19 @@
 //! Comparisons, IS, BETWEEN and pattern matches.
 
-use freshet_types::row::Field;
 use freshet_types::{SqlError, SqlResult, Type, Value};
-use freshet_value::array::Array;
 use freshet_value::cast::Coercion;
 use freshet_value::compare::Comparison;
 use freshet_value::generic::Generic;
 use freshet_value::locale::Collation;
 use freshet_value::sort_key::{check_comparable, needs_key};
-use freshet_value::typing::{check_known, is_string, operand, unbounded};
+use freshet_value::typing::{check_known, element_type, is_string, operand, unbounded};
 use sqlparser::ast;
 
 use super::collations::{self, Purpose, sort_key};
 use super::errors::{describe, no_such_operator};
 use super::positions::is_position;
 use super::{Binder, Typed, condition, number, row_fields, unsupported};
-use crate::scalar::{Expr, unparenthesized};
+use crate::scalar::Expr;
 
 impl Binder<'_> {
     pub(super) fn predicate(&mut self, expr: &ast::Expr) -> SqlResult<Typed> {
@@ -36,19 +34,13 @@ impl Binder<'_> {
             }
             Like { negated, any: true, expr: value, pattern, escape_char: None }
             | ILike { negated, any: true, expr: value, pattern, escape_char: None } => {
-                use ast::BinaryOperator::*;
-                let operators = [[PGLikeMatch, PGNotLikeMatch], [PGILikeMatch, PGNotILikeMatch]];
-                let operator = &operators[usize::from(matches!(expr, ILike { .. }))][usize::from(*negated)];
-                self.matches_any(value, operator, pattern, false)
+                self.matches_any(value, &like_symbol(*negated, matches!(expr, ILike { .. })), pattern, false)
             }
             Like { negated, any: false, expr: value, pattern, escape_char: None }
             | ILike { negated, any: false, expr: value, pattern, escape_char: None }
                 if let Some(patterns) = argument_of_all(pattern) =>
             {
-                use ast::BinaryOperator::*;
-                let operators = [[PGLikeMatch, PGNotLikeMatch], [PGILikeMatch, PGNotILikeMatch]];
-                let operator = &operators[usize::from(matches!(expr, ILike { .. }))][usize::from(*negated)];
-                self.matches_any(value, operator, patterns, true)
+                self.matches_any(value, &like_symbol(*negated, matches!(expr, ILike { .. })), patterns, true)
             }
             SimilarTo { negated, expr, pattern, escape_char } => {
                 let value = self.bind(expr)?;
@@ -135,38 +127,24 @@ impl Binder<'_> {
         Ok(condition(self.operator_call(symbol.trim_start_matches('!'), value, pattern)?.expr, symbol.starts_with('!')))
     }
 
-    /// `value LIKE ANY (ARRAY[a, b])` and its kin, as a test for each pattern.
+    /// `value LIKE ANY (patterns)` and its kin.
     pub(super) fn matches_any(
         &mut self,
         value: &ast::Expr,
-        operator: &ast::BinaryOperator,
+        symbol: &str,
         patterns: &ast::Expr,
         is_all: bool,
     ) -> SqlResult<Typed> {
-        let refuse =
-            || SqlError::unsupported(format_args!("{operator} with ANY or ALL of anything but a list of patterns"));
-        let patterns = match unparenthesized(patterns) {
-            ast::Expr::Array(list) if list.named && !list.elem.is_empty() => list.elem.clone(),
-            ast::Expr::Value(_) => {
-                let patterns = self.bind(patterns)?;
-                let array = self.coerce(patterns, Type::array_of(Type::Text), Coercion::Implicit)?;
-                let Expr::Constant(array @ Value::Bytes(_)) = array else { return Err(refuse()) };
-                let literal = |pattern: Field<'_>| match pattern.to_value() {
-                    Ok(Value::Text(text)) => ast::Expr::value(ast::Value::SingleQuotedString(text)),
-                    _ => ast::Expr::value(ast::Value::Null),
-                };
-                Array::decode(&array)?.elements.into_iter().map(literal).collect()
-            }
-            _ => return Err(refuse()),
-        };
-        if patterns.is_empty() || !operator.to_string().contains('~') {
-            return Err(refuse());
+        if !matches!(symbol.trim_start_matches('!'), "~" | "~*" | "~~" | "~~*")
+            || matches!(patterns, ast::Expr::Subquery(_))
+        {
+            return Err(SqlError::unsupported(format_args!("{symbol} with this ANY or ALL")));
         }
-        let before = self.nodes;
-        let tests = patterns.iter().map(|pattern| Ok(self.binary(value, operator, pattern)?.expr));
-        let tests = tests.collect::<SqlResult<_>>()?;
-        self.allow_copies(self.nodes - before, 1)?;
-        Ok(condition(if is_all { Expr::And(tests) } else { Expr::Or(tests) }, false))
+        let (value, patterns) = (self.bind(value)?, self.bind(patterns)?);
+        self.check_operator(symbol, &value, &Typed { ty: patterns.ty.and_then(element_type), ..patterns.clone() })?;
+        let (symbol, is_all) =
+            (Typed::constant(Value::Text(symbol.into()), Type::Text), Typed::constant(Value::Bool(is_all), Type::Bool));
+        self.call("matches each", vec![value, patterns, symbol, is_all])
     }
 
     pub(super) fn compare(&mut self, left: Typed, comparison: Comparison, right: Typed) -> SqlResult<Expr> {
@@ -216,6 +194,10 @@ impl Binder<'_> {
             None => expr,
         })
     }
+}
+
+fn like_symbol(is_negated: bool, ignores_case: bool) -> String {
+    format!("{}~~{}", if is_negated { "!" } else { "" }, if ignores_case { "*" } else { "" })
 }
 
 /// The parser takes the `ALL (patterns)` of a LIKE for a call.

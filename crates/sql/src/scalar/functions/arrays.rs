@@ -6,7 +6,7 @@ use freshet_value::array::{Array, DIMENSIONS_MAX, Dimension};
 use freshet_value::cast::output;
 use freshet_value::error::{check_length, mistyped};
 
-use super::polymorphic::CollationUse::{Characters, Equality};
+use super::polymorphic::CollationUse::{Characters, Equality, Order};
 use super::polymorphic::Slot::{self, Any, ArrayOf, Element};
 use super::polymorphic::{INT, Polymorphic, TEXT, TEXTS, function};
 use super::{Arguments, list, text};
@@ -52,7 +52,20 @@ pub(super) static FUNCTIONS: &[Polymorphic] = &[
     function("slice of", &[ARRAY, INT], ARRAY, slice).variadic(),
     // `ARRAY[a, b]` of arrays, and `array_agg` of them, whose elements are the stored forms.
     function("array of arrays", &[ARRAY], ARRAY, |a| stack(a.values.iter().map(Field::from))).variadic().taking_nulls(),
-    function("stacked arrays", &[Any], Slot::Is(Type::Bytea), |a| stack(a.array(0)?.elements.into_iter())),
+    function("stacked arrays", &[Any], Slot::Is(Type::Bytea), |a| match stack(a.array(0)?.elements.into_iter())? {
+        stacked if Array::decode(&stacked)?.elements.is_empty() => {
+            Err(bad_shape("cannot accumulate empty or null arrays"))
+        }
+        stacked => Ok(stacked),
+    }),
+    function("width_bucket", &[Element, ARRAY], INT, bucket).using(Order),
+    function("array_fill", &[Element, ArrayOf(Type::Int4)], ARRAY, |a| {
+        match a.array(1).map(|it| it.elements).as_deref() {
+            Ok(&[Field::Int(length @ 0..)]) => list((0..length).map(|_| Ok(a.values[0].clone()))),
+            _ => Err(SqlError::unsupported("array_fill of anything but one dimension")),
+        }
+    })
+    .taking_nulls(),
     function("array of one", &[Element], ARRAY, |a| list([Ok(a.values[0].clone())])).taking_nulls(),
     function("checked array", &[ARRAY], ARRAY, |a| a.array(0)?.to_value()),
     function("array or empty", &[ARRAY], ARRAY, |a| or_empty(a, 0)?.to_value()).taking_nulls(),
@@ -169,6 +182,21 @@ fn split(a: Arguments<'_>) -> SqlResult<Value> {
         None => list(source.split_inclusive(|_| true).map(element)),
         Some("") => list([element(source)]),
         Some(separator) => list(source.split(separator).map(element)),
+    }
+}
+
+/// How many of the thresholds, which must be sorted, the value has reached.
+fn bucket(a: Arguments<'_>) -> SqlResult<Value> {
+    let thresholds = a.array(1)?;
+    lower_of_list(&thresholds)?;
+    let key = |value| match value {
+        Field::Null => Err(SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, "thresholds array must not contain NULLs")),
+        _ => a.keys().of(value, a.types[0]),
+    };
+    let (value, keys) = (key(a.field(0))?, thresholds.elements.into_iter().map(key).collect::<SqlResult<Vec<_>>>()?);
+    match keys.is_sorted() {
+        true => Ok(Value::Int(keys.partition_point(|threshold| *threshold <= value) as i64)),
+        false => Err(SqlError::unsupported("width_bucket with thresholds that are not sorted")),
     }
 }
 

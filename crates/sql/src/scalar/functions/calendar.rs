@@ -118,6 +118,7 @@ fn bin(a: Arguments<'_>) -> SqlResult<Value> {
         _ if stride.months != 0 => {
             Err(SqlError::unsupported("binning into months or years").with_hint("Use date_trunc."))
         }
+        span if span > i64::MAX.into() => Err(out_of_range("interval")),
         ..=0 => Err(SqlError::new(SqlState::DATETIME_FIELD_OVERFLOW, "stride must be greater than zero")),
         span => checked_timestamp(i128::from(time) - (i128::from(time) - i128::from(origin)).rem_euclid(span))
             .map(Value::Timestamp),

@@ -10,6 +10,8 @@ use freshet_value::numeric::{self, Rounding, powers};
 
 use super::{Arguments, Function, NUMERIC, immutable};
 
+/// Half of the places that a numeric can have.
+const EXACTLY_SQUARED_SCALE_MAX: i64 = 8191;
 const RADIANS_PER_DEGREE: f64 = std::f64::consts::PI / 180.0;
 
 pub(super) static FUNCTIONS: &[Function] = &[
@@ -52,6 +54,13 @@ pub(super) static FUNCTIONS: &[Function] = &[
     immutable("log", &[Float8], Float8, |a| logarithm(a).and(float(a, f64::log10))),
     immutable("log10", &[Float8], Float8, |a| logarithm(a).and(float(a, f64::log10))),
     immutable("sqrt", &[NUMERIC], NUMERIC, |a| powers::square_root(a.field(0))),
+    immutable("with exact square", &[NUMERIC], NUMERIC, |a| match numeric::scale(a.field(0)) {
+        ..=EXACTLY_SQUARED_SCALE_MAX => Ok(a.values[0].clone()),
+        _ => Err(SqlError::unsupported("the variance of numbers with so many places")),
+    }),
+    immutable("place in frame", &[NUMERIC], Int8, |a| frame_place(&a.values[0]).map(Value::Int)),
+    immutable("lcm", &[Int4, Int4], Int4, common_multiple),
+    immutable("lcm", &[Int8, Int8], Int8, common_multiple),
     immutable("deviation of", &[NUMERIC], NUMERIC, |a| powers::root_at(a.field(0), numeric::scale(a.field(0)))),
     immutable("power", &[NUMERIC, NUMERIC], NUMERIC, exact_power),
     immutable("pow", &[NUMERIC, NUMERIC], NUMERIC, exact_power),
@@ -203,6 +212,27 @@ fn common_divisor(a: Arguments<'_>) -> SqlResult<Value> {
         (x, y) = (y, x % y);
     }
     fit_integer(x.try_into().ok(), a.returns).map(Value::Int)
+}
+
+fn common_multiple(a: Arguments<'_>) -> SqlResult<Value> {
+    let Value::Int(divisor @ 1..) = common_divisor(a)? else { return Ok(Value::Int(0)) };
+    fit_integer((a.integer(0)? / divisor).checked_mul(a.integer(1)?).and_then(i64::checked_abs), a.returns)
+        .map(Value::Int)
+}
+
+/// A numeric in millionths, for a window's order or the offset of its frame.
+pub fn frame_place(number: &Value) -> SqlResult<i64> {
+    let millionths = Arithmetic::Multiply.apply(number, &numeric::from_integer(1_000_000), NUMERIC)?;
+    match numeric::round((&millionths).into(), 0, Rounding::Nearest)? {
+        whole @ Value::Numeric(Numeric { digits, .. })
+            if compare((&whole).into(), (&millionths).into()).is_eq()
+                && let Ok(place) = digits.try_into() =>
+        {
+            Ok(place)
+        }
+        _ => Err(SqlError::unsupported("a RANGE frame over numerics of more than 12 digits or 6 places")
+            .with_hint("Round them.")),
+    }
 }
 
 fn bucket(a: Arguments<'_>) -> SqlResult<Value> {

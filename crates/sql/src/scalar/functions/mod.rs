@@ -11,6 +11,7 @@ mod json;
 mod math;
 mod network;
 mod ordered;
+mod patterns;
 mod polymorphic;
 mod regex;
 mod sets;
@@ -33,7 +34,8 @@ use freshet_value::format::type_name;
 use freshet_value::jsonb::Jsonb;
 use freshet_value::locale::Collation;
 use freshet_value::sort_key::SortKeys;
-use freshet_value::typing::{check_known, unbounded};
+use freshet_value::typing::{check_known, element_type, unbounded};
+pub use math::frame_place;
 use polymorphic::Polymorphic;
 pub use polymorphic::{CollationUse, PolymorphicCall};
 pub use sets::{SetColumn, set_columns};
@@ -44,7 +46,12 @@ use crate::statement::Context;
 const NUMERIC: Type = Type::Numeric(None);
 
 /// The extension has versions of these that ignore case, so those for text must not stand in for them.
-const OF_CITEXT: [&str; 14] = [
+const OF_CITEXT: [&str; 19] = [
+    "matches each",
+    "regexp_count",
+    "regexp_like",
+    "regexp_substr",
+    "regexp_instr",
     "matches of",
     "~",
     "~*",
@@ -124,6 +131,7 @@ fn polymorphic(name: &str) -> impl Iterator<Item = &'static Polymorphic> {
         json::change::FUNCTIONS,
         json::read::FUNCTIONS,
         ordered::FUNCTIONS,
+        patterns::FUNCTIONS,
         regex::FUNCTIONS,
         sets::FUNCTIONS,
         strings::FUNCTIONS,
@@ -132,7 +140,9 @@ fn polymorphic(name: &str) -> impl Iterator<Item = &'static Polymorphic> {
 }
 
 fn refuse_citext(name: &str, given: &[Option<Type>]) -> SqlResult<()> {
-    if OF_CITEXT.contains(&name) && given.iter().any(|ty| matches!(ty, Some(Type::Citext(_)))) {
+    if OF_CITEXT.contains(&name)
+        && given.iter().flatten().any(|&ty| matches!(element_type(ty).unwrap_or(ty), Type::Citext(_)))
+    {
         return Err(
             SqlError::unsupported(format_args!("{name} of citext")).with_hint("Use lower(), or cast it to text.")
         );

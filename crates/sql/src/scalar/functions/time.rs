@@ -137,7 +137,7 @@ fn truncate_in(a: Arguments<'_>, zone: &TimeZone) -> SqlResult<Value> {
 }
 
 fn truncate(unit: &str, micros: i64) -> SqlResult<i64> {
-    if is_infinite_timestamp(micros) {
+    if is_infinite_timestamp(micros) && !unit_named(unit).is_empty() {
         return Ok(micros);
     }
     let floor = |unit_micros: i64| Some(micros - micros.rem_euclid(unit_micros));

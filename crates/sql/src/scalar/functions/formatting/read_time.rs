@@ -1,6 +1,6 @@
 //! `to_date` and `to_timestamp`. The text may end before its template does, and a sign of punctuation stands for any other.
 
-use chrono::NaiveDate;
+use chrono::{NaiveDate, Weekday};
 use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::format::MICROS_PER_DAY;
 use freshet_value::interval::MICROS_PER_SECOND;
@@ -14,6 +14,9 @@ struct Fields {
     month: Option<i64>,
     day: Option<i64>,
     day_of_year: Option<i64>,
+    iso_year: Option<i64>,
+    iso_week: Option<i64>,
+    iso_day: Option<i64>,
     hour: Option<i64>,
     minute: Option<i64>,
     second: Option<i64>,
@@ -66,6 +69,7 @@ pub fn read(a: Arguments<'_>) -> SqlResult<Value> {
     let local = fields.local().ok_or_else(|| SqlError::new(SqlState::DATETIME_FIELD_OVERFLOW, message()))?;
     match (a.returns, fields.zone_hours) {
         _ if !rest.is_empty() && (a.returns != Type::Date || !rest.starts_with([' ', 'T'])) => Err(misfit()),
+        (_, Some(16..)) => Err(misfit()),
         (Type::Date, _) => Ok(Value::Date(local.div_euclid(MICROS_PER_DAY) as i32)),
         (_, None) if fields.zone_minutes.is_none() => a.context.locale.zone.to_utc(local).map(Value::Timestamp),
         (_, Some(hours @ ..=15)) if let minutes @ ..60 = fields.zone_minutes.unwrap_or(0) => {
@@ -79,11 +83,12 @@ pub fn read(a: Arguments<'_>) -> SqlResult<Value> {
 /// Of a field that is a number.
 fn width_of(name: &str) -> Option<usize> {
     match name {
-        "YYYY" => Some(4),
-        "DDD" | "MS" => Some(3),
-        "YY" | "MM" | "DD" | "HH24" | "HH12" | "HH" | "MI" | "SS" | "TZM" => Some(2),
-        "US" => Some(6),
-        _ => name.strip_prefix("FF").filter(|digits| *digits == "6").map(|_| 6),
+        "YYYY" | "IYYY" => Some(4),
+        "ID" => Some(1),
+        "DDD" | "MS" | "FF3" => Some(3),
+        "YY" | "MM" | "DD" | "HH24" | "HH12" | "HH" | "MI" | "SS" | "TZM" | "IW" => Some(2),
+        "US" | "FF6" => Some(6),
+        _ => None,
     }
 }
 
@@ -111,13 +116,16 @@ impl Fields {
             "MONTH" => (&mut self.month, word_among(text, MONTHS).map(|(index, length)| (index + 1, length))),
             "MON" => (&mut self.month, word_among(text, MONTHS.map(|it| &it[..3])).map(|(index, _)| (index + 1, 3))),
             "DD" => (&mut self.day, digits),
+            "IYYY" => (&mut self.iso_year, digits),
+            "IW" => (&mut self.iso_week, digits),
+            "ID" => (&mut self.iso_day, digits),
             "DDD" => (&mut self.day_of_year, digits),
             "DAY" => (&mut self.weekday, word_among(text, WEEKDAYS)),
             "DY" => (&mut self.weekday, word_among(text, WEEKDAYS.map(|it| &it[..3]))),
             "HH24" | "HH12" | "HH" => (&mut self.hour, digits),
             "MI" => (&mut self.minute, digits),
             "SS" => (&mut self.second, digits),
-            "MS" | "US" | "FF6" => {
+            "MS" | "US" | "FF3" | "FF6" => {
                 (&mut self.micros, digits.map(|(it, length)| (it * 10_i64.pow(6 - length as u32), length)))
             }
             "AM" | "PM" => (&mut self.afternoon, word_among(text, ["AM", "PM"])),
@@ -136,6 +144,11 @@ impl Fields {
     fn local(&self) -> Option<i64> {
         let year = self.year.map_or(Some(0), |year| Some(year as i32).filter(|year| *year > 0))?;
         let date = match (self.day_of_year, self.month, self.day) {
+            (None, None, None) if self.iso_year > Some(0) && self.year.or(self.weekday).is_none() => {
+                let day = Weekday::try_from(u8::try_from(self.iso_day.unwrap_or(1) - 1).ok()?).ok()?;
+                NaiveDate::from_isoywd_opt(self.iso_year? as i32, self.iso_week? as u32, day)?
+            }
+            _ if self.iso_year.or(self.iso_week).or(self.iso_day).is_some() => return None,
             (None, month, day) => NaiveDate::from_ymd_opt(year, month.unwrap_or(1) as u32, day.unwrap_or(1) as u32)?,
             (Some(day), None, None) => NaiveDate::from_yo_opt(year, day as u32).filter(|_| year > 0)?,
             _ => return None,

@@ -59,6 +59,8 @@ pub static FUNCTIONS: &[Polymorphic] = &[
     function("member texts of", &[Is(Json)], TEXTS, |a| member_values(a, Text)),
     function("json field", &[Is(JSONB), TEXT], Is(JSONB), field),
     function("json field", &[Is(Json), TEXT], Is(Json), field),
+    function("record of", &[Is(JSONB)], ArrayOf(JSONB), |a| list([text(expect(a.text(0)?, "object")?)])),
+    function("record of", &[Is(Json)], ArrayOf(Json), |a| list([text(expect(a.text(0)?, "object")?)])),
     function("records of", &[Is(JSONB)], ArrayOf(JSONB), records),
     function("records of", &[Is(Json)], ArrayOf(Json), records),
 ];

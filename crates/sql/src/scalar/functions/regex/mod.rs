@@ -2,6 +2,7 @@
 
 mod search;
 mod translate;
+mod ways;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -35,10 +36,15 @@ pub(super) static FUNCTIONS: &[Polymorphic] = &[
     searching("substring", &[TEXT, TEXT], TEXT, |a| {
         Ok(first_groups(a, "")?.and_then(|groups| groups[0]).map_or(Value::Null, |it| Value::Text(it.into())))
     }),
-    searching("regexp_substr", &[TEXT, TEXT], TEXT, |a| {
+    searching("regexp_substr", &[TEXT, TEXT, INT, INT, TEXT], TEXT, |a| {
+        nth(a)?.map_or(Ok(Value::Null), |found| text(&a.text(0)?[found]))
+    })
+    .optional(3),
+    searching("regexp_instr", &[TEXT, TEXT, INT, INT], INT, |a| {
         let source = a.text(0)?;
-        compile(a, a.text(1)?, "")?.find(source, 0)?.map_or(Ok(Value::Null), |found| text(&source[found]))
-    }),
+        Ok(Value::Int(nth(a)?.map_or(0, |found| source[..found.start].chars().count() as i64 + 1)))
+    })
+    .optional(2),
     searching("regexp_match", &[TEXT; 3], TEXTS, |a| first_groups(a, once(a, 2)?)?.map_or(Ok(Value::Null), texts))
         .optional(1),
     searching("matches of", &[TEXT; 3], Slot::ArrayOf(Type::Bytea), |a| {
@@ -66,7 +72,19 @@ fn once(a: Arguments<'_>, index: usize) -> SqlResult<&str> {
         .ok_or_else(|| SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message))
 }
 
-fn is_match(a: Arguments<'_>, pattern: &str, flags: &str) -> SqlResult<Value> {
+/// The third argument is the character to start from, and the fourth says which match.
+fn nth(a: Arguments<'_>) -> SqlResult<Option<Range<usize>>> {
+    let [start, nth] = [2, 3].map(|index| a.values.get(index).map_or(Ok(1), |_| a.integer(index)));
+    let (Ok(start), Ok(nth)) = (usize::try_from(start? - 1), usize::try_from(nth? - 1)) else {
+        return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, "a start and a count must be positive"));
+    };
+    let source = a.text(0)?;
+    let Some(from) = source.char_indices().map(|it| it.0).chain([source.len()]).nth(start) else { return Ok(None) };
+    let regex = compile(a, a.text(1)?, once(a, 4)?)?;
+    Ok(find_from(a, &regex, from, nth + 1)?.into_iter().nth(nth))
+}
+
+pub(super) fn is_match(a: Arguments<'_>, pattern: &str, flags: &str) -> SqlResult<Value> {
     Ok(Value::Bool(compile(a, pattern, flags)?.is_match(a.text(0)?)))
 }
 
@@ -86,9 +104,13 @@ fn first_groups<'a>(a: Arguments<'a>, flags: &str) -> SqlResult<Option<Vec<Optio
 
 /// Without the flag `g`, only the first. An empty match may follow another directly.
 fn find_all(a: Arguments<'_>, regex: &Compiled, flags: &str) -> SqlResult<Vec<Range<usize>>> {
-    let (source, mut from, mut all) = (a.text(0)?, 0, Vec::new());
+    find_from(a, regex, 0, if flags.contains('g') { usize::MAX } else { 1 })
+}
+
+fn find_from(a: Arguments<'_>, regex: &Compiled, mut from: usize, count_max: usize) -> SqlResult<Vec<Range<usize>>> {
+    let (source, mut all) = (a.text(0)?, Vec::new());
     while from <= source.len()
-        && (all.is_empty() || flags.contains('g'))
+        && all.len() < count_max
         && let Some(found) = regex.find(source, from)?
     {
         a.context.interrupt.check()?;

@@ -3,8 +3,8 @@
 //! PostgreSQL and the regex crate agree on whether there is a match, and on where it starts. But PostgreSQL then takes the
 //! longest match (or the shortest, if the first quantifier is lazy) and gives earlier groups the most, where the crate takes
 //! the first that it finds. The two are the same for a *plain* expression: one with no alternatives, no repeated group, and
-//! quantifiers of one kind. For any other we find PostgreSQL's end, and give the groups only if the first way to match up to
-//! there and the last way agree on them.
+//! quantifiers of one kind. For any other we find PostgreSQL's end, and give the groups only if [all the ways](super::ways) to
+//! match up to there agree on them.
 
 use std::cell::RefCell;
 use std::ops::Range;
@@ -15,9 +15,10 @@ use freshet_value::locale::{CharacterClass, Collation};
 use parking_lot::RwLock;
 use regex_automata::meta::Regex;
 use regex_automata::{Anchored, Input, MatchKind};
-use regex_syntax::hir::{Capture, Hir, HirKind, Look, Repetition};
+use regex_syntax::hir::{Hir, HirKind, Repetition};
 
 use super::translate::{Flags, Translation, refusal, translate};
+use super::ways::only_groups;
 
 const COMPILED_BYTES_MAX: usize = 256 << 10;
 /// A class of all Unicode's letters takes about 50 kB.
@@ -37,8 +38,8 @@ pub struct Compiled {
     translation: Translation,
     tree: Hir,
     regex: Regex,
-    /// For an expression that is not plain: all its matches, and its first and last ways to match a text to the end.
-    others: OnceLock<Option<[Regex; 3]>>,
+    /// For an expression that is not plain.
+    longest: OnceLock<Option<Regex>>,
 }
 
 impl Compiled {
@@ -69,7 +70,7 @@ impl Compiled {
         let regex = build(&tree, MatchKind::LeftmostFirst, &translation).ok_or_else(|| refusal(pattern))?;
         let key = (pattern.to_owned(), flags, collation.map(Collation::id));
         let (compiled, mut kept) =
-            (Arc::new(Compiled { key, translation, tree, regex, others: OnceLock::new() }), KEPT.write());
+            (Arc::new(Compiled { key, translation, tree, regex, longest: OnceLock::new() }), KEPT.write());
         if kept.len() == KEPT_MAX {
             kept.remove(0);
         }
@@ -113,16 +114,6 @@ impl Compiled {
         refusal(&self.key.0).with_hint("It can match this text in several ways. Make it match in one.")
     }
 
-    fn others(&self) -> SqlResult<&[Regex; 3]> {
-        let to_end =
-            |tree| build(&Hir::concat(vec![tree, Hir::look(Look::End)]), MatchKind::LeftmostFirst, &self.translation);
-        let others = self.others.get_or_init(|| {
-            let all = build(&self.tree, MatchKind::All, &self.translation)?;
-            Some([all, to_end(self.tree.clone())?, to_end(reversed(&self.tree))?])
-        });
-        others.as_ref().ok_or_else(|| refusal(&self.key.0))
-    }
-
     /// The first match that starts at `from` or later.
     pub fn find(&self, text: &str, from: usize) -> SqlResult<Option<Range<usize>>> {
         let Some(found) = self.regex.search(&Input::new(text).range(from..)) else { return Ok(None) };
@@ -135,7 +126,11 @@ impl Compiled {
         }
         let longest = |end| {
             let input = Input::new(text).range(found.start()..end).anchored(Anchored::Yes);
-            self.others().map(|[all, ..]| all.search_half(&input).map(|half| half.offset()))
+            let regex = self.longest.get_or_init(|| build(&self.tree, MatchKind::All, &self.translation));
+            regex
+                .as_ref()
+                .map(|it| it.search_half(&input).map(|half| half.offset()))
+                .ok_or_else(|| refusal(&self.key.0))
         };
         let mut end = longest(text.len())?.ok_or_else(|| self.ambiguous())?;
         while lazy.first() == Some(&true)
@@ -149,21 +144,20 @@ impl Compiled {
 
     /// Of a match that [`Compiled::find`] gave. The whole of it comes first.
     pub fn groups<'t>(&self, text: &'t str, found: Range<usize>) -> SqlResult<Vec<Option<&'t str>>> {
-        let by = |regex: &Regex, within: &str| {
-            let mut captures = regex.create_captures();
-            regex.search_captures(&Input::new(within).range(found.start..).anchored(Anchored::Yes), &mut captures);
-            captures.iter().map(|group| group.map(|span| &text[span.range()])).collect::<Vec<_>>()
-        };
         if self.group_count() == 0 {
             return Ok(vec![Some(&text[found])]);
         }
         if self.is_plain() {
-            return Ok(by(&self.regex, text));
+            let mut captures = self.regex.create_captures();
+            self.regex.search_captures(&Input::new(text).range(found.start..).anchored(Anchored::Yes), &mut captures);
+            return Ok(captures.iter().map(|group| group.map(|span| &text[span.range()])).collect());
         }
-        let [_, first, last] = self.others()?;
-        let groups = by(first, &text[..found.end]);
-        let is_sure = !groups.is_empty() && groups == by(last, &text[..found.end]) && !may_keep_old_group(&self.tree);
-        is_sure.then_some(groups).ok_or_else(|| self.ambiguous())
+        let groups = only_groups(&self.tree, text, found.clone()).filter(|_| !may_keep_old_group(&self.tree));
+        let groups = groups
+            .ok_or_else(|| self.ambiguous())?
+            .into_iter()
+            .map(|group| group.map(|(start, end)| &text[start..end]));
+        Ok([Some(&text[found])].into_iter().chain(groups).collect())
     }
 }
 
@@ -171,17 +165,6 @@ fn build(tree: &Hir, kind: MatchKind, translation: &Translation) -> Option<Regex
     let bytes_max = if translation.uses_classes { COMPILED_WITH_CLASSES_BYTES_MAX } else { COMPILED_BYTES_MAX };
     let config = Regex::config().match_kind(kind).nfa_size_limit(Some(bytes_max)).hybrid_cache_capacity(bytes_max);
     Regex::builder().configure(config).build_from_hir(tree).ok()
-}
-
-/// The same expression, with each of its preferences turned round.
-fn reversed(tree: &Hir) -> Hir {
-    match tree.kind() {
-        HirKind::Concat(parts) => Hir::concat(parts.iter().map(reversed).collect()),
-        HirKind::Alternation(choices) => Hir::alternation(choices.iter().rev().map(reversed).collect()),
-        HirKind::Capture(group) => Hir::capture(Capture { sub: Box::new(reversed(&group.sub)), ..group.clone() }),
-        HirKind::Repetition(it) => Hir::repetition(Repetition { greedy: !it.greedy, ..it.with(reversed(&it.sub)) }),
-        _ => tree.clone(),
-    }
 }
 
 /// PostgreSQL forgets a repeated group's inner groups at each round, and has its own rules for rounds that match nothing.
