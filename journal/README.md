@@ -63,6 +63,12 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [92](92-what-commits-wait-for.md) What small transactions wait for during a job
 - [130](130-versions-that-are-not-whole-rows.md) Versions that are not whole rows
 - [131](131-a-copy-that-commits-late.md) A copy that commits late
+- [170](170-segments-as-one-more-layer.md) Segments as one more layer of the store
+- [173](173-the-segment-format.md) Parquet as a container, with an index of our own
+- [180](180-sealing-a-job.md) When a stager seals
+- [181](181-trimming.md) Not folding what a job has just written
+- [182](182-judging-segments.md) Judging sealing and folding
+- [183](183-waiting-for-staging.md) An optional wait at a large COMMIT
 
 ## The primary
 
@@ -123,8 +129,6 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 
 - [101](101-raft-over-the-wal.md) Raft over the WAL
 - [102](102-old-groups.md) Keeping an old group from coming back
-- [170](170-segments-as-one-more-layer.md) Segments as one more layer of the store
-- [173](173-the-segment-format.md) Parquet as a container, with an index of our own
 - [140](140-derived-nodes-and-forks.md) Decoders and replicas that count for nothing, and how they tell a fork
 - [145](145-finding-the-leader.md) Finding the leader, in four drivers
 - [146](146-restoring.md) Restoring from a voter or a replica
