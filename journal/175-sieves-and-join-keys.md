@@ -30,11 +30,11 @@ join saw it. So beneath an aggregate a sieve never rests. For the same reason ke
 
 Keys of other types, and keys that are expressions, are not passed.
 
-| ms, four cores, TPC-H at scale 1 | Before, on shared cores | Now | PostgreSQL, with indexes |
+| ms, four cores, TPC-H at scale 1 | `e46423e` | Now | PostgreSQL, with indexes |
 |---|--:|--:|--:|
-| Orders of a customer | 6 | 6 | under 1 |
-| Lines of a part | 73 | 12 | 1 |
-| Lines of a customer | 3,160 | 10 | 1 |
-| One order, joined by keys | 31 | 8 | 1 |
+| Orders of a customer | 7 | 5 | under 1 |
+| Lines of a part | 1,230 | 11 | 1 |
+| Lines of a customer | 3,355 | 10 | 1 |
+| One order, joined by keys | 20 | 6 | 1 |
 
 The first three still scan one column, so they grow with the table: at scale 10 they take 26, 174 and 41 ms. A replica has no secondary indexes.

@@ -100,6 +100,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [76](76-full-scans.md) Full scans, beside PostgreSQL
 - [120](120-repeated-values-and-heavy-neighbours.md) Values that repeat, and heavy reports beside light ones
 - [94](94-zones.md) Not reading a row twice: zones, and a cache of their columns
+- [174](174-scans-by-column.md) Scans by column, with no cache of columns
 - [175](175-sieves-and-join-keys.md) Filters and the keys of joins, inside the scan
 - [177](177-kernels.md) Kernels that may give up, on numerics that stay bytes
 - [178](178-ordering-joins.md) Ordering joins from samples
