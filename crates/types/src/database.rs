@@ -139,6 +139,11 @@ pub trait View: Send + Sync {
     /// A rough size, for planning.
     fn estimate_bytes(&self, table: TableId, range: &KeyRange) -> u64;
 
+    /// How many of those bytes one row takes, if that is known without reading any.
+    fn estimate_row_bytes(&self, _table: TableId) -> Option<f64> {
+        None
+    }
+
     /// `None` if no row has ever been wide.
     fn wide_rows(&self) -> Option<Arc<WideRows>>;
 }

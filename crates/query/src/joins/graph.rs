@@ -204,12 +204,13 @@ impl<'a> Pieces<'a> {
                 } else {
                     (&join.left, &join.right)
                 };
-                self.take_apart(kept);
-                if join.join_type == JoinType::Inner {
-                    self.take_apart(other);
+                if join.join_type == JoinType::Inner || join.join_type.is_outer() && self.rejects_nulls_of(other) {
                     self.equalities.extend(&join.on);
+                    self.take_apart(kept);
+                    self.take_apart(other);
                     self.conditions.extend(join.filter.iter().flat_map(split_conjunction));
                 } else {
+                    self.take_apart(kept);
                     self.inputs.push((other, Some(join)));
                 }
             }
@@ -224,6 +225,12 @@ impl<'a> Pieces<'a> {
             }
             _ => unreachable!("nothing else is movable"),
         }
+    }
+
+    /// Whether a join that has been met has one of the plan's columns as a key. An outer join's rows of NULLs then match nothing.
+    fn rejects_nulls_of(&self, plan: &LogicalPlan) -> bool {
+        let mut keys = self.equalities.iter().flat_map(|(left, right)| [left, right]).filter_map(Expr::try_as_col);
+        keys.any(|column| plan.schema().has_column(column))
     }
 
     /// `None` if a column does not come from exactly one input.

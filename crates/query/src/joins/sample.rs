@@ -22,7 +22,7 @@ use crate::scan::StoredTable;
 
 const RUNS: usize = 32;
 const RUN_ROWS: usize = 64;
-/// The store knows only bytes. So this many rows are counted, to learn how many bytes it takes for each.
+/// Outside its segments the store knows only bytes. So this many rows are counted, to learn how many it takes for each.
 const COUNTED_ROWS_MAX: usize = 1 << 15;
 const COUNTED_BYTES_MAX: usize = 8 << 20;
 /// Longer text is cut, and any other long value is taken for NULL.
@@ -129,7 +129,8 @@ fn count(StoredTable { view, table }: &StoredTable, table_bytes: u64) -> SqlResu
             let counted = KeyRange { start: Vec::new(), end: Some(key.to_vec()) };
             // The estimate for so few rows may be far off, but no rows are compressed much more than this.
             let stored_bytes = view.estimate_bytes(table.id, &counted).max(bytes as u64 / 16).max(1);
-            return Ok((rows as f64 * (table_bytes as f64 / stored_bytes as f64).max(1.0), false));
+            let row_bytes = view.estimate_row_bytes(table.id).unwrap_or(stored_bytes as f64 / rows as f64);
+            return Ok(((table_bytes as f64 / row_bytes).max(rows as f64), false));
         }
         (rows, bytes) = (rows + 1, bytes + row.len());
     }

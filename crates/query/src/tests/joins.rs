@@ -57,3 +57,12 @@ async fn a_table_that_has_grown_is_sampled_again() {
     fixture.store.flush().unwrap();
     assert_eq!(tables(&fixture, sql).await, ["customers", "regions"]);
 }
+
+#[tokio::test]
+async fn an_outer_join_whose_nulls_could_match_nothing_is_ordered_as_an_inner_one() {
+    let (fixture, _) = shop();
+    let sql = "SELECT count(*) FROM orders o LEFT JOIN customers c ON c.id = o.parent AND c.id < 500, regions r
+               WHERE r.id = c.parent AND r.id % 5 = 1";
+    assert_eq!(tables(&fixture, sql).await, ["regions", "customers", "orders"]);
+    assert_eq!(fixture.query(sql).await, ["5000"]);
+}

@@ -270,6 +270,13 @@ impl View for Snapshot {
         if range.is_empty() { 0 } else { self.shared.engine.span_bytes(&layout::span(table, range)) }
     }
 
+    fn estimate_row_bytes(&self, table: TableId) -> Option<f64> {
+        let set = self.shared.engine.manifest.set();
+        let bytes: u64 = set.of(table).iter().map(|piece| piece.bytes()).sum();
+        let versions: u64 = set.of(table).iter().map(|piece| piece.summary().versions).sum();
+        (bytes > 0 && versions > 0).then(|| bytes as f64 / versions as f64)
+    }
+
     fn wide_rows(&self) -> Option<Arc<WideRows>> {
         self.shared.visibility.wide_rows()
     }
