@@ -8,8 +8,9 @@ filter. One customer's order lines took 2.8 s, since all lines were held. DataFu
 The first join takes the sample, and a scan of a few keys takes none. Nothing is stored, and nothing has to be run.
 
 Reading single rows at random would cost a page each, so the sample is 32 runs of 64. An order's lines then come together, and would make the usual
-estimator believe in a few hundred orders. So a value counts once for each run. The count of rows is the weak part: it is scaled from the
-store's estimate of bytes, and may be off by half.
+estimator believe in a few hundred orders. So a value counts once for each run. The count of rows is scaled from the
+store's estimate of bytes. At first we took the bytes of a row from the table's first 32,768, which segments that overlap estimate badly.
+Segments now say it themselves.
 
 **The search** is by dynamic programming up to eight inputs, and greedy until that many are left. Left, semi and anti joins take part, and equalities are
 transitive. Every hash join holds its smaller side in one table for all partitions. That leaves the build on one thread, which a machine of many
@@ -33,3 +34,9 @@ and spilled 33 GB. A series' length is now read, and [spills are bounded](179-me
 
 **Two orders that did not pay.** DataFusion moved a final sort below a join, and sorted 200,000 parts to show seven. And in Q18 it kept groups in key
 order between their two stages, so that the partitions, which are ranges of keys, took turns.
+Hiding that order took it from about 280 ms to 140.
+
+**On a workload that it was not made for.** TPC-DS at scale 1, with primary keys, 8GB and four cores; the 95 queries that `e46423e` answered, each with the
+same rows as there. The first try took 0.73 of that commit's time, but Q93 went from 100 ms to 625: an outer join that could have been an inner one held all
+2.9M sales. With that and the count of rows mended it takes 27 ms, and all take 0.47 of the old time, or 1.56 times DuckDB's. Some are still slower than from the old cache of
+decoded columns: Q7 144 ms against 67, Q9 246 against 145. Q14 takes 2.4 s, ten times DuckDB's, since each use of a `WITH` query and each grouping set computes it again.

@@ -12,3 +12,6 @@ The end-to-end tests still give their replicas 256MB, so that a test of the budg
 **Spills had no useful bound.** DataFusion's is 100 GB, and [one bad plan](178-ordering-joins.md) filled a disk. A replica with a full disk stops following, so a
 report could make all the others stale. Now all spill files together may take half of the room that the disk would have without them, as measured
 whenever a query starts. A fixed size would need a flag, and would be wrong for most disks.
+
+**With little memory,** TPC-H at scale 1 gave all 22 answers in 256MB. In 64MB it gave 21: Q9 failed with `53200`. When one hash join does not fit, all of a query's joins
+are sorted instead, and their sorts then have too little each. Sorting only the joins that need it is left to do.
