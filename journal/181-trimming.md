@@ -7,7 +7,7 @@ tenth that the job had rolled back.
 | Option | µs a row | Bytes | |
 |---|---|---|---|
 | Fold everything | 5.3 | 253 | Leaves one layer, which scans read fastest |
-| **Trim:** read only the keys of the job's segments, and rewrite the earlier ones without what those hide | 3.6 to 3.8 | 182 | Leaves two layers |
+| **Trim:** read only the keys of the job's segments, and rewrite the earlier ones without what those hide | 3.6 to 3.9 | 182 | Leaves two layers |
 | Copy compressed pages from one file to the next | | | Not built. Every gap that a rollback leaves would cut a page in each column |
 
 A trim is a merge with the collector of a compaction: it sees only some versions, so it keeps delete markers. It is chosen when a job has
