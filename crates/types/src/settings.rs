@@ -40,12 +40,13 @@ impl DatabaseSettings {
     pub(crate) const OVERRIDES_KEY: &[u8] = &[1];
     pub(crate) const DIGEST_KEY: &[u8] = &[2];
     /// The settings that change what a query means, or how its answer is written.
-    pub const FOLLOWED: [&str; 12] = [
+    pub const FOLLOWED: [&str; 13] = [
         "DateStyle",
         "IntervalStyle",
         "TimeZone",
         "array_nulls",
         "bytea_output",
+        "default_table_access_method",
         "extra_float_digits",
         "lc_monetary",
         "lc_numeric",

@@ -4,6 +4,7 @@ use freshet_types::Type::{self, Enum};
 use freshet_types::Value::{self, Null};
 use freshet_types::settings::{CollationDefinition, CollationProvider};
 use freshet_types::{SqlResult, crc32c};
+use freshet_value::format::oid::name_type;
 use freshet_value::format::{array_oid, catalog_name, type_modifier, type_oid, type_size};
 use freshet_value::locale::Derivation;
 use freshet_value::typing::{Category, category, element_type, is_collatable};
@@ -127,7 +128,7 @@ pub static TABLES: &[SystemTable] = &[
         oid: Oid = i64::from(type_oid(ty)),
         typname: Text = catalog_name(ty),
         typnamespace: Oid = catalog.schemas[type_schema(ty)],
-        typlen: Int2 = i64::from(type_size(ty)),
+        typlen: Int2 = if ty == name_type() { 64 } else { i64::from(type_size(ty)) },
         typtype: Text = kind_of_type(ty),
         typcategory: Text = category_of_type(ty),
         typisdefined: Bool = true,

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use freshet_types::database::View;
 use freshet_types::name::PUBLIC;
 use freshet_types::{Column, SqlResult, Table, TableId, TableName, TableState, Type, TypeName};
-use freshet_value::format::oid::OID;
+use freshet_value::format::oid::{OID, name_type};
 use freshet_value::format::{source_name, type_name, types};
 use freshet_value::typing::{array_type, element_type, is_string, unbounded};
 
@@ -76,7 +76,7 @@ impl Relations {
             all.schemas.entry(type_schema(ty).to_owned()).or_insert(oid.into());
         }
         let with_arrays = |ty| [ty].into_iter().chain(array_type(ty).ok());
-        all.types = types().chain([OID]).chain(from_source.into_values()).flat_map(with_arrays).collect();
+        all.types = types().chain([OID, name_type()]).chain(from_source.into_values()).flat_map(with_arrays).collect();
         Ok(all)
     }
 

@@ -39,14 +39,19 @@ pub fn system_type(oid: u32) -> Option<Type> {
         (18 | 19 | 194 | 1033, _) => Type::Text,
         (1002 | 1003 | 1034, _) => Type::array_of(Type::Text),
         (28, _) => OID,
-        (INT2VECTOR, _) => vector(oid, "int2vector"),
-        (OIDVECTOR, _) => vector(oid, "oidvector"),
+        (INT2VECTOR, _) => opaque(oid, "int2vector"),
+        (OIDVECTOR, _) => opaque(oid, "oidvector"),
         _ => return type_of_oid(oid),
     })
 }
 
-/// It is held as it is written, such as `1 2`, and becomes an array when it is used.
-fn vector(oid: u32, name: &str) -> Type {
+/// No value of ours has it, but JDBC looks up its length.
+pub fn name_type() -> Type {
+    opaque(19, "name")
+}
+
+/// A vector is held as it is written, such as `1 2`, and becomes an array when it is used.
+fn opaque(oid: u32, name: &str) -> Type {
     let name = TypeName { oid, array_oid: 0, schema: "pg_catalog".into(), name: name.into(), spelled: name.into() };
     Type::Opaque(Interned::new(OpaqueType { name, ..OpaqueType::default() }))
 }

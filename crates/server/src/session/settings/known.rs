@@ -56,6 +56,7 @@ pub static SETTINGS: &[Setting] = &[
     setting("client_min_messages", "notice", Checked(|value| message_level(value).map(|_| value.to_ascii_lowercase()))),
     setting("cursor_tuple_fraction", "0.1", TUNING),
     reported("DateStyle", "ISO, MDY", Amended(date_style)),
+    setting("default_table_access_method", "lsm", Nothing),
     setting(
         "default_transaction_isolation",
         "read committed",

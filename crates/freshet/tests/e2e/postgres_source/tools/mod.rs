@@ -16,7 +16,7 @@ const TABLES: [&str; 7] =
 
 const PSQL_COMMANDS: &str = r"\d; \d+ orders; \d customers; \d+ events; \d events_2024; \d ports; \d billing.*; \d+ monthly;
     \d open_orders; \di; \dn+; \df with_tax; \dp; \dx; \dT; \dD+; \du; \l; \sv monthly; \sf with_tax; \dP; \dRp+;
-    SET search_path = billing; \d+ best; \d public.orders";
+    SELECT oprcode FROM pg_operator ORDER BY oid; SET search_path = billing; \d+ best; \d public.orders";
 
 /// The URLs of the source and of the replica, which are alike but for the port.
 async fn shop() -> (Trio, [String; 2]) {

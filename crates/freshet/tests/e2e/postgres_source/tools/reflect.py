@@ -32,6 +32,7 @@ for schema in None, "billing":
             print(table, aspect, getattr(inspector, f"get_{aspect}")(table, schema))
 
 with engine.connect() as connection:
+    print(connection.exec_driver_sql("SHOW default_table_access_method").scalar())
     for table in "customers", "orders", "monthly":
         frame = pandas.read_sql_table(table, connection)
         print(frame.dtypes.to_dict(), frame.sort_values(frame.columns[0]).to_csv(index=False))

@@ -1,5 +1,7 @@
 //! The casts between an oid and a name, and the functions that go by the search path.
 
+use std::collections::BTreeMap;
+
 use freshet_types::Type::{self, Bool, Text};
 use freshet_types::name::split_names;
 use freshet_types::{OidKind, SqlError, SqlResult, SqlState, Value};
@@ -11,6 +13,7 @@ use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::Parser;
 
 use super::{Arguments, CLASS, Function, reader, text};
+use crate::quote::quote_name;
 use crate::scalar::type_of;
 use crate::statement::Context;
 use crate::system::names::{
@@ -18,6 +21,8 @@ use crate::system::names::{
     look_up, parse_name, schema_name, schema_oid, without_needless_schemas,
 };
 use crate::system::{Cell, Index, PG_CATALOG};
+
+const BY_SIGNATURE: Index = Index::of("pg_proc", &["pronamespace", "proname", "proargtypes"], "oid");
 
 pub(super) static READERS: &[Function] = &[
     reader("current_schema", &[], Text, |a| Ok(existing_schemas(a.context)?.first().copied().value())),
@@ -91,10 +96,33 @@ fn kind_at(a: Arguments<'_>, index: usize) -> SqlResult<OidKind> {
 /// An oid that nothing has stands for itself.
 fn name_of(oid: i64, kind: OidKind, context: &Context) -> SqlResult<String> {
     match look_up(Index::of_answers(kind_name(kind)), &oid.to_string(), context)? {
+        Some(name) if kind == OidKind::Proc => function_name(oid, name, context),
         Some(name) => without_needless_schemas(&name, false, context),
         None if oid == 0 && !matches!(kind, OidKind::Oper | OidKind::Operator) => Ok("-".to_owned()),
         None => Ok(oid.to_string()),
     }
+}
+
+/// A function goes by its name alone only if no other on the search path has that name. `printed` is what it goes by
+/// where the path is empty.
+fn function_name(oid: i64, printed: String, context: &Context) -> SqlResult<String> {
+    let Some(name) = FUNCTIONS.name(&oid.to_string(), context)? else { return Ok(printed) };
+    let mut prefixes = Vec::new();
+    for schema in context.search_path.searched() {
+        let prefix = format!("{} {}", schema_oid(schema, context)?.unwrap_or_default(), name.table);
+        if look_up(Index::of("pg_proc", &["pronamespace", "proname"], "oid"), &prefix, context)?.is_some() {
+            prefixes.push((schema, prefix + " "));
+        }
+    }
+    if prefixes.iter().all(|(schema, _)| *schema == PG_CATALOG) {
+        return Ok(printed);
+    }
+    let (all, mut visible) = (context.catalog()?.entries(BY_SIGNATURE, context)?, BTreeMap::new());
+    for (_, prefix) in prefixes.iter().rev() {
+        visible.extend(all.iter().filter_map(|(key, oid)| Some((key.strip_prefix(prefix)?, oid.clone()?))));
+    }
+    let (schema, bare) = (quote_name(&name.schema), quote_name(&name.table));
+    Ok(if visible.into_values().eq([oid.to_string()]) { bare } else { format!("{schema}.{bare}") })
 }
 
 fn oid_or_null(a: Arguments<'_>) -> SqlResult<Value> {
@@ -115,7 +143,9 @@ fn oid_of(name: &str, kind: OidKind, context: &Context) -> SqlResult<Option<i64>
         OidKind::Role => look_up(Index::of("pg_roles", &["rolname"], "oid"), &alone().unwrap_or_default(), context)?,
         // Its name means it only if no other function has that name.
         OidKind::Proc => match in_schema(FUNCTIONS)? {
-            Some(oid) if name_of(oid.parse().unwrap_or(0), kind, context)?.starts_with("pg_catalog.") => None,
+            Some(oid) if parse_name(&name_of(oid.parse().unwrap_or(0), kind, context)?)?.schema.is_some() => {
+                return Err(SqlError::unsupported("a regproc whose name alone does not mean it"));
+            }
             found => found,
         },
         _ => Some(
@@ -166,10 +196,9 @@ fn function_is_visible(a: Arguments<'_>) -> SqlResult<Value> {
     let (oid, context) = (a.integer(0)?.to_string(), a.context);
     let Some(name) = FUNCTIONS.name(&oid, context)? else { return Ok(Value::Null) };
     let arguments = look_up(Index::of("pg_proc", &["oid"], "proargtypes"), &oid, context)?.unwrap_or_default();
-    let by_signature = Index::of("pg_proc", &["pronamespace", "proname", "proargtypes"], "oid");
     for schema in context.search_path.searched() {
         let namespace = schema_oid(schema, context)?.unwrap_or_default();
-        if let Some(found) = look_up(by_signature, &format!("{namespace} {} {arguments}", name.table), context)? {
+        if let Some(found) = look_up(BY_SIGNATURE, &format!("{namespace} {} {arguments}", name.table), context)? {
             return Ok(Value::Bool(found == oid));
         }
     }

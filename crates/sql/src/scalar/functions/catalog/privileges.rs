@@ -25,11 +25,14 @@ pub(super) static READERS: &[Function] = readers! {
     "has_any_column_privilege"(CLASS) on_relation;
     "has_column_privilege"(CLASS, Int2) on_relation;
     "has_column_privilege"(CLASS, Text) on_relation;
-    "has_sequence_privilege"(CLASS) on_relation;
+    // Were this false, `pg_sequences` would show NULL for a value, and not refuse.
+    "has_sequence_privilege"(CLASS) is_member;
     "has_schema_privilege"(OID) on_other;
     "has_schema_privilege"(Text) on_other;
     "has_database_privilege"(OID) on_other;
     "has_database_privilege"(Text) on_other;
+    "has_server_privilege"(OID) on_other;
+    "has_foreign_data_wrapper_privilege"(OID) on_other;
     "has_type_privilege"(OID) on_other;
     "has_function_privilege"(OID) on_other;
     "pg_has_role"(OID) is_member;
