@@ -92,6 +92,15 @@ pub fn without_needless_schemas(sql: &str, keeps_target: bool, context: &Context
             shortened.extend(["'", &without_needless_schemas(inside, false, context)?, "'"]);
             continue;
         }
+        if first == "OPERATOR"
+            && let Some((named, after)) = rest.strip_prefix('(').and_then(|rest| rest.split_once(')'))
+            && let Some((schema, symbol)) = named.rsplit_once('.')
+            && are_operators_visible(&parse_name(schema)?.table, symbol, context)?
+        {
+            shortened.push_str(symbol);
+            rest = after;
+            continue;
+        }
         let is_kept =
             shortened.ends_with('.') || keeps_target && [" ON ", " ON ONLY "].iter().any(|it| shortened.ends_with(it));
         if let Some(named) = rest.strip_prefix('.').filter(|named| !is_kept && !named.is_empty())
@@ -116,6 +125,21 @@ fn is_needless(schema: &str, name: &str, context: &Context) -> SqlResult<bool> {
         if objects.find(&reference, context)?.is_some() {
             return objects.is_visible(&TableName::new(schema, name), context);
         }
+    }
+    Ok(false)
+}
+
+/// Whether the path leads to the schema, and past no operator that hides one of its own with this symbol.
+fn are_operators_visible(schema: &str, symbol: &str, context: &Context) -> SqlResult<bool> {
+    let index = Index::of("pg_operator", &["oprnamespace", "oprname", "oprleft", "oprright"], "oid");
+    let (all, mut earlier) = (context.catalog()?.entries(index, context)?, Vec::new());
+    for searched in context.search_path.searched() {
+        let prefix = format!("{} {symbol} ", schema_oid(searched, context)?.unwrap_or_default());
+        let mut operands = all.keys().filter_map(|key| key.strip_prefix(&prefix));
+        if searched == schema {
+            return Ok(!operands.any(|operands| earlier.contains(&operands)));
+        }
+        earlier.extend(operands);
     }
     Ok(false)
 }
