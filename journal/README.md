@@ -208,6 +208,8 @@ The protocol that Raft replaced, whose code is gone:
 - [97](97-the-last-check.md) The last check
 - [85](85-the-last-check-apart.md) The last check, on separate machines
 - [153](153-drivers-look-up-types.md) Drivers look up the types that they do not know
+- [192](192-a-mirror-of-the-catalog.md) A mirror of the source's catalog
+- [193](193-views.md) Views in commit order, without locks
 - [154](154-right-or-refused-by-hand.md) Right or refused, tried by hand
 - [160](160-overrides.md) The source's own casts, overloads and names, from the commit that makes them
 - [161](161-three-last-corners.md) A restored source with a lost decoder, DDL that is slow to show, and `regclass` in subqueries
