@@ -20,4 +20,24 @@ The rest wanted some sixty functions, and three things that no expression could 
   each row checks that for itself.
 
 Now **196 run**, and none differs. The other four use `daterange`, `money`, a JSON path and full-text search. The same person wrote the reports and then the
-functions, so that share flatters us. RESULTS
+functions, so that share flatters us. Of 58 further one-liners, written afterwards to look for gaps, 43 were refused; about a third of those were then mended.
+
+## What the comparisons found
+
+| | Source | Same | Refused | Different |
+|---|---|--:|--:|--:|
+| TPC-DS at scale 0.1, in DuckDB's wording | 15 | 99 | 0 | 0 |
+| Random queries, seeds 2000 to 2019, after the mends below | 15 | 71,831 | 4,633 | 0 |
+| The same, seeds 3000 to 3009 | 19 | 34,675 | 3,813 | 0 |
+| PostgreSQL's regression SELECTs, 26 files | 19 | 2,686 | 1,743 | 46 |
+
+Of the 46, 45 appear on reading to rest on an order that the query leaves open, and in one a `name` is described as `text`. We also answer 16 that PostgreSQL refuses,
+such as a set inside `CASE`. These were wrong on the way, and are now right or refused:
+
+- A set-returning function in a subquery repeated the rows of grouping sets around it, since the check of how their keys are spelled binds every part once more.
+- The groups of [a regular expression](197-regular-expressions.md) that can match in three ways.
+- `corr` of a constant was rounding noise, which PostgreSQL 19 turns into NULL. `row_to_json` of a table took the aliases of its columns, which PostgreSQL does not.
+- The places of a numeric's logarithm follow PostgreSQL's *estimate* of it, made from eight digits. Those of a whole power changed in version 16, so the source's version decides.
+
+One difference was the source's. With seed 1011 in the English database, PostgreSQL 15 stops a `row_number()` early for one outer row, and then reuses the hashed `DISTINCT` of
+that short result for the next. Its own `WITH` query has the rows that its subquery misses. That seed still fails, and we left the test as it is.
