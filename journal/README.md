@@ -79,6 +79,8 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [57](57-locking-without-a-second-read.md) Locking without a second read
 - [58](58-borrowed-threads.md) One statement on several cores
 - [91](91-working-ahead.md) Helpers that nobody waits for, and a view of one table
+- [184](184-admission-control.md) Large transactions get what small ones leave
+- [185](185-two-pools-of-sessions.md) Two pools of threads for sessions
 
 ## Small transactions' speed
 
