@@ -31,7 +31,7 @@ The scheduler is no shorter than it was, but the credit, the return from a stall
 still: their p99 was 1.7 and 3.9 s. Now only stepping aside moves a session.
 
 **A crowd.** When 3,000 jobs begin together, their first statements queued ahead of everyone for up to 250 ms. So sessions that have kept to short
-statements go first. Taking turns one for one, their p99 was 25 to 57 ms, and their worst wait 85 to 269; at eight to one, 17 to 39 and 61 to 142.
+statements go first. Taking turns one for one, small transactions' p99 was 25 to 57 ms, and their worst wait 85 to 269; at eight to one, 17 to 39 and 61 to 142.
 
 ## Helpers and permits: kept
 
