@@ -42,6 +42,7 @@ Two replicas of two cores each followed one decoder, on one machine and one disk
 | Each of those rows | 2.2 µs, 179 bytes | 5.1 µs, 682 bytes |
 | The same again, at 620,000 | 0.26 s; 2.4 µs, 179 bytes | 22 s; 6.1 µs, 674 bytes |
 | Each row, as four jobs rewrite them in key order | 3.9 µs, 181 bytes | 11.5 µs, 1,334 bytes |
+| In random order | 8.8 µs, 315 bytes | 18.9 µs, 2,014 bytes |
 | 40,000 a second and four inserting jobs at 293,000 rows a second: worst lag | 0.86 s (niceness 10) | 16.2 s |
 | The same at 186,000 | 0.12 s | 4.8 s |
 | 40,000 a second and four updating jobs at 126,000: worst lag; p99 | 0.30 s; 35 ms (niceness 10) | 0.31 s; 106 ms |
