@@ -64,6 +64,10 @@ impl Reference<'_> {
         match context.has_source().then(kind).flatten().as_deref() {
             _ if error.state != SqlState::UNDEFINED_TABLE => error,
             Some(_) if self.table.starts_with("pg_") => SqlError::unsupported(format_args!("the system table {self}")),
+            _ if context.locale.overrides.may_lack_tables() => {
+                let message = format!("the source's tables are changing, and it may have one named \"{self}\"");
+                SqlError::new(SqlState::OBJECT_IN_USE, message).with_hint("Try again once this replica has caught up.")
+            }
             Some("S") => error
                 .with_detail("It is a sequence on the source, and those are not replicated.")
                 .with_hint("For pg_dump, leave out the sequences' values with --exclude-table-data='*.*_seq'."),

@@ -26,6 +26,9 @@ pub struct Overrides {
     /// The schema and name of each view, and a digest of its definition. The definition itself comes later, with the
     /// [mirror](crate::mirror). A view that is changing has two entries.
     pub views: BTreeSet<(String, String, i64)>,
+    /// The stream is between two readings of the catalog, and a table may have been made and dropped between them.
+    #[serde(default)]
+    pub may_lack_tables: bool,
 }
 
 /// A function or operator of the source's own that has the name of a built-in one.

@@ -36,6 +36,8 @@ const PAUSE_FACTOR: u32 = 3;
 const IDLE_FACTOR: u32 = 8;
 /// Glances stand in for readings for at most this long.
 const GLANCES_MAX: Duration = Duration::from_millis(500);
+/// A reading that ends this late counts as a change, since a table may have been made and dropped meanwhile.
+const AWAY_AFTER: Duration = Duration::from_millis(100);
 
 /// Where the poller leaves its readings.
 #[derive(Default)]
@@ -69,6 +71,8 @@ pub(crate) struct CatalogPoller<'a> {
     fingerprint: String,
     parents: ParentWatch,
     moment: Moment,
+    /// When the next reading should begin at the latest. `None` before the first.
+    due_at: Option<Instant>,
 }
 
 impl<'a> CatalogPoller<'a> {
@@ -91,6 +95,7 @@ impl<'a> CatalogPoller<'a> {
             fingerprint,
             parents,
             moment,
+            due_at: None,
         };
         let flushed =
             poller.sql.ask::<String>(&format!("SELECT to_json({})", wal::releasable(source))).await?.parse()?;
@@ -115,6 +120,7 @@ impl<'a> CatalogPoller<'a> {
         let glance = format!("json_build_array({}, {})", wal::releasable(self.source), catalog::SNAPSHOT);
         self.sql.execute(&format!("PREPARE glance AS SELECT {glance}")).await?;
         let mut read_at = Instant::now();
+        self.due_at = Some(read_at);
         loop {
             let began = Instant::now();
             let has_changed = self.mailbox.has_catalog_changed.swap(false, Relaxed);
@@ -134,6 +140,7 @@ impl<'a> CatalogPoller<'a> {
                 }
                 read_at = Instant::now();
             }
+            self.due_at = Some(began + pause * IDLE_FACTOR);
             sleep_until(began + pause).await;
             let _ = timeout_at(began + pause * IDLE_FACTOR, self.mailbox.wanted.notified()).await;
         }
@@ -184,7 +191,8 @@ impl<'a> CatalogPoller<'a> {
             changed.extend(self.schemas.borrow().get(&oid).map(|schema| (oid, Some(schema.clone()))));
         }
         let mut change = None;
-        if !changed.is_empty() || overrides.is_some() {
+        let has_been_away = self.due_at.is_none_or(|due_at| due_at.elapsed() > AWAY_AFTER);
+        if !changed.is_empty() || overrides.is_some() || has_been_away {
             overrides.iter().for_each(|read| self.overrides.clone_from(read));
             let overrides = overrides.map(OverridesChange::to);
             let until = wal::inserted(&mut self.sql).await?;

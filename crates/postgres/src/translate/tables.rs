@@ -106,10 +106,13 @@ impl Tables {
             Some((last_without, _)) => *last_without = since.number,
             None => self.unmirrored.push((since.number, mark)),
         }
-        if let Some(OverridesChange { seen, last }) = overrides {
-            log.overrides_mut().extend(seen);
-            self.coming_overrides = Some((until, last));
-        }
+        let OverridesChange { seen, last } = overrides.unwrap_or_else(|| {
+            let coming = self.coming_overrides.take().map(|(_, coming)| coming);
+            OverridesChange::to(coming.unwrap_or_else(|| log.catalog().overrides.clone()))
+        });
+        log.overrides_mut().extend(seen);
+        log.overrides_mut().may_lack_tables = true;
+        self.coming_overrides = Some((until, Overrides { may_lack_tables: false, ..last }));
         self.next_end = self.next_end.min(until);
         let known = &log.catalog().tables;
         for parent in schemas.values().flatten().filter(|schema| schema.file.is_none()) {

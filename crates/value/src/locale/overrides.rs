@@ -33,6 +33,11 @@ impl SourceOverrides {
         Ok(Overrides::read_digest(view)? == self.digest)
     }
 
+    /// If so, a name that means nothing here may have meant a table on the source.
+    pub fn may_lack_tables(&self) -> bool {
+        self.listed.may_lack_tables
+    }
+
     pub fn have_overloads(&self) -> bool {
         !self.listed.overloads.is_empty()
     }

@@ -1,7 +1,8 @@
 //! Ports that stay a test's own while its node is down.
 //!
 //! They come in blocks, from below the range that the kernel hands to outgoing connections. A test
-//! claims a block by listening on its first port, which every other test process can see.
+//! claims a block by listening on its first port, which every other test process can see. On a machine that hands out
+//! lower ports than Linux usually does, `TEST_PORTS_FROM` moves them all.
 
 use std::net::{TcpListener, TcpStream};
 use std::ops::Range;
@@ -17,8 +18,9 @@ pub struct Ports {
 
 impl Ports {
     pub fn claim() -> Ports {
+        let start = std::env::var("TEST_PORTS_FROM").map_or(RANGE.start, |port| port.parse().expect("a port"));
         let try_block = |_| {
-            let block = RANGE.start + rand::random_range(0..RANGE.len() as u16 / BLOCK) * BLOCK;
+            let block = start + rand::random_range(0..RANGE.len() as u16 / BLOCK) * BLOCK;
             let claim = TcpListener::bind((HOST, block)).ok()?;
             // Binding would be a worse test: a child that another thread is starting could inherit the port.
             let unused = (block + 1..block + BLOCK).all(|port| TcpStream::connect((HOST, port)).is_err());

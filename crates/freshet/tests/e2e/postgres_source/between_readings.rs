@@ -292,3 +292,33 @@ async fn waiting_cannot_move_a_snapshot_that_is_held() {
     let error = replica.simple_query(&format!("SELECT wait_for_lsn('{end}', '0')")).await.unwrap_err();
     assert_eq!(error.code(), Some(&SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE));
 }
+
+#[tokio::test]
+async fn a_table_that_came_and_went_unseen_is_not_said_to_have_been_missing() {
+    let trio = Trio::start(&format!("{ORDERS} CREATE TABLE clock (tick int PRIMARY KEY)")).await;
+    trio.assert_returns("clock").await;
+    trio.decoder.pause();
+    trio.run("CREATE TABLE brief (id int PRIMARY KEY); INSERT INTO clock VALUES (1)").await;
+    // Long enough for the decoder to have been away, and for a replica to be caught in between.
+    for _ in 0..20 {
+        trio.run(
+            "INSERT INTO orders SELECT g FROM generate_series(1, 5000) g; DELETE FROM orders; SELECT pg_sleep(0.1)",
+        )
+        .await;
+    }
+    trio.run("DROP TABLE brief; INSERT INTO clock VALUES (2)").await;
+    trio.decoder.resume();
+
+    let client = trio.replica.connect().await;
+    loop {
+        let ticks = sql(&client, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM clock").await;
+        let error = client.simple_query("SELECT * FROM brief").await.unwrap_err();
+        sql(&client, "ROLLBACK").await;
+        if error.code() == Some(&SqlState::UNDEFINED_TABLE) {
+            assert_ne!(ticks, ["1"], "the source had the table then");
+            if ticks == ["2"] {
+                break;
+            }
+        }
+    }
+}
