@@ -5,6 +5,21 @@
 **Three judges.** Stories in `postgres_source/wal` each set one trap, and most assert that no copy was taken. `make front-ends` follows one
 source both ways through random work and crashes, and compares after each commit. And `READ=wal` turns every older test on the new front end.
 
+**Results.** The stories pass on PostgreSQL 14 to 19. No run has lasted the hour that `--read auto` waits for, so that still means `pgoutput`.
+The long runs' replicas had `--seal-size 0`, because of the last bug below.
+
+| Run | Outcome |
+|---|---|
+| Both front ends, on 15, for over 20 minutes | 27,765 tables compared through 72 crashes, and none differed |
+| The same on 19 | 19,417 through 62, and none differed |
+| The upheaval on 19, with two decoders | **Failed** after 16 minutes: see below. Its 40,276 answers, through 326 faults, were right |
+| 54 migrations and awkward tables, judged from outside, on 19 | 45 flowed, 3 cost a copy of one table, 6 were refused, and none was wrong |
+| An outside check of the promises under faults, twice for 90 s | Passed, but for PostgreSQL showing two of its own commits in another order than it logged them |
+
+In that upheaval the *source* failed a `VACUUM FULL`, with "missing chunk number 0 for toast value". PostgreSQL's bug 18351 has that symptom, when
+its horizon goes back. We have not shown that this was that bug, nor that our sessions had no part in it. The parser's fuzz target has
+run only as `make test` runs it, and not under libFuzzer.
+
 **What they found.**
 
 - A new physical slot begins at the last checkpoint. If that was further back than `--max-source-wal`, the decoder dropped the slot and
