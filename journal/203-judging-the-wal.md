@@ -6,12 +6,13 @@
 source both ways through random work and crashes, and compares after each commit. And `READ=wal` turns every older test on the new front end.
 
 **Results.** The stories pass on PostgreSQL 14 to 19. No run has lasted the hour that `--read auto` waits for, so that still means `pgoutput`.
-The long runs' replicas had `--seal-size 0`, because of the last bug below.
+Replicas had `--seal-size 0`, because of the last bug below, except in the runs of 13 minutes and the migrations.
 
 | Run | Outcome |
 |---|---|
-| Both front ends, on 15, for over 20 minutes | 27,765 tables compared through 72 crashes, and none differed |
-| The same on 19 | 19,417 through 62, and none differed |
+| Both front ends, on 15, for 28 and 13 minutes | 55,529 tables compared through 136 crashes, and none differed |
+| The same on 19 | 43,660 through 153, and none differed |
+| The upheaval on 15 for 28 minutes, and on 19 for 13 | Passed, with 170,689 answers through 948 faults |
 | The upheaval on 19, with two decoders | **Failed** after 16 minutes: see below. Its 40,276 answers, through 326 faults, were right |
 | 54 migrations and awkward tables, judged from outside, on 19 | 45 flowed, 3 cost a copy of one table, 6 were refused, and none was wrong |
 | An outside check of the promises under faults, twice for 90 s | Passed, but for PostgreSQL showing two of its own commits in another order than it logged them |
