@@ -21,7 +21,8 @@ so hearing from a member of every quorum leads from any old membership to the ne
 | **Treat each list as one more membership** | One rule for logs and lists, in place of three conditions |
 
 So a start hears from a member of every majority of each *roster*: the best log's, its own list, and the list of each member that
-answers. One true list among those who answer now keeps an old group away, whatever their disks hold. Addresses that the best log has
+answers. One true list among the old members who answer now keeps their group away, whatever their disks hold. If all of them have been
+replaced, none has a true list, and only switching them off helps. Addresses that the best log has
 removed are left out, or a stale list would wait for a dead machine for ever. A leader ends all doubt, but only while its lease
 holds: before, one that had been paused and removed was believed too.
 

@@ -16,7 +16,7 @@ None found a wrong answer. Two bugs were found otherwise:
   and `Etc/GMT` begins `Etc/GMT+1`. RocksDB sorts by key and position as one string, and a segment by key first. All three judges had
   only keys of one length. Freshet's own tables now stay in RocksDB.
 
-**Two of the simulator's checks were wrong, and were narrowed.** It forbade any failed read, and any mention of damage on a sound node. That
+**Two of the simulator's checks were wrong, and now excuse one case each.** It forbade any failed read, and any mention of damage on a sound node. That
 held only because the simulated engine reads its files once, at the start. A read may now fail if it names the very segment in which a bit was
 flipped on that host, and a replica may say that a base backup is damaged if it names a donor that had such a flip. The second also showed that
 the replica blamed its own store, which it no longer does. Flips reached a segment in only 7 of 500 seeds, so they are now aimed there too.

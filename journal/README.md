@@ -63,6 +63,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [92](92-what-commits-wait-for.md) What small transactions wait for during a job
 - [130](130-versions-that-are-not-whole-rows.md) Versions that are not whole rows
 - [131](131-a-copy-that-commits-late.md) A copy that commits late
+- [171](171-what-the-long-runs-found.md) What the long runs found
 - [170](170-segments-as-one-more-layer.md) Segments as one more layer of the store
 - [173](173-the-segment-format.md) Parquet as a container, with an index of our own
 - [180](180-sealing-a-job.md) When a stager seals

@@ -1,0 +1,29 @@
+# 171. What the long runs found
+
+Short runs of all three judges had passed. These are the long ones, on separate machines, before replicas had segments.
+
+**200,400 seeds at `cf20e5e`: one failure.** In 11052180 two replicas that prefer each other returned to each other at the same moment. Each
+saw the loop at once, but stayed in it for a second, because its decoder had failed within the last ten. A loop cannot start to work, so it
+is now left at once. We had twice before made that coincidence rarer, with random delays, and never asked why it cost so much.
+
+**1.17 million random queries at `4330798`: two differences.**
+
+- Ours: `CUBE (k / 3, k / nullif(3, 0))`. PostgreSQL matches keys as they are written, and we matched them once their constants were folded.
+  Keeping the written form through binding would touch every expression, so [a key that is written in two ways](../crates/query/src/bind/spelling.rs) is refused.
+- PostgreSQL's: `DISTINCT ON` over a `ROLLUP` of one column under two names. Version 19 returns its rows unsorted, and one of them twice.
+
+**An hour of random migrations, four times, at `4330798`: none reached its end.** Two died of a port that the machine had given to an outgoing
+connection. The other two failed after half an hour and 50,000 commits, in the same way: a table was made and dropped while the decoder was
+away, and a replica that was catching up said that it did not exist, at a commit at which it did.
+
+We knew of that gap, and had judged that an error is no wrong answer. But this error gives a false reason, and the test is right to count it.
+
+| Option | Why, or why not |
+|---|---|
+| Learn of the table from the stream | Only a published table is sent, and ours publishes a table once a reading has seen it |
+| Find a trace in the catalog | There is none. The counter of oids has moved, but SQL cannot read it |
+| Refuse every query until a reconnected decoder has caught up | Every table would pay for a name that does not exist |
+| **Between two readings that differ, or that are far apart, an unknown name waits** | It is one more override, and only ever turns one error into another |
+
+**Still open:** a table that comes and goes within one ordinary pause between readings, while nothing else changes; and a short-lived
+table, view, cast or overload that would have changed the meaning of a name that we do know. An event trigger would see them all.
