@@ -27,3 +27,7 @@ We knew of that gap, and had judged that an error is no wrong answer. But this e
 
 **Still open:** a table that comes and goes within one ordinary pause between readings, while nothing else changes; and a short-lived
 table, view, cast or overload that would have changed the meaning of a name that we do know. An event trigger would see them all.
+
+**Seeds 13022522, 13100050 and 13145090: the check was wrong.** A replica met a flipped bit in a segment seconds after the cluster had healed,
+gave up its store as documented, and refused queries while it copied another. `freshness` excused no refusal, having been written when only
+streams were found damaged so late. It now gives ten seconds to a replica that names its own flipped segment. Answering from the damaged store meanwhile was not tried.

@@ -13,7 +13,7 @@ use crate::node::Node;
 use crate::operator::Operator;
 use crate::scene::Scene;
 
-const TICK_MAX: Duration = Duration::from_millis(150);
+pub const TICK_MAX: Duration = Duration::from_millis(150);
 /// How long a cluster with no faults left may take over anything that is asked of it.
 const PATIENCE: Duration = Duration::from_secs(60);
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use freshet_env::sim::Machine;
 use freshet_env::{Priority, Task};
-use freshet_net::status::NodeStatus;
+use freshet_net::status::{NodeStatus, Role};
 use freshet_types::Fault;
 use parking_lot::Mutex;
 use tracing::info;
@@ -82,7 +82,12 @@ impl Node {
         }
         self.has_had_store |= status.ready && self.machine.is_up();
         let refills = self.watcher.refills;
+        let host = &self.plan.host;
+        let blames_segment = status.cause.as_ref().is_some_and(|cause| self.scene.names_damaged_segment(host, cause));
         self.watcher.observe(&self.scene, &self.machine, status);
+        if self.plan.role == Role::Replica && blames_segment && self.watcher.refills > refills {
+            self.scene.stores_given_up.lock().insert(host.clone(), self.scene.now());
+        }
         if self.may_be_damaged && self.watcher.refills > refills && self.scene.healthy_since.get().is_some() {
             *self.scene.last_relapse.lock() = Some(self.scene.now());
         }

@@ -128,7 +128,7 @@ impl Reader {
             Ok(answer) => answer,
             Err(error) if is_unavailable(&error) => {
                 scene.count(Event::NotReady);
-                return freshness::check(scene, host, Lsn::ZERO).map(|()| None);
+                return freshness::check_refusal(scene, host).await.map(|()| None);
             }
             Err(error) => return halts::refused(scene, host, &error).map(|()| None),
         };

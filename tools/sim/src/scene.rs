@@ -1,6 +1,6 @@
 //! What the story, the clients and the readers of one run all share.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{Hash, Hasher};
 use std::sync::OnceLock;
 use std::time::Duration;
@@ -28,6 +28,8 @@ pub struct Scene {
     pub damaged_voters: Mutex<BTreeSet<String>>,
     /// The host and the name of each segment in which a bit has flipped.
     pub damaged_segments: Mutex<BTreeSet<(String, String)>>,
+    /// When each replica last gave up its store, and named one of its own `damaged_segments` as the cause.
+    pub stores_given_up: Mutex<BTreeMap<String, Duration>>,
     /// Leaders that a client has just paused. The nemesis resumes them.
     pub paused_at_commit: Mutex<Vec<String>>,
     /// Voters that were removed, and that nobody has switched off.
@@ -50,12 +52,18 @@ impl Scene {
             last_relapse: Mutex::default(),
             damaged_voters: Mutex::default(),
             damaged_segments: Mutex::default(),
+            stores_given_up: Mutex::default(),
             paused_at_commit: Mutex::default(),
             retired: Mutex::default(),
             closing: OnceLock::new(),
             violation: OnceLock::new(),
             digest: Mutex::default(),
         }
+    }
+
+    /// Whether `text` names a segment of this host in which a bit has flipped.
+    pub fn names_damaged_segment(&self, host: &str, text: &str) -> bool {
+        self.damaged_segments.lock().iter().any(|(on, file)| on == host && text.contains(&format!("/{file}: ")))
     }
 
     /// For tasks, which cannot end the story themselves. Only the first violation is kept.

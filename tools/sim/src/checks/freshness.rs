@@ -4,13 +4,15 @@
 //! The promise allows ten seconds. Here computing takes no time and links are short, so we allow
 //! one: less than the clients keep their jobs open. A node whose retention is tighter than one burst
 //! of commits is not healthy, so such plans are not held to it. When a node finds a damaged file
-//! and fetches it again, the replicas have the promise's ten seconds, and must go on answering.
+//! and fetches it again, the replicas have the promise's ten seconds, and must go on answering. Only a replica that
+//! finds a flipped bit in a segment of its own has nothing to answer from, and it must answer again within those ten.
 
 use std::time::Duration;
 
 use freshet_types::Lsn;
 
 use super::{Verdict, ensure};
+use crate::cluster::TICK_MAX;
 use crate::scene::Scene;
 use crate::{Event, Retention};
 
@@ -37,6 +39,19 @@ pub fn check(scene: &Scene, host: &str, shown: Lsn) -> Verdict {
     }
     scene.count(Event::FreshRead);
     Ok(())
+}
+
+/// For a node that has just said that it is not ready.
+pub async fn check_refusal(scene: &Scene, host: &str) -> Verdict {
+    let (refused_at, verdict) = (scene.now(), check(scene, host, Lsn::ZERO));
+    if verdict.is_err() {
+        // The node's status, which tells why, is read at the next tick.
+        tokio::time::sleep(2 * TICK_MAX).await;
+        if scene.stores_given_up.lock().get(host).is_some_and(|&at| refused_at <= at + RELAPSE_MAX) {
+            return Ok(());
+        }
+    }
+    verdict
 }
 
 /// For a session that set `max_staleness`, at any time. `due` was acknowledged at least that long before it asked.

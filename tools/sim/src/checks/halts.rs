@@ -23,8 +23,7 @@ pub fn check(scene: &Scene, machine: &Machine) -> Verdict {
 }
 
 pub fn refused(scene: &Scene, host: &str, error: &SqlError) -> Verdict {
-    let is_named = |(on, file): &(String, String)| on == host && error.message.contains(&format!("/{file}: "));
-    if error.state == SqlState::DATA_CORRUPTED && scene.damaged_segments.lock().iter().any(is_named) {
+    if error.state == SqlState::DATA_CORRUPTED && scene.names_damaged_segment(host, &error.message) {
         scene.count(Event::ReadOfDamagedSegment);
         return Ok(());
     }
