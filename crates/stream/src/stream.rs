@@ -10,6 +10,9 @@ use std::sync::{Arc, Weak};
 use freshet_env::Env;
 use freshet_log::{Log, LogHandle, LogOptions, LogReader};
 use freshet_net::status::{NodeStatus, Totals};
+use freshet_types::change::positioned;
+use freshet_types::mirror::Mirror;
+use freshet_types::settings::DatabaseSettings;
 use freshet_types::{
     DatabaseId, Fault, Frame, History, Located, Lsn, Progress, Record, SourcePosition, Term, Timestamp, Xid,
 };
@@ -128,7 +131,7 @@ impl Stream {
         let mut table = self.spool_table();
         for located in records {
             match located.record {
-                Record::Commit { ref changes } => commits += u64::from(SourcePosition::from_changes(changes).is_none()),
+                Record::Commit { ref changes } => commits += u64::from(!is_bookkeeping(changes)),
                 Record::Begin => drop(self.spool_in(&mut table, Xid(located.start))),
                 Record::StreamCommit { xid, last } if table.commit(xid, located.end(), last) => large_commits += 1,
                 Record::StreamAbort { xid } => table.abort(xid),
@@ -296,4 +299,10 @@ impl Stream {
         status.totals = self.totals();
         status
     }
+}
+
+/// Whether a decoder made this commit to describe its source. It stands for none of the source's, and is not counted.
+fn is_bookkeeping(changes: &[u8]) -> bool {
+    let tables = [SourcePosition::TABLE, DatabaseSettings::TABLE, Mirror::TABLE];
+    matches!(positioned(Lsn::ZERO, changes).next(), Some(Ok((_, first))) if tables.contains(&first.table))
 }
