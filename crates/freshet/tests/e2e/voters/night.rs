@@ -16,7 +16,9 @@ async fn a_night_outlasts_a_leader_that_is_paused_and_one_that_is_killed() {
         wait_for("the job to be under way", async || {
             let leader = cluster.group.leader_among(voters.clone()).await;
             let client = connect(&crate::harness::write_url([&cluster.group.voters[leader]])).await.ok()?;
-            let ordered = client.query_one("SELECT count(*) FROM tidewater_orders", &[]).await.ok()?.get::<_, i64>(0);
+            // The load also has open transactions, and inserts orders, but those are worth nothing.
+            let taken = "SELECT count(*) FROM tidewater_orders WHERE amount > 0";
+            let ordered = client.query_one(taken, &[]).await.ok()?.get::<_, i64>(0);
             let is_open = !cluster.group.voters[leader].status().await.open_transactions.is_empty();
             (ordered > 0 && is_open).then_some(leader)
         })
