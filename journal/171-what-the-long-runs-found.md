@@ -31,3 +31,7 @@ table, view, cast or overload that would have changed the meaning of a name that
 **Seeds 13022522, 13100050 and 13145090: the check was wrong.** A replica met a flipped bit in a segment seconds after the cluster had healed,
 gave up its store as documented, and refused queries while it copied another. `freshness` excused no refusal, having been written when only
 streams were found damaged so late. It now gives ten seconds to a replica that names its own flipped segment. Answering from the damaged store meanwhile was not tried.
+
+**A million more queries,** with segments, kernels and the new functions, behind 15 and 19: of 1,033,876 none differed, 7.8% were refused, and one
+met an internal error of DataFusion's (a subquery within a subquery, in the condition of a `FULL JOIN`). By hand, a reader then found that `+k` and `k`
+were taken for one key, and the walk of all types that an `oidvector` had come to sort as an array. Both are refused now.

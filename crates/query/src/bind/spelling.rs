@@ -22,6 +22,10 @@ impl Binder<'_> {
         for part in parts {
             // A part that has an aggregate, or means nothing by itself, is no key.
             let Ok(value) = self.in_clause(Clause::Rows("GROUP BY"), |binder| binder.expr(&part)) else { continue };
+            // `+k` is bound as `k`, but may be a key of its own.
+            if matches!(part, ast::Expr::UnaryOp { op: ast::UnaryOperator::Plus, .. }) {
+                return Err(two_spellings());
+            }
             let Some(index) = keys.iter().position(|key| *key == value.expr) else { continue };
             let new = spelling(part);
             // One that only wraps another, as a cast to the same type does, is NULL whenever that is.

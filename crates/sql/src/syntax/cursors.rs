@@ -40,7 +40,12 @@ pub fn parse(words: &mut Words, text: &str, inner: Inner<'_>) -> SqlResult<Optio
             })?,
         );
         words.expect("as")?;
-        Command::Prepare(named(name, inner(words)?, types))
+        let statement = inner(words)?;
+        use ast::Statement::{Delete, Insert, Query, Update};
+        if !matches!(*statement, Query(_) | Insert(_) | Update(_) | Delete(_)) {
+            return Err(syntax_error("PREPARE takes only SELECT, VALUES, INSERT, UPDATE and DELETE"));
+        }
+        Command::Prepare(named(name, statement, types))
     } else if words.take("execute") {
         Command::Execute { name: words.name()?, arguments: words.bracketed(Words::expr)? }
     } else if words.take("declare") {

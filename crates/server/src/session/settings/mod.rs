@@ -114,7 +114,8 @@ impl Settings {
 
     /// With no value, the setting is as it was at login.
     fn with(&self, name: &str, value: Option<&str>) -> SqlResult<Settings> {
-        if name.contains('.') {
+        // Whoever sets one of the engine's options must not be left thinking that it has taken effect.
+        if name.contains('.') && !name.to_lowercase().starts_with("datafusion.") {
             return self.with_custom(name, value.unwrap_or_default());
         }
         let setting = find(name)?;

@@ -152,6 +152,13 @@ impl Binder<'_> {
     }
 }
 
+impl Typed {
+    /// Whether [`Binder::vector_as_array`] has made it.
+    pub(super) fn is_vector(&self) -> bool {
+        matches!(&self.expr, Expr::Cast { value, .. } if matches!(&**value, Expr::Call(it, _) if it.name == VECTOR_AS_ARRAY))
+    }
+}
+
 fn name_of(kind: OidKind) -> Typed {
     Typed::constant(Value::Text(kind_name(kind).to_owned()), Type::Text)
 }

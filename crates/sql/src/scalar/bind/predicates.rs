@@ -164,6 +164,10 @@ impl Binder<'_> {
     }
 
     pub(super) fn comparable_pair(&mut self, purpose: Purpose, left: Typed, right: Typed) -> SqlResult<Box<[Expr; 2]>> {
+        // An `oidvector` sorts by its length first, unlike the array that stands for it.
+        if purpose != Purpose::Equality && [&left, &right].into_iter().any(Typed::is_vector) {
+            return Err(SqlError::unsupported("the order of an oidvector or an int2vector"));
+        }
         let ty = comparison_type([&left, &right])?;
         let collation = self.collation_for(purpose, ty, [&left, &right])?;
         let form = if purpose == Purpose::Equality { Binder::equatable } else { Binder::comparable };
