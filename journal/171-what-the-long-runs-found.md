@@ -35,3 +35,14 @@ streams were found damaged so late. It now gives ten seconds to a replica that n
 **A million more queries,** with segments, kernels and the new functions, behind 15 and 19: of 1,033,876 none differed, 7.8% were refused, and one
 met an internal error of DataFusion's (a subquery within a subquery, in the condition of a `FULL JOIN`). By hand, a reader then found that `+k` and `k`
 were taken for one key, and the walk of all types that an `oidvector` had come to sort as an array. Both are refused now.
+
+## After the mends
+
+- **200,200 new seeds,** from 14000000, passed with the check as it now is.
+- **Random migrations, 25 minutes,** with one decoder and with two, behind 15 and 19: 133,000 commits, 173,000 answers and 1,823 faults. No answer was
+  wrong, no statement on the source failed, and the longest wait for our locks was 76 ms. **One of the four runs failed all the same:** behind 15, with two
+  decoders, all tables were copied a second time. That server's sender kept failing with "unexpected table_index_fetch_tuple call during logical
+  decoding", which is the likely cause; we did not trace it. No run has yet lasted the hour, and the two earlier failures came only after half of one.
+- **An outsider's record,** on ten machines, at up to 40,000 transactions a second beside a job: the leader lost its power and its disk, lost power, was
+  paused and was cut off, and writes stopped for 1.25, 1.0, 1.75 and 1.0 s. Followers, decoders, folding replicas and then all voters lost power. The audit,
+  the bench's totals and `freshet verify` all passed, and no replica copied a store. It did not cover PostgreSQL, or old, damaged or full disks.
