@@ -68,6 +68,12 @@ impl CutLookup {
     }
 }
 
+/// Whether one of the cuts that [`Cuts::among`] gave holds the position.
+#[inline]
+pub fn is_among(cuts: &[Range<Lsn>], position: Lsn) -> bool {
+    cuts.get(cuts.partition_point(|cut| cut.end <= position)).is_some_and(|cut| cut.start <= position)
+}
+
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;

@@ -13,6 +13,7 @@ use freshet_types::{Fault, KeyRange, TableId, Xid};
 use super::fold::Rewrite;
 use super::plan::{self, Survey};
 use super::{SLICE_BYTES, TOMBSTONES_MAX, step, totals};
+use crate::cuts::is_among;
 use crate::engine::Engine;
 use crate::layout;
 use crate::readers::Bounds;
@@ -225,7 +226,7 @@ fn holds_cut_version(shared: &Shared, xid: Xid, piece: &Piece) -> Result<bool, F
     let mut cursor = piece.segment.cursor();
     cursor.seek(&piece.from)?;
     while let Some(Head { position, .. }) = cursor.head() {
-        if cuts.get(cuts.partition_point(|cut| cut.end <= position)).is_some_and(|cut| cut.start <= position) {
+        if is_among(&cuts, position) {
             return Ok(true);
         }
         cursor.step()?;

@@ -2,7 +2,7 @@
 //! those are its rows, whatever came before. That covers `TRUNCATE`, a new partition, and the rewrite of a small table.
 //!
 //! Which table a file belongs to is known only once its creator has committed. One that has written more than its buffer
-//! holds has been streamed by then, those rows have gone by as a stranger's, and the table is copied after all.
+//! holds has been streamed by then, those rows have been skipped as those of an unknown table, and the table is copied after all.
 
 use freshet_pgwal::event::oids;
 use rustc_hash::FxHashMap;

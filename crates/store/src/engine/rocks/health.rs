@@ -16,11 +16,12 @@ use rust_rocksdb::event_listener::{DBBackgroundErrorReason, EventListener, Flush
 use rust_rocksdb::{Error, ErrorKind};
 use tokio::sync::watch;
 
+use crate::damage::Damage;
 use crate::flush_boundary::FlushBoundary;
 
 pub struct Health {
     pub dir: PathBuf,
-    damage: watch::Sender<Option<String>>,
+    damage: Damage,
     /// The last flush found the disk full.
     pub is_starved: AtomicBool,
     /// RocksDB's number for the last write that is in a file.
@@ -29,7 +30,12 @@ pub struct Health {
 
 impl Health {
     pub fn new(dir: &Path, damage: watch::Sender<Option<String>>) -> Health {
-        Health { dir: dir.to_owned(), damage, is_starved: AtomicBool::new(false), flushed_sequence: AtomicU64::new(0) }
+        Health {
+            dir: dir.to_owned(),
+            damage: Damage(damage),
+            is_starved: AtomicBool::new(false),
+            flushed_sequence: AtomicU64::new(0),
+        }
     }
 
     pub fn fault(&self, error: Error) -> Fault {
@@ -55,7 +61,7 @@ impl Health {
 
     fn damaged(&self, error: Error) -> Fault {
         let what = format!("{}: {error}", self.dir.display());
-        self.damage.send_if_modified(|first| first.is_none() && first.replace(what.clone()).is_none());
+        self.damage.announce(&what);
         Fault::DamagedStore(what)
     }
 }

@@ -7,6 +7,7 @@ use freshet_segments::{Columns, Cursor, Head, Origin, Segment, is_whole_row};
 use freshet_types::columnar::Wanted;
 use freshet_types::{Fault, KeyRange, Lsn, Op};
 
+use crate::cuts::is_among;
 use crate::segments::Piece;
 use crate::transactions::TransactionTable;
 
@@ -95,9 +96,4 @@ impl Source {
         let end = stretch.end.as_ref().map_or(Ok(versions), |end| self.heads.count_below(end))?;
         Ok(self.heads.count_below(&stretch.start)?..end)
     }
-}
-
-#[inline]
-fn is_among(cuts: &[Range<Lsn>], position: Lsn) -> bool {
-    cuts.get(cuts.partition_point(|cut| cut.end <= position)).is_some_and(|cut| cut.start <= position)
 }
