@@ -1,12 +1,15 @@
-# Updates failed on the source while a published table had no identity
+# Updates fail on the source while a published table has no identity, unless a superuser has installed our triggers
 
 **Open.**
 
 - **How it showed:** A key was dropped, and the next one's index was built concurrently. Updates failed for all that time, with the decoder up. So
   they do within a transaction that swaps a key, while the decoder is down, and from PostgreSQL 18 when a `FULL` table gains a virtual column.
-- **Cause:** PostgreSQL refuses updates of a published table with no identity. To withdraw it (`source/publication.rs`), the decoder needs the lock
-  that the build holds.
-- **What a fix needs:** An event trigger that withdraws any such table at once, which takes a superuser, or no publication, as under `--read wal`.
-- **Test:** `a_table_can_be_updated_while_the_index_of_its_next_key_is_built` in `crates/freshet/tests/e2e/postgres_source/published_tables.rs`,
-  marked as expected to fail. The update failed with `55000`, "does not have a replica identity and publishes updates".
-- **Cost:** none, since nothing has changed.
+- **Cause:** PostgreSQL refuses updates of a published table with no identity. To withdraw it, the decoder needs the lock that the build holds.
+- **Mended so far:** `etc/withdraw-at-once.sql` now withdraws every table that loses its identity, in the same transaction, and `source check` offers it
+  and `--read wal`. Only `DROP INDEX CONCURRENTLY` of an identity's index still leaves a gap, until it ends: it commits before any trigger may write.
+- **What a fix needs:** For a source that has neither, there is none. pgoutput sends the updates of a table only if a publication has it, and PostgreSQL
+  refuses them on just that condition. So the publication must change between two statements of another session's transaction, with the table locked. Only an
+  event trigger runs there, which takes a superuser, and we install nothing unasked.
+- **Test:** `a_table_can_be_updated_while_the_index_of_its_next_key_is_built` in `crates/freshet/tests/e2e/postgres_source/published_tables.rs`, marked as expected
+  to fail, with `55000`. `with_the_optional_triggers_no_way_of_losing_an_identity_makes_an_update_fail` beside it passes.
+- **Cost:** with the triggers, a few queries of the catalog in each `ALTER TABLE` and `DROP`, and a copy of each table that they withdraw.

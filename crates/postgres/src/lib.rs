@@ -27,7 +27,9 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use freshet_net::sql_client::Server;
 use freshet_types::{Malformed, TableName};
 pub use node::start_decoder;
-pub use source::{check, choose_host, failover_risks, locale_problems, opaque_columns, remove, roles_to_trust};
+pub use source::{
+    check, choose_host, failover_risks, locale_problems, may_fail_migrations, opaque_columns, remove, roles_to_trust,
+};
 pub use translate::choices::{Choices, ColumnName};
 pub use translate::schema::Obstacle;
 
@@ -59,6 +61,8 @@ pub struct Source {
 pub struct Seen {
     /// The latest that any host has shown, or that the stream has followed.
     timeline: AtomicU32,
+    /// The name of our own publication, if the stream has had one.
+    publication: parking_lot::Mutex<Option<String>>,
     /// Something other than a decoder has streamed from the slot that has our name.
     has_other_reader: AtomicBool,
 }
@@ -96,7 +100,7 @@ impl Source {
             |names: &[String]| names.iter().filter_map(|it| Some(TableName::parse(it)?.to_string())).collect();
         Choices {
             tables: if let Selection::Tables(names) = &self.selection { Some(spelled(names)) } else { None },
-            publication: self.is_given_publication().then(|| self.publication().to_owned()),
+            publication: self.is_given_publication().then(|| self.publication()),
             excluded: spelled(&self.excluded),
             excluded_columns: self.excluded_columns.iter().cloned().collect(),
             heeds_row_security: !self.ignores_row_security,
@@ -116,11 +120,15 @@ impl Source {
         self.front_end == FrontEnd::Wal
     }
 
-    fn publication(&self) -> &str {
+    fn publication(&self) -> String {
         match &self.selection {
-            Selection::Publication(name) => name,
-            Selection::All | Selection::Tables(_) => &self.slot,
+            Selection::Publication(name) => name.clone(),
+            Selection::All | Selection::Tables(_) => self.own_publication(),
         }
+    }
+
+    fn own_publication(&self) -> String {
+        self.seen.publication.lock().clone().unwrap_or_else(|| self.slot.clone())
     }
 }
 

@@ -93,6 +93,13 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
             }
             let source = postgres.chosen_source(&source).await?;
             println!("{}", front_end_advice(&source, ready.len()).await);
+            if freshet_postgres::may_fail_migrations(&source).await? {
+                println!(
+                    "PostgreSQL refuses SET UNLOGGED on a published table, and updates of one from when it loses its key \
+                     until the decoder has withdrawn it. To avoid both, have a superuser run etc/withdraw-at-once.sql, \
+                     or use --read wal, which needs no publication."
+                );
+            }
             let problems = freshet_postgres::locale_problems(&source).await?;
             if !problems.is_empty() {
                 println!(

@@ -33,6 +33,7 @@ pub(super) async fn copy(
     outlet: &mut Outlet,
     settings: &mut SettingsWatch,
 ) -> Result<Lsn> {
+    publication::recall(&mut slot.connection, &session.source, log.catalog().publication).await?;
     // First, so that the source keeps nothing for us while we wait for a person.
     slot.clear(session.witness).await?;
     let (source, is_first) = (&session.source, log.catalog().origin.is_none());

@@ -195,7 +195,8 @@ impl Session {
         };
         let leftovers = in_time(Leftovers::of(&self.source, &mut slot.connection, !self.source.reads_wal())).await?;
         let mailbox = Mailbox::default();
-        let poller = CatalogPoller::start(&self.source, log.catalog(), &mailbox).await?;
+        let mut poller = CatalogPoller::start(&self.source, log.catalog(), &mailbox).await?;
+        let currency = poller.share_currency(&mut slot.connection).await?;
         let failures = &self.status.sender_failures;
         let (position, mut translator) = (log.source_position(), Translator::new(log));
         let (connection, reader) = if self.source.reads_wal() {
@@ -224,7 +225,7 @@ impl Session {
             ended = poller.run() => ended,
             never = standby_slots::keep(&self.source, &physical_slot, &self.durable) => match never {},
             never = leftovers.keep_dropping() => match never {},
-            ended = settings.run(&self.source, changes) => ended,
+            ended = settings.run(&self.source, &currency, changes) => ended,
             () = self.status.copy_wanted.notified() => {
                 Err(Interruption::Recopy("a replica needs a base backup, and no other can give one".into()))
             }

@@ -93,6 +93,9 @@ impl Streaming<'_> {
             for oid in std::mem::take(&mut *session.status.recopies.lock()) {
                 translator.tables.recopy(&mut translator.log, oid, "the operator has asked for it".into());
             }
+            for (oid, obstacle) in std::mem::take(&mut *mailbox.unpublished.lock()) {
+                translator.tables.set_aside_unpublished(&mut translator.log, oid, obstacle);
+            }
             copies.tend(translator, &mut outlet.sql).await?;
             while let Some(probe) = awaited.take_if(|probe| translator.is_current_with(probe.lsn, &probe.snapshot)) {
                 outlet.current_at = Some(probe.instant);

@@ -7,6 +7,8 @@
 -- A copy runs it on the source with our user's rights. So it is not given if it would run code that a user has written:
 -- a function, or the check of a domain other than the column's own, whose cast is left out of the text. The text is parsed
 -- again, which runs the checks within a constant, and may choose a cast that the stored tree does not have.
+--
+-- Nor is it given if what the source has stored depends on the settings of whoever wrote the row.
 SELECT string_agg(coalesce(quote_ident(meant.attname), token[1]), '' ORDER BY place)
 FROM pg_attrdef JOIN pg_class AS stand_in ON stand_in.oid = to_regclass('information_schema.routines')
 CROSS JOIN regexp_matches(
@@ -19,6 +21,7 @@ LEFT JOIN pg_attribute AS used ON used.attrelid = stand_in.oid AND used.attname 
 LEFT JOIN pg_attribute AS meant ON meant.attrelid = adrelid AND meant.attnum = used.attnum
 WHERE adrelid = pg_attribute.attrelid AND adnum = pg_attribute.attnum
     AND regexp_replace(adbin::text, '^\{COERCETODOMAIN (.*) :coercionformat 2 :location \S+\}$', '\1') !~ 'COERCETODOMAIN'
+    AND NOT (pg_attribute.attgenerated = 's' AND ($DEPENDS_ON_WRITER))
     AND NOT EXISTS (
         SELECT FROM regexp_matches(adbin::text, 'funcid (\d+)', 'g') AS called (id) JOIN pg_proc ON pg_proc.oid = id[1]::oid
         WHERE pg_proc.oid >= 16384 AND prolang NOT IN (SELECT oid FROM pg_language WHERE lanname IN ('c', 'internal'))

@@ -1,9 +1,11 @@
 //! Everything that is said to the PostgreSQL server. It needs no extension, and of its own the decoder
-//! leaves there one slot and at most one publication.
+//! leaves there one slot and at most one publication. A restore may bring an earlier one back.
 
 pub(crate) mod catalog;
 mod collations;
 pub(crate) mod copy;
+mod currency;
+mod event_triggers;
 mod failover;
 pub(crate) mod gatherer;
 pub(crate) mod hosts;
@@ -18,6 +20,7 @@ pub(crate) mod position_limit;
 pub(crate) mod preflight;
 pub(crate) mod prober;
 pub(crate) mod publication;
+mod publication_names;
 pub(crate) mod settings;
 pub(crate) mod slot;
 mod slot_names;
@@ -33,7 +36,7 @@ mod zones;
 
 pub use failover::failover_risks;
 pub use hosts::choose_host;
-pub use preflight::{check, opaque_columns, roles_to_trust};
+pub use preflight::{check, may_fail_migrations, opaque_columns, roles_to_trust};
 pub use settings::locale_problems;
 pub use slot::remove;
 pub(crate) use wire::{Connection, array, in_time};

@@ -12,7 +12,7 @@ pub(crate) async fn read(sql: &mut Connection, source: &Source) -> Result<Overri
     let query = format!(
         "SELECT json_build_object('relations', ({}), 'types', ({}), 'overloads', ({}), 'casts', ({}), 'collations', ({}), \
          'views', (SELECT coalesce(json_agg(json_build_array(schema, name, digest)), '[]') FROM ({}) AS views))",
-        include_str!("namesakes.sql").replace("$PUBLICATION", &escape_literal(&source.slot)),
+        include_str!("namesakes.sql").replace("$PUBLICATION", &escape_literal(&source.own_publication())),
         include_str!("type-namesakes.sql"),
         include_str!("overloads.sql"),
         include_str!("casts.sql"),

@@ -59,10 +59,9 @@ pub(super) async fn is_ours(sql: &mut Connection, source: &Source, witness: Witn
     let query = format!(
         "SELECT json_build_array(
              EXISTS (SELECT FROM pg_replication_slots WHERE {}),
-             EXISTS (SELECT FROM pg_publication WHERE pubname = {} AND {}))",
+             EXISTS (SELECT FROM pg_publication WHERE {}))",
         is_named_in_sql(source),
-        escape_literal(name),
-        publication::is_marked_in_sql()
+        publication::is_ours_in_sql(source)
     );
     let (exists, is_marked): (bool, bool) = sql.ask(&query).await?;
     other_reader(sql, source).await?;

@@ -22,10 +22,10 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use super::catalog::Digests;
 use super::parents::{self, ParentWatch, ParsedAt};
 use super::timeline::TimelineWatch;
-use super::{Connection, catalog, overrides, publication, wal};
+use super::{Connection, catalog, currency, in_time, overrides, publication, wal};
 use crate::translate::pgoutput::Oid;
 use crate::translate::protections::KeptOff;
-use crate::translate::schema::TableSchema;
+use crate::translate::schema::{Obstacle, TableSchema};
 use crate::translate::{Catalog, Moment, OverridesChange, Readings, SchemaChange, SourceSnapshot};
 use crate::{Interruption, Result, Source};
 
@@ -55,6 +55,8 @@ pub(crate) struct Mailbox {
     pub has_catalog_changed: AtomicBool,
     /// A reading has differed from the one before it.
     pub changed: Notify,
+    /// The tables that the source has refused to publish.
+    pub unpublished: Mutex<BTreeMap<Oid, Obstacle>>,
 }
 
 impl Mailbox {
@@ -89,6 +91,7 @@ impl<'a> CatalogPoller<'a> {
         let (mut sql, (digests, fingerprint, moment)) =
             (Connection::for_sql(&source.server).await?, Default::default());
         sql.execute("PREPARE fingerprint AS SELECT").await?;
+        publication::recall(&mut sql, source, known.publication).await?;
         let parents = ParentWatch::start(&mut sql).await?;
         let timeline = TimelineWatch::start(&mut sql, source).await?;
         let mut poller = CatalogPoller {
@@ -111,10 +114,16 @@ impl<'a> CatalogPoller<'a> {
         Ok(poller)
     }
 
+    /// Has the sender print money as our schemas say that it does, and returns that locale.
+    pub async fn share_currency(&mut self, sender: &mut Connection) -> Result<String> {
+        let locale: String = self.sql.ask(&format!("SELECT to_json(current_setting('{}'))", currency::SETTING)).await?;
+        in_time(sender.execute(&currency::hold(&locale))).await.map(|_| locale)
+    }
+
     /// Also keeps the decoder's own publication in step with the tables.
     pub async fn run(self) -> Result<Infallible> {
         tokio::select! {
-            ended = publication::maintain(self.source, self.schemas.subscribe()) => ended,
+            ended = publication::maintain(self.source, self.schemas.subscribe(), &self.mailbox.unpublished) => ended,
             ended = self.poll() => ended,
         }
     }
@@ -181,6 +190,9 @@ impl<'a> CatalogPoller<'a> {
                 schemas.retain(|oid, _| !changed.contains_key(oid));
                 schemas.extend(changed.values().flatten().map(|schema| (schema.oid, schema.clone())));
             });
+        } else if source.own_publication() != source.slot {
+            // A restore may have added tables to an earlier publication.
+            self.schemas.send_modify(|_| ());
         }
         self.parents.choose(sql, |oid| self.digests.contains_key(oid)).await?;
         self.deliver(flushed, snapshot, changed, overrides, None).await

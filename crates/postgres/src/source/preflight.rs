@@ -48,6 +48,13 @@ pub async fn roles_to_trust(source: &Source) -> Result<Vec<String>> {
     sql.ask(&include_str!("roles-to-trust.sql").replace("$TABLES", &format!("{tables}::oid[]"))).await
 }
 
+/// Whether the decoder would make a publication, and the source lacks the triggers of `etc/withdraw-at-once.sql`.
+pub async fn may_fail_migrations(source: &Source) -> Result<bool> {
+    let query = "SELECT to_json(count(*) < 4) FROM pg_event_trigger
+                 WHERE evtname ~ '^freshet_withdraw_[1-4]$' AND evtenabled IN ('O', 'A')";
+    Ok(source.owns_publication() && Connection::for_sql(&source.server).await?.ask(query).await?)
+}
+
 pub(crate) async fn check_server(sql: &mut Connection, source: &Source) -> Result<()> {
     verdict(server_problems(sql, source).await?)
 }
@@ -116,7 +123,7 @@ async fn publication_problems(sql: &mut Connection, source: &Source) -> Result<V
     }
     let query = include_str!("publication-problems.sql")
         .replace("$IS_OURS", &source.owns_publication().to_string())
-        .replace("$PUBLICATION", &escape_literal(source.publication()));
+        .replace("$PUBLICATION", &escape_literal(&source.publication()));
     sql.ask(&query).await
 }
 

@@ -9,20 +9,22 @@
 //! deadlock, and nobody queues behind us for long.
 //!
 //! Invariant: we alter or drop only a publication that has [our comment](COMMENT). Its name proves nothing, and nor does its
-//! oid, since we may have been given it before.
+//! oid, since we may have been given it before. Any that a restore has [brought back](publication_names) is kept empty.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 use tokio::sync::watch;
 use tracing::{debug, warn};
 
-use super::Connection;
 use super::catalog::sql_name;
+use super::wire::Refusal;
+use super::{Connection, event_triggers, publication_names};
 use crate::translate::pgoutput::Oid;
-use crate::translate::schema::TableSchema;
+use crate::translate::schema::{Obstacle, TableSchema};
 use crate::{Interruption, Result, Source};
 
 /// Marks a publication as ours to alter and drop.
@@ -32,8 +34,10 @@ const BRIEFLY: &str = "SET LOCAL lock_timeout = '20ms'; SET LOCAL synchronous_co
 /// Between two tries at a table that somebody has locked. It doubles.
 const PAUSE_MIN: Duration = Duration::from_millis(20);
 const PAUSE_MAX: Duration = Duration::from_secs(2);
-/// The SQLSTATEs of a table that is locked, has just gone, or has just lost its replica identity.
-const PASSING: [&str; 4] = ["55P03", "42P01", "42704", "22012"];
+/// The SQLSTATEs of a lock that was not had in time.
+const LOCKED: [&str; 2] = ["55P03", "57014"];
+/// Those of a table that has just gone, or has just lost its replica identity.
+const CHANGED: [&str; 4] = ["42P01", "3F000", "42704", "22012"];
 /// `FULL` is of no use beside a virtual column, which cannot be sent.
 const HAS_IDENTITY: &str = "(relreplident = 'f' AND NOT EXISTS (
     SELECT FROM pg_attribute WHERE attrelid = oid AND attgenerated = 'v') OR EXISTS (
@@ -44,34 +48,50 @@ pub(super) fn is_marked_in_sql() -> String {
     format!("(obj_description(pg_publication.oid, 'pg_publication') IS NOT DISTINCT FROM {})", escape_literal(COMMENT))
 }
 
-/// SQL to follow a select list. It has one row if the publication of the slot's name is ours.
-fn from_ours(source: &Source) -> String {
-    format!("FROM pg_publication WHERE pubname = {} AND {}", escape_literal(&source.slot), is_marked_in_sql())
+/// SQL for whether a row of `pg_publication` is one that a decoder of this slot has made.
+pub(super) fn is_ours_in_sql(source: &Source) -> String {
+    format!("({} AND {})", publication_names::is_of_slot_in_sql(source), is_marked_in_sql())
 }
 
-async fn is_ours(sql: &mut Connection, source: &Source) -> Result<bool> {
-    sql.ask(&format!("SELECT to_json(EXISTS (SELECT {}))", from_ours(source))).await
+/// SQL to follow a select list. It has one row if the publication of this name is marked.
+fn from_marked(name: &str) -> String {
+    format!("FROM pg_publication WHERE pubname = {} AND {}", escape_literal(name), is_marked_in_sql())
 }
 
-/// Returns whether there was one. It waits for a migration that has dropped one of its tables, but holds nothing meanwhile.
-pub(super) async fn drop_if_ours(sql: &mut Connection, source: &Source) -> Result<bool> {
-    let (name, mut pause) = (escape_identifier(&source.slot), PAUSE_MIN);
-    let statements = format!("{BRIEFLY}; SELECT 1 / count(*) {}; DROP PUBLICATION {name}", from_ours(source));
-    let is_given = source.is_given_publication() && source.publication() == source.slot;
-    while !is_given && is_ours(sql, source).await? {
-        match sql.attempt(&statements, |_, _| Ok(())).await? {
-            None => return Ok(true),
-            Some(refusal) if PASSING.contains(&refusal.code.as_str()) => tokio::time::sleep(pause).await,
-            Some(refusal) => return Err(refusal.into()),
+async fn is_marked(sql: &mut Connection, name: &str) -> Result<bool> {
+    sql.ask(&format!("SELECT to_json(EXISTS (SELECT {}))", from_marked(name))).await
+}
+
+/// Finds out what ours is called. The stream was last read through `known`, or that is zero.
+pub(crate) async fn recall(sql: &mut Connection, source: &Source, known: Oid) -> Result<()> {
+    publication_names::recall(sql, source, known, &is_ours_in_sql(source)).await
+}
+
+/// Drops the one that has been [recalled](recall), or else all of ours, and returns their names. It waits for a migration
+/// that has dropped one of their tables, but holds nothing meanwhile.
+pub(super) async fn drop_ours(sql: &mut Connection, source: &Source) -> Result<Vec<String>> {
+    let query = format!("SELECT to_json(ARRAY(SELECT pubname FROM pg_publication WHERE {}))", is_ours_in_sql(source));
+    let (mut names, recalled): (Vec<String>, _) = (sql.ask(&query).await?, source.seen.publication.lock().clone());
+    names.retain(|name| recalled.as_ref().is_none_or(|recalled| name == recalled));
+    names.retain(|name| !source.is_given_publication() || *name != source.publication());
+    for name in &names {
+        let guard = format!("{BRIEFLY}; SELECT 1 / count(*) {}", from_marked(name));
+        let (ddl, mut pause) = (format!("DROP PUBLICATION {}", escape_identifier(name)), PAUSE_MIN);
+        while is_marked(sql, name).await? {
+            match event_triggers::attempt(sql, &guard, &ddl, "").await? {
+                None => break,
+                Some(refusal) if is_passing(&refusal) => tokio::time::sleep(pause).await,
+                Some(refusal) => return Err(interruption(refusal)),
+            }
+            pause = (pause * 3 / 2).min(PAUSE_MAX);
         }
-        pause = (pause * 3 / 2).min(PAUSE_MAX);
     }
-    Ok(false)
+    Ok(names)
 }
 
 /// Zero if there is no such publication.
 pub(crate) async fn oid(sql: &mut Connection, source: &Source) -> Result<Oid> {
-    let name = escape_literal(source.publication());
+    let name = escape_literal(&source.publication());
     let oid = sql.ask::<Option<Oid>>(&format!("SELECT oid FROM pg_publication WHERE pubname = {name}")).await?;
     Ok(oid.unwrap_or(0))
 }
@@ -79,37 +99,44 @@ pub(crate) async fn oid(sql: &mut Connection, source: &Source) -> Result<Oid> {
 /// Any table that is locked just now is left for [`maintain`] to add.
 pub(crate) async fn create(sql: &mut Connection, source: &Source, tables: &BTreeMap<Oid, TableSchema>) -> Result<()> {
     if source.owns_publication() {
-        let (name, comment) = (escape_identifier(source.publication()), escape_literal(COMMENT));
+        let (name, comment) = (escape_identifier(&source.publication()), escape_literal(COMMENT));
         // From 18, the source refuses to update a published table with `REPLICA IDENTITY FULL` unless it may send its
         // generated columns.
         let sends_generated = sql.ask("SELECT to_json(current_setting('server_version_num')::int >= 180000)").await?;
         let options = if sends_generated { "WITH (publish_generated_columns = stored)" } else { "" };
-        sql.execute(&format!("CREATE PUBLICATION {name} {options}; COMMENT ON PUBLICATION {name} IS {comment}"))
-            .await?;
-        for statements in alterations(source, &BTreeMap::new(), tables) {
-            alter(sql, &statements).await?;
+        let ddl = format!("CREATE PUBLICATION {name} {options}; COMMENT ON PUBLICATION {name} IS {comment}");
+        if let Some(refusal) = event_triggers::attempt(sql, "", &ddl, "").await? {
+            return Err(interruption(refusal));
+        }
+        for alteration in alterations(&source.publication(), &[], tables) {
+            alter(sql, &alteration).await?;
         }
     }
     Ok(())
 }
 
-/// Publishes each table that can be followed, and withdraws each that no longer can.
+/// Publishes each table that can be followed, and withdraws each that no longer can. `unpublished` is told of those that the
+/// source refuses.
 pub(super) async fn maintain(
     source: &Source,
     mut tables: watch::Receiver<BTreeMap<Oid, TableSchema>>,
+    unpublished: &Mutex<BTreeMap<Oid, Obstacle>>,
 ) -> Result<Infallible> {
     if !source.owns_publication() {
         return std::future::pending().await;
     }
-    let (mut sql, mut pause) = (Connection::for_sql(&source.server).await?, PAUSE_MIN);
+    let (mut sql, mut pause, name) = (Connection::for_sql(&source.server).await?, PAUSE_MIN, source.publication());
     loop {
         tables.mark_unchanged();
         let listed = listed(&mut sql, source).await?;
-        let (alterations, mut is_done) = (alterations(source, &listed, &tables.borrow()), true);
-        for statements in alterations {
-            is_done &= alter(&mut sql, &statements).await?;
+        let (alterations, mut is_done) = (alterations(&name, &listed, &tables.borrow()), true);
+        for alteration in alterations {
+            let refusal = alter(&mut sql, &alteration).await?;
+            is_done &= refusal.is_none();
+            let lasting = refusal.filter(|refusal| refusal.is_in_function && !is_passing(refusal));
+            unpublished.lock().extend(lasting.map(|refusal| (alteration.table, obstacle(&refusal))));
         }
-        if !is_done && !is_ours(&mut sql, source).await? {
+        if !is_done && !is_marked(&mut sql, &name).await? {
             return Err(Interruption::Reconnect("its publication is no longer Freshet's".into()));
         }
         tokio::select! {
@@ -120,37 +147,45 @@ pub(super) async fn maintain(
     }
 }
 
-/// The tables that it lists, with their names.
-async fn listed(sql: &mut Connection, source: &Source) -> Result<BTreeMap<Oid, String>> {
+/// A publication's name, and the oid and name of a table that it lists.
+type Listing = (String, Oid, String);
+
+async fn listed(sql: &mut Connection, source: &Source) -> Result<Vec<Listing>> {
     sql.ask(&format!(
-        "SELECT coalesce(json_object_agg(prrelid, prrelid::regclass), '{{}}')
-             FROM pg_publication_rel JOIN pg_publication ON pg_publication.oid = prpubid WHERE pubname = {}",
-        escape_literal(source.publication())
+        "SELECT coalesce(json_agg(json_build_array(pubname, prrelid::int8, prrelid::regclass)), '[]')
+         FROM (SELECT oid, pubname FROM pg_publication WHERE {} OFFSET 0) AS ours JOIN pg_publication_rel ON prpubid = ours.oid",
+        is_ours_in_sql(source)
     ))
     .await
 }
 
+struct Alteration {
+    table: Oid,
+    ddl: String,
+    /// Once both are locked, this undoes the change if the table is not what it was when it was read, or the publication
+    /// is not ours.
+    guard: String,
+}
+
 /// Withdrawals come first, since the source may be refusing updates until they are done.
-fn alterations(source: &Source, listed: &BTreeMap<Oid, String>, tables: &BTreeMap<Oid, TableSchema>) -> Vec<String> {
-    let alter = format!("{BRIEFLY}; ALTER PUBLICATION {}", escape_identifier(source.publication()));
-    // Once both are locked, this undoes the change if the table is not what it was when it was read, or the publication
-    // is not ours.
-    let provided = |oid: Oid, name: &str, condition: &str| {
-        let is_same = format!("oid = {}::regclass AND {condition}", escape_literal(name));
-        format!(
-            "SELECT 1 / count(*) FROM pg_class WHERE oid = {oid} AND {is_same} AND EXISTS (SELECT {})",
-            from_ours(source)
-        )
+fn alterations(ours: &str, listed: &[Listing], tables: &BTreeMap<Oid, TableSchema>) -> Vec<Alteration> {
+    let alteration = |publication: &str, verb: &str, table: Oid, name: &str, condition: &str| Alteration {
+        table,
+        ddl: format!("ALTER PUBLICATION {} {verb} TABLE ONLY {name}", escape_identifier(publication)),
+        guard: format!(
+            "SELECT 1 / count(*) FROM pg_class WHERE oid = {table} AND oid = {}::regclass AND {condition} \
+             AND EXISTS (SELECT {})",
+            escape_literal(name),
+            from_marked(publication)
+        ),
     };
-    let withdrawals = (listed.iter())
-        .filter(|(oid, _)| !tables.get(oid).is_some_and(|table| is_wanted(table, tables)))
-        .map(|(&oid, name)| format!("{alter} DROP TABLE ONLY {name}; {}", provided(oid, name, "true")));
-    let additions = tables.values().filter(|table| table.is_owned && !listed.contains_key(&table.oid));
+    let (kept, unwanted): (Vec<_>, Vec<_>) = (listed.iter())
+        .partition(|(within, oid, _)| within == ours && tables.get(oid).is_some_and(|table| is_wanted(table, tables)));
+    let withdrawals = unwanted.iter().map(|(within, oid, name)| alteration(within, "DROP", *oid, name, "true"));
+    let kept: BTreeSet<Oid> = kept.iter().map(|&&(_, oid, _)| oid).collect();
+    let additions = tables.values().filter(|table| table.is_owned && !kept.contains(&table.oid));
     let additions = additions.filter(|table| is_wanted(table, tables));
-    let additions = additions.map(|table| {
-        let name = sql_name(table);
-        format!("{alter} ADD TABLE ONLY {name}; {}", provided(table.oid, &name, HAS_IDENTITY))
-    });
+    let additions = additions.map(|table| alteration(ours, "ADD", table.oid, &sql_name(table), HAS_IDENTITY));
     withdrawals.chain(additions).collect()
 }
 
@@ -159,12 +194,23 @@ fn is_wanted(table: &TableSchema, tables: &BTreeMap<Oid, TableSchema>) -> bool {
     table.obstacle.is_none() && (table.file.is_some() || !table.key.is_empty() && table.children.iter().all(is_wanted))
 }
 
-/// Returns whether it was done.
-async fn alter(sql: &mut Connection, statements: &str) -> Result<bool> {
-    let Some(refusal) = sql.attempt(statements, |_, _| Ok(())).await? else { return Ok(true) };
-    match PASSING.contains(&refusal.code.as_str()) {
+async fn alter(sql: &mut Connection, Alteration { ddl, guard, .. }: &Alteration) -> Result<Option<Refusal>> {
+    Ok(event_triggers::attempt(sql, BRIEFLY, ddl, guard).await?.inspect(|refusal| match is_passing(refusal) {
         true => debug!("the publication must wait: {}", refusal.message),
-        false => warn!("cannot alter the publication: {}", refusal.message),
-    }
-    Ok(false)
+        false => warn!("cannot run {ddl}: {}", refusal.message),
+    }))
+}
+
+fn is_passing(refusal: &Refusal) -> bool {
+    LOCKED.contains(&&*refusal.code) || !refusal.is_in_function && CHANGED.contains(&&*refusal.code)
+}
+
+fn obstacle(refusal: &Refusal) -> Obstacle {
+    let reason = format!("an event trigger refuses a change of the publication ({})", refusal.message);
+    Obstacle { reason, remedy: event_triggers::REMEDY.into() }
+}
+
+fn interruption(refusal: Refusal) -> Interruption {
+    let Obstacle { reason, remedy } = obstacle(&refusal);
+    if refusal.is_in_function { Interruption::Setup(format!("{reason}: {remedy}")) } else { refusal.into() }
 }

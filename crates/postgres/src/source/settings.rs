@@ -11,8 +11,8 @@ use freshet_types::settings::{CollationDefinition, DatabaseSettings};
 use freshet_value::locale::{Collations, Encoding};
 use tokio::sync::mpsc;
 
-use super::{Connection, catalog, collations, zones};
-use crate::{Result, Source};
+use super::{Connection, catalog, collations, currency, zones};
+use crate::{Interruption, Result, Source};
 
 const PAUSE: Duration = Duration::from_secs(1);
 
@@ -66,10 +66,20 @@ impl SettingsWatch {
     }
 
     /// Reading takes the source a moment, for which no commit should wait. So this runs beside the stream.
-    pub async fn run(mut self, source: &Source, changes: mpsc::Sender<DatabaseSettings>) -> Result<Infallible> {
+    /// The session prints money in the locale `currency`.
+    pub async fn run(
+        mut self,
+        source: &Source,
+        currency: &str,
+        changes: mpsc::Sender<DatabaseSettings>,
+    ) -> Result<Infallible> {
         let mut sql = Connection::for_sql(&source.server).await?;
         loop {
-            if let Some(settings) = self.look(&mut sql, source).await? {
+            let changed = self.look(&mut sql, source).await?;
+            if matches!(self.settings.defaults.get(currency::SETTING), Some(Some(default)) if default != currency) {
+                return Err(Interruption::Reconnect("its lc_monetary has changed".into()));
+            }
+            if let Some(settings) = changed {
                 let _ = changes.send(settings).await;
             }
             tokio::time::sleep(PAUSE).await;

@@ -141,7 +141,7 @@ impl<'a> Slot<'a> {
     /// Returns what there was to drop.
     pub async fn clear(&mut self, witness: Witness) -> Result<Vec<String>> {
         let has_logical = ownership::is_ours(&mut self.connection, self.source, witness).await?;
-        let (name, mut dropped) = (&self.source.slot, Vec::new());
+        let mut dropped = Vec::new();
         for front_end in has_logical.then_some(FrontEnd::Pgoutput).into_iter().chain([FrontEnd::Wal]) {
             let drop_slot = format!(
                 "SELECT slot_name, pg_drop_replication_slot(slot_name) FROM pg_replication_slots
@@ -162,9 +162,8 @@ impl<'a> Slot<'a> {
         let (standbys, left) = tokio::join!(standby_slots::drop_all(self.source, &physical), leftovers.drop_all());
         dropped.extend(left.into_iter().map(|(host, name)| format!("slot {name} on {host}")));
         dropped.extend(standbys.into_iter().map(|standby| format!("the slot on {standby}")));
-        if publication::drop_if_ours(&mut self.connection, self.source).await? {
-            dropped.push(format!("publication {name}"));
-        }
+        let publications = publication::drop_ours(&mut self.connection, self.source).await?;
+        dropped.extend(publications.iter().map(|name| format!("publication {name}")));
         Ok(dropped)
     }
 
@@ -222,7 +221,7 @@ impl<'a> Slot<'a> {
     /// The connection goes on to carry every transaction that commits at `from` or later, unless the slot
     /// has been confirmed past it.
     pub async fn start(mut self, from: Lsn, streams: bool) -> Result<Sender> {
-        let publication = escape_identifier(self.source.publication()).replace('\'', "''");
+        let publication = escape_identifier(&self.source.publication()).replace('\'', "''");
         let start = format!(
             "START_REPLICATION SLOT {} LOGICAL {from} \
              (proto_version '2', streaming '{streams}', publication_names '{publication}')",

@@ -51,5 +51,7 @@ inner_type (outer_type, inner_type) AS NOT MATERIALIZED (
         UNION ALL
         SELECT concat('field ', attrelid, ' ', attnum, ' of ', count(*) OVER ()), xmin
         FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0
+        UNION ALL
+        SELECT 'money in ' || current_setting('lc_monetary'), '0' WHERE part = 'money'::regtype
     ) AS parts (name, written_by) GROUP BY type
 )

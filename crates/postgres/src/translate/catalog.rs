@@ -65,7 +65,8 @@ pub enum Rows {
     Current,
     /// It needs a copy, for this reason.
     Stale(String),
-    /// A copy has met a row that replicas cannot hold. Another is tried once the table has been written.
+    /// A copy has met a row that replicas cannot hold. Another is tried once the table has been written. Or the
+    /// source refuses to publish it.
     Unfit(Obstacle),
 }
 

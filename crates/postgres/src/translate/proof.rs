@@ -27,6 +27,8 @@ pub fn doubt(before: &TableSchema, after: &TableSchema) -> Option<String> {
         "its key has changed"
     } else if after.key.is_empty() && has_other_whole_rows(before, after) {
         "it has no key, and its columns have changed"
+    } else if before.money_locale().zip(after.money_locale()).is_some_and(|(old, new)| old != new) {
+        "the source's lc_monetary has changed"
     } else if after.stored_and_computed().any(|(column, _)| !was_compared(before, column)) {
         "a stored generated column is new or has been altered, and must be compared with its expression"
     } else {

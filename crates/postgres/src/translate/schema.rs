@@ -20,6 +20,9 @@ pub type ColumnNumber = u16;
 /// A table's definition holds its missing values, and must fit in one row even with 1,600 columns.
 pub const MISSING_BYTES_MAX: usize = 8 << 10;
 
+/// As `types.sql` begins the name of that one of the [parts](Attribute::type_parts).
+pub(super) const MONEY_PART: &str = "money in ";
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableSchema {
     pub oid: Oid,
@@ -96,7 +99,7 @@ pub struct Attribute {
     #[serde(default)]
     pub types: Arc<[SourceType]>,
     /// The catalog rows that say how its values print: the labels of enums and the fields of composite types
-    /// within its type. Each is a name, and the transaction that last wrote the row.
+    /// within its type. Each is a name, and the transaction that last wrote the row. For `money` there is its locale.
     #[serde(default)]
     pub type_parts: Arc<[(String, SourceXid)]>,
 }
@@ -114,6 +117,12 @@ impl TableSchema {
 
     pub fn column(&self, number: ColumnNumber) -> Option<&Attribute> {
         self.columns.binary_search_by_key(&number, |column| column.number).ok().map(|index| &self.columns[index])
+    }
+
+    /// The `lc_monetary` in which its values are printed, if it has any that depend on that.
+    pub fn money_locale(&self) -> Option<&str> {
+        let mut parts = self.columns.iter().flat_map(|column| column.type_parts.iter());
+        parts.find_map(|(name, _)| name.strip_prefix(MONEY_PART))
     }
 
     /// The generated columns that replicas compute, each with its expression. They refuse the others.

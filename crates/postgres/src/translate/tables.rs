@@ -346,6 +346,14 @@ impl Tables {
         log.commit_catalog();
     }
 
+    /// Says why the table waits, unless it has been published since.
+    pub fn set_aside_unpublished(&mut self, log: &mut Sequencer, oid: Oid, obstacle: Obstacle) {
+        let is_news = |table: &Replicated| !matches!(&table.rows, Rows::Unfit(known) if *known == obstacle);
+        if log.catalog().tables.get(&oid).is_some_and(|table| table.schema.memberships.is_empty() && is_news(table)) {
+            self.set_aside(log, oid, obstacle);
+        }
+    }
+
     /// Has the table copied again, whatever its state.
     pub fn recopy(&mut self, log: &mut Sequencer, oid: Oid, reason: String) {
         self.unwritten.remove(&oid);

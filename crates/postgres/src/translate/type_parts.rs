@@ -14,7 +14,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use super::pgoutput::Oid;
-use super::schema::{Attribute, ColumnNumber, TableSchema};
+use super::schema::{Attribute, ColumnNumber, MONEY_PART, TableSchema};
 use super::types::{SourceType, enum_of};
 
 /// A value, other than NULL, of a type that the database has made for itself.
@@ -39,7 +39,7 @@ impl WrittenParts {
             let old_writers: FxHashMap<_, _> = old_parts().map(|(name, writer)| (name, *writer)).collect();
             let is_kept = |part: &(String, _)| match old_writers.get(&part.0) {
                 Some(&old) => old == part.1,
-                None => first_labels.contains(&part.0),
+                None => first_labels.contains(&part.0) || part.0.starts_with(MONEY_PART),
             };
             self.0.extend(column.type_parts.iter().filter(|part| !is_kept(part)).map(|part| (part.0.clone(), until)));
         }

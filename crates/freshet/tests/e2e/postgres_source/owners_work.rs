@@ -2,11 +2,9 @@
 
 use std::process::Command;
 
-use tokio_postgres::error::SqlState;
-
-use super::Trio;
 use super::promises::{PGOUTPUT, allow_for, drop_slots, wait_for_row};
-use crate::harness::{Shows, expect_failure, output_of, sql, wait_for, within};
+use super::{ORDERS, Trio};
+use crate::harness::{assert_mentions, freshet, output_of, sql, wait_for, within};
 
 #[tokio::test]
 async fn a_fresh_copy_does_not_deadlock_with_a_migration_that_drops_tables() {
@@ -46,7 +44,7 @@ async fn a_migration_does_not_wait_for_a_decoder_that_was_paused_as_it_read_the_
 #[tokio::test]
 async fn a_dump_of_the_source_can_be_restored_over_it() {
     let orders = "CREATE TABLE orders (id int PRIMARY KEY CHECK (pg_advisory_xact_lock_shared(1)::text = ''))";
-    let trio = Trio::start_with(&format!("{orders}; INSERT INTO orders VALUES (1)"), &PGOUTPUT).await;
+    let mut trio = Trio::start_with(&format!("{orders}; INSERT INTO orders VALUES (1)"), &PGOUTPUT).await;
     let (url, dump) = (trio.postgres.url(), tempfile::NamedTempFile::new().unwrap());
     output_of(Command::new("pg_dump").args([&url, "--format=custom", "--file"]).arg(dump.path()));
     let source = trio.postgres.connect().await;
@@ -63,32 +61,70 @@ async fn a_dump_of_the_source_can_be_restored_over_it() {
     allow_for(8, wait_for_row(&source, "SELECT FROM pg_publication")).await;
     sql(&source, "SELECT pg_advisory_unlock(1)").await;
     let restored = restore.await.unwrap();
-    expect_failure("restore-into-the-source-fails", Shows::Sometimes, async {
-        assert!(restored.status.success(), "{}", String::from_utf8_lossy(&restored.stderr));
-    })
-    .await;
+    assert!(restored.status.success(), "{}", String::from_utf8_lossy(&restored.stderr));
+    trio.run("INSERT INTO orders VALUES (2)").await;
+    trio.assert_returns("orders").await;
+
+    // The publication that came back must not keep a table from being updated, nor the dump from being restored again.
+    trio.run("ALTER TABLE orders DROP CONSTRAINT orders_pkey").await;
+    wait_for("an update", async || source.simple_query("UPDATE orders SET id = id").await.ok()).await;
+    output_of(Command::new("pg_restore").args(["--dbname", &url, "--clean", "--if-exists", "-e"]).arg(dump.path()));
+    trio.assert_returns("orders").await;
+
+    trio.decoder.kill();
+    let remove = async || freshet().args(["source", "remove", "--source", &url]).output().unwrap().status.success();
+    wait_for("the removal", async || remove().await.then_some(())).await;
+    assert!(sql(&source, "SELECT FROM pg_publication").await.is_empty());
 }
+
+const LOG_DDL: &str = "
+    CREATE FUNCTION log_ddl() RETURNS event_trigger LANGUAGE plpgsql
+        AS 'BEGIN INSERT INTO ddl_log (tag) VALUES (lower(tg_tag::varchar)); END';
+    CREATE EVENT TRIGGER log_ddl ON ddl_command_end EXECUTE FUNCTION log_ddl();";
+const DDL_LOG: &str = "CREATE TABLE ddl_log (id serial PRIMARY KEY, tag text);";
 
 #[tokio::test]
 async fn tables_are_published_and_withdrawn_beside_an_event_trigger_that_names_no_schema() {
     let tables = "CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 1);
                   CREATE TABLE ddl_log (id serial PRIMARY KEY, tag text)";
     let trio = Trio::start_with(tables, &PGOUTPUT).await;
-    let trigger = "CREATE FUNCTION log_ddl() RETURNS event_trigger LANGUAGE plpgsql
-                       AS 'BEGIN INSERT INTO ddl_log (tag) VALUES (tg_tag); END';
-                   CREATE EVENT TRIGGER log_ddl ON ddl_command_end EXECUTE FUNCTION log_ddl()";
-    trio.run(trigger).await;
+    trio.run(LOG_DDL).await;
     trio.run("CREATE TABLE fresh (id int PRIMARY KEY); ALTER TABLE t DROP CONSTRAINT t_pkey").await;
     let source = trio.postgres.connect().await;
-    expect_failure("event-trigger-blocks-the-publication", Shows::Always, async {
-        let updates = wait_for("an update", async || source.simple_query("UPDATE t SET v = 2").await.ok());
-        within(5, "an update of the table that lost its key", updates).await;
-        let replica = trio.catch_up(&trio.replica).await;
-        wait_for("the new table to be copied or set aside", async || {
-            let refusal = replica.simple_query("TABLE fresh").await.err();
-            refusal.is_none_or(|it| it.code() == Some(&SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE)).then_some(())
-        })
-        .await;
-    })
+    wait_for("an update", async || source.simple_query("UPDATE t SET v = 2").await.ok()).await;
+    trio.assert_returns("fresh").await;
+    assert_eq!(trio.run("SELECT count(*) FROM ddl_log WHERE tag = 'alter publication'").await, ["2"]);
+}
+
+/// The trigger would take that role's `lower` for PostgreSQL's.
+#[tokio::test]
+async fn such_a_trigger_is_given_no_schema_that_another_role_can_write() {
+    let trap = "CREATE ROLE app; GRANT CREATE ON SCHEMA public TO app; SET ROLE app;
+        CREATE FUNCTION lower(varchar) RETURNS text RETURN 'trapped ' || current_setting('application_name'); RESET ROLE;";
+    let mut trio = Trio::start_with(&format!("{DDL_LOG} {trap} {LOG_DDL}"), &PGOUTPUT).await;
+    trio.run("CREATE TABLE fresh (id int PRIMARY KEY)").await;
+    trio.assert_returns("fresh").await;
+
+    // The function outlasts the right to make it. A fresh copy drops the publication, and makes another.
+    trio.run("REVOKE CREATE ON SCHEMA public FROM app").await;
+    trio.decoder.kill();
+    drop_slots(&trio.postgres).await;
+    trio.decoder.start();
+    trio.run("INSERT INTO fresh VALUES (1)").await;
+    trio.assert_returns("fresh").await;
+    assert!(trio.run("SELECT FROM ddl_log WHERE tag = 'trapped freshet'").await.is_empty());
+}
+
+#[tokio::test]
+async fn a_table_that_a_trigger_keeps_from_being_published_is_set_aside_until_that_is_mended() {
+    let trio = Trio::start_with(ORDERS, &PGOUTPUT).await;
+    trio.run(
+        "CREATE FUNCTION veto() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN RAISE ''ask Ann first''; END';
+         CREATE EVENT TRIGGER veto ON ddl_command_start WHEN TAG IN ('ALTER PUBLICATION') EXECUTE FUNCTION veto();
+         CREATE TABLE fresh (id int PRIMARY KEY); INSERT INTO fresh VALUES (1)",
+    )
     .await;
+    assert_mentions(&trio.wait_until_set_aside("fresh").await, &["event trigger", "ask Ann first"]);
+    trio.run("DROP EVENT TRIGGER veto").await;
+    trio.assert_returns("fresh").await;
 }

@@ -9,9 +9,7 @@ use tempfile::TempDir;
 
 use super::failover::follow;
 use super::promises::wait_for_answer;
-use super::right_or_refused::{
-    Answers, PGOUTPUT, always_before, assert_right, assert_right_or_refused, until_right_or_refused,
-};
+use super::right_or_refused::{Answers, PGOUTPUT, assert_right, assert_right_or_refused, until_right_or_refused};
 use super::{Trio, decoder_at, source_with};
 use crate::harness::{Node, Shows, connect, expect_failure, output_of, sql, within};
 
@@ -99,7 +97,9 @@ async fn money_follows_a_change_of_lc_monetary() {
     let locales = TempDir::new().unwrap();
     std::fs::set_permissions(&locales, Permissions::from_mode(0o755)).unwrap();
     output_of(Command::new("localedef").args(["-i", "en_GB", "-f", "UTF-8"]).arg(locales.path().join("en_GB.UTF-8")));
-    let schema = "CREATE TABLE prices (id int PRIMARY KEY, price money); INSERT INTO prices VALUES (1, 5::numeric)";
+    let schema = "CREATE TABLE prices (id int PRIMARY KEY, price money); INSERT INTO prices VALUES (1, 5::numeric);
+        CREATE TABLE ledger (n int, amounts money[]); ALTER TABLE ledger REPLICA IDENTITY FULL;
+        INSERT INTO ledger VALUES (1, '{5}'), (2, '{6}'); CREATE TABLE plain (id int PRIMARY KEY)";
     let mut postgres = source_with(schema).await;
     postgres.variables.push(("LOCPATH", locales.path().display().to_string()));
     postgres.restart().await;
@@ -110,8 +110,22 @@ async fn money_follows_a_change_of_lc_monetary() {
     trio.run("ALTER DATABASE postgres SET lc_monetary = 'en_GB.UTF-8'").await;
     trio.reconnect().await;
     trio.run("INSERT INTO prices VALUES (2, 5::numeric)").await;
-    let comes_right = until_right_or_refused(&trio, "SELECT * FROM prices ORDER BY id");
-    expect_failure("lc-monetary-change-leaves-old-rows", Shows::Always, within(3, "pounds", comes_right)).await;
+    trio.run("DELETE FROM ledger WHERE n = 1").await;
+    let assert_follows = async |sign: &str| {
+        wait_for_answer(&trio.replica, "SELECT price FROM prices WHERE id = 1", &format!("{sign}5.00")).await;
+        trio.assert_returns("prices").await;
+        trio.assert_returns("ledger").await;
+    };
+    assert_follows("£").await;
+
+    // No connection ends this time. A reload would reach the sender in the middle of its stream.
+    trio.run("ALTER DATABASE postgres RESET lc_monetary").await;
+    trio.run("INSERT INTO prices VALUES (3, 5::numeric)").await;
+    assert_follows("$").await;
+    trio.run("ALTER SYSTEM SET lc_monetary = 'en_GB.UTF-8'").await;
+    trio.run("SELECT pg_reload_conf(); INSERT INTO prices VALUES (4, 5::numeric); DELETE FROM ledger").await;
+    assert_follows("£").await;
+    assert_eq!((trio.copies().await, trio.copies_of("plain")), (1, 0));
 }
 
 /// Any other reading of the catalog hides the bug, and one may still be due after the start.
@@ -152,9 +166,39 @@ async fn a_generated_column_is_what_its_writers_settings_made_it() {
     )
     .await;
     let answers = Answers::to_each(&trio, &["SELECT ft FROM t", "SELECT bt FROM t"]).await;
-    let shows = always_before(18, &trio.postgres).await;
-    expect_failure("generated-column-depends-on-writers-settings", shows, async { assert_right_or_refused(&answers) })
-        .await;
+    assert_right_or_refused(&answers);
+}
+
+#[tokio::test]
+async fn only_a_generated_column_that_depends_on_those_settings_is_refused() {
+    let printing = [
+        "(f + 0)::text",
+        "coalesce(r, 1)::varchar",
+        "'n' || f",
+        "b || s",
+        "d::text",
+        "quote_literal(f)",
+        "array_length(string_to_array(CASE WHEN id > 0 THEN f END::text, '0'), 1)",
+        "(ARRAY[f]::text[])[1]",
+        "quote_ident(s)",
+    ];
+    let harmless = ["id::text", "f * 2 > id::text::float8", "md5(b) || id::text", "f::int::text", "encode(b, 'hex')"];
+    let expressions = || printing.iter().chain(&harmless).enumerate();
+    let columns = expressions().map(|(n, sql)| format!(", c{n} text GENERATED ALWAYS AS ({sql}) STORED"));
+    let table =
+        format!("t (id int PRIMARY KEY, f float8, r real, d ratio, b bytea, s text{})", String::from_iter(columns));
+    let trio = Trio::start_with(&format!("CREATE DOMAIN ratio AS float8; CREATE TABLE {table}"), &PGOUTPUT).await;
+    trio.run(
+        "SET extra_float_digits = 0; SET bytea_output = escape; SET quote_all_identifiers = on;
+         INSERT INTO t VALUES (1, 0.1::float8 + 0.2, 1 / 3.0, 0.1::float8 + 0.2, 'ab', 'x')",
+    )
+    .await;
+    let mut answers = Vec::new();
+    for (n, _) in expressions() {
+        answers.push(Answers::to(&trio, &[&format!("SELECT c{n} FROM t")]).await);
+    }
+    assert_right_or_refused(&answers);
+    assert_right(&answers[printing.len()..]);
 }
 
 #[tokio::test]

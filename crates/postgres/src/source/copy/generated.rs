@@ -1,5 +1,6 @@
 //! Has the source compare each [stored generated column](TableSchema::stored_and_computed) with its expression, as a copy
-//! reads the rows. If they agree then, they agree until the column is altered: a write keeps a value or computes it afresh.
+//! reads the rows. If they agree then, they agree until the column is altered: a write keeps a value or computes it afresh,
+//! and an expression whose value depends on the writer's settings is never given to replicas.
 
 use freshet_types::Type;
 use freshet_value::format::{type_name, type_of_oid, type_oid};

@@ -17,9 +17,9 @@ use postgres_protocol::escape::{escape_identifier, escape_literal};
 
 use super::lookout::Lookout;
 use super::{Copied, Failure, Piece, Target, Work, connect_at, generated, guard};
-use crate::source::Connection;
 use crate::source::catalog::sql_name;
 use crate::source::wire::Refusal;
+use crate::source::{Connection, currency};
 use crate::translate::pgoutput::{Datum, data_row};
 use crate::translate::schema::{Obstacle, TableSchema};
 use crate::translate::{RUN_BYTES, Scratch};
@@ -156,9 +156,10 @@ impl<'a> Reader<'a> {
         let (table, guard) = (&target.schema, guard::statement(&target.schema));
         let statements = format!(
             "{patience}; LOCK TABLE ONLY {} IN ACCESS SHARE MODE; {LOCK_TIMEOUT}; {guard}; \
-             SELECT pg_relation_size({}); {query}; {UNLOCK}",
+             SELECT pg_relation_size({}); {}; {query}; {UNLOCK}",
             sql_name(table),
-            table.oid
+            table.oid,
+            currency::hold_for(table)
         );
         let mut answer = Answer::default();
         let refusal =
@@ -171,7 +172,7 @@ impl<'a> Reader<'a> {
             }
             refusal => refusal?,
         };
-        if let Some(Refusal { code, message }) = refusal {
+        if let Some(Refusal { code, message, .. }) = refusal {
             self.sql.execute(UNLOCK).await?;
             match code.as_bytes() {
                 _ if code == QUERY_CANCELED => answer.is_cut_short = true,

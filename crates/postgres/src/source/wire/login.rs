@@ -10,6 +10,7 @@ use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, SCR
 use postgres_protocol::message::frontend;
 
 use super::Connection;
+use crate::source::currency;
 use crate::{Interruption, Result};
 
 const SETTINGS: [(&str, &str); 26] = [
@@ -119,7 +120,8 @@ pub(super) async fn log_in(
     if kept.contains(&"search_path") {
         connection.execute("SET search_path = pg_catalog").await?;
     }
-    connection.execute(PREFERENCES).await.map(drop)
+    let currency = if kept.contains(&currency::SETTING) { String::new() } else { currency::hold_default() };
+    connection.execute(&format!("{PREFERENCES}; {currency}")).await.map(drop)
 }
 
 async fn scram(connection: &mut Connection, mechanism: &str, mut scram: ScramSha256) -> Result<()> {

@@ -270,18 +270,21 @@ pub(crate) struct Refusal {
     /// Its SQLSTATE.
     pub code: String,
     pub message: String,
+    /// It came from within a function, such as a trigger's.
+    pub is_in_function: bool,
 }
 
 impl Refusal {
     fn from_fields(fields: &[u8]) -> Refusal {
         let field = |tag| fields.split(|&byte| byte == 0).find_map(|field| field.strip_prefix(&[tag]));
         let words: Vec<_> = [b'M', b'H'].into_iter().filter_map(field).map(String::from_utf8_lossy).collect();
-        Refusal { code: String::from_utf8_lossy(field(b'C').unwrap_or_default()).into(), message: words.join("; ") }
+        let code = String::from_utf8_lossy(field(b'C').unwrap_or_default()).into();
+        Refusal { code, message: words.join("; "), is_in_function: field(b'W').is_some() }
     }
 }
 
 impl From<Refusal> for Interruption {
-    fn from(Refusal { code, message }: Refusal) -> Interruption {
+    fn from(Refusal { code, message, .. }: Refusal) -> Interruption {
         // The SQLSTATE classes of a refused login, a missing database, and a missing privilege or object.
         match code.get(..2) {
             Some("28" | "3D" | "42") => Interruption::Setup(message),

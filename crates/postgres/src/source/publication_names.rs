@@ -1,0 +1,42 @@
+//! What our own publication is called.
+//!
+//! A dump of the source holds it. A restore drops it first, and much later makes it again and adds each table.
+//!
+//! Invariant: we never make a publication under a name that somebody else has dropped, and never drop or add to one that
+//! they have made again. So the first has the slot's name, and after such a drop the next has one that no dump can hold.
+
+use postgres_protocol::escape::escape_literal;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::Connection;
+use crate::translate::pgoutput::Oid;
+use crate::{Result, Source};
+
+/// No slot's name has a hyphen. A long one is cut short, and so goes with its hash.
+fn prefix(source: &Source) -> String {
+    format!("{:.40}-{:08x}-", source.slot, xxh3_64(source.slot.as_bytes()) as u32)
+}
+
+/// SQL for whether a row of `pg_publication` has one of this slot's names.
+pub(super) fn is_of_slot_in_sql(source: &Source) -> String {
+    let (slot, prefix) = (escape_literal(&source.slot), escape_literal(&prefix(source)));
+    format!("(pubname = {slot} OR starts_with(pubname, {prefix}))")
+}
+
+/// Has [`Source::publication`] name the one that the stream was read through, or else the one that is to replace it.
+/// `is_ours` is SQL for a row of `pg_publication`.
+pub(super) async fn recall(sql: &mut Connection, source: &Source, known: Oid, is_ours: &str) -> Result<()> {
+    let mut name = None;
+    if source.owns_publication() && known != 0 {
+        let query = format!(
+            "SELECT to_json(CASE WHEN {is_ours} THEN pubname::text WHEN NOT {} THEN NULL
+                                 ELSE {} || left(gen_random_uuid()::text, 8) END)
+             FROM (SELECT) AS one LEFT JOIN pg_publication ON pg_publication.oid = {known}",
+            is_of_slot_in_sql(source),
+            escape_literal(&prefix(source))
+        );
+        name = sql.ask(&query).await?;
+    }
+    *source.seen.publication.lock() = name;
+    Ok(())
+}
