@@ -17,5 +17,5 @@
   running subscriber's slot `freshet` until that was idle (`a_name_that_only_begins_…`, `a_reader_of_the_physical_wal_leaves_…`; both failed before).
   A third reader had an idle slot named exactly `freshet` dropped, so now no name is proof (`nor_is_the_name_that_ours_has_by_default`,
   which failed before). The test of recovery by that name alone now expects the wait for `source remove`.
-  A fourth saw the decoder recover by itself in 13 stories of lost disks. But **after a change of `--read` the proof is still wrong,**
+  A fourth saw the decoder recover by itself in 13 stories of lost disks. But after a change of `--read` the proof was still wrong,
   [one way](bug-change-of-front-end-takes-a-subscribers-slot.md) and [the other](bug-change-of-front-end-leaves-our-slot.md).

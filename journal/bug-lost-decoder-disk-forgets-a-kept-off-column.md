@@ -15,5 +15,5 @@
   the decoder copied the source.
 - **Cost:** one request, its answer, one file and one row, within formats 5. Before a fresh copy a decoder waits up to 10 s
   for a replica to call, and 3 s for one that hangs. A new disk no longer spares `--lift`.
-- **Attack:** With the replica down for 10 s the column was sent: [that is open](bug-new-decoder-disk-with-no-replica-forgets-protections.md).
+- **Attack:** With the replica down for 10 s the column was sent: [that is mended](bug-new-decoder-disk-with-no-replica-forgets-protections.md).
   By reading, a first start does not wait, since it finds no slot, nor does a standby that has all that the slot let go of.

@@ -28,7 +28,8 @@ use freshet_net::sql_client::Server;
 use freshet_types::{Malformed, TableName};
 pub use node::start_decoder;
 pub use source::{
-    check, choose_host, failover_risks, locale_problems, may_fail_migrations, opaque_columns, remove, roles_to_trust,
+    check, check_is_free, choose_host, failover_risks, locale_problems, may_fail_migrations, opaque_columns, remove,
+    roles_to_trust,
 };
 pub use translate::choices::{Choices, ColumnName};
 pub use translate::schema::Obstacle;
@@ -65,6 +66,8 @@ pub struct Seen {
     publication: parking_lot::Mutex<Option<String>>,
     /// Something other than a decoder has streamed from the slot that has our name.
     has_other_reader: AtomicBool,
+    /// Another decoder had the slot when we wanted it.
+    was_turned_away: AtomicBool,
 }
 
 impl Seen {

@@ -52,7 +52,13 @@ impl Service for Node {
                 verify::answer(&self.env, link, horizon_pin.earliest(), |at| horizon_pin.snapshot_at(at)).await
             }
             Request::Protections => {
-                let snapshot = self.parts.read().store.as_ref().map(Store::snapshot).ok_or_else(empty)?;
+                let store = self.parts.read().store.clone().ok_or_else(empty)?;
+                // After a restart it has yet to apply what it once showed. It may also lack a commit's rows for good.
+                let (received, mut applied) = (stream.received(), store.watch_applied());
+                while *applied.borrow_and_update() < received
+                    && let Ok(Ok(())) = tokio::time::timeout(STALE_AFTER / 2, applied.changed()).await
+                {}
+                let snapshot = store.snapshot();
                 let row = snapshot.get(DatabaseSettings::TABLE, DatabaseSettings::PROTECTIONS_KEY);
                 let row = row.map_err(|error| Broken::Peer(error.message))?.ok_or_else(empty)?.into();
                 link.sender.send(&Message::Protections { at: snapshot.lsn(), row }).await

@@ -74,6 +74,7 @@ async fn up(args: UpArgs) -> anyhow::Result<()> {
         // Only the first time: a cluster that has its tables does without a later one that has no key.
         if Manifest::read(&args.dir).is_err() {
             args.postgres.check(url).await?;
+            freshet_postgres::check_is_free(&args.postgres.chosen_source(url).await?).await?;
         }
         if let Some(kept) = cluster::kept_source(&args.dir) {
             args.postgres.check_keep(url, &kept, args.layout.decoders() == 1)?;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, anyhow, bail};
 use freshet_monitor::overview::Observation;
 use freshet_net::peer::{Broken, Message, Request};
 use freshet_net::status::{Duty, Role};
@@ -46,7 +46,7 @@ Examples:
 pub enum Command {
     /// Says what must change on the server before Freshet can follow it, and changes nothing
     #[command(after_help = CHECK_EXAMPLES)]
-    Check(Args),
+    Check(CheckArgs),
     /// Has the decoder copy one table again, with its partitions
     #[command(after_help = RECOPY_EXAMPLES)]
     Recopy(RecopyArgs),
@@ -66,6 +66,16 @@ pub struct Args {
 }
 
 #[derive(clap::Args)]
+pub struct CheckArgs {
+    /// Check for the cluster that is using the slot now, and not for a new one
+    #[arg(long)]
+    running: bool,
+
+    #[command(flatten)]
+    args: Args,
+}
+
+#[derive(clap::Args)]
 pub struct RecopyArgs {
     /// Named as in SQL
     table: String,
@@ -79,10 +89,16 @@ pub struct RecopyArgs {
 
 pub async fn run(command: Command) -> anyhow::Result<()> {
     match command {
-        Command::Check(Args { source, postgres }) => {
+        Command::Check(CheckArgs { running, args: Args { source, postgres } }) => {
             let tables = postgres.check(&source).await?;
             let (ready, set_aside): (Vec<_>, Vec<_>) = tables.iter().partition(|(_, obstacle)| obstacle.is_none());
-            let verdict = if set_aside.is_empty() { "Nothing needs to change" } else { "Freshet can start" };
+            let source = postgres.chosen_source(&source).await?;
+            let free = if running { Ok(()) } else { freshet_postgres::check_is_free(&source).await };
+            let verdict = match (&free, set_aside.is_empty()) {
+                (Err(_), _) => "The slot is taken",
+                (Ok(()), true) => "Nothing needs to change",
+                (Ok(()), false) => "Freshet can start",
+            };
             println!("{verdict}. Tables that Freshet would replicate: {}", ready.len());
             ready.iter().for_each(|(table, _)| println!("  {table}"));
             if !set_aside.is_empty() {
@@ -91,7 +107,6 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
             for (table, obstacle) in set_aside.iter().filter_map(|(table, it)| Some((table, it.as_ref()?))) {
                 println!("  {table}, because {}: {}", obstacle.reason, obstacle.remedy);
             }
-            let source = postgres.chosen_source(&source).await?;
             println!("{}", front_end_advice(&source, ready.len()).await);
             if freshet_postgres::may_fail_migrations(&source).await? {
                 println!(
@@ -124,6 +139,7 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
             if !risks.is_empty() {
                 println!("A failover of the source may cost a fresh copy:\n  - {}", risks.join("\n  - "));
             }
+            free.map_err(|why| anyhow!("{why}; to check for the cluster that has it, pass --running"))?;
         }
         Command::Recopy(args) => recopy(args).await?,
         Command::Remove(Args { source, postgres }) => {

@@ -14,6 +14,7 @@ use tracing::{info, warn};
 
 use super::Node;
 use super::files::Files;
+use super::protections::AWAITS_A_REPLICA;
 use super::release_gate::Evidence;
 use super::released::Released;
 use super::takeover::Verdict;
@@ -21,6 +22,7 @@ use crate::Interruption;
 use crate::session::{self, DELIVERIES_QUEUED_MAX, Delivery, Resumption};
 use crate::source::ownership::Witness;
 use crate::source::prober::PERIOD;
+use crate::source::traces::Traces;
 use crate::translate::protections::KeptOff;
 
 /// A copy is kept this long whatever `--retain` says, for replicas that are between two requests for a base backup.
@@ -45,8 +47,8 @@ impl Node {
         let (env, source, status) = (self.shell.env.clone(), self.source.clone(), self.status.clone());
         let (database, has_partner) = (files.stream.database(), !self.decoders.is_empty());
         let _running = self.shell.env.spawn("source", Priority::Normal, async move {
-            let wait_for_node = |confirmed| {
-                let _ = claim.send(confirmed);
+            let wait_for_node = |traces: Traces| {
+                let _ = claim.send(traces);
                 async { resumption.await.ok() }
             };
             let Err(interruption) = tokio::select! {
@@ -57,15 +59,17 @@ impl Node {
             Ok(())
         });
         let storing = async move {
-            let Ok(confirmed) = claimed.await else { return Ok(Verdict::GoOn) };
-            match self.catch_up(files, confirmed, was_partner_silent).await? {
+            let Ok(traces) = claimed.await else { return Ok(Verdict::GoOn) };
+            match self.catch_up(files, traces.confirmed, was_partner_silent).await? {
                 Verdict::GoOn => {}
                 other => return Ok(other),
             }
-            self.await_a_replica(files, confirmed).await;
-            // In this order, so that a replica which is the witness is asked too.
-            let witness = self.find_witness(files, confirmed.is_some()).await;
-            let kept_off = match self.inherit_protections(files, confirmed).await? {
+            let recollection = self.ask_replicas(files, &traces).await;
+            if self.has_forgotten(files, &traces, recollection.is_some())? {
+                return Ok(Verdict::MightExpose);
+            }
+            let witness = self.latest_witness(files, recollection.as_ref());
+            let kept_off = match self.inherit_protections(files, recollection)? {
                 Ok(kept_off) => kept_off,
                 Err(why) => return Ok(Verdict::WouldExpose(why)),
             };
@@ -83,6 +87,13 @@ impl Node {
             Verdict::GoOn => Some(interruption),
             Verdict::BeginFromPartner => None,
             Verdict::WouldExpose(why) => Some(Interruption::Setup(why)),
+            Verdict::MightExpose => {
+                sleep(MAKE_WAY_PAUSE).await;
+                Some(Interruption::Reconnect(format!(
+                    "{AWAITS_A_REPLICA}; start one that has its data, or if there is none, stop this decoder, see that its \
+                     flags keep off all that they should, and run freshet source remove"
+                )))
+            }
             Verdict::MakeWay => {
                 sleep(self.shell.env.jittered(MAKE_WAY_PAUSE)).await;
                 Some(Interruption::Reconnect("this decoder lacks the end of the stream; looking for the rest".into()))

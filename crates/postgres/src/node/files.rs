@@ -98,6 +98,12 @@ impl Files {
         confirmed > Some(self.source_position.unwrap_or_default().needed_from())
     }
 
+    /// The same, unless that is only because our own copy of all tables was interrupted.
+    pub fn lacks_the_end(&self, confirmed: Option<Lsn>) -> bool {
+        let catalog = &self.catalog.1;
+        self.is_behind(confirmed) && (catalog.origin.is_none() || catalog.whole_copy().is_some())
+    }
+
     /// Of the last stream that this directory had. If they are damaged too, it is as if the disk were new.
     pub fn last_protections(&self) -> Result<Option<Protections>, Fault> {
         match control::read(&self.env, &self.protections_path) {

@@ -20,6 +20,7 @@ mod protections;
 mod recopy;
 mod release_gate;
 mod released;
+mod rivals;
 mod serving;
 mod takeover;
 mod verify;
@@ -35,6 +36,7 @@ use freshet_env::{Env, Listener};
 use freshet_net::peer::{Broken, PartnerRequest, RETRY_PAUSE, Request};
 use freshet_net::status::{Duty, NodeStatus};
 use freshet_types::{DatabaseId, Fault, Frame, Lsn, RecoveryPoint, SourcePosition, TableState};
+use futures::TryFutureExt;
 use parking_lot::Mutex;
 use partner::Partner;
 use release_gate::ReleaseGate;
@@ -65,6 +67,10 @@ struct Node {
     id: u64,
     started_at: Instant,
     first_awaited_replica: OnceLock<Instant>,
+    /// See [`Node::has_forgotten`].
+    has_forgotten: AtomicBool,
+    /// See [`rivals`].
+    has_rival: AtomicBool,
     status: Arc<SessionStatus>,
     /// The id of our latest session's term.
     term: Mutex<Option<u64>>,
@@ -106,6 +112,8 @@ pub fn start_decoder(
         id: env.random.next_u64(),
         started_at: Instant::now(),
         first_awaited_replica: OnceLock::new(),
+        has_forgotten: AtomicBool::default(),
+        has_rival: AtomicBool::default(),
         status: Arc::default(),
         term: Mutex::default(),
         synced: watch::Sender::default(),
@@ -217,12 +225,15 @@ impl Node {
                 sleep(RETRY_PAUSE).await;
                 continue;
             }
-            match session::identify(&self.source).await {
+            match self.give_way_to_a_rival().and_then(|()| session::identify(&self.source)).await {
                 Ok((database, applied)) => {
                     let start = RecoveryPoint::at(applied);
                     return Files::create(&self.shell, database, &start, CatalogVersion::default());
                 }
-                Err(interruption) => self.endure(interruption, Duration::ZERO).await,
+                Err(interruption) => {
+                    self.look_for_a_rival().await;
+                    self.endure(interruption, Duration::ZERO).await;
+                }
             }
         }
     }
@@ -243,11 +254,17 @@ impl Node {
                     measured_at = Instant::now();
                 }
                 _ if files.is_behind_its_catalog() => return Ok(()),
+                _ if !has_begun && let Err(why) = self.give_way_to_a_rival().await => {
+                    self.endure(why, Duration::ZERO).await;
+                }
                 _ => {
                     let must_copy = |files: &Files| condemned == Some(files.catalog.1.origin);
                     let Some(interruption) = self.run_session(files, must_copy, partner.is_none()).await? else {
                         return Ok(());
                     };
+                    if !files.is_usable() {
+                        self.look_for_a_rival().await;
+                    }
                     if let Interruption::Recopy(_) = interruption {
                         condemned = Some(files.catalog.1.origin);
                     }

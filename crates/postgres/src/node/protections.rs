@@ -1,22 +1,29 @@
 //! Holds a decoder's settings against what has been kept off the replicas so far, before each session.
 //!
 //! Invariant: no protection ends with the stream that had it. A stream that is emptied leaves its protections in a file. If
-//! the whole disk is new or old, the replicas have them.
+//! the whole disk is new or old, the replicas have them. If none says, and [the source shows](crate::source::traces) that
+//! there were some, no session begins.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use freshet_net::peer::{self, Message, RETRY_PAUSE, Request, STALE_AFTER};
-use freshet_types::{Fault, Lsn};
+use freshet_types::{DatabaseId, Fault, Lsn};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Node;
 use super::files::Files;
+use crate::source::traces::Traces;
 use crate::translate::choices::Choices;
 use crate::translate::protections::{KeptOff, Protections};
 
 /// Once in the life of a process, since there may be no replica.
 const REPLICA_PATIENCE: Duration = Duration::from_secs(10);
+pub(super) const AWAITS_A_REPLICA: &str = "waiting for a replica to say what has been kept off it";
+
+/// The protections that a replica has, and its position.
+pub(super) type Recollection = (Lsn, Protections);
 
 impl Node {
     /// Whether our settings keep off the replicas all that these have.
@@ -24,45 +31,73 @@ impl Node {
         self.source.choices().check_keep(earlier, &self.source.lifted, self.decoders.is_empty())
     }
 
-    /// A disk that is new or old is soon followed by a fresh copy. That does not begin just because the replicas are slow to call.
-    pub(super) async fn await_a_replica(&self, files: &Files, confirmed: Option<Lsn>) {
-        let catalog = &files.catalog.1;
-        let is_amid_copy = catalog.origin.is_some() && catalog.whole_copy().is_none();
-        let is_waited_for = files.is_behind(confirmed) && !is_amid_copy;
-        let waited = || self.first_awaited_replica.get_or_init(Instant::now).elapsed();
-        while is_waited_for && self.shell.followers.all().is_empty() && waited() < REPLICA_PATIENCE {
-            self.shell.trouble.report("waiting for a replica to say what has been kept off it".into());
+    /// What the furthest replica says, unless our own stream is up to date. A disk that is new or old is soon followed by a
+    /// fresh copy. That does not begin just because the replicas are slow to call.
+    pub(super) async fn ask_replicas(&self, files: &Files, traces: &Traces) -> Option<Recollection> {
+        if files.is_usable() && traces.confirmed.is_some() && !files.is_behind(traces.confirmed) {
+            return None;
+        }
+        let is_new = files.catalog.1.origin.is_none();
+        // We would go on without the answer, and leave that slot for good.
+        let needs_answer = is_new && traces.has_nameless_slot && self.source.reads_wal();
+        loop {
+            let have_all_called = self.started_at.elapsed() > STALE_AFTER;
+            let replicas = self.shell.followers.all();
+            let answers = join_all(replicas.iter().map(|replica| self.ask_protections(replica))).await;
+            let latest = answers.into_iter().flatten().map(|(_, it)| it).max_by_key(|&(at, _)| at);
+            let is_waited_for = needs_answer
+                || files.lacks_the_end(traces.confirmed) && replicas.is_empty()
+                // With a given publication, a slot that is gone leaves no trace.
+                || is_new && self.source.is_given_publication() && !have_all_called;
+            let waited = || self.first_awaited_replica.get_or_init(Instant::now).elapsed();
+            if latest.is_some() || !is_waited_for || waited() > REPLICA_PATIENCE {
+                return latest;
+            }
+            self.shell.trouble.report(AWAITS_A_REPLICA.into());
             sleep(RETRY_PAUSE).await;
         }
     }
 
-    /// Returns the columns that others have kept off, unknown to our stream, or else why no session may begin. `confirmed` is
-    /// the slot's position, if there is a slot.
-    pub(super) async fn inherit_protections(
+    /// Whether something has been kept off the replicas, and nobody can say what. That outlasts the traces, which go with
+    /// the slot if that comes to hold too much.
+    pub(super) fn has_forgotten(&self, files: &Files, traces: &Traces, is_told: bool) -> Result<bool, Fault> {
+        let remembers = match files.is_usable() {
+            true => !files.lacks_the_end(traces.confirmed),
+            false => files.last_protections()?.is_some(),
+        };
+        let had_forgotten = self.has_forgotten.load(Relaxed) && (!files.is_usable() || traces.confirmed.is_none());
+        let has_forgotten = !is_told && (had_forgotten || traces.keeps_more_off && !remembers);
+        self.has_forgotten.store(has_forgotten, Relaxed);
+        Ok(has_forgotten)
+    }
+
+    /// Returns the columns that others have kept off, unknown to our stream, or else why no session may begin.
+    pub(super) fn inherit_protections(
         &self,
         files: &Files,
-        confirmed: Option<Lsn>,
+        recollection: Option<Recollection>,
     ) -> Result<Result<KeptOff, String>, Fault> {
         let mut inherited = Vec::new();
         if !files.is_usable() {
             inherited.extend(files.last_protections()?);
         }
-        if !files.is_usable() || confirmed.is_none() || files.is_behind(confirmed) {
-            let replicas = self.shell.followers.all();
-            let answers = join_all(replicas.iter().map(|it| timeout(2 * STALE_AFTER, self.ask_protections(it)))).await;
-            let latest = answers.into_iter().flatten().flatten().max_by_key(|&(at, _)| at);
-            let is_news = |&(at, _): &(Lsn, _)| files.catalog.1.whole_copy().is_none() || at > files.stream.received();
-            inherited.extend(latest.filter(is_news).map(|(_, protections)| protections));
-        }
+        let is_news = |&(at, _): &(Lsn, _)| files.catalog.1.whole_copy().is_none() || at > files.stream.received();
+        inherited.extend(recollection.filter(is_news).map(|(_, protections)| protections));
         let mut earlier = inherited.iter().map(|it| &it.choices).chain([&files.catalog.1.choices]);
         let checked = earlier.try_for_each(|choices| self.check_protections(choices));
         Ok(checked.map(|()| KeptOff(inherited.iter().flat_map(|it| it.kept_off.0.clone()).collect())))
     }
 
-    async fn ask_protections(&self, replica: &str) -> Option<(Lsn, Protections)> {
-        let (mut link, _) =
-            peer::dial(&self.shell.env, replica, self.database_id(), Request::Protections).await.ok()?;
-        let Message::Protections { at, row } = link.receiver.receive(2 * STALE_AFTER).await.ok()? else { return None };
-        Some((at, Protections::from_row(&row).ok()?))
+    /// With the database that it is of, which is ours if we have one.
+    pub(super) async fn ask_protections(&self, replica: &str) -> Option<(DatabaseId, Recollection)> {
+        let ask = async {
+            let dialled = peer::dial(&self.shell.env, replica, self.database_id(), Request::Protections).await;
+            let (mut link, database) = dialled.ok()?;
+            match link.receiver.receive(2 * STALE_AFTER).await.ok()? {
+                Message::Protections { at, row } => Some((database, (at, Protections::from_row(&row).ok()?))),
+                _ => None,
+            }
+        };
+        timeout(2 * STALE_AFTER, ask).await.ok()?
     }
 }

@@ -17,6 +17,7 @@ use tracing::{info, warn};
 use super::Node;
 use super::files::Files;
 use super::partner::{ANSWER_TIMEOUT, Partner};
+use super::protections::Recollection;
 use crate::session;
 use crate::source::ownership::Witness;
 use crate::source::{choose_host, preflight};
@@ -39,6 +40,8 @@ pub(super) enum Verdict {
     MakeWay,
     /// The stream keeps something off the replicas that our settings would send. This says what.
     WouldExpose(String),
+    /// The source shows that something has been kept off them, and nobody says what.
+    MightExpose,
 }
 
 impl Node {
@@ -78,20 +81,13 @@ impl Node {
 
     /// Whether our own stream has come through the logical slot, or is about to.
     pub(super) fn witness(&self, files: &Files) -> Witness {
-        let catalog = &files.catalog.1;
-        if catalog.origin.is_some() && !catalog.choices.reads_wal { Witness::Stream } else { Witness::Nobody }
+        files.catalog.1.origin.map_or(Witness::Nobody, |_| Witness::of(&files.catalog.1.choices))
     }
 
-    /// If we have no stream, a replica's will do. It answers only for the same database and the same name of the slot.
-    pub(super) async fn find_witness(&self, files: &Files, has_slot: bool) -> Witness {
-        if has_slot && files.catalog.1.origin.is_none() && !self.source.reads_wal() {
-            let replicas = self.shell.followers.all();
-            let ends = join_all(replicas.iter().map(|replica| timeout(ANSWER_TIMEOUT, self.ask_end(replica)))).await;
-            if ends.iter().any(|end| matches!(end, Ok(Some(_)))) {
-                return Witness::Stream;
-            }
-        }
-        self.witness(files)
+    /// A replica's stream counts if we have none, or less. It answers only for the same database and the same name of the slot.
+    pub(super) fn latest_witness(&self, files: &Files, recollection: Option<&Recollection>) -> Witness {
+        let later = recollection.filter(|&&(at, _)| files.catalog.1.origin.is_none() || at > files.stream.received());
+        later.map_or_else(|| self.witness(files), |(_, protections)| Witness::of(&protections.choices))
     }
 
     /// How long the slot has stood at this position, since we first found it there.

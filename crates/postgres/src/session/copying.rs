@@ -19,6 +19,7 @@ use crate::source::poller::{CatalogPoller, Mailbox};
 use crate::source::settings::SettingsWatch;
 use crate::source::slot::{Slot, SlotStart};
 use crate::source::{Connection, catalog, new_slot, overrides, preflight, publication};
+use crate::translate::protections::KeptOff;
 use crate::translate::schema::TableSchema;
 use crate::translate::{Catalog, Replicated, Rows, Sequencer, report};
 use crate::{Interruption, Result};
@@ -48,9 +49,12 @@ pub(super) async fn copy(
     let origin = Some(log.position());
     let catalog = log.catalog_mut();
     (catalog.origin, catalog.timeline, catalog.publication) = (origin, None, publication);
-    // From here on the stream shows whether a logical slot is ours, even if the copy is interrupted.
+    catalog.choices = source.choices();
+    catalog.kept_off_before.0.extend(KeptOff::among(tables.values()).0);
+    // From here on every node that has the stream shows whether a logical slot is ours, even if the copy is interrupted.
+    log.commit_catalog();
     outlet.send(log).await?;
-    let witness = if source.reads_wal() { Witness::Nobody } else { Witness::Stream };
+    let witness = Witness::of(&log.catalog().choices);
     // Its readings are not needed yet, but a table that loses its key must leave the publication at once.
     let unread = Mailbox::default();
     let poller = CatalogPoller::start(source, &Catalog { publication, ..Catalog::default() }, &unread).await?;

@@ -25,12 +25,13 @@ use tokio::sync::{Notify, mpsc, watch};
 use crate::source::gatherer::Gatherer;
 use crate::source::leftovers::Leftovers;
 use crate::source::mirror::MirrorReader;
-use crate::source::ownership::Witness;
+use crate::source::ownership::{self, Witness};
 use crate::source::poller::{CatalogPoller, Mailbox};
 use crate::source::position_limit::PositionLimit;
 use crate::source::prober::{Probe, SlotStatus};
 use crate::source::settings::SettingsWatch;
 use crate::source::slot::{self, Slot};
+use crate::source::traces::{self, Traces};
 use crate::source::{Connection, hosts, in_time, preflight, prober, standby_slots, walsender};
 use crate::translate::pgoutput::Oid;
 use crate::translate::protections::KeptOff;
@@ -131,14 +132,14 @@ async fn claim<'a>(sql: &mut Connection, source: &'a Source) -> Result<(Slot<'a>
     Ok((slot, position_limit))
 }
 
-/// `wait_for_node` is called once the slot is ours, with how far that is confirmed.
+/// `wait_for_node` is called once the slot is ours, with what the source has of earlier sessions.
 pub(crate) async fn run<F: Future<Output = Option<Resumption>>>(
     env: Env,
     source: &Source,
     status: Arc<SessionStatus>,
     database: DatabaseId,
     has_partner: bool,
-    wait_for_node: impl FnOnce(Option<Lsn>) -> F,
+    wait_for_node: impl FnOnce(Traces) -> F,
 ) -> Result<Infallible> {
     let source = hosts::choose_host(source).await?;
     *status.host.lock() = Some(source.server.to_string());
@@ -148,14 +149,15 @@ pub(crate) async fn run<F: Future<Output = Option<Resumption>>>(
     if has_partner {
         in_time(slot.make_way_when_silent()).await?;
     }
-    let resumption = wait_for_node(slot.confirmed().await?).await;
+    let resumption = wait_for_node(Traces::find(&mut sql, &source, slot.confirmed().await?).await?).await;
     let Resumption { received, catalog, durable, must_copy, witness, kept_off, term, deliveries } =
         resumption.ok_or_else(|| Interruption::Reconnect("the decoder has given up the slot".into()))?;
     slot.check_is_not_replaced(catalog.timeline)?;
+    traces::rename_slot(&mut sql, &source).await?;
 
     let mut log = Sequencer::new(received, position_limit.limit().max(received), *durable.borrow(), catalog);
     log.begin_term(term);
-    log.catalog_mut().choices = source.choices();
+    log.catalog_mut().choices.take_up(source.choices());
     log.catalog_mut().kept_off_before.0.extend(kept_off.0);
     let session =
         Session { env: env.clone(), source: source.clone(), status: status.clone(), durable, must_copy, witness };
@@ -185,6 +187,7 @@ impl Session {
                     let interruption = failover::disown_rows(&mut log);
                     return outlet.send(&mut log).await.and(Err(interruption));
                 }
+                ownership::check_came_through(log.catalog(), &self.source)?;
                 let confirmed = slot.check_reaches(log.source_position().needed_from()).await?;
                 if timeline != slot.timeline {
                     slot.check_outlasts_a_switch().await?;

@@ -14,7 +14,7 @@ const OF_THE_PRIMARY: &str = "
              'name the standby''s slot in synchronized_standby_slots, on the primary' END
     WHERE NOT pg_is_in_recovery() AND coalesce(current_setting('synchronized_standby_slots', true), '') = ''
         AND ($HAS_OTHER_HOSTS OR EXISTS (SELECT FROM pg_replication_slots
-                                        WHERE slot_type = 'physical' AND slot_name !~ '_wal_[0-9]+$'))))";
+                                        WHERE slot_type = 'physical' AND slot_name !~ '_(wal|sel)_[0-9]+$'))))";
 
 const OF_A_STANDBY: &str = "
     SELECT to_json(ARRAY(SELECT format('it keeps no copy of the slot: set %s there', name)

@@ -13,7 +13,7 @@ use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 use tracing::{debug, info};
 
-use super::{Connection, hosts, in_time, ownership, slot_names, wal};
+use super::{Connection, claim, hosts, in_time, ownership, slot_names, wal};
 use crate::{FrontEnd, Result, Source};
 
 const PERIOD: Duration = Duration::from_secs(1);
@@ -23,36 +23,43 @@ pub(crate) struct Leftovers {
     hosts: Vec<Server>,
     /// SQL for their rows of `pg_replication_slots`.
     rows: String,
-    lock: u64,
+    /// SQL for whether a decoder has claimed them.
+    is_claimed: String,
 }
 
 impl Leftovers {
     /// `replication` is to the host that has been chosen. `with_logical` says that the logical slot is ours.
     pub async fn of(source: &Source, replication: &mut Connection, with_logical: bool) -> Result<Leftovers> {
-        let (hosts, lock) = (hosts::rivals(&source.server), slot_names::lock(source));
+        let hosts = hosts::rivals(&source.server);
+        let is_claimed = format!("EXISTS (SELECT {})", claim::from_others(source));
         if hosts.is_empty() {
-            return Ok(Leftovers { hosts, rows: String::new(), lock });
+            return Ok(Leftovers { hosts, rows: String::new(), is_claimed });
         }
         let wal::Identity { system, timeline, .. } = wal::identify(replication).await?;
         let promoted_at = wal::ancestors(&wal::history(replication, timeline).await?).last();
         let promoted_at = promoted_at.map_or(Lsn::ZERO, |(_, end)| end);
         let logical = format!("{with_logical} AND {}", ownership::is_named_in_sql(source));
-        let physical = format!("slot_name = {}", slot_names::name_in_sql(source, FrontEnd::Wal));
+        let physical = slot_names::is_named_in_sql(source, FrontEnd::Wal);
         // While the primary has a physical slot of ours, its standbys are meant to have one too.
-        let has_physical = format!("SELECT to_json(EXISTS (SELECT FROM pg_replication_slots WHERE {physical}))");
-        let reads_wal = source.reads_wal() || replication.ask(&has_physical).await?;
+        let kept = format!(
+            "SELECT to_json(array_to_string(ARRAY(
+                 SELECT slot_name::text FROM pg_replication_slots WHERE {physical} UNION SELECT {} WHERE {}), ','))",
+            slot_names::name_in_sql(source, FrontEnd::Wal),
+            source.reads_wal()
+        );
+        let kept: String = replication.ask(&kept).await?;
         let rows = format!(
             "FROM pg_replication_slots AS slot
              WHERE NOT active AND (SELECT system_identifier FROM pg_control_system()) = {system} AND CASE
                  WHEN NOT pg_is_in_recovery() THEN {own_timeline} < {timeline} AND ({logical} OR {physical} OR {orphan})
-                 WHEN slot_type = 'physical' THEN {physical} AND NOT {reads_wal} OR {orphan}
+                 WHEN slot_type = 'physical' THEN {physical} AND slot_name <> ALL ('{{{kept}}}') OR {orphan}
                  ELSE {logical} AND confirmed_flush_lsn <= '{promoted_at}'
                      AND to_json(slot) ->> 'synced' IS DISTINCT FROM 'true' END",
             system = system as i64,
             own_timeline = wal::PRIMARYS_TIMELINE,
             orphan = slot_names::is_orphan_in_sql(source),
         );
-        Ok(Leftovers { hosts, rows, lock })
+        Ok(Leftovers { hosts, rows, is_claimed })
     }
 
     /// Each slot's host and name.
@@ -88,11 +95,11 @@ impl Leftovers {
     }
 
     fn dropping(&self) -> String {
-        let Leftovers { rows, lock, .. } = self;
+        let Leftovers { rows, is_claimed, .. } = self;
         format!(
             "WITH found AS MATERIALIZED (SELECT slot_name {rows})
              SELECT to_json(ARRAY(SELECT concat(slot_name, pg_drop_replication_slot(slot_name)) FROM found
-                                  WHERE pg_try_advisory_xact_lock({lock})))"
+                                  WHERE NOT {is_claimed}))"
         )
     }
 

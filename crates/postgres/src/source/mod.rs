@@ -2,6 +2,7 @@
 //! leaves there one slot and at most one publication. A restore may bring an earlier one back.
 
 pub(crate) mod catalog;
+pub(crate) mod claim;
 mod collations;
 pub(crate) mod copy;
 mod currency;
@@ -26,6 +27,7 @@ pub(crate) mod slot;
 mod slot_names;
 pub(crate) mod standby_slots;
 mod timeline;
+pub(crate) mod traces;
 pub(crate) mod wal;
 pub(crate) mod wal_limit;
 pub(crate) mod walsender;
@@ -34,6 +36,7 @@ pub(crate) mod writers;
 pub(crate) mod xact_status;
 mod zones;
 
+pub use claim::check_is_free;
 pub use failover::failover_risks;
 pub use hosts::choose_host;
 pub use preflight::{check, may_fail_migrations, opaque_columns, roles_to_trust};

@@ -5,7 +5,8 @@
 //! been seen to read the slot:
 //!
 //! - our marked publication, under the slot's name;
-//! - a node that holds a stream which came through a slot of this name.
+//! - a node that holds a stream which came through a logical slot of this name. One that came through our physical
+//!   slot says nothing of it, and never goes on from it.
 //!
 //! No name is proof, not even `freshet`. Only those of our physical slots are ours alone.
 
@@ -14,8 +15,11 @@ use std::time::Duration;
 
 use postgres_protocol::escape::escape_literal;
 use tokio::time::sleep;
+use tracing::warn;
 
 use super::{Connection, publication};
+use crate::translate::Catalog;
+use crate::translate::choices::Choices;
 use crate::{Interruption, Result, Source};
 
 /// A sender of ours that is ending lets go of its lock a moment before its slot.
@@ -29,6 +33,21 @@ pub(crate) enum Witness {
     Stream,
     /// Who has run `source remove`.
     Person,
+}
+
+impl Witness {
+    /// Of a stream that has begun a copy with these.
+    pub fn of(choices: &Choices) -> Witness {
+        if choices.reads_wal { Witness::Nobody } else { Witness::Stream }
+    }
+}
+
+/// Fails unless the stream has come through the kind of slot that we would go on from.
+pub(crate) fn check_came_through(catalog: &Catalog, source: &Source) -> Result<()> {
+    match catalog.choices.reads_wal == source.reads_wal() {
+        true => Ok(()),
+        false => Err(Interruption::Recopy("--read has changed".into())),
+    }
 }
 
 /// SQL for whether a row of `pg_replication_slots` is the logical slot that we would use.
@@ -73,6 +92,9 @@ pub(super) async fn is_ours(sql: &mut Connection, source: &Source, witness: Witn
             "the slot {name} may be another subscriber's: choose another name with --slot, \
              or if an earlier decoder has left it, run freshet source remove"
         )));
+    }
+    if exists && !is_ours && !is_disputed {
+        warn!("the slot {name} is not known to be ours, and is left; if an earlier decoder made it, drop it");
     }
     Ok(is_ours)
 }

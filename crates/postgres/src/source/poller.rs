@@ -92,6 +92,7 @@ impl<'a> CatalogPoller<'a> {
             (Connection::for_sql(&source.server).await?, Default::default());
         sql.execute("PREPARE fingerprint AS SELECT").await?;
         publication::recall(&mut sql, source, known.publication).await?;
+        super::in_time(publication::renew_comment(&mut sql, source)).await?;
         let parents = ParentWatch::start(&mut sql).await?;
         let timeline = TimelineWatch::start(&mut sql, source).await?;
         let mut poller = CatalogPoller {

@@ -90,7 +90,7 @@ fn verdict(problems: Vec<String>) -> Result<()> {
 async fn server_problems(sql: &mut Connection, source: &Source) -> Result<Vec<String>> {
     let query = include_str!("server-problems.sql")
         .replace("$SLOT", &escape_literal(&source.slot))
-        .replace("$PHYSICAL_SLOT", &slot_names::name_in_sql(source, FrontEnd::Wal))
+        .replace("$IS_PHYSICAL_SLOT", &slot_names::is_named_in_sql(source, FrontEnd::Wal))
         .replace("$IS_ORPHAN", &slot_names::is_orphan_in_sql(source))
         .replace("$IS_MARKED", &publication::is_marked_in_sql())
         .replace("$IS_NAMED_AS_STANDBY", prober::IS_NAMED_AS_STANDBY)

@@ -43,9 +43,17 @@ const HAS_IDENTITY: &str = "(relreplident = 'f' AND NOT EXISTS (
     SELECT FROM pg_attribute WHERE attrelid = oid AND attgenerated = 'v') OR EXISTS (
     SELECT FROM pg_index WHERE indrelid = oid AND (indisreplident OR indisprimary AND (relreplident = 'd' OR relkind = 'p'))))";
 
+/// It [goes on](super::traces) to say whether anything is kept off the replicas.
+pub(super) fn comment(source: &Source) -> String {
+    match source.choices().digest() {
+        Some(digest) => format!("{COMMENT} Some data is kept off the replicas ({digest:016x})."),
+        None => COMMENT.into(),
+    }
+}
+
 /// SQL for whether a row of `pg_publication` is one that a decoder has made.
 pub(super) fn is_marked_in_sql() -> String {
-    format!("(obj_description(pg_publication.oid, 'pg_publication') IS NOT DISTINCT FROM {})", escape_literal(COMMENT))
+    format!("(starts_with(obj_description(pg_publication.oid, 'pg_publication'), {}) IS TRUE)", escape_literal(COMMENT))
 }
 
 /// SQL for whether a row of `pg_publication` is one that a decoder of this slot has made.
@@ -89,6 +97,17 @@ pub(super) async fn drop_ours(sql: &mut Connection, source: &Source) -> Result<V
     Ok(names)
 }
 
+/// For flags that have changed since it was made.
+pub(super) async fn renew_comment(sql: &mut Connection, source: &Source) -> Result<()> {
+    let (name, comment) = (source.publication(), escape_literal(&comment(source)));
+    let outdated = format!("{} AND obj_description(oid, 'pg_publication') <> {comment}", from_marked(&name));
+    if !source.owns_publication() || !sql.ask::<bool>(&format!("SELECT to_json(EXISTS (SELECT {outdated}))")).await? {
+        return Ok(());
+    }
+    let ddl = format!("COMMENT ON PUBLICATION {} IS {comment}", escape_identifier(&name));
+    event_triggers::attempt(sql, "", &ddl, "").await?.map_or(Ok(()), |refusal| Err(interruption(refusal)))
+}
+
 /// Zero if there is no such publication.
 pub(crate) async fn oid(sql: &mut Connection, source: &Source) -> Result<Oid> {
     let name = escape_literal(&source.publication());
@@ -99,7 +118,7 @@ pub(crate) async fn oid(sql: &mut Connection, source: &Source) -> Result<Oid> {
 /// Any table that is locked just now is left for [`maintain`] to add.
 pub(crate) async fn create(sql: &mut Connection, source: &Source, tables: &BTreeMap<Oid, TableSchema>) -> Result<()> {
     if source.owns_publication() {
-        let (name, comment) = (escape_identifier(&source.publication()), escape_literal(COMMENT));
+        let (name, comment) = (escape_identifier(&source.publication()), escape_literal(&comment(source)));
         // From 18, the source refuses to update a published table with `REPLICA IDENTITY FULL` unless it may send its
         // generated columns.
         let sends_generated = sql.ask("SELECT to_json(current_setting('server_version_num')::int >= 180000)").await?;

@@ -15,7 +15,7 @@ use super::ownership::{self, Witness};
 pub(crate) use super::slot_names::name_in_sql;
 use super::slot_names::{self, is_orphan_in_sql};
 use super::walsender::Sender;
-use super::{Connection, hosts, in_time, publication, standby_slots, wal};
+use super::{Connection, claim, hosts, in_time, publication, standby_slots, wal};
 use crate::{FrontEnd, Interruption, Result, Source};
 
 /// With a decoder standing by, the source lets go of one that has been silent for this long.
@@ -47,15 +47,7 @@ pub(crate) struct Slot<'a> {
 impl<'a> Slot<'a> {
     pub async fn claim(source: &'a Source) -> Result<Slot<'a>> {
         let mut connection = Connection::for_replication(&source.server).await?;
-        let lock = slot_names::lock(source);
-        let take = format!("SELECT to_json(pg_backend_pid()) WHERE pg_try_advisory_lock({lock})");
-        let Some(holder) = connection.ask(&take).await? else {
-            return Err(Interruption::Reconnect(format!(
-                "a decoder is using the slot {}; stop it, choose another name with --slot, or to stand by for it, \
-                 see that --decoders reaches it",
-                source.slot
-            )));
-        };
+        let holder = claim::take(&mut connection, source).await?;
         let (database, timeline) = identify(&mut connection, source).await?;
         Ok(Slot { source, connection, database, timeline, holder })
     }
@@ -75,8 +67,8 @@ impl<'a> Slot<'a> {
 
     /// `None` if there is no slot yet.
     pub async fn confirmed(&mut self) -> Result<Option<Lsn>> {
-        let name = name_in_sql(self.source, self.source.front_end);
-        let query = format!("SELECT to_json({CONFIRMED}) FROM pg_replication_slots WHERE slot_name = {name}");
+        let is_named = slot_names::is_named_in_sql(self.source, self.source.front_end);
+        let query = format!("SELECT to_json({CONFIRMED}) FROM pg_replication_slots WHERE {is_named}");
         Ok(self.connection.ask::<Option<String>>(&query).await?.map(|lsn| lsn.parse()).transpose()?)
     }
 
@@ -145,8 +137,8 @@ impl<'a> Slot<'a> {
         for front_end in has_logical.then_some(FrontEnd::Pgoutput).into_iter().chain([FrontEnd::Wal]) {
             let drop_slot = format!(
                 "SELECT slot_name, pg_drop_replication_slot(slot_name) FROM pg_replication_slots
-                 WHERE slot_name = {} AND database IS NOT DISTINCT FROM {}",
-                name_in_sql(self.source, front_end),
+                 WHERE {} AND database IS NOT DISTINCT FROM {}",
+                slot_names::is_named_in_sql(self.source, front_end),
                 if front_end == FrontEnd::Wal { "NULL" } else { "current_database()" }
             );
             dropped.extend(self.connection.execute(&drop_slot).await?.first().map(|name| format!("slot {name}")));
@@ -157,9 +149,8 @@ impl<'a> Slot<'a> {
             is_orphan_in_sql(self.source)
         );
         dropped.extend(self.connection.ask::<Vec<String>>(&drop_orphans).await?);
-        let physical = name_in_sql(self.source, FrontEnd::Wal);
         let leftovers = Leftovers::of(self.source, &mut self.connection, has_logical).await?;
-        let (standbys, left) = tokio::join!(standby_slots::drop_all(self.source, &physical), leftovers.drop_all());
+        let (standbys, left) = tokio::join!(standby_slots::drop_all(self.source), leftovers.drop_all());
         dropped.extend(left.into_iter().map(|(host, name)| format!("slot {name} on {host}")));
         dropped.extend(standbys.into_iter().map(|standby| format!("the slot on {standby}")));
         let publications = publication::drop_ours(&mut self.connection, self.source).await?;

@@ -1,17 +1,31 @@
 //! What our slots are called, on any host.
+//!
+//! A physical slot belongs to no database, so its name has the oid of ours. It is `freshet_wal_5`, or `freshet_sel_5` while
+//! something is kept off the replicas: a decoder that reads the WAL has no other place to [say so](super::traces).
 
 use postgres_protocol::escape::escape_literal;
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{FrontEnd, Source};
 
-/// SQL for the slot's name. A physical slot belongs to no database, so its name has the oid of ours.
+/// SQL for the name that our flags give the slot.
 pub(crate) fn name_in_sql(source: &Source, front_end: FrontEnd) -> String {
-    let name = escape_literal(&source.slot);
     match front_end {
-        FrontEnd::Pgoutput => name,
+        FrontEnd::Pgoutput => escape_literal(&source.slot),
+        FrontEnd::Wal => physical_in_sql(source, source.choices().digest().is_some()),
+    }
+}
+
+pub(super) fn physical_in_sql(source: &Source, is_selective: bool) -> String {
+    let (name, kind) = (escape_literal(&source.slot), if is_selective { "sel" } else { "wal" });
+    format!("(SELECT left({name}, 48) || '_{kind}_' || oid FROM pg_database WHERE datname = current_database())")
+}
+
+/// SQL for whether a row of `pg_replication_slots` has the name that any flags would give the slot.
+pub(super) fn is_named_in_sql(source: &Source, front_end: FrontEnd) -> String {
+    match front_end {
+        FrontEnd::Pgoutput => format!("slot_name = {}", escape_literal(&source.slot)),
         FrontEnd::Wal => {
-            format!("(SELECT left({name}, 48) || '_wal_' || oid FROM pg_database WHERE datname = current_database())")
+            format!("slot_name IN ({}, {})", physical_in_sql(source, false), physical_in_sql(source, true))
         }
     }
 }
@@ -20,13 +34,8 @@ pub(crate) fn name_in_sql(source: &Source, front_end: FrontEnd) -> String {
 /// drops only logical slots with their database, and this one would keep its WAL for ever.
 pub(super) fn is_orphan_in_sql(source: &Source) -> String {
     format!(
-        "(slot_type = 'physical' AND NOT active AND slot_name ~ ('^' || left({}, 48) || '_wal_[0-9]+$')
+        "(slot_type = 'physical' AND NOT active AND slot_name ~ ('^' || left({}, 48) || '_(wal|sel)_[0-9]+$')
           AND substring(slot_name FROM '[0-9]+$') NOT IN (SELECT oid::text FROM pg_database))",
         escape_literal(&source.slot)
     )
-}
-
-/// The advisory lock that a decoder holds while the slot is its to use.
-pub(super) fn lock(source: &Source) -> u64 {
-    xxh3_64(format!("freshet {}", source.slot).as_bytes()) >> 1
 }

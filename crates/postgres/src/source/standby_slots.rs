@@ -13,8 +13,8 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tracing::debug;
 
-use super::Connection;
-use crate::{Result, Source};
+use super::{Connection, slot_names};
+use crate::{FrontEnd, Result, Source};
 
 const PERIOD: Duration = Duration::from_secs(1);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -49,10 +49,10 @@ pub(crate) async fn keep(source: &Source, name: &str, durable: &watch::Receiver<
 }
 
 /// Returns the hosts that had one. Those that do not answer keep theirs.
-pub(super) async fn drop_all(source: &Source, name: &str) -> Vec<Server> {
+pub(super) async fn drop_all(source: &Source) -> Vec<Server> {
     let statement = format!(
-        "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots
-         WHERE slot_name = {name} AND pg_is_in_recovery()"
+        "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE {} AND pg_is_in_recovery()",
+        slot_names::is_named_in_sql(source, FrontEnd::Wal)
     );
     let drop_one = async |other: Server| {
         let dropped = async { Connection::for_sql(&other).await?.execute(&statement).await };

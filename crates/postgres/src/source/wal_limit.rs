@@ -5,8 +5,8 @@ use freshet_types::DatabaseId;
 use tracing::error;
 
 use super::ownership::Witness;
-use super::slot::{self, Slot};
-use super::{hosts, in_time, wal};
+use super::slot::Slot;
+use super::{hosts, in_time, slot_names, wal};
 use crate::{Interruption, Result, Source};
 
 /// Ends a session whose slot holds too much, so that the slot can be dropped.
@@ -22,9 +22,9 @@ pub(crate) async fn enforce(source: &Source, database: DatabaseId, witness: Witn
     let source = hosts::choose_host(source).await?;
     let mut slot = in_time(Slot::claim(&source)).await?;
     let retained = format!(
-        "SELECT greatest({} - restart_lsn, 0) FROM pg_replication_slots WHERE slot_name = {}",
+        "SELECT greatest({} - restart_lsn, 0) FROM pg_replication_slots WHERE {}",
         wal::FLUSHED,
-        slot::name_in_sql(&source, source.front_end)
+        slot_names::is_named_in_sql(&source, source.front_end)
     );
     let retained_bytes = slot.connection.ask::<Option<u64>>(&retained).await?.unwrap_or(0);
     if slot.database == database && retained_bytes > source.wal_bytes_max {

@@ -11,6 +11,7 @@ use std::fmt;
 use freshet_types::TableName;
 use freshet_types::name::quoted;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// The default protects nothing. Tables are named as replicas spell them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,6 +21,7 @@ pub struct Choices {
     pub excluded: BTreeSet<String>,
     pub excluded_columns: BTreeSet<ColumnName>,
     pub heeds_row_security: bool,
+    /// In a stream, how its last copy of all tables was followed. That says [whose](crate::source::ownership) a logical slot is.
     pub reads_wal: bool,
 }
 
@@ -45,6 +47,20 @@ impl Choices {
             self.other_flags(earlier).join(" and "),
             lost.join(",").replace('\'', r"'\''")
         ))
+    }
+
+    /// Of the flags that keep something off the replicas, if any does.
+    pub fn digest(&self) -> Option<u64> {
+        let flags = |it: &Choices| {
+            postcard::to_stdvec(&(&it.tables, &it.publication, &it.excluded, &it.excluded_columns))
+                .expect("choices are plain data")
+        };
+        Some(flags(self)).filter(|ours| *ours != flags(&Choices::default())).map(|ours| xxh3_64(&ours))
+    }
+
+    /// For a new session. Only a copy of all tables changes the front end.
+    pub fn take_up(&mut self, now: Choices) {
+        *self = Choices { reads_wal: self.reads_wal, ..now };
     }
 
     /// The flags in which the two differ.

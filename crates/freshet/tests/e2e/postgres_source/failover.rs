@@ -62,7 +62,7 @@ impl Trio {
 async fn a_failover_under_load_and_in_mid_job_costs_no_copy() {
     let (mut trio, mut other) = with_failover_slot().await;
     let url = format!("postgres://freshet@{}/postgres", hosts(&trio.postgres, &other));
-    let check = || output_of(freshet().args(["source", "check", "--source", &url]));
+    let check = || output_of(freshet().args(["source", "check", "--running", "--source", &url]));
     assert_mentions(&check(), &["may cost a fresh copy", "synchronized_standby_slots"]);
     trio.hold_back_what_the_standby_lacks().await;
     assert!(!check().contains("may cost"));

@@ -97,8 +97,5 @@ async fn a_column_that_was_kept_off_stays_off_when_the_decoder_loses_its_disk_wh
     let replica = trio.catch_up(&trio.replica).await;
     let state = "SELECT state FROM freshet_tables WHERE table_name = 'old_users'";
     wait_for("its copy", async || (!sql(&replica, state).await.concat().contains("copy")).then_some(())).await;
-    expect_failure("new-decoder-disk-with-no-replica-forgets-protections", Shows::Sometimes, async {
-        assert!(replica.simple_query("SELECT password FROM old_users").await.is_err(), "the replica has the passwords");
-    })
-    .await;
+    assert!(replica.simple_query("SELECT password FROM old_users").await.is_err(), "the replica has the passwords");
 }

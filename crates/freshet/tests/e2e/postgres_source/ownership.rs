@@ -1,9 +1,9 @@
 //! A slot may have the name that the decoder was given, and yet be somebody else's.
 
+use freshet_net::status::Role;
+
 use super::{ORDERS, Trio, decoder_at, source_with};
-use crate::harness::{
-    Node, Postgres, Shows, assert_mentions, error_of, expect_failure, freshet, output_of, sql, wait_for,
-};
+use crate::harness::{Node, Postgres, assert_mentions, error_of, freshet, output_of, sql, wait_for};
 
 const REPORTS: &str = "CREATE PUBLICATION reports FOR TABLE orders";
 const PLACE: &str =
@@ -183,23 +183,32 @@ async fn with_none_it_waits_until_a_person_has_removed_the_slot() {
 
 #[tokio::test]
 async fn a_stream_that_came_through_the_physical_slot_is_no_proof_for_the_logical_one() {
-    let postgres = source_with(&format!("{ORDERS} {REPORTS}")).await;
-    let source = postgres.connect().await;
-    sql(&source, "SELECT pg_create_logical_replication_slot('reports', 'pgoutput')").await;
-    let place = sql(&source, PLACE).await;
-    let mut decoder =
-        decoder_at(&postgres.address, &["--read", "wal", "--publication", "reports", "--slot", "reports"]);
-    decoder.restart().await;
-    let _replica = Node::replica(&[&decoder], &[]).await;
-    sql(&source, "INSERT INTO orders VALUES (1)").await;
+    for keeps_disk in [false, true] {
+        let postgres = source_with(&format!("{ORDERS} {REPORTS}")).await;
+        let source = postgres.connect().await;
+        sql(&source, "SELECT pg_create_logical_replication_slot('reports', 'pgoutput')").await;
+        let place = sql(&source, PLACE).await;
+        let mut decoder =
+            decoder_at(&postgres.address, &["--read", "wal", "--publication", "reports", "--slot", "reports"]);
+        decoder.restart().await;
+        let _replica = Node::replica(&[&decoder], &[]).await;
+        sql(&source, "INSERT INTO orders VALUES (1)").await;
 
-    decoder.wipe();
-    decoder.flags.iter_mut().filter(|flag| *flag == "wal").for_each(|flag| *flag = "pgoutput".into());
-    decoder.start();
-    refusal(&decoder).await;
-    let now = sql(&source, PLACE).await;
-    expect_failure("change-of-front-end-takes-a-subscribers-slot", Shows::Sometimes, async { assert_eq!(now, place) })
-        .await;
+        if keeps_disk {
+            decoder.kill()
+        } else {
+            decoder.wipe()
+        }
+        decoder.flags.iter_mut().filter(|flag| *flag == "wal").for_each(|flag| *flag = "pgoutput".into());
+        // Nor does the first attempt leave a proof for the next.
+        for _ in 0..2 {
+            decoder.start();
+            let says_so = |cause: &String| cause.contains("may be another subscriber's");
+            assert!(!decoder.wait_until("refuses", |it| it.ready || it.cause.iter().any(says_so)).await.ready);
+            decoder.kill();
+            assert_eq!(sql(&source, PLACE).await, place);
+        }
+    }
 }
 
 #[tokio::test]
@@ -208,7 +217,31 @@ async fn a_change_of_front_end_on_an_empty_disk_leaves_one_slot() {
     trio.decoder.wipe();
     trio.decoder.flags.iter_mut().filter(|flag| *flag == "pgoutput").for_each(|flag| *flag = "wal".into());
     trio.decoder.restart().await;
-    let slots = trio.run("SELECT slot_type FROM pg_replication_slots WHERE NOT temporary").await;
-    expect_failure("change-of-front-end-leaves-our-slot", Shows::Always, async { assert_eq!(slots, ["physical"]) })
-        .await;
+    assert_eq!(trio.run("SELECT slot_type FROM pg_replication_slots WHERE NOT temporary").await, ["physical"]);
+}
+
+#[tokio::test]
+async fn a_replica_is_proof_though_the_first_copy_is_not_whole() {
+    let postgres = source_with(&format!("{ORDERS} {REPORTS}")).await;
+    let (source, job) = (postgres.connect().await, postgres.connect().await);
+    sql(&job, "BEGIN; INSERT INTO orders VALUES (1)").await;
+    let mut decoder = decoder_at(&postgres.address, &beside("east"));
+    decoder.start();
+    let mut replica = Node::new(Role::Replica, &["--upstream", &decoder.peer_address]);
+    replica.start();
+    let is_waiting = |cause: &String| cause.contains("a copy must wait");
+    let begun = decoder.wait_until("makes its slot", |it| it.cause.iter().any(is_waiting)).await.received;
+    let begun = decoder.wait_until("writes", |it| it.received > begun).await.received;
+    replica.wait_until("follows", |it| Some(it.position) >= begun).await;
+
+    // As if the source had finished the slot just then.
+    decoder.wipe();
+    sql(&job, "COMMIT").await;
+    let is_gone = "SELECT WHERE NOT EXISTS (SELECT FROM pg_stat_activity WHERE application_name = 'freshet')";
+    wait_for("its sender to end", async || sql(&source, is_gone).await.pop()).await;
+    let make = "SELECT pg_create_logical_replication_slot('east', 'pgoutput')
+                WHERE NOT EXISTS (SELECT FROM pg_replication_slots)";
+    sql(&source, make).await;
+    decoder.restart().await;
+    Trio { replica, decoder, postgres }.assert_returns("orders").await;
 }

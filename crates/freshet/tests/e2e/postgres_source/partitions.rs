@@ -152,7 +152,7 @@ async fn partitions_that_are_published_via_their_root_are_set_aside_and_return_w
     let publication = "CREATE PUBLICATION reports FOR TABLE voyages, orders WITH (publish_via_partition_root)";
     let trio = Trio::start_with(&format!("{VOYAGES} {ORDERS} {publication}"), &["--publication", "reports"]).await;
     let remedy = "ALTER PUBLICATION reports SET (publish_via_partition_root = false)";
-    let check = ["source", "check", "--source", &trio.postgres.url(), "--publication", "reports"];
+    let check = ["source", "check", "--running", "--source", &trio.postgres.url(), "--publication", "reports"];
     assert_mentions(&output_of(freshet().args(check)), &["day1", "day2", "set aside", remedy, "subscribers"]);
     assert_mentions(&trio.wait_until_set_aside("voyages").await, &[remedy]);
     trio.run("INSERT INTO voyages VALUES (100, 1, 1); INSERT INTO orders VALUES (1)").await;

@@ -4,7 +4,7 @@ use std::fs;
 
 use freshet_net::status::{Duty, NodeStatus};
 
-use super::promises::PGOUTPUT;
+use super::promises::{PGOUTPUT, WAL, drop_slots};
 use super::takeover::{put_back, snapshot_disk};
 use super::{ORDERS, Trio, decoder_at, source_with};
 use crate::cluster::Site;
@@ -212,6 +212,43 @@ async fn a_decoder_on_a_new_or_old_disk_learns_from_the_replicas_what_is_kept_of
         trio.decoder.wipe();
     }
     trio.decoder.flags.push("--lift=exclude-columns=users.password".into());
+    trio.decoder.restart().await;
+    trio.assert_returns("users").await;
+}
+
+/// An empty replica calls on it, and so it does not wait out its patience.
+#[tokio::test]
+async fn with_every_disk_new_a_forgotten_flag_sends_nothing_until_a_person_has_removed_the_slot() {
+    for (read, loses_slot) in [(PGOUTPUT, false), (PGOUTPUT, true), (WAL, false)] {
+        let mut trio = Trio::start_with(USERS, &read).await;
+        trio.decoder.flags.push(SECRETS[1].into());
+        trio.decoder.restart().await;
+        trio.assert_same("users").await;
+        assert_eq!(trio.copies().await, 0);
+        trio.decoder.wipe();
+        trio.replica.wipe();
+        trio.replica.start();
+        if loses_slot {
+            drop_slots(&trio.postgres).await;
+        }
+        trio.decoder.flags.pop();
+        trio.decoder.start();
+        assert_mentions(&complaint_of(&trio.decoder, "source remove").await, &["kept off"]);
+
+        trio.decoder.kill();
+        trio.wait_on_source("NOT EXISTS (SELECT FROM pg_stat_replication)").await;
+        output_of(freshet().args(["source", "remove", "--source", &trio.postgres.url()]));
+        trio.decoder.restart().await;
+        trio.assert_returns("audit").await;
+    }
+}
+
+#[tokio::test]
+async fn with_the_same_choice_of_tables_it_needs_nobody() {
+    let mut trio = Trio::start_with(USERS, &[PGOUTPUT[0], PGOUTPUT[1], SECRETS[1]]).await;
+    trio.decoder.wipe();
+    trio.replica.wipe();
+    trio.replica.start();
     trio.decoder.restart().await;
     trio.assert_returns("users").await;
 }

@@ -38,10 +38,10 @@ async fn a_minor_version_whose_sender_loses_changes_is_refused() {
         ("170005", "170006", "17.6"),
     ] {
         claim(first_good).await;
-        output_of(&mut check(&url, &[]));
+        output_of(&mut check(&url, &["--running"]));
         claim(last_bad).await;
         assert_mentions(&error_of(&mut check(&url, &[])), &[&format!("upgrade it to {advice}"), "--read wal"]);
-        output_of(&mut check(&url, &["--read", "wal"]));
+        output_of(&mut check(&url, &["--running", "--read", "wal"]));
     }
 
     trio.run("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = 'freshet'").await;

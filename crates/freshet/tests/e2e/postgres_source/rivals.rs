@@ -2,7 +2,7 @@
 
 use super::promises::{allow_for, log_in, wait_for_answer, wait_for_log};
 use super::{ORDERS, Trio, decoder_at};
-use crate::harness::{Shows, expect_failure, sql, within};
+use crate::harness::{freshet, output_of, sql};
 
 async fn start_and_commit(trio: &mut Trio) {
     trio.decoder.start();
@@ -18,10 +18,32 @@ async fn a_new_cluster_does_not_take_the_slot_while_its_decoder_restarts() {
     trio.decoder.terminate().await;
     allow_for(5, wait_for_log(&newcomer, "the copy is whole")).await;
     start_and_commit(&mut trio).await;
-    expect_failure("second-cluster-takes-the-slot", Shows::Sometimes, async {
-        within(5, "the first cluster", wait_for_answer(&trio.replica, "SELECT id FROM orders", "1")).await;
-    })
-    .await;
+    wait_for_answer(&trio.replica, "SELECT id FROM orders", "1").await;
+    assert!(!newcomer.log().contains("the copy is whole"));
+
+    trio.decoder.kill();
+    trio.wait_on_source("NOT EXISTS (SELECT FROM pg_stat_replication)").await;
+    output_of(freshet().args(["source", "remove", "--source", &trio.postgres.url()]));
+    wait_for_log(&newcomer, "the copy is whole").await;
+}
+
+#[tokio::test]
+async fn a_decoder_on_a_new_disk_takes_the_place_of_the_last_one_if_a_replica_says_so() {
+    let mut trio = Trio::start(ORDERS).await;
+    let mut successor = decoder_at(&trio.postgres.address, &[]);
+    successor.start();
+    wait_for_log(&successor, "--slot").await;
+    trio.decoder.kill();
+    trio.replica.kill();
+    let former = &trio.decoder.peer_address;
+    trio.replica
+        .flags
+        .iter_mut()
+        .filter(|flag| *flag == former)
+        .for_each(|flag| *flag = successor.peer_address.clone());
+    trio.replica.start();
+    trio.run("INSERT INTO orders VALUES (1)").await;
+    wait_for_answer(&trio.replica, "SELECT id FROM orders", "1").await;
 }
 
 #[tokio::test]
@@ -39,8 +61,5 @@ async fn a_user_with_no_rights_cannot_lock_the_decoder_out() {
     }
     trio.decoder.kill();
     start_and_commit(&mut trio).await;
-    expect_failure("any-source-user-locks-decoder-out", Shows::Always, async {
-        within(5, "the commit", wait_for_answer(&trio.replica, "SELECT id FROM orders", "1")).await;
-    })
-    .await;
+    wait_for_answer(&trio.replica, "SELECT id FROM orders", "1").await;
 }

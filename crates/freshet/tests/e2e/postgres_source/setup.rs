@@ -64,7 +64,7 @@ async fn a_table_passes_the_check_only_if_publishing_it_leaves_it_writable() {
     for kind in ["STORED"].into_iter().chain(has_virtual.then_some("VIRTUAL")) {
         let columns = format!("id int PRIMARY KEY, n int, twice int GENERATED ALWAYS AS (2 * n) {kind}");
         trio.run(&format!("CREATE TABLE sums ({columns}); ALTER TABLE sums REPLICA IDENTITY FULL")).await;
-        let check = output_of(freshet().args(["source", "check", "--source", &trio.postgres.url()]));
+        let check = output_of(freshet().args(["source", "check", "--running", "--source", &trio.postgres.url()]));
         assert_eq!(check.contains("set aside"), kind == "VIRTUAL", "{check}");
         match kind {
             "STORED" => trio.assert_returns("sums").await,

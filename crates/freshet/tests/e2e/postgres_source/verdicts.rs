@@ -5,7 +5,7 @@ use freshet_net::status::Role;
 use super::failover::follow;
 use super::right_or_refused::PGOUTPUT;
 use super::{ORDERS, Trio, decoder_as, source_with};
-use crate::harness::{Node, Shows, assert_mentions, error_of, expect_failure, freshet, output_of, sql};
+use crate::harness::{Node, assert_mentions, error_of, freshet, output_of, sql};
 use crate::verify::verify_nodes;
 
 #[tokio::test]
@@ -132,8 +132,10 @@ async fn the_check_does_not_pass_a_slot_that_another_cluster_reads() {
     let trio = Trio::start_with(ORDERS, &PGOUTPUT).await;
     trio.assert_returns("orders").await;
     let check = freshet().args(["source", "check", "--source", &trio.postgres.url()]).output().unwrap();
-    expect_failure("check-passes-what-cannot-start", Shows::Always, async {
-        assert!(!check.status.success(), "{check:?}")
-    })
-    .await;
+    assert!(!check.status.success(), "{check:?}");
+    assert_mentions(&String::from_utf8_lossy(&check.stderr), &["--slot", "--running"]);
+    for flag in ["--running", "--slot=east"] {
+        let check = output_of(freshet().args(["source", "check", flag, "--source", &trio.postgres.url()]));
+        assert_mentions(&check, &["Nothing needs to change"]);
+    }
 }

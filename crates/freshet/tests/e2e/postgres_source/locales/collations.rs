@@ -88,7 +88,7 @@ async fn without_the_sources_locale_order_is_refused_until_the_operator_names_a_
     );
     assert_mentions(&shop.replica.status().await.collations.concat(), &advice);
     assert_mentions(
-        &output_of(freshet().args(["source", "check", "--source", &shop.url()]).env(nowhere.0, nowhere.1)),
+        &output_of(freshet().args(["source", "check", "--running", "--source", &shop.url()]).env(nowhere.0, nowhere.1)),
         &advice,
     );
 

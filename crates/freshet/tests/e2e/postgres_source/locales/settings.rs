@@ -109,7 +109,7 @@ async fn a_default_that_changes_on_the_source_reaches_new_sessions() {
     let sessions = shop.sessions().await;
     assert_mentions(&sessions.assert_refused(query).await, &["transform_null_equals", "SET"]);
     assert_mentions(
-        &output_of(freshet().args(["source", "check", "--source", &shop.url()])),
+        &output_of(freshet().args(["source", "check", "--running", "--source", &shop.url()])),
         &["transform_null_equals"],
     );
     sessions.assert_same(&format!("SET transform_null_equals = off \n {query}")).await;

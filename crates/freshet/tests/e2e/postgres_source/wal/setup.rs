@@ -13,13 +13,13 @@ async fn a_type_or_a_server_that_cannot_be_read_is_named_and_pgoutput_takes_over
     trio.run("CREATE DATABASE latin ENCODING LATIN1 TEMPLATE template0").await;
     let check = |database: &str| {
         let (mut command, url) = (freshet(), format!("postgres://freshet@{}/{database}", trio.postgres.address));
-        command.args(["source", "check", "--read", "wal", "--source", &url]);
+        command.args(["source", "check", "--running", "--read", "wal", "--source", &url]);
         command
     };
     assert_mentions(&output_of(&mut check("postgres")), &["places, because its column at"]);
     assert_mentions(&error_of(&mut check("latin")), &["LATIN1", "--read pgoutput"]);
 
-    let by_default = output_of(freshet().args(["source", "check", "--source", &trio.postgres.url()]));
+    let by_default = output_of(freshet().args(["source", "check", "--running", "--source", &trio.postgres.url()]));
     assert_mentions(&by_default, &["would read pgoutput", "would set more tables aside"]);
 
     *trio.decoder.flags.last_mut().unwrap() = "pgoutput".into();

@@ -1,0 +1,95 @@
+//! The sole right to use the slot, which a replication connection has for as long as it holds an advisory lock.
+//!
+//! Any user of the source may take any such lock. So only a replication connection's counts, and half of our key is drawn
+//! at random, so that nobody can be there first. The other half says which slot is meant.
+//!
+//! Invariant: a decoder takes its lock before it looks for another's. Of two that do so at once, at least one gives way.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::Connection;
+use crate::{Interruption, Result, Source};
+
+const LOOK_PAUSE: Duration = Duration::from_millis(100);
+/// By then the server has read all that a dead decoder had sent.
+const LAST_WORDS_WITHIN: Duration = Duration::from_secs(1);
+/// By then it has noticed that a process has gone. A machine that has vanished takes longer.
+const WATCH_MAX: Duration = Duration::from_secs(4);
+
+/// A decoder that has the slot, and does not seem to be dead.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Holder {
+    Streams,
+    /// It copies or waits, or the source does not let us see what it does.
+    Stays,
+}
+
+fn slots_half(source: &Source) -> u64 {
+    xxh3_64(format!("freshet {}", source.slot).as_bytes()) >> 33
+}
+
+/// SQL to follow a select list. It has a row for each other connection that claims the slot.
+pub(super) fn from_others(source: &Source) -> String {
+    format!(
+        "FROM pg_locks AS claim JOIN pg_stat_replication USING (pid)
+         WHERE locktype = 'advisory' AND granted AND objsubid = 1 AND classid = {} AND pid <> pg_backend_pid()
+             AND claim.database = (SELECT oid FROM pg_database WHERE datname = current_database())",
+        slots_half(source)
+    )
+}
+
+/// Returns the server's process for the connection.
+pub(super) async fn take(replication: &mut Connection, source: &Source) -> Result<u32> {
+    let is_free = format!("NOT EXISTS (SELECT {})", from_others(source));
+    let key = format!("{} + (random() * 4294967295)::int8", slots_half(source) << 32);
+    let lock = format!("SELECT to_json(CASE WHEN {is_free} THEN pg_try_advisory_lock({key}) ELSE false END)");
+    if replication.ask(&lock).await? {
+        match replication.ask(&format!("SELECT to_json(pg_backend_pid()) WHERE {is_free}")).await? {
+            Some(holder) => return Ok(holder),
+            None => drop(replication.execute("SELECT pg_advisory_unlock_all()").await?),
+        }
+    }
+    source.seen.was_turned_away.store(true, Relaxed);
+    Err(Interruption::Reconnect(format!(
+        "a decoder is using the slot {}; stop it, choose another name with --slot, or to stand by for it, \
+         see that --decoders reaches it",
+        source.slot
+    )))
+}
+
+/// `None` if nobody has the slot, or only the connection of a decoder that has ended or is silent.
+pub(crate) async fn watch_holder(source: &Source) -> Result<Option<Holder>> {
+    let mut sql = Connection::for_sql(&source.server).await?;
+    // That of a rival which is just giving way is the younger.
+    let look =
+        format!("SELECT json_build_array(pid, reply_time) {} ORDER BY backend_start LIMIT 1", from_others(source));
+    let (began, mut last) = (Instant::now(), sql.ask::<Option<(u32, Option<String>)>>(&look).await?);
+    while let Some((holder, reported_at)) = last {
+        let watched = began.elapsed();
+        if watched > WATCH_MAX {
+            return Ok(reported_at.is_none().then_some(Holder::Stays));
+        }
+        sleep(LOOK_PAUSE).await;
+        let again = format!("SELECT json_build_array(pid, reply_time) {} AND pid = {holder}", from_others(source));
+        last = sql.ask(&again).await?;
+        if watched > LAST_WORDS_WITHIN && last.as_ref().is_some_and(|(_, at)| *at != reported_at) {
+            return Ok(Some(Holder::Streams));
+        }
+    }
+    Ok(None)
+}
+
+/// Fails if a living decoder has the slot, so that no other cluster could start with it.
+pub async fn check_is_free(source: &Source) -> Result<()> {
+    match watch_holder(source).await? {
+        None => Ok(()),
+        Some(_) => Err(Interruption::Setup(format!(
+            "a decoder is using the slot {}: for another cluster, choose another name with --slot",
+            source.slot
+        ))),
+    }
+}
