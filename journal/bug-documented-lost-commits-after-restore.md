@@ -4,8 +4,13 @@
 
 - **How it showed:** The source was put back to a backup while the decoder was down. The replica went on showing a row that the source had lost.
 - **Cause:** A replica that hears nothing cannot tell a restore from a pause.
-- **What a fix needs:** Only refusing when stale would bound it. `max_staleness` offers that, and as a default it would stop reads whenever the
-  decoder is away.
+- **What a fix needs:** There is none while replicas answer without their decoder, as guarantee 6 promises. Take two runs in which the decoder dies
+  at the same moment. In one the source is then restored, and in the other it is not. The replica has the same disk and gets the same messages in
+  both, which is none, so it does the same in both. To refuse in the first it must refuse in the second. A lease would not do: the source can be
+  restored within any lease, since PostgreSQL waits for nobody. Nor would a connection of each replica's own to the source, which can be cut too.
+  What is left is to ask before each statement, which `max_staleness` lets a session choose.
+- **What was mended:** The time now ends when a decoder reaches the source, [whatever has become of the slot](bug-restored-source-lost-commits-still-shown.md),
+  [if the server is unfit](bug-unfit-new-primary-leaves-lost-commits-shown.md), and [if no frame can be sent](bug-restore-far-back-never-reaches-replicas.md).
 - **Test:** `lost_commits_are_withdrawn_while_the_decoder_is_down` in `crates/freshet/tests/e2e/postgres_source/lost_in_restores.rs`, marked as
   expected to fail. The lost row still showed 3 s after the restore.
 - **Cost:** none, since nothing has changed.

@@ -21,6 +21,7 @@ pub mod offline;
 mod peers;
 mod reads;
 mod slow_commits;
+mod source_history;
 mod staging;
 mod staleness;
 mod status;

@@ -19,6 +19,7 @@ use crate::backlog_limit::BacklogLimit;
 use crate::collations::CollationProblems;
 use crate::directory::DataDirectory;
 use crate::slow_commits::SlowCommits;
+use crate::source_history::SourceHistory;
 use crate::staleness::Staleness;
 
 /// However small `--retain` is, this much may wait to be applied, unless the whole node is smaller still.
@@ -39,6 +40,7 @@ pub(crate) struct Node {
     pub database: Mutex<Option<DatabaseId>>,
     /// The tip of the store on disk, while that is closed and waits to be replaced by a newer.
     pub outdated: Mutex<Option<Tip>>,
+    pub source_history: SourceHistory,
     pub parts: RwLock<Parts>,
     pub activity: Mutex<Activity>,
     pub collation_problems: CollationProblems,
@@ -89,6 +91,7 @@ impl Node {
             has_upstream: watch::Sender::new(false),
             options,
             database: Mutex::default(),
+            source_history: SourceHistory::default(),
             parts: RwLock::default(),
             activity: Mutex::default(),
             collation_problems: CollationProblems::default(),

@@ -13,7 +13,7 @@ use freshet_types::{DatabaseId, Lsn};
 use tokio::time::Instant;
 
 use crate::node::Node;
-use crate::upstreams;
+use crate::{source_history, upstreams};
 
 /// How long after copying a base backup it still keeps a follower waiting for one.
 const CATCHING_UP_MAX: Duration = Duration::from_secs(60);
@@ -35,6 +35,9 @@ impl Service for Node {
             Request::BaseBackup => {
                 self.await_own_base_backup(link).await?;
                 let store = self.current_store().ok_or_else(|| Broken::Peer("it is not up to date itself".into()))?;
+                if let Some(timeline) = self.timeline() {
+                    link.sender.send(&Message::Timeline(timeline)).await?;
+                }
                 base_backup::send(&self.env, &self.directory.base_backups(), link, move |into| store.checkpoint(into))
                     .await?;
                 // The receiver will refuse a damaged base backup and ask again, so we had better know too.
@@ -105,7 +108,13 @@ impl Node {
 
     fn progress_report(&self, stream: &Stream) -> ProgressReport {
         let (route, is_relaying) = (self.route.lock().clone(), self.has_room_for_commits());
-        ProgressReport { route, is_relaying, ..stream.progress_report() }
+        let (timeline, withdrawn) = (self.timeline(), self.source_history.withdrawn());
+        ProgressReport { route, is_relaying, timeline, withdrawn, ..stream.progress_report() }
+    }
+
+    fn timeline(&self) -> Option<u32> {
+        let store = self.parts.read().store.clone().filter(|_| self.source_history.is_behind_postgres())?;
+        source_history::timeline_of(&store)
     }
 }
 

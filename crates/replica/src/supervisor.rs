@@ -22,7 +22,7 @@ use freshet_net::peer::{Broken, FULL_DISK_PAUSE, RETRY_PAUSE};
 use freshet_net::status::CopyProgress;
 use freshet_store::Store;
 use freshet_stream::{RestartPositions, Stream};
-use freshet_types::{Fault, Lsn, SourcePosition, Tip};
+use freshet_types::{Fault, Lsn, Tip};
 use tracing::info;
 
 use crate::node::{Node, Parts};
@@ -46,7 +46,9 @@ pub(crate) async fn run(node: Arc<Node>) -> Result<(), Fault> {
                 tokio::time::sleep(FULL_DISK_PAUSE).await;
                 continue;
             }
-            Broken::Peer(_) | Broken::Forked => format!("the base backup was interrupted: {ended}"),
+            Broken::Peer(_) | Broken::Forked | Broken::Overruled(_) => {
+                format!("the base backup was interrupted: {ended}")
+            }
             Broken::TooOld(why) | Broken::Local(Fault::TooFarBehind(why)) => {
                 if let Some(store) = close_store() {
                     *node.outdated.lock() = Some(store.tip());
@@ -99,6 +101,7 @@ impl Attempt {
             Err(broken) => return broken,
         };
         self.node.parts.write().store = Some(store.clone());
+        self.node.source_history.note_store(&store);
 
         let (staging, stagers) = Staging::start(&self.node, &stream, &store);
         let (pool, workers) = WorkerPool::start(&self.node.env, "applier-worker", Priority::Normal);
@@ -131,6 +134,7 @@ impl Attempt {
     async fn base_backup(&mut self) -> Result<(Stream, Store), Broken> {
         let node = self.node.clone();
         *node.parts.write() = Parts::default();
+        node.source_history.forget_stream();
         let (incoming, donor) = upstreams::request_base_backup(&node).await;
         let (database, point) = (incoming.database, incoming.manifest.point.clone());
         let (total_bytes, is_empty) = (incoming.manifest.total_bytes(), incoming.manifest.is_empty());
@@ -214,14 +218,21 @@ async fn sample_positions(node: Arc<Node>, stream: Stream, store: Store) -> Resu
     node.staleness.sample(&*node.env.clock, &store, || ask_position(&node, &stream)).await
 }
 
-/// The replica answers from when it has caught up with the primary until it finds that on another history.
+/// The replica answers from when it has caught up with the primary until it finds that on another history, or hears
+/// that its stream [is withdrawn](crate::source_history).
 async fn track_readiness(node: Arc<Node>, stream: Stream, store: Store) -> Result<(), Fault> {
     let mut fork = stream.watch_fork();
     let tracking = async {
         loop {
+            let withdrawal = node.source_history.next_withdrawal(&store);
+            if node.source_history.is_withdrawn(store.tip()) {
+                node.parts.write().is_ready = false;
+                node.trouble.alarm("the source may have lost commits that this replica holds; see the decoder".into());
+            }
             tokio::select! {
                 biased;
                 _ = fork.wait_for(Option::is_some) => {}
+                () = withdrawal => {}
                 never = become_ready(&node, &stream, &store) => match never {},
             }
             node.parts.write().is_ready = false;
@@ -230,9 +241,8 @@ async fn track_readiness(node: Arc<Node>, stream: Stream, store: Store) -> Resul
     };
     let ask = async |tip| {
         let answer = upstreams::ask_position(&node, stream.database(), tip, HOPS_MAX).await;
-        if matches!(answer, Err(Broken::Forked)) && matches!(SourcePosition::passed_in(&store.snapshot()), Ok(Some(_)))
-        {
-            stream.fail(Fault::Diverged("the decoder has gone on without some of what this node holds".into()));
+        if let Err(overruled @ Broken::Overruled(_)) = &answer {
+            stream.fail(Fault::Diverged(overruled.to_string()));
             std::future::pending::<()>().await;
         }
         answer
@@ -245,7 +255,7 @@ async fn become_ready(node: &Node, stream: &Stream, store: &Store) -> Infallible
     let target = loop {
         if let Ok(target) = ask_position(node, stream).await {
             let _ = store.watch_applied().wait_for(|&applied| applied >= target.lsn).await;
-            if store.has_applied(target) {
+            if store.has_applied(target) && !node.source_history.is_withdrawn(target) {
                 break target;
             }
         }

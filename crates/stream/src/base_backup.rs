@@ -87,6 +87,8 @@ pub async fn relay(env: &Env, source: &str, database: DatabaseId, link: &mut Lin
 pub struct Incoming {
     pub database: DatabaseId,
     pub manifest: Manifest,
+    /// Behind PostgreSQL, the source's timeline as the giver has it.
+    pub timeline: Option<u32>,
     link: Link,
 }
 
@@ -97,11 +99,13 @@ impl Incoming {
     }
 
     pub async fn receive(mut link: Link, database: DatabaseId) -> Result<Incoming, Broken> {
+        let mut timeline = None;
         loop {
             match link.receiver.receive(2 * STALE_AFTER).await? {
                 Message::Ping => {}
+                Message::Timeline(given) => timeline = Some(given),
                 Message::Manifest(manifest) if manifest.files.iter().all(|(name, _)| is_plain_name(name)) => {
-                    return Ok(Incoming { database, manifest, link });
+                    return Ok(Incoming { database, manifest, timeline, link });
                 }
                 other => return Err(Broken::unexpected(&other)),
             }

@@ -6,13 +6,15 @@ use crate::wire::Cursor;
 use crate::{Change, Fault, Lsn, Op, SqlResult, TableId};
 
 /// In its row, before the note.
-const FIELDS: usize = 7;
+const FIELDS: usize = 8;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct SourcePosition {
     /// Every commit up to this place in the source's WAL comes before the source position.
     pub passed: Lsn,
-    /// The last of them that changed a row.
+    /// Its history has all that WAL. It never falls.
+    pub timeline: u32,
+    /// The last of those commits that changed a row.
     pub last_commit: CommitRecord,
     /// For a decoder that reads the physical WAL.
     pub restart: Option<Restart>,
@@ -48,10 +50,10 @@ impl SourcePosition {
 
     /// The note is for other decoders, and means nothing to a replica.
     pub fn to_changes(self, note: &[u8]) -> Vec<u8> {
-        let SourcePosition { passed, last_commit: CommitRecord { start, end, time }, restart } = self;
+        let SourcePosition { passed, timeline, last_commit: CommitRecord { start, end, time }, restart } = self;
         let [from, recent_from, xid] =
             restart.map_or([0; 3], |it| [it.from.0, it.recent_from.0, it.latest_old_xid.unwrap_or(0).into()]);
-        let fields: [u64; FIELDS] = [passed.0, start.0, end.0, time, from, recent_from, xid];
+        let fields: [u64; FIELDS] = [passed.0, start.0, end.0, time, from, recent_from, xid, timeline.into()];
         let (mut changes, row) = (Vec::new(), &[fields.map(u64::to_le_bytes).as_flattened(), note].concat());
         Change { op: Op::Update, table: SourcePosition::TABLE, key: SourcePosition::KEY, row }.encode(&mut changes);
         changes
@@ -65,9 +67,13 @@ impl SourcePosition {
 
     /// How far the view has come in the source's WAL. `None` unless the primary is PostgreSQL.
     pub fn passed_in(view: &dyn View) -> SqlResult<Option<Lsn>> {
+        Ok(SourcePosition::of(view)?.map(|position| position.passed))
+    }
+
+    pub fn of(view: &dyn View) -> SqlResult<Option<SourcePosition>> {
         let Some(row) = view.get(SourcePosition::TABLE, SourcePosition::KEY)? else { return Ok(None) };
         let malformed = || Fault::Inconsistent("the source's position does not decode".into());
-        Ok(Some(SourcePosition::from_row(&row).ok_or_else(malformed)?.passed))
+        Ok(Some(SourcePosition::from_row(&row).ok_or_else(malformed)?))
     }
 
     pub fn note_in(changes: &[u8]) -> Option<&[u8]> {
@@ -81,11 +87,12 @@ impl SourcePosition {
     }
 
     pub fn from_row(row: &[u8]) -> Option<SourcePosition> {
-        let [passed, start, end, time, from, recent_from, xid] =
+        let [passed, start, end, time, from, recent_from, xid, timeline] =
             row.as_chunks().0.first_chunk()?.map(u64::from_le_bytes);
         let latest_old_xid = (xid != 0).then_some(xid as u32);
         Some(SourcePosition {
             passed: Lsn(passed),
+            timeline: timeline as u32,
             last_commit: CommitRecord { start: Lsn(start), end: Lsn(end), time },
             restart: (from != 0).then_some(Restart { from: Lsn(from), recent_from: Lsn(recent_from), latest_old_xid }),
         })

@@ -140,6 +140,7 @@ impl Receiver {
         match message {
             Message::Refused(Refusal::TooOld(why)) => Err(Broken::TooOld(why)),
             Message::Refused(Refusal::Forked) => Err(Broken::Forked),
+            Message::Refused(Refusal::Overruled(timeline)) => Err(Broken::Overruled(timeline)),
             // A node that passes another's refusal on has said so already.
             Message::Refused(Refusal::Other(why)) => {
                 Err(Broken::Peer(format!("refused: {}", why.trim_start_matches("refused: "))))

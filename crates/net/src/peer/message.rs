@@ -82,6 +82,7 @@ pub enum Refusal {
     TooOld(String),
     Forked,
     Other(String),
+    Overruled(u32),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -141,6 +142,8 @@ pub enum Message {
         at: Lsn,
         row: Bytes,
     },
+    /// Behind PostgreSQL, comes before a manifest. The last is that of the node whose manifest it is.
+    Timeline(u32),
 }
 
 impl Message {
@@ -154,6 +157,7 @@ impl Message {
             Message::Interruption => "an interruption",
             Message::Addressee(_) => "an addressee",
             Message::Protections { .. } => "a stream's protections",
+            Message::Timeline(_) => "a timeline",
             Message::Ping => "a ping",
             Message::Frame(_) => "a frame",
             Message::Chunk { .. } => "a chunk",

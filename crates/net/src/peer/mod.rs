@@ -40,6 +40,10 @@ pub enum Broken {
     /// The peer's log and ours are of different [histories](freshet_types::history).
     #[error("its log is of another history than this node's")]
     Forked,
+    /// The same from the active decoder of PostgreSQL, which is on this timeline. Its word is final, unless a later one
+    /// is known.
+    #[error("the decoder has gone on without some of what this node holds")]
+    Overruled(u32),
     /// Our own files failed.
     #[error(transparent)]
     Local(#[from] Fault),

@@ -22,7 +22,7 @@ pub enum PartnerRequest {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum PartnerReply {
     /// `received` is the end of its commit log, if it has a stream that another could go on from.
-    State { id: u64, is_active: bool, received: Option<Lsn> },
+    State { id: u64, is_active: bool, received: Option<Lsn>, timeline: Option<u32> },
     /// The start of its stream, and what it knows of the source's tables at a later position.
     Start { oldest: RecoveryPoint, catalog_at: Lsn, catalog: Bytes },
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use freshet_types::{Checksum, Lsn, RecoveryPoint, Value, Xid};
+use freshet_types::{Checksum, Lsn, RecoveryPoint, Tip, Value, Xid};
 use serde::{Deserialize, Serialize};
 
 /// What a reader has of the spools.
@@ -37,6 +37,10 @@ pub struct ProgressReport {
     /// It takes in all that it is sent, and would turn to another upstream if that were better. So if
     /// it is behind, its followers could do no better. Never true of a decoder.
     pub is_relaying: bool,
+    /// Behind PostgreSQL, the source's timeline at the end of what it holds.
+    pub timeline: Option<u32>,
+    /// A decoder that held this has found that the source may lack some of it, and could send no frame to say so.
+    pub withdrawn: Option<Tip>,
 }
 
 /// What a voter tells the decoders that watch it.

@@ -116,6 +116,7 @@ async fn refuse(mut link: Link, address: &str, broken: Broken) {
     let refusal = match broken {
         Broken::TooOld(why) => Refusal::TooOld(why),
         Broken::Forked => Refusal::Forked,
+        Broken::Overruled(timeline) => Refusal::Overruled(timeline),
         other => Refusal::Other(other.to_string()),
     };
     if link.sender.send(&Message::Refused(refusal)).await.is_ok() {

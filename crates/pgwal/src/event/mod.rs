@@ -28,6 +28,8 @@ pub enum Event<'a> {
     Restart,
     /// This database's files have been copied into a tablespace, as when it is moved there.
     DatabaseCopied(Oid),
+    /// Its files have been removed from some tablespaces. That also ends a move.
+    DatabaseDropped(Oid),
 }
 
 impl<'a> Event<'a> {
@@ -41,6 +43,7 @@ impl<'a> Event<'a> {
         // From here on they are extensions'. A table that one of them stores is set aside.
         const FIRST_CUSTOM_MANAGER: u8 = 128;
         let last_manager = if record.version.is_at_least(19) { 22 } else { 21 };
+        let drop_database = if record.version.is_at_least(15) { 0x20 } else { 0x10 };
 
         Ok(match (record.manager, record.info) {
             (manager::HEAP, TRUNCATE) => {
@@ -58,6 +61,9 @@ impl<'a> Event<'a> {
             (manager::XLOG, SHUTDOWN_CHECKPOINT | END_OF_RECOVERY) => Some(Event::Restart),
             (manager::XLOG, PAGE_IMAGES) => record.file.map(Event::PagesWritten),
             (manager::DATABASE, COPY_FILES) => Some(Event::DatabaseCopied(Fields(record.main_data).u32()?)),
+            (manager::DATABASE, info) if info == drop_database => {
+                Some(Event::DatabaseDropped(Fields(record.main_data).u32()?))
+            }
             (manager, _) if manager <= last_manager || manager >= FIRST_CUSTOM_MANAGER => None,
             _ => return Err(Error::Unknown("a record is of an unknown resource manager")),
         })

@@ -43,16 +43,16 @@ impl Node {
         let ((claim, claimed), (resume, resumption), (end, ended)) =
             (oneshot::channel(), oneshot::channel(), oneshot::channel());
         let (give_up, given_up) = oneshot::channel();
-        self.source.seen.note_timeline(files.catalog.1.timeline);
+        self.source.seen.note_timeline(self.timeline());
         let (env, source, status) = (self.shell.env.clone(), self.source.clone(), self.status.clone());
-        let (database, has_partner) = (files.stream.database(), !self.decoders.is_empty());
+        let (shown, has_partner) = (files.shown(), !self.decoders.is_empty());
         let _running = self.shell.env.spawn("source", Priority::Normal, async move {
             let wait_for_node = |traces: Traces| {
                 let _ = claim.send(traces);
                 async { resumption.await.ok() }
             };
             let Err(interruption) = tokio::select! {
-                ended = session::run(env, &source, status, database, has_partner, wait_for_node) => ended,
+                ended = session::run(env, &source, status, shown, has_partner, wait_for_node) => ended,
                 Ok(()) = given_up => Err(Interruption::Reconnect("the other decoder has taken the slot".into())),
             };
             let _ = end.send(interruption);
@@ -126,7 +126,7 @@ impl Node {
         let term = self.shell.env.random.next_u64();
         *self.term.lock() = Some(term);
         let _ = resume.send(Resumption {
-            received,
+            shown: files.shown(),
             catalog,
             durable: durable.subscribe(),
             must_copy,

@@ -15,6 +15,7 @@ use freshet_log::{Next, control};
 use freshet_stream::Stream;
 use freshet_types::{DatabaseId, Fault, Frame, Lsn, Record, RecoveryPoint, SourcePosition};
 
+use crate::session::Shown;
 use crate::translate::Catalog;
 use crate::translate::protections::Protections;
 
@@ -91,6 +92,11 @@ impl Files {
 
     pub fn is_behind_its_catalog(&self) -> bool {
         self.stream.received() < self.catalog.0
+    }
+
+    pub fn shown(&self) -> Shown {
+        let (position, lineage) = (self.source_position.unwrap_or_default(), self.catalog.1.lineage.clone());
+        Shown { database: self.stream.database(), tip: self.stream.tip(), position, lineage }
     }
 
     /// Whether a slot that is confirmed so far has let go of commits that we lack.

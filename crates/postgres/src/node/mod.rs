@@ -76,7 +76,9 @@ struct Node {
     term: Mutex<Option<u64>>,
     /// The end of the commit log, which is synced.
     synced: watch::Sender<Lsn>,
-    /// The same with the catalog that holds there, if the stream is usable.
+    /// The source's timeline there.
+    timeline: Mutex<Option<u32>>,
+    /// The same place with the catalog that holds there, if the stream is usable.
     usable: Mutex<Option<CatalogVersion>>,
     /// We have yet to see what is on our disk, so the partner must not be told that it is nothing.
     is_opening: AtomicBool,
@@ -117,6 +119,7 @@ pub fn start_decoder(
         status: Arc::default(),
         term: Mutex::default(),
         synced: watch::Sender::default(),
+        timeline: Mutex::default(),
         usable: Mutex::default(),
         is_opening: AtomicBool::new(true),
         followed: Mutex::default(),
@@ -327,7 +330,12 @@ impl Node {
     fn note_synced(&self, files: &Files) {
         let end = files.stream.received();
         *self.usable.lock() = files.is_usable().then(|| (end, files.catalog.1.clone()));
+        *self.timeline.lock() = files.source_position.map(|position| position.timeline);
         self.synced.send_replace(end);
+    }
+
+    fn timeline(&self) -> Option<u32> {
+        *self.timeline.lock()
     }
 
     /// The source keeps its WAL for us meanwhile, so this is no time to stop measuring that.

@@ -1,7 +1,7 @@
 //! What two decoders of one slot ask each other. Neither is ever told to lead: whoever holds the slot is active.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use freshet_net::peer::{self, Broken, Link, Message, PartnerReply, PartnerRequest, Request, SILENCE_MAX};
@@ -27,13 +27,19 @@ pub(super) struct Partner {
 }
 
 impl Node {
-    /// `None` if there is none, or it does not answer. The list of decoders may name this one too.
+    /// `None` if there is none, or it does not answer. The list of decoders may name this one too. One that reads an
+    /// earlier timeline than ours is passed over.
     pub(super) async fn ask_partner(&self) -> Option<Partner> {
         let ask = async |address: &String| {
             let request = Request::Partner(PartnerRequest::State);
             let mut link = peer::call(&self.shell.env, address, self.database_id(), request).await.ok()?;
             match link.receiver.receive(ANSWER_TIMEOUT).await.ok()? {
-                Message::Partner(PartnerReply::State { id, is_active, received }) if id != self.id => {
+                Message::Partner(PartnerReply::State { is_active: true, timeline: theirs @ Some(_), .. })
+                    if theirs < self.timeline() =>
+                {
+                    None
+                }
+                Message::Partner(PartnerReply::State { id, is_active, received, .. }) if id != self.id => {
                     Some(Partner { address: address.clone(), is_active, received })
                 }
                 _ => None,
@@ -71,7 +77,12 @@ impl Node {
             }
             PartnerRequest::State => {
                 let received = self.usable.lock().as_ref().map(|&(end, _)| end);
-                PartnerReply::State { id: self.id, is_active: self.status.slot.is_held(), received }
+                PartnerReply::State {
+                    id: self.id,
+                    is_active: self.status.slot.is_held(),
+                    received,
+                    timeline: self.timeline(),
+                }
             }
             PartnerRequest::Start => {
                 let oldest = self.shell.stream()?.oldest_point();
@@ -81,14 +92,19 @@ impl Node {
             }
             PartnerRequest::Fetch { after } => return self.send_synced(after, link).await,
             PartnerRequest::Follow { after } => {
-                let replaced = async {
+                let stream = self.shell.stream()?;
+                let unfit = async {
                     while self.status.slot.is_held() {
+                        if self.has_gone_on_without(&stream, after) {
+                            return Broken::Forked;
+                        }
                         sleep(PERIOD).await;
                     }
+                    Broken::Peer("it is no longer sure that it holds the slot".into())
                 };
                 let ended = tokio::select! {
                     ended = self.send_synced(after, link) => ended,
-                    () = replaced => Err(Broken::Peer("it is no longer sure that it holds the slot".into())),
+                    broken = unfit => Err(broken),
                 };
                 self.acknowledged.send_replace(None);
                 return ended;
@@ -97,12 +113,15 @@ impl Node {
         link.sender.send(&Message::Partner(reply)).await
     }
 
-    /// A commit lane that does not wait for frames to be released. The partner says how far it has synced them.
+    /// A commit lane that does not wait for frames to be released. The partner says how far it has synced them,
+    /// which counts only once its tip has proved to be of our log.
     async fn send_synced(&self, after: Tip, link: &mut Link) -> Result<(), Broken> {
         let stream = self.shell.stream()?;
         let count = |bytes| stream.count(|totals| totals.sent_bytes += bytes);
+        let is_ours = AtomicBool::new(false);
         let sending = async {
             lanes::await_tip(after, self.synced.subscribe(), |tip| stream.compare(tip), &mut link.sender).await?;
+            is_ours.store(true, Relaxed);
             lanes::send_log(
                 stream.read_commits(after.lsn)?,
                 self.synced.subscribe(),
@@ -116,9 +135,12 @@ impl Node {
         let hearing = async {
             loop {
                 match link.receiver.receive(SILENCE_MAX).await? {
-                    Message::Position(synced) => self.acknowledged.send_replace(Some(synced)),
+                    Message::Position(synced) if is_ours.load(Relaxed) => {
+                        _ = self.acknowledged.send_replace(Some(synced))
+                    }
+                    Message::Position(_) => {}
                     other => return Err(Broken::unexpected(&other)),
-                };
+                }
             }
         };
         tokio::select! {

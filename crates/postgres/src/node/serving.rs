@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use freshet_net::peer;
-use freshet_net::peer::{Broken, Link, Message, Request, SILENCE_MAX, STALE_AFTER, Service};
+use freshet_net::peer::{Broken, Link, Message, ProgressReport, Request, SILENCE_MAX, STALE_AFTER, Service};
 use freshet_stream::{Stream, base_backup, lanes};
 use freshet_types::{Comparison, DatabaseId, Tip};
 use tokio::time::{Instant, timeout};
@@ -61,7 +61,9 @@ impl Service for Node {
             Request::Commits { after, tip, .. } => lanes::send_commits(&stream()?, after, tip, link).await,
             Request::Spools { holdings, tip } => lanes::send_spools(&stream()?, holdings, tip, link).await,
             Request::BaseBackup => self.send_base_backup(&stream()?, link).await,
-            Request::Position { tip, .. } if self.has_gone_on_without(&stream()?, tip) => Err(Broken::Forked),
+            Request::Position { tip, .. } if self.has_gone_on_without(&stream()?, tip) => {
+                Err(Broken::Overruled(self.timeline().unwrap_or_default()))
+            }
             Request::Position { .. } => {
                 let (asked, mut current_at) = (Some(Instant::now()), self.current_at.subscribe());
                 let caught_up = timeout(STALE_AFTER, current_at.wait_for(|&at| at >= asked)).await.is_ok();
@@ -72,7 +74,11 @@ impl Service for Node {
             }
             Request::Watch { .. } => {
                 let stream = stream()?;
-                lanes::send_progress_reports(&stream, link, || stream.progress_report()).await
+                let report = || {
+                    let (timeline, withdrawn) = (self.timeline(), *self.status.withdrawn.lock());
+                    ProgressReport { timeline, withdrawn, ..stream.progress_report() }
+                };
+                lanes::send_progress_reports(&stream, link, report).await
             }
             Request::Recopy(table) => self.answer_recopy(&table, link).await,
             Request::Verify => self.answer_verify(link).await,
@@ -84,15 +90,16 @@ impl Service for Node {
 
 impl Node {
     /// While our own term lasts nobody has more of the log than we, so a tip beyond ours is of a lost history too.
-    fn has_gone_on_without(&self, stream: &Stream, theirs: Tip) -> bool {
+    pub(super) fn has_gone_on_without(&self, stream: &Stream, theirs: Tip) -> bool {
         let ours = stream.tip();
         let is_leading = self.status.slot.is_held() && ours.term.is_some_and(|it| Some(it.id) == *self.term.lock());
         is_leading && (theirs.lsn > ours.lsn || stream.compare(theirs) == Comparison::Forked)
     }
 
     async fn send_base_backup(&self, stream: &Stream, link: &mut Link) -> Result<(), Broken> {
+        let timeline = Message::Timeline(self.timeline().unwrap_or_default());
         for donor in self.shell.followers.all() {
-            link.sender.send(&Message::Ping).await?;
+            link.sender.send(&timeline).await?;
             if base_backup::relay(&self.shell.env, &donor, stream.database(), link).await.is_ok() {
                 *self.unmet.lock() = None;
                 return Ok(());
@@ -100,6 +107,7 @@ impl Node {
         }
         let origin = self.released.borrow().catalog.origin;
         if let Some(origin) = origin.filter(|&origin| stream.holds_all_after(origin)) {
+            link.sender.send(&timeline).await?;
             return base_backup::send_empty(origin, stream.history_through(origin), link).await;
         }
         self.note_unmet_request();

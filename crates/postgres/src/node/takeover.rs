@@ -68,7 +68,7 @@ impl Node {
             }
             let furthest = if files.is_usable() { self.fetch_from_replicas(files).await? } else { Lsn::ZERO };
             let is_partner_away = !self.decoders.is_empty() && partner.is_none();
-            match (files.is_behind(confirmed) || furthest > files.stream.received(), is_partner_away) {
+            match (files.lacks_the_end(confirmed) || furthest > files.stream.received(), is_partner_away) {
                 (false, false) => return Ok(Verdict::GoOn),
                 (true, true) if self.unread_for(confirmed) < PARTNER_PATIENCE => return Ok(Verdict::MakeWay),
                 _ if have_all_called => return Ok(Verdict::GoOn),

@@ -18,7 +18,7 @@ use crate::source::ownership::Witness;
 use crate::source::poller::{CatalogPoller, Mailbox};
 use crate::source::settings::SettingsWatch;
 use crate::source::slot::{Slot, SlotStart};
-use crate::source::{Connection, catalog, new_slot, overrides, preflight, publication};
+use crate::source::{Connection, catalog, history, landmark, new_slot, overrides, preflight, publication};
 use crate::translate::protections::KeptOff;
 use crate::translate::schema::TableSchema;
 use crate::translate::{Catalog, Replicated, Rows, Sequencer, report};
@@ -48,7 +48,7 @@ pub(super) async fn copy(
 
     let origin = Some(log.position());
     let catalog = log.catalog_mut();
-    (catalog.origin, catalog.timeline, catalog.publication) = (origin, None, publication);
+    (catalog.origin, catalog.is_whole, catalog.publication) = (origin, false, publication);
     catalog.choices = source.choices();
     catalog.kept_off_before.0.extend(KeptOff::among(tables.values()).0);
     // From here on every node that has the stream shows whether a logical slot is ours, even if the copy is interrupted.
@@ -125,8 +125,13 @@ async fn copy_tables(
     }
 
     tables.values().for_each(report);
+    let mut landmark = landmark::leave(&mut outlet.sql).await?;
+    if landmark.fates.is_empty() {
+        landmark.lsn = start;
+    }
+    let lineage = history::lineage(&mut outlet.sql, landmark).await?;
     let catalog = log.catalog_mut();
-    (catalog.tables, catalog.timeline) = (tables, Some(slot.timeline));
+    (catalog.tables, catalog.is_whole, catalog.lineage) = (tables, true, Some(lineage));
     catalog.kept_off_before.0.clear();
     // A replica that begins with this copy has none of them.
     catalog.mirror_pages.clear();

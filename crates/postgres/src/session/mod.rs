@@ -1,10 +1,14 @@
-//! One connection's story. A session takes the slot, copies the tables unless the stream can go on from
-//! where it stands, and then streams until something interrupts it.
+//! One connection's story. A session takes the slot, holds the server's [`history`] against what replicas show, copies
+//! the tables unless the stream can go on from where it stands, and then streams until something interrupts it.
+//!
+//! Invariant: once a session has found that history broken, replicas are told. Its first frame disowns the rows. Where
+//! none can leave, the stream is [withdrawn](SessionStatus::withdrawn) instead.
 //!
 //! It writes no files. It hands batches to the node, and hears which source position has become durable.
 
 mod copying;
 mod outlet;
+mod proofs;
 mod sender_failures;
 mod streaming;
 mod table_copies;
@@ -16,13 +20,15 @@ use std::sync::Arc;
 
 use freshet_env::Env;
 use freshet_net::status::CopyProgress;
-use freshet_types::{DatabaseId, Lsn, SourcePosition};
+use freshet_types::{DatabaseId, Lsn, SourcePosition, Tip};
 use outlet::Outlet;
 pub(crate) use outlet::{DELIVERIES_QUEUED_MAX, Delivery};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, watch};
+use tracing::warn;
 
 use crate::source::gatherer::Gatherer;
+use crate::source::history::{self, Verdict};
 use crate::source::leftovers::Leftovers;
 use crate::source::mirror::MirrorReader;
 use crate::source::ownership::{self, Witness};
@@ -33,6 +39,7 @@ use crate::source::settings::SettingsWatch;
 use crate::source::slot::{self, Slot};
 use crate::source::traces::{self, Traces};
 use crate::source::{Connection, hosts, in_time, preflight, prober, standby_slots, walsender};
+use crate::translate::lineage::{Lineage, Loss};
 use crate::translate::pgoutput::Oid;
 use crate::translate::protections::KeptOff;
 use crate::translate::{Catalog, Sequencer, Translator, failover};
@@ -56,7 +63,46 @@ pub(crate) struct SessionStatus {
     pub copy_wanted: Notify,
     /// The tables that the operator wants copied again. A session looks whenever it wakes, as for each probe.
     pub recopies: Mutex<BTreeSet<Oid>>,
+    /// The end of a stream that may have what the source lacks. Replicas hear of it in every progress report, and
+    /// answer no query until they have caught up with a later session.
+    pub withdrawn: Mutex<Option<Tip>>,
     sender_failures: SenderFailures,
+}
+
+impl SessionStatus {
+    fn withdraw(&self, tip: Tip, loss: Loss) {
+        if self.withdrawn.lock().replace(tip) != Some(tip) {
+            warn!("replicas are told to answer no query, because {loss}");
+        }
+    }
+}
+
+/// What our stream has, and so replicas may show.
+pub(crate) struct Shown {
+    pub database: DatabaseId,
+    pub tip: Tip,
+    pub position: SourcePosition,
+    pub lineage: Option<Lineage>,
+}
+
+impl Shown {
+    async fn hold_against(&self, slot: &mut Slot<'_>, is_slot_read: bool) -> Result<Verdict> {
+        check_is_same(slot.database, self.database)?;
+        slot.check_is_not_replaced(self.position.timeline)?;
+        match &self.lineage {
+            Some(lineage) => in_time(history::judge(slot, lineage, self.position, is_slot_read)).await,
+            None => Ok(Verdict::Continues),
+        }
+    }
+
+    /// For a server that fails the check. A standby that does may merely be behind.
+    async fn hold_against_unfit(&self, source: &Source) -> Result<Verdict> {
+        let mut slot = in_time(Slot::claim(source)).await?;
+        match slot.connection.ask("SELECT to_json(pg_is_in_recovery())").await? {
+            true => Ok(Verdict::Continues),
+            false => self.hold_against(&mut slot, false).await,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -70,8 +116,7 @@ pub(crate) enum Phase {
 
 /// Where the stream stands once the node has the slot, and has fetched what others hold.
 pub(crate) struct Resumption {
-    /// The end of the commit log, and what is true there.
-    pub received: Lsn,
+    pub shown: Shown,
     pub catalog: Catalog,
     pub durable: watch::Receiver<SourcePosition>,
     pub must_copy: bool,
@@ -89,7 +134,6 @@ struct Session {
     source: Source,
     status: Arc<SessionStatus>,
     durable: watch::Receiver<SourcePosition>,
-    must_copy: bool,
     witness: Witness,
 }
 
@@ -137,64 +181,104 @@ pub(crate) async fn run<F: Future<Output = Option<Resumption>>>(
     env: Env,
     source: &Source,
     status: Arc<SessionStatus>,
-    database: DatabaseId,
+    shown: Shown,
     has_partner: bool,
     wait_for_node: impl FnOnce(Traces) -> F,
 ) -> Result<Infallible> {
     let source = hosts::choose_host(source).await?;
     *status.host.lock() = Some(source.server.to_string());
-    let (mut sql, source) = connect(source).await?;
+    let connected = connect(source.clone()).await;
+    if let (Err(Interruption::Setup(_)), Some(_)) = (&connected, &shown.lineage)
+        && let Ok(Verdict::Broken(loss)) = shown.hold_against_unfit(&source).await
+    {
+        status.withdraw(shown.tip, loss);
+    }
+    let (mut sql, source) = connected?;
     let (mut slot, position_limit) = claim(&mut sql, &source).await?;
-    check_is_same(slot.database, database)?;
+    check_is_same(slot.database, shown.database)?;
     if has_partner {
         in_time(slot.make_way_when_silent()).await?;
     }
-    let resumption = wait_for_node(Traces::find(&mut sql, &source, slot.confirmed().await?).await?).await;
-    let Resumption { received, catalog, durable, must_copy, witness, kept_off, term, deliveries } =
-        resumption.ok_or_else(|| Interruption::Reconnect("the decoder has given up the slot".into()))?;
-    slot.check_is_not_replaced(catalog.timeline)?;
+    let traces = Traces::find(&mut sql, &source, slot.confirmed().await?).await?;
+    let Some(resumption) = wait_for_node(traces).await else {
+        // A partner that is further on may have the proof that we lack.
+        match shown.hold_against(&mut slot, false).await {
+            Ok(Verdict::Broken(loss)) if loss != Loss::Unproved || !has_partner => status.withdraw(shown.tip, loss),
+            _ => {}
+        }
+        return Err(Interruption::Reconnect("the decoder has given up the slot".into()));
+    };
+    let Resumption { shown, catalog, durable, must_copy, witness, kept_off, term, deliveries } = resumption;
+    slot.check_is_not_replaced(shown.position.timeline)?;
     traces::rename_slot(&mut sql, &source).await?;
+    let is_slot_read = catalog.is_whole && !must_copy;
+    let verdict = shown.hold_against(&mut slot, is_slot_read).await?;
 
-    let mut log = Sequencer::new(received, position_limit.limit().max(received), *durable.borrow(), catalog);
+    let received = shown.tip.lsn;
+    let mut log = Sequencer::new(received, position_limit.limit().max(received), shown.position, catalog);
     log.begin_term(term);
+    log.follow_timeline(slot.timeline);
     log.catalog_mut().choices.take_up(source.choices());
     log.catalog_mut().kept_off_before.0.extend(kept_off.0);
-    let session =
-        Session { env: env.clone(), source: source.clone(), status: status.clone(), durable, must_copy, witness };
+    let loss = if let Verdict::Broken(loss) = verdict { Some(loss) } else { None };
+    // The source's WAL must first be pushed as far as our positions, which takes long or is refused.
+    loss.filter(|_| position_limit.limit() < received).inspect(|&loss| status.withdraw(shown.tip, loss));
+
+    let session = Session { env: env.clone(), source: source.clone(), status: status.clone(), durable, witness };
     let ((probes, probed), holder) = (mpsc::channel(PROBES_QUEUED_MAX), Some(slot.holder));
-    tokio::select! {
-        ended = hosts::watch_for_promotion(&source, slot.timeline) => ended,
+    let (timeline, mut outlet) = (slot.timeline, Outlet::new(sql, position_limit, deliveries));
+    let following = async {
+        let confirmed = match loss {
+            Some(loss) => {
+                warn!("copying the source afresh, because {}", failover::disown_rows(&mut log, loss));
+                outlet.send(&mut log).await.map(|()| None)?
+            }
+            None if is_slot_read => Some(resume(&source, &mut slot, &mut log, &shown).await?),
+            None => None,
+        };
+        if let (Verdict::Continues, Some(lineage), Some(start)) = (verdict, log.lineage_mut(), source.server.pin()) {
+            lineage.server_start = start.into();
+        }
+        session.follow(slot, log, outlet, probed, confirmed).await
+    };
+    let ended = tokio::select! {
+        ended = hosts::watch_for_promotion(&source, timeline) => ended,
         ended = hosts::watch_for_move(&source.server) => ended,
         ended = prober::run(&env, &source, probes, &status.slot, holder) => ended,
-        ended = session.follow(slot, log, Outlet::new(sql, position_limit, deliveries), probed) => ended,
+        ended = following => ended,
+    };
+    let is_unreleased = *session.durable.borrow() == shown.position;
+    loss.filter(|_| is_unreleased).inspect(|&loss| status.withdraw(shown.tip, loss));
+    ended
+}
+
+/// Fails unless the stream can go on from the slot. Returns how far that is confirmed.
+async fn resume(source: &Source, slot: &mut Slot<'_>, log: &mut Sequencer, shown: &Shown) -> Result<Lsn> {
+    ownership::check_came_through(log.catalog(), source)?;
+    let confirmed = slot.check_reaches(shown.position.needed_from()).await?;
+    if shown.position.timeline != slot.timeline {
+        slot.check_outlasts_a_switch().await?;
+        failover::enter_timeline(log);
+    } else if shown.lineage.as_ref().map(|lineage| &*lineage.server_start) != source.server.pin() {
+        failover::enter_restart(log);
     }
+    Ok(confirmed)
 }
 
 impl Session {
+    /// All tables are copied first, unless the stream goes on from where the slot is `confirmed`.
     async fn follow(
         &self,
         mut slot: Slot<'_>,
         mut log: Sequencer,
         mut outlet: Outlet,
         probed: mpsc::Receiver<Probe>,
+        confirmed: Option<Lsn>,
     ) -> Result<Infallible> {
         let mut settings = SettingsWatch::default();
-        let confirmed = match log.catalog().timeline.filter(|_| !self.must_copy) {
+        let confirmed = match confirmed {
+            Some(confirmed) => confirmed,
             None => copying::copy(self, &mut slot, &mut log, &mut outlet, &mut settings).await?,
-            Some(timeline) => {
-                let passed = log.source_position().passed;
-                if slot.lacks_wal_through(passed, timeline).await? {
-                    let interruption = failover::disown_rows(&mut log);
-                    return outlet.send(&mut log).await.and(Err(interruption));
-                }
-                ownership::check_came_through(log.catalog(), &self.source)?;
-                let confirmed = slot.check_reaches(log.source_position().needed_from()).await?;
-                if timeline != slot.timeline {
-                    slot.check_outlasts_a_switch().await?;
-                    failover::enter_timeline(&mut log, slot.timeline);
-                }
-                confirmed
-            }
         };
         let leftovers = in_time(Leftovers::of(&self.source, &mut slot.connection, !self.source.reads_wal())).await?;
         let mailbox = Mailbox::default();
@@ -206,8 +290,7 @@ impl Session {
             let (connection, feed) = WalFeed::start(&self.env, slot, &mut outlet.sql, position, confirmed).await?;
             (connection, Reader::Wal(feed.into()))
         } else {
-            translator.resume_at(confirmed);
-            let connection = slot.start(position.last_commit.start, failures.allow_streaming()).await?;
+            let connection = slot.start(translator.resume_at(confirmed), failures.allow_streaming()).await?;
             (connection, Reader::Pgoutput(Default::default()))
         };
         *self.status.phase.lock() = Phase::Streaming;

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use freshet_types::settings::DatabaseSettings;
 use tokio::sync::mpsc;
 
+use super::proofs::Proofs;
 use super::table_copies::TableCopies;
 use super::wal_feed::WalFeed;
 use super::{Outlet, Session};
@@ -52,6 +53,7 @@ impl Streaming<'_> {
         mut mirrored: mpsc::Receiver<Mirrored>,
     ) -> Result<Infallible> {
         let (mut awaited, mut waiting_mirror) = (None::<Probe>, None);
+        let mut proofs = Proofs::new(&self.session.source, &self.translator.log);
         loop {
             let (mut batch, mut copied, mut settings, mut page) = (Vec::new(), None, None, None);
             let input = async {
@@ -113,6 +115,7 @@ impl Streaming<'_> {
                 translator.tables.commit_mirror(&mut translator.log, index.mirror, index.after);
                 let _ = index.committed.send(());
             }
+            proofs.tend(&mut translator.log, &mut outlet.sql).await?;
             translator.log.commit_catalog();
             outlet.send_unless_empty(&mut translator.log).await?;
         }

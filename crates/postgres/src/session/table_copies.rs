@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::source::copy::{Copied, Copier, Failure, Target, export_snapshot};
 use crate::source::poller::Mailbox;
 use crate::source::writers::Writers;
-use crate::source::{Connection, wal};
+use crate::source::{Connection, landmark, wal};
 use crate::translate::Translator;
 use crate::translate::pgoutput::Oid;
 use crate::{Result, Source};
@@ -110,7 +110,7 @@ impl<'a> TableCopies<'a> {
             Ok(Copied::Measured(_) | Copied::Piece(_)) => {}
             Ok(Copied::Rows(run)) => tables.add_copied(log, oid, run),
             Ok(Copied::Done) => {
-                wal::push(sql, 0).await?;
+                log.expect_landmark(landmark::leave(sql).await?);
                 let stage = std::mem::replace(&mut running.stage, Stage::Read(wal::inserted(sql).await?));
                 if let Stage::Reading { snapshot_holder, .. } = stage {
                     self.release(snapshot_holder).await;

@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use super::catalog::Digests;
 use super::parents::{self, ParentWatch, ParsedAt};
 use super::timeline::TimelineWatch;
-use super::{Connection, catalog, currency, in_time, overrides, publication, wal};
+use super::{Connection, catalog, currency, in_time, landmark, overrides, publication, wal};
 use crate::translate::pgoutput::Oid;
 use crate::translate::protections::KeptOff;
 use crate::translate::schema::{Obstacle, TableSchema};
@@ -208,6 +208,11 @@ impl<'a> CatalogPoller<'a> {
         overrides: Option<Overrides>,
         probed: Option<ParsedAt>,
     ) -> Result<()> {
+        let is_new = |read: &Overrides| *read != Overrides { may_lack_tables: false, ..self.overrides.clone() };
+        let landmark = match !changed.is_empty() || overrides.as_ref().is_some_and(is_new) {
+            true => Some(landmark::leave(&mut self.sql).await?),
+            false => None,
+        };
         for oid in self.parents.in_doubt(&mut self.sql, probed).await? {
             changed.extend(self.schemas.borrow().get(&oid).map(|schema| (oid, Some(schema.clone()))));
         }
@@ -218,7 +223,7 @@ impl<'a> CatalogPoller<'a> {
             let overrides = overrides.map(OverridesChange::to);
             let until = wal::inserted(&mut self.sql).await?;
             wal::push(&mut self.sql, 0).await?;
-            change = Some(SchemaChange { since: self.moment.clone(), until, schemas: changed, overrides });
+            change = Some(SchemaChange { since: self.moment.clone(), until, landmark, schemas: changed, overrides });
         }
         let moment = Moment { number: self.moment.number + 1, flushed, snapshot };
         let timeline = self.timeline.through(flushed).await?;

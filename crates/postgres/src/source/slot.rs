@@ -74,8 +74,8 @@ impl<'a> Slot<'a> {
 
     /// Fails if this server is on an earlier timeline than one that we have followed or seen. It must not be copied
     /// either: it is most likely an old primary, which does not know that it has been replaced.
-    pub fn check_is_not_replaced(&self, followed: Option<u32>) -> Result<()> {
-        let latest = self.source.seen.note_timeline(followed.max(Some(self.timeline)));
+    pub fn check_is_not_replaced(&self, followed: u32) -> Result<()> {
+        let latest = self.source.seen.note_timeline(Some(followed.max(self.timeline)));
         match latest == self.timeline {
             true => Ok(()),
             false => Err(Interruption::Reconnect(format!(
@@ -86,15 +86,8 @@ impl<'a> Slot<'a> {
         }
     }
 
-    /// Whether this server's history parts from ours before `passed`, which we came to on the timeline `followed`.
-    pub async fn lacks_wal_through(&mut self, passed: Lsn, followed: u32) -> Result<bool> {
-        let mut shared = wal::flushed(&mut self.connection).await?;
-        if followed != self.timeline {
-            let history = wal::history(&mut self.connection, self.timeline).await?;
-            let Some(switch) = wal::switch_point(&history, followed) else { return Ok(true) };
-            shared = switch;
-        }
-        Ok(shared < passed)
+    pub fn reads_wal(&self) -> bool {
+        self.source.reads_wal()
     }
 
     /// Fails if the slot has come through a change of timeline on a server that cannot vouch for it. Before 16, a standby

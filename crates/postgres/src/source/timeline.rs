@@ -1,5 +1,5 @@
 //! A standby changes timeline under its reader, when it or its primary is promoted. The stream must not pass the switch
-//! before the decoder's catalog has the new timeline, or the next session would take what follows for lost commits.
+//! before its source position has the new timeline, or the next session would take what follows for lost commits.
 
 use freshet_types::Lsn;
 

@@ -11,6 +11,7 @@ use freshet_types::{Column, Lsn, Table, TableId, TableState, Value};
 use serde::{Deserialize, Serialize};
 
 use super::choices::Choices;
+use super::lineage::Lineage;
 use super::pgoutput::Oid;
 use super::protections::{KeptOff, Protections};
 use super::schema::{ColumnNumber, Obstacle, TableSchema};
@@ -25,8 +26,10 @@ const UNSUPPORTED: &str = ", as a type that is not supported here";
 pub struct Catalog {
     /// Where the last copy of all tables began. An empty store that follows the stream from here ends up like any other.
     pub origin: Option<Lsn>,
-    /// The source's, as of our last connection. `None` until that copy is whole.
-    pub timeline: Option<u32>,
+    /// Whether that copy is, and its rows have not been disowned since.
+    pub is_whole: bool,
+    /// `None` while replicas show no rows.
+    pub lineage: Option<Lineage>,
     /// The one that the slot has been read through since then.
     pub publication: Oid,
     /// The operator's, as the last session had them.
@@ -94,7 +97,7 @@ pub enum Alterations {
 impl Catalog {
     /// The origin, unless that copy is still being taken.
     pub fn whole_copy(&self) -> Option<Lsn> {
-        self.timeline.and(self.origin)
+        self.origin.filter(|_| self.is_whole)
     }
 
     pub fn protections(&self) -> Protections {

@@ -11,6 +11,7 @@ pub mod choices;
 mod codec;
 pub mod failover;
 mod layout;
+pub mod lineage;
 mod overtaking;
 pub mod pgoutput;
 mod proof;
@@ -32,8 +33,9 @@ use std::sync::Arc;
 
 pub use catalog::{Catalog, Replicated, Rows};
 pub(crate) use codec::{Codec, Scratch};
-use freshet_types::{CommitRecord, Lsn, Malformed, TableId};
+use freshet_types::{CommitRecord, Lsn, Malformed, SourcePosition, TableId};
 pub(crate) use layout::Layout;
+use lineage::Loss;
 use overtaking::Races;
 use pgoutput::{Description, Edit, Message, Oid, SourceXid};
 pub use readings::{CopySnapshot, Moment, OverridesChange, Readings, SchemaChange, SourceSnapshot};
@@ -101,9 +103,15 @@ impl Translator {
         Translator { log, tables, relations, sent, current, streams, races, statuses, vetted, awaited, scratch }
     }
 
-    /// The sender starts at the source position's last commit, or at the slot's `confirmed` position if that is later.
-    pub fn resume_at(&mut self, confirmed: Lsn) {
-        self.awaited = Some(self.log.source_position().last_commit).filter(|last_commit| confirmed < last_commit.end);
+    /// Returns where the sender must start, unless the slot's `confirmed` position is later. That is at the source
+    /// position's last commit, or past it if the landmark has proved the history further. So the commits that a
+    /// table's copy has stood in for never come again.
+    pub fn resume_at(&mut self, confirmed: Lsn) -> Lsn {
+        let SourcePosition { passed, last_commit, .. } = self.log.source_position();
+        let proved = self.log.catalog().lineage.as_ref().map_or(Lsn::ZERO, |it| it.landmark.lsn.min(passed));
+        let is_proved = last_commit.start < last_commit.end && last_commit.end <= proved;
+        self.awaited = Some(last_commit).filter(|_| confirmed < last_commit.end && !is_proved);
+        last_commit.start.max(proved)
     }
 
     /// Call this whenever more messages have arrived: an answer holds only for those that came before it.
@@ -122,7 +130,7 @@ impl Translator {
 
     pub fn learn_catalog(&mut self, readings: &mut Readings) {
         self.tables.readings.take_from(readings);
-        failover::follow_timeline(&mut self.log, readings.timeline);
+        self.log.follow_timeline(readings.timeline.unwrap_or(0));
         self.pass();
     }
 
@@ -168,7 +176,7 @@ impl Translator {
     pub fn take(&mut self, message: &Message) -> Result<Option<Question>> {
         match (message, &self.current) {
             (&Message::Keepalive(sent), None) if self.awaited.is_some_and(|it| it.end <= sent) => {
-                return Err(failover::disown_rows(&mut self.log));
+                return Err(failover::disown_rows(&mut self.log, Loss::Commits));
             }
             (&Message::Keepalive(sent), None) => {
                 self.sent = self.sent.max(sent);
@@ -337,7 +345,7 @@ impl Translator {
         if let Some(awaited) = self.awaited.take() {
             self.end(xid).abort(&mut self.log);
             self.races.end(xid);
-            return if record == awaited { Ok(None) } else { Err(failover::disown_rows(&mut self.log)) };
+            return if record == awaited { Ok(None) } else { Err(failover::disown_rows(&mut self.log, Loss::Commits)) };
         }
         let subxids: Vec<SourceXid> = transaction.subtransactions().collect();
         if streamed.is_some() && !self.approach_commit(xid, record.start) {
@@ -358,7 +366,8 @@ impl Translator {
         self.tables.check_type_uses(&mut self.log, &transaction);
         self.redefine_tables(&mut transaction);
         if transaction.has_changes(&self.log) {
-            self.log.note_commit(xid, record);
+            let is_repeatable = self.log.catalog().choices.reads_wal || transaction.bears_on_replicas(&self.log);
+            self.log.note_commit(xid, record, is_repeatable);
         }
         transaction.commit(&mut self.log, &mut self.races);
         self.log.pass(record.end);

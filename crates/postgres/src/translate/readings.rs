@@ -9,6 +9,7 @@ use freshet_types::Lsn;
 use freshet_types::overrides::Overrides;
 use serde::Deserialize;
 
+use super::lineage::Landmark;
 use super::pgoutput::{Oid, SourceXid};
 use super::schema::TableSchema;
 
@@ -85,6 +86,8 @@ pub struct SchemaChange {
     pub since: Moment,
     /// Every transaction that had a part in it has committed by this place in the source's WAL.
     pub until: Lsn,
+    /// Between them and that place, unless nothing is known to have changed.
+    pub landmark: Option<Landmark>,
     /// `None` for a table that has been dropped, or is no longer chosen.
     pub schemas: BTreeMap<Oid, Option<TableSchema>>,
     pub overrides: Option<OverridesChange>,
@@ -121,6 +124,7 @@ impl Readings {
         match self.changes.back_mut().filter(|_| is_full) {
             Some(last) => {
                 last.until = change.until;
+                last.landmark = change.landmark.or(last.landmark.take());
                 last.schemas.extend(change.schemas);
                 if let Some(mut later) = change.overrides {
                     last.overrides.take().into_iter().for_each(|earlier| later.seen.extend(earlier.seen));

@@ -21,6 +21,7 @@ use freshet_types::{
 
 use super::catalog::Catalog;
 use super::catalog_patch::EncodedCatalog;
+use super::lineage::{Landmark, Lineage};
 use super::pgoutput::SourceXid;
 use super::protections::Protections;
 
@@ -106,18 +107,48 @@ impl Sequencer {
     /// Every commit up to this LSN of the source's has been appended.
     pub fn pass(&mut self, source_lsn: Lsn) {
         self.source_position.passed = self.source_position.passed.max(source_lsn);
+        self.pass_landmarks(source_lsn);
     }
 
-    /// A commit that changes rows is about to be appended.
-    pub fn note_commit(&mut self, xid: SourceXid, commit: CommitRecord) {
-        self.source_position.last_commit = commit;
+    /// The server that is being read may change its timeline, as a standby does. It has lost nothing by that.
+    pub fn follow_timeline(&mut self, timeline: u32) {
+        self.source_position.timeline = self.source_position.timeline.max(timeline);
+    }
+
+    /// Replicas are to show something that lies before it.
+    pub fn expect_landmark(&mut self, landmark: Landmark) {
+        if let Some(lineage) = self.lineage_mut() {
+            lineage.coming_landmarks.push(landmark);
+        }
+        self.pass_landmarks(self.source_position.passed);
+    }
+
+    /// No sooner, or a standby that has all that replicas show might lack the landmark.
+    #[inline]
+    pub fn pass_landmarks(&mut self, source_lsn: Lsn) {
+        self.is_catalog_changed |= self.catalog.lineage.as_mut().is_some_and(|lineage| lineage.pass(source_lsn));
+    }
+
+    /// Replicas need not be told of a change here.
+    pub fn lineage_mut(&mut self) -> Option<&mut Lineage> {
+        self.is_catalog_changed = true;
+        self.catalog.lineage.as_mut()
+    }
+
+    /// A commit that changes rows is about to be appended. `is_repeatable` says that the next session is sure to be
+    /// sent it, if it asks.
+    pub fn note_commit(&mut self, xid: SourceXid, commit: CommitRecord, is_repeatable: bool) {
+        if is_repeatable {
+            self.source_position.last_commit = commit;
+        }
         self.committed.push(Committed { xid, end: commit.end, before: self.next });
     }
 
     /// A copy as of this LSN has been appended. The source may have been put back, so it need not be later.
     pub fn restart_at(&mut self, source_lsn: Lsn) {
         let last_commit = CommitRecord { start: source_lsn, end: source_lsn, time: 0 };
-        self.source_position = SourcePosition { passed: source_lsn, last_commit, restart: None };
+        self.source_position =
+            SourcePosition { passed: source_lsn, last_commit, restart: None, ..self.source_position };
     }
 
     /// For the next session, if it reads the physical WAL. It must describe a place that the source position has passed.

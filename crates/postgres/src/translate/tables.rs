@@ -80,6 +80,7 @@ impl Tables {
         while self.readings.changes.front().is_some_and(|change| !is_covered_by(&change.since)) {
             self.begin_change(log);
         }
+        log.pass_landmarks(lsn);
         if let Some((_, overrides)) = self.coming_overrides.take_if(|(until, _)| *until <= lsn) {
             *log.overrides_mut() = overrides;
         }
@@ -99,8 +100,9 @@ impl Tables {
     }
 
     fn begin_change(&mut self, log: &mut Sequencer) {
-        let SchemaChange { since, until, schemas, overrides } =
+        let SchemaChange { since, until, landmark, schemas, overrides } =
             self.readings.changes.pop_front().expect("one is queued");
+        landmark.into_iter().for_each(|landmark| log.expect_landmark(landmark));
         let mark = log.mark_change();
         match &mut self.unmirrored.get_mut(UNMIRRORED_MAX - 1) {
             Some((last_without, _)) => *last_without = since.number,

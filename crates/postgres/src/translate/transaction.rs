@@ -160,9 +160,16 @@ impl Transaction {
         self.pending = Vec::new();
     }
 
-    /// If so, the sender would send it again if it were asked for its part of the WAL.
     pub fn has_changes(&self, log: &Sequencer) -> bool {
-        !self.events.is_empty() || !self.pending.is_empty() || self.xid.is_some_and(|xid| log.has_changes(xid))
+        !self.events.is_empty() || self.bears_on_replicas(log)
+    }
+
+    /// If so, the sender would send it again if it were asked for its part of the WAL. Rows that we skip may have been
+    /// sent only because its cache already had their table as published.
+    pub fn bears_on_replicas(&self, log: &Sequencer) -> bool {
+        self.events().any(|event| !matches!(event, TableEvent::Skipped))
+            || !self.pending.is_empty()
+            || self.xid.is_some_and(|xid| log.has_changes(xid))
     }
 
     pub fn commit(mut self, log: &mut Sequencer, races: &mut Races) {

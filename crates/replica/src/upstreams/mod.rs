@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use freshet_env::{Priority, Task};
 use freshet_net::peer;
-use freshet_net::peer::{Broken, FULL_DISK_PAUSE, Manifest, ProgressReport, RETRY_PAUSE, Request};
+use freshet_net::peer::{Broken, FULL_DISK_PAUSE, ProgressReport, RETRY_PAUSE, Request};
 use freshet_stream::Stream;
 use freshet_stream::base_backup::Incoming;
 use freshet_stream::lanes::{Consumer, Follower, look_ahead};
@@ -42,7 +42,7 @@ pub(crate) async fn follow(node: Arc<Node>, stream: Stream, donor: Option<usize>
     let upstreams = 0..node.options.upstreams.len();
     let choice = Mutex::new(Choice::new(node.route_id, upstreams.len(), donor));
     let follower = Arc::new(Follower::new(&stream, node.clone()));
-    let watches = join_all(upstreams.map(|index| watch(&node, &follower, index, &choice)));
+    let watches = join_all(upstreams.map(|index| watch(&node, &stream, &follower, index, &choice)));
     tokio::select! {
         biased;
         _ = watches => unreachable!("there is an upstream, and a watch never ends"),
@@ -72,10 +72,13 @@ async fn wait_for_room(node: &Node, stream: &Stream) {
     }
 }
 
-async fn watch(node: &Node, follower: &Follower, index: usize, choice: &Mutex<Choice>) -> Infallible {
+async fn watch(node: &Node, stream: &Stream, follower: &Follower, index: usize, choice: &Mutex<Choice>) -> Infallible {
     let hear = |report| {
         node.has_upstream.send_replace(true);
-        choice.lock().on_report(index, report);
+        match node.source_history.hear(&node.options.upstreams[index], &report, stream) {
+            Ok(()) => choice.lock().on_report(index, report),
+            Err(_) => choice.lock().on_watch_broken(index),
+        }
     };
     loop {
         let Err(_) = follower.watch(&node.options.upstreams[index], hear).await;
@@ -84,7 +87,12 @@ async fn watch(node: &Node, follower: &Follower, index: usize, choice: &Mutex<Ch
     }
 }
 
-async fn steer(node: &Node, stream: &Stream, follower: &Arc<Follower>, choice: &Mutex<Choice>) -> Result<(), Fault> {
+async fn steer(
+    node: &Arc<Node>,
+    stream: &Stream,
+    follower: &Arc<Follower>,
+    choice: &Mutex<Choice>,
+) -> Result<(), Fault> {
     let (mut lanes, mut ticked) = (None::<Lanes>, Instant::now());
     let mut left: Option<(Lane, Instant)> = None;
     loop {
@@ -133,9 +141,15 @@ struct Lanes {
 }
 
 impl Lanes {
-    fn open(node: &Node, stream: &Stream, follower: &Arc<Follower>, address: &str) -> Lanes {
-        let (ours, theirs) = (follower.clone(), address.to_owned());
-        let commits = Lane::spawn(node, stream, "commit lane", async move { ours.commits(&theirs).await });
+    fn open(node: &Arc<Node>, stream: &Stream, follower: &Arc<Follower>, address: &str) -> Lanes {
+        let (ours, theirs, replica) = (follower.clone(), address.to_owned(), node.clone());
+        let commits = Lane::spawn(node, stream, "commit lane", async move {
+            tokio::select! {
+                biased;
+                passed_over = replica.source_history.until_passed_over(&theirs) => Err(passed_over),
+                ended = ours.commits(&theirs) => ended,
+            }
+        });
         let (ours, theirs) = (follower.clone(), address.to_owned());
         let spools = Lane::spawn(node, stream, "bulk lane", async move { ours.spools(&theirs).await });
         Lanes { address: address.to_owned(), commits, spools }
@@ -176,18 +190,18 @@ impl Lane {
 }
 
 /// Returns the base backup, and which upstream is sending it. If we have a store, only a later state of the same
-/// history may replace that.
+/// history may replace that, or whatever a decoder of PostgreSQL has gone on with.
 pub(crate) async fn request_base_backup(node: &Node) -> (Incoming, usize) {
     let (outdated, mut pause) = (*node.outdated.lock(), RETRY_PAUSE);
     loop {
         for (index, address) in node.options.upstreams.iter().enumerate() {
             let database = *node.database.lock();
             let why = match Incoming::request(&node.env, address, database).await {
-                Ok(incoming) => match outdated.map_or(Ok(()), |ours| check_replaces(&incoming.manifest, ours)) {
+                Ok(incoming) => match check_fits(node, &incoming, outdated) {
                     Ok(()) => return (incoming, index),
                     Err(why) => {
                         pause = UNFIT_PAUSE;
-                        why.into()
+                        why
                     }
                 },
                 Err(broken) => broken.to_string(),
@@ -198,9 +212,15 @@ pub(crate) async fn request_base_backup(node: &Node) -> (Incoming, usize) {
     }
 }
 
-fn check_replaces(manifest: &Manifest, ours: Tip) -> Result<(), &'static str> {
+fn check_fits(node: &Node, incoming: &Incoming, outdated: Option<Tip>) -> Result<(), String> {
+    incoming.timeline.map_or(Ok(()), |it| node.source_history.hear_of(it)).map_err(|why| why.to_string())?;
+    Ok(outdated.map_or(Ok(()), |ours| check_replaces(incoming, ours))?)
+}
+
+fn check_replaces(Incoming { manifest, timeline, .. }: &Incoming, ours: Tip) -> Result<(), &'static str> {
     let theirs = &manifest.point;
     match theirs.history.compare(theirs.applied, ours) {
+        Comparison::Forked | Comparison::Unknown if timeline.is_some() => Ok(()),
         Comparison::Forked => {
             Err("it lacks commits that this replica holds; to give those up, empty this data directory")
         }
@@ -214,5 +234,11 @@ fn check_replaces(manifest: &Manifest, ours: Tip) -> Result<(), &'static str> {
 /// linked.
 pub(crate) async fn ask_position(node: &Node, database: DatabaseId, tip: Tip, hops: u8) -> Result<Tip, Broken> {
     let upstream = node.activity.lock().upstream.clone().unwrap_or_else(|| node.options.upstreams[0].clone());
-    peer::ask_position(&node.env, &upstream, database, tip, hops).await
+    node.source_history.check_upstream(&upstream)?;
+    let answer = peer::ask_position(&node.env, &upstream, database, tip, hops).await;
+    if let Err(Broken::Overruled(timeline)) = answer {
+        node.parts.read().store.iter().for_each(|store| node.source_history.note_store(store));
+        node.source_history.hear_of(timeline)?;
+    }
+    answer
 }

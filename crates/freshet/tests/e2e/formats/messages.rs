@@ -77,6 +77,7 @@ async fn every_message_has_the_bytes_that_it_had() {
             match parse(json) {
                 Message::Refused(Refusal::TooOld(why) | Refusal::Other(why)) => assert_mentions(&received, &[&why]),
                 Message::Refused(Refusal::Forked) => assert_eq!(received, "Err(Forked)"),
+                Message::Refused(Refusal::Overruled(on)) => assert_eq!(received, format!("Err(Overruled({on}))")),
                 message => assert_eq!(received, format!("Ok({message:?})")),
             }
         }

@@ -94,8 +94,5 @@ async fn a_restart_after_a_job_that_wrote_a_table_as_it_was_published_costs_no_c
     trio.postgres.restart().await;
     trio.run("INSERT INTO orders VALUES (1)").await;
     wait_for_answer(&trio.replica, "SELECT id FROM orders", "1").await;
-    expect_failure("restart-taken-for-lost-commits", Shows::Sometimes, async {
-        assert!(!trio.decoder.log().contains("afresh"), "all tables were copied again");
-    })
-    .await;
+    assert!(!trio.decoder.log().contains("afresh"), "all tables were copied again");
 }

@@ -1,15 +1,14 @@
 //! A standby is promoted that lacks commits. Once a decoder has connected to it, replicas must not show those.
 
 use std::mem::swap;
-use std::time::Duration;
 
 use freshet_net::status::{Duty, Role};
 
 use super::failover::{follow, hosts, servers, with_failover_slot};
-use super::right_or_refused::{always_before, ask, until_lost_order_is_withdrawn};
+use super::right_or_refused::{ask, until_lost_order_is_withdrawn};
 use super::{Trio, decoder_at};
 use crate::harness::link::{Link, State};
-use crate::harness::{Node, Postgres, Shows, expect_failure, sql, wait_for, within};
+use crate::harness::{Node, Postgres, sql, wait_for};
 
 async fn with_standby() -> (Trio, Postgres) {
     let (primary, standby) = servers(14).await;
@@ -30,22 +29,26 @@ async fn fail_over(trio: &mut Trio, standby: &mut Postgres) {
     trio.promote(standby).await;
 }
 
-/// From PostgreSQL 19 a server can be followed at that level.
+/// From PostgreSQL 19 a server can be followed at that level. The replica hears of it through another.
 #[tokio::test]
 async fn lost_commits_are_withdrawn_though_the_new_primary_has_the_wrong_wal_level() {
     let (mut trio, mut standby) = with_standby().await;
+    let relaying = Node::replica(&[&trio.replica], &[]).await;
+    let relaying = std::mem::replace(&mut trio.replica, relaying);
     standby.restart_with("wal_level=replica").await;
     show_an_order_that_it_lacks(&trio, &mut standby).await;
     fail_over(&mut trio, &mut standby).await;
     trio.decoder.kill();
     trio.decoder.start();
 
-    let withdrawn = within(5, "the lost order to go", until_lost_order_is_withdrawn(&trio.replica));
-    expect_failure("unfit-new-primary-leaves-lost-commits-shown", always_before(19, &trio.postgres).await, withdrawn)
-        .await;
+    until_lost_order_is_withdrawn(&relaying).await;
+    until_lost_order_is_withdrawn(&trio.replica).await;
+
+    trio.postgres.restart_with("wal_level=logical").await;
+    trio.assert_returns("orders").await;
 }
 
-/// The bug ends by itself after 30 s, so a fix must be held to less.
+/// The bug ends by itself after 30 s, so the decoder must not have waited for its partner.
 #[tokio::test]
 async fn lost_commits_are_withdrawn_at_once_though_the_active_decoder_is_lost_with_the_primary() {
     let (mut trio, mut standby) = with_failover_slot().await;
@@ -66,8 +69,8 @@ async fn lost_commits_are_withdrawn_at_once_though_the_active_decoder_is_lost_wi
     trio.postgres.crash();
     trio.decoder.kill();
     fail_over(&mut trio, &mut standby).await;
-    let withdrawn = within(10, "the lost order to go", until_lost_order_is_withdrawn(&trio.replica));
-    expect_failure("lossy-failover-with-a-decoder-lost-shows-lost-commits", Shows::Sometimes, withdrawn).await;
+    until_lost_order_is_withdrawn(&trio.replica).await;
+    assert!(!second.log().contains("lacks the end of the stream"), "it has left the slot to its dead partner");
 }
 
 /// On both servers an open job keeps the copy from beginning.
@@ -89,8 +92,7 @@ async fn lost_commits_are_withdrawn_though_a_copy_of_all_tables_was_pending() {
     let _new_job = trio.begin(job).await;
     trio.decoder.resume();
     trio.wait_on_source("EXISTS (SELECT FROM pg_stat_activity WHERE application_name = 'freshet')").await;
-    let withdrawn = within(5, "the lost order to go", until_lost_order_is_withdrawn(&trio.replica));
-    expect_failure("failover-during-a-pending-copy-hides-lost-commits", Shows::Sometimes, withdrawn).await;
+    until_lost_order_is_withdrawn(&trio.replica).await;
 }
 
 /// Each of two zones has a server and a decoder, and the link between the zones breaks.
@@ -125,8 +127,18 @@ async fn a_replica_that_has_shown_the_new_primary_never_goes_back_to_the_old_one
 
     from_replica.set(State::Open);
     trio.decoder.kill();
-    let other_notes = wait_for("other rows", async || notes().await.filter(|notes| *notes != shown));
-    let other_notes = tokio::time::timeout(Duration::from_secs(10), other_notes).await.ok();
-    expect_failure("replica-goes-back-to-the-old-primary", Shows::Sometimes, async { assert_eq!(other_notes, None) })
+    for is_restarted in [false, true] {
+        if is_restarted {
+            trio.replica.terminate().await;
+            trio.replica.start();
+        }
+        wait_for("the old side to be passed over", async || {
+            assert!(notes().await.is_none_or(|notes| notes == shown), "it has gone back to the old primary");
+            let cause = trio.replica.status().await.cause;
+            cause.filter(|cause| cause.contains("it is on timeline 1, which timeline 2 has replaced"))
+        })
         .await;
+    }
+    trio.decoder.start();
+    assert_eq!(wait_for("an answer", notes).await, shown);
 }

@@ -3,11 +3,13 @@
 use std::fs;
 
 use freshet_net::status::Role;
+use tokio_postgres::Client;
 
 use super::failover::follow;
+use super::promises::drop_slots;
 use super::right_or_refused::{Answers, PGOUTPUT, assert_right_or_refused, until_lost_order_is_withdrawn};
 use super::{ORDERS, Trio, many_orders, source_with};
-use crate::harness::{Node, Shows, connect, expect_failure, sql, take_turn, within};
+use crate::harness::{Node, Postgres, Shows, connect, expect_failure, sql, take_turn, within};
 
 const LOST: &str = "INSERT INTO orders VALUES (1, 'lost')";
 
@@ -24,11 +26,56 @@ async fn a_restore_that_loses_only_a_migration_is_noticed() {
     trio.run(&format!("INSERT INTO prices VALUES (3); {}", many_orders(0))).await;
     trio.decoder.restart().await;
 
-    let answers = [Answers::to(&trio, &["SELECT * FROM prices ORDER BY id"]).await];
-    expect_failure("restore-that-loses-only-a-migration-goes-unnoticed", Shows::Sometimes, async {
-        assert_right_or_refused(&answers)
-    })
-    .await;
+    assert_right_or_refused(&[Answers::to(&trio, &["SELECT * FROM prices ORDER BY id"]).await]);
+}
+
+/// The table gets the same file both times. Its rows came by a copy, so no commit of ours was lost.
+#[tokio::test]
+async fn so_is_one_that_loses_only_a_rewrite() {
+    let prices = "CREATE TABLE prices (id int PRIMARY KEY, cents int); INSERT INTO prices VALUES (1, 5)";
+    let mut trio = Trio::start_with(&format!("{ORDERS} {prices}"), &PGOUTPUT).await;
+    let backup = trio.back_up().await;
+    trio.run("ALTER TABLE prices ALTER cents TYPE bigint USING cents * 1000").await;
+    trio.assert_returns("prices").await;
+    trio.restore(&backup).await;
+    trio.run("ALTER TABLE prices ALTER cents TYPE bigint USING cents * 100").await;
+    trio.run(&many_orders(0)).await;
+    trio.decoder.restart().await;
+    trio.assert_returns("prices").await;
+}
+
+/// Starts the decoder with no slot, and returns once its copy waits for the job.
+async fn begin_a_copy_behind_a_job(trio: &mut Trio) -> Client {
+    trio.decoder.kill();
+    drop_slots(&trio.postgres).await;
+    let job = trio.begin("INSERT INTO orders VALUES (0, 'a job')").await;
+    trio.decoder.start();
+    trio.decoder.wait_until("waits", |it| it.cause.iter().any(|cause| cause.contains("a copy must wait"))).await;
+    job
+}
+
+#[tokio::test]
+async fn replicas_go_on_answering_if_only_the_slot_is_lost_even_across_a_restart() {
+    for is_restarted in [false, true] {
+        let mut trio = Trio::start(ORDERS).await;
+        let xid = &trio.run("INSERT INTO orders VALUES (1, 'kept') RETURNING pg_current_xact_id()").await[0];
+        if is_restarted {
+            // Only a landmark rolls back.
+            let since = format!("generate_series({xid}, pg_snapshot_xmax(pg_current_snapshot())::text::int - 1) AS id");
+            let is_left = format!("EXISTS (SELECT FROM {since} WHERE pg_xact_status(id::text::xid8) = 'aborted')");
+            trio.wait_on_source(&is_left).await;
+            trio.catch_up(&trio.replica).await;
+        }
+        trio.catch_up(&trio.replica).await;
+        trio.decoder.kill();
+        if is_restarted {
+            trio.postgres.restart().await;
+        }
+        let _job = begin_a_copy_behind_a_job(&mut trio).await;
+        let sent = trio.decoder.status().await.position;
+        trio.replica.wait_until("has heard the decoder", |status| status.position >= sent).await;
+        assert_eq!(sql(&trio.replica.connect().await, "SELECT note FROM orders").await, ["kept"]);
+    }
 }
 
 /// A base backup has no slots. The open job keeps the fresh copy from beginning.
@@ -45,8 +92,7 @@ async fn lost_commits_are_withdrawn_though_the_restored_source_has_no_slot() {
     let _job = trio.begin("INSERT INTO orders VALUES (0, 'a job')").await;
     trio.decoder.start();
 
-    let withdrawn = within(5, "the lost order to go", until_lost_order_is_withdrawn(&trio.replica));
-    expect_failure("restored-source-lost-commits-still-shown", Shows::Sometimes, withdrawn).await;
+    until_lost_order_is_withdrawn(&trio.replica).await;
 }
 
 #[tokio::test]
@@ -67,8 +113,7 @@ async fn lost_commits_are_withdrawn_after_a_restore_that_goes_back_over_a_gigaby
     trio.restore(&backup).await;
     trio.decoder.start();
 
-    let withdrawn = within(5, "the lost order to go", until_lost_order_is_withdrawn(&trio.replica));
-    expect_failure("restore-far-back-never-reaches-replicas", Shows::Always, withdrawn).await;
+    until_lost_order_is_withdrawn(&trio.replica).await;
 }
 
 #[tokio::test]
@@ -113,9 +158,24 @@ async fn a_database_that_is_swapped_back_has_its_own_rows_again() {
     with_nobody_in_the_shop(&mut trio, &[swap]).await;
     trio.decoder.restart().await;
     in_shop("INSERT INTO prices VALUES (4, 400)").await;
-    let answers = [Answers::at(&shop, &trio, &prices).await];
-    expect_failure("wal-database-swapped-back-keeps-the-others-rows", Shows::Sometimes, async {
-        assert_right_or_refused(&answers)
-    })
-    .await;
+    assert_right_or_refused(&[Answers::at(&shop, &trio, &prices).await]);
+}
+
+/// The template gives its tables the same oids and files. A database's oid can be chosen from PostgreSQL 15.
+#[tokio::test]
+async fn so_has_one_that_is_made_again_with_its_old_oid() {
+    let postgres = Postgres::start_at_least(15, &["wal_level=logical"]).await;
+    let url = |database| format!("postgres://freshet@{}/{database}", postgres.address);
+    let (shop, make) = (url("shop"), "CREATE DATABASE shop TEMPLATE template1 OID 50000");
+    let template = connect(&url("template1")).await.unwrap();
+    sql(&template, "CREATE TABLE prices (id int PRIMARY KEY)").await;
+    sql(&template, make).await;
+    drop(template);
+    sql(&connect(&shop).await.unwrap(), "INSERT INTO prices VALUES (1)").await;
+    let mut trio = follow(postgres, Node::new(Role::Decoder, &["--source", &shop, "--read", "wal"])).await;
+
+    with_nobody_in_the_shop(&mut trio, &["DROP DATABASE shop", make]).await;
+    sql(&connect(&shop).await.unwrap(), "INSERT INTO prices VALUES (2)").await;
+    trio.decoder.restart().await;
+    assert_right_or_refused(&[Answers::at(&shop, &trio, &["SELECT * FROM prices ORDER BY id"]).await]);
 }

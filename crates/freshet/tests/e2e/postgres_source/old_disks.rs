@@ -7,9 +7,9 @@ use std::process::Command;
 
 use freshet_net::status::{Duty, NodeStatus, Role};
 
-use super::promises::{PGOUTPUT, drop_slots, unless_logged, wait_for_answer, wait_for_log};
+use super::promises::{PGOUTPUT, drop_slots, wait_for_answer, wait_for_log};
 use super::{ORDERS, Trio, decoder_at, source_with};
-use crate::harness::{Node, Postgres, Relay, Shows, Tap, expect_failure, output_of, sql, wait_for};
+use crate::harness::{Node, Postgres, Relay, Tap, output_of, sql, wait_for};
 
 const COUNT: &str = "SELECT count(*) FROM orders";
 
@@ -70,10 +70,7 @@ async fn a_replica_with_an_empty_store_fills_itself_from_a_decoder_on_an_old_dis
         put_back(&decoder.data, &old);
         decoder.restart().await;
         is_mended.set(true);
-        expect_failure("empty-replica-stops-for-good-on-another-history", Shows::Sometimes, async {
-            unless_logged(&replica, "keeping all data", wait_for_answer(&replica, COUNT, "1")).await;
-        })
-        .await;
+        wait_for_answer(&replica, COUNT, "1").await;
     };
     relay.during(hold_up, story).await;
 }
@@ -114,11 +111,7 @@ async fn a_replica_that_is_too_far_behind_fills_itself_from_a_decoder_on_an_old_
     trio.decoder.kill();
     put_back(&trio.decoder.data, &old);
     trio.decoder.start();
-    expect_failure("outdated-replica-refuses-every-base-backup", Shows::Sometimes, async {
-        let refusal = "lacks commits that this replica holds";
-        unless_logged(&trio.replica, refusal, wait_for_answer(&trio.replica, COUNT, "201")).await;
-    })
-    .await;
+    wait_for_answer(&trio.replica, COUNT, "201").await;
 }
 
 /// The source is restored, and one decoder begins afresh. The other's disk, from before, has higher positions.
@@ -154,11 +147,8 @@ async fn a_standby_decoder_on_a_lost_history_does_not_displace_the_good_stream()
     let before = copies();
     sql(&source, "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_replication").await;
     sql(&source, "INSERT INTO orders VALUES (3)").await;
-    expect_failure("standby-on-a-lost-history-counts-as-in-sync", Shows::Sometimes, async {
-        wait_for_answer(&replica, COUNT, "3").await;
-        assert_eq!(copies(), before, "a reconnect with the standby in sync has cost a copy of all tables");
-    })
-    .await;
+    wait_for_answer(&replica, COUNT, "3").await;
+    assert_eq!(copies(), before, "a reconnect with the standby in sync has cost a copy of all tables");
 }
 
 #[tokio::test]
@@ -181,11 +171,8 @@ async fn a_standby_decoder_takes_over_at_once_during_a_copy_of_all_tables() {
     let active = active_among(&decoders, |status| status.base_backup.is_some_and(|it| it.total_bytes > 0)).await;
     decoders[active].kill();
     tap.allow(1 << 30);
-    expect_failure("takeover-during-a-whole-copy-waits-30-s", Shows::Sometimes, async {
-        let standby = &decoders[1 - active];
-        let makes_way = |it: &NodeStatus| it.cause.iter().any(|it| it.contains("lacks the end of the stream"));
-        let status = standby.wait_until("has copied", |it| it.totals.base_backups > 0 || makes_way(it)).await;
-        assert!(!makes_way(&status), "it was in sync, and leaves the slot to its dead partner");
-    })
-    .await;
+    let standby = &decoders[1 - active];
+    let makes_way = |it: &NodeStatus| it.cause.iter().any(|it| it.contains("lacks the end of the stream"));
+    let status = standby.wait_until("has copied", |it| it.totals.base_backups > 0 || makes_way(it)).await;
+    assert!(!makes_way(&status), "it was in sync, and leaves the slot to its dead partner");
 }

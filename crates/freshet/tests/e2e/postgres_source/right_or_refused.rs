@@ -4,7 +4,7 @@ use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, Error, SimpleQueryMessage};
 
 use super::Trio;
-use crate::harness::{Node, Postgres, Shows, connect, sql, wait_for};
+use crate::harness::{Node, connect, wait_for};
 
 /// An error is its SQLSTATE, and then its words.
 pub type Answer = Result<Vec<String>, String>;
@@ -115,10 +115,4 @@ pub async fn until_lost_order_is_withdrawn(replica: &Node) {
         (is_closed || is_gone(ask(&url, &[state]).await?) || is_gone(ask(&url, &lost).await?)).then_some(())
     })
     .await;
-}
-
-/// For a bug that later servers are free of.
-pub async fn always_before(major_version: u32, postgres: &Postgres) -> Shows {
-    let is_older = format!("SELECT current_setting('server_version_num')::int / 10000 < {major_version}");
-    if sql(&postgres.connect().await, &is_older).await == ["t"] { Shows::Always } else { Shows::Sometimes }
 }

@@ -11,6 +11,7 @@ use super::WalFormat;
 use super::commit::{Awaited, Commit};
 use super::open::{Open, OpenTransactions};
 use super::rows::RowReaders;
+use crate::translate::lineage::Loss;
 use crate::translate::pgoutput::{Message, Oid, SourceXid};
 use crate::translate::{Translator, failover};
 use crate::{Interruption, Result};
@@ -164,7 +165,9 @@ impl Cursor {
         let record = match self.pages.next_record() {
             Ok(Some(record)) => record,
             Ok(None) => return Ok(Some(Stop::Bytes)),
-            Err(Error::Damaged(_)) if self.awaited.is_some() => return Err(failover::disown_rows(&mut translator.log)),
+            Err(Error::Damaged(_)) if self.awaited.is_some() => {
+                return Err(failover::disown_rows(&mut translator.log, Loss::Commits));
+            }
             Err(error) => return Err(interruption(error, self.pages.end())),
         };
         let event = Event::of(&record).map_err(|error| interruption(error, record.start))?;
@@ -172,12 +175,12 @@ impl Cursor {
         if let Some(awaited) = self.awaited.take_if(|awaited| awaited.start < record.end)
             && !matches!(&event, Some(Event::Commit(ending)) if commit_record(ending) == awaited)
         {
-            return Err(failover::disown_rows(&mut translator.log));
+            return Err(failover::disown_rows(&mut translator.log, Loss::Commits));
         }
         if let Some(copied_at) = self.copied_at.take_if(|at| *at <= record.end)
             && !(copied_at == record.end && record.lists_running_transactions())
         {
-            return Err(failover::disown_rows(&mut translator.log));
+            return Err(failover::disown_rows(&mut translator.log, Loss::Commits));
         }
         if let Some(top_xid) = record.top_xid {
             self.open.add_subtransaction(top_xid, record.xid, record.start);
@@ -208,7 +211,11 @@ impl Cursor {
             Event::DatabaseCopied(database) if database == self.database && is_new => {
                 return Err(Interruption::Recopy("the database has been moved to another tablespace".into()));
             }
-            Event::DatabaseCopied(_) => {}
+            // Another has been made with its oid, or we could not be connected. A move ends the session before this.
+            Event::DatabaseDropped(database) if database == self.database && is_new => {
+                return Err(failover::disown_rows(&mut translator.log, Loss::OtherDatabase));
+            }
+            Event::DatabaseCopied(_) | Event::DatabaseDropped(_) => {}
         }
         Ok(None)
     }

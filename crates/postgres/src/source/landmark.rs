@@ -1,0 +1,38 @@
+//! Leaves a [`Landmark`] in the source's history, and looks for one. Neither takes a privilege, or makes an object.
+
+use freshet_types::{Lsn, Malformed};
+
+use super::{Connection, array, wal};
+use crate::Result;
+use crate::translate::lineage::Landmark;
+
+/// Another history has the same fates once in a million.
+const TRANSACTIONS: usize = 20;
+
+/// It follows every commit that any session can see, and on return it is flushed.
+pub(crate) async fn leave(sql: &mut Connection) -> Result<Landmark> {
+    let draw = "SELECT to_json(floor(random() * 2 ^ 32)::int8) WHERE NOT pg_is_in_recovery()";
+    let Some(drawn) = sql.ask::<Option<u64>>(draw).await? else {
+        return Ok(Landmark { lsn: wal::inserted(sql).await?, fates: Vec::new() });
+    };
+    let commits = (0..TRANSACTIONS).map(|bit| drawn >> bit & 1 == 1);
+    let end = |commits| if commits { "COMMIT" } else { "ROLLBACK" };
+    let each: String = commits.clone().map(|it| format!("BEGIN; SELECT pg_current_xact_id(); {};", end(it))).collect();
+    let flush = "SELECT pg_logical_emit_message(true, 'freshet', '') - '0/0'";
+    let mut numbers: Vec<u64> = sql.ask_each(&format!("{each} {flush}")).await?;
+    let lsn = Lsn(numbers.pop().ok_or(Malformed("a logical message has no place"))?);
+    Ok(Landmark { lsn, fates: numbers.into_iter().zip(commits).collect() })
+}
+
+/// Whether the server's history has it. `None` if it was left on a standby, or is so old that the fates are forgotten.
+pub(super) async fn look_for(sql: &mut Connection, landmark: &Landmark) -> Result<Option<bool>> {
+    let query = format!(
+        "SELECT to_json(ARRAY(
+             SELECT CASE WHEN id < pg_snapshot_xmax(pg_current_snapshot()) THEN pg_xact_status(id) ELSE 'unused' END
+             FROM unnest({}::xid8[]) WITH ORDINALITY AS asked (id, place) ORDER BY place))",
+        array(landmark.fates.iter().map(|(id, _)| id))
+    );
+    let found: Option<Vec<String>> = sql.ask::<Vec<Option<String>>>(&query).await?.into_iter().collect();
+    let left = landmark.fates.iter().map(|&(_, commits)| if commits { "committed" } else { "aborted" });
+    Ok(found.filter(|found| !found.is_empty()).map(|found| left.eq(found)))
+}

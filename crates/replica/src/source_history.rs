@@ -1,0 +1,114 @@
+//! Behind PostgreSQL, what a replica has heard of the source's history. None of it needs a frame.
+//!
+//! Invariant: once a timeline has been heard of, or is in the store, no node on an earlier one is followed, copied or
+//! obeyed. That is most likely fed by an old primary.
+//!
+//! Invariant: once a decoder has withdrawn our stream, no query is answered until a later session has caught up with the
+//! source. That one has either proved the history, or copied all tables.
+
+use std::collections::BTreeMap;
+
+use freshet_net::peer::{Broken, ProgressReport};
+use freshet_store::Store;
+use freshet_stream::Stream;
+use freshet_types::{Comparison, SourcePosition, Tip};
+use tokio::sync::watch;
+
+#[derive(Default)]
+pub(crate) struct SourceHistory {
+    timelines: watch::Sender<Timelines>,
+    withdrawn: watch::Sender<Option<Tip>>,
+}
+
+#[derive(Default)]
+struct Timelines {
+    latest: u32,
+    /// By their addresses, as they last reported.
+    of_upstreams: BTreeMap<String, u32>,
+}
+
+impl Timelines {
+    fn check(&self, timeline: u32) -> Result<(), Broken> {
+        match timeline < self.latest {
+            true => Err(Broken::Peer(format!(
+                "it is on timeline {timeline}, which timeline {} has replaced; start a decoder that reaches the new \
+                 primary, or to go back, stop every replica and empty its directory",
+                self.latest
+            ))),
+            false => Ok(()),
+        }
+    }
+
+    fn check_upstream(&self, address: &str) -> Result<(), Broken> {
+        self.of_upstreams.get(address).map_or(Ok(()), |&timeline| self.check(timeline))
+    }
+}
+
+pub(crate) fn timeline_of(store: &Store) -> Option<u32> {
+    Some(SourcePosition::of(&store.snapshot()).ok()??.timeline)
+}
+
+impl SourceHistory {
+    pub fn is_behind_postgres(&self) -> bool {
+        self.timelines.borrow().latest > 0
+    }
+
+    pub fn note_store(&self, store: &Store) {
+        let _ = timeline_of(store).map(|timeline| self.hear_of(timeline));
+    }
+
+    /// Fails if a later one is known.
+    pub fn hear_of(&self, timeline: u32) -> Result<(), Broken> {
+        self.timelines.send_if_modified(|known| {
+            let is_news = timeline > known.latest;
+            known.latest = known.latest.max(timeline);
+            is_news
+        });
+        self.timelines.borrow().check(timeline)
+    }
+
+    /// Fails if that upstream is to be passed over.
+    pub fn hear(&self, address: &str, report: &ProgressReport, stream: &Stream) -> Result<(), Broken> {
+        if let Some(tip) = report.withdrawn.filter(|&tip| stream.compare(tip) == Comparison::Same) {
+            self.withdrawn.send_if_modified(|known| {
+                let is_news = known.is_none_or(|known| known.lsn < tip.lsn);
+                *known = if is_news { Some(tip) } else { *known };
+                is_news
+            });
+        }
+        let Some(timeline) = report.timeline else { return self.check_upstream(address) };
+        self.timelines.send_if_modified(|known| known.of_upstreams.insert(address.into(), timeline) != Some(timeline));
+        self.hear_of(timeline)
+    }
+
+    pub fn check_upstream(&self, address: &str) -> Result<(), Broken> {
+        self.timelines.borrow().check_upstream(address)
+    }
+
+    pub async fn until_passed_over(&self, address: &str) -> Broken {
+        let mut timelines = self.timelines.subscribe();
+        let known = timelines.wait_for(|known| known.check_upstream(address).is_err()).await;
+        known.expect("we hold the sender").check_upstream(address).expect_err("that was waited for")
+    }
+
+    /// For a store that is being replaced. Nobody is watched meanwhile, and positions may begin again.
+    pub fn forget_stream(&self) {
+        self.withdrawn.send_replace(None);
+        self.timelines.send_modify(|known| known.of_upstreams.clear());
+    }
+
+    pub fn withdrawn(&self) -> Option<Tip> {
+        *self.withdrawn.borrow()
+    }
+
+    /// Whether a log that ends at `tip` has had no session since it was withdrawn.
+    pub fn is_withdrawn(&self, tip: Tip) -> bool {
+        self.withdrawn().is_some_and(|withdrawn| tip.term.is_none_or(|term| term.start < withdrawn.lsn))
+    }
+
+    /// Returns once a withdrawal that comes after this call bears on the store.
+    pub fn next_withdrawal(&self, store: &Store) -> impl Future<Output = ()> {
+        let mut withdrawn = self.withdrawn.subscribe();
+        async move { while withdrawn.changed().await.is_ok() && !self.is_withdrawn(store.tip()) {} }
+    }
+}
