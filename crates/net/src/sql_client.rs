@@ -5,6 +5,7 @@
 //! always checked. Without one, `sslmode=require` encrypts and checks nothing, as it does in psql, and `prefer` does so if the
 //! server can. With no `sslmode` there is no TLS, unless `channel_binding=require` calls for it.
 
+use std::net::SocketAddr;
 use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,7 +16,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use percent_encoding::percent_decode_str;
 use rustix::net::sockopt;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, lookup_host};
 use tokio::task::JoinHandle;
 use tokio_postgres::config::{ChannelBinding, Host, SslMode, TargetSessionAttrs};
 use tokio_postgres::{Client, Config, Error, NoTls, SimpleQueryMessage};
@@ -53,6 +54,8 @@ pub struct Server {
     is_alone: bool,
     /// See [`Server::pinned`].
     pin: Option<Arc<str>>,
+    /// See [`Server::at`].
+    address: Option<SocketAddr>,
 }
 
 impl Server {
@@ -86,6 +89,26 @@ impl Server {
 
     pub fn pin(&self) -> Option<&str> {
         self.pin.as_deref()
+    }
+
+    /// [`Server::dial`] then goes there, and not to where the name leads. A certificate must still be for the name.
+    pub fn at(self, address: SocketAddr) -> Server {
+        Server { address: Some(address), ..self }
+    }
+
+    /// Whether it is dialled where its URL says.
+    pub fn is_as_named(&self) -> bool {
+        self.address.is_none()
+    }
+
+    /// Where the name leads now.
+    pub async fn look_up(&self) -> Vec<SocketAddr> {
+        lookup_host((self.host.as_str(), self.port)).await.map(Iterator::collect).unwrap_or_default()
+    }
+
+    pub fn in_database(mut self, name: &str) -> Server {
+        self.config.dbname(name);
+        self
     }
 
     pub fn is_same_host(&self, other: &Server) -> bool {
@@ -193,7 +216,10 @@ impl Server {
 
     /// The same, with what a login can be bound to, if there is TLS and the URL allows that.
     pub async fn dial_with_end_point(&self) -> Result<(Box<dyn Socket>, Option<Vec<u8>>)> {
-        let mut socket = TcpStream::connect((self.host.as_str(), self.port)).await?;
+        let mut socket = match self.address {
+            Some(address) => TcpStream::connect(address).await?,
+            None => TcpStream::connect((self.host.as_str(), self.port)).await?,
+        };
         socket.set_nodelay(true)?;
         sockopt::set_socket_keepalive(&socket, true)?;
         sockopt::set_tcp_keepidle(&socket, PROBE_EVERY)?;
@@ -292,7 +318,7 @@ impl FromStr for Server {
             None => tls.dangerous().with_custom_certificate_verifier(any_certificate),
         };
         let tls = Arc::new(tls.with_no_client_auth());
-        Ok(Server { config: Box::new(config), host, port, tls, is_alone: false, pin: None })
+        Ok(Server { config: Box::new(config), host, port, tls, is_alone: false, pin: None, address: None })
     }
 }
 
@@ -345,7 +371,10 @@ fn roots(authority: &str) -> Result<RootCertStore> {
 
 impl fmt::Display for Server {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}:{}", self.host, self.port)
+        match self.address {
+            Some(address) => address.fmt(f),
+            None => write!(f, "{}:{}", self.host, self.port),
+        }
     }
 }
 

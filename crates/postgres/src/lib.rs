@@ -20,7 +20,7 @@ mod session;
 mod source;
 pub mod translate;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 
@@ -68,6 +68,8 @@ pub struct Seen {
     has_other_reader: AtomicBool,
     /// Another decoder had the slot when we wanted it.
     was_turned_away: AtomicBool,
+    /// Those of the catalog's former servers that have no slot of ours any more.
+    cleared_servers: parking_lot::Mutex<BTreeSet<(String, u32)>>,
 }
 
 impl Seen {

@@ -46,7 +46,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::session::{self, Phase, SessionStatus};
 use crate::source::ownership::Witness;
-use crate::source::{choose_host, prober, wal_limit};
+use crate::source::{choose_host, former_databases, prober, wal_limit};
 use crate::{Interruption, Source};
 
 /// While it waits for a person, the decoder tries again after a pause some times as long as the attempt.
@@ -359,8 +359,17 @@ impl Node {
 
     /// If the source cannot be reached, or the slot is still in use, this is tried again after the next attempt.
     async fn limit_wal(&self, witness: Witness) {
-        if let Some(database) = self.database_id() {
-            let _ = wal_limit::enforce(&self.source, database, witness).await;
+        let Some(database) = self.database_id() else { return };
+        let Err(why) = wal_limit::enforce(&self.source, database, witness).await else { return };
+        // In any language, the server names a database that it will not let us into.
+        let config = self.source.server.config();
+        let is_shut_out = config.get_dbname().or(config.get_user()).is_some_and(|name| why.to_string().contains(name));
+        if self.source.reads_wal() && is_shut_out {
+            let at = {
+                let released = self.released.borrow();
+                released.catalog.whereabouts.database.map(|oid| (oid, released.passed))
+            };
+            former_databases::limit_from_outside(&self.source, at).await;
         }
     }
 

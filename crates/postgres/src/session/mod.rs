@@ -27,6 +27,8 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, watch};
 use tracing::warn;
 
+use crate::source::former_databases::FormerDatabases;
+use crate::source::former_servers::FormerServers;
 use crate::source::gatherer::Gatherer;
 use crate::source::history::{self, Verdict};
 use crate::source::leftovers::Leftovers;
@@ -211,6 +213,10 @@ pub(crate) async fn run<F: Future<Output = Option<Resumption>>>(
     let Resumption { shown, catalog, durable, must_copy, witness, kept_off, term, deliveries } = resumption;
     slot.check_is_not_replaced(shown.position.timeline)?;
     traces::rename_slot(&mut sql, &source).await?;
+    let mut whereabouts = catalog.whereabouts.clone();
+    let passed = catalog.is_whole.then_some(shown.position.passed);
+    let former_databases = FormerDatabases::find(&mut sql, &source, &mut whereabouts, passed).await?;
+    let former_servers = FormerServers::find(&mut slot, &source, &mut whereabouts, witness).await?;
     let is_slot_read = catalog.is_whole && !must_copy;
     let verdict = shown.hold_against(&mut slot, is_slot_read).await?;
 
@@ -218,6 +224,7 @@ pub(crate) async fn run<F: Future<Output = Option<Resumption>>>(
     let mut log = Sequencer::new(received, position_limit.limit().max(received), shown.position, catalog);
     log.begin_term(term);
     log.follow_timeline(slot.timeline);
+    log.catalog_mut().whereabouts = whereabouts;
     log.catalog_mut().choices.take_up(source.choices());
     log.catalog_mut().kept_off_before.0.extend(kept_off.0);
     let loss = if let Verdict::Broken(loss) = verdict { Some(loss) } else { None };
@@ -244,6 +251,8 @@ pub(crate) async fn run<F: Future<Output = Option<Resumption>>>(
     let ended = tokio::select! {
         ended = hosts::watch_for_promotion(&source, timeline) => ended,
         ended = hosts::watch_for_move(&source.server) => ended,
+        never = former_databases.keep_dropping() => match never {},
+        never = former_servers.keep_dropping() => match never {},
         ended = prober::run(&env, &source, probes, &status.slot, holder) => ended,
         ended = following => ended,
     };

@@ -13,12 +13,13 @@ use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 use tracing::{debug, info};
 
-use super::{Connection, claim, hosts, in_time, ownership, slot_names, wal};
+use super::{Connection, claim, hosts, ownership, slot_names, wal};
 use crate::{FrontEnd, Result, Source};
 
 const PERIOD: Duration = Duration::from_secs(1);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 
+#[derive(Default)]
 pub(crate) struct Leftovers {
     hosts: Vec<Server>,
     /// SQL for their rows of `pg_replication_slots`.
@@ -31,26 +32,36 @@ impl Leftovers {
     /// `replication` is to the host that has been chosen. `with_logical` says that the logical slot is ours.
     pub async fn of(source: &Source, replication: &mut Connection, with_logical: bool) -> Result<Leftovers> {
         let hosts = hosts::rivals(&source.server);
-        let is_claimed = format!("EXISTS (SELECT {})", claim::from_others(source));
         if hosts.is_empty() {
-            return Ok(Leftovers { hosts, rows: String::new(), is_claimed });
+            return Ok(Leftovers::default());
         }
+        // While the primary has a physical slot of ours, its standbys are meant to have one too.
+        let kept = format!(
+            "SELECT to_json(array_to_string(ARRAY(
+                 SELECT slot_name::text FROM pg_replication_slots WHERE {} UNION SELECT {} WHERE {}), ','))",
+            slot_names::is_named_in_sql(source, FrontEnd::Wal),
+            slot_names::name_in_sql(source, FrontEnd::Wal),
+            source.reads_wal()
+        );
+        let kept: String = replication.ask(&kept).await?;
+        Ok(Leftovers { hosts, ..Leftovers::but_for(&kept, source, replication, with_logical).await? })
+    }
+
+    /// For [`Leftovers::clear`], on servers that are not in the URL. Nobody moves a standby's slot on there.
+    pub async fn elsewhere(source: &Source, replication: &mut Connection, with_logical: bool) -> Result<Leftovers> {
+        Leftovers::but_for("", source, replication, with_logical).await
+    }
+
+    /// `kept` has the names of physical slots that standbys may have, between commas.
+    async fn but_for(kept: &str, source: &Source, replication: &mut Connection, with_logical: bool) -> Result<Self> {
         let wal::Identity { system, timeline, .. } = wal::identify(replication).await?;
         let promoted_at = wal::ancestors(&wal::history(replication, timeline).await?).last();
         let promoted_at = promoted_at.map_or(Lsn::ZERO, |(_, end)| end);
         let logical = format!("{with_logical} AND {}", ownership::is_named_in_sql(source));
         let physical = slot_names::is_named_in_sql(source, FrontEnd::Wal);
-        // While the primary has a physical slot of ours, its standbys are meant to have one too.
-        let kept = format!(
-            "SELECT to_json(array_to_string(ARRAY(
-                 SELECT slot_name::text FROM pg_replication_slots WHERE {physical} UNION SELECT {} WHERE {}), ','))",
-            slot_names::name_in_sql(source, FrontEnd::Wal),
-            source.reads_wal()
-        );
-        let kept: String = replication.ask(&kept).await?;
         let rows = format!(
             "FROM pg_replication_slots AS slot
-             WHERE NOT active AND (SELECT system_identifier FROM pg_control_system()) = {system} AND CASE
+             WHERE (SELECT system_identifier FROM pg_control_system()) = {system} AND CASE
                  WHEN NOT pg_is_in_recovery() THEN {own_timeline} < {timeline} AND ({logical} OR {physical} OR {orphan})
                  WHEN slot_type = 'physical' THEN {physical} AND slot_name <> ALL ('{{{kept}}}') OR {orphan}
                  ELSE {logical} AND confirmed_flush_lsn <= '{promoted_at}'
@@ -59,12 +70,13 @@ impl Leftovers {
             own_timeline = wal::PRIMARYS_TIMELINE,
             orphan = slot_names::is_orphan_in_sql(source),
         );
-        Ok(Leftovers { hosts, rows, is_claimed })
+        let is_claimed = format!("EXISTS (SELECT {})", claim::from_others(source));
+        Ok(Leftovers { hosts: Vec::new(), rows, is_claimed })
     }
 
     /// Each slot's host and name.
     pub async fn list(&self) -> Vec<(Server, String)> {
-        self.ask_all(&format!("SELECT to_json(ARRAY(SELECT slot_name {}))", self.rows)).await
+        self.ask_all(&format!("SELECT to_json(ARRAY(SELECT slot_name {} AND NOT active))", self.rows)).await
     }
 
     /// Returns those that it has dropped.
@@ -72,14 +84,26 @@ impl Leftovers {
         self.ask_all(&self.dropping()).await
     }
 
+    /// Returns whether none is left there. Our last sender may have yet to end.
+    pub async fn clear(&self, host: &Server) -> Result<bool> {
+        let mut sql = Connection::for_sql(host).await?;
+        self.drop_on(host, &mut sql).await?;
+        sql.ask(&format!("SELECT to_json(NOT EXISTS (SELECT {}))", self.rows)).await
+    }
+
+    async fn drop_on(&self, host: &Server, sql: &mut Connection) -> Result<()> {
+        for name in sql.ask::<Vec<String>>(&self.dropping()).await? {
+            info!("dropped the slot {name}, which had been left on {host}");
+        }
+        Ok(())
+    }
+
     /// An old primary may return at any time.
     pub async fn keep_dropping(&self) -> Infallible {
         let tend = async |host: &Server| -> Result<Infallible> {
             let mut sql = Connection::for_sql(host).await?;
             loop {
-                for name in in_time(sql.ask::<Vec<String>>(&self.dropping())).await? {
-                    info!("dropped the slot {name}, which had been left on {host}");
-                }
+                self.drop_on(host, &mut sql).await?;
                 sleep(PERIOD).await;
             }
         };
@@ -97,7 +121,7 @@ impl Leftovers {
     fn dropping(&self) -> String {
         let Leftovers { rows, is_claimed, .. } = self;
         format!(
-            "WITH found AS MATERIALIZED (SELECT slot_name {rows})
+            "WITH found AS MATERIALIZED (SELECT slot_name {rows} AND NOT active)
              SELECT to_json(ARRAY(SELECT concat(slot_name, pg_drop_replication_slot(slot_name)) FROM found
                                   WHERE NOT {is_claimed}))"
         )

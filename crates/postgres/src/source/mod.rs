@@ -8,6 +8,8 @@ pub(crate) mod copy;
 mod currency;
 mod event_triggers;
 mod failover;
+pub(crate) mod former_databases;
+pub(crate) mod former_servers;
 pub(crate) mod gatherer;
 pub(crate) mod history;
 pub(crate) mod hosts;

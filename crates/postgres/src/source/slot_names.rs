@@ -5,6 +5,7 @@
 
 use postgres_protocol::escape::escape_literal;
 
+use crate::translate::pgoutput::Oid;
 use crate::{FrontEnd, Source};
 
 /// SQL for the name that our flags give the slot.
@@ -28,6 +29,12 @@ pub(super) fn is_named_in_sql(source: &Source, front_end: FrontEnd) -> String {
             format!("slot_name IN ({}, {})", physical_in_sql(source, false), physical_in_sql(source, true))
         }
     }
+}
+
+/// The same for the physical slot of any database.
+pub(super) fn is_physical_of_in_sql(source: &Source, database: Oid) -> String {
+    let name = escape_literal(&source.slot);
+    format!("slot_name IN (left({name}, 48) || '_wal_{database}', left({name}, 48) || '_sel_{database}')")
 }
 
 /// SQL for whether a row of `pg_replication_slots` is a physical slot of ours whose database has been dropped. The server

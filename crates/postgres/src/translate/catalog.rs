@@ -16,6 +16,7 @@ use super::pgoutput::Oid;
 use super::protections::{KeptOff, Protections};
 use super::schema::{ColumnNumber, Obstacle, TableSchema};
 use super::type_parts::WrittenParts;
+use super::whereabouts::Whereabouts;
 
 /// Stands for the expression of a generated column. It does not parse, so a query that uses the column is refused.
 const UNREADABLE: &str = "not known here";
@@ -34,6 +35,7 @@ pub struct Catalog {
     pub publication: Oid,
     /// The operator's, as the last session had them.
     pub choices: Choices,
+    pub whereabouts: Whereabouts,
     /// By a stream before this one. The next copy of all tables heeds that.
     pub kept_off_before: KeptOff,
     /// Of the source's settings, as replicas have them.

@@ -28,6 +28,7 @@ mod transcoder;
 mod type_parts;
 mod types;
 mod wal;
+pub mod whereabouts;
 
 use std::sync::Arc;
 

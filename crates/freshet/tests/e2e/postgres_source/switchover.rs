@@ -6,9 +6,7 @@ use freshet_net::status::Role;
 
 use super::{ORDERS, Trio, decoder_at, many_orders};
 use crate::harness::link::{Link, State};
-use crate::harness::{
-    Node, Postgres, Shows, assert_mentions, expect_failure, freshet, output_of, sql, wait_for, within,
-};
+use crate::harness::{Node, Postgres, assert_mentions, freshet, output_of, sql, wait_for};
 
 const OUR_SLOTS: &str = "SELECT slot_name FROM pg_replication_slots AS slot
                          WHERE slot_name ~ '^freshet' AND to_json(slot) ->> 'synced' IS DISTINCT FROM 'true'";
@@ -248,11 +246,25 @@ async fn nor_on_one_that_the_address_has_moved_away_from() {
     trio.run("INSERT INTO orders VALUES (3)").await;
     trio.wait_for_the_sources_orders().await;
     let old = other.connect().await;
-    expect_failure("moved-address-leaves-the-slot-behind", Shows::Always, async {
-        let gone = wait_for("the slot to go", async || sql(&old, OUR_SLOTS).await.is_empty().then_some(()));
-        within(3, "the slot to go", gone).await;
-    })
-    .await;
+    wait_for("the slot to go", async || sql(&old, OUR_SLOTS).await.is_empty().then_some(())).await;
+}
+
+#[tokio::test]
+async fn nor_if_the_decoder_was_down_for_that_switchover_or_was_given_another_url() {
+    for (read, has_moved) in [("pgoutput", true), ("wal", true), ("pgoutput", false)] {
+        let (primary, mut other) = servers(14).await;
+        let moving = Link::to(&primary.address).await;
+        let mut trio = follow(primary, &moving.address, &["--read", read]).await;
+        trio.decoder.kill();
+        trio.switch_over(&mut other).await;
+        match has_moved {
+            true => moving.move_to(&trio.postgres.address),
+            false => trio.decoder.flags[1] = trio.postgres.url(),
+        }
+        trio.decoder.restart().await;
+        let old = other.connect().await;
+        wait_for("the slot to go", async || sql(&old, OUR_SLOTS).await.is_empty().then_some(())).await;
+    }
 }
 
 #[tokio::test]

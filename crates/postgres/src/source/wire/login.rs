@@ -102,6 +102,9 @@ pub(super) async fn log_in(
         };
         let answer = match (kind, body) {
             (request::NOTHING_MORE, _) => break,
+            (request::PASSWORD | request::MD5, _) if !server.is_as_named() => {
+                return Err(setup("it wants the password itself, and the URL does not name it"));
+            }
             (request::PASSWORD, _) => password()?.to_vec(),
             (request::MD5, salt) => {
                 let salt = salt.try_into().map_err(|_| Malformed("a salt is not four bytes"))?;

@@ -7,7 +7,7 @@ use rand::RngCore;
 use tokio::sync::Mutex;
 use tokio_postgres::Client;
 
-use super::super::promises::{WAL, follow_database, log_in, wait_for_answer};
+use super::super::promises::{WAL, follow_database, log_in, wait_for_answer, wait_for_row};
 use super::super::{ORDERS, Trio, decoder_at, source_with};
 use crate::harness::{Node, Relay, Shows, expect_failure, sql, take_turn, wait_for, within};
 
@@ -97,11 +97,34 @@ async fn no_slot_keeps_wal_for_a_database_that_was_swapped_out_by_renames() {
 
     let began = &trio.run("SELECT pg_current_wal_lsn()").await[0];
     trio.run_each(&["SELECT pg_logical_emit_message(true, 'test', ''), pg_switch_wal()"; 3]).await;
-    expect_failure("wal-slot-left-by-a-renamed-database", Shows::Always, async {
-        let lets_go = format!("NOT EXISTS (SELECT FROM pg_replication_slots WHERE restart_lsn <= '{began}')");
-        within(8, "every slot to keep to --max-source-wal", trio.wait_on_source(&lets_go)).await;
-    })
-    .await;
+    trio.wait_on_source(&format!("NOT EXISTS (SELECT FROM pg_replication_slots WHERE restart_lsn <= '{began}')")).await;
+}
+
+#[tokio::test]
+async fn nor_on_any_host_for_one_that_was_dropped_or_renamed_with_none_in_its_place() {
+    for statement in ["DROP DATABASE shop", "ALTER DATABASE shop RENAME TO shop_old"] {
+        let mut postgres = source_with("").await;
+        postgres.create_database("shop").await;
+        let standby = postgres.standby().await;
+        let url = format!("postgres://freshet@{},{}/shop", postgres.address, standby.address);
+        let mut decoder = Node::new(Role::Decoder, &["--source", &url, "--read", "wal", "--max-source-wal", "20MB"]);
+        decoder.restart().await;
+        let (source, other) = (postgres.connect().await, standby.connect().await);
+        let ours = "SELECT FROM pg_replication_slots WHERE slot_name ~ '^freshet'";
+        wait_for_row(&other, ours).await;
+        sql(&source, "ALTER DATABASE shop ALLOW_CONNECTIONS false").await;
+        wait_for("the database to go", async || {
+            sql(&source, "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = 'shop'").await;
+            source.simple_query(statement).await.ok()
+        })
+        .await;
+        for _ in 0..3 {
+            sql(&source, "SELECT pg_logical_emit_message(true, 'test', ''), pg_switch_wal()").await;
+        }
+        for host in [&source, &other] {
+            wait_for_row(host, &format!("SELECT WHERE NOT EXISTS ({ours})")).await;
+        }
+    }
 }
 
 #[tokio::test]

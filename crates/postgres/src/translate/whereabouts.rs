@@ -1,0 +1,19 @@
+//! Where a stream has had slots that the source's URL may no longer lead to. It is a part of the [`Catalog`](super::Catalog),
+//! so whichever decoder goes on with the stream can drop them.
+
+use std::collections::BTreeMap;
+
+use freshet_types::Lsn;
+use serde::{Deserialize, Serialize};
+
+use super::pgoutput::Oid;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Whereabouts {
+    /// The one that our physical slot is named after, if we have one.
+    pub database: Option<Oid>,
+    /// Each with a position that its slot had not passed when we left it.
+    pub former_databases: BTreeMap<Oid, Lsn>,
+    /// The address and port of each server that we have followed, and its timeline then.
+    pub servers: BTreeMap<String, u32>,
+}
