@@ -12,4 +12,4 @@
   Also `create_table_if_not_exists_does_not_wait_for_a_job_on_that_table` in `crates/freshet/tests/e2e/waiting.rs`.
 - **Cost:** none known.
 - **Attack:** a second `CREATE` raced the table's creation and a job that was pipelined behind it, 60 times, and was never blocked.
-  By reading it can be, if the job has begun before the creation is durable.
+  By reading it could be, if the job had begun before the creation was durable. [That is fixed too](bug-create-waits-for-a-job-on-a-new-table.md).

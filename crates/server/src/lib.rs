@@ -43,7 +43,7 @@ use registry::Registry;
 use scheduler::Scheduler;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::client::{Client, Severity};
+use crate::client::{Backlogs, Client, Severity};
 use crate::session::Session;
 use crate::source_defaults::SourceDefaultsCache;
 
@@ -57,7 +57,7 @@ pub struct SqlOptions {
     /// What all analytical queries and sessions may use together.
     pub query_memory_bytes: u64,
     pub query_threads: usize,
-    /// Where analytical queries put what does not fit in memory.
+    /// Where analytical queries and sessions put what does not fit in memory.
     pub spill_dir: PathBuf,
     pub cluster: Cluster,
     pub limits: Limits,
@@ -78,11 +78,12 @@ pub fn serve(
     let report = move |wait| node.upgrade().into_iter().for_each(|node| node.note_queueing(wait));
     let env_of_sessions = Scheduler::within(env, options.query_threads, report)?;
     let (helpers, plans) = (Arc::new(Helpers::new(options.query_threads)), Arc::default());
-    let SqlOptions { cluster, limits, logins, .. } = options;
+    let SqlOptions { cluster, limits, logins, spill_dir, .. } = options;
     let (registry, logins) = (Registry::new(limits.connections_max), logins.map(Arc::new));
     let server = Server {
         env: env_of_sessions,
         memory,
+        backlogs: Backlogs::new(env.disk.clone(), spill_dir),
         sessions,
         cluster,
         reports,
@@ -99,6 +100,7 @@ pub fn serve(
 struct Server {
     env: Env,
     memory: Arc<Memory>,
+    backlogs: Arc<Backlogs>,
     sessions: Arc<dyn Sessions>,
     cluster: Cluster,
     reports: Arc<Reports>,
@@ -127,7 +129,7 @@ impl Server {
             None => (socket, false),
             Some(logins) => timeout_at(deadline, authentication::encrypt(socket, logins)).await.ok()?.ok()?,
         };
-        let mut client = Client::new(socket, self.memory.clone(), self.limits.send_timeout);
+        let mut client = Client::new(socket, self.memory.clone(), self.backlogs.clone(), self.limits.send_timeout);
         let identified = timeout_at(deadline, login::identify(&mut client, &self, is_encrypted)).await;
         match identified.unwrap_or_else(|_| Err(login::timed_out())) {
             Ok(Some(login)) => Some(async move {
@@ -175,6 +177,7 @@ impl Server {
             memory: self.memory.clone(),
             read_only: false,
             in_transaction: false,
+            has_cursors: false,
             after: Lsn::ZERO,
             max_staleness: None,
             search_path: Arc::default(),

@@ -88,6 +88,8 @@ pub struct Context {
     pub read_only: bool,
     /// It may hold locks or portals that others are waiting for, so it must not wait for memory for ever.
     pub in_transaction: bool,
+    /// Nor must it if its session has cursors that outlast their transactions.
+    pub has_cursors: bool,
     /// The session's last commit, which its views must show even before it is acknowledged.
     pub after: Lsn,
     pub max_staleness: Option<Duration>,

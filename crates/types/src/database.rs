@@ -4,7 +4,7 @@
 //! Any future here may be dropped, which is how a statement is cancelled. After that, or after an
 //! error, a transaction is good only for `rollback_to` or for being dropped.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -303,6 +303,15 @@ impl<T: ReadOnly> Transaction for T {
     }
 }
 
+/// A statement's memory for reading a wide row.
+#[async_trait]
+pub trait Room: Send + Sync {
+    fn leave(&self);
+
+    /// Waits until the statement has it again.
+    async fn enter(&self) -> SqlResult<()>;
+}
+
 /// The writing half of a transaction. A lock waits for its holder, and may fail with `40P01`. Under
 /// REPEATABLE READ, locking a row that has changed since the snapshot fails with `40001`.
 #[async_trait]
@@ -310,6 +319,9 @@ pub trait Writer: Send {
     /// Locks the name, whether or not a table has it, and returns the table's newest definition.
     /// A writing statement calls this before it asks for a view.
     async fn lock_table(&mut self, name: &str, lock: TableLock) -> SqlResult<Option<Arc<Table>>>;
+
+    /// Locks a name exclusively, unless it has a table or gets one meanwhile: that is returned, and holds up nobody.
+    async fn lock_new_name(&mut self, name: &str) -> SqlResult<Option<Arc<Table>>>;
 
     /// Creates, replaces or (with `None`) drops a definition. The name must be locked exclusively.
     async fn define_table(&mut self, name: &str, table: Option<Table>) -> SqlResult<()>;
@@ -340,6 +352,9 @@ pub trait Writer: Send {
 
     /// Must come before the statement ends, or waits for its client.
     fn return_permit(&mut self);
+
+    /// From here on, a wait for a row's lock leaves this room, and the row is read again after it.
+    fn read_within(&mut self, room: Option<Weak<dyn Room>>);
 
     /// Finds the row at `key`, and locks and returns it if it qualifies. Needs no view.
     async fn lock_key(&mut self, table: TableId, key: &[u8], qualifies: Qualifies<'_>) -> SqlResult<Option<KeyedRow>>;

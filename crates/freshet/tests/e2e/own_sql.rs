@@ -1,6 +1,6 @@
 //! Corners of SQL in which a primary must do as PostgreSQL does, or refuse.
 
-use crate::harness::{Node, Shows, assert_right_or_refused, expect_failure, rows_or_refusal, sql};
+use crate::harness::{Node, assert_right_or_refused, rows_or_refusal, sql};
 
 #[tokio::test]
 async fn after_a_rollback_a_session_sees_no_less_than_it_has_seen() {
@@ -131,5 +131,5 @@ async fn a_portal_for_update_outlasts_a_savepoint_in_which_it_first_ran() {
     sql(transaction.client(), "SAVEPOINT attempt").await;
     assert_eq!(next().await, 1);
     sql(transaction.client(), "ROLLBACK TO attempt").await;
-    expect_failure("rollback-ends-an-older-locking-portal", Shows::Always, async { assert_eq!(next().await, 2) }).await;
+    assert_eq!(next().await, 2);
 }

@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use bytes::BytesMut;
+use futures::future::join_all;
 use postgres_protocol::message::frontend;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 use tokio_postgres::Client;
 
-use crate::harness::{Node, Shows, assert_right_or_refused, connect, expect_failure, rows_or_refusal, sql, within};
+use crate::harness::{Node, assert_right_or_refused, connect, rows_or_refusal, sql};
 
 /// For a request to reach a queue for memory, which no status shows. If it is late, the test is only easier.
 const TIME_TO_QUEUE: Duration = Duration::from_secs(1);
@@ -41,6 +42,64 @@ async fn create_table_if_not_exists_does_not_wait_for_a_job_on_that_table() {
     sql(&writer, "INSERT INTO orders VALUES (-1, 'after')").await;
 }
 
+/// Runs the statements side by side, each in a session of its own, until all wait for a lock. Then the holder commits.
+async fn wait_together(primary: &Node, holder: &Client, statements: &[String]) {
+    let waiters = join_all(statements.iter().map(async |statement| sql(&primary.connect().await, statement).await));
+    let holding = async {
+        primary.wait_until("has them all", |status| status.lock_waits == statements.len() as u64).await;
+        sql(holder, "COMMIT").await;
+    };
+    tokio::join!(waiters, holding);
+}
+
+#[tokio::test]
+async fn create_table_if_not_exists_does_not_wait_for_a_job_that_began_while_the_table_was_made() {
+    let create = "CREATE TABLE IF NOT EXISTS orders (id bigint PRIMARY KEY)";
+    let (primary, first) = least_primary(&format!("BEGIN; {create}")).await;
+    let (job, second) = (primary.connect().await, primary.connect().await);
+    let waiters = async |count| primary.wait_until("has waiters", |status| status.lock_waits == count).await;
+    let creating = async {
+        waiters(1).await;
+        sql(&second, create).await
+    };
+    let committing = async {
+        waiters(2).await;
+        sql(&first, "COMMIT").await
+    };
+    tokio::join!(sql(&job, "BEGIN; INSERT INTO orders VALUES (1)"), creating, committing);
+    sql(&first, "INSERT INTO orders VALUES (2)").await;
+}
+
+#[tokio::test]
+async fn jobs_with_long_statements_all_wait_for_their_row_and_none_fails() {
+    let table = "CREATE TABLE bills (id int PRIMARY KEY, v int); INSERT INTO bills VALUES (45000, 0)";
+    let (primary, holder) = least_primary(table).await;
+    sql(&holder, "BEGIN; UPDATE bills SET v = 1").await;
+    let ids: Vec<_> = (45_000..55_000).map(|id| id.to_string()).collect();
+    let update = format!("UPDATE bills SET v = v + 1 WHERE id IN ({})", ids.join(", "));
+    wait_together(&primary, &holder, &vec![update; 6]).await;
+    assert_eq!(sql(&holder, "SELECT v FROM bills").await, ["7"]);
+}
+
+#[tokio::test]
+async fn no_kind_of_write_keeps_memory_for_a_wide_row_while_it_waits_for_a_lock() {
+    let table = "CREATE TABLE docs (id int PRIMARY KEY, views int, body text);
+        INSERT INTO docs VALUES (0, 0, ''), (1, 0, repeat('d', 4000000)), (2, 0, '')";
+    let (primary, holder) = least_primary(table).await;
+    for (held, statement) in [
+        (1, "UPDATE docs SET views = views + 1 WHERE id = 1"),
+        (1, "UPDATE docs SET views = views + 1 WHERE id >= 1"),
+        (0, "UPDATE docs SET views = views + 1"),
+        (1, "INSERT INTO docs VALUES (1) ON CONFLICT (id) DO UPDATE SET views = docs.views + 1"),
+        (1, "INSERT INTO docs VALUES (1) ON CONFLICT DO NOTHING"),
+        (1, "SELECT id FROM docs WHERE id IN (1, 2) FOR UPDATE"),
+    ] {
+        sql(&holder, &format!("BEGIN; UPDATE docs SET views = views WHERE id = {held}")).await;
+        wait_together(&primary, &holder, &vec![statement.to_owned(); 4]).await;
+    }
+    assert_eq!(sql(&holder, "SELECT views, length(body) FROM docs").await, ["4|0", "16|4000000", "8|0"]);
+}
+
 #[tokio::test]
 async fn long_statements_that_wait_for_a_row_do_not_stop_writers_of_another_table() {
     let tables = "CREATE TABLE bills (id int PRIMARY KEY, v int); CREATE TABLE orders (id int PRIMARY KEY, note text);
@@ -55,10 +114,7 @@ async fn long_statements_that_wait_for_a_row_do_not_stop_writers_of_another_tabl
     sql(&writer, &order(0)).await;
     let ids: Vec<_> = (45_000..55_000).map(|id| id.to_string()).collect();
     start_waiters(&primary, 2, &format!("UPDATE bills SET v = 2 WHERE id IN ({})", ids.join(", "))).await;
-    expect_failure("long-statements-of-jobs-stop-other-writers", Shows::Sometimes, async {
-        within(3, "an INSERT into another table", sql(&writer, &order(1000))).await;
-    })
-    .await;
+    sql(&writer, &order(1000)).await;
 }
 
 #[tokio::test]
@@ -71,10 +127,7 @@ async fn writers_that_wait_for_a_wide_row_do_not_stop_readers_of_another() {
     sql(&job, "BEGIN; UPDATE docs SET views = 100 WHERE id = 1").await;
     assert_eq!(sql(&reader, read).await, ["4000000"]);
     start_waiters(&primary, 3, "UPDATE docs SET views = views + 1 WHERE id = 1").await;
-    expect_failure("lock-waiters-block-reads-of-wide-rows", Shows::Sometimes, async {
-        assert_eq!(within(3, "a read of another table", sql(&reader, read)).await, ["4000000"]);
-    })
-    .await;
+    assert_eq!(sql(&reader, read).await, ["4000000"]);
 }
 
 #[tokio::test]
@@ -84,11 +137,30 @@ async fn a_session_with_a_held_cursor_on_wide_rows_can_look_a_row_up() {
     let (_primary, client) = least_primary(table).await;
     sql(&client, "DECLARE walk CURSOR WITH HOLD FOR SELECT id, body FROM docs ORDER BY id").await;
     sql(&client, "FETCH 1 FROM walk").await;
-    expect_failure("held-cursor-blocks-its-own-session", Shows::Always, async {
-        let read = rows_or_refusal(&client, "SELECT length(body) FROM docs WHERE id = 0");
-        assert_right_or_refused(within(3, "a read by key", read).await, &["4000000"], &["53200"]);
-    })
-    .await;
+    assert_eq!(sql(&client, "SELECT length(body) FROM docs WHERE id = 0").await, ["4000000"]);
+}
+
+#[tokio::test]
+async fn a_session_whose_cursors_have_all_the_memory_does_not_wait_for_itself() {
+    let table = "CREATE TABLE docs (id int PRIMARY KEY, body text);
+        INSERT INTO docs SELECT g, repeat('x', 15000000) FROM generate_series(0, 1) g";
+    let (_primary, client) = least_primary(table).await;
+    sql(&client, "DECLARE walk CURSOR WITH HOLD FOR SELECT length(body) || body FROM docs ORDER BY id").await;
+    sql(&client, "MOVE 1 FROM walk").await;
+    let read = rows_or_refusal(&client, "SELECT length(body) FROM docs WHERE id = 0").await;
+    assert_right_or_refused(read, &["15000000"], &["53200"]);
+}
+
+#[tokio::test]
+async fn an_idle_cursor_on_wide_rows_does_not_stop_other_sessions() {
+    let table = "CREATE TABLE docs (id int PRIMARY KEY, body text);
+        INSERT INTO docs SELECT g, repeat('x', 4000000) FROM generate_series(0, 3) g";
+    let (primary, client) = least_primary(table).await;
+    for query in ["SELECT id, body FROM docs ORDER BY id", "SELECT id, body FROM docs WHERE id + 0 >= 0"] {
+        sql(&client, &format!("BEGIN; DECLARE walk CURSOR FOR {query}; FETCH 1 FROM walk")).await;
+        assert_eq!(sql(&primary.connect().await, "SELECT length(body) FROM docs WHERE id = 0").await, ["4000000"]);
+        sql(&client, "COMMIT").await;
+    }
 }
 
 /// Logs in, and sends only the five bytes that begin a query of 30 MB.
@@ -112,10 +184,9 @@ async fn clients_that_freeze_within_a_long_message_do_not_stop_other_long_messag
     sql(&writer, &format!("CREATE TABLE t (id int PRIMARY KEY, body text); {}", insert(1))).await;
     let _frozen = [begin_a_long_message(&primary).await, begin_a_long_message(&primary).await];
     sleep(TIME_TO_QUEUE).await;
-    expect_failure("half-sent-message-blocks-writers", Shows::Sometimes, async {
-        within(5, "an INSERT of 100 kB", sql(&writer, &insert(2))).await;
-    })
-    .await;
+    sql(&writer, &insert(2)).await;
+    // This one needs all that either of them does.
+    sql(&writer, &format!("INSERT INTO t VALUES (3, '{}')", "x".repeat(8_000_000))).await;
 }
 
 #[tokio::test]
@@ -129,8 +200,7 @@ async fn one_sessions_prepared_statements_leave_room_for_a_login() {
             }
         }
     }
-    expect_failure("prepared-statements-lock-out-logins", Shows::Always, async {
-        sql(&connect(&primary.url()).await.expect("a login"), "INSERT INTO t VALUES (1)").await;
-    })
-    .await;
+    let other = connect(&primary.url()).await.expect("a login");
+    sql(&other, "INSERT INTO t VALUES (1)").await;
+    other.execute("INSERT INTO t VALUES ($1)", &[&2]).await.expect("a driver's own prepared statement");
 }

@@ -15,11 +15,11 @@ mod sent;
 mod tables;
 mod view;
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use async_trait::async_trait;
 use freshet_store::Snapshot;
-use freshet_types::database::{Isolation, KeyedRow, Qualifies, Savepoint, TableLock, Transaction, View, Writer};
+use freshet_types::database::{Isolation, KeyedRow, Qualifies, Room, Savepoint, TableLock, Transaction, View, Writer};
 use freshet_types::{Lsn, Op, SqlError, SqlResult, SqlState, Table, TableId, WideRows};
 
 use self::changes::{Changes, check_size};
@@ -37,6 +37,7 @@ pub struct OpenTransaction {
     changes: Changes,
     tables: TableSteps,
     permit: Option<BatchPermit>,
+    room: Option<Weak<dyn Room>>,
     /// Its own tables that hold copies of rows which the snapshot does not show.
     unreadable: Vec<TableId>,
 }
@@ -47,6 +48,7 @@ impl OpenTransaction {
         OpenTransaction {
             isolation,
             permit: None,
+            room: None,
             snapshot: None,
             rests_on: Lsn::ZERO,
             changes,
@@ -175,6 +177,22 @@ impl Writer for OpenTransaction {
         self.definition(name)
     }
 
+    async fn lock_new_name(&mut self, name: &str) -> SqlResult<Option<Arc<Table>>> {
+        let (node, steps) = (self.changes.node.clone(), self.tables.count());
+        if self.tables.defined(name).is_some() {
+            return self.definition(name);
+        }
+        node.await_lease().await?;
+        let (table, defined_at) = tokio::select! {
+            biased;
+            defined = node.catalog.defined(name) => defined,
+            locked = self.lock_table(name, TableLock::Exclusive) => return locked,
+        };
+        self.tables.truncate(&node, steps);
+        self.rests_on = self.rests_on.max(defined_at);
+        Ok(Some(table))
+    }
+
     async fn define_table(&mut self, name: &str, table: Option<Table>) -> SqlResult<()> {
         let (key, row) = (Table::catalog_key(name), table.as_ref().map(Table::to_catalog_row).unwrap_or_default());
         check_size(&key, &row)?;
@@ -225,6 +243,10 @@ impl Writer for OpenTransaction {
 
     fn return_permit(&mut self) {
         self.permit = None;
+    }
+
+    fn read_within(&mut self, room: Option<Weak<dyn Room>>) {
+        self.room = room;
     }
 
     async fn lock_key(&mut self, table: TableId, key: &[u8], qualifies: Qualifies<'_>) -> SqlResult<Option<KeyedRow>> {

@@ -11,16 +11,20 @@
 //!   A lock that lies in the store is freed only by a commit that is durable.
 //! - An insert waits for another's write of its key, but not for a mere lock.
 //!
-//! Rows are looked up a window at a time. A wait ends the window, and the next starts small again.
+//! Rows are looked up a window at a time. A wait ends the window, and the next starts small again. Whoever waits has no
+//! permit, and no room for a wide row.
 
 use std::collections::VecDeque;
+use std::sync::Weak;
 
 use freshet_types::database::{KeyedRow, Qualifies};
+use freshet_types::wide::ORDINARY_ROW_BYTES_MAX;
 use freshet_types::{Lsn, Op, SqlError, SqlResult, SqlState, TableId};
 
 use super::OpenTransaction;
 use super::changes::check_size;
-use super::lookup::{Hold, OwnWrite, RowLookup, RowState};
+use super::lookup::{Blocker, Hold, OwnWrite, RowLookup, RowState};
+use crate::locks::rows::Ticket;
 use crate::row_id::RowId;
 
 const WINDOW_ROWS_MAX: usize = 512;
@@ -109,8 +113,8 @@ impl OpenTransaction {
                 }
             }
             if let Some((blocker, row)) = obstacle {
-                self.permit = None;
-                granted = blocker.wait(&node, &lookup.locker, row).await?;
+                targets[0].row.take_if(|row| row.len() > ORDINARY_ROW_BYTES_MAX);
+                granted = self.wait(blocker, &lookup, row).await?;
             }
             if let Some(newest) = astray
                 && !self.trace(table, &mut targets[0], newest).await?
@@ -120,6 +124,23 @@ impl OpenTransaction {
             window = (window * 2).clamp(1, WINDOW_ROWS_MAX);
         }
         Ok(locked)
+    }
+
+    /// The ticket is kept through the wait for room, or waiters would hand it round for ever.
+    async fn wait<'a>(
+        &mut self,
+        blocker: Blocker,
+        lookup: &RowLookup<'a>,
+        row: RowId,
+    ) -> SqlResult<Option<Ticket<'a>>> {
+        self.permit = None;
+        let room = self.room.as_ref().and_then(Weak::upgrade);
+        room.iter().for_each(|room| room.leave());
+        let granted = blocker.wait(lookup.node, &lookup.locker, row).await?;
+        if let Some(room) = room {
+            room.enter().await?;
+        }
+        Ok(granted)
     }
 
     fn decide(&mut self, target: &mut Target, state: &mut RowState, qualifies: Qualifies) -> SqlResult<Action> {
@@ -200,8 +221,7 @@ impl OpenTransaction {
             }
             self.changes.make_room().await?;
             if let Some((blocker, row)) = obstacle {
-                self.permit = None;
-                granted = blocker.wait(&node, &lookup.locker, row).await?;
+                granted = self.wait(blocker, &lookup, row).await?;
             }
             window = (window * 2).clamp(1, WINDOW_ROWS_MAX);
         }

@@ -116,3 +116,17 @@ fn repeatable_read_cannot_write_a_table_that_was_redefined_since_its_snapshot() 
         assert_eq!(code(txn.insert("t", &[(7, 70)]).await), "40001");
     });
 }
+
+#[test]
+fn a_name_is_not_new_once_its_table_is_committed_though_that_is_not_yet_durable() {
+    story(SMALL, async |primary| {
+        let [mut first, mut job, mut second] = [(); 3].map(|()| Txn::begin(primary));
+        first.create("u").await.unwrap();
+        let created_at = first.inner.commit().await.unwrap();
+        job.insert("u", &[(1, 10)]).await.unwrap();
+        assert!(second.writer().newest_view().await.unwrap().table("u").unwrap().is_none());
+        assert!(second.writer().lock_new_name("u").await.unwrap().is_some());
+        assert!(second.inner.rests_on() >= created_at);
+        Txn::begin(primary).insert("u", &[(2, 20)]).await.unwrap();
+    });
+}

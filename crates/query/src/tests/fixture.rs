@@ -59,6 +59,7 @@ impl Fixture {
             logins: None,
             read_only: true,
             in_transaction: false,
+            has_cursors: false,
             after: Lsn::FIRST,
             max_staleness: None,
             search_path: Arc::default(),

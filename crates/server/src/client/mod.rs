@@ -4,6 +4,7 @@
 //! for input or in a statement, so a pipelined transaction costs one read and one write.
 
 mod bind;
+mod inbox;
 mod outbox;
 mod replies;
 mod requests;
@@ -19,6 +20,8 @@ use freshet_sql::interrupt::Interrupt;
 use freshet_sql::memory::Memory;
 use freshet_types::{SqlError, SqlResult, SqlState};
 use futures::FutureExt;
+pub use inbox::Backlogs;
+use inbox::Inbox;
 pub use replies::{Replies, Severity, put_message};
 pub use requests::{MESSAGE_BYTES_MAX, Request, Requests};
 
@@ -28,9 +31,12 @@ pub struct Client {
 }
 
 impl Client {
-    pub fn new(socket: Connection, memory: Arc<Memory>, send_timeout: Duration) -> Client {
+    pub fn new(socket: Connection, memory: Arc<Memory>, backlogs: Arc<Backlogs>, send_timeout: Duration) -> Client {
         let (reader, writer) = tokio::io::split(socket);
-        Client { requests: Requests::new(reader, memory), replies: Replies::new(writer, send_timeout) }
+        Client {
+            requests: Requests::new(Inbox::new(reader, backlogs), memory),
+            replies: Replies::new(writer, send_timeout),
+        }
     }
 
     /// Waits for more input, and meanwhile sends the replies. Input does not wait for them: what it

@@ -1,19 +1,22 @@
 //! Messages from a client. pgwire decodes them; we first bound their size, and check the text that
-//! it would otherwise repair in silence. A long one is left in the socket until there is memory for it.
+//! it would otherwise repair in silence. A long one has memory only while it is coming quickly, or once it has
+//! all come. Otherwise it waits in the [inbox](super::inbox).
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
-use freshet_env::Connection;
 use freshet_sql::memory::{Claim, Memory};
 use freshet_types::change::ROW_BYTES_MAX;
 use freshet_types::{SqlError, SqlResult, SqlState};
 use freshet_value::format::utf8;
+use futures::FutureExt;
 use pgwire::messages::startup::PasswordMessageFamily;
 use pgwire::messages::{DecodeContext, PgWireFrontendMessage, ProtocolVersion};
-use tokio::io::{AsyncReadExt, ReadHalf};
+use tokio::time::{Instant, timeout_at};
 
-use super::{connection_lost, protocol_violation};
+use super::inbox::Inbox;
+use super::protocol_violation;
 
 /// Room for the largest row in hexadecimal.
 pub const MESSAGE_BYTES_MAX: usize = 2 * ROW_BYTES_MAX + (1 << 20);
@@ -24,6 +27,8 @@ const PROOF_BYTES_MAX: usize = 4 << 10;
 const READ_BYTES: usize = 8 << 10;
 /// How much may be read ahead of a running statement, to see whether its client is still there.
 const READ_AHEAD_BYTES_MAX: usize = 16 << 10;
+/// How long a message may keep its memory while the rest of it is awaited.
+const ARRIVAL_TIME_MAX: Duration = Duration::from_secs(1);
 const KINDS: &[u8] = b"QPBDECHSXdcf";
 
 pub enum Request {
@@ -38,7 +43,7 @@ pub enum Request {
 }
 
 pub struct Requests {
-    socket: ReadHalf<Connection>,
+    inbox: Inbox,
     buffer: BytesMut,
     /// The bytes still to come of a message that was too long.
     discarding: usize,
@@ -50,14 +55,18 @@ pub struct Requests {
     pub in_transaction: bool,
     /// For the long message that is arriving, once its wait is over.
     arriving: Option<SqlResult<Claim>>,
+    /// When it gives that up, unless it has all come.
+    due: Instant,
+    /// It has given that up, or would have had to wait for it.
+    is_put_off: bool,
     /// For the last one, and all that is made of it.
     taken: Claim,
 }
 
 impl Requests {
-    pub fn new(socket: ReadHalf<Connection>, memory: Arc<Memory>) -> Requests {
+    pub fn new(inbox: Inbox, memory: Arc<Memory>) -> Requests {
         Requests {
-            socket,
+            inbox,
             buffer: BytesMut::new(),
             discarding: 0,
             awaited_length: 0,
@@ -65,6 +74,8 @@ impl Requests {
             memory,
             in_transaction: false,
             arriving: None,
+            due: Instant::now(),
+            is_put_off: false,
             taken: Claim::default(),
         }
     }
@@ -119,7 +130,7 @@ impl Requests {
             self.awaited_length = length;
             return Ok(None);
         }
-        self.awaited_length = 0;
+        (self.awaited_length, self.is_put_off) = (0, false);
         if let Some(Ok(claim)) = self.arriving.take() {
             self.taken = claim;
         }
@@ -162,34 +173,54 @@ impl Requests {
     /// Waits until [`Requests::next`] is worth calling again. Safe to cancel.
     pub async fn read(&mut self) -> SqlResult<()> {
         let length = std::mem::take(&mut self.awaited_length);
-        if length <= READ_AHEAD_BYTES_MAX || self.arriving.is_some() {
-            return self.read_more().await;
+        match length <= READ_AHEAD_BYTES_MAX {
+            true => self.inbox.read(&mut self.buffer).await,
+            false if self.arriving.is_some() => Box::pin(self.read_long()).await,
+            false => Box::pin(self.claim_for(length)).await,
         }
+    }
+
+    async fn claim_for(&mut self, length: usize) -> SqlResult<()> {
         self.release();
-        let claim = Box::pin(self.memory.for_message(length, self.in_transaction)).await;
-        if claim.is_ok() {
+        if self.is_put_off && self.buffer.len() + self.inbox.backlog_bytes() <= length && self.inbox.gather().await? {
+            return Ok(());
+        }
+        let claim = self.memory.for_message(length, self.in_transaction);
+        let claim = match self.is_put_off {
+            false => claim.now_or_never(),
+            true => tokio::select! {
+                biased;
+                claim = claim => Some(claim),
+                error = self.inbox.keep_open() => return Err(error),
+            },
+        };
+        if let Some(Ok(_)) = claim {
             self.buffer.reserve(length + READ_BYTES - self.buffer.len());
         }
-        self.arriving = Some(claim);
+        (self.is_put_off, self.arriving, self.due) = (claim.is_none(), claim, Instant::now() + ARRIVAL_TIME_MAX);
         Ok(())
     }
 
-    async fn read_more(&mut self) -> SqlResult<()> {
-        self.buffer.reserve(READ_BYTES);
-        match self.socket.read_buf(&mut self.buffer).await.map_err(connection_lost)? {
-            0 => Err(connection_lost("the client has gone")),
-            _ => Ok(()),
+    async fn read_long(&mut self) -> SqlResult<()> {
+        if let Ok(outcome) = timeout_at(self.due, self.inbox.read(&mut self.buffer)).await {
+            return outcome;
         }
+        let (header, body) = self.buffer.split_at(5);
+        if self.inbox.put_back(body) {
+            (self.buffer, self.arriving, self.is_put_off) = (BytesMut::from(header), None, true);
+        }
+        self.due = Instant::now() + ARRIVAL_TIME_MAX;
+        Ok(())
     }
 
     /// Waits until the client has gone, keeping what it sends meanwhile.
     pub async fn closed(&mut self) -> SqlError {
         while self.buffer.len() < READ_AHEAD_BYTES_MAX {
-            if let Err(error) = self.read_more().await {
+            if let Err(error) = self.inbox.read(&mut self.buffer).await {
                 return error;
             }
         }
-        std::future::pending().await
+        Box::pin(self.inbox.keep_open()).await
     }
 }
 

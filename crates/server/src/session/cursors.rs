@@ -53,8 +53,10 @@ impl Session<'_> {
         if body.signature().parameters.len() > parameters.len() {
             return Err(freshet_sql::error::no_parameter(format_args!("${}", parameters.len() + 1)));
         }
-        let (statement, claim) =
-            (Arc::new(self.prepared(body, wording, None, true)?), self.context.memory.for_portal(parameters)?);
+        let (statement, claim) = (
+            Arc::new(self.prepared(body, wording, None, true)?),
+            self.context.memory.for_portal(parameters, self.portals.len())?,
+        );
         let mut portal =
             Portal::new(statement, parameters.to_vec(), Formats::All(Default::default()), self.last_mark, claim);
         portal.is_held = is_held;

@@ -13,6 +13,7 @@ use freshet_sql::plan::Plan;
 use freshet_sql::statement::Signature;
 use freshet_sql::syntax::{self, Command, Wording};
 use freshet_sql::system::TypeLookup;
+use freshet_types::database::Isolation;
 use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::format::oid::system_type;
 use freshet_value::format::type_oid;
@@ -27,6 +28,7 @@ use super::name::Name;
 use super::portal::{Delivery, Portal, no_portal};
 use super::prepared::{Body, Prepared};
 use super::rows::{Call, Formats, description};
+use super::settings::isolation_of;
 use super::transaction::Block;
 use crate::client::{Bind, Client, Request, attend, protocol_violation};
 
@@ -84,7 +86,11 @@ impl Session<'_> {
         lookup: Option<&TypeLookup>,
         is_named: bool,
     ) -> SqlResult<Prepared> {
-        let claim = self.client.requests.memory.for_prepared(&wording.text, is_named)?;
+        let claim = self.client.requests.memory.for_prepared(
+            &wording.text,
+            is_named,
+            self.statements.len() + self.portals.len(),
+        )?;
         Ok(Prepared {
             is_day_first: self.context.locale.conventions.is_day_first,
             text: activity::shown(&wording.text).into(),
@@ -189,7 +195,11 @@ impl Session<'_> {
         }
         let codes = if columns.is_some() { bind.result_formats } else { &[] };
         let formats = Formats::new(codes, statement.columns().len(), "result")?;
-        let claim = if name.is_given() { self.context.memory.for_portal(&parameters)? } else { Claim::default() };
+        let claim = if name.is_given() {
+            self.context.memory.for_portal(&parameters, self.portals.len())?
+        } else {
+            Claim::default()
+        };
         self.unopened =
             matches!(&statement.body, Body::Planned(plan) if plan.is_query_of_tables()).then(|| name.clone());
         self.portals.insert(name, Portal::new(statement, parameters, formats, self.last_mark, claim));
@@ -210,9 +220,19 @@ impl Session<'_> {
 
     pub(super) async fn open_portal(&mut self, name: Name) -> SqlResult<()> {
         self.start_statement();
+        let takes_snapshot = !self.has_queried() && isolation_of(self.isolation())? == Isolation::RepeatableRead;
         let Some(portal) = self.portals.get_mut(&name) else { return Ok(()) };
         let Body::Planned(plan) = &portal.statement.body else { return Ok(()) };
         let Client { requests, replies } = &mut *self.client;
+        if takes_snapshot && self.context.database.is_replica() {
+            // The Execute will be too late to take another. No reply leaves meanwhile, as it would say that this one is taken.
+            let wait = plan.await_tables(Block::query(&mut self.block), &self.context);
+            tokio::select! {
+                biased;
+                outcome = wait => outcome?,
+                error = self.context.interrupt.raised() => return Err(error),
+            }
+        }
         let work = pin!(plan.outset(Block::query(&mut self.block), &self.context));
         portal.outset = Some(attend(requests, replies, &self.context.interrupt, work).await?);
         Ok(())

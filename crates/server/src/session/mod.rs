@@ -103,7 +103,7 @@ impl<'a> Session<'a> {
                 Some(Request::Message(Frontend::Terminate(_))) => return Ok(()),
                 Some(request) => self.handle(request).await?,
                 None => {
-                    self.client.requests.in_transaction = self.block.is_some();
+                    self.client.requests.in_transaction = self.may_be_waited_for();
                     match self.block.as_ref().and_then(|_| self.settings.now().idle_in_transaction_timeout()) {
                         Some(timeout) => self.wait_in_transaction(timeout).await?,
                         None => self.client.exchange().await?,
@@ -181,10 +181,19 @@ impl<'a> Session<'a> {
         }
     }
 
+    fn has_held_cursors(&self) -> bool {
+        self.portals.values().any(|portal| portal.is_held)
+    }
+
+    fn may_be_waited_for(&self) -> bool {
+        self.block.is_some() || self.has_held_cursors()
+    }
+
     /// Waits until there is memory for the text's trees.
     async fn room_to_parse(&mut self, text: &str) -> SqlResult<Claim> {
+        let may_be_waited_for = self.may_be_waited_for();
         let Client { requests, replies } = &mut *self.client;
-        let Some(wait) = requests.memory.for_parsing(text, self.block.is_some()) else { return Ok(Claim::default()) };
+        let Some(wait) = requests.memory.for_parsing(text, may_be_waited_for) else { return Ok(Claim::default()) };
         if text.len() > SHORT_TEXT_BYTES_MAX {
             step_aside().await;
         }
@@ -231,6 +240,7 @@ impl<'a> Session<'a> {
         self.settings.now().show_to(&mut self.context.settings);
         self.context.unfollowed_setting = self.settings.now().unfollowed().cloned();
         self.context.in_transaction = self.has_queried();
+        self.context.has_cursors = !self.context.in_transaction && self.has_held_cursors();
         self.context.max_staleness = self.settings.now().max_staleness();
         let timeout = self.settings.now().statement_timeout();
         self.context.interrupt.set_deadline(timeout.map(|timeout| Instant::now() + timeout));

@@ -3,7 +3,8 @@
 //!
 //! A query that is stopped like this is a future that nobody polls. It reads a view of its own, so it
 //! needs nothing of the transaction, and holds one batch of rows. A statement that writes or locks
-//! does need the transaction: it runs to its end at once, and its rows wait in memory.
+//! does need the transaction: it runs to its end at once, and its rows wait in memory. But a query that
+//! locks, and first runs in a later savepoint than that of its Bind, may outlast its locks. So it takes them step by step.
 
 use std::collections::VecDeque;
 use std::pin::pin;
@@ -59,6 +60,8 @@ pub fn no_portal(name: &Name) -> SqlError {
 pub enum State {
     Bound,
     Open(Box<Cursor>),
+    /// Its outset knows how far it has got.
+    Stepping,
     /// With the tag that a further Execute gets, if it is allowed.
     Done(Option<Tag>),
 }
@@ -112,7 +115,10 @@ impl Session<'_> {
         let work = pin!(async {
             let (is_new, mut wait) = (matches!(state, State::Bound), TableWait::default());
             let tag = loop {
-                if is_new && limit.is_some() && has_rows {
+                let may_outlast_locks = self.last_mark > *mark && outset.as_ref().is_some_and(Outset::locks_rows);
+                if is_new && limit.is_some() && may_outlast_locks {
+                    *state = State::Stepping;
+                } else if is_new && limit.is_some() && has_rows {
                     if outset.is_none() || !plan.only_reads() {
                         *mark = self.last_mark;
                     }
@@ -121,6 +127,11 @@ impl Session<'_> {
                 }
                 let attempt = match state {
                     State::Open(cursor) => Box::pin(cursor.fetch(limit.unwrap_or(u64::MAX), sink)).await,
+                    State::Stepping => {
+                        outset.iter_mut().for_each(|outset| outset.step_by(limit.unwrap_or(u64::MAX)));
+                        let step = Box::pin(plan.execute(parameters, outset.as_ref(), transaction, context, sink));
+                        step.await.map(|tag| Some(tag).filter(|tag| Some(tag.rows()) != limit))
+                    }
                     State::Done(Some(tag)) => Ok(Some(tag.with_rows(0))),
                     _ => {
                         state.start_once()?;
@@ -133,9 +144,11 @@ impl Session<'_> {
                 }
                 *state = State::Bound;
             };
-            *parameters = Vec::new();
             if tag.is_some() {
                 *state = State::Done(tag.filter(|_| has_rows));
+            }
+            if !matches!(state, State::Stepping) {
+                (*parameters, *outset) = (Vec::new(), None);
             }
             Ok(tag)
         });
@@ -175,6 +188,7 @@ impl Cursor {
         let mut context = context.clone();
         // Each Execute has a deadline of its own, which the session keeps.
         context.interrupt.set_deadline(None);
+        context.has_cursors = true;
         let (sender, batches) = mpsc::channel(1);
         let query = Box::pin(async move {
             plan.execute(&parameters, outset.as_ref(), &mut frozen, &context, &mut Handover(sender)).await

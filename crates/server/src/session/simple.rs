@@ -1,9 +1,11 @@
 //! The simple protocol: any number of statements in one text, in one transaction unless they say otherwise.
 
 use std::pin::pin;
+use std::sync::Arc;
 
-use freshet_sql::plan::Templated;
-use freshet_sql::syntax::{self, Command, PARSED_ONCE_BYTES_MAX};
+use freshet_sql::memory::Claim;
+use freshet_sql::plan::{self, Templated};
+use freshet_sql::syntax::{self, Command, PARSED_ONCE_BYTES_MAX, Statement};
 use freshet_types::SqlResult;
 use pgwire::messages::response::EmptyQueryResponse;
 
@@ -22,14 +24,14 @@ impl Session<'_> {
     pub(super) async fn query(&mut self, text: &str) -> SqlResult<()> {
         self.statements.remove(&Name::default());
         self.portals.remove(&Name::default());
-        let _claim = self.room_to_parse(text).await?;
+        let claim = self.room_to_parse(text).await?;
         if text.len() <= PARSED_ONCE_BYTES_MAX {
             let step = |statement| match Templated::recognize(statement, &self.context) {
                 Some(templated) => Ok(Step::Templated(templated)),
                 None => syntax::parse(statement).map(Step::Parsed),
             };
             let steps = syntax::statements(text).map(|statement| step(statement?)).collect::<SqlResult<Vec<_>>>()?;
-            return self.run_all(text, steps.len(), steps.into_iter().map(Ok)).await;
+            return self.run_all(text, steps.len(), steps.into_iter().map(Ok), claim).await;
         }
         let mut commands = syntax::commands(text);
         let first = commands.next();
@@ -37,7 +39,7 @@ impl Session<'_> {
         let (first, others) = (first.transpose()?, others?);
         let count = usize::from(first.is_some()) + others;
         let commands = first.map(Ok).into_iter().chain(syntax::commands_after(text, 1));
-        self.run_all(text, count, commands.map(|command| command.map(Step::Parsed))).await
+        self.run_all(text, count, commands.map(|command| command.map(Step::Parsed)), claim).await
     }
 
     async fn run_all(
@@ -45,16 +47,21 @@ impl Session<'_> {
         text: &str,
         count: usize,
         steps: impl Iterator<Item = SqlResult<Step<'_>>>,
+        mut claim: Claim,
     ) -> SqlResult<()> {
         if count == 0 {
             self.commit_implicit().await?;
             self.client.replies.send(EmptyQueryResponse::new());
         }
+        let is_long = text.len() > PARSED_ONCE_BYTES_MAX && !self.context.database.is_replica();
         for (index, step) in steps.enumerate() {
             self.start_statement();
             self.context.activity.begin(text, self.context.statement_time);
             let outcome = match step? {
                 Step::Templated(templated) => self.run_templated(templated).await?,
+                Step::Parsed(Command::Data(statement)) if is_long && index + 1 == count => {
+                    Box::pin(self.run_long(statement, &mut claim)).await?
+                }
                 Step::Parsed(command) => self.run_command(&command, Call::Simple { alone: count == 1 }).await?,
             };
             self.apply_set_config()?;
@@ -67,6 +74,14 @@ impl Session<'_> {
             self.client.replies.flush_if_full().await?;
         }
         Ok(())
+    }
+
+    async fn run_long(&mut self, statement: Arc<Statement>, claim: &mut Claim) -> SqlResult<Outcome> {
+        self.enter(false)?;
+        let Client { requests, replies } = &mut *self.client;
+        let mut sink = RowWriter::announcing(replies, self.settings.now().wants_notices(), &self.context.locale);
+        let work = pin!(plan::run_long(statement, claim, Block::query(&mut self.block), &self.context, &mut sink));
+        attend(requests, replies, &self.context.interrupt, work).await.map(Outcome::Data)
     }
 
     async fn run_templated(&mut self, templated: Templated<'_>) -> SqlResult<Outcome> {

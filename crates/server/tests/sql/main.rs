@@ -8,5 +8,7 @@ mod node;
 mod plans;
 mod scripts;
 mod snapshots;
+mod table_waits;
 mod transactions;
+mod waiting;
 mod wire;

@@ -184,3 +184,24 @@ async fn a_session_sees_the_row_for_which_its_insert_has_just_failed() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_portal_for_update_that_is_older_than_its_savepoint_locks_each_row_as_it_gives_it() {
+    let node = Node::start().await;
+    let (mut wire, mut other) = (node.wire().await, node.wire().await);
+    other.says("INSERT INTO t VALUES (4, 'd'), (5, 'e'), (6, 'f'), (7, 'g')", "INSERT 0 4; idle").await;
+    wire.says("BEGIN", "BEGIN; open").await;
+    let query = "SELECT * FROM t WHERE v <> $1 ORDER BY v DESC LIMIT 4 OFFSET 1 FOR UPDATE";
+    wire.parse("", query).bind("p", "", &["x"]).run("SAVEPOINT s").run("DELETE FROM t WHERE k = 3");
+    wire.execute("p", 1)
+        .run("ROLLBACK TO s")
+        .sync()
+        .hears("SAVEPOINT; DELETE 1; (6,f); suspended; ROLLBACK; open")
+        .await;
+    let changes = "UPDATE t SET v = 'x' WHERE k >= 5; UPDATE t SET k = 9, v = 'new' WHERE k = 4";
+    other.says(changes, "UPDATE 3; UPDATE 1; idle").await;
+    wire.execute("p", 2).sync().hears("(9,new); (3,c); suspended; open").await;
+    let locked = "SET statement_timeout = 50; DELETE FROM t WHERE k = 3";
+    other.says(locked, "SET; ERROR 57014; idle").await;
+    wire.execute("p", 0).execute("p", 1).sync().hears("(2,b); SELECT 1; SELECT 0; open").await;
+}

@@ -11,47 +11,51 @@
 //! What is used of the first is taken from the queries' pool, so analytical queries spill sooner. A statement of ordinary
 //! length is part of its connection's cost, and never comes here.
 //!
-//! A statement that has memory may be waiting for a row lock, whose holder may be waiting for memory. So a session
-//! in a transaction does not wait on a queue that has stopped moving: it borrows from the first share, and if that
-//! stays full too, its statement fails.
+//! **Nobody keeps a place in a [queue] while waiting** for a lock, a client or another claim:
+//!
+//! - What can be had again is given up. A writer reads a wide row again once it has the lock, a write drops its tree
+//!   once it is bound, and a message that is slow to come waits on disk.
+//! - What has to stay in memory is *parked* when its queue stops moving: it is counted in the first share instead.
+//!
+//! Only if that share has no room does a waiter keep its place, and it may be waiting for a session that wants memory.
+//! So one that holds locks or cursors does not wait on a queue that has stopped moving: it borrows from the first share,
+//! and if that stays full too, its statement fails. The last of that share is [for logins](held::Use).
 
+mod held;
 mod queue;
 mod reservation;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use freshet_types::{SqlError, SqlResult, SqlState, Value};
-use parking_lot::Mutex;
-use tokio::sync::OwnedSemaphorePermit;
 
-use self::queue::Queue;
-pub use self::reservation::{ROW_COPIES, RowReservation};
+pub use self::held::Reservation;
+use self::held::{Held, Share, Use};
+use self::queue::{Place, Queue};
+pub use self::reservation::{ROW_COPIES, RowReservation, RowRoom};
 use crate::syntax;
 
 const CONNECTION_BYTES: usize = 24 << 10;
 /// A token, and its part of the tree and of the plan.
 const TOKEN_BYTES: usize = 400;
+/// The plan's part of that is one in so many.
+const PLAN_DIVISOR: usize = 4;
 /// A message is held as it came, as values, as rows and as changes.
 const MESSAGE_COPIES: usize = 4;
 const COPY_BATCH_BYTES: usize = 1 << 20;
 const ORDINARY_TEXT_BYTES_MAX: usize = 1 << 10;
 const MIDDLING_BYTES_MAX: usize = 256 << 10;
+/// A session that keeps fewer statements, or portals, is not refused a short one because another has a leak.
+const FEW_KEPT: usize = 100;
 
 const STALL: Duration = Duration::from_millis(200);
 const STALLS_MAX: u32 = 50;
 
-/// Bytes that are taken out of the query engine's pool, so that queries do without them.
-pub trait Reservation: Send {
-    fn size(&self) -> usize;
-    fn grow(&mut self, bytes: usize);
-    fn shrink(&mut self, bytes: usize);
-}
-
 pub struct Memory {
     budget_bytes: usize,
-    /// Of the queries' pool.
-    held: Mutex<Box<dyn Reservation>>,
+    share: Arc<Share>,
     messages: Queue,
     trees: Queue,
     copies: Queue,
@@ -61,48 +65,42 @@ pub struct Memory {
 /// Dropping it gives the memory back.
 #[derive(Default)]
 pub struct Claim {
-    _held: Option<Held>,
-    _queued: Option<OwnedSemaphorePermit>,
-}
-
-struct Held(Arc<Memory>, usize);
-
-impl Drop for Held {
-    fn drop(&mut self) {
-        self.0.held.lock().shrink(self.1);
-    }
+    held: Option<Held>,
+    place: Option<Place>,
 }
 
 impl Memory {
     pub fn new(budget_bytes: usize, held: Box<dyn Reservation>) -> Arc<Memory> {
         let [messages, trees, copies, rows] = [3, 4, 1, 4].map(|share| Queue::new(budget_bytes / 32 * share));
-        Arc::new(Memory { budget_bytes, held: Mutex::new(held), messages, trees, copies, rows })
+        Arc::new(Memory { budget_bytes, share: Share::new(budget_bytes, held), messages, trees, copies, rows })
     }
 
     pub fn for_connection(self: &Arc<Self>) -> SqlResult<Claim> {
-        self.hold(CONNECTION_BYTES).ok_or_else(|| {
+        self.hold(CONNECTION_BYTES, Use::Connection).ok_or_else(|| {
             SqlError::new(SqlState::TOO_MANY_CONNECTIONS, "sorry, there is no memory for another client")
                 .with_hint(format!("Close some connections or prepared statements, {MORE_MEMORY}"))
         })
     }
 
-    /// For the tree of a statement that is kept. An ordinary one with no name soon makes way for the next.
-    pub fn for_prepared(self: &Arc<Self>, text: &str, is_named: bool) -> SqlResult<Claim> {
+    /// For the tree of a statement that its session keeps beside `others`. An ordinary one with no name soon makes way
+    /// for the next.
+    pub fn for_prepared(self: &Arc<Self>, text: &str, is_named: bool, others: usize) -> SqlResult<Claim> {
         if !is_named && text.len() <= ORDINARY_TEXT_BYTES_MAX {
             return Ok(Claim::default());
         }
-        self.hold(syntax::tokens_at_once(text) * TOKEN_BYTES + text.len())
-            .ok_or_else(|| out_of_memory("to keep this prepared statement", "Close some that are no longer needed"))
+        let bytes = syntax::tokens_at_once(text) * TOKEN_BYTES + text.len();
+        let claim = if is_named { self.keep(bytes, others) } else { self.hold(bytes, Use::Statement) };
+        claim.ok_or_else(|| out_of_memory("to keep this prepared statement", "Close some that are no longer needed"))
     }
 
     /// For the parameters of a portal that has a name, and so outlasts the message that brought them.
-    pub fn for_portal(self: &Arc<Self>, parameters: &[Value]) -> SqlResult<Claim> {
-        self.hold(parameters.iter().map(footprint).sum())
+    pub fn for_portal(self: &Arc<Self>, parameters: &[Value], others: usize) -> SqlResult<Claim> {
+        self.keep(parameters.iter().map(footprint).sum(), others)
             .ok_or_else(|| out_of_memory("to keep this portal", "Close some that are no longer needed"))
     }
 
     pub async fn for_message(self: &Arc<Self>, length: usize, in_transaction: bool) -> SqlResult<Claim> {
-        self.claim(&self.messages, length * MESSAGE_COPIES, in_transaction).await
+        self.claim(&self.messages, length * MESSAGE_COPIES, in_transaction, None).await
     }
 
     /// `None` if the text is too short to count.
@@ -117,37 +115,49 @@ impl Memory {
             if bytes > memory.budget_bytes {
                 return Err(out_of_memory("to parse so long a statement", "Send several statements, use COPY"));
             }
-            memory.claim(&memory.trees, bytes, in_transaction).await
+            memory.claim(&memory.trees, bytes, in_transaction, None).await
         })
     }
 
     /// Never waits, since a COPY keeps its batch for as long as its client likes.
     pub fn for_copy_batch(&self) -> Option<Claim> {
-        self.copies.try_enter(COPY_BATCH_BYTES).map(Claim::queued)
+        Some(self.copies.join(COPY_BATCH_BYTES, None)).filter(Place::has_entered).map(Claim::queued)
     }
 
-    fn hold(self: &Arc<Self>, bytes: usize) -> Option<Claim> {
-        let mut held = self.held.lock();
-        (held.size() + bytes <= self.budget_bytes / 8 * 5).then(|| {
-            held.grow(bytes);
-            Claim { _held: Some(Held(self.clone(), bytes)), _queued: None }
-        })
+    fn hold(&self, bytes: usize, purpose: Use) -> Option<Claim> {
+        self.share.hold(bytes, purpose).map(|held| Claim { held: Some(held), place: None })
     }
 
-    async fn claim(self: &Arc<Self>, queue: &Queue, bytes: usize, in_transaction: bool) -> SqlResult<Claim> {
+    fn keep(&self, bytes: usize, others: usize) -> Option<Claim> {
+        self.hold(bytes, if others < FEW_KEPT && bytes <= MIDDLING_BYTES_MAX { Use::Statement } else { Use::Kept })
+    }
+
+    async fn claim(
+        &self,
+        queue: &Queue,
+        bytes: usize,
+        in_transaction: bool,
+        may_park: Option<Arc<AtomicBool>>,
+    ) -> SqlResult<Claim> {
         if bytes <= MIDDLING_BYTES_MAX
-            && let Some(claim) = self.hold(bytes)
+            && let Some(claim) = self.hold(bytes, Use::Statement)
         {
             return Ok(claim);
         }
+        let place = queue.join(bytes, may_park);
         let borrow = async {
             let mut stalls = 0;
             while stalls < STALLS_MAX {
-                stalls = if queue.moves_within(STALL).await { 0 } else { stalls + 1 };
-                if stalls > 0
-                    && let Some(claim) = self.hold(bytes)
-                {
-                    return Ok(claim);
+                if queue.moves_within(STALL).await {
+                    stalls = 0;
+                    continue;
+                }
+                queue.park(STALL, &self.share);
+                if in_transaction && !place.has_entered() {
+                    stalls += 1;
+                    if let Some(claim) = self.hold(bytes, Use::Statement) {
+                        return Ok(claim);
+                    }
                 }
             }
             Err(out_of_memory(
@@ -157,15 +167,22 @@ impl Memory {
         };
         tokio::select! {
             biased;
-            permit = queue.enter(bytes) => Ok(Claim::queued(permit)),
-            outcome = borrow, if in_transaction => outcome,
+            () = place.entered() => {}
+            outcome = borrow => return outcome,
         }
+        Ok(Claim::queued(place))
     }
 }
 
 impl Claim {
-    fn queued(permit: OwnedSemaphorePermit) -> Claim {
-        Claim { _held: None, _queued: Some(permit) }
+    fn queued(place: Place) -> Claim {
+        Claim { held: None, place: Some(place) }
+    }
+
+    /// For a claim for parsing, once nothing is left of its text's trees but one plan.
+    pub fn keep_only_for_plan(&mut self) {
+        self.held.iter_mut().for_each(|held| held.divide(PLAN_DIVISOR));
+        self.place.iter_mut().for_each(|place| place.divide(PLAN_DIVISOR));
     }
 }
 

@@ -1,42 +1,134 @@
-//! A share of memory that is handed out first come, first served.
+//! A share of memory that is handed out in turn.
+//!
+//! Invariant: for each claim that waits, it and all the later ones that have entered fit the share together. So a claim
+//! may pass others, and yet each waits only for earlier ones.
 
+use std::collections::BTreeMap;
+use std::future::poll_fn;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Poll, Waker};
 use std::time::Duration;
 
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use parking_lot::Mutex;
+use tokio::time::Instant;
 
-pub struct Queue {
-    kibibytes: Arc<Semaphore>,
-    /// A larger claim counts as this much: two of them never run together, and one leaves room for lesser ones.
-    claim_bytes_max: usize,
-    entered: AtomicU64,
+use super::held::{Held, Share, Use};
+
+pub struct Queue(Arc<Mutex<Line>>);
+
+#[derive(Default)]
+struct Line {
+    bytes: usize,
+    /// By their tickets, which count up.
+    entries: BTreeMap<u64, Entry>,
+    parked: BTreeMap<u64, Held>,
+    last_ticket: u64,
+    /// How many have entered with none waiting before them.
+    turns: u64,
+}
+
+struct Entry {
+    bytes: usize,
+    /// With none, it may always be parked.
+    may_park: Option<Arc<AtomicBool>>,
+    entered: Option<Instant>,
+    waker: Option<Waker>,
+}
+
+/// Dropping it leaves the queue, or gives the memory back.
+pub struct Place {
+    line: Arc<Mutex<Line>>,
+    ticket: u64,
 }
 
 impl Queue {
     pub fn new(bytes: usize) -> Queue {
-        Queue { kibibytes: Arc::new(Semaphore::new(bytes >> 10)), claim_bytes_max: bytes / 4 * 3, entered: 0.into() }
+        Queue(Arc::new(Mutex::new(Line { bytes, ..Line::default() })))
     }
 
-    pub async fn enter(&self, bytes: usize) -> OwnedSemaphorePermit {
-        let permit = self.kibibytes.clone().acquire_many_owned(self.permits(bytes)).await;
-        self.entered.fetch_add(1, Relaxed);
-        permit.expect("the semaphore is never closed")
+    pub fn join(&self, bytes: usize, may_park: Option<Arc<AtomicBool>>) -> Place {
+        let mut line = self.0.lock();
+        line.last_ticket += 1;
+        let ticket = line.last_ticket;
+        line.entries.insert(ticket, Entry { bytes, may_park, entered: None, waker: None });
+        line.admit();
+        Place { line: self.0.clone(), ticket }
     }
 
-    pub fn try_enter(&self, bytes: usize) -> Option<OwnedSemaphorePermit> {
-        self.kibibytes.clone().try_acquire_many_owned(self.permits(bytes)).ok()
-    }
-
-    /// Waits that long, and returns whether anyone entered meanwhile.
+    /// Waits that long, and returns whether anyone's turn came meanwhile.
     pub async fn moves_within(&self, time: Duration) -> bool {
-        let before = self.entered.load(Relaxed);
+        let before = self.0.lock().turns;
         tokio::time::sleep(time).await;
-        self.entered.load(Relaxed) > before
+        self.0.lock().turns > before
     }
 
-    fn permits(&self, bytes: usize) -> u32 {
-        (bytes.min(self.claim_bytes_max) >> 10) as u32
+    /// Moves the claims that entered `age` ago to `share`, at their full size, as far as that has room.
+    pub fn park(&self, age: Duration, share: &Arc<Share>) {
+        let line = &mut *self.0.lock();
+        let now = Instant::now();
+        line.entries.retain(|&ticket, entry| {
+            let is_due = entry.entered.is_some_and(|entered| entered + age <= now)
+                && entry.may_park.as_ref().is_none_or(|may_park| may_park.load(Relaxed));
+            let held = is_due.then(|| share.hold(entry.bytes, Use::Parked)).flatten();
+            held.map(|held| line.parked.insert(ticket, held)).is_none()
+        });
+        line.admit();
+    }
+}
+
+impl Line {
+    fn admit(&mut self) {
+        // A larger claim counts as this much: two of them never run together, and one leaves room for lesser ones.
+        let counted = |entry: &Entry| entry.bytes.min(self.bytes / 4 * 3);
+        let mut later: usize = self.entries.values().filter(|entry| entry.entered.is_some()).map(counted).sum();
+        let (mut room, mut is_first) = (self.bytes - later, true);
+        for entry in self.entries.values_mut() {
+            let bytes = counted(entry);
+            if entry.entered.is_some() {
+                later -= bytes;
+            } else if bytes <= room {
+                room -= bytes;
+                self.turns += u64::from(is_first);
+                entry.entered = Some(Instant::now());
+                entry.waker.take().into_iter().for_each(Waker::wake);
+            } else {
+                (room, is_first) = (room.min(self.bytes.saturating_sub(bytes + later)), false);
+            }
+        }
+    }
+}
+
+impl Place {
+    pub fn has_entered(&self) -> bool {
+        self.line.lock().entries.get(&self.ticket).is_none_or(|entry| entry.entered.is_some())
+    }
+
+    pub async fn entered(&self) {
+        poll_fn(|cx| match self.line.lock().entries.get_mut(&self.ticket) {
+            Some(Entry { entered: None, waker, .. }) => {
+                *waker = Some(cx.waker().clone());
+                Poll::Pending
+            }
+            _ => Poll::Ready(()),
+        })
+        .await
+    }
+
+    pub fn divide(&mut self, divisor: usize) {
+        let mut line = self.line.lock();
+        line.entries.entry(self.ticket).and_modify(|entry| entry.bytes /= divisor);
+        line.parked.entry(self.ticket).and_modify(|held| held.divide(divisor));
+        line.admit();
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        let mut line = self.line.lock();
+        line.parked.remove(&self.ticket);
+        line.entries.remove(&self.ticket);
+        line.admit();
     }
 }

@@ -3,9 +3,13 @@
 //! A statement has one claim at most, so it never waits for itself. Its readers use the claim in turn, and it is
 //! given back whenever no wide row is on its way through: a long query that meets few holds up nobody.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
+use async_trait::async_trait;
 use freshet_types::SqlResult;
+use freshet_types::database::Room;
 use parking_lot::Mutex;
 use tokio::sync::MutexGuard;
 
@@ -18,6 +22,8 @@ pub struct RowReservation {
     memory: Arc<Memory>,
     /// Others may be waiting for the statement's transaction, so it must not wait for ever.
     pub in_transaction: bool,
+    /// The statement may be waiting for others. While it is only busy, to park its claim would crowd it.
+    may_park: Arc<AtomicBool>,
     reader: tokio::sync::Mutex<()>,
     claim: Mutex<Weak<Claim>>,
     /// For values that an analytical query's operators may still hold when their scan has ended.
@@ -26,8 +32,8 @@ pub struct RowReservation {
 
 impl RowReservation {
     pub fn new(memory: Arc<Memory>, in_transaction: bool) -> Arc<RowReservation> {
-        let (reader, claim, left_behind) = Default::default();
-        Arc::new(RowReservation { memory, in_transaction, reader, claim, left_behind })
+        let (may_park, reader, claim, left_behind) = Default::default();
+        Arc::new(RowReservation { memory, in_transaction, may_park, reader, claim, left_behind })
     }
 
     /// Waits until there is room for a row of `row_bytes`, and no other reader of the statement is using it.
@@ -35,10 +41,17 @@ impl RowReservation {
         let (reader, memory) = (self.reader.lock().await, &self.memory);
         let claim = match self.claim() {
             Some(claim) => claim,
-            None => Arc::new(memory.claim(&memory.rows, row_bytes * ROW_COPIES, self.in_transaction).await?),
+            None => {
+                let may_park = Some(self.may_park.clone());
+                Arc::new(memory.claim(&memory.rows, row_bytes * ROW_COPIES, self.in_transaction, may_park).await?)
+            }
         };
         *self.claim.lock() = Arc::downgrade(&claim);
         Ok((claim, reader))
+    }
+
+    pub fn allow_parking(&self, may_park: bool) {
+        self.may_park.store(may_park, Relaxed);
     }
 
     pub fn claim(&self) -> Option<Arc<Claim>> {
@@ -47,5 +60,32 @@ impl RowReservation {
 
     pub fn keep_to_the_end(&self, claim: Arc<Claim>) {
         *self.left_behind.lock() = Some(claim);
+    }
+}
+
+/// One reader's use of the claim.
+pub struct RowRoom {
+    reservation: Arc<RowReservation>,
+    row_bytes: usize,
+    claim: Mutex<Option<Arc<Claim>>>,
+}
+
+impl RowRoom {
+    pub async fn new(reservation: Arc<RowReservation>, row_bytes: usize) -> SqlResult<Arc<RowRoom>> {
+        let room = Arc::new(RowRoom { reservation, row_bytes, claim: Mutex::default() });
+        room.enter().await.map(|()| room)
+    }
+}
+
+#[async_trait]
+impl Room for RowRoom {
+    fn leave(&self) {
+        *self.claim.lock() = None;
+    }
+
+    async fn enter(&self) -> SqlResult<()> {
+        let (claim, _) = self.reservation.room_for(self.row_bytes).await?;
+        *self.claim.lock() = Some(claim);
+        Ok(())
     }
 }

@@ -1,4 +1,5 @@
 use futures::FutureExt;
+use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use super::*;
@@ -35,10 +36,10 @@ fn connections_take_from_the_queries_and_are_refused_before_they_take_it_all() {
     assert_eq!(connections.len(), 20 * MB / CONNECTION_BYTES);
     assert_eq!(pool.size(), connections.len() * CONNECTION_BYTES);
     assert_eq!(
-        memory.for_prepared(&format!("SELECT 1{}", ", 1".repeat(30)), true).err().unwrap().state,
+        memory.for_prepared(&format!("SELECT 1{}", ", 1".repeat(30)), true, 0).err().unwrap().state,
         SqlState::OUT_OF_MEMORY
     );
-    assert!(memory.for_prepared("SELECT 1", false).is_ok() && memory.for_parsing("SELECT 1", true).is_none());
+    assert!(memory.for_prepared("SELECT 1", false, 0).is_ok() && memory.for_parsing("SELECT 1", true).is_none());
     drop(connections);
     assert_eq!(pool.size(), 0);
 }
@@ -46,7 +47,8 @@ fn connections_take_from_the_queries_and_are_refused_before_they_take_it_all() {
 #[tokio::test(start_paused = true)]
 async fn a_long_message_waits_for_the_one_before_it_but_a_middling_one_does_not() {
     let (memory, _) = memory();
-    let first = memory.for_message(MB, false).await.unwrap();
+    // It is too long to be parked.
+    let first = memory.for_message(4 * MB, false).await.unwrap();
     let mut second = Box::pin(memory.for_message(MB, false));
     assert!(timeout(AN_HOUR, &mut second).await.is_err());
     assert!(memory.for_message(40 << 10, false).now_or_never().is_some());
@@ -61,4 +63,25 @@ async fn a_transaction_that_may_hold_locks_borrows_and_then_fails_rather_than_wa
     let _borrowed = memory.for_message(3 * MB, true).await.unwrap();
     let refused = timeout(AN_HOUR, memory.for_message(3 * MB, true)).await.unwrap();
     assert_eq!(refused.err().unwrap().state, SqlState::OUT_OF_MEMORY);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_claim_that_is_kept_for_long_leaves_its_queue_and_is_still_counted() {
+    let (memory, pool) = memory();
+    let first = memory.for_message(MB, false).await.unwrap();
+    let _second = timeout(AN_HOUR, memory.for_message(MB, false)).await.unwrap().unwrap();
+    assert_eq!(pool.size(), MESSAGE_COPIES * MB);
+    drop(first);
+    assert_eq!(pool.size(), 0);
+}
+
+#[test]
+fn claims_that_fit_pass_one_that_does_not_but_never_put_it_off() {
+    let queue = Queue::new(100);
+    let [first, large, small, other] = [40, 70, 20, 20].map(|bytes| queue.join(bytes, None));
+    assert_eq!([&first, &large, &small, &other].map(Place::has_entered), [true, false, true, false]);
+    drop(first);
+    assert!(large.has_entered() && !other.has_entered());
+    drop(small);
+    assert!(other.has_entered());
 }

@@ -147,6 +147,15 @@ impl Bound {
         execution: &mut Execution<'_>,
         sink: &mut dyn RowSink,
     ) -> SqlResult<Tag> {
+        match &self.action {
+            Action::Analytical => Box::pin(self.analytical(statement, execution, sink)).await,
+            Action::Ddl => Box::pin(ddl::execute(statement, execution, sink)).await,
+            _ => self.execute_alone(execution, sink).await,
+        }
+    }
+
+    /// Neither for an analytical query nor for DDL.
+    pub async fn execute_alone(&self, execution: &mut Execution<'_>, sink: &mut dyn RowSink) -> SqlResult<Tag> {
         let sets =
             if self.sets.is_empty() { Vec::new() } else { Box::pin(subquery::sets(&self.sets, execution)).await? };
         let scope = execution.scope(&sets);
@@ -154,8 +163,7 @@ impl Bound {
             Action::Select(select) => select.execute(scope, execution, sink).await,
             Action::Insert(insert) => insert.execute(scope, execution, sink).await,
             Action::Modify(modify) => modify.execute(scope, execution, sink).await,
-            Action::Analytical => Box::pin(self.analytical(statement, execution, sink)).await,
-            Action::Ddl => Box::pin(ddl::execute(statement, execution, sink)).await,
+            Action::Analytical | Action::Ddl => unreachable!("these run from their trees"),
         }
     }
 
@@ -174,7 +182,7 @@ impl Bound {
         let mut count = 0;
         while let Some(rows) = answer.next().await? {
             count += rows.len() as u64;
-            sink.rows(&rows, execution.txn.rests_on()).await?;
+            execution.send(&rows, sink).await?;
         }
         Ok(if let Statement::Explain { .. } = statement {
             Tag::plain("EXPLAIN")

@@ -7,7 +7,7 @@
 //! had come a little later.
 //!
 //! A cursor that may meet a wide row waits for memory before each batch. It keeps the memory until the next one
-//! only if it did meet one.
+//! only if it did meet one, and never while it waits for a lock. So a very wide row is locked in a batch of its own.
 
 use std::sync::Arc;
 use std::vec;
@@ -24,8 +24,8 @@ use super::execution::{Execution, Portion};
 use super::filter::Filter;
 use super::helpers::WideBatches;
 use super::lookups::Lookups;
-use super::rows::BATCH_ROWS_MAX;
-use crate::memory::Claim;
+use super::rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX};
+use crate::memory::RowRoom;
 
 /// A batch closes after this many rows have been looked at, so that a search can be cancelled.
 const EXAMINED_ROWS_MAX: usize = 4096;
@@ -42,7 +42,9 @@ pub struct Cursor<'a> {
     started: bool,
     /// The widest row that it may meet, or zero if all are ordinary.
     row_bytes_max: usize,
-    claim: Option<Arc<Claim>>,
+    room: Option<Arc<RowRoom>>,
+    /// The key of a row that was left out of the last batch.
+    put_off: Option<Vec<u8>>,
 }
 
 enum Feed {
@@ -113,7 +115,29 @@ impl<'a> Cursor<'a> {
     }
 
     fn new(feed: Feed, locks: Option<TableId>, filter: Filter<'a>) -> Cursor<'a> {
-        Cursor { filter, feed: Some(feed), locks, wide: None, started: false, row_bytes_max: 0, claim: None }
+        Cursor {
+            filter,
+            feed: Some(feed),
+            locks,
+            wide: None,
+            started: false,
+            row_bytes_max: 0,
+            room: None,
+            put_off: None,
+        }
+    }
+
+    /// Locks the rows that the statement's view has at these keys.
+    pub async fn locking(
+        table: TableId,
+        keys: Vec<Vec<u8>>,
+        filter: Filter<'a>,
+        execution: &mut Execution<'_>,
+    ) -> SqlResult<Cursor<'a>> {
+        let view = execution.view().await?;
+        let widest = view.wide_rows().and_then(|rows| keys.iter().map(|key| rows.at(table, key)).max());
+        let feed = Feed::Keys(view, table, keys.into_iter());
+        Ok(Cursor { row_bytes_max: widest.unwrap_or(0), ..Cursor::new(feed, Some(table), filter) })
     }
 
     /// Rows of one integer, and no key.
@@ -128,15 +152,24 @@ impl<'a> Cursor<'a> {
 
     /// At most `rows_max` rows, and perhaps none, until the end.
     pub async fn next(&mut self, rows_max: usize, execution: &mut Execution<'_>) -> SqlResult<Option<Vec<KeyedRow>>> {
-        let Some(mut feed) = self.feed.take() else { return Ok(None) };
-        if self.row_bytes_max > 0 {
-            self.claim = None;
-            self.claim = Some(execution.room_for_row(self.row_bytes_max).await?);
+        if self.feed.is_none() && self.put_off.is_none() {
+            return Ok(None);
         }
+        if self.row_bytes_max > 0 {
+            self.room = None;
+            self.room = Some(execution.room_for_row(self.row_bytes_max).await?);
+        }
+        if let Some((key, table)) = self.put_off.take().zip(self.locks) {
+            let found = execution.view().await?.get(table, &key)?.map(|row| KeyedRow { key, row });
+            return Box::pin(self.lock(table, Vec::from_iter(found), execution)).await.map(Some);
+        }
+        let Some(mut feed) = self.feed.take() else { return Ok(None) };
         let filter = &self.filter;
-        let qualifies = |row: &[u8]| filter.passes(row);
         if let Feed::LockedKey(table, key) = &feed {
-            return Ok(execution.txn.writer()?.lock_key(*table, key, &qualifies).await?.map(|row| vec![row]));
+            execution.lend(self.room.as_ref())?;
+            let found = execution.txn.writer()?.lock_key(*table, key, &|row| filter.passes(row)).await?;
+            execution.lend(None)?;
+            return Ok(found.map(|row| vec![row]));
         }
         // A range may have few rows, so its first batch is an ordinary one, among the short statements.
         let wide = self.wide.as_ref().filter(|_| self.started || matches!(feed, Feed::Lookups(_)));
@@ -145,16 +178,31 @@ impl<'a> Cursor<'a> {
             execution.pause().await?;
         }
         let portion = execution.take_permit(|| feed.rest()).await?;
-        let (rows, has_more) = feed.steps(Portion { rows: rows_max.min(portion.rows), ..portion }, filter)?;
-        if self.claim.is_some() {
+        let (mut rows, has_more) = feed.steps(Portion { rows: rows_max.min(portion.rows), ..portion }, filter)?;
+        if self.room.is_some() {
             feed.rest();
-            self.claim.take_if(|_| rows.iter().all(|found| found.row.len() <= ORDINARY_ROW_BYTES_MAX));
+            if self.locks.is_some() && rows.len() > 1 {
+                self.put_off = rows.pop_if(|last| last.row.len() > BATCH_BYTES_MAX).map(|last| last.key);
+            }
+            self.room.take_if(|_| rows.iter().all(|found| found.row.len() <= ORDINARY_ROW_BYTES_MAX));
         }
         self.feed = has_more.then_some(feed);
         match self.locks {
-            Some(table) if !rows.is_empty() => execution.lock_rows(table, rows, &qualifies).await.map(Some),
+            Some(table) if !rows.is_empty() => self.lock(table, rows, execution).await.map(Some),
             _ => Ok(Some(rows)),
         }
+    }
+
+    async fn lock(
+        &mut self,
+        table: TableId,
+        rows: Vec<KeyedRow>,
+        execution: &mut Execution<'_>,
+    ) -> SqlResult<Vec<KeyedRow>> {
+        let filter = &self.filter;
+        execution.lend(self.room.as_ref())?;
+        let locked = execution.lock_rows(table, rows, &|row| filter.passes(row)).await?;
+        execution.lend(None).map(|()| locked)
     }
 }
 

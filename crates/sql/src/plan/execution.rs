@@ -1,19 +1,20 @@
 //! What one execution of a statement works with.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
-use freshet_types::database::{KeyedRow, Qualifies, TableLock, Transaction, View};
+use freshet_types::database::{KeyedRow, Qualifies, Room, TableLock, Transaction, View};
 use freshet_types::{SqlError, SqlResult, SqlState, Table, TableId, Type, Value};
 use freshet_value::compare::ValueSet;
 use freshet_value::locale::SourceOverrides;
 use sqlparser::ast::Statement;
 
 use super::rows::BATCH_BYTES_MAX;
-use crate::memory::{Claim, RowReservation};
+use super::stepping::Stepping;
+use crate::memory::{RowReservation, RowRoom};
 use crate::namespace::Reference;
 use crate::placement::step_aside;
 use crate::scalar::Scope;
-use crate::statement::{Context, QueryRows};
+use crate::statement::{Context, QueryRows, RowSink};
 use crate::system::{self, PG_CATALOG};
 
 /// The most that a batch may hold. Its last row may take it past `bytes`.
@@ -37,6 +38,7 @@ pub struct Execution<'a> {
     is_view_old: bool,
     reservation: Option<Arc<RowReservation>>,
     writes_rows: bool,
+    pub stepping: Option<&'a Stepping>,
 }
 
 impl<'a> Execution<'a> {
@@ -50,6 +52,7 @@ impl<'a> Execution<'a> {
             is_view_old: false,
             reservation: None,
             writes_rows: false,
+            stepping: None,
         }
     }
 
@@ -171,16 +174,13 @@ impl<'a> Execution<'a> {
         self.txn.writer()?.lock_table(name, lock).await
     }
 
-    /// Locks a name for a new definition, or returns the one that it has. That is looked for first, since to wait for
-    /// the lock would hold up all the table's writers for nothing.
+    /// Locks a name for a new definition, or returns the one that it has. To wait for the lock on that would hold up all
+    /// the table's writers for nothing.
     pub async fn lock_new_name(&mut self, command: &str, name: &str) -> SqlResult<Option<Arc<Table>>> {
         self.check_may_write(command)?;
-        // This waits for the session's last commit, which may have dropped the table.
         self.context.view(self.txn).await?;
-        match self.txn.writer()?.newest_view().await?.table(name)? {
-            Some(table) => Ok(Some(table)),
-            None => self.lock_table(command, name, TableLock::Exclusive).await,
-        }
+        self.writes_rows = false;
+        self.txn.writer()?.lock_new_name(name).await
     }
 
     fn check_may_write(&self, command: &str) -> SqlResult<()> {
@@ -215,14 +215,32 @@ impl<'a> Execution<'a> {
     }
 
     /// Waits until there is memory to read a row of `row_bytes`.
-    pub async fn room_for_row(&mut self, row_bytes: usize) -> SqlResult<Arc<Claim>> {
+    pub async fn room_for_row(&mut self, row_bytes: usize) -> SqlResult<Arc<RowRoom>> {
         self.return_permit()?;
-        Ok(Box::pin(self.reservation().room_for(row_bytes)).await?.0)
+        Box::pin(RowRoom::new(self.reservation(), row_bytes)).await
+    }
+
+    /// Lets the writer leave `room` while it waits for a lock. The caller must then be holding no wide row.
+    pub fn lend(&mut self, room: Option<&Arc<RowRoom>>) -> SqlResult<()> {
+        self.txn.writer()?.read_within(room.map(|room| Arc::downgrade(room) as Weak<dyn Room>));
+        Ok(())
     }
 
     fn reservation(&mut self) -> Arc<RowReservation> {
-        let new = || RowReservation::new(self.context.memory.clone(), self.writes_rows || self.context.in_transaction);
-        self.reservation.get_or_insert_with(new).clone()
+        let Context { memory, in_transaction, has_cursors, .. } = self.context;
+        let new = || RowReservation::new(memory.clone(), self.writes_rows || *in_transaction || *has_cursors);
+        let reservation = self.reservation.get_or_insert_with(new);
+        // A write may wait for a lock with a wide row in hand that it cannot read again.
+        reservation.allow_parking(self.writes_rows);
+        reservation.clone()
+    }
+
+    /// Waits while the client is slow, and for as long as a portal is suspended.
+    pub async fn send(&mut self, rows: &[Vec<Value>], sink: &mut dyn RowSink) -> SqlResult<()> {
+        self.reservation.iter().for_each(|reservation| reservation.allow_parking(true));
+        sink.rows(rows, self.txn.rests_on()).await?;
+        self.reservation.iter().for_each(|reservation| reservation.allow_parking(self.writes_rows));
+        Ok(())
     }
 
     /// Between two batches of a long statement, lets its session notice a cancel or a shutdown.

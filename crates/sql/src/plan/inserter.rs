@@ -59,8 +59,8 @@ impl<'a> Inserter<'a> {
         let in_the_way_bytes = execution.txn.writer()?.wide_rows().map_or(0, |rows| rows.at(self.table.id, &key));
         self.batch.push(KeyedRow { key, row });
         if self.batch.is_full() || in_the_way_bytes > 0 {
-            let _claim =
-                if in_the_way_bytes > 0 { Some(execution.room_for_row(in_the_way_bytes).await?) } else { None };
+            let room = if in_the_way_bytes > 0 { Some(execution.room_for_row(in_the_way_bytes).await?) } else { None };
+            execution.lend(room.as_ref())?;
             self.flush(execution).await?;
             execution.pause().await?;
         }

@@ -38,6 +38,7 @@ mod select;
 mod shared;
 mod simple_query;
 mod source;
+mod stepping;
 mod subquery;
 mod target;
 mod templated;
@@ -60,6 +61,7 @@ use self::target::Subject;
 pub use self::target::check_copy_of_table;
 pub use self::templated::Templated;
 use crate::error::no_parameter;
+use crate::memory::Claim;
 use crate::scalar::LiteralLabels;
 use crate::statement::{Context, RowSink, Signature};
 use crate::syntax::{self, Wording};
@@ -150,6 +152,27 @@ impl Plan {
         &self.signature
     }
 
+    /// Leaves the transaction with a snapshot in which the query's tables can be read. Any other error is left to the query.
+    pub async fn await_tables(&self, txn: &mut dyn Transaction, context: &Context) -> SqlResult<()> {
+        let mut wait = TableWait::default();
+        loop {
+            let mut execution = Execution::new(txn, context);
+            let bound = async {
+                let table = self.subject.look_up(&mut execution).await?;
+                if !(self.first.is_self_contained() && self.first.is_current(&table, &context.locale)) {
+                    let declared: Vec<_> = self.signature.parameters.iter().copied().map(Some).collect();
+                    let mut bound = Bound::new(&self.statement, table, &declared, &mut execution).await?;
+                    bound.describe(&self.statement, &mut execution).await?;
+                }
+                Ok(())
+            };
+            match bound.await {
+                Err(error) if TableWait::may_help(&error) => wait.after(error, txn, context).await?,
+                _ => return Ok(()),
+            }
+        }
+    }
+
     /// For a query that will be executed later.
     pub async fn outset(&self, txn: &mut dyn Transaction, context: &Context) -> SqlResult<Outset> {
         Outset::take(&self.subject, &mut Execution::new(txn, context)).await
@@ -172,6 +195,7 @@ impl Plan {
         let mut execution = Execution::new(txn, context).with_parameters(&self.signature.parameters, parameters);
         if let Some(outset) = outset {
             execution.go_back_to(outset.view.clone());
+            execution.stepping = outset.stepping.as_ref();
         }
         let renewed = execution.context_of_view().await?;
         let context = renewed.as_deref().unwrap_or(context);
@@ -224,15 +248,38 @@ async fn run_once(
     let mut execution = Execution::new(txn, context);
     let renewed = execution.context_of_view().await?;
     let mut execution = execution.with_context(renewed.as_deref().unwrap_or(context));
-    let table = Subject::of(statement)?.open(&mut execution).await?;
-    let bound = Bound::new(statement, table, &[], &mut execution).await?;
+    bind(statement, &mut execution, sink).await?.execute(statement, &mut execution, sink).await
+}
+
+/// [`run`] on a primary, for the last statement of a long text. It may have to wait for locks, so its tree is dropped once it
+/// is bound, with that part of the `claim` for parsing.
+pub async fn run_long(
+    statement: Arc<Statement>,
+    claim: &mut Claim,
+    txn: &mut dyn Transaction,
+    context: &Context,
+    sink: &mut dyn RowSink,
+) -> SqlResult<Tag> {
+    let mut execution = Execution::new(txn, context);
+    let bound = bind(&statement, &mut execution, sink).await?;
+    if !bound.is_self_contained() {
+        return bound.execute(&statement, &mut execution, sink).await;
+    }
+    drop(statement);
+    claim.keep_only_for_plan();
+    bound.execute_alone(&mut execution, sink).await
+}
+
+async fn bind(statement: &Statement, execution: &mut Execution<'_>, sink: &mut dyn RowSink) -> SqlResult<Bound> {
+    let table = Subject::of(statement)?.open(execution).await?;
+    let bound = Bound::new(statement, table, &[], execution).await?;
     if let count @ 1.. = bound.parameters.len() {
         return Err(no_parameter(format_args!("${count}")));
     }
     if let Some(columns) = &bound.columns {
         sink.describe(columns);
     }
-    bound.execute(statement, &mut execution, sink).await
+    Ok(bound)
 }
 
 /// What a client is told that a statement did, such as `INSERT 0 3`.

@@ -178,6 +178,7 @@ impl<'a> Updater<'a> {
             return Ok(None);
         };
         self.flush(output, execution).await?;
+        execution.lend(None)?;
         let (writer, moved) = (execution.txn.writer()?, KeyedRow { key: new_key, row });
         writer.delete(self.table.id, &key, Some(&moved.key)).await?;
         if !writer.insert(self.table.id, std::slice::from_ref(&moved)).await?.is_empty() {

@@ -8,6 +8,7 @@ use freshet_types::database::View;
 use freshet_types::{SqlError, SqlResult, Table, TableId};
 
 use super::execution::Execution;
+use super::stepping::Stepping;
 use super::target::Subject;
 use crate::namespace::SearchPath;
 use crate::statement::Context;
@@ -17,6 +18,7 @@ pub struct Outset {
     search_path: Arc<SearchPath>,
     /// The table whose rows it will lock.
     locks: Option<TableId>,
+    pub(super) stepping: Option<Stepping>,
 }
 
 impl Outset {
@@ -25,7 +27,21 @@ impl Outset {
             Subject::Write { .. } => subject.open(execution).await?.map(|table| table.id),
             _ => None,
         };
-        Ok(Outset { view: execution.view().await?, search_path: execution.context.search_path.clone(), locks })
+        Ok(Outset {
+            view: execution.view().await?,
+            search_path: execution.context.search_path.clone(),
+            locks,
+            stepping: None,
+        })
+    }
+
+    pub fn locks_rows(&self) -> bool {
+        self.locks.is_some()
+    }
+
+    /// Has the next execution lock and give no more than `rows_max` rows, from where the last one stopped.
+    pub fn step_by(&mut self, rows_max: u64) {
+        self.stepping.get_or_insert_default().rows_max = usize::try_from(rows_max).unwrap_or(usize::MAX);
     }
 
     /// The context to go on with, if the session's has another search path by now.

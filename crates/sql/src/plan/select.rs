@@ -2,6 +2,7 @@
 //! forwards or backwards. `min` or `max` of the key is the first row of such a query.
 //! SELECT FOR UPDATE has nowhere else to go, so it alone may search a whole table, or sort.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,14 +17,19 @@ use super::execution::Execution;
 use super::filter::Filter;
 use super::order::{SortKey, key_direction, sorted};
 use super::output::{self, Item, Output};
+use super::rows::BATCH_ROWS_MAX;
 use super::simple_query::{Origin, SimpleQuery};
 use super::source::{self, Source};
+use super::stepping::{Rest, Stepping};
 use super::target::relation;
 use super::{Tag, refuse};
 use crate::namespace::is_only;
 use crate::scalar::{Binder, Expr, Purpose, Scope};
 use crate::statement::{OutputColumn, RowSink};
 use crate::wait;
+
+/// For the keys that a portal has yet to lock.
+const KEYS_BYTES_MAX: usize = 64 << 20;
 
 pub struct Select {
     selection: Selection,
@@ -64,6 +70,10 @@ impl Select {
         sink: &mut dyn RowSink,
     ) -> SqlResult<Tag> {
         let mut output = Output::new(self.selection.columns(), Some((&self.items, &mut *sink)), scope);
+        if let Some(stepping) = execution.stepping {
+            Box::pin(self.selection.step(stepping, scope, &mut output, execution)).await?;
+            return Ok(Tag::counted("SELECT", output.flush(execution).await?));
+        }
         let mut reader = self.selection.open(scope, execution).await?;
         while let Some(rows) = reader.next(execution).await? {
             for row in rows {
@@ -157,9 +167,55 @@ impl Selection {
         }
     }
 
+    /// OFFSET and LIMIT.
+    fn bounds(&self, scope: &Scope<'_>) -> SqlResult<(usize, usize)> {
+        let skip = row_count(&self.offset, scope, "OFFSET", SqlState::INVALID_ROW_COUNT_IN_OFFSET)?.unwrap_or(0);
+        let take = row_count(&self.limit, scope, "LIMIT", SqlState::INVALID_ROW_COUNT_IN_LIMIT)?.unwrap_or(usize::MAX);
+        Ok((skip, take))
+    }
+
+    /// Locks and gives the rows of one Execute.
+    async fn step(
+        &self,
+        stepping: &Stepping,
+        scope: Scope<'_>,
+        output: &mut Output<'_>,
+        execution: &mut Execution<'_>,
+    ) -> SqlResult<()> {
+        let Source::Table { table, access, sort, .. } = &self.source else { unreachable!("only a table is locked") };
+        let filter = Filter { columns: self.columns(), condition: self.filter.as_ref(), scope };
+        let earlier = stepping.rest.lock().take();
+        let mut rest = match earlier {
+            Some(rest) => rest,
+            None => {
+                let (skip, take) = self.bounds(&scope)?;
+                let cursor = Cursor::open(table, access, filter, false, execution).await?;
+                let keys = match sort.is_empty() {
+                    true => keys_of(cursor, execution).await?,
+                    false => sorted(cursor, sort, filter, execution).await?.into_iter().map(|row| row.key).collect(),
+                };
+                Rest { keys, skip, take }
+            }
+        };
+        let mut wanted = stepping.rows_max.min(rest.take);
+        while wanted > 0 && !rest.keys.is_empty() {
+            let count = rest.skip.saturating_add(wanted).min(rest.keys.len()).min(BATCH_ROWS_MAX);
+            let cursor = Cursor::locking(table.id, rest.keys.drain(..count).collect(), filter, execution).await?;
+            let mut reader = Reader { cursor, skip: rest.skip, take: wanted };
+            while let Some(rows) = reader.next(execution).await? {
+                for row in rows {
+                    output.push(&row.row, execution).await?;
+                }
+            }
+            (rest.skip, rest.take, wanted) = (reader.skip, rest.take - (wanted - reader.take), reader.take);
+            execution.pause().await?;
+        }
+        *stepping.rest.lock() = Some(rest);
+        Ok(())
+    }
+
     pub async fn open<'a>(&'a self, scope: Scope<'a>, execution: &mut Execution<'_>) -> SqlResult<Reader<'a>> {
-        let skip = row_count(&self.offset, &scope, "OFFSET", SqlState::INVALID_ROW_COUNT_IN_OFFSET)?.unwrap_or(0);
-        let take = row_count(&self.limit, &scope, "LIMIT", SqlState::INVALID_ROW_COUNT_IN_LIMIT)?.unwrap_or(usize::MAX);
+        let (skip, take) = self.bounds(&scope)?;
         let filter = Filter { columns: self.columns(), condition: self.filter.as_ref(), scope };
         let one_row = || Cursor::listed(vec![KeyedRow { key: Vec::new(), row: Vec::new() }], None, filter);
         let cursor = match &self.source {
@@ -219,6 +275,19 @@ impl Reader<'_> {
         self.take -= rows.len();
         Ok(Some(rows))
     }
+}
+
+async fn keys_of(mut cursor: Cursor<'_>, execution: &mut Execution<'_>) -> SqlResult<VecDeque<Vec<u8>>> {
+    let (mut keys, mut bytes) = (VecDeque::new(), 0);
+    while let Some(rows) = cursor.next(BATCH_ROWS_MAX, execution).await? {
+        bytes += rows.iter().map(|row| size_of::<KeyedRow>() + row.key.len()).sum::<usize>();
+        if bytes > KEYS_BYTES_MAX {
+            return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "too many rows for a portal with FOR UPDATE")
+                .with_hint("Narrow the WHERE clause, or execute it with no row limit."));
+        }
+        keys.extend(rows.into_iter().map(|row| row.key));
+    }
+    Ok(keys)
 }
 
 fn row_count(count: &Option<Expr>, scope: &Scope<'_>, clause: &str, state: SqlState) -> SqlResult<Option<usize>> {

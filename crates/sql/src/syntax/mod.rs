@@ -28,7 +28,7 @@ use lists::NumberLists;
 pub use print::stored_text;
 pub use split::{PARSED_ONCE_BYTES_MAX, statements, tokens_at_once};
 use sqlparser::ast;
-pub use sqlparser::ast::Expr;
+pub use sqlparser::ast::{Expr, Statement};
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::tokenizer::Tokenizer;
 pub use template::{Template, Wording};

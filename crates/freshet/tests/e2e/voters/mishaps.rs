@@ -115,10 +115,7 @@ async fn a_copy_through_the_printed_url_can_wait_for_a_lock() {
     sleep(Duration::from_secs(5)).await;
     drop(holder);
     let copied = copying.await.unwrap();
-    expect_failure("printed-url-drops-a-waiting-copy", Shows::Sometimes, async {
-        assert!(copied.status.success(), "{}", String::from_utf8_lossy(&copied.stderr));
-    })
-    .await;
+    assert!(copied.status.success(), "{}", String::from_utf8_lossy(&copied.stderr));
 }
 
 #[tokio::test]
