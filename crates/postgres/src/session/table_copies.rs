@@ -135,16 +135,16 @@ impl<'a> TableCopies<'a> {
 
     /// Finishes the copies that the stream has passed, and starts those that can start.
     pub async fn tend(&mut self, translator: &mut Translator, sql: &mut Connection) -> Result<()> {
-        let Translator { log, tables, .. } = translator;
         self.running.retain(|&oid, running| {
-            if matches!(running.stage, Stage::Read(end) if end <= log.source_position().passed)
-                && tables.is_copying(log, oid, running.id)
-            {
+            let is_whole = matches!(running.stage, Stage::Read(end) if end <= translator.log.source_position().passed)
+                && !translator.has_held_rows(running.id);
+            let Translator { log, tables, .. } = translator;
+            if is_whole && tables.is_copying(log, oid, running.id) {
                 tables.finish_copy(log, oid);
             }
             tables.is_copying(log, oid, running.id)
         });
-        if tables.take_news() || !self.waiting.is_empty() && Instant::now() >= self.next_look {
+        if translator.tables.take_news() || !self.waiting.is_empty() && Instant::now() >= self.next_look {
             self.look(translator, sql).await?;
         }
         Ok(())

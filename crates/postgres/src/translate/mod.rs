@@ -41,7 +41,7 @@ use overtaking::Races;
 use pgoutput::{Description, Edit, Message, Oid, SourceXid};
 pub use readings::{CopySnapshot, Moment, OverridesChange, Readings, SchemaChange, SourceSnapshot};
 use relation::Relation;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use schema::TableSchema;
 pub use sequencer::{Batch, Committed, Sequencer};
 pub use tables::Tables;
@@ -152,9 +152,14 @@ impl Translator {
     /// Starts a copy of the table from a snapshot that was taken since the last message, and before the reading of
     /// the catalog with this number. `None` if the snapshot misses a transaction of which changes have gone by.
     pub fn begin_copy(&mut self, oid: Oid, snapshot: CopySnapshot, followed_by: u64) -> Option<TableId> {
+        let open = self.streams.values().chain(self.current.iter().map(|(transaction, _)| transaction));
+        self.tables.begin_copy(&mut self.log, oid, snapshot, followed_by, open)
+    }
+
+    /// Whether an open transaction holds rows for the copy with this id, which therefore cannot end yet.
+    pub fn has_held_rows(&self, id: TableId) -> bool {
         let mut open = self.streams.values().chain(self.current.iter().map(|(transaction, _)| transaction));
-        let is_missed = open.any(|it| it.written.contains(&oid) && !snapshot.sees(it.id, it.commit_start));
-        (!is_missed).then(|| self.tables.begin_copy(&mut self.log, oid, snapshot, followed_by))
+        open.any(|transaction| transaction.holds_rows_for(id))
     }
 
     /// Moves the source position as far as both the sender and the readings of the catalog have gone.
@@ -239,23 +244,20 @@ impl Translator {
             if let Some(&oid) = first_written.find(|oid| may_be_new(oid) && transaction.asked_about.insert(**oid)) {
                 return Ok(Some(Question::Table(oid)));
             }
-            transaction.written.extend(oids);
+            oids.iter().for_each(|&oid| tables.note_writer(log, oid, transaction));
         }
         if let Edit::Truncate(_) = edit {
             oids.iter().for_each(|&oid| transaction.note(TableEvent::Truncated(oid, log.new_table_id())));
             return Ok(None);
         }
         let oid = oids[0];
-        let Some(table) = tables.receiving(log, oid, transaction) else {
+        let Some((table, id)) = tables.route(log, oid, transaction) else {
             if transaction.events().next().is_none() {
                 transaction.note(TableEvent::Skipped);
             }
             return Ok(None);
         };
-        if !matches!(table.rows, Rows::Current) {
-            transaction.written.insert(oid);
-        }
-        let Some(id) = transaction.destination(oid, table.id) else { return Ok(None) };
+        let Some(id) = transaction.destination(oid, id) else { return Ok(None) };
         let described = transaction.relations.get(&oid).or(self.relations.get(&oid)).ok_or(OUT_OF_TURN)?;
         let reader = described.reader.clone().filter(|reader| reader.version == table.version).or_else(|| {
             let earlier = transaction.used().rfind(|used| used.description.oid == oid).cloned();
@@ -270,7 +272,7 @@ impl Translator {
         if !reader.is_confirmed() && !transaction.used().rev().any(|used| Arc::ptr_eq(used, &reader)) {
             transaction.note(TableEvent::Used(reader.clone()));
         }
-        let (codec, out) = (&reader.codec, &mut transaction.pending);
+        let (codec, out) = (&reader.codec, transaction.pending_for(id));
         let encoded = match edit {
             Edit::Insert(_, new) => codec.insert(id, &new.row(), scratch, out),
             Edit::Update(_, old, new) => codec.update(id, (old.map(|old| old.row()), new.row()), scratch, out),
@@ -306,11 +308,11 @@ impl Translator {
         transaction.make_room(run_bytes(self.streams.len()), log, races);
         if *is_streamed {
             transaction.switch_to(subxid);
-            transaction.written.insert(oid);
+            tables.note_writer(log, oid, transaction);
         }
-        let Some(table) = tables.receiving(log, oid, transaction) else { return };
-        let Some(id) = transaction.destination(oid, table.id) else { return };
-        if let Err(why) = encode(&table.schema, id, scratch, &mut transaction.pending) {
+        let Some((table, id)) = tables.route(log, oid, transaction) else { return };
+        let Some(id) = transaction.destination(oid, id) else { return };
+        if let Err(why) = encode(&table.schema, id, scratch, transaction.pending_for(id)) {
             transaction.note(TableEvent::Spoiled(oid, why.to_string()));
         }
         scratch.uses.clear();
@@ -363,11 +365,14 @@ impl Translator {
         if transaction.subtransactions().any(|subxid| self.statuses.get(&subxid) != Some(&false)) {
             return Err(Interruption::Recopy(format!("transaction {xid} has rolled back changes that were kept")));
         }
-        self.tables.check_copies(&mut self.log, &transaction, record.start);
+        self.tables.check_copies(&mut self.log, &mut transaction, record.start);
         self.tables.check_type_uses(&mut self.log, &transaction);
         self.redefine_tables(&mut transaction);
+        let had_held = transaction.end_held(&mut self.log, &mut self.races, |log, writer, oid, id| {
+            self.tables.is_copying(log, oid, id) && self.tables.is_missed_by_copy(log, oid, writer)
+        });
         if transaction.has_changes(&self.log) {
-            let is_repeatable = self.log.catalog().choices.reads_wal || transaction.bears_on_replicas(&self.log);
+            let is_repeatable = self.log.catalog().choices.reads_wal || had_held || transaction.bears_on_replicas(&self.log);
             self.log.note_commit(xid, record, is_repeatable);
         }
         transaction.commit(&mut self.log, &mut self.races);
@@ -381,9 +386,10 @@ impl Translator {
     /// Of the inserters that a committing transaction seems to have overtaken, forgets those that have rolled back.
     fn forget_aborted_inserts(&mut self, deleter: SourceXid) -> Option<Question> {
         let current = self.current.as_ref().map(|(transaction, _)| transaction);
-        let pending = &current.or(self.streams.get(&deleter)).expect("it is open").pending;
+        let pending = current.or(self.streams.get(&deleter)).expect("it is open").all_pending();
+        let overtaken: FxHashSet<_> = pending.flat_map(|changes| self.races.overtaken_by(deleter, changes)).collect();
         let mut unknown = Vec::new();
-        for inserter in self.races.overtaken_by(deleter, pending).iter().filter_map(|xid| self.streams.get(xid)) {
+        for inserter in overtaken.iter().filter_map(|xid| self.streams.get(xid)) {
             match self.statuses.get(&inserter.writer()) {
                 Some(true) => self.races.forget_inserts(inserter.id),
                 Some(false) => {}

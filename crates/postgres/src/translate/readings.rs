@@ -4,6 +4,7 @@
 //! moment at which it was taken. When two readings differ, the DDL lies somewhere between their moments.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
 
 use freshet_types::Lsn;
 use freshet_types::overrides::Overrides;
@@ -27,8 +28,7 @@ pub struct SourceSnapshot {
 impl SourceSnapshot {
     /// The stream has only the low half of an id.
     pub fn has_ended(&self, xid: SourceXid) -> bool {
-        let is_earlier = (xid.wrapping_sub(self.next as SourceXid) as i32) < 0;
-        is_earlier && self.running.iter().all(|&running| running as SourceXid != xid)
+        precedes(xid, self.next as SourceXid) && self.running.iter().all(|&running| running as SourceXid != xid)
     }
 
     /// Whether every transaction that had ended for the other has ended for this one too.
@@ -45,22 +45,28 @@ pub enum CopySnapshot {
     OnStandby {
         before: Lsn,
         after: Lsn,
+        /// All earlier transactions had ended.
+        oldest: SourceXid,
+        /// Neither this one had, nor any later.
+        next: SourceXid,
     },
 }
 
 impl CopySnapshot {
-    /// The start of a transaction's commit record is known beforehand unless the transaction is streamed.
-    pub fn sees(&self, xid: SourceXid, commit_start: Option<Lsn>) -> bool {
-        match self {
-            CopySnapshot::OnPrimary(snapshot) => snapshot.has_ended(xid),
-            CopySnapshot::OnStandby { before, .. } => commit_start.is_some_and(|start| start < *before),
-        }
+    /// `None` if that cannot be told. The transaction's commit record starts somewhere in this part of the source's WAL.
+    pub fn sees(&self, xid: SourceXid, commit_start: RangeInclusive<Lsn>) -> Option<bool> {
+        let (before, after, oldest, next) = match *self {
+            CopySnapshot::OnPrimary(ref snapshot) => return Some(snapshot.has_ended(xid)),
+            CopySnapshot::OnStandby { before, after, oldest, next } => (before, after, oldest, next),
+        };
+        let is_seen = precedes(xid, oldest) || *commit_start.end() < before;
+        let is_unseen = !precedes(xid, next) || *commit_start.start() > after;
+        (is_seen != is_unseen).then_some(is_seen)
     }
+}
 
-    /// Whether it may see a transaction that committed here, although [`CopySnapshot::sees`] said no.
-    pub fn may_see(&self, commit_start: Lsn) -> bool {
-        matches!(self, CopySnapshot::OnStandby { after, .. } if commit_start <= *after)
-    }
+fn precedes(xid: SourceXid, other: SourceXid) -> bool {
+    (xid.wrapping_sub(other) as i32) < 0
 }
 
 /// When a reading was taken. The default is before everything.

@@ -13,6 +13,10 @@
 //!
 //! A copy fills a new table id. Of the transactions that write the table, those that its snapshot sees are
 //! left out and all others go to that id, so the two add up exactly. Copied rows rank below streamed ones.
+//!
+//! A copy keeps what it will need. If a snapshot has missed a writer whose rows were left out, the next copy's id is chosen
+//! at once, and later writers [hold](Transaction::hold) their rows for it until they commit. So only the writers of that moment
+//! are waited for. Held rows commit apart from the rest of their transaction, so a copy does not end while there are any.
 
 use std::collections::BTreeSet;
 
@@ -34,10 +38,14 @@ use super::types::enum_of;
 
 /// Later marks are covered only once these are.
 const UNMIRRORED_MAX: usize = 256;
+/// Rows are held for only so many copies that have yet to begin. The others wait their turn.
+const COMING_COPIES_MAX: usize = 64;
 
 pub struct Tables {
     pub readings: Readings,
     copies: FxHashMap<Oid, TableCopy>,
+    /// The ids that these tables' next copies will fill.
+    coming_copies: FxHashMap<Oid, TableId>,
     /// The unfit tables that nobody has written since their last copy began, which would fail again.
     unwritten: FxHashSet<Oid>,
     /// New partitions that were published through their parent from the start, so that no change has gone unsent.
@@ -60,10 +68,11 @@ struct TableCopy {
 
 impl Default for Tables {
     fn default() -> Tables {
-        let (readings, copies, unwritten, published_from_birth) = Default::default();
+        let (readings, copies, coming_copies, unwritten, published_from_birth) = Default::default();
         Tables {
             readings,
             copies,
+            coming_copies,
             unwritten,
             published_from_birth,
             next_end: Lsn::ZERO,
@@ -141,6 +150,7 @@ impl Tables {
     }
 
     fn begin_transition(&mut self, log: &mut Sequencer, oid: Oid, schema: Option<TableSchema>, until: Lsn) {
+        self.coming_copies.remove(&oid);
         let id = log.new_table_id();
         let tables = &mut log.catalog_mut().tables;
         let Some(table) = tables.get_mut(&oid) else {
@@ -206,14 +216,52 @@ impl Tables {
             return Some(table);
         }
         self.has_news |= self.unwritten.remove(&oid);
-        self.copies.get(&oid).is_some_and(|copy| !copy.snapshot.sees(by.id, by.commit_start)).then_some(table)
+        self.is_missed_by_copy(log, oid, by).then_some(table)
+    }
+
+    /// Whether a copy of the table is under way, which may not see the transaction.
+    pub(super) fn is_missed_by_copy(&self, log: &Sequencer, oid: Oid, writer: &Transaction) -> bool {
+        self.copies.get(&oid).is_some_and(|copy| copy.snapshot.sees(writer.id, writer.commit_starts(log)) != Some(true))
+    }
+
+    /// A streamed transaction is about to write a row of the table.
+    pub(super) fn note_writer(&self, log: &Sequencer, oid: Oid, writer: &mut Transaction) {
+        if !writer.written.insert(oid) {
+            return;
+        }
+        let unsure = self.copies.get(&oid).filter(|it| it.snapshot.sees(writer.id, writer.commit_starts(log)).is_none());
+        if let Some(id) = unsure.map(|_| log.catalog().tables[&oid].id).or(self.coming_copies.get(&oid).copied()) {
+            writer.hold(oid, id);
+        }
+    }
+
+    /// The table and the id that this transaction's rows go to, unless they are left out.
+    #[inline]
+    pub(super) fn route<'a>(
+        &mut self,
+        log: &'a Sequencer,
+        oid: Oid,
+        by: &mut Transaction,
+    ) -> Option<(&'a Replicated, TableId)> {
+        let Some(table) = self.receiving(log, oid, by) else {
+            let &id = self.coming_copies.get(&oid).filter(|&&id| by.holds_rows_for(id))?;
+            return Some((&log.catalog().tables[&oid], id));
+        };
+        if !matches!(table.rows, Rows::Current) {
+            by.written.insert(oid);
+        }
+        Some((table, table.id))
     }
 
     /// Starts again each copy of a table that the transaction has written, if that may have its rows twice.
-    pub(super) fn check_copies(&mut self, log: &mut Sequencer, committing: &Transaction, commit_start: Lsn) {
+    pub(super) fn check_copies(&mut self, log: &mut Sequencer, committing: &mut Transaction, commit_start: Lsn) {
+        let was_streamed = committing.commit_start.replace(commit_start).is_none();
         for &oid in &committing.written {
-            let may_see = self.copies.get(&oid).is_some_and(|copy| copy.snapshot.may_see(commit_start));
-            if may_see && self.receiving(log, oid, committing).is_some() {
+            let Some(TableCopy { snapshot, .. }) = self.copies.get(&oid) else { continue };
+            let may_have_gone_out = was_streamed
+                && snapshot.sees(committing.id, Lsn::ZERO..=Lsn::MAX) != Some(true)
+                && !committing.holds_rows_for(log.catalog().tables[&oid].id);
+            if snapshot.sees(committing.id, commit_start..=commit_start).is_none_or(|sees| sees && may_have_gone_out) {
                 self.recopy(log, oid, "it was written just as the last copy began".into());
             }
         }
@@ -264,6 +312,7 @@ impl Tables {
         if log.catalog().tables.get(&oid).is_none_or(|table| table.schema.file.is_none()) {
             return;
         }
+        self.coming_copies.remove(&oid);
         self.renew(log, oid);
         self.published_from_birth.remove(&oid);
         self.has_news = true;
@@ -279,7 +328,8 @@ impl Tables {
             log.abort(xid);
             log.commit_small(copy::end(log.catalog().tables[&oid].id));
         }
-        let (id, table) = (log.new_table_id(), table_mut(log, oid));
+        let id = self.coming_copies.remove(&oid).unwrap_or_else(|| log.new_table_id());
+        let table = table_mut(log, oid);
         table.id = id;
         table.missing.clear();
         table.former_labels.clear();
@@ -301,14 +351,25 @@ impl Tables {
         self.published_from_birth.contains(&oid)
     }
 
-    /// Returns the id that the rows go to. It also names this copy, which lasts while the table has that id.
-    pub(super) fn begin_copy(
+    /// Returns the id that the rows go to. It also names this copy, which lasts while the table has that id. `None` if the
+    /// snapshot may miss one of the `open` transactions whose rows have been left out.
+    pub(super) fn begin_copy<'a>(
         &mut self,
         log: &mut Sequencer,
         oid: Oid,
         snapshot: CopySnapshot,
         followed_by: u64,
-    ) -> TableId {
+        open: impl Iterator<Item = &'a Transaction>,
+    ) -> Option<TableId> {
+        let coming = self.coming_copies.get(&oid).copied();
+        let mut left_out = open.filter(|it| it.written.contains(&oid) && coming.is_none_or(|id| !it.holds_rows_for(id)));
+        if left_out.any(|it| snapshot.sees(it.id, it.commit_starts(log)) != Some(true)) {
+            let is_settled = log.catalog().tables[&oid].transition.is_none();
+            if is_settled && coming.is_none() && self.coming_copies.len() < COMING_COPIES_MAX {
+                self.coming_copies.insert(oid, log.new_table_id());
+            }
+            return None;
+        }
         let (id, xid) = (self.renew(log, oid), log.begin());
         let Replicated { schema, transition, .. } = table_mut(log, oid);
         transition.iter_mut().for_each(|transition| transition.from = Some(schema.clone()));
@@ -323,14 +384,14 @@ impl Tables {
         self.unwritten.insert(oid);
         let changes = [log.catalog_changes(), vec![copy::begin(id, xid)]].concat();
         log.commit_changes(&changes);
-        id
+        Some(id)
     }
 
     pub fn add_copied(&mut self, log: &mut Sequencer, oid: Oid, run: Run) {
         log.add_run(self.copies[&oid].xid, run);
     }
 
-    /// All its rows have been added, and the stream has passed the moment at which the last was read.
+    /// All its rows have been added, none is held for it, and the stream has passed the moment at which the last was read.
     pub fn finish_copy(&mut self, log: &mut Sequencer, oid: Oid) {
         let TableCopy { xid, .. } = self.copies.remove(&oid).expect("only a copy that is under way is finished");
         let table = table_mut(log, oid);

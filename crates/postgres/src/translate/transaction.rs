@@ -8,7 +8,11 @@
 //! Invariant: nothing that survives lies above a range that was rolled back, because the top of the
 //! stack is asked about before another goes on it. The source's word that a savepoint was rolled back is
 //! only a reason to ask sooner: PostgreSQL 14 to 19 may never send it.
+//!
+//! Rows of a table whose copy may or may not see the transaction are *held* apart. They travel as a transaction of
+//! their own, which is cut along with this one, and ends just before it.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use freshet_types::{Checksum, Lsn, Progress, Run, TableId, Xid};
@@ -42,6 +46,15 @@ pub(super) struct Transaction {
     pub asked_about: FxHashSet<Oid>,
     /// By table, each with a place in the source's WAL that is no later than its first row.
     pub type_uses: FxHashMap<(Oid, TypeUse), Lsn>,
+    held: Vec<Held>,
+}
+
+/// All the rows that a transaction has written to one table.
+struct Held {
+    oid: Oid,
+    /// That of the copy which they are for.
+    id: TableId,
+    rows: Transaction,
 }
 
 struct SubtransactionRange {
@@ -69,7 +82,58 @@ pub(super) enum TableEvent {
 impl Transaction {
     pub fn new(id: SourceXid, commit_start: Option<Lsn>) -> Transaction {
         let (pending, ranges, events, relations, written, asked_about, type_uses) = Default::default();
-        Transaction { id, commit_start, xid: None, pending, ranges, events, relations, written, asked_about, type_uses }
+        let (xid, held) = (None, Vec::new());
+        Transaction { id, commit_start, xid, pending, ranges, events, relations, written, asked_about, type_uses, held }
+    }
+
+    /// Where in the source's WAL its commit record may start.
+    pub fn commit_starts(&self, log: &Sequencer) -> RangeInclusive<Lsn> {
+        self.commit_start.map_or(log.source_position().passed..=Lsn::MAX, |start| start..=start)
+    }
+
+    /// It must not have written the table yet.
+    pub fn hold(&mut self, oid: Oid, id: TableId) {
+        self.held.push(Held { oid, id, rows: Transaction::new(self.id, None) });
+    }
+
+    pub fn holds_rows_for(&self, id: TableId) -> bool {
+        self.held.iter().any(|held| held.id == id)
+    }
+
+    /// Where its next row for this id goes.
+    pub fn pending_for(&mut self, id: TableId) -> &mut Vec<u8> {
+        let writer = self.writer();
+        let Some(Held { rows, .. }) = self.held.iter_mut().find(|held| held.id == id) else { return &mut self.pending };
+        rows.switch_to(writer);
+        &mut rows.pending
+    }
+
+    pub fn all_pending(&self) -> impl Iterator<Item = &[u8]> {
+        self.held.iter().map(|held| &held.rows).chain([self]).map(|it| &it.pending[..])
+    }
+
+    /// As it commits, with those for whose copy `are_wanted` holds. The others count as skipped. Returns whether any rows
+    /// were committed.
+    pub fn end_held(
+        &mut self,
+        log: &mut Sequencer,
+        races: &mut Races,
+        are_wanted: impl Fn(&Sequencer, &Transaction, Oid, TableId) -> bool,
+    ) -> bool {
+        let mut has_committed = false;
+        for Held { oid, id, rows } in std::mem::take(&mut self.held) {
+            if rows.has_changes(log) {
+                self.note(TableEvent::Skipped);
+            }
+            if are_wanted(log, self, oid, id) {
+                has_committed |= rows.has_changes(log);
+                rows.commit(log, races);
+            } else {
+                self.events.retain(|(_, event)| !matches!(event, TableEvent::Used(it) if it.description.oid == oid));
+                rows.abort(log);
+            }
+        }
+        has_committed
     }
 
     /// The subtransaction that made the last change that may survive.
@@ -100,8 +164,17 @@ impl Transaction {
             return false;
         }
         let height = kept.map_or(0, |top| top + 1);
+        for Held { rows, .. } in &mut self.held {
+            let kept = rows.ranges.iter().rposition(|range| has_aborted(range) != Some(true));
+            rows.cut_to(kept.map_or(0, |top| top + 1), log, races);
+        }
+        self.cut_to(height, log, races);
+        true
+    }
+
+    fn cut_to(&mut self, height: usize, log: &mut Sequencer, races: &mut Races) {
         match self.ranges.drain(height..).next().map(|first| first.start) {
-            None => return true,
+            None => return,
             Some(Start::Pending(offset)) => self.pending.truncate(offset),
             Some(Start::Placed(before)) => {
                 self.pending.clear();
@@ -110,7 +183,6 @@ impl Transaction {
         }
         self.events.retain(|&(at, _)| at <= height);
         races.forget_inserts(self.id);
-        true
     }
 
     pub fn note(&mut self, event: TableEvent) {
@@ -140,6 +212,8 @@ impl Transaction {
         if self.pending.len() >= run_bytes {
             self.place(log, races);
         }
+        let tables = self.held.len();
+        self.held.iter_mut().for_each(|held| held.rows.make_room(run_bytes.div_ceil(tables), log, races));
     }
 
     /// Gives the pending changes their positions. There must be some.
@@ -190,5 +264,6 @@ impl Transaction {
 
     pub fn abort(self, log: &mut Sequencer) {
         self.xid.into_iter().for_each(|xid| log.abort(xid));
+        self.held.into_iter().for_each(|held| held.rows.abort(log));
     }
 }

@@ -28,6 +28,8 @@ use crate::{Interruption, Result, Source};
 
 const PIECE_PAGES: u64 = 1024;
 const RUNS_QUEUED_MAX: usize = 2;
+/// So many are taken in the hope of one during which a standby replays nothing.
+const SNAPSHOTS_MAX: u32 = 4;
 
 pub(crate) enum Copied {
     /// Comes before any rows, with the size of the tables' files.
@@ -91,16 +93,30 @@ pub(crate) async fn connect_at(source: &Source, snapshot: &str) -> Result<Connec
 
 /// Begins a transaction, and returns its snapshot and a name by which others can share that while it lasts.
 pub(crate) async fn export_snapshot(sql: &mut Connection) -> Result<(CopySnapshot, String)> {
-    let before = wal::flushed(sql).await?;
+    // In one message, so that a standby replays as little as can be between the two places.
     let begin = format!(
-        "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY;
-         SELECT json_build_array(pg_export_snapshot(), {}, pg_last_wal_replay_lsn(), pg_is_in_recovery())",
+        "BEGIN; SELECT to_json({0}); COMMIT;
+         BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT to_json({0});
+         SELECT json_build_array(
+             pg_export_snapshot(), {1}, pg_snapshot_xmin(pg_current_snapshot())::text::int8, pg_is_in_recovery()
+         )",
+        wal::FLUSHED,
         catalog::SNAPSHOT
     );
-    Ok(match sql.ask::<(String, SourceSnapshot, Option<String>, bool)>(&begin).await? {
-        (name, _, Some(after), true) => (CopySnapshot::OnStandby { before, after: after.parse()? }, name),
-        (name, snapshot, ..) => (CopySnapshot::OnPrimary(snapshot), name),
-    })
+    let mut tries = 0;
+    loop {
+        tries += 1;
+        let (before, after, (name, snapshot, oldest, is_standby)): (String, String, (_, SourceSnapshot, u64, bool)) =
+            sql.ask_each(&begin).await?;
+        if !is_standby {
+            return Ok((CopySnapshot::OnPrimary(snapshot), name));
+        }
+        if before == after || oldest == snapshot.next || tries == SNAPSHOTS_MAX {
+            let (before, after, oldest, next) = (before.parse()?, after.parse()?, oldest as _, snapshot.next as _);
+            return Ok((CopySnapshot::OnStandby { before, after, oldest, next }, name));
+        }
+        sql.execute("ROLLBACK").await?;
+    }
 }
 
 impl Copier {
