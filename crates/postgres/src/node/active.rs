@@ -140,6 +140,7 @@ impl Node {
         while delivered.recv_many(&mut group, DELIVERIES_QUEUED_MAX).await > 0 {
             let current_at = group.iter().filter_map(|delivery| delivery.current_at).next_back();
             self.store(files, std::mem::take(&mut group), &mut copy_hold).await?;
+            self.are_spools_ours.store(true, Relaxed);
             if self.wait_for_standby(files.stream.received(), &delivered).await {
                 files.stream.release();
                 durable.send_replace(files.source_position.expect("a frame has been stored"));

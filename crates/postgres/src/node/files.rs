@@ -49,6 +49,7 @@ impl Files {
         let versions = control::read::<Vec<(Lsn, Catalog)>>(&shell.env, &shell.dir().join(CATALOG_FILE))?;
         let versions = versions
             .ok_or_else(|| Fault::Setup("this directory has followed a Freshet primary; give --data another".into()))?;
+        let has_later = versions.iter().any(|&(from, _)| from > stream.received());
         let Some((_, catalog)) = versions.into_iter().rfind(|&(from, _)| from <= stream.received()) else {
             return Ok(None);
         };
@@ -56,8 +57,12 @@ impl Files {
             return Err(Fault::Inconsistent("a committed transaction's spool has lost its end".into()));
         }
         let source_position = Some(source_position_ending(&frame)?);
-        // Written again, or a version whose frame was lost would come into force as the log passed it.
-        Files::assemble(shell, stream, (Lsn::ZERO, catalog.into()), source_position).map(Some)
+        let catalog = (Lsn::ZERO, catalog.into());
+        // Or a version whose frame was lost would come into force as the log passed it. A full disk may take no other write.
+        if has_later {
+            write_catalog(shell, &catalog)?;
+        }
+        Ok(Some(Files::assemble(shell, stream, catalog, source_position)))
     }
 
     pub fn create(
@@ -67,7 +72,8 @@ impl Files {
         catalog: CatalogVersion,
     ) -> Result<Files, Fault> {
         let stream = Stream::create(&shell.env, &shell.dir(), shell.stream_options(), database, at)?;
-        Files::assemble(shell, stream, catalog, None)
+        write_catalog(shell, &catalog)?;
+        Ok(Files::assemble(shell, stream, catalog, None))
     }
 
     fn assemble(
@@ -75,14 +81,13 @@ impl Files {
         stream: Stream,
         catalog: CatalogVersion,
         source_position: Option<SourcePosition>,
-    ) -> Result<Files, Fault> {
+    ) -> Files {
         let (env, catalog_path) = (shell.env.clone(), shell.dir().join(CATALOG_FILE));
-        control::write(&env, &catalog_path, &vec![(catalog.0, &*catalog.1)])?;
         // A partner may have gone on without the end of this log.
         stream.withhold();
         let sorter = shell.offer(&stream, stream.received());
         let protections_path = shell.options.data.join(PROTECTIONS_FILE);
-        Ok(Files { env, catalog_path, protections_path, protections: None, stream, sorter, catalog, source_position })
+        Files { env, catalog_path, protections_path, protections: None, stream, sorter, catalog, source_position }
     }
 
     /// Whether a session could go on from here, and a partner take it over.
@@ -146,6 +151,10 @@ impl Files {
         self.source_position = Some(source_position);
         Ok(())
     }
+}
+
+fn write_catalog(shell: &Shell, (from, catalog): &CatalogVersion) -> Result<(), Fault> {
+    control::write(&shell.env, &shell.dir().join(CATALOG_FILE), &vec![(from, &**catalog)])
 }
 
 pub(super) fn source_position_ending(frame: &Frame) -> Result<SourcePosition, Fault> {

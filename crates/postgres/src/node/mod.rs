@@ -15,6 +15,7 @@
 mod active;
 mod files;
 mod following;
+mod full_disk;
 mod partner;
 mod protections;
 mod recopy;
@@ -35,6 +36,7 @@ use freshet_decoder::{Decoder, DecoderOptions, FrontEnd, Shell, StreamEnd};
 use freshet_env::{Env, Listener};
 use freshet_net::peer::{Broken, PartnerRequest, RETRY_PAUSE, Request};
 use freshet_net::status::{Duty, NodeStatus};
+use freshet_stream::Stream;
 use freshet_types::{DatabaseId, Fault, Frame, Lsn, RecoveryPoint, SourcePosition, TableState};
 use futures::TryFutureExt;
 use parking_lot::Mutex;
@@ -82,6 +84,8 @@ struct Node {
     usable: Mutex<Option<CatalogVersion>>,
     /// We have yet to see what is on our disk, so the partner must not be told that it is nothing.
     is_opening: AtomicBool,
+    /// The open transactions in the stream are from a session of this process.
+    are_spools_ours: AtomicBool,
     /// The partner's address, while we stand by.
     followed: Mutex<Option<String>>,
     /// How far the partner has synced, while it stands by.
@@ -122,6 +126,7 @@ pub fn start_decoder(
         timeline: Mutex::default(),
         usable: Mutex::default(),
         is_opening: AtomicBool::new(true),
+        are_spools_ours: AtomicBool::new(false),
         followed: Mutex::default(),
         acknowledged: watch::Sender::default(),
         gate: Mutex::default(),
@@ -247,7 +252,7 @@ impl Node {
         // The origin of a copy that must be replaced. Either decoder may be the one to do that.
         let (mut condemned, mut measured_at) = (None, Instant::now());
         loop {
-            self.wait_for_room(self.witness(files)).await;
+            self.wait_for_room(&files.stream, self.witness(files)).await;
             let (partner, began) = (self.ask_partner().await, Instant::now());
             let has_begun = files.is_usable() || files.is_behind_its_catalog();
             match partner {
@@ -291,6 +296,7 @@ impl Node {
     /// Follows the partner as far as `end`, or with no end for as long as it is active.
     async fn stand_by(&self, files: &mut Files, address: String, end: Lsn) -> Result<(), Fault> {
         let (after, began) = (files.stream.tip(), Instant::now());
+        self.are_spools_ours.store(false, Relaxed);
         let request = if end == Lsn::MAX { PartnerRequest::Follow { after } } else { PartnerRequest::Fetch { after } };
         (*self.followed.lock(), *self.gate.lock()) = (Some(address.clone()), ReleaseGate::default());
         let ended = tokio::select! {
@@ -339,7 +345,7 @@ impl Node {
     }
 
     /// The source keeps its WAL for us meanwhile, so this is no time to stop measuring that.
-    async fn wait_for_room(&self, witness: Witness) {
+    async fn wait_for_room(&self, stream: &Stream, witness: Witness) {
         let measure = async {
             loop {
                 if let Ok(source) = choose_host(&self.source).await {
@@ -354,6 +360,7 @@ impl Node {
             biased;
             () = self.shell.env.room.wait() => {}
             () = measure => {}
+            never = self.make_room(stream) => match never {},
         }
     }
 

@@ -7,6 +7,7 @@
 //! It writes no files. It hands batches to the node, and hears which source position has become durable.
 
 mod copying;
+mod jobs;
 mod outlet;
 mod proofs;
 mod sender_failures;
@@ -68,6 +69,7 @@ pub(crate) struct SessionStatus {
     /// The end of a stream that may have what the source lacks. Replicas hear of it in every progress report, and
     /// answer no query until they have caught up with a later session.
     pub withdrawn: Mutex<Option<Tip>>,
+    pub jobs: jobs::Jobs,
     sender_failures: SenderFailures,
 }
 

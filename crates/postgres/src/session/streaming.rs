@@ -89,6 +89,7 @@ impl Streaming<'_> {
             }
 
             let Streaming { session, translator, outlet, copies, mailbox } = &mut self;
+            session.status.jobs.look(translator, &mut outlet.sql).await?;
             if let Some(copied) = copied {
                 copies.take(copied, translator, &mut outlet.sql).await?;
             }
@@ -129,7 +130,7 @@ impl Streaming<'_> {
                 Ok(Some(question)) => self.answer(question, rest).await?,
                 Err(interruption) => return self.outlet.send(&mut self.translator.log).await.and(Err(interruption)),
             }
-            self.outlet.send_if_full(&mut self.translator.log).await?;
+            self.send_if_full().await?;
         }
         Ok(())
     }
@@ -153,8 +154,17 @@ impl Streaming<'_> {
                 },
                 Err(interruption) => return self.outlet.send(&mut self.translator.log).await.and(Err(interruption)),
             }
-            self.outlet.send_if_full(&mut self.translator.log).await?;
+            self.send_if_full().await?;
         }
+    }
+
+    async fn send_if_full(&mut self) -> Result<()> {
+        let Streaming { session, translator, outlet, .. } = self;
+        if translator.log.is_frame_full() {
+            session.status.jobs.look(translator, &mut outlet.sql).await?;
+            outlet.send(&mut translator.log).await?;
+        }
+        Ok(())
     }
 
     /// One round trip also settles the subtransactions of the messages that are still `to_come`.

@@ -1,4 +1,4 @@
-//! Asks the source what became of subtransactions.
+//! Asks the source what became of transactions and subtransactions.
 
 use std::time::Duration;
 
@@ -23,17 +23,33 @@ pub(crate) async fn after_commit(sql: &mut Connection, xid: SourceXid, subxids: 
     so_far(sql, subxids).await
 }
 
-/// For each, the first letter of "in progress", "committed" or "aborted". The stream has only the low half of
-/// an id; the full one is that which is nearest to the source's next.
+/// One that the source has forgotten, or has yet to come to, is not among them.
+pub(crate) async fn aborted_among(sql: &mut Connection, xids: &[SourceXid]) -> Result<Vec<SourceXid>> {
+    let query = format!(
+        "SELECT coalesce(json_agg(low), '[]') FROM {}
+         WHERE CASE WHEN whole BETWEEN 3 AND next - 1 THEN pg_xact_status(whole::text::xid8) = 'aborted' END",
+        with_whole_ids(xids)
+    );
+    sql.ask(&query).await
+}
+
+/// The stream has only the low half of an id; the full one is that which is nearest to the source's next.
+fn with_whole_ids(xids: &[SourceXid]) -> String {
+    format!(
+        "(SELECT pg_snapshot_xmax(pg_current_snapshot())::text::int8 AS next OFFSET 0) AS now,
+         unnest({}::int8[]) WITH ORDINALITY AS asked (low, place),
+         LATERAL (SELECT next + ((low - next + 2147483648) & 4294967295) - 2147483648 AS whole) AS xid",
+        array(xids)
+    )
+}
+
+/// For each, the first letter of "in progress", "committed" or "aborted".
 async fn statuses(sql: &mut Connection, xids: &[SourceXid]) -> Result<Vec<u8>> {
     let mut letters = Vec::with_capacity(xids.len());
     for xids in xids.chunks(ASKED_AT_ONCE_MAX) {
         let query = format!(
-            "SELECT to_json(string_agg(left(pg_xact_status(whole::text::xid8), 1), '' ORDER BY place))
-             FROM (SELECT pg_snapshot_xmax(pg_current_snapshot())::text::int8 AS next OFFSET 0) AS now,
-                  unnest({}::int8[]) WITH ORDINALITY AS asked (low, place),
-                  LATERAL (SELECT next + ((low - next + 2147483648) & 4294967295) - 2147483648 AS whole) AS xid",
-            array(xids)
+            "SELECT to_json(string_agg(left(pg_xact_status(whole::text::xid8), 1), '' ORDER BY place)) FROM {}",
+            with_whole_ids(xids)
         );
         letters.extend(sql.ask::<Option<String>>(&query).await?.unwrap_or_default().bytes());
     }

@@ -10,6 +10,7 @@ pub mod catalog_patch;
 pub mod choices;
 mod codec;
 pub mod failover;
+mod jobs;
 mod layout;
 pub mod lineage;
 mod overtaking;
@@ -47,7 +48,7 @@ pub use sequencer::{Batch, Committed, Sequencer};
 pub use tables::Tables;
 pub(crate) use tables::report;
 pub use transaction::XactStatuses;
-use transaction::{TableEvent, Transaction};
+use transaction::{Fate, TableEvent, Transaction};
 pub use transcoder::Transcoder;
 pub(crate) use types::NAMING_OBJECTS;
 pub use wal::{Awaited, WalFormat, WalLane, WalNeed, WalReader};
@@ -94,14 +95,16 @@ pub struct Translator {
     vetted: Option<SourceXid>,
     /// A commit that we hold, and that must be the first to come, or the source's history is not ours.
     awaited: Option<CommitRecord>,
+    /// That of the session's first reading of the catalog.
+    first_snapshot: Option<SourceSnapshot>,
     scratch: Scratch,
 }
 
 impl Translator {
     pub fn new(log: Sequencer) -> Translator {
-        let (tables, relations, streams, races, statuses, scratch) = Default::default();
+        let (tables, relations, streams, races, statuses, first_snapshot, scratch) = Default::default();
         let (sent, current, vetted, awaited) = (Lsn::ZERO, None, None, None);
-        Translator { log, tables, relations, sent, current, streams, races, statuses, vetted, awaited, scratch }
+        Translator { log, tables, relations, sent, current, streams, races, statuses, vetted, awaited, first_snapshot, scratch }
     }
 
     /// Returns where the sender must start, unless the slot's `confirmed` position is later. That is at the source
@@ -132,6 +135,7 @@ impl Translator {
     pub fn learn_catalog(&mut self, readings: &mut Readings) {
         self.tables.readings.take_from(readings);
         self.log.follow_timeline(readings.timeline.unwrap_or(0));
+        self.first_snapshot.get_or_insert_with(|| readings.latest.snapshot.clone());
         self.pass();
     }
 
@@ -221,6 +225,9 @@ impl Translator {
     fn change(&mut self, subxid: Option<SourceXid>, lsn: Lsn, edit: &Edit) -> Result<Option<Question>> {
         let Translator { log, tables, statuses, races, scratch, .. } = self;
         let (transaction, is_streamed) = self.current.as_mut().expect("a change comes within a transaction");
+        if transaction.fate == Fate::Aborted {
+            return Ok(None);
+        }
         if let Some(subxid) = subxid.filter(|&subxid| subxid != transaction.writer()) {
             match statuses.get(&subxid) {
                 Some(true) => return Ok(None),
@@ -305,6 +312,9 @@ impl Translator {
     ) {
         let Translator { log, tables, races, scratch, .. } = self;
         let (transaction, is_streamed) = self.current.as_mut().expect("a change comes within a transaction");
+        if transaction.fate == Fate::Aborted {
+            return;
+        }
         transaction.make_room(run_bytes(self.streams.len()), log, races);
         if *is_streamed {
             transaction.switch_to(subxid);
@@ -345,6 +355,9 @@ impl Translator {
         let current = self.current.as_ref().map(|(transaction, _)| transaction);
         let transaction = streamed.map_or(current, |xid| self.streams.get(&xid)).ok_or(OUT_OF_TURN)?;
         let xid = transaction.id;
+        if transaction.fate == Fate::Aborted {
+            return Err(Interruption::Recopy(format!("transaction {xid} commits, and was said to have aborted")));
+        }
         if let Some(awaited) = self.awaited.take() {
             self.end(xid).abort(&mut self.log);
             self.races.end(xid);

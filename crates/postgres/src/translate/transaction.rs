@@ -47,6 +47,15 @@ pub(super) struct Transaction {
     /// By table, each with a place in the source's WAL that is no later than its first row.
     pub type_uses: FxHashMap<(Oid, TypeUse), Lsn>,
     held: Vec<Held>,
+    pub fate: Fate,
+}
+
+/// What the source has said of a transaction, ahead of the stream.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Fate {
+    Unasked,
+    Asked,
+    Aborted,
 }
 
 /// All the rows that a transaction has written to one table.
@@ -82,8 +91,12 @@ pub(super) enum TableEvent {
 impl Transaction {
     pub fn new(id: SourceXid, commit_start: Option<Lsn>) -> Transaction {
         let (pending, ranges, events, relations, written, asked_about, type_uses) = Default::default();
-        let (xid, held) = (None, Vec::new());
-        Transaction { id, commit_start, xid, pending, ranges, events, relations, written, asked_about, type_uses, held }
+        let (xid, held, fate) = (None, Vec::new(), Fate::Unasked);
+        Transaction { id, commit_start, xid, pending, ranges, events, relations, written, asked_about, type_uses, held, fate }
+    }
+
+    pub fn is_large(&self) -> bool {
+        self.xid.is_some() || self.held.iter().any(|held| held.rows.is_large())
     }
 
     /// Where in the source's WAL its commit record may start.

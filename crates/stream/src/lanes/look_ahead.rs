@@ -42,9 +42,13 @@ pub async fn look_ahead(stream: &Stream, address: &str, request: impl Fn(Lsn, Ti
 }
 
 impl Stream {
-    /// For a stream that no upstream can continue. Were one to, the commit of such a transaction would be out of place.
+    pub fn has_open_spools(&self) -> bool {
+        !self.open_here().1.is_empty()
+    }
+
+    /// For a stream whose open transactions no upstream will finish. Were one to, the commit of such a transaction would be out of place.
     pub fn discard_open_spools(&self) {
-        info!("discarding the spools of open transactions, which no upstream can finish, to make room");
+        info!("discarding the spools of open transactions, which no upstream will finish, to make room");
         self.open_here().1.into_iter().for_each(|xid| self.spool_table().abort(xid));
     }
 

@@ -78,7 +78,7 @@ impl Connection {
     }
 
     /// The server counts a connection that just ends as abandoned, and with TLS may log it.
-    pub(super) async fn close(mut self) {
+    pub(crate) async fn close(mut self) {
         let goodbye = |out: &mut BytesMut| {
             frontend::terminate(out);
             Ok(())
