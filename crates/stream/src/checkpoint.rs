@@ -2,6 +2,9 @@
 //!
 //! A checkpoint is the spool table at one position of the commit log, written once that much of the log
 //! and of every listed spool is synced. Nothing is deleted until a checkpoint that does without it is durable.
+//!
+//! Under a quota not even a checkpoint may fit. An aborted transaction's spool is then [marked](Spool::mark_aborted), which
+//! takes no room, and its chunks are deleted. Recovery heeds the mark as it would a checkpoint without the spool.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -14,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio::task::yield_now;
 
-use crate::spool::{Holes, owner};
+use crate::spool::{Holes, is_mark, owner};
 use crate::spool_table::Needs;
 use crate::{Spool, Stream};
 
@@ -85,7 +88,14 @@ impl Stream {
                 // The lanes run on between these steps. Yielding lets them do so in a simulation too.
                 let draft = stream.draft(positions());
                 yield_now().await;
-                stream.save(&draft)?;
+                match stream.save(&stream.sync(&draft)?) {
+                    // To open the stream again would end its look ahead, perhaps always short of the abort.
+                    Err(fault) if fault.is_full_disk() && stream.0.env.room.check().is_err() => {
+                        stream.make_room(draft)?;
+                        continue;
+                    }
+                    saved => saved?,
+                }
                 yield_now().await;
                 garbage.send(stream.let_go(draft)?).await.map_err(|_| Fault::Stopping)?;
             }
@@ -106,7 +116,7 @@ impl Stream {
     /// One checkpoint, now. Not while the tasks of [`Stream::maintain`] run.
     pub fn checkpoint(&self, positions: RestartPositions) -> Result<(), Fault> {
         let draft = self.draft(positions);
-        self.save(&draft)?;
+        self.save(&self.sync(&draft)?)?;
         self.delete(self.let_go(draft)?)
     }
 
@@ -125,7 +135,7 @@ impl Stream {
         Draft { positions, received: table.received, floor: table.floor, spools, discarded }
     }
 
-    fn save(&self, &Draft { positions, received, floor, ref spools, .. }: &Draft) -> Result<(), Fault> {
+    fn sync(&self, &Draft { positions, received, floor, ref spools, .. }: &Draft) -> Result<Checkpoint, Fault> {
         self.0.log.sync()?;
         let mut listed = Vec::with_capacity(spools.len());
         for (spool, committed) in spools {
@@ -138,15 +148,22 @@ impl Stream {
             });
         }
         let history = self.0.history.lock().history.through(received);
-        let saved = Checkpoint {
-            database: self.database(),
-            received,
-            history,
-            floor,
-            resume: positions.resume,
-            spools: listed,
-        };
-        control::write(&self.0.env, &self.0.dir.join(FILE), &saved)
+        Ok(Checkpoint { database: self.database(), received, history, floor, resume: positions.resume, spools: listed })
+    }
+
+    fn save(&self, checkpoint: &Checkpoint) -> Result<(), Fault> {
+        control::write(&self.0.env, &self.0.dir.join(FILE), checkpoint)
+    }
+
+    /// For a draft that could not be saved. What it has discarded is left for the next.
+    fn make_room(&self, Draft { discarded, .. }: Draft) -> Result<(), Fault> {
+        self.spool_table().discarded.extend(discarded.iter().cloned());
+        let mut aborted = BTreeSet::new();
+        for spool in discarded.iter().filter(|spool| spool.commit().is_none()) {
+            spool.mark_aborted()?;
+            aborted.insert(spool.xid());
+        }
+        self.remove_spool_files(|xid, name| aborted.contains(&xid) && !is_mark(name))
     }
 
     /// Gives up what the saved draft does without.
@@ -167,7 +184,11 @@ impl Stream {
         if xids.is_empty() {
             return Ok(());
         }
-        self.spool_files()?.iter().filter(|(xid, _)| xids.contains(xid)).try_for_each(|(_, name)| {
+        self.remove_spool_files(|xid, _| xids.contains(&xid))
+    }
+
+    fn remove_spool_files(&self, goes: impl Fn(Xid, &str) -> bool) -> Result<(), Fault> {
+        self.spool_files()?.iter().filter(|(xid, name)| goes(*xid, name)).try_for_each(|(_, name)| {
             let path = self.spools_dir().join(name);
             self.0.env.disk.remove(&path).map_err(Fault::disk(&path))
         })

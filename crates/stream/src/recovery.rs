@@ -12,6 +12,7 @@ use freshet_log::{Log, Next, control};
 use freshet_types::{DatabaseId, Fault, Lsn, Malformed, Progress, RecoveryPoint, Xid};
 
 use crate::checkpoint::{Checkpoint, FILE, Listed};
+use crate::spool::is_mark;
 use crate::spool_table::SpoolTable;
 use crate::{RestartPositions, Stream, StreamOptions};
 
@@ -58,6 +59,7 @@ impl Stream {
         stream.0.history.lock().history = saved.history;
 
         let names = stream.spool_files()?;
+        let aborted: BTreeSet<Xid> = names.iter().filter(|(_, name)| is_mark(name)).map(|&(xid, _)| xid).collect();
         let listed: BTreeSet<Xid> = saved.spools.iter().map(|listed| listed.xid).collect();
         let unlisted = names.iter().map(|&(xid, _)| xid).filter(|xid| !listed.contains(xid));
         let begun_since = saved.received..stream.0.log.end();
@@ -65,7 +67,8 @@ impl Stream {
         let newer =
             newer.into_iter().map(|xid| Listed { xid, origin: Progress::none(xid), synced: xid.0, committed: None });
         for Listed { xid, origin, synced, committed } in saved.spools.into_iter().chain(newer) {
-            let spool = Arc::new(stream.new_spool(xid, origin).recover(synced)?);
+            let spool = stream.new_spool(xid, origin);
+            let spool = Arc::new(if aborted.contains(&xid) { spool } else { spool.recover(synced)? });
             let mut table = stream.spool_table();
             table.open.insert(xid, spool);
             if let Some((at, last)) = committed {
@@ -74,6 +77,8 @@ impl Stream {
         }
         stream.remove_spools(&stale)?;
         stream.replay(saved.received)?;
+        // One whose `Begin` the log has lost is dropped with the others that are ahead.
+        aborted.range(..Xid(stream.received())).for_each(|&xid| stream.spool_table().abort(xid));
         stream.drop_spools_ahead(saved.resume)?;
         // A power cut must not bring back half of a spool whose name is about to be used again.
         env.disk.sync_dir(&stream.spools_dir()).map_err(Fault::disk(dir))?;

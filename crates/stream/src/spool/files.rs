@@ -1,5 +1,6 @@
 //! A spool on disk: `<xid>.0`, `<xid>.1`, … hold its chunks back to back, and `<xid>.index` says
-//! where each one is and what its checksum is.
+//! where each one is and what its checksum is. If the transaction aborts while the disk has no room to say so, the index
+//! is renamed to `<xid>.aborted`.
 //!
 //! An entry is written only after its chunk is synced, so the index never names lost data. No file
 //! stays open between calls, so thousands of spools need no descriptors.
@@ -22,6 +23,7 @@ use freshet_types::{Fault, Frame, Lsn, Malformed, Xid, crc32c};
 use super::index::{Chunk, Hole, Place};
 
 const HEADER_BYTES: usize = 24;
+const ABORTED: &str = "aborted";
 
 pub(super) struct Files {
     env: Env,
@@ -32,6 +34,11 @@ pub(super) struct Files {
 /// The transaction that a file in the directory of spools belongs to.
 pub(crate) fn owner(name: &str) -> Option<Xid> {
     name.split_once('.')?.0.parse().ok().map(|lsn| Xid(Lsn(lsn)))
+}
+
+/// Whether the file says that its transaction has aborted.
+pub(crate) fn is_mark(name: &str) -> bool {
+    name.split_once('.').is_some_and(|(_, extension)| extension == ABORTED)
 }
 
 impl Files {
@@ -144,6 +151,13 @@ impl Files {
             file.sync()
         });
         settled.map_err(Fault::disk(&path))
+    }
+
+    /// A spool with no index needs no mark, since no recovery would look for its chunks.
+    pub fn mark_aborted(&self) -> Result<(), Fault> {
+        let index = self.index_path();
+        unless_missing(self.env.disk.rename(&index, &index.with_extension(ABORTED)), &index)?;
+        self.env.disk.sync_dir(&self.dir).map_err(Fault::disk(&self.dir))
     }
 
     pub fn punch(&self, hole: &Hole) -> Result<(), Fault> {

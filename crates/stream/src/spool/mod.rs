@@ -18,7 +18,7 @@ use std::path::Path;
 use std::sync::OnceLock;
 
 use files::Files;
-pub(crate) use files::owner;
+pub(crate) use files::{is_mark, owner};
 use freshet_env::Env;
 use freshet_net::status::TransactionStatus;
 use freshet_types::{Checksum, Fault, Frame, Located, Lsn, Malformed, Progress, Record, Xid};
@@ -308,6 +308,12 @@ impl Spool {
             true => self.files.remove_segment(hole.segment),
             false => self.files.punch(&hole),
         })
+    }
+
+    /// Closes the spool, and says durably that its transaction has aborted.
+    pub(crate) fn mark_aborted(&self) -> Result<(), Fault> {
+        self.close();
+        self.files.mark_aborted()
     }
 
     /// Waits for writes in flight, lets no more begin, and tells readers that the chunks are gone.
