@@ -132,6 +132,11 @@ impl FrameBuilder {
         self.finish_at(end)
     }
 
+    /// For a frame that is neither written nor sent as it is, and so may have any size.
+    pub fn finish_in_memory(self) -> Frame {
+        Frame { start: self.start, end: self.end, payload: self.payload.into() }
+    }
+
     /// Ends the frame at `end`, saying that this log has no other record before there.
     pub fn finish_at(self, end: Lsn) -> Frame {
         assert!(end >= self.end, "a frame covers its records");

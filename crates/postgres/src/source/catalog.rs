@@ -1,15 +1,17 @@
 //! Reads the source's catalog: which tables are chosen, and their schemas. It takes no lock on any of them.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use freshet_pgwal::value::is_readable;
 use freshet_types::TableName;
 use freshet_value::format::{array_oid, type_name, type_oid, types};
 use postgres_protocol::escape::{escape_identifier, escape_literal};
+use serde::Deserialize;
 
 use super::{Connection, array};
-use crate::translate::NAMING_OBJECTS;
-use crate::translate::pgoutput::Oid;
+use crate::translate::{NAMING_OBJECTS, SourceType};
+use crate::translate::pgoutput::{Oid, SourceXid};
 use crate::translate::protections::KeptOff;
 use crate::translate::schema::{MISSING_BYTES_MAX, Obstacle, TableSchema};
 use crate::{ColumnName, Result, Selection, Source};
@@ -33,6 +35,14 @@ pub(crate) async fn schemas_keeping_off(
 
 /// For each chosen table, a digest of the catalog rows that describe it.
 pub(super) type Digests = BTreeMap<Oid, i64>;
+
+/// A row of `schemas.sql`.
+#[derive(Deserialize)]
+enum Described {
+    Digest(Oid, i64),
+    Type(Oid, Arc<[SourceType]>, Arc<[(String, SourceXid)]>),
+    Table(Box<TableSchema>),
+}
 
 /// The digests as they are now, and the schemas of at least those tables that have changed since `known`.
 pub(super) async fn schemas_since(
@@ -70,9 +80,19 @@ pub(super) async fn schemas_since(
         .replace("$IS_EXCLUDED", &is_among(&source.excluded))
         .replace("$EXCLUDED_COLUMNS", &column_rows(&source.excluded_columns))
         .replace("$KEPT_OFF", &kept_off_rows(kept_off));
-    let (digests, mut schemas, types): (_, Vec<TableSchema>, BTreeMap<Oid, _>) = sql.ask(&query).await?;
+    let (mut digests, mut schemas, mut types) = (Digests::new(), Vec::new(), BTreeMap::new());
+    let take = |row| match row {
+        Described::Digest(oid, digest) => drop(digests.insert(oid, digest)),
+        Described::Type(oid, within, parts) => drop(types.insert(oid, (within, parts))),
+        Described::Table(mut schema) => {
+            Arc::make_mut(&mut schema.columns).shrink_to_fit();
+            schemas.push(*schema);
+        }
+    };
+    sql.ask_rows(&query, take).await?;
+    schemas.sort_by_key(|schema| schema.oid);
     for schema in &mut schemas {
-        for column in schema.columns.iter_mut().chain(schema.computed.iter_mut().map(|(column, _)| column)) {
+        for column in schema.all_columns_mut() {
             (column.types, column.type_parts) = types.get(&column.type_oid).cloned().unwrap_or_default();
         }
         if schema.storage.is_some() && schema.obstacle.is_none() {

@@ -1,6 +1,6 @@
 -- The tables for which $IS_CHOSEN holds and those beneath them: a digest of each one's catalog rows, and its schema
--- unless that digest is among $KNOWN. Each of their types is described once. It reads only catalogs, and so
--- waits for no lock.
+-- unless that digest is among $KNOWN. Each of their types is described once. Each of those is a row of the answer. It reads only
+-- catalogs, and so waits for no lock.
 WITH RECURSIVE publication AS (
     SELECT oid, xmin, to_jsonb(pg_publication) AS settings, pubname, puballtables, pubviaroot,
            pubinsert AND pubupdate AND pubdelete AND pubtruncate AS is_complete
@@ -84,11 +84,12 @@ WITH RECURSIVE publication AS (
     -- The digest does not cover the types that the database has made for itself.
     SELECT oid FROM digests WHERE has_own_types OR digest NOT IN (SELECT unnest($KNOWN::int8[]))
 ), $TYPES
-SELECT json_build_array(
-    (SELECT coalesce(json_object_agg(oid, digest), '{}') FROM digests), coalesce(json_agg(described ORDER BY oid), '[]'),
-    (SELECT coalesce(json_object_agg(type, json_build_array(within, coalesce(parts, '[]'))), '{}')
-     FROM described_types LEFT JOIN described_parts USING (type))
-) FROM (
+SELECT json_build_object('Digest', json_build_array(oid::int8, digest)) FROM digests
+UNION ALL
+SELECT json_build_object('Type', json_build_array(type::int8, within, coalesce(parts, '[]')))
+FROM described_types LEFT JOIN described_parts USING (type)
+UNION ALL
+SELECT json_build_object('Table', described) FROM (
     SELECT
         oid::int8,
         nspname AS schema,

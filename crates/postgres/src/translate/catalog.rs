@@ -1,7 +1,7 @@
 //! The tables that the replicas hold, and the state of each. With a source position, this is all that a decoder
 //! must know to go on after a restart.
 //!
-//! Invariant: the replicas' catalog is [`Catalog::definitions`]. Nothing else writes it.
+//! Invariant: the replicas' catalog has the [definition](Catalog::definition) of each table here. Nothing else writes it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -108,12 +108,29 @@ impl Catalog {
         Protections { choices: self.choices.clone(), kept_off }
     }
 
-    /// The replicas' catalog rows, by name. A table in transition also holds the name that it is about to have.
-    pub fn definitions(&self) -> BTreeMap<String, Table> {
+    /// The tables of the replicas' catalog, by name. One in transition also holds the name that it is about to have.
+    fn by_name(&self) -> BTreeMap<String, &Replicated> {
         let coming = self.tables.values().filter(|table| table.transition.is_some());
         let coming = coming.map(|table| (table.schema.name(), table));
-        let held = self.tables.values().filter_map(|table| Some((table.held_name()?, table)));
-        coming.chain(held).map(|(name, table)| (name.clone(), Table { name, ..self.definition(table) })).collect()
+        coming.chain(self.tables.values().filter_map(|table| Some((table.held_name()?, table)))).collect()
+    }
+
+    /// Visits the names that the replicas' catalog has lost since it was `before`, and then the rows that are new or have
+    /// changed. Only one is made at a time.
+    pub fn compare_definitions(&self, before: &Catalog, mut visit: impl FnMut(&str, Option<&Table>)) {
+        let (old, new) = (before.by_name(), self.by_name());
+        old.keys().filter(|&name| !new.contains_key(name)).for_each(|name| visit(name, None));
+        for (name, table) in new {
+            let former = old.get(&name).copied();
+            if former == Some(table) && table.schema.children.is_empty() {
+                continue;
+            }
+            let row = |catalog: &Catalog, table| Table { name: name.clone(), ..catalog.definition(table) };
+            let now = row(self, table);
+            if former.is_none_or(|former| row(before, former) != now) {
+                visit(&name, Some(&now));
+            }
+        }
     }
 
     /// Whether no other table still holds the name that this one is about to have.

@@ -50,7 +50,7 @@ pub(crate) use tables::report;
 pub use transaction::XactStatuses;
 use transaction::{Fate, TableEvent, Transaction};
 pub use transcoder::Transcoder;
-pub(crate) use types::NAMING_OBJECTS;
+pub(crate) use types::{NAMING_OBJECTS, SourceType};
 pub use wal::{Awaited, WalFormat, WalLane, WalNeed, WalReader};
 
 use crate::{Interruption, Result};

@@ -33,8 +33,8 @@ pub struct TableSchema {
     pub schema_altered_by: SourceXid,
     /// Changes when the rows are rewritten or truncated. A partitioned table has no rows of its own, and no file.
     pub file: Option<u32>,
-    /// Those that the stream sends, in order.
-    pub columns: Vec<Attribute>,
+    /// Those that the stream sends, in order. They are most of a large catalog, so all clones of a schema share them.
+    pub columns: Arc<Vec<Attribute>>,
     /// The generated ones that it does not send, each with its expression, if that can be read.
     pub computed: Vec<(Attribute, Option<String>)>,
     /// How many it has ever had.
@@ -125,6 +125,10 @@ impl TableSchema {
         parts.find_map(|(name, _)| name.strip_prefix(MONEY_PART))
     }
 
+    pub fn all_columns_mut(&mut self) -> impl Iterator<Item = &mut Attribute> {
+        Arc::make_mut(&mut self.columns).iter_mut().chain(self.computed.iter_mut().map(|(column, _)| column))
+    }
+
     /// The generated columns that replicas compute, each with its expression. They refuse the others.
     pub fn computable(&self) -> impl Iterator<Item = (&Attribute, &str)> {
         let is_computable = |it: &Attribute| {
@@ -161,7 +165,7 @@ impl TableSchema {
             return;
         }
         self.computed.iter_mut().for_each(|(_, sql)| *sql = None);
-        for column in self.columns.iter_mut().chain(self.computed.iter_mut().map(|(column, _)| column)) {
+        for column in self.all_columns_mut() {
             (column.types, column.type_parts) = Default::default();
         }
         self.obstacle.get_or_insert_with(|| Obstacle {

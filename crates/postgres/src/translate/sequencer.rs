@@ -3,7 +3,8 @@
 //! Positions are our own, since the source's LSNs are too few: one WAL record can stand for many
 //! megabytes of rows, and a copy has no WAL at all. So every frame ends with a [`SourcePosition`], which says
 //! how far in the source's WAL its commits go. A frame is durable whole or not at all, and so the
-//! source position is always exact.
+//! source position is always exact. It goes no further than the sorter, which puts its runs in spools, so a change of the
+//! catalog may make it as large as that needs.
 //!
 //! Each session begins an epoch, which aborts the transactions that the last one left open. The source
 //! sends them again from their start, and they get new ids.
@@ -57,8 +58,8 @@ pub struct Sequencer {
     catalog_version: u64,
     /// Since the last frame.
     is_catalog_changed: bool,
-    /// The replicas' catalog before the changes that they have yet to be told of, if there are any.
-    told: Option<BTreeMap<String, Table>>,
+    /// The catalog before the changes that replicas have yet to be told of, if there are any.
+    told: Option<Catalog>,
     are_overrides_untold: bool,
     untold_mark: Option<Lsn>,
     /// With the origin, since a replica that begins there has nothing from before.
@@ -171,7 +172,7 @@ impl Sequencer {
     pub fn catalog_mut(&mut self) -> &mut Catalog {
         self.catalog_version += 1;
         self.is_catalog_changed = true;
-        self.told.get_or_insert_with(|| self.catalog.definitions());
+        self.told.get_or_insert_with(|| self.catalog.clone());
         &mut self.catalog
     }
 
@@ -200,14 +201,18 @@ impl Sequencer {
             Change { op, table: TableId::CATALOG, key: &Table::catalog_key(name), row }.encode(&mut bytes);
             bytes
         };
-        let now = self.catalog.definitions();
-        let gone = told.keys().filter(|&name| !now.contains_key(name)).map(|name| change(Op::Delete, name, &[]));
-        let changed = now.values().filter(|&table| told.get(&table.name) != Some(table));
+        let mut tables = Vec::new();
+        self.catalog.compare_definitions(&told, |name, table| {
+            tables.push(match table {
+                Some(table) => change(Op::Update, name, &table.to_catalog_row()),
+                None => change(Op::Delete, name, &[]),
+            });
+        });
         let overrides = take(&mut self.are_overrides_untold).then(|| self.catalog.overrides.to_changes());
         let protections = (self.catalog.origin, self.catalog.protections());
         let are_new = self.told_protections.as_ref() != Some(&protections);
         let protections = are_new.then(|| self.told_protections.insert(protections).1.to_change());
-        gone.chain(changed.map(|table| change(Op::Update, &table.name, &table.to_catalog_row())))
+        tables.into_iter()
             .chain(overrides)
             .chain(protections)
             .chain(self.untold_mark.take().map(Mirror::mark))
@@ -317,7 +322,7 @@ impl Sequencer {
         if self.frame.is_empty() { 0 } else { self.frame.payload_bytes() }
     }
 
-    /// Whoever appends must ask this after every row and every commit. One more of either still fits in a frame.
+    /// Whoever appends must ask this after every row and every commit.
     pub fn is_frame_full(&self) -> bool {
         self.unsent_bytes() >= FRAME_BYTES
     }
@@ -327,7 +332,7 @@ impl Sequencer {
         self.commit_catalog();
         let patch = if self.is_catalog_changed { self.sent_catalog.update(&self.catalog) } else { Vec::new() };
         self.commit_small(self.source_position.to_changes(&patch));
-        let frame = replace(&mut self.frame, FrameBuilder::new(self.next)).finish();
+        let frame = replace(&mut self.frame, FrameBuilder::new(self.next)).finish_in_memory();
         let catalog = take(&mut self.is_catalog_changed).then(|| self.catalog.clone());
         Batch { frame, source_position: self.source_position, catalog, committed: take(&mut self.committed) }
     }

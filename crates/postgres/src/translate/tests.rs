@@ -43,7 +43,7 @@ impl Story {
             type_modifier: -1,
             ..Attribute::default()
         };
-        let (columns, file) = (vec![column(1, "id", 23), column(2, "note", 25)], Some(1));
+        let (columns, file) = (vec![column(1, "id", 23), column(2, "note", 25)].into(), Some(1));
         let schema = TableSchema { oid: TABLE, file, columns, columns_numbered: 2, key: vec![1], ..Default::default() };
         let tables = [(TABLE, Replicated::new(TableId(9), schema, Rows::Current))].into();
         let catalog = Catalog { tables, ..Catalog::default() };

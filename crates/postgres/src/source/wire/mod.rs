@@ -139,6 +139,15 @@ impl Connection {
         from_json(&format!("[{}]", values.join(",")))
     }
 
+    /// For an answer of any size. Each row is one value of JSON, and it is each that must come in time.
+    pub async fn ask_rows<T: DeserializeOwned>(&mut self, query: &str, mut take: impl FnMut(T)) -> Result<()> {
+        in_time(self.send_query(query)).await?;
+        while let Some(row) = in_time(self.next_row()).await? {
+            take(from_json(&data_row(&row)?.into_iter().map(text).collect::<String>())?);
+        }
+        Ok(())
+    }
+
     /// For statements that may well fail. It hands each message of the answer to `take`, and leaves the connection
     /// ready for more.
     pub async fn attempt(
