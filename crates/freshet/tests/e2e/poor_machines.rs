@@ -247,11 +247,7 @@ async fn a_replica_whose_quota_a_job_has_used_up_goes_on_once_the_job_is_rolled_
     pair.replica.wait_until("is full", is_full).await;
 
     sql(&job, "ROLLBACK").await;
-    expect_failure("rolled-back-job-leaves-a-quota-used-up", Shows::Always, async {
-        within(10, "the quota to have room", wait_for("room", async || (spooled_bytes() < 1_000_000).then_some(())))
-            .await;
-    })
-    .await;
+    wait_for("the quota to have room", async || (spooled_bytes() < 1_000_000).then_some(())).await;
     pair.machine.set(Setting::OverQuota, 0);
     pair.write("INSERT INTO big VALUES ('later')").await;
     assert_eq!(sql(&pair.replica.connect().await, "TABLE big").await, ["later"]);

@@ -33,7 +33,7 @@ impl Node {
             other => return Err(Broken::unexpected(&other)),
         }
         let (snapshot, at, catalog) = unless_hung_up(link, self.snapshot()).await?;
-        let tables: Vec<Table> = catalog.definitions().into_values().collect();
+        let tables: Vec<Table> = catalog.definitions();
         link.sender.send(&Message::Position(at)).await?;
         link.sender.send(&Message::Tables(tables.clone())).await?;
         loop {

@@ -9,7 +9,7 @@ use freshet_value::format::{array_oid, type_name, type_oid, types};
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 use serde::Deserialize;
 
-use super::{Connection, array};
+use super::{Connection, array, conversion};
 use crate::translate::{NAMING_OBJECTS, SourceType};
 use crate::translate::pgoutput::{Oid, SourceXid};
 use crate::translate::protections::KeptOff;
@@ -58,7 +58,9 @@ pub(super) async fn schemas_since(
         Selection::Tables(names) => is_among(names),
         Selection::Publication(_) => "ways IS NOT NULL".to_owned(),
     };
+    let is_converted_apart = conversion::is_needed(sql).await?;
     let query = without_comments(include_str!("schemas.sql"))
+        .replace("$AS_SENT", if is_converted_apart { conversion::AS_BYTES } else { "value" })
         .replace("$OBSTACLE", &without_comments(include_str!("obstacle.sql")))
         .replace("$EXPRESSION", &without_comments(include_str!("expression.sql")))
         .replace("$DEPENDS_ON_WRITER", &without_comments(include_str!("writers-settings.sql")))
@@ -91,6 +93,9 @@ pub(super) async fn schemas_since(
     };
     sql.ask_rows(&query, take).await?;
     schemas.sort_by_key(|schema| schema.oid);
+    if is_converted_apart {
+        conversion::convert(sql, &mut schemas).await?;
+    }
     for schema in &mut schemas {
         for column in schema.all_columns_mut() {
             (column.types, column.type_parts) = types.get(&column.type_oid).cloned().unwrap_or_default();

@@ -4,6 +4,7 @@
 pub(crate) mod catalog;
 pub(crate) mod claim;
 mod collations;
+mod conversion;
 pub(crate) mod copy;
 mod currency;
 mod event_triggers;

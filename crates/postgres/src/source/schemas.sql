@@ -124,7 +124,7 @@ SELECT json_build_object('Table', described) FROM (
             bool_or(attgenerated = 'v') AS has_virtual,
             json_agg(attribute ORDER BY attnum) FILTER (WHERE is_sent) AS columns,
             json_agg(json_build_array(attribute, CASE WHEN NOT is_sent THEN (
-                SELECT sql FROM ($EXPRESSION) AS expression (sql) WHERE sql COLLATE "C" ~ $SENDABLE
+                SELECT $AS_SENT FROM ($EXPRESSION) AS expression (value) WHERE value COLLATE "C" ~ $SENDABLE
             ) END) ORDER BY attnum)
                 FILTER (WHERE NOT is_sent) AS computed
         FROM pg_attribute LEFT JOIN kept_off ON (kept_oid, kept_number) = (attrelid, attnum), LATERAL (
@@ -150,7 +150,7 @@ SELECT json_build_object('Table', described) FROM (
             'is_excluded', is_excluded,
             -- One that could not be sent counts as too long, so a copy of its table alone finds out whether any row has it.
             'missing', CASE WHEN atthasmissing THEN (
-                SELECT CASE WHEN value !~ $SENDABLE THEN repeat('?', $MISSING_BYTES_MAX + 1) ELSE value END
+                SELECT CASE WHEN value !~ $SENDABLE THEN repeat('?', $MISSING_BYTES_MAX + 1) ELSE $AS_SENT END
                 FROM left(array_to_string(attmissingval, '') COLLATE "C", $MISSING_BYTES_MAX + 1) AS value
             ) END,
             -- A value of under 24 bytes always stays in its row. The array around it takes 21 more.

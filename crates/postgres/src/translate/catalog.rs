@@ -1,7 +1,7 @@
 //! The tables that the replicas hold, and the state of each. With a source position, this is all that a decoder
 //! must know to go on after a restart.
 //!
-//! Invariant: the replicas' catalog has the [definition](Catalog::definition) of each table here. Nothing else writes it.
+//! Invariant: the replicas' catalog is [`Catalog::definitions`]. Nothing else writes it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -113,6 +113,10 @@ impl Catalog {
         let coming = self.tables.values().filter(|table| table.transition.is_some());
         let coming = coming.map(|table| (table.schema.name(), table));
         coming.chain(self.tables.values().filter_map(|table| Some((table.held_name()?, table)))).collect()
+    }
+
+    pub fn definitions(&self) -> Vec<Table> {
+        self.by_name().into_iter().map(|(name, table)| Table { name, ..self.definition(table) }).collect()
     }
 
     /// Visits the names that the replicas' catalog has lost since it was `before`, and then the rows that are new or have

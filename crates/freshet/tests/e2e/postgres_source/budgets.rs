@@ -103,10 +103,7 @@ async fn a_decoder_fits_behind_many_partitions_of_many_columns() {
     }
     let trio = follow(postgres, &with_memory(PGOUTPUT, "128MB")).await;
     trio.run("ALTER TABLE p ADD extra int").await;
-    expect_failure("many-columns-overrun-decoder-memory", Shows::Sometimes, async {
-        assert_fits(&trio.decoder, async { drop(trio.catch_up(&trio.replica).await) }).await;
-    })
-    .await;
+    assert_fits(&trio.decoder, async { drop(trio.catch_up(&trio.replica).await) }).await;
 }
 
 #[tokio::test]

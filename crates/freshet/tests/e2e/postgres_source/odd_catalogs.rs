@@ -4,7 +4,7 @@ use tokio_postgres::error::SqlState;
 
 use super::promises::{PGOUTPUT, follow_database, log_in, unless_logged, wait_for_answer};
 use super::{ORDERS, Trio, source_with};
-use crate::harness::{Shows, expect_failure, sql, take_turn, wait_for};
+use crate::harness::{sql, take_turn, wait_for};
 
 const COUNT: &str = "SELECT count(*) FROM orders";
 
@@ -22,10 +22,7 @@ async fn a_decoder_starts_behind_a_quarter_of_a_million_columns() {
     }
     trio.run("INSERT INTO orders VALUES (1)").await;
     trio.decoder.start();
-    expect_failure("large-catalog-stops-the-decoder", Shows::Always, async {
-        unless_logged(&trio.decoder, "one row takes", wait_for_answer(&trio.replica, COUNT, "1")).await;
-    })
-    .await;
+    wait_for_answer(&trio.replica, COUNT, "1").await;
 }
 
 #[tokio::test]
@@ -84,10 +81,15 @@ async fn a_default_with_no_unicode_equivalent_stops_no_other_table() {
     let trio = follow_database(postgres, "legacy", &PGOUTPUT).await;
     sql(&source, r"ALTER TABLE shops ADD kind text DEFAULT E'\251\241'").await;
     sql(&source, "INSERT INTO orders VALUES (1)").await;
-    expect_failure("euc-default-stops-every-table", Shows::Always, async {
-        unless_logged(&trio.decoder, "has no equivalent", wait_for_answer(&trio.replica, COUNT, "1")).await;
-    })
-    .await;
+    wait_for_answer(&trio.replica, COUNT, "1").await;
+
+    let changes = r"ALTER TABLE orders ADD mark text DEFAULT '円', ADD blank text DEFAULT '';
+        CREATE TABLE prices (id int PRIMARY KEY, name text, tag text GENERATED ALWAYS AS (name || '円') STORED);
+        CREATE TABLE signs (id int PRIMARY KEY, name text, sign text GENERATED ALWAYS AS (name || E'\251\241') STORED);
+        INSERT INTO prices VALUES (1, '百')";
+    sql(&source, changes).await;
+    wait_for_answer(&trio.replica, "SELECT mark || blank || tag FROM orders, prices", "円百円").await;
+    assert_eq!((trio.copies().await, trio.copies_of("orders")), (1, 0));
 }
 
 #[tokio::test]
@@ -153,9 +155,7 @@ async fn many_tables_of_a_huge_enum_stop_no_other_table() {
     let trio = Trio::start_with(&format!("{ORDERS} {make}"), &PGOUTPUT).await;
     let tables: String = (0..45).map(|n| format!("CREATE TABLE t{n} (id int PRIMARY KEY, q code);")).collect();
     trio.run(&tables).await;
-    expect_failure("many-large-definitions-kill-the-decoder", Shows::Always, async {
-        let all_are_known = wait_for_answer(&trio.replica, "SELECT count(*) FROM freshet_tables", "46");
-        unless_logged(&trio.decoder, "panicked", all_are_known).await;
-    })
-    .await;
+    wait_for_answer(&trio.replica, "SELECT count(*) FROM freshet_tables", "46").await;
+    trio.run("INSERT INTO orders VALUES (1)").await;
+    wait_for_answer(&trio.replica, COUNT, "1").await;
 }

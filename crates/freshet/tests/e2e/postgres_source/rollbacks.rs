@@ -1,7 +1,10 @@
 //! What is streamed and then rolled back must never show, however the source tells of it, or fails to.
 
+use tokio_postgres::Client;
+
+use super::promises::WAL;
 use super::{ORDERS, Trio, decoder_at, many_orders, source_with};
-use crate::harness::{Machine, Node, Setting, Shows, expect_failure, sql, take_turn, wait_for, within};
+use crate::harness::{Machine, Node, Setting, sql, take_turn, wait_for};
 
 /// After a reconnect the source reads the savepoint back from its spill, and then forgets to say that it was
 /// rolled back. Its own subscribers keep those rows.
@@ -106,20 +109,60 @@ async fn a_migration_that_the_sender_cannot_stream_is_sent_whole_and_streaming_t
     assert_eq!(trio.copies().await, 0, "no copy since the restart");
 }
 
+/// An open transaction that has written 80 MB.
+async fn fill(trio: &Trio, decoder: &Node) -> Client {
+    let noise = ["md5(random()::text)"; 32].join(" || ");
+    let job = trio.begin(&format!("INSERT INTO orders SELECT g, {noise} FROM generate_series(1, 80000) g")).await;
+    decoder.wait_until("is full", |status| status.cause.iter().any(|cause| cause.contains("is full"))).await;
+    job
+}
+
+async fn with_small_disk(flags: &[&str]) -> (Trio, Machine) {
+    let postgres = source_with(ORDERS).await;
+    let mut decoder = decoder_at(&postgres.address, flags);
+    let machine = Machine::under(&mut decoder, &[(Setting::DiskBytes, 32 << 20)]);
+    decoder.restart().await;
+    (Trio { replica: Node::replica(&[&decoder], &[]).await, decoder, postgres }, machine)
+}
+
 #[tokio::test]
 async fn a_decoder_of_postgres_that_a_job_has_filled_goes_on_once_the_job_is_rolled_back() {
     let _turn = take_turn().await;
-    let postgres = source_with(ORDERS).await;
-    let mut decoder = decoder_at(&postgres.address, &[]);
-    let _machine = Machine::under(&mut decoder, &[(Setting::DiskBytes, 32 << 20)]);
-    decoder.restart().await;
-    let trio = Trio { replica: Node::replica(&[&decoder], &[]).await, decoder, postgres };
-    let noise = ["md5(random()::text)"; 32].join(" || ");
-    let job = trio.begin(&format!("INSERT INTO orders SELECT g, {noise} FROM generate_series(1, 80000) g")).await;
-    trio.decoder.wait_until("is full", |status| status.cause.iter().any(|cause| cause.contains("is full"))).await;
+    let (trio, _machine) = with_small_disk(&[]).await;
+    let job = fill(&trio, &trio.decoder).await;
     sql(&job, "ROLLBACK").await;
-    expect_failure("rolled-back-job-leaves-postgres-decoder-full", Shows::Sometimes, async {
-        within(8, "a commit after the rollback", trio.catch_up(&trio.replica)).await;
-    })
-    .await;
+    trio.catch_up(&trio.replica).await;
+}
+
+/// The other job commits while the decoder is full, and must not be taken for aborted.
+#[tokio::test]
+async fn a_full_decoder_of_the_wal_that_has_been_restarted_passes_over_only_the_job_that_was_rolled_back() {
+    let _turn = take_turn().await;
+    let (mut trio, _machine) = with_small_disk(&WAL).await;
+    let other = trio.begin(&many_orders(100_000)).await;
+    let job = fill(&trio, &trio.decoder).await;
+    trio.decoder.kill();
+    sql(&other, "COMMIT").await;
+    sql(&job, "ROLLBACK").await;
+    trio.decoder.start();
+    trio.assert_same("orders").await;
+    assert_eq!(trio.copies().await, 0);
+}
+
+#[tokio::test]
+async fn a_standby_decoder_that_a_job_has_filled_is_in_sync_again_once_the_job_is_rolled_back() {
+    let _turn = take_turn().await;
+    let postgres = source_with(ORDERS).await;
+    let [mut decoder, mut standby] = [(); 2].map(|()| decoder_at(&postgres.address, &[]));
+    let both = format!("{},{}", decoder.peer_address, standby.peer_address);
+    [&mut decoder, &mut standby].into_iter().for_each(|node| node.flags.extend(["--decoders".into(), both.clone()]));
+    let _machine = Machine::under(&mut standby, &[(Setting::DiskBytes, 32 << 20)]);
+    decoder.restart().await;
+    standby.restart().await;
+    let trio = Trio { replica: Node::replica(&[&decoder], &[]).await, decoder, postgres };
+    let job = fill(&trio, &standby).await;
+    sql(&job, "ROLLBACK; INSERT INTO orders VALUES (1)").await;
+    trio.assert_same("orders").await;
+    let received = trio.decoder.status().await.received;
+    standby.wait_until("has caught up", |status| status.ready && status.received >= received).await;
 }
