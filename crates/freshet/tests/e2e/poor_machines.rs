@@ -10,8 +10,7 @@ use tokio::time::{sleep, timeout};
 use tokio_postgres::Client;
 
 use crate::harness::{
-    Budgets, DEADLINE, Machine, Node, Pair, Setting, Shows, connect, expect_failure, rows_or_refusal, sql, take_turn,
-    wait_for, within,
+    Budgets, DEADLINE, Machine, Node, Pair, Setting, connect, rows_or_refusal, sql, take_turn, wait_for,
 };
 
 /// About 1 kB that does not compress to less than half.
@@ -226,8 +225,8 @@ async fn a_replica_that_a_job_has_filled_during_its_copy_goes_on_once_the_job_is
     assert_eq!(sql(&replica.connect().await, "SELECT count(*) FROM big").await, ["0"]);
 }
 
-#[tokio::test]
-async fn a_replica_whose_quota_a_job_has_used_up_goes_on_once_the_job_is_rolled_back() {
+/// Returns once the spool is gone. The quota still takes no checkpoint.
+async fn use_up_quota_and_roll_back() -> Pair {
     let pair = Pair::start(Budgets::default(), &[]).await;
     pair.write("CREATE TABLE big (body text)").await;
     let spooled_bytes = || -> u64 {
@@ -248,9 +247,28 @@ async fn a_replica_whose_quota_a_job_has_used_up_goes_on_once_the_job_is_rolled_
 
     sql(&job, "ROLLBACK").await;
     wait_for("the quota to have room", async || (spooled_bytes() < 1_000_000).then_some(())).await;
+    pair
+}
+
+#[tokio::test]
+async fn a_replica_whose_quota_a_job_has_used_up_goes_on_once_the_job_is_rolled_back() {
+    let pair = use_up_quota_and_roll_back().await;
     pair.machine.set(Setting::OverQuota, 0);
     pair.write("INSERT INTO big VALUES ('later')").await;
     assert_eq!(sql(&pair.replica.connect().await, "TABLE big").await, ["later"]);
+}
+
+#[tokio::test]
+async fn a_crash_just_after_an_abort_has_freed_a_quota_is_not_taken_for_damage() {
+    let mut pair = use_up_quota_and_roll_back().await;
+    pair.replica.kill();
+    pair.machine.set(Setting::OverQuota, 0);
+    pair.replica.restart().await;
+    pair.write("INSERT INTO big VALUES ('later')").await;
+    assert_eq!(sql(&pair.replica.connect().await, "TABLE big").await, ["later"]);
+    assert_eq!(pair.replica.status().await.totals.refills, 0);
+    let spools = pair.replica.data.join("stream/spools");
+    wait_for("the mark to go", async || fs::read_dir(&spools).unwrap().next().is_none().then_some(())).await;
 }
 
 #[tokio::test]

@@ -98,7 +98,7 @@ async fn check_types(source: &Source, then: &TableSchema) -> Result<()> {
         return Ok(());
     }
     let schemas = schemas(&mut Connection::for_sql(&source.server).await?, source).await?;
-    let now = schemas.iter().filter(|it| it.oid == then.oid).flat_map(|it| &it.columns);
+    let now = schemas.iter().filter(|it| it.oid == then.oid).flat_map(|it| it.columns.iter());
     let is_unchanged = |then: &&Attribute| {
         now.clone()
             .any(|it| it.number == then.number && then.type_parts.iter().all(|part| it.type_parts.contains(part)))

@@ -10,10 +10,10 @@ use postgres_protocol::escape::{escape_identifier, escape_literal};
 use serde::Deserialize;
 
 use super::{Connection, array, conversion};
-use crate::translate::{NAMING_OBJECTS, SourceType};
 use crate::translate::pgoutput::{Oid, SourceXid};
 use crate::translate::protections::KeptOff;
 use crate::translate::schema::{MISSING_BYTES_MAX, Obstacle, TableSchema};
+use crate::translate::{NAMING_OBJECTS, SourceType};
 use crate::{ColumnName, Result, Selection, Source};
 
 /// SQL for a [`SourceSnapshot`](crate::translate::SourceSnapshot).

@@ -27,7 +27,8 @@ pub(super) async fn convert(sql: &mut Connection, schemas: &mut [TableSchema]) -
     }
     let (all, mut converted) = (Vec::from_iter(all), BTreeMap::<&String, Option<String>>::new());
     for some in all.chunks(ASKED_AT_ONCE_MAX) {
-        let query = include_str!("conversion.sql").replace("$BYTES", &array(some.iter().map(|hex| format!("\"{hex}\""))));
+        let query =
+            include_str!("conversion.sql").replace("$BYTES", &array(some.iter().map(|hex| format!("\"{hex}\""))));
         converted.extend(some.iter().zip(sql.ask::<Vec<_>>(&query).await?));
     }
     let text_of = |hex: &String| converted.get(hex).cloned().flatten();

@@ -92,7 +92,7 @@ pub async fn locale_problems(source: &Source) -> Result<Vec<String>> {
     let tables = catalog::schemas(&mut Connection::for_sql(&source.server).await?, source).await?;
     let mut in_use: BTreeMap<&str, Vec<String>> = [(CollationDefinition::DEFAULT, Vec::new())].into();
     for table in &tables {
-        for column in &table.columns {
+        for column in table.columns.iter() {
             if let Some(name) = &column.collation {
                 in_use.entry(name).or_default().push(format!("{}.{}", table.name(), column.name));
             }

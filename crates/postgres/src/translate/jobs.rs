@@ -15,7 +15,8 @@ impl Translator {
 
     /// Those that may have aborted before the session began. Each is given once.
     pub fn take_old_jobs(&mut self) -> Vec<SourceXid> {
-        let mut jobs: Vec<_> = self.jobs().filter(|&xid| self.first_snapshot.iter().any(|it| it.has_ended(xid))).collect();
+        let mut jobs: Vec<_> =
+            self.jobs().filter(|&xid| self.first_snapshot.iter().any(|it| it.has_ended(xid))).collect();
         jobs.retain(|&xid| std::mem::replace(&mut self.job_mut(xid).fate, Fate::Asked) == Fate::Unasked);
         jobs
     }

@@ -60,10 +60,12 @@ impl Layout {
     ) -> Option<Layout> {
         let sent = |(described, &number): (&DescribedColumn, _)| {
             let DescribedColumn { name, type_oid, type_modifier } = described.clone();
-            let known = schemas.iter().flat_map(|schema| &schema.columns).filter(|column| column.type_oid == type_oid);
+            let known =
+                schemas.iter().flat_map(|schema| schema.columns.iter()).filter(|column| column.type_oid == type_oid);
             let mut types = known.map(|column| column_type(type_oid, type_modifier, &column.types));
             let ty = with_labels_of(types.next().unwrap_or_else(|| column_type(type_oid, type_modifier, &[])), types);
-            let mut excluded = schemas.iter().flat_map(|schema| &schema.columns).filter(|column| column.is_excluded);
+            let mut excluded =
+                schemas.iter().flat_map(|schema| schema.columns.iter()).filter(|column| column.is_excluded);
             let is_known = schemas.iter().any(|schema| schema.column(number).is_some_and(|it| it.name == name));
             let is_excluded = excluded.any(|column| column.number == number || column.name == name)
                 || !is_known && choices.excluded_columns.iter().any(|excluded| excluded.column == name);
@@ -165,6 +167,8 @@ impl Layout {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use super::*;
 
     const NAMES: [&str; 3] = ["a", "b", "c"];
@@ -180,13 +184,14 @@ mod tests {
             let column = |number| Attribute { number, name: name.into(), altered_by, ..Attribute::default() };
             alter(&|schema| {
                 schema.columns_numbered += 1;
-                schema.columns.push(column(schema.columns_numbered));
+                Arc::make_mut(&mut schema.columns).push(column(schema.columns_numbered));
             });
             for index in 1..schema.columns.len() {
-                alter(&|schema| schema.columns[index] = column(schema.columns[index].number));
+                alter(&|schema| Arc::make_mut(&mut schema.columns)[index] = column(schema.columns[index].number));
             }
         }
-        (1..schema.columns.len()).for_each(|index| alter(&|schema| drop(schema.columns.remove(index))));
+        (1..schema.columns.len())
+            .for_each(|index| alter(&|schema| drop(Arc::make_mut(&mut schema.columns).remove(index))));
         all
     }
 
@@ -194,8 +199,12 @@ mod tests {
     fn whatever_was_done_between_two_schemas_a_proved_guess_is_right() {
         let column = |number, name: &str| Attribute { number, name: name.into(), ..Attribute::default() };
         let columns = vec![column(1, "id"), column(2, "a"), column(3, "b")];
-        let mut histories =
-            vec![vec![TableSchema { columns, columns_numbered: 3, key: vec![1], ..Default::default() }]];
+        let mut histories = vec![vec![TableSchema {
+            columns: columns.into(),
+            columns_numbered: 3,
+            key: vec![1],
+            ..Default::default()
+        }]];
         let (mut proved, mut wrong) = (0, 0);
         for statement in 1..=5 {
             let longer = |history: &Vec<_>| {

@@ -104,7 +104,20 @@ impl Translator {
     pub fn new(log: Sequencer) -> Translator {
         let (tables, relations, streams, races, statuses, first_snapshot, scratch) = Default::default();
         let (sent, current, vetted, awaited) = (Lsn::ZERO, None, None, None);
-        Translator { log, tables, relations, sent, current, streams, races, statuses, vetted, awaited, first_snapshot, scratch }
+        Translator {
+            log,
+            tables,
+            relations,
+            sent,
+            current,
+            streams,
+            races,
+            statuses,
+            vetted,
+            awaited,
+            first_snapshot,
+            scratch,
+        }
     }
 
     /// Returns where the sender must start, unless the slot's `confirmed` position is later. That is at the source

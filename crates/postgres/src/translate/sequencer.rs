@@ -212,7 +212,8 @@ impl Sequencer {
         let protections = (self.catalog.origin, self.catalog.protections());
         let are_new = self.told_protections.as_ref() != Some(&protections);
         let protections = are_new.then(|| self.told_protections.insert(protections).1.to_change());
-        tables.into_iter()
+        tables
+            .into_iter()
             .chain(overrides)
             .chain(protections)
             .chain(self.untold_mark.take().map(Mirror::mark))

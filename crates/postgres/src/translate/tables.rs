@@ -229,7 +229,8 @@ impl Tables {
         if !writer.written.insert(oid) {
             return;
         }
-        let unsure = self.copies.get(&oid).filter(|it| it.snapshot.sees(writer.id, writer.commit_starts(log)).is_none());
+        let unsure =
+            self.copies.get(&oid).filter(|it| it.snapshot.sees(writer.id, writer.commit_starts(log)).is_none());
         if let Some(id) = unsure.map(|_| log.catalog().tables[&oid].id).or(self.coming_copies.get(&oid).copied()) {
             writer.hold(oid, id);
         }
@@ -362,7 +363,8 @@ impl Tables {
         open: impl Iterator<Item = &'a Transaction>,
     ) -> Option<TableId> {
         let coming = self.coming_copies.get(&oid).copied();
-        let mut left_out = open.filter(|it| it.written.contains(&oid) && coming.is_none_or(|id| !it.holds_rows_for(id)));
+        let mut left_out =
+            open.filter(|it| it.written.contains(&oid) && coming.is_none_or(|id| !it.holds_rows_for(id)));
         if left_out.any(|it| snapshot.sees(it.id, it.commit_starts(log)) != Some(true)) {
             let is_settled = log.catalog().tables[&oid].transition.is_none();
             if is_settled && coming.is_none() && self.coming_copies.len() < COMING_COPIES_MAX {

@@ -92,7 +92,20 @@ impl Transaction {
     pub fn new(id: SourceXid, commit_start: Option<Lsn>) -> Transaction {
         let (pending, ranges, events, relations, written, asked_about, type_uses) = Default::default();
         let (xid, held, fate) = (None, Vec::new(), Fate::Unasked);
-        Transaction { id, commit_start, xid, pending, ranges, events, relations, written, asked_about, type_uses, held, fate }
+        Transaction {
+            id,
+            commit_start,
+            xid,
+            pending,
+            ranges,
+            events,
+            relations,
+            written,
+            asked_about,
+            type_uses,
+            held,
+            fate,
+        }
     }
 
     pub fn is_large(&self) -> bool {

@@ -8,7 +8,7 @@ use tokio::time::sleep;
 
 use super::promises::{PGOUTPUT, WAL, wait_for_answer};
 use super::{ORDERS, Trio, decoder_at};
-use crate::harness::{Node, Postgres, Relay, Shows, expect_failure, sql, wait_for};
+use crate::harness::{Node, Postgres, Relay, Shows, expect_failure, freshet, output_of, sql, wait_for};
 
 const EVENTS: &str = "CREATE TABLE events (id bigserial PRIMARY KEY, n int, body text);
                       INSERT INTO events (n) VALUES (7);";
@@ -51,7 +51,9 @@ async fn load_while_it_is_copied(trio: &Trio, source: &Postgres) {
             let rows = format!("INSERT INTO ledger SELECT {batch}, repeat('x', 1000) FROM generate_series(1, 400)");
             sql(&loader, &format!("BEGIN; {rows}; INSERT INTO orders VALUES ({batch}); SAVEPOINT s; {rows}")).await;
             sleep(Duration::from_millis(pause)).await;
-            let change = format!("UPDATE ledger SET body = 'changed' WHERE ctid = (SELECT min(ctid) FROM ledger WHERE batch = {batch})");
+            let change = format!(
+                "UPDATE ledger SET body = 'changed' WHERE ctid = (SELECT min(ctid) FROM ledger WHERE batch = {batch})"
+            );
             let end = ["COMMIT", "ROLLBACK TO s; COMMIT", &format!("ROLLBACK TO s; {change}; COMMIT"), "ROLLBACK"];
             sql(&loader, end[batch % end.len()]).await;
         }
@@ -61,7 +63,7 @@ async fn load_while_it_is_copied(trio: &Trio, source: &Postgres) {
         for _ in 0..2 {
             let copies = trio.copies_of("ledger");
             wait_for("a batch", async || (batches.get() > 3).then_some(())).await;
-            trio.decoder.run_recopy("ledger");
+            output_of(freshet().args(["source", "recopy", "ledger", &trio.decoder.http_address]));
             wait_for("the copy", async || (trio.copies_of("ledger") > copies).then_some(())).await;
         }
         let whole = "(SELECT count(DISTINCT batch) FROM ledger) = (SELECT count(*) FROM orders)";
