@@ -12,4 +12,4 @@
 - **Cost:** Such a table is not followed. Storing each type once would change the format.
 - **Attack:** Two tables just under the limit still killed both decoders: a copy began with its table's definition
   unpacked. It is now packed, as `tables_whose_definitions_only_just_fit_are_copied_together` shows, which failed before.
-  [Definitions that do not pack](bug-many-large-definitions-kill-the-decoder.md) can still overfill a frame together.
+  [Definitions that do not pack](bug-many-large-definitions-kill-the-decoder.md) could still overfill a frame together.

@@ -1,10 +1,11 @@
 # Many partitions of many columns take the decoder beyond `--memory`
 
-**Open.**
+**Fixed.**
 
 - **How it showed:** 2,000 empty partitions of 100 columns took it to 500 MB of its 256, and 3,000 to 985 MB.
 - **Cause:** The catalog is held and cloned whole, several times (`source/catalog.rs`, `translate/sequencer.rs`).
-- **What a fix needs:** Share schemas, and encode them table by table.
+- **Fix:** The catalog is read [table by table](bug-large-catalog-stops-the-decoder.md), all clones of a schema share its
+  columns, and the replicas' definitions are made one at a time, for the tables that have changed.
 - **Test:** `a_decoder_fits_behind_many_partitions_of_many_columns` in
-  `crates/freshet/tests/e2e/postgres_source/budgets.rs`. It is expected to fail: 600 partitions take it to 191 MB of
-  128.
+  `crates/freshet/tests/e2e/postgres_source/budgets.rs`. Without the fix the decoder passed its 128 MB.
+- **Cost:** none known

@@ -8,8 +8,8 @@
   free the room is on the commit lane.
 - **Fix:** A full replica, or decoder of voters, reads on in its upstream's log and writes none of it. When an open
   transaction aborts there, its spool is discarded, and the rest of its chunks are never written. Stopping the bulk lane
-  earlier would only have lasted until small commits had filled the gap. A decoder of PostgreSQL has no such log: [that
-  is still open](bug-rolled-back-job-leaves-postgres-decoder-full.md).
+  earlier would only have lasted until small commits had filled the gap. A decoder of PostgreSQL has no such log: [it
+  asks the source](bug-rolled-back-job-leaves-postgres-decoder-full.md).
 - **Test:** `a_replica_that_a_job_has_filled_goes_on_once_the_job_is_rolled_back`, which failed without the fix, and
   `a_decoder_that_a_job_has_filled_goes_on_once_the_job_is_rolled_back`, both in
   `crates/freshet/tests/e2e/poor_machines.rs`.
@@ -18,4 +18,4 @@
 - **Attack:** Failovers, a decoder's restart and cascades, behind voters and PostgreSQL, lost no commit. But a replica stayed full
   if its upstream no longer had the abort, if it was in mid-copy, or if not even a checkpoint fitted. The first two are mended, each with a test
   there that failed before. If the only upstream that goes back far enough is down just then, the first costs a base backup.
-  The mend of the third was undone, and [that is open](bug-rolled-back-job-leaves-a-quota-used-up.md).
+  The mend of the third was undone, and [made again in another way](bug-rolled-back-job-leaves-a-quota-used-up.md).

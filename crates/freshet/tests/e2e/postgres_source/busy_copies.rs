@@ -66,15 +66,17 @@ async fn load_while_it_is_copied(trio: &Trio, source: &Postgres) {
             output_of(freshet().args(["source", "recopy", "ledger", &trio.decoder.http_address]));
             wait_for("the copy", async || (trio.copies_of("ledger") > copies).then_some(())).await;
         }
-        let whole = "(SELECT count(DISTINCT batch) FROM ledger) = (SELECT count(*) FROM orders)";
-        wait_for_answer(&trio.replica, "SELECT count(*) > 0 FROM ledger", "true").await;
-        assert_eq!(sql(&trio.replica.connect().await, &format!("SELECT {whole}")).await, ["t"]);
+        let replica = trio.replica.connect().await;
+        let whole = "SELECT (SELECT count(DISTINCT batch) FROM ledger) = (SELECT count(*) FROM orders)";
+        let answer = wait_for("the table to answer", async || replica.query_one(whole, &[]).await.ok()).await;
+        assert!(answer.get::<_, bool>(0), "a batch shows in one table and not in the other");
         is_copied.set(true);
         client
     };
     let (.., client) = tokio::join!(load(170), load(290), load(530), read);
     sql(&client, "INSERT INTO orders VALUES (-1)").await;
     wait_for_answer(&trio.replica, "SELECT min(id) FROM orders", "-1").await;
+    wait_for_answer(&trio.replica, "SELECT count(*) > 0 FROM ledger", "true").await;
     let sums = "SELECT count(*), sum(batch), count(*) FILTER (WHERE body = 'changed') FROM ledger";
     assert_eq!(sql(&trio.replica.connect().await, sums).await, sql(&client, sums).await);
 }
@@ -90,9 +92,8 @@ async fn a_copy_and_the_batches_that_overlap_it_add_up_exactly() {
 #[tokio::test]
 async fn a_copy_from_a_standby_and_the_batches_that_overlap_it_add_up_exactly() {
     let mut primary = Postgres::start_at_least(16, &["wal_level=logical"]).await;
-    let source = primary.connect().await;
-    sql(&source, &format!("{ORDERS} {LEDGER} CREATE PUBLICATION reports FOR ALL TABLES")).await;
-    let postgres = primary.standby().await;
+    sql(&primary.connect().await, &format!("{ORDERS} {LEDGER} CREATE PUBLICATION reports FOR ALL TABLES")).await;
+    let (postgres, source) = (primary.standby().await, primary.connect().await);
     let mut decoder = decoder_at(&postgres.address, &[&PGOUTPUT[..], &["--publication", "reports"]].concat());
     decoder.start();
     wait_for("the decoder to be ready", async || {
