@@ -58,7 +58,7 @@ fn translate(input: &[u8]) {
         type_modifier: -1,
         ..Attribute::default()
     };
-    let (columns, file) = ((1..).zip('a'..).zip(TYPES).map(column).collect(), Some(1));
+    let (columns, file) = (Vec::from_iter((1..).zip('a'..).zip(TYPES).map(column)).into(), Some(1));
     let schema = TableSchema { oid: TABLE, file, columns, columns_numbered: 4, key: vec![1], ..TableSchema::default() };
     let tables = [(TABLE, Replicated::new(TableId(9), schema, Rows::Current))].into();
     let catalog = Catalog { tables, ..Catalog::default() };

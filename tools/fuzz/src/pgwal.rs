@@ -102,7 +102,7 @@ fn translate(wal: &[u8]) {
     let shapes = [4, -1, -1, -1, -1].map(|bytes| Shape { bytes, alignment: 4 }).into();
     let schema = TableSchema {
         file: Some(FILE[2]),
-        columns: (1..).zip(TYPES).map(column).collect(),
+        columns: Vec::from_iter((1..).zip(TYPES).map(column)).into(),
         key: vec![1],
         storage: Some(Storage { tablespace: FILE[0], shapes, key_altered_by: 0 }),
         ..TableSchema::default()

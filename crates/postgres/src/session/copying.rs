@@ -44,7 +44,7 @@ pub(super) async fn copy(
     let tables = tables.into_iter().map(|table| (table.oid, table)).collect();
     outlet.meanwhile(log, publication::create(&mut sql, source, &tables)).await??;
     let publication = publication::oid(&mut sql, source).await?;
-    drop(sql);
+    drop((sql, tables));
 
     let origin = Some(log.position());
     let catalog = log.catalog_mut();

@@ -10,10 +10,10 @@ use tokio::time::{Instant, timeout_at};
 use crate::source::Connection;
 use crate::source::position_limit::PositionLimit;
 use crate::source::prober::PERIOD;
-use crate::translate::{Batch, Sequencer};
+use crate::translate::{Batch, Catalog, Sequencer};
 use crate::{Interruption, Result};
 
-/// Of frames that have left and are not yet durable. A larger one travels alone.
+/// Of frames, with their catalogs, that have left and are not yet durable. A larger one travels alone.
 const IN_FLIGHT_BYTES_MAX: usize = 16 << 20;
 /// Those that are waiting share one sync.
 pub(crate) const DELIVERIES_QUEUED_MAX: usize = 64;
@@ -50,7 +50,8 @@ impl Outlet {
         }
         let batch = log.finish_frame();
         self.position_limit.cover(&mut self.sql, batch.frame.end).await?;
-        let bytes = batch.frame.payload.len().min(IN_FLIGHT_BYTES_MAX) as u32;
+        let bytes = batch.frame.payload.len() + batch.catalog.as_ref().map_or(0, Catalog::rough_bytes);
+        let bytes = bytes.min(IN_FLIGHT_BYTES_MAX) as u32;
         let _memory = self.memory.clone().acquire_many_owned(bytes).await.expect("the semaphore is never closed");
         let sent = self.deliveries.send(Delivery { batch, current_at: self.current_at.take(), _memory }).await;
         self.sent_at = Instant::now();

@@ -48,7 +48,7 @@ pub(crate) struct NewSlot {
 pub(crate) async fn make(slot: &mut Slot<'_>, source: &Source) -> Result<NewSlot> {
     let (mut sql, mut attempts) = (Connection::for_sql(&source.server).await?, 0);
     loop {
-        let awaited = catalog::schemas(&mut sql, source).await?;
+        let awaited = without_columns(&mut sql, source).await?;
         if source.reads_wal() {
             return Ok(NewSlot { start: slot.create().await?, awaited, holder: None });
         }
@@ -79,7 +79,7 @@ async fn with_later_snapshot(
     made_at: Lsn,
 ) -> Result<NewSlot> {
     loop {
-        let awaited = catalog::schemas(&mut sql, source).await?;
+        let awaited = without_columns(&mut sql, source).await?;
         let start = slot.take_snapshot().await?;
         if advance(&mut sql, source, start.lsn).await? >= made_at {
             return Ok(NewSlot { start, awaited, holder: None });
@@ -99,6 +99,12 @@ async fn with_no_rows(source: &Source, mut sql: Connection, made_at: Lsn) -> Res
         }
         sleep(ADVANCE_PAUSE).await;
     }
+}
+
+/// A large catalog is mostly columns, and this reading is kept while another is taken.
+async fn without_columns(sql: &mut Connection, source: &Source) -> Result<Vec<TableSchema>> {
+    let schemas = catalog::schemas(sql, source).await?.into_iter();
+    Ok(schemas.map(|schema| TableSchema { columns: Default::default(), ..schema }).collect())
 }
 
 /// Returns where a sender would then start to read.

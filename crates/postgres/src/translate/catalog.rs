@@ -102,6 +102,14 @@ impl Catalog {
         self.origin.filter(|_| self.is_whole)
     }
 
+    /// What one more version of it takes, as it is cloned and written.
+    pub fn rough_bytes(&self) -> usize {
+        const TABLE_BYTES: usize = 1024;
+        const COLUMN_BYTES: usize = 64;
+        let columns = self.tables.values().flat_map(|table| table.schema.columns.iter());
+        self.tables.len() * TABLE_BYTES + columns.map(|it| COLUMN_BYTES * (1 + it.type_parts.len())).sum::<usize>()
+    }
+
     pub fn protections(&self) -> Protections {
         let mut kept_off = self.kept_off_before.clone();
         kept_off.0.extend(KeptOff::among(self.tables.values().map(|table| &table.schema)).0);
