@@ -107,6 +107,24 @@ async fn a_decoder_fits_behind_many_partitions_of_many_columns() {
 }
 
 #[tokio::test]
+async fn a_decoder_fits_behind_a_quarter_of_a_million_columns() {
+    let _turn = take_turn().await;
+    let columns: String = (0..1500).map(|n| format!("measure_{n} int, ")).collect();
+    let postgres =
+        source_with(&format!("CREATE TABLE p ({columns} day int PRIMARY KEY) PARTITION BY LIST (day)")).await;
+    let source = postgres.connect().await;
+    for day in 0..170 {
+        sql(&source, &format!("CREATE TABLE p{day} PARTITION OF p FOR VALUES IN ({day})")).await;
+    }
+    let trio = follow(postgres, &with_memory(PGOUTPUT, "128MB")).await;
+    trio.run("ALTER TABLE p ADD extra int").await;
+    expect_failure("many-columns-overrun-decoder-memory", Shows::Sometimes, async {
+        assert_fits(&trio.decoder, async { drop(trio.catch_up(&trio.replica).await) }).await;
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_decoder_fits_as_it_copies_rows_of_15_mb() {
     let _turn = take_turn().await;
     let (postgres, mut file) = (source_with("").await, vec![0; 15_000_000]);
