@@ -44,13 +44,14 @@ pub(super) async fn copy(
     let tables = tables.into_iter().map(|table| (table.oid, table)).collect();
     outlet.meanwhile(log, publication::create(&mut sql, source, &tables)).await??;
     let publication = publication::oid(&mut sql, source).await?;
-    drop((sql, tables));
+    drop(sql);
 
     let origin = Some(log.position());
     let catalog = log.catalog_mut();
     (catalog.origin, catalog.is_whole, catalog.publication) = (origin, false, publication);
     catalog.choices = source.choices();
     catalog.kept_off_before.0.extend(KeptOff::among(tables.values()).0);
+    drop(tables);
     // From here on every node that has the stream shows whether a logical slot is ours, even if the copy is interrupted.
     log.commit_catalog();
     outlet.send(log).await?;
