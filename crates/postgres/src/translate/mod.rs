@@ -398,7 +398,8 @@ impl Translator {
             self.tables.is_copying(log, oid, id) && self.tables.is_missed_by_copy(log, oid, writer)
         });
         if transaction.has_changes(&self.log) {
-            let is_repeatable = self.log.catalog().choices.reads_wal || had_held || transaction.bears_on_replicas(&self.log);
+            let is_repeatable =
+                self.log.catalog().choices.reads_wal || had_held || transaction.bears_on_replicas(&self.log);
             self.log.note_commit(xid, record, is_repeatable);
         }
         transaction.commit(&mut self.log, &mut self.races);
