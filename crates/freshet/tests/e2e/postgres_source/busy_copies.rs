@@ -8,7 +8,7 @@ use tokio::time::sleep;
 
 use super::promises::{PGOUTPUT, WAL, wait_for_answer};
 use super::{ORDERS, Trio, decoder_at};
-use crate::harness::{Node, Postgres, Relay, Shows, expect_failure, freshet, output_of, sql, wait_for};
+use crate::harness::{Node, Postgres, Relay, freshet, output_of, sql, wait_for};
 
 const EVENTS: &str = "CREATE TABLE events (id bigserial PRIMARY KEY, n int, body text);
                       INSERT INTO events (n) VALUES (7);";
