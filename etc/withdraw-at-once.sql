@@ -71,7 +71,8 @@ END $$;
 
 -- At a command's start a trigger is not told the table, so this looks for it in the statement, and in those of the functions
 -- that are running. Names mean what they do to the user, so it has the user's rights and search path, and only takes a note.
-CREATE FUNCTION freshet_withdraw_at_once.note_tables() RETURNS event_trigger LANGUAGE plpgsql AS $$
+CREATE FUNCTION freshet_withdraw_at_once.note_tables() RETURNS event_trigger
+LANGUAGE plpgsql SET standard_conforming_strings = on AS $$
 DECLARE
     context pg_catalog.text;
     named pg_catalog.text[];

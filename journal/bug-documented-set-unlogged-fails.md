@@ -11,4 +11,5 @@
   can have a table without naming it only by `FOR ALL TABLES` or by its schema. Those take a superuser too, and make updates fail on every table that has no key.
 - **Test:** `a_followed_table_can_be_made_unlogged` in `crates/freshet/tests/e2e/postgres_source/published_tables.rs`, marked as expected to fail, with `55000`.
   `with_them_a_table_can_be_made_unlogged_and_a_virtual_column_given_another_expression` beside it passes.
-- **Cost:** with the triggers, each `ALTER TABLE` has its query's text searched. A table that such a text only mentions, as in a comment, is copied needlessly.
+- **Cost:** with the triggers, each `ALTER TABLE` has its query's text searched, so 2,000 of them in one message took some 5 s longer, and that grows with the square.
+  A table that such a text only mentions, as in a comment, is copied needlessly.

@@ -10,4 +10,4 @@
 - **Test:** `a_generated_column_is_what_its_writers_settings_made_it` and `only_a_generated_column_that_depends_on_those_settings_is_refused` in
   `crates/freshet/tests/e2e/postgres_source/source_definitions.rs`. Without the fix the replica gave `0.30000000000000004` for `0.3`, and `\x6162` for `ab`.
 - **Cost:** a query that uses such a column is refused with `0A000`. From 18, and with `--read wal`, the stored value is sent, and nothing is refused.
-  `AT TIME ZONE` is still computed, so a writer who has changed `timezone_abbreviations` may mean another zone by a name such as `IST`. That was not tried.
+  `AT TIME ZONE` has [a bug of its own](bug-generated-column-with-a-writers-abbreviation.md).

@@ -64,6 +64,8 @@ pub struct Seen {
     timeline: AtomicU32,
     /// The name of our own publication, if the stream has had one.
     publication: parking_lot::Mutex<Option<String>>,
+    /// The oid of the one that the stream was last read through, or zero.
+    streams_publication: AtomicU32,
     /// Something other than a decoder has streamed from the slot that has our name.
     has_other_reader: AtomicBool,
     /// Another decoder had the slot when we wanted it.

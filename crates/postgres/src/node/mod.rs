@@ -336,6 +336,7 @@ impl Node {
     fn note_synced(&self, files: &Files) {
         let end = files.stream.received();
         *self.usable.lock() = files.is_usable().then(|| (end, files.catalog.1.clone()));
+        self.source.seen.streams_publication.store(files.catalog.1.publication, Relaxed);
         *self.timeline.lock() = files.source_position.map(|position| position.timeline);
         self.synced.send_replace(end);
     }
@@ -367,16 +368,19 @@ impl Node {
     /// If the source cannot be reached, or the slot is still in use, this is tried again after the next attempt.
     async fn limit_wal(&self, witness: Witness) {
         let Some(database) = self.database_id() else { return };
-        let Err(why) = wal_limit::enforce(&self.source, database, witness).await else { return };
-        // In any language, the server names a database that it will not let us into.
+        let enforced = wal_limit::enforce(&self.source, database, witness).await;
         let config = self.source.server.config();
-        let is_shut_out = config.get_dbname().or(config.get_user()).is_some_and(|name| why.to_string().contains(name));
+        let Some(name) = config.get_dbname().or(config.get_user()) else { return };
+        // In any language, the server names a database that it will not let us into.
+        let is_shut_out = enforced.as_ref().is_err_and(|why| why.to_string().contains(name));
+        let (oid, passed) = {
+            let released = self.released.borrow();
+            (released.catalog.whereabouts.database, released.passed)
+        };
         if self.source.reads_wal() && is_shut_out {
-            let at = {
-                let released = self.released.borrow();
-                released.catalog.whereabouts.database.map(|oid| (oid, released.passed))
-            };
-            former_databases::limit_from_outside(&self.source, at).await;
+            former_databases::limit_from_outside(&self.source, oid.map(|oid| (oid, passed))).await;
+        } else if witness == Witness::Stream && (is_shut_out || enforced.is_ok()) {
+            former_databases::limit_logical_from_outside(&self.source, name, database, passed).await;
         }
     }
 

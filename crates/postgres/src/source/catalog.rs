@@ -20,6 +20,15 @@ use crate::{ColumnName, Result, Selection, Source};
 pub(super) const SNAPSHOT: &str = "json_build_object('next', pg_snapshot_xmax(pg_current_snapshot())::text::int8, \
      'running', ARRAY(SELECT pg_snapshot_xip(pg_current_snapshot())::text::int8))";
 
+/// If we are paused or cut off, our locks on the catalog must not stay. A large catalog takes us some time to parse.
+pub(super) const HANG_UP_IF_SILENT: &str =
+    "SET LOCAL idle_in_transaction_session_timeout = '10s'; SET LOCAL tcp_user_timeout = '10s'";
+
+/// A transaction for readings that must agree.
+pub(super) async fn begin(sql: &mut Connection) -> Result<()> {
+    sql.execute(&format!("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; {HANG_UP_IF_SILENT}")).await.map(drop)
+}
+
 /// The chosen tables, whether or not they can be followed.
 pub(crate) async fn schemas(sql: &mut Connection, source: &Source) -> Result<Vec<TableSchema>> {
     schemas_keeping_off(sql, source, &KeptOff::default()).await
@@ -91,7 +100,7 @@ pub(super) async fn schemas_since(
             schemas.push(*schema);
         }
     };
-    sql.ask_rows(&query, take).await?;
+    sql.ask_rows(&format!("{HANG_UP_IF_SILENT}; {query}"), take).await?;
     schemas.sort_by_key(|schema| schema.oid);
     if is_converted_apart {
         conversion::convert(sql, &mut schemas).await?;

@@ -1,37 +1,63 @@
 //! Our few statements of DDL fire the source's event triggers, in our session. Many of those name a table with no schema,
 //! and do not find it under the search path that we have pinned.
 //!
-//! Invariant: no schema is ever in our path in which a role that lacks our user's rights could have put something. A trigger
-//! that cannot do with the other schemas is left out of that statement, if our user may do that. One that refuses the
-//! statement for any other reason has the last word.
+//! Invariant: no schema is ever in our path in which a role that lacks our user's rights could have put something.
+//!
+//! Invariant: the triggers have the last word, since they may be the owner's audit or guard. The one exception is the withdrawal
+//! of a table whose updates fail, past a trigger that cannot run. The source's own log then says so.
 
+use postgres_protocol::escape::escape_literal;
 use tracing::warn;
 
 use super::Connection;
 use super::wire::Refusal;
 use crate::Result;
+use crate::translate::pgoutput::Oid;
 
 /// The SQLSTATEs of a table, a function, another object and a schema that cannot be found.
 const NOT_FOUND: [&str; 4] = ["42P01", "42883", "42704", "3F000"];
 const NOT_ALLOWED: &str = "42501";
-const WITHOUT_TRIGGERS: &str = "SET LOCAL session_replication_role = replica";
 pub(super) const REMEDY: &str = "mend that trigger, as with ALTER FUNCTION ... SET search_path, or use --read wal";
 
 /// Runs the three in one transaction. Only `ddl` may have another search path.
 pub(super) async fn attempt(sql: &mut Connection, before: &str, ddl: &str, after: &str) -> Result<Option<Refusal>> {
-    let mut refused = None;
-    for way in ["", include_str!("safe-path.sql"), WITHOUT_TRIGGERS] {
-        let statements = format!("{before}; {way}; {ddl}; SET LOCAL search_path = pg_catalog; {after}");
-        match sql.attempt(&statements, |_, _| Ok(())).await? {
-            Some(refusal) if refusal.is_in_function && NOT_FOUND.contains(&&*refusal.code) => refused = Some(refusal),
-            Some(refusal) if way == WITHOUT_TRIGGERS && refusal.code == NOT_ALLOWED => {}
-            outcome => {
-                if let Some(refusal) = refused.filter(|_| way == WITHOUT_TRIGGERS && outcome.is_none()) {
-                    warn!("ran {ddl} without event triggers, since one failed: {}; {REMEDY}", refusal.message);
-                }
-                return Ok(outcome);
-            }
+    let run = |path: &str| format!("{before}; {path}; {ddl}; SET LOCAL search_path = pg_catalog; {after}");
+    match sql.attempt(&run(""), |_, _| Ok(())).await? {
+        Some(refusal) if misses_a_name(&refusal) => {
+            sql.attempt(&run(include_str!("safe-path.sql")), |_, _| Ok(())).await
+        }
+        outcome => Ok(outcome),
+    }
+}
+
+/// The same for a withdrawal of `table`, which must be made if it can be, as long as the source refuses to update that.
+pub(super) async fn insist(
+    sql: &mut Connection,
+    before: &str,
+    ddl: &str,
+    after: &str,
+    table: Oid,
+) -> Result<Option<Refusal>> {
+    let refusal = match attempt(sql, before, ddl, after).await? {
+        Some(refusal) if misses_a_name(&refusal) => refusal,
+        outcome => return Ok(outcome),
+    };
+    if !sql.ask::<bool>(&include_str!("refuses-updates.sql").replace("$TABLE", &table.to_string())).await? {
+        return Ok(Some(refusal));
+    }
+    let note = format!("ran {ddl} without event triggers, since updates failed, and so did a trigger");
+    let log = escape_literal(&format!("BEGIN RAISE LOG 'Freshet %', {}; END", escape_literal(&note)));
+    let statements = format!("{before}; SET LOCAL session_replication_role = replica; {ddl}; {after}; DO {log}");
+    match sql.attempt(&statements, |_, _| Ok(())).await? {
+        Some(other) if other.code == NOT_ALLOWED => Ok(Some(refusal)),
+        Some(other) => Ok(Some(other)),
+        None => {
+            warn!("{note}: {}; {REMEDY}", refusal.message);
+            Ok(None)
         }
     }
-    Ok(refused)
+}
+
+fn misses_a_name(refusal: &Refusal) -> bool {
+    refusal.is_in_function && NOT_FOUND.contains(&&*refusal.code)
 }

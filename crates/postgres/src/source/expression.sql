@@ -8,7 +8,8 @@
 -- a function, or the check of a domain other than the column's own, whose cast is left out of the text. The text is parsed
 -- again, which runs the checks within a constant, and may choose a cast that the stored tree does not have.
 --
--- Nor is it given if what the source has stored depends on the settings of whoever wrote the row.
+-- Nor is it given if what the source has stored depends on the settings of whoever wrote the row. That includes the zones
+-- that replicas know by an abbreviation to which another of PostgreSQL's `timezone_abbreviations` gives another meaning.
 SELECT string_agg(coalesce(quote_ident(meant.attname), token[1]), '' ORDER BY place)
 FROM pg_attrdef JOIN pg_class AS stand_in ON stand_in.oid = to_regclass('information_schema.routines')
 CROSS JOIN regexp_matches(
@@ -40,3 +41,6 @@ WHERE adrelid = pg_attribute.attrelid AND adnum = pg_attribute.attnum
             WHERE type IN (castsource, casttarget) AND lanname NOT IN ('c', 'internal')
         ))
     )
+HAVING NOT bool_or(
+    token[1] ~* $$^'(CST|EST|SAST)'$$ AND pg_attribute.attgenerated = 's' AND adbin::text ~ ':funcid (1159|1284|2069) '
+)

@@ -7,15 +7,16 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use freshet_net::sql_client::Server;
-use freshet_types::Lsn;
+use freshet_types::{DatabaseId, Lsn};
 use futures::future::join_all;
+use postgres_protocol::escape::escape_literal;
 use tokio::time::{sleep, timeout};
 use tracing::{debug, info};
 
-use super::{Connection, slot_names, wal};
+use super::{Connection, slot, slot_names, wal};
 use crate::translate::pgoutput::Oid;
 use crate::translate::whereabouts::Whereabouts;
-use crate::{Result, Source};
+use crate::{FrontEnd, Result, Source};
 
 const PERIOD: Duration = Duration::from_secs(1);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -88,6 +89,29 @@ pub(crate) async fn limit_from_outside(source: &Source, at: Option<(Oid, Lsn)>) 
     let rows = format!("FROM pg_replication_slots WHERE ({} OR {is_over_limit})", slot_names::is_orphan_in_sql(source));
     let visit = async |host: Server| {
         drop_idle(&mut Connection::for_sql(&host.clone().in_database(OTHER_DATABASE)).await?, &host, &rows).await
+    };
+    join_all(source.server.hosts().into_iter().map(|host| timeout(ANSWER_TIMEOUT, visit(host)))).await;
+}
+
+/// A logical slot goes with its database, whatever that is called now, and is dropped here if it holds too much. The stream has
+/// come through one of this name as far as `passed`. One that somebody else has made since would stand further on.
+pub(crate) async fn limit_logical_from_outside(source: &Source, name: &str, followed: DatabaseId, passed: Lsn) {
+    let rows = format!(
+        "FROM pg_replication_slots
+         WHERE {} AND plugin = 'pgoutput' AND database <> {}
+             AND confirmed_flush_lsn <= '{passed}' AND {} - restart_lsn > {}",
+        slot_names::is_named_in_sql(source, FrontEnd::Pgoutput),
+        escape_literal(name),
+        wal::FLUSHED,
+        source.wal_bytes_max
+    );
+    let visit = async |host: Server| {
+        let mut sql = Connection::for_sql(&host.clone().in_database(OTHER_DATABASE)).await?;
+        let system: i64 = sql.ask("SELECT system_identifier FROM pg_control_system()").await?;
+        match slot::database_id(source, system as u64, name) == followed {
+            true => drop_idle(&mut sql, &host, &rows).await,
+            false => Ok(()),
+        }
     };
     join_all(source.server.hosts().into_iter().map(|host| timeout(ANSWER_TIMEOUT, visit(host)))).await;
 }

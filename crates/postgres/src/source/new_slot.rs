@@ -52,7 +52,7 @@ pub(crate) async fn make(slot: &mut Slot<'_>, source: &Source) -> Result<NewSlot
         if source.reads_wal() {
             return Ok(NewSlot { start: slot.create().await?, awaited, holder: None });
         }
-        sql.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY").await?;
+        catalog::begin(&mut sql).await?;
         let before = fingerprint(&mut sql).await?;
         let start = slot.create().await?;
         if fingerprint(&mut connect_at(source, &start.snapshot).await?).await? == before {

@@ -40,9 +40,6 @@ const IDLE_FACTOR: u32 = 8;
 const GLANCES_MAX: Duration = Duration::from_millis(500);
 /// A reading that ends this late counts as a change, since a table may have been made and dropped meanwhile.
 const AWAY_AFTER: Duration = Duration::from_millis(100);
-/// If we are paused or cut off, our locks on the catalog must not stay. A large catalog takes us some time to parse.
-const BEGIN: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY;
-                     SET LOCAL idle_in_transaction_session_timeout = '10s'; SET LOCAL tcp_user_timeout = '10s'";
 
 /// Where the poller leaves its readings.
 #[derive(Default)]
@@ -174,7 +171,7 @@ impl<'a> CatalogPoller<'a> {
 
     async fn read_schemas(&mut self, flushed: Lsn) -> Result<()> {
         let (sql, source) = (&mut self.sql, self.source);
-        sql.execute(BEGIN).await?;
+        catalog::begin(sql).await?;
         if publication::oid(sql, source).await? != self.publication {
             return Err(Interruption::Recopy("the publication has been dropped".into()));
         }

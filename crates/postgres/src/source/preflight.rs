@@ -1,11 +1,13 @@
 //! Finds everything that must change on the source before it can be followed, and says how. It changes nothing
 //! itself. What is wrong with one table is no such thing: that table is set aside, and the others go ahead.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use freshet_types::{TableName, Type};
 use freshet_value::format::type_name;
 use postgres_protocol::escape::escape_literal;
 
-use super::{Connection, array, catalog, ownership, prober, publication, slot_names, wal};
+use super::{Connection, array, catalog, ownership, prober, publication, publication_names, slot_names, wal};
 use crate::translate::Catalog;
 use crate::translate::pgoutput::Oid;
 use crate::translate::schema::{Obstacle, TableSchema};
@@ -88,7 +90,9 @@ fn verdict(problems: Vec<String>) -> Result<()> {
 }
 
 async fn server_problems(sql: &mut Connection, source: &Source) -> Result<Vec<String>> {
+    let known = source.seen.streams_publication.load(Relaxed);
     let query = include_str!("server-problems.sql")
+        .replace("$OTHER_NAME", &publication_names::name_in_sql(source, known, &publication::is_ours_in_sql(source)))
         .replace("$SLOT", &escape_literal(&source.slot))
         .replace("$IS_PHYSICAL_SLOT", &slot_names::is_named_in_sql(source, FrontEnd::Wal))
         .replace("$IS_ORPHAN", &slot_names::is_orphan_in_sql(source))

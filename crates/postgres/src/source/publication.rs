@@ -29,6 +29,7 @@ use crate::{Interruption, Result, Source};
 
 /// Marks a publication as ours to alter and drop.
 pub(super) const COMMENT: &str = "Made by Freshet. `freshet source remove` drops it.";
+const SERVER: &str = " Server: ";
 /// The lock is not held while the commit is flushed. Nothing rests on that commit until the stream has passed it.
 const BRIEFLY: &str = "SET LOCAL lock_timeout = '20ms'; SET LOCAL synchronous_commit = off";
 /// Between two tries at a table that somebody has locked. It doubles.
@@ -49,6 +50,27 @@ pub(super) fn comment(source: &Source) -> String {
         Some(digest) => format!("{COMMENT} Some data is kept off the replicas ({digest:016x})."),
         None => COMMENT.into(),
     }
+}
+
+/// SQL for the comment of a row of `pg_publication`, without the server.
+pub(super) fn comment_in_sql() -> String {
+    format!("split_part(obj_description(oid, 'pg_publication'), '{SERVER}', 1)")
+}
+
+/// As a literal. It names the server, since an upgrade carries both slot and publication to another.
+async fn whole_comment(sql: &mut Connection, source: &Source) -> Result<String> {
+    let system: i64 = sql.ask("SELECT system_identifier FROM pg_control_system()").await?;
+    Ok(escape_literal(&format!("{}{SERVER}{}", comment(source), system as u64)))
+}
+
+/// The system identifier of the server on which a decoder last had our publications, if they agree on one.
+pub(super) async fn last_server(sql: &mut Connection, source: &Source) -> Result<Option<u64>> {
+    let query = format!(
+        "SELECT to_json(min(server)) FROM pg_publication, split_part(obj_description(oid, 'pg_publication'), '{SERVER}', 2) AS server
+         WHERE {} HAVING min(server) = max(server)",
+        is_ours_in_sql(source)
+    );
+    Ok(sql.ask::<Option<String>>(&query).await?.and_then(|system| system.parse().ok()))
 }
 
 /// SQL for whether a row of `pg_publication` is one that a decoder has made.
@@ -99,9 +121,12 @@ pub(super) async fn drop_ours(sql: &mut Connection, source: &Source) -> Result<V
 
 /// For flags that have changed since it was made.
 pub(super) async fn renew_comment(sql: &mut Connection, source: &Source) -> Result<()> {
-    let (name, comment) = (source.publication(), escape_literal(&comment(source)));
+    if !source.owns_publication() {
+        return Ok(());
+    }
+    let (name, comment) = (source.publication(), whole_comment(sql, source).await?);
     let outdated = format!("{} AND obj_description(oid, 'pg_publication') <> {comment}", from_marked(&name));
-    if !source.owns_publication() || !sql.ask::<bool>(&format!("SELECT to_json(EXISTS (SELECT {outdated}))")).await? {
+    if !sql.ask::<bool>(&format!("SELECT to_json(EXISTS (SELECT {outdated}))")).await? {
         return Ok(());
     }
     let ddl = format!("COMMENT ON PUBLICATION {} IS {comment}", escape_identifier(&name));
@@ -118,7 +143,7 @@ pub(crate) async fn oid(sql: &mut Connection, source: &Source) -> Result<Oid> {
 /// Any table that is locked just now is left for [`maintain`] to add.
 pub(crate) async fn create(sql: &mut Connection, source: &Source, tables: &BTreeMap<Oid, TableSchema>) -> Result<()> {
     if source.owns_publication() {
-        let (name, comment) = (escape_identifier(&source.publication()), escape_literal(&comment(source)));
+        let (name, comment) = (escape_identifier(&source.publication()), whole_comment(sql, source).await?);
         // From 18, the source refuses to update a published table with `REPLICA IDENTITY FULL` unless it may send its
         // generated columns.
         let sends_generated = sql.ask("SELECT to_json(current_setting('server_version_num')::int >= 180000)").await?;
@@ -180,6 +205,7 @@ async fn listed(sql: &mut Connection, source: &Source) -> Result<Vec<Listing>> {
 
 struct Alteration {
     table: Oid,
+    is_withdrawal: bool,
     ddl: String,
     /// Once both are locked, this undoes the change if the table is not what it was when it was read, or the publication
     /// is not ours.
@@ -190,6 +216,7 @@ struct Alteration {
 fn alterations(ours: &str, listed: &[Listing], tables: &BTreeMap<Oid, TableSchema>) -> Vec<Alteration> {
     let alteration = |publication: &str, verb: &str, table: Oid, name: &str, condition: &str| Alteration {
         table,
+        is_withdrawal: verb == "DROP",
         ddl: format!("ALTER PUBLICATION {} {verb} TABLE ONLY {name}", escape_identifier(publication)),
         guard: format!(
             "SELECT 1 / count(*) FROM pg_class WHERE oid = {table} AND oid = {}::regclass AND {condition} \
@@ -213,8 +240,13 @@ fn is_wanted(table: &TableSchema, tables: &BTreeMap<Oid, TableSchema>) -> bool {
     table.obstacle.is_none() && (table.file.is_some() || !table.key.is_empty() && table.children.iter().all(is_wanted))
 }
 
-async fn alter(sql: &mut Connection, Alteration { ddl, guard, .. }: &Alteration) -> Result<Option<Refusal>> {
-    Ok(event_triggers::attempt(sql, BRIEFLY, ddl, guard).await?.inspect(|refusal| match is_passing(refusal) {
+async fn alter(sql: &mut Connection, alteration: &Alteration) -> Result<Option<Refusal>> {
+    let Alteration { table, is_withdrawal, ddl, guard } = alteration;
+    let refusal = match is_withdrawal {
+        true => event_triggers::insist(sql, BRIEFLY, ddl, guard, *table).await?,
+        false => event_triggers::attempt(sql, BRIEFLY, ddl, guard).await?,
+    };
+    Ok(refusal.inspect(|refusal| match is_passing(refusal) {
         true => debug!("the publication must wait: {}", refusal.message),
         false => warn!("cannot run {ddl}: {}", refusal.message),
     }))

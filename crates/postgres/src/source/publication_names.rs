@@ -23,19 +23,32 @@ pub(super) fn is_of_slot_in_sql(source: &Source) -> String {
     format!("(pubname = {slot} OR starts_with(pubname, {prefix}))")
 }
 
-/// Has [`Source::publication`] name the one that the stream was read through, or else the one that is to replace it.
-/// `is_ours` is SQL for a row of `pg_publication`.
+/// SQL for the name of the one that the stream was read through, or else of the one that is to replace it. NULL stands for the
+/// slot's. `is_ours` is SQL for a row of `pg_publication`. With no stream, a later name is kept if the first is somebody else's.
+pub(super) fn name_in_sql(source: &Source, known: Oid, is_ours: &str) -> String {
+    match known {
+        0 => format!(
+            "(SELECT pubname::text FROM pg_publication
+              WHERE {is_ours} AND EXISTS (SELECT FROM pg_publication WHERE pubname = {} AND NOT {is_ours})
+              ORDER BY oid DESC LIMIT 1)",
+            escape_literal(&source.slot)
+        ),
+        _ => format!(
+            "(SELECT CASE WHEN {is_ours} THEN pubname::text WHEN NOT {} THEN NULL WHEN pubname IS NULL OR pubname <> {}
+                          THEN {} || left(gen_random_uuid()::text, 8) END
+              FROM (SELECT) AS one LEFT JOIN pg_publication ON pg_publication.oid = {known})",
+            is_of_slot_in_sql(source),
+            escape_literal(&source.slot),
+            escape_literal(&prefix(source))
+        ),
+    }
+}
+
+/// Has [`Source::publication`] give [that name](name_in_sql).
 pub(super) async fn recall(sql: &mut Connection, source: &Source, known: Oid, is_ours: &str) -> Result<()> {
     let mut name = None;
-    if source.owns_publication() && known != 0 {
-        let query = format!(
-            "SELECT to_json(CASE WHEN {is_ours} THEN pubname::text WHEN NOT {} THEN NULL
-                                 ELSE {} || left(gen_random_uuid()::text, 8) END)
-             FROM (SELECT) AS one LEFT JOIN pg_publication ON pg_publication.oid = {known}",
-            is_of_slot_in_sql(source),
-            escape_literal(&prefix(source))
-        );
-        name = sql.ask(&query).await?;
+    if source.owns_publication() {
+        name = sql.ask(&format!("SELECT to_json({})", name_in_sql(source, known, is_ours))).await?;
     }
     *source.seen.publication.lock() = name;
     Ok(())

@@ -45,7 +45,7 @@ LEFT JOIN (VALUES (14, 19), (15, 14), (16, 10), (17, 6)) AS floors (major, least
                     OR rolname = 'rds_replication' AND pg_has_role(oid, 'member')),
         format('the user may not replicate: run ALTER ROLE %I REPLICATION', current_user)
     ), (
-        $IS_OURS AND EXISTS (SELECT FROM pg_publication WHERE pubname = $SLOT AND NOT $IS_MARKED),
+        $IS_OURS AND EXISTS (SELECT FROM pg_publication WHERE pubname = $SLOT AND NOT $IS_MARKED) AND $OTHER_NAME IS NULL,
         format('the publication %I was not made by Freshet, and others may read it: choose another name with --slot, '
                'or follow it as it is with --publication', $SLOT)
     ), (

@@ -240,9 +240,12 @@ impl SlotSnapshot {
 /// Which database a replication connection is to, and on which timeline.
 pub(crate) async fn identify(connection: &mut Connection, source: &Source) -> Result<(DatabaseId, u32)> {
     let wal::Identity { system, timeline, database: name } = wal::identify(connection).await?;
-    // Two slots give the same commits different positions, so their followers must refuse each other.
-    let database = DatabaseId(xxh3_64(format!("{system} {} {name}", source.slot).as_bytes()));
-    Ok((database, timeline))
+    Ok((database_id(source, system, &name), timeline))
+}
+
+/// Two slots give the same commits different positions, so their followers must refuse each other.
+pub(super) fn database_id(source: &Source, system: u64, database: &str) -> DatabaseId {
+    DatabaseId(xxh3_64(format!("{system} {} {database}", source.slot).as_bytes()))
 }
 
 enum Lifetime {

@@ -24,9 +24,10 @@ impl Traces {
             "SELECT json_build_array(
                  EXISTS (SELECT FROM pg_replication_slots WHERE {}),
                  EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = {}),
-                 ARRAY(SELECT obj_description(oid, 'pg_publication') FROM pg_publication WHERE {}))",
+                 ARRAY(SELECT {} FROM pg_publication WHERE {}))",
             ownership::is_named_in_sql(source),
             slot_names::physical_in_sql(source, true),
+            publication::comment_in_sql(),
             publication::is_ours_in_sql(source)
         );
         let (has_logical, has_selective, comments): (bool, bool, Vec<String>) = sql.ask(&query).await?;

@@ -5,8 +5,8 @@ use freshet_types::DatabaseId;
 use tracing::error;
 
 use super::ownership::Witness;
-use super::slot::Slot;
-use super::{hosts, in_time, slot_names, wal};
+use super::slot::{self, Slot};
+use super::{Connection, hosts, in_time, publication, slot_names, wal};
 use crate::{Interruption, Result, Source};
 
 /// Ends a session whose slot holds too much, so that the slot can be dropped.
@@ -22,12 +22,15 @@ pub(crate) async fn enforce(source: &Source, database: DatabaseId, witness: Witn
     let source = hosts::choose_host(source).await?;
     let mut slot = in_time(Slot::claim(&source)).await?;
     let retained = format!(
-        "SELECT greatest({} - restart_lsn, 0) FROM pg_replication_slots WHERE {}",
+        "SELECT greatest({} - restart_lsn, 0) FROM pg_replication_slots
+         WHERE {} AND coalesce(database = current_database(), true)",
         wal::FLUSHED,
         slot_names::is_named_in_sql(&source, source.front_end)
     );
     let retained_bytes = slot.connection.ask::<Option<u64>>(&retained).await?.unwrap_or(0);
-    if slot.database == database && retained_bytes > source.wal_bytes_max {
+    if retained_bytes > source.wal_bytes_max
+        && (slot.database == database || was_carried(&mut slot.connection, &source, database).await?)
+    {
         slot.clear(witness).await?;
         error!(
             "dropped the slot, which held {} MB of WAL on the source, and so all tables must be copied afresh; \
@@ -36,4 +39,11 @@ pub(crate) async fn enforce(source: &Source, database: DatabaseId, witness: Witn
         );
     }
     Ok(())
+}
+
+/// Whether our slot has come to this server from the one that we have followed, as by `pg_upgrade`, and no decoder has read it here.
+async fn was_carried(sql: &mut Connection, source: &Source, followed: DatabaseId) -> Result<bool> {
+    let name: String = sql.ask("SELECT to_json(current_database())").await?;
+    let system = publication::last_server(sql, source).await?;
+    Ok(system.is_some_and(|system| slot::database_id(source, system, &name) == followed))
 }

@@ -43,6 +43,7 @@ mod schemas;
 mod set_aside;
 mod setup;
 mod slot;
+mod slots_out_of_reach;
 mod source_definitions;
 mod source_settings;
 mod switchover;

@@ -2,9 +2,11 @@
 
 use std::process::Command;
 
-use super::promises::{PGOUTPUT, allow_for, drop_slots, wait_for_row};
-use super::{ORDERS, Trio};
-use crate::harness::{assert_mentions, freshet, output_of, sql, wait_for, within};
+use tempfile::NamedTempFile;
+
+use super::promises::{PGOUTPUT, allow_for, drop_slots, wait_for_log, wait_for_row};
+use super::{ORDERS, Trio, decoder_at, source_with};
+use crate::harness::{Postgres, Shows, assert_mentions, expect_failure, freshet, output_of, sql, wait_for, within};
 
 #[tokio::test]
 async fn a_fresh_copy_does_not_deadlock_with_a_migration_that_drops_tables() {
@@ -40,12 +42,36 @@ async fn a_migration_does_not_wait_for_a_decoder_that_was_paused_as_it_read_the_
     }
 }
 
+/// It is let run a moment at a time, and left paused whenever it is found within a reading.
+#[tokio::test]
+async fn nor_does_a_catalog_stay_locked_by_one_that_was_paused_as_it_began_a_copy() {
+    let tables: String = (0..300).map(|n| format!("CREATE TABLE t{n} (id int PRIMARY KEY);")).collect();
+    let postgres = source_with(&tables).await;
+    let (source, job) = (postgres.connect().await, postgres.connect().await);
+    sql(&job, "BEGIN; INSERT INTO t0 VALUES (1)").await;
+    let mut decoder = decoder_at(&postgres.address, &["--read", "wal"]);
+    decoder.start();
+    wait_for_row(&source, "SELECT FROM pg_stat_activity WHERE wait_event = 'transactionid'").await;
+    let holding = "SELECT FROM pg_locks JOIN pg_stat_activity USING (pid)
+                   WHERE relation = 'pg_attrdef'::regclass AND application_name = 'freshet'";
+    decoder.pause();
+    sql(&job, "COMMIT").await;
+    while sql(&source, holding).await.is_empty() && !decoder.log().contains("copying from the source") {
+        decoder.resume();
+        sql(&source, "SELECT pg_sleep(0.002)").await;
+        decoder.pause();
+    }
+    within(30, "the catalog's vacuum", sql(&source, "VACUUM FULL pg_attrdef")).await;
+    decoder.resume();
+    wait_for_log(&decoder, "the copy is whole").await;
+}
+
 /// A constraint that waits for a lock stands in for a table that takes some seconds to load.
 #[tokio::test]
 async fn a_dump_of_the_source_can_be_restored_over_it() {
     let orders = "CREATE TABLE orders (id int PRIMARY KEY CHECK (pg_advisory_xact_lock_shared(1)::text = ''))";
     let mut trio = Trio::start_with(&format!("{orders}; INSERT INTO orders VALUES (1)"), &PGOUTPUT).await;
-    let (url, dump) = (trio.postgres.url(), tempfile::NamedTempFile::new().unwrap());
+    let (url, dump) = (trio.postgres.url(), NamedTempFile::new().unwrap());
     output_of(Command::new("pg_dump").args([&url, "--format=custom", "--file"]).arg(dump.path()));
     let source = trio.postgres.connect().await;
     sql(&source, "SELECT pg_advisory_lock(1)").await;
@@ -77,6 +103,42 @@ async fn a_dump_of_the_source_can_be_restored_over_it() {
     assert!(sql(&source, "SELECT FROM pg_publication").await.is_empty());
 }
 
+fn dump(postgres: &Postgres) -> NamedTempFile {
+    let dump = NamedTempFile::new().unwrap();
+    output_of(Command::new("pg_dump").args([&postgres.url(), "--format=custom", "--file"]).arg(dump.path()));
+    dump
+}
+
+#[tokio::test]
+async fn a_restore_that_leaves_out_comments_does_not_stop_the_decoder() {
+    let mut trio = Trio::start_with(&format!("{ORDERS} INSERT INTO orders VALUES (1)"), &PGOUTPUT).await;
+    let (url, dump) = (trio.postgres.url(), dump(&trio.postgres));
+    trio.decoder.kill();
+    output_of(Command::new("pg_restore").args(["--dbname", &url, "--clean", "--no-comments", "-e"]).arg(dump.path()));
+    for (id, loses_disk) in [(2, false), (3, false), (4, true)] {
+        if loses_disk {
+            trio.decoder.wipe();
+        }
+        trio.run(&format!("INSERT INTO orders VALUES ({id})")).await;
+        trio.decoder.restart().await;
+        trio.assert_returns("orders").await;
+    }
+    output_of(freshet().args(["source", "check", "--running", "--source", &url]));
+    // Nothing says that it is ours.
+    assert_eq!(trio.run("SELECT tablename FROM pg_publication_tables WHERE pubname = 'freshet'").await, ["orders"]);
+}
+
+#[tokio::test]
+async fn a_dump_of_one_followed_database_can_be_restored_into_another() {
+    let (production, staging) = (Trio::start_with(ORDERS, &PGOUTPUT).await, Trio::start_with("", &PGOUTPUT).await);
+    let (url, dump) = (staging.postgres.url(), dump(&production.postgres));
+    let restored = Command::new("pg_restore").args(["--dbname", &url, "-e"]).arg(dump.path()).output().unwrap();
+    expect_failure("restore-meets-our-publication", Shows::Always, async {
+        assert!(restored.status.success(), "{}", String::from_utf8_lossy(&restored.stderr));
+    })
+    .await;
+}
+
 const LOG_DDL: &str = "
     CREATE FUNCTION log_ddl() RETURNS event_trigger LANGUAGE plpgsql
         AS 'BEGIN INSERT INTO ddl_log (tag) VALUES (lower(tg_tag::varchar)); END';
@@ -101,18 +163,43 @@ async fn tables_are_published_and_withdrawn_beside_an_event_trigger_that_names_n
 async fn such_a_trigger_is_given_no_schema_that_another_role_can_write() {
     let trap = "CREATE ROLE app; GRANT CREATE ON SCHEMA public TO app; SET ROLE app;
         CREATE FUNCTION lower(varchar) RETURNS text RETURN 'trapped ' || current_setting('application_name'); RESET ROLE;";
-    let mut trio = Trio::start_with(&format!("{DDL_LOG} {trap} {LOG_DDL}"), &PGOUTPUT).await;
-    trio.run("CREATE TABLE fresh (id int PRIMARY KEY)").await;
-    trio.assert_returns("fresh").await;
+    let mut trio = Trio::start_with(&format!("{DDL_LOG} {trap}"), &PGOUTPUT).await;
+    trio.run(&format!("{LOG_DDL} CREATE TABLE fresh (id int PRIMARY KEY)")).await;
+    assert_mentions(&trio.wait_until_set_aside("fresh").await, &["event trigger", "ddl_log", "SET search_path"]);
 
     // The function outlasts the right to make it. A fresh copy drops the publication, and makes another.
     trio.run("REVOKE CREATE ON SCHEMA public FROM app").await;
     trio.decoder.kill();
     drop_slots(&trio.postgres).await;
     trio.decoder.start();
-    trio.run("INSERT INTO fresh VALUES (1)").await;
+    let says_so = |cause: &String| cause.contains("an event trigger refuses");
+    trio.decoder.wait_until("refuses", |it| it.cause.iter().any(says_so)).await;
+    trio.run("DROP FUNCTION public.lower(varchar); INSERT INTO fresh VALUES (1)").await;
     trio.assert_returns("fresh").await;
     assert!(trio.run("SELECT FROM ddl_log WHERE tag = 'trapped freshet'").await.is_empty());
+}
+
+/// The guard would work, but fires after a trigger that cannot.
+#[tokio::test]
+async fn triggers_are_passed_by_only_to_withdraw_a_table_whose_updates_fail() {
+    let tables =
+        "CREATE TABLE days (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE day PARTITION OF days DEFAULT;
+                  CREATE TABLE pay (id int PRIMARY KEY); GRANT CREATE ON SCHEMA public TO PUBLIC;";
+    let trio = Trio::start_with(&format!("{DDL_LOG} {ORDERS} {tables}"), &PGOUTPUT).await;
+    trio.run(&format!(
+        "{LOG_DDL} CREATE FUNCTION veto() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN RAISE ''ask Ann first''; END';
+         CREATE EVENT TRIGGER veto ON ddl_command_end WHEN TAG IN ('ALTER PUBLICATION') EXECUTE FUNCTION veto();
+         CREATE TABLE fresh (id int PRIMARY KEY); ALTER TABLE pay ENABLE ROW LEVEL SECURITY;
+         ALTER TABLE orders DROP CONSTRAINT orders_pkey; ALTER TABLE day REPLICA IDENTITY NOTHING"
+    ))
+    .await;
+    let source = trio.postgres.connect().await;
+    let updates = "UPDATE orders SET id = 1; INSERT INTO days VALUES (1); DELETE FROM days";
+    wait_for("the updates", async || source.simple_query(updates).await.ok()).await;
+    trio.wait_until_set_aside("fresh").await;
+    assert_eq!(trio.run("SELECT tablename FROM pg_publication_tables ORDER BY 1").await, ["ddl_log", "pay"]);
+    let log = std::fs::read_to_string(trio.postgres.data.with_file_name("stderr")).unwrap();
+    assert_mentions(&log, &["without event triggers"]);
 }
 
 #[tokio::test]

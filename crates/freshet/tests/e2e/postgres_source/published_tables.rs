@@ -73,6 +73,8 @@ async fn with_the_optional_triggers_no_way_of_losing_an_identity_makes_an_update
         sql(&app, &format!("INSERT INTO {table} VALUES ({n}, {n}); {loss}; UPDATE {table} SET v = v + 9; {gain}"))
             .await;
     }
+    // The decoder takes no name from a schema that `app` can write.
+    trio.run("ALTER FUNCTION log_ddl SET search_path = public").await;
     trio.decoder.start();
     for (table, ..) in migrations {
         trio.assert_returns(table).await;
@@ -119,6 +121,16 @@ async fn with_them_a_table_can_be_made_unlogged_and_a_virtual_column_given_anoth
         trio.assert_returns(&format!("shop.{table}")).await;
     }
     assert_eq!(trio.run(untouched).await, before);
+}
+
+#[tokio::test]
+async fn they_work_whatever_a_session_takes_a_backslash_for() {
+    let trio = Trio::start_with(ORDERS, &PGOUTPUT).await;
+    trio.run(TRIGGERS).await;
+    let session = trio.postgres.connect().await;
+    sql(&session, "SET standard_conforming_strings = off").await;
+    sql(&session, "ALTER TABLE orders ADD n int").await;
+    sql(&session, "ALTER TABLE orders SET UNLOGGED").await;
 }
 
 #[tokio::test]

@@ -170,6 +170,28 @@ async fn a_generated_column_is_what_its_writers_settings_made_it() {
 }
 
 #[tokio::test]
+async fn so_is_one_that_names_a_zone_by_an_abbreviation() {
+    let zones = ["'EST'", "'cst'", "'SAST'", "'IST'", "'UTC'", "'Australia/Sydney'", "zone"];
+    let column = |(n, zone)| format!(", c{n} timestamp GENERATED ALWAYS AS (at AT TIME ZONE {zone}) STORED");
+    let columns: String = zones.iter().enumerate().map(column).collect();
+    let table = format!("CREATE TABLE t (id int PRIMARY KEY, at timestamptz, zone text{columns})");
+    let trio = Trio::start_with(&table, &PGOUTPUT).await;
+    trio.run("SET timezone_abbreviations = 'Australia'; INSERT INTO t VALUES (1, '2020-01-01 00:00Z', 'EST')").await;
+    let mut answers = Vec::new();
+    for n in 0..zones.len() {
+        answers.push(Answers::to(&trio, &[&format!("SELECT c{n} FROM t")]).await);
+    }
+    assert_right_or_refused(&answers[..4]);
+    assert_right(&answers[4..6]);
+    let is_computed = trio.run("SELECT current_setting('server_version_num')::int < 180000").await == ["t"];
+    let shows = if is_computed { Shows::Always } else { Shows::Sometimes };
+    expect_failure("generated-column-with-a-writers-abbreviation", shows, async {
+        assert_right_or_refused(&answers[6..])
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn only_a_generated_column_that_depends_on_those_settings_is_refused() {
     let printing = [
         "(f + 0)::text",

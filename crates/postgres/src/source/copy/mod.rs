@@ -81,12 +81,13 @@ impl Target {
     }
 }
 
-/// A connection that sees the source as the snapshot does.
+/// A connection that sees the source as the snapshot does. The server hangs up on it if it is left idle.
 pub(crate) async fn connect_at(source: &Source, snapshot: &str) -> Result<Connection> {
     let mut sql = Connection::for_sql(&source.server).await?;
     let begin = format!(
-        "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT {}",
-        escape_literal(snapshot)
+        "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT {}; {}",
+        escape_literal(snapshot),
+        catalog::HANG_UP_IF_SILENT
     );
     sql.execute(&begin).await.map(|_| sql)
 }

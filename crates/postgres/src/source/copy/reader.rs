@@ -72,6 +72,7 @@ impl<'a> Reader<'a> {
         let mut sql = connect_at(&work.source, &work.snapshot).await?;
         let start = format!(
             "SET enable_seqscan = off; SET max_parallel_workers_per_gather = 0; SET tcp_user_timeout = '1s'; {};
+             SET idle_in_transaction_session_timeout = 0;
              SAVEPOINT unlocked; SELECT json_build_array(pg_backend_pid(), current_setting('block_size')::int)",
             guard::NO_VIEWS
         );

@@ -1,0 +1,81 @@
+//! A slot that the decoder can no longer read must still keep to `--max-source-wal`, if it is provably ours.
+
+use std::process::Command;
+
+use freshet_net::status::Role;
+use tokio_postgres::Client;
+
+use super::promises::{PGOUTPUT, allow_for, follow, follow_database, wait_for_log, wait_for_row};
+use super::{ORDERS, decoder_at, source_with};
+use crate::harness::link::Link;
+use crate::harness::{Node, Shows, expect_failure, output_of, sql, wait_for, within};
+
+const CAPPED: [&str; 4] = ["--read", "pgoutput", "--max-source-wal", "20MB"];
+const HAS_NO_SLOT: &str = "SELECT WHERE NOT EXISTS (SELECT FROM pg_replication_slots)";
+
+async fn pass_the_cap(source: &Client) {
+    for _ in 0..3 {
+        sql(source, "SELECT pg_logical_emit_message(true, 'test', ''), pg_switch_wal()").await;
+    }
+}
+
+#[tokio::test]
+async fn the_logical_slot_of_a_renamed_database_keeps_to_the_cap() {
+    for swap in ["", "ALTER DATABASE shop_new RENAME TO shop"] {
+        let postgres = source_with("").await;
+        postgres.create_database("shop").await;
+        postgres.create_database("shop_new").await;
+        let trio = follow_database(postgres, "shop", &CAPPED).await;
+        let source = trio.postgres.connect().await;
+        sql(&source, "ALTER DATABASE shop ALLOW_CONNECTIONS false").await;
+        wait_for("the database to be renamed", async || {
+            sql(&source, "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = 'shop'").await;
+            source.simple_query(&format!("ALTER DATABASE shop RENAME TO shop_old; {swap}")).await.ok()
+        })
+        .await;
+        pass_the_cap(&source).await;
+        wait_for_row(&source, &format!("{} WHERE database = 'shop_old')", HAS_NO_SLOT.trim_end_matches(')'))).await;
+    }
+}
+
+/// From 17, `pg_upgrade` restores the schema into a new cluster, and makes each logical slot there again.
+#[tokio::test]
+async fn so_does_one_that_an_upgrade_has_carried_to_another_server_but_not_another_clusters() {
+    let (old, upgraded) = (source_with(ORDERS).await, source_with("").await);
+    let address = Link::to(&old.address).await;
+    let mut decoder = decoder_at(&address.address, &CAPPED);
+    decoder.restart().await;
+    let dump = tempfile::NamedTempFile::new().unwrap();
+    output_of(Command::new("pg_dump").args([&old.url(), "--format=custom", "--file"]).arg(dump.path()));
+    output_of(Command::new("pg_restore").args(["--dbname", &upgraded.url(), "-e"]).arg(dump.path()));
+    let source = upgraded.connect().await;
+    sql(&source, "SELECT pg_create_logical_replication_slot('freshet', 'pgoutput')").await;
+    address.move_to(&upgraded.address);
+    pass_the_cap(&source).await;
+    wait_for_row(&source, HAS_NO_SLOT).await;
+
+    let mut strangers = follow(source_with(ORDERS).await, &PGOUTPUT).await;
+    strangers.decoder.kill();
+    let source = strangers.postgres.connect().await;
+    pass_the_cap(&source).await;
+    address.move_to(&strangers.postgres.address);
+    assert!(!allow_for(4, wait_for_row(&source, HAS_NO_SLOT)).await);
+}
+
+#[tokio::test]
+async fn a_standby_decoder_takes_the_slot_from_one_that_is_paused_before_it_streams() {
+    let postgres = source_with(ORDERS).await;
+    let job = postgres.connect().await;
+    sql(&job, "BEGIN; INSERT INTO orders VALUES (1)").await;
+    let [mut first, mut second] = [(); 2].map(|()| Node::new(Role::Decoder, &["--source", &postgres.url()]));
+    let both = ["--decoders".to_owned(), format!("{},{}", first.peer_address, second.peer_address)];
+    first.flags.extend(both.clone());
+    second.flags.extend(both);
+    first.start();
+    first.wait_until("makes its slot", |it| it.cause.iter().any(|cause| cause.contains("a copy must wait"))).await;
+    second.start();
+    first.pause();
+    sql(&job, "COMMIT").await;
+    let takeover = within(15, "a takeover", wait_for_log(&second, "the copy is whole"));
+    expect_failure("paused-decoder-keeps-the-slot-in-a-copy", Shows::Always, takeover).await;
+}
