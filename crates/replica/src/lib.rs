@@ -25,6 +25,7 @@ mod source_history;
 mod staging;
 mod staleness;
 mod status;
+mod stopgap;
 mod supervisor;
 mod upstreams;
 

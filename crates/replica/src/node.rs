@@ -42,6 +42,8 @@ pub(crate) struct Node {
     pub outdated: Mutex<Option<Tip>>,
     pub source_history: SourceHistory,
     pub parts: RwLock<Parts>,
+    /// When the last term of the outdated store was last known to go on.
+    pub proven_at: Mutex<Instant>,
     pub activity: Mutex<Activity>,
     pub collation_problems: CollationProblems,
     /// Of the commit log.
@@ -63,6 +65,14 @@ pub(crate) struct Parts {
     pub store: Option<Store>,
     /// The store has reached a position that the primary gave since it was opened.
     pub is_ready: bool,
+    /// What [answers](crate::stopgap) until then, if anything does.
+    pub stopgap: Option<Store>,
+}
+
+impl Parts {
+    pub fn stop_answering(&mut self) {
+        (self.is_ready, self.stopgap) = (false, None);
+    }
 }
 
 /// Mostly for `status`.
@@ -93,6 +103,7 @@ impl Node {
             database: Mutex::default(),
             source_history: SourceHistory::default(),
             parts: RwLock::default(),
+            proven_at: Mutex::new(Instant::now()),
             activity: Mutex::default(),
             collation_problems: CollationProblems::default(),
             unapplied_bytes: AtomicU64::new(0),

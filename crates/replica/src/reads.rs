@@ -22,7 +22,7 @@ pub(crate) struct Reads(pub Arc<Node>);
 impl Reads {
     fn when_ready<T>(&self, read: impl FnOnce(&Store) -> T) -> SqlResult<T> {
         let parts = self.0.parts.read();
-        parts.store.as_ref().filter(|_| parts.is_ready).map(read).ok_or_else(|| {
+        parts.store.as_ref().filter(|_| parts.is_ready).or(parts.stopgap.as_ref()).map(read).ok_or_else(|| {
             SqlError::new(SqlState::CANNOT_CONNECT_NOW, "this replica has not caught up with the primary yet")
                 .with_hint("Try again shortly, or use another replica. `freshet status` shows its progress.")
         })

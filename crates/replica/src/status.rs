@@ -13,7 +13,8 @@ use crate::node::{Node, Parts};
 
 impl Node {
     pub fn status(&self) -> NodeStatus {
-        let (Parts { stream, store, is_ready }, activity) = (self.parts.read().clone(), self.activity.lock().clone());
+        let (Parts { stream, store, is_ready, .. }, activity) =
+            (self.parts.read().clone(), self.activity.lock().clone());
         let applied = store.as_ref().map_or(Lsn::ZERO, Store::applied);
         let staged = |xid: Xid| store.as_ref().and_then(|store| store.staged(xid)).map_or(xid.0, |it| it.through);
         let store_status = store.as_ref().map(Store::status).unwrap_or_default();

@@ -7,7 +7,7 @@
 //! | the link broke during a base backup, or that is damaged | the base backup |
 //! | a file of the stream is damaged | the stream, which restarts from the store; that goes on answering |
 //! | the disk is full | nothing: the stream is opened again, as after a crash, and waits for room or for an abort |
-//! | no upstream goes back far enough | the stream; and the store, but only once a newer one is whole beside it |
+//! | no upstream goes back far enough | the stream; and the store, but only once a newer one is whole beside it; it [goes on answering](stopgap) |
 //! | the store is damaged, contradicts itself, or holds what a decoder of PostgreSQL has taken back | everything |
 //! | the primary is on another history | nothing: the replica stops answering, and waits for a person |
 //! | the disk fails | nothing: the node halts |
@@ -23,12 +23,13 @@ use freshet_net::status::CopyProgress;
 use freshet_store::Store;
 use freshet_stream::{RestartPositions, Stream};
 use freshet_types::{Fault, Lsn, Tip};
+use tokio::time::Instant;
 use tracing::info;
 
 use crate::node::{Node, Parts};
 use crate::staging::Staging;
 use crate::upstreams::HOPS_MAX;
-use crate::{applier, upstreams};
+use crate::{applier, stopgap, upstreams};
 
 /// A base backup that does not fit is asked for again, since the donor's store shrinks when a job is rolled back.
 const TOO_LARGE_PAUSE: Duration = Duration::from_secs(10);
@@ -50,7 +51,7 @@ pub(crate) async fn run(node: Arc<Node>) -> Result<(), Fault> {
                 format!("the base backup was interrupted: {ended}")
             }
             Broken::TooOld(why) | Broken::Local(Fault::TooFarBehind(why)) => {
-                if let Some(store) = close_store() {
+                if let Some(store) = close_outdated_store(&node) {
                     *node.outdated.lock() = Some(store.tip());
                     store.flush().or_else(Fault::unless_full_disk)?;
                     store.retire();
@@ -64,6 +65,7 @@ pub(crate) async fn run(node: Arc<Node>) -> Result<(), Fault> {
             Broken::Local(
                 fault @ (Fault::Damaged { .. } | Fault::DamagedStore(_) | Fault::Inconsistent(_) | Fault::Diverged(_)),
             ) => {
+                node.parts.write().stopgap.take_if(|_| matches!(fault, Fault::Diverged(_)));
                 // While the store waits to be replaced it is closed, so the fault is elsewhere.
                 if node.outdated.lock().is_none() || node.directory.current_store().is_err() {
                     let store = close_store().inspect(Store::retire);
@@ -87,6 +89,16 @@ pub(crate) async fn run(node: Arc<Node>) -> Result<(), Fault> {
         node.trouble.alarm(reason);
         tokio::time::sleep(node.env.jittered(RETRY_PAUSE)).await;
     }
+}
+
+fn close_outdated_store(node: &Node) -> Option<Store> {
+    let mut parts = node.parts.write();
+    let Parts { store, is_ready, stopgap, .. } = std::mem::take(&mut *parts);
+    if is_ready {
+        *node.proven_at.lock() = Instant::now();
+    }
+    parts.stopgap = store.clone().filter(|_| is_ready).or(stopgap);
+    store
 }
 
 struct Attempt {
@@ -119,7 +131,12 @@ impl Attempt {
     async fn open(&mut self) -> Result<(Stream, Store), Broken> {
         let directory = &self.node.directory;
         let Some(current) = directory.current_store()?.filter(|_| self.node.outdated.lock().is_none()) else {
-            return self.base_backup().await;
+            let node = self.node.clone();
+            return tokio::select! {
+                biased;
+                filled = self.base_backup() => filled,
+                never = stopgap::watch(&node) => match never {},
+            };
         };
         let open = self.node.parts.read().store.clone();
         let store = open.map_or_else(|| directory.open_store(&current), Ok)?;
@@ -133,7 +150,7 @@ impl Attempt {
 
     async fn base_backup(&mut self) -> Result<(Stream, Store), Broken> {
         let node = self.node.clone();
-        *node.parts.write() = Parts::default();
+        close_outdated_store(&node);
         node.source_history.forget_stream();
         let (incoming, donor) = upstreams::request_base_backup(&node).await;
         let (database, point) = (incoming.database, incoming.manifest.point.clone());
@@ -149,6 +166,7 @@ impl Attempt {
         if let Err(full) = node.env.room.check_fits(total_bytes) {
             // Each request costs the donor a flush, so the next waits for room.
             drop(incoming);
+            node.parts.write().stopgap = None;
             node.activity.lock().base_backup = None;
             let advice =
                 if node.outdated.lock().is_some() { ", or once its outdated store is deleted by hand" } else { "" };
@@ -176,7 +194,11 @@ impl Attempt {
         })?;
         stream.note_store(store.history(), store.tip().lsn);
         node.directory.adopt(&current)?;
-        (*node.outdated.lock(), node.parts.write().store) = (None, Some(store.clone()));
+        *node.outdated.lock() = None;
+        let mut parts = node.parts.write();
+        let goes_on = parts.stopgap.take().is_some_and(|old| stopgap::goes_on(&old, &store));
+        (parts.store, parts.stopgap) = (Some(store.clone()), goes_on.then(|| store.clone()));
+        drop(parts);
         node.directory.remove_other_stores()?;
         let mut activity = node.activity.lock();
         (activity.base_backup, activity.base_backups) = (None, activity.base_backups + 1);
@@ -226,7 +248,7 @@ async fn track_readiness(node: Arc<Node>, stream: Stream, store: Store) -> Resul
         loop {
             let withdrawal = node.source_history.next_withdrawal(&store);
             if node.source_history.is_withdrawn(store.tip()) {
-                node.parts.write().is_ready = false;
+                node.parts.write().stop_answering();
                 node.trouble.alarm("the source may have lost commits that this replica holds; see the decoder".into());
             }
             tokio::select! {
@@ -235,7 +257,7 @@ async fn track_readiness(node: Arc<Node>, stream: Stream, store: Store) -> Resul
                 () = withdrawal => {}
                 never = become_ready(&node, &stream, &store) => match never {},
             }
-            node.parts.write().is_ready = false;
+            node.parts.write().stop_answering();
             let _ = fork.wait_for(Option::is_none).await;
         }
     };

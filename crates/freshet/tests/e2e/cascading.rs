@@ -2,7 +2,7 @@
 
 use freshet_net::status::{NodeStatus, TransactionStatus};
 
-use crate::harness::{Budgets, Node, Shows, expect_failure, sql, wait_for};
+use crate::harness::{Budgets, Node, sql, wait_for};
 
 const TOTAL: &str = "SELECT count(*), sum(id) FROM invoices";
 
@@ -115,8 +115,5 @@ async fn a_replica_goes_on_answering_while_it_replaces_a_store_that_is_only_behi
     relay.flags = vec!["--upstream".into(), donor.peer_address.clone()];
     relay.restart().await;
 
-    expect_failure("replica-refuses-while-it-replaces-its-store", Shows::Sometimes, async {
-        wait_for("the row", async || (sql(&reader, "SELECT count(*) FROM t").await == ["1"]).then_some(())).await;
-    })
-    .await;
+    wait_for("the row", async || (sql(&reader, "SELECT count(*) FROM t").await == ["1"]).then_some(())).await;
 }

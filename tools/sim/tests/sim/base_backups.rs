@@ -4,11 +4,15 @@ use std::path::Path;
 use std::time::Duration;
 
 use freshet_env::sim::World;
+use freshet_primary::{Voter, restore};
+use freshet_replica::Replica;
 use freshet_store::{EngineKind, Store, StoreOptions};
 use freshet_types::Lsn;
 use tokio::time::sleep;
 
-use crate::nodes::{commit, eventually, launch_replica, never, shows, start_decoder, start_primary, start_replica};
+use crate::nodes::{
+    commit, eventually, keys, launch_replica, never, shows, start_decoder, start_primary, start_replica, voter_options,
+};
 
 /// How far each store in the stopped replica's directory goes, if it can be opened.
 fn stores(world: &World) -> Vec<Option<Lsn>> {
@@ -71,5 +75,56 @@ fn a_replica_that_needs_a_base_backup_takes_none_that_lacks_its_commits() {
         eventually("it says why", || replica.status().cause.is_some_and(|it| it.contains("lacks commits"))).await;
         never("it takes one", || replica.status().base_backup.is_some()).await;
         assert!(stores(&world).into_iter().any(|applied| applied >= Some(lost_at)));
+    });
+}
+
+/// r1 answers with key 0, and is then cut off until no upstream goes back far enough. It is now copying, slowly.
+async fn copying(world: &World, primary: &Voter) -> Replica {
+    let replica = start_replica(world, "r1", &["d1"]).await;
+    commit(world, primary, 0).await.unwrap();
+    shows(&replica, &[0]).await;
+    world.cut("d1", "r1");
+    for key in 1..2000 {
+        commit(world, primary, key).await.unwrap();
+        sleep(Duration::from_millis(10)).await;
+    }
+    world.reset("d1", "r1");
+    world.heal_all();
+    world.cap("d1", "r1", Some(100_000));
+    eventually("it needs a base backup", || replica.status().base_backup.is_some()).await;
+    replica
+}
+
+#[test]
+fn a_replica_answers_all_through_the_replacement_of_its_store_but_never_calls_the_old_one_fresh() {
+    for seed in 0..3 {
+        World::run(seed, async |world| {
+            let (primary, _decoder) = (start_primary(&world).await, start_decoder(&world, "d1", &["primary"]));
+            let (replica, mut shown) = (copying(&world, &primary).await, 1);
+            replica.database().await_fresh(Duration::from_secs(1)).await.unwrap_err();
+            while !replica.status().ready {
+                let now = keys(&*replica.database()).await.unwrap().len();
+                assert!(std::mem::replace(&mut shown, now) <= now);
+                sleep(Duration::from_millis(5)).await;
+            }
+            assert_eq!(keys(&*replica.database()).await.unwrap().len(), 2000);
+        });
+    }
+}
+
+#[test]
+fn it_stops_answering_from_the_old_store_once_the_primary_has_given_its_commits_up() {
+    World::run(0, async |world| {
+        let (primary, machine) = (start_primary(&world).await, world.machine("primary"));
+        let (_decoder, old_disk) = (start_decoder(&world, "d1", &["primary"]), machine.save_disk());
+        let replica = copying(&world, &primary).await;
+        machine.restore_disk(&old_disk);
+        machine.restart();
+        restore::from_voter(&machine.env(), &voter_options(&[])).await.unwrap();
+        world.machine("d1").wipe();
+        world.cap("d1", "r1", None);
+        let _restored = (start_primary(&world).await, start_decoder(&world, "d1", &["primary"]));
+        sleep(Duration::from_secs(4)).await;
+        keys(&*replica.database()).await.unwrap_err();
     });
 }

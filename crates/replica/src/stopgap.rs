@@ -1,0 +1,63 @@
+//! A store that is only behind is still right. So while it is replaced, a replica that was answering goes on: from the
+//! old store until the new one is whole, and from the new one until that has caught up. Only one is ever written, and the
+//! old one is let go before the new one is.
+//!
+//! This ends if the store is found damaged or of a lost history, or if its room is needed. PostgreSQL can lose commits
+//! between two sessions of a decoder, so behind that it lasts only while the store's own session is known to go on.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use freshet_net::peer::{self, Broken};
+use freshet_store::Store;
+use freshet_types::SourcePosition;
+use futures::future::join_all;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::node::Node;
+use crate::upstreams::HOPS_MAX;
+
+const QUESTION_PAUSE: Duration = Duration::from_secs(1);
+const UNPROVEN_MAX: Duration = Duration::from_secs(3);
+const LOOK_PAUSE: Duration = Duration::from_millis(200);
+
+/// For as long as there is no stream that could notice a fork. The questions also show the primary what this node holds.
+pub(crate) async fn watch(node: &Node) -> Infallible {
+    let asking = join_all(node.options.upstreams.iter().map(|address| keep_asking(node, address)));
+    tokio::join!(asking, keep_looking(node));
+    unreachable!("there is an upstream, and it is asked for ever")
+}
+
+/// Whether the new store may take over from the old before it has caught up.
+pub(crate) fn goes_on(old: &Store, new: &Store) -> bool {
+    new.has_applied(old.tip()) && (!is_behind_postgres(old) || new.tip().term == old.tip().term)
+}
+
+async fn keep_asking(node: &Node, address: &str) -> Infallible {
+    loop {
+        let outdated = (*node.database.lock()).zip(*node.outdated.lock());
+        if let Some((database, tip)) = outdated {
+            match peer::ask_position(&node.env, address, database, tip, HOPS_MAX).await {
+                Ok(position) if position.term == tip.term => *node.proven_at.lock() = Instant::now(),
+                Ok(_) | Err(Broken::Peer(_)) => {}
+                Err(_) => node.parts.write().stopgap = None,
+            }
+        }
+        sleep(QUESTION_PAUSE).await;
+    }
+}
+
+/// No clone is kept for long, since the store's room is free only once the last has gone.
+async fn keep_looking(node: &Node) {
+    let stopgap = || node.parts.read().stopgap.clone();
+    while let Some(store) = stopgap() {
+        let is_damaged = timeout(LOOK_PAUSE, store.damaged()).await.is_ok();
+        if is_damaged || node.proven_at.lock().elapsed() > UNPROVEN_MAX && is_behind_postgres(&store) {
+            node.parts.write().stopgap = None;
+        }
+    }
+}
+
+fn is_behind_postgres(store: &Store) -> bool {
+    !matches!(SourcePosition::passed_in(&store.snapshot()), Ok(None))
+}
