@@ -15,6 +15,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::machine::{Confirmed, Leadership, Machine};
 use crate::members::VoterId;
+use crate::message::Lane;
 use crate::outbox::Outbox;
 use crate::wal::Wal;
 
@@ -44,9 +45,9 @@ pub(crate) struct State {
     pub machine: Machine,
     /// With its term.
     pub proposer: Option<(u64, Arc<dyn Proposer>)>,
-    pub outboxes: BTreeMap<VoterId, Arc<Outbox>>,
-    /// The one connection from each voter whose messages count, and the address at which it takes replies.
-    pub callers: BTreeMap<VoterId, (u64, String)>,
+    pub outboxes: BTreeMap<(VoterId, Lane), Arc<Outbox>>,
+    /// The one connection in each lane from each voter whose messages count, and the address at which it takes replies.
+    pub callers: BTreeMap<(VoterId, Lane), (u64, String)>,
     /// The committed position that was last passed on.
     passed_on: Lsn,
 }
@@ -99,15 +100,20 @@ impl Driver {
         let State { machine, proposer, outboxes, callers, passed_on } = &mut *state;
         let mut filled = BTreeMap::new();
         for (to, message) in machine.take_messages() {
-            if let Some(outbox) = outboxes.get(&to) {
-                filled.entry(to).or_insert_with(|| outbox.clone()).push(message);
-                machine.wanted_by(to).inspect(|_| outbox.needs_task.notify_one());
+            let lane = message.lane();
+            if let Some(outbox) = outboxes.get(&(to, lane)) {
+                filled.entry((to, lane)).or_insert_with(|| outbox.clone()).push(message);
+            }
+            if let Some(outbox) = machine.wanted_by(to).and_then(|_| outboxes.get(&(to, Lane::Entries))) {
+                outbox.needs_task.notify_one();
             }
         }
         if machine.has_writes() || machine.takes_proposals() && !took_proposals {
             self.has_work.notify_one();
         }
-        if let Some((_, address)) = machine.too_far_behind.take().and_then(|leader| callers.get(&leader)) {
+        if let Some((_, address)) =
+            machine.too_far_behind.take().and_then(|leader| callers.get(&(leader, Lane::Control)))
+        {
             self.finish(End::NeedsBaseBackup(address.clone()));
         }
         if self.ended.is_cancelled() {

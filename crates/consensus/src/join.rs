@@ -21,6 +21,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use freshet_types::Lsn;
+
 use crate::entry::Point;
 use crate::members::{Members, VoterId};
 use crate::message::{Disk, Report, Summary};
@@ -41,6 +43,9 @@ pub struct Admission {
     pub donors: Vec<String>,
     /// By the best log no other voter can be elected, so nobody will send it what it lacks.
     pub is_alone: bool,
+    /// If no leader has answered, the furthest that any log goes. Unless several disks are behind, that covers all that
+    /// was committed before the round began.
+    pub leaderless_reach: Option<Lsn>,
     /// The longest of the others', from which a lease that it has helped to give may have been reckoned.
     pub(crate) election_timeout: Duration,
 }
@@ -56,6 +61,7 @@ impl Admission {
             committed: Point::default(),
             donors: Vec::new(),
             is_alone: control.outline.members_at(u64::MAX).sole_voter() == control.me,
+            leaderless_reach: None,
             election_timeout: Duration::ZERO,
         })
     }
@@ -148,6 +154,13 @@ impl Round<'_> {
         }
         let leaves_it_alone = |members: &&Members| me.is_some() && members.sole_voter() == me;
         let may_be_alone = self.memberships().last().is_some_and(leaves_it_alone);
+        // It may have led alone since that log ended, and a copy of that would replace the only record of its commits.
+        if may_be_alone && matches!(self.own.disk, Disk::Damaged) {
+            return Verdict::Waiting(
+                "this voter is damaged, and no other has a copy of what it has committed alone; see `freshet restore`"
+                    .into(),
+            );
+        }
         let whole_list = Roster::of_all(self.listed.iter().cloned().collect(), self.own);
         if let Some(why) = self.shortfall(whole_list).filter(|_| may_be_alone && !self.has_heard_a_leader()) {
             return Verdict::Waiting(format!("{why}, as --voters asks (shorten that if they are gone for good)"));
@@ -164,6 +177,7 @@ impl Round<'_> {
             committed: peers.iter().map(|(_, peer)| committed_point(peer)).max().unwrap_or_default(),
             donors: peers.into_iter().map(|(address, _)| address.clone()).collect(),
             is_alone: self.memberships().iter().all(leaves_it_alone),
+            leaderless_reach: self.logs().map(|log| log.last.lsn).max().filter(|_| !self.has_heard_a_leader()),
             election_timeout: of_this_group.map(|(_, report)| report.election_timeout).max().unwrap_or_default(),
         })
     }

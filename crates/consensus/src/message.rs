@@ -23,9 +23,23 @@ pub enum Call {
     /// If its log names a member at the address that it calls, `caller` is that member and that log.
     Report { start: Option<Start>, caller: Option<(VoterId, Summary)> },
     /// Answered with pings, while the caller sends [`Packet`]s. `address` is where it takes the replies to those.
-    Replicate { from: VoterId, to: VoterId, address: String, report: Report },
+    Replicate { from: VoterId, to: VoterId, lane: Lane, address: String, report: Report },
     /// Answered with the voter's [`GroupStatus`], and an [`Outcome`]. `reached_at` is the address that was called.
     Administer { change: Option<Change>, reached_at: String },
+    /// The caller holds `log`, and has been shown that its whole group is behind. It is not answered.
+    Behind { log: Summary, why: String },
+}
+
+/// One of the two connections from a voter to another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Lane {
+    /// Heartbeats, votes and all answers. None of them is large.
+    Control,
+    Entries,
+}
+
+impl Lane {
+    pub const ALL: [Lane; 2] = [Lane::Control, Lane::Entries];
 }
 
 /// What a voter holds.
@@ -42,12 +56,12 @@ pub struct Report {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Disk {
     Empty,
-    /// Empty, and about to make a new database unless another voter is too.
+    /// Empty, and about to copy a database; or to make a new one, unless another voter is too.
     Founding,
     /// It has held the database, and counts as holding nothing now.
     Damaged,
     Log(Summary),
-    /// It led alone from a disk that was shown to be behind, and has stopped. It counts as holding nothing.
+    /// Its disk was shown to be behind, and it has stopped. It counts as holding nothing.
     Behind,
 }
 
@@ -216,6 +230,16 @@ impl RaftMessage {
         })
     }
 
+    pub fn lane(&self) -> Lane {
+        if KINDS[usize::from(self.kind)] == MessageType::MsgAppend { Lane::Entries } else { Lane::Control }
+    }
+
+    /// Whether it brings the same entries first as one that is still to be sent.
+    pub fn repeats(&self, waiting: &RaftMessage) -> bool {
+        let start = |message: &RaftMessage| (message.kind, message.term, message.index);
+        self.lane() == Lane::Entries && start(self) == start(waiting) && !waiting.entries.is_empty()
+    }
+
     pub fn bytes(&self) -> usize {
         size_of::<RaftMessage>() + self.entries.iter().map(|entry| entry.len() + size_of::<Bytes>()).sum::<usize>()
     }
@@ -235,7 +259,7 @@ pub async fn receive<T: DeserializeOwned>(receiver: &mut Receiver) -> Result<T, 
 }
 
 pub async fn call(env: &Env, address: &str, call: &Call) -> Result<Link, Broken> {
-    let request = Request::Group { is_bulk: matches!(call, Call::Replicate { .. }) };
+    let request = Request::Group { is_bulk: matches!(call, Call::Replicate { lane: Lane::Entries, .. }) };
     let mut link = peer::call(env, address, None, request).await?;
     link.sender.send(&wrap(call)).await?;
     Ok(link)

@@ -1,4 +1,4 @@
-//! The messages that wait for the link to one voter.
+//! The messages that wait for one lane to one voter.
 //!
 //! Waking the link's task would put a thread's turn in each direction of every commit. So while that task is idle it
 //! lends its connection out, and whoever has made a few messages sends them itself, without ever waiting. All else is
@@ -43,7 +43,8 @@ impl Outbox {
     /// [`Outbox::send`] must follow.
     pub fn push(&self, message: RaftMessage) {
         let (messages, bytes) = &mut *self.messages.lock();
-        if *bytes < QUEUED_BYTES_MAX {
+        // While Raft probes, it sends its entries again at each answer to a heartbeat, however slowly they leave.
+        if *bytes < QUEUED_BYTES_MAX && !messages.last().is_some_and(|last| message.repeats(last)) {
             *bytes += message.bytes();
             messages.push(message);
         }

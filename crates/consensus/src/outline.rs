@@ -94,6 +94,12 @@ impl Outline {
         self.members = vec![(1, members)];
     }
 
+    /// Whether the members that `other` has at `theirs` were ours once, and have been changed by `committed`.
+    pub fn has_replaced(&self, committed: u64, other: &Outline, theirs: u64) -> bool {
+        let present = other.members.iter().rfind(|&&(since, _)| since <= theirs);
+        self.members.windows(2).any(|pair| Some(&pair[0]) == present && pair[1].0 <= committed)
+    }
+
     /// Whether the two cannot be logs of one group. Both are known to be committed through `committed`.
     pub fn contradicts(&self, other: &Outline, committed: u64) -> bool {
         let is_used_twice = |ours: &TermStart| other.terms.iter().any(|it| it.term == ours.term && it != ours);

@@ -6,6 +6,9 @@
 //!
 //! A base backup replaces the WAL and the store together. Each such *generation* has directories of its own, and
 //! the control file names the one that counts. The old one goes only after the new one is whole.
+//!
+//! A founder of several voters keeps a marker until its WAL first takes an entry. While that is there the directory
+//! holds no commit, so it is no loss if it is damaged.
 
 use std::path::{Path, PathBuf};
 
@@ -17,6 +20,8 @@ use serde::{Deserialize, Serialize};
 use crate::entry::{Entry, Point};
 use crate::members::{Member, Members, VoterId};
 use crate::outline::Outline;
+
+const UNUSED: &str = "unused";
 
 /// Where a new WAL starts. All before it is committed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -85,6 +90,8 @@ pub struct Wal {
     log: Log,
     /// By the last members in the WAL.
     has_one_voter: bool,
+    /// Where the marker may lie, until the first entry.
+    unused: Option<PathBuf>,
     pub(crate) opened: Contents,
 }
 
@@ -102,6 +109,21 @@ impl Wal {
     pub fn voters(env: &Env, data: &Path) -> Vec<String> {
         let Ok(Some(Control { outline, .. })) = control::read(env, &Wal::control_path(data)) else { return Vec::new() };
         outline.members_at(u64::MAX).voters().map(|voter| voter.address.clone()).collect()
+    }
+
+    /// For a founder, before it makes a database that has other voters.
+    pub fn mark_unused(env: &Env, data: &Path) -> Result<(), Fault> {
+        control::write(env, &data.join(UNUSED), &())
+    }
+
+    /// Before a store that may hold commits becomes the directory's own.
+    pub fn mark_used(env: &Env, data: &Path) -> Result<(), Fault> {
+        control::remove(env, &data.join(UNUSED))
+    }
+
+    /// Whether the directory has never held a commit, whatever has become of its other files.
+    pub fn is_unused(env: &Env, data: &Path) -> bool {
+        env.disk.open(&data.join(UNUSED)).is_ok()
     }
 
     /// Makes `generation` the directory's own, so its store must be whole already. The vote of an `earlier` one is kept.
@@ -143,7 +165,8 @@ impl Wal {
             control::write(env, &control_path, &control)?;
         }
         let (has_one_voter, opened) = (control.has_one_voter(), Contents { control, trimmed, committed, tail });
-        Ok(Some(Wal { env: env.clone(), control_path, log, has_one_voter, opened }))
+        let unused = Some(data.join(UNUSED));
+        Ok(Some(Wal { env: env.clone(), control_path, log, has_one_voter, unused, opened }))
     }
 
     /// For a disaster: lets the WAL be opened without a damaged end. Returns how far it is known to have gone.
@@ -194,6 +217,9 @@ impl Wal {
         let (log, had_one_voter) = (self.log.handle(), self.has_one_voter);
         if let Some(first) = entries.first().filter(|first| first.frame.start < log.end()) {
             self.log.truncate(first.frame.start)?;
+        }
+        if let Some(marker) = self.unused.take_if(|_| !entries.is_empty()) {
+            self.env.room.insist(|| control::remove(&self.env, &marker)).await?;
         }
         if let Some(control) = control {
             self.env.room.insist(|| control::write(&self.env, &self.control_path, &control)).await?;

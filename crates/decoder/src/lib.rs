@@ -20,6 +20,7 @@ mod sealers;
 mod shell;
 mod sorter;
 mod voters;
+mod witness;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -138,6 +139,10 @@ impl Node {
 impl Service for Node {
     fn database(&self) -> Option<DatabaseId> {
         *self.voters.database.lock()
+    }
+
+    fn notice_tip(&self, database: DatabaseId, tip: Tip) {
+        self.voters.witness.hear(database, tip);
     }
 
     async fn answer(&self, request: Request, link: &mut Link) -> Result<(), Broken> {

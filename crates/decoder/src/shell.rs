@@ -136,7 +136,7 @@ impl Shell {
     }
 
     pub fn note_follower(&self, request: &Request) {
-        if let Request::Commits { follower, .. } | Request::Watch { follower } = request {
+        if let Request::Commits { follower, .. } | Request::Watch { follower, .. } = request {
             self.followers.note(follower);
         }
     }

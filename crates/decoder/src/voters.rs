@@ -14,6 +14,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use crate::choice::{Choice, TICK};
+use crate::witness::Witness;
 
 pub(crate) struct Voters {
     env: Env,
@@ -22,6 +23,7 @@ pub(crate) struct Voters {
     pub database: Mutex<Option<DatabaseId>>,
     /// While it is open. A voter that starts alone learns from its tip whether its own disk is behind.
     pub stream: Mutex<Option<Stream>>,
+    pub witness: Witness,
     choice: Mutex<Choice>,
     chosen: watch::Sender<Option<usize>>,
     /// For each, why it cannot be watched.
@@ -34,6 +36,7 @@ impl Voters {
             env: env.clone(),
             database: Mutex::default(),
             stream: Mutex::default(),
+            witness: Witness::default(),
             choice: Mutex::new(Choice::new(addresses.len())),
             chosen: watch::Sender::new(None),
             obstacles: Mutex::new(vec![None; addresses.len()]),
@@ -58,7 +61,23 @@ impl Voters {
                 self.update(|choice| choice.tick(began.elapsed()));
             }
         };
-        tokio::join!(ticking, join_all(watches)).0
+        let showing = (0..self.addresses.len()).map(|index| self.show_replicas(index));
+        tokio::join!(ticking, join_all(watches), join_all(showing)).0
+    }
+
+    /// To a voter that refuses a watch, as one does until it takes part. From then on the replicas' own questions reach it.
+    async fn show_replicas(&self, index: usize) -> Infallible {
+        loop {
+            sleep(RETRY_PAUSE / 2).await;
+            let own = self.stream.lock().as_ref().map(|stream| stream.tip().lsn);
+            let is_refusing = self.obstacles.lock()[index].is_some();
+            for (database, tip) in self.witness.tips() {
+                if is_refusing && Some(tip.lsn) > own {
+                    let _ =
+                        dial(&self.env, &self.addresses[index], Some(database), Request::WatchVoter(Some(tip))).await;
+                }
+            }
+        }
     }
 
     async fn watch_one(&self, index: usize) -> Result<Infallible, Broken> {

@@ -76,6 +76,9 @@ impl<'a> Directory<'a> {
 
     /// A new database, with voters at these addresses.
     pub(crate) fn create(&self, voters: &[String]) -> Result<Store, Fault> {
+        if voters.len() > 1 {
+            Wal::mark_unused(self.env, &self.options.data)?;
+        }
         let generation = self.begin_generation(None)?;
         let store = self.create_store(generation)?;
         let base = Base::new(self.env, DatabaseId(self.env.random.next_u64()), Lsn::FIRST, voters);

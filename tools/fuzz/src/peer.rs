@@ -22,7 +22,7 @@ fn samples() -> Vec<Vec<u8>> {
         Request::Spools { holdings, tip: Tip::default() },
         Request::Commits { after: Lsn::FIRST, tip: Tip::default(), follower: "replica:1".into() },
         Request::BaseBackup,
-        Request::Watch { follower: "replica:1".into() },
+        Request::Watch { follower: "replica:1".into(), tip: Default::default() },
     ];
     let hellos = requests.map(|request| Message::Hello { database: None, request });
     let others = [Message::Piece("piece".into()), Message::Ping, Message::Refused(Refusal::TooOld("why".into()))];

@@ -23,14 +23,20 @@ impl Group {
                 self.note_starts(start.as_slice());
                 link.sender.send(&message::wrap(&self.report()?)).await
             }
-            Call::Replicate { from, to, address, report } => {
+            Call::Replicate { from, to, lane, address, report } => {
                 report.summary().into_iter().for_each(|theirs| self.hear_caller(to, theirs));
                 let is_called = |links: &Links| links.driver.read(|state| state.machine.me) == to && from != to;
                 let Some(links) = self.links().ok().filter(is_called) else {
                     *self.0.last_caller.lock() = Some(address);
                     return Err(Broken::Peer("it has not joined its group as the member that was called".into()));
                 };
-                links.answer(from, address, report, link).await
+                links.answer((from, lane), address, report, link).await
+            }
+            Call::Behind { log, why } => {
+                if log.outline.covers(log.committed) {
+                    self.hear_behind(&log, why);
+                }
+                Ok(())
             }
             Call::Administer { change, reached_at } => {
                 let outcome = match (change, self.links()) {

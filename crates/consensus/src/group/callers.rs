@@ -18,9 +18,10 @@ impl Group {
             let mut last_caller = self.0.last_caller.lock();
             return *last_caller = last_caller.take().or(address.cloned());
         };
+        let caller = address.map_or("another voter".into(), |address| format!("the voter at {address}"));
+        self.check_not_replaced(&caller, theirs);
         let own = links.driver.read(|state| state.machine.leads_alone().then(|| state.machine.summary()));
         if let Some(what) = own.and_then(|own| evidence(&own, *self.0.has_founded.lock(), called, theirs)) {
-            let caller = address.map_or("another voter".into(), |address| format!("the voter at {address}"));
             self.fail(Fault::Diverged(format!("{caller} {what}")));
         }
     }

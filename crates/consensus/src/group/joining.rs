@@ -59,6 +59,10 @@ impl Group {
         loop {
             let obstacle = match self.ask_round(listed, &mut me, true).await {
                 Verdict::Admitted(admission) => {
+                    // Or its donor could lose its disk, find every voter empty, and make a second database.
+                    if matches!(disk, Disk::Empty) {
+                        hold(Disk::Founding);
+                    }
                     self.set_obstacle(None);
                     return Joined::Member(admission);
                 }

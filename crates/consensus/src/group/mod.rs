@@ -9,6 +9,7 @@
 mod answers;
 mod callers;
 mod joining;
+mod outdated;
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -28,7 +29,7 @@ use crate::driver::{Driver, End, Proposer};
 use crate::join::Admission;
 use crate::links::{Dialers, Links};
 use crate::machine::{ELECTION_TICKS, Leadership, Machine, Settings};
-use crate::message::{self, Disk, Outcome, Report};
+use crate::message::{self, Disk, Outcome, Report, Summary};
 use crate::starts::{Incarnation, Starts};
 use crate::wal::{Base, Wal, entry_after};
 
@@ -58,6 +59,8 @@ struct Shared {
     has_founded: Mutex<bool>,
     /// What keeps it from joining, or from finding a leader.
     obstacle: Mutex<Option<String>>,
+    /// The log that was shown to be behind, and how.
+    to_tell: Mutex<Option<(Summary, String)>>,
     /// The WAL is kept after each of these, for as long as the base backup that starts there is in use.
     pins: Mutex<Vec<Weak<Lsn>>>,
 }
@@ -78,7 +81,7 @@ pub struct Participation {
 
 impl Group {
     pub fn new(env: &Env, options: GroupOptions) -> Group {
-        let (starts, last_caller, has_founded, obstacle, pins) = Default::default();
+        let (starts, last_caller, has_founded, obstacle, to_tell, pins) = Default::default();
         Group(Arc::new(Shared {
             env: env.clone(),
             options,
@@ -88,6 +91,7 @@ impl Group {
             last_caller,
             has_founded,
             obstacle,
+            to_tell,
             pins,
         }))
     }
@@ -137,6 +141,7 @@ impl Group {
             env.spawn("wal", Priority::Normal, writing),
             env.spawn("raft-clock", Priority::Normal, ticking),
             env.spawn("raft-search", Priority::Normal, self.clone().keep_searching(links.clone())),
+            env.spawn("raft-silent", Priority::Normal, self.clone().keep_asking_the_silent(links.clone())),
         ];
         Participation { group: self.clone(), links, tasks }
     }

@@ -495,6 +495,12 @@ impl Machine {
         self.contacts.get(&voter).filter(|contact| self.ticks - contact.tick <= ELECTION_TICKS as u64)
     }
 
+    /// The addresses of the other members that have not been heard lately.
+    pub fn silent_members(&self) -> Vec<String> {
+        let silent = self.members.0.iter().filter(|member| member.id != self.me && self.contact(member.id).is_none());
+        silent.map(|member| member.address.clone()).collect()
+    }
+
     /// How far the store of the best voter that could take over has come.
     pub fn applied_by_successor(&self) -> Option<Lsn> {
         self.members.voters().filter_map(|voter| Some(self.contact(voter.id)?.applied)).max()

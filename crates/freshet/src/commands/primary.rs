@@ -46,7 +46,7 @@ pub struct Args {
     #[arg(long, value_name = "ADDR,ADDR", value_delimiter = ',', value_parser = peer_address)]
     voters: Vec<String>,
 
-    /// Vote without first hearing from the other voters. It is your word, for this one start, that the directory is
+    /// Vote without first hearing from the other voters, whatever a follower holds. It is your word, for this one start, that the directory is
     /// just as this voter left it; if it is an older copy, commits may be lost
     #[arg(long)]
     trust_disk: bool,

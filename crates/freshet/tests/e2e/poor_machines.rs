@@ -55,7 +55,7 @@ async fn a_flood_of_connections_that_takes_every_thread_does_not_halt_a_replica(
     let (env, mut links) = (Env::system(), Vec::new());
     let flood = async {
         while !replica.has_ended() {
-            let watch = Request::Watch { follower: "127.0.0.1:1".into() };
+            let watch = Request::Watch { follower: "127.0.0.1:1".into(), tip: Default::default() };
             links.extend(peer::dial(&env, &replica.peer_address, None, watch).await.map(|(link, _)| link));
             for link in &mut links {
                 let _ = link.sender.send(&Message::Ping).await;

@@ -7,7 +7,7 @@ use std::process::Command;
 use freshet_net::status::Role;
 use tokio_postgres::Client;
 
-use crate::harness::{Budgets, Chain, Node, Shows, assert_mentions, connect, expect_failure, output_of, sql, wait_for};
+use crate::harness::{Budgets, Chain, Node, assert_mentions, connect, output_of, sql, wait_for};
 
 const TOTALS: &str = "SELECT count(*), sum(id), sum(length(v)), min(v), max(v) FROM t";
 /// Of changes, for each thousand rows from [`insert`].
@@ -131,6 +131,8 @@ async fn a_lone_voter_takes_no_write_on_a_disk_that_only_a_replica_is_ahead_of()
     swap_disk(&mut decoder, None);
     swap_disk(&mut primary, Some(backup));
     decoder.start();
+    // A voter waits only so long for a decoder that is not running.
+    decoder.wait_until("is up", |_| true).await;
     primary.start();
     let is_acknowledged = wait_for("a write or a stop", async || {
         let write = async { connect(&primary.url()).await?.simple_query("INSERT INTO t VALUES (2)").await };
@@ -138,10 +140,7 @@ async fn a_lone_voter_takes_no_write_on_a_disk_that_only_a_replica_is_ahead_of()
         (is_acknowledged || primary.log().contains("freshet restore")).then_some(is_acknowledged)
     })
     .await;
-    expect_failure("emptied-decoder-hides-an-old-disk", Shows::Sometimes, async {
-        assert!(!is_acknowledged, "it has taken a write, though it lacks one that it had acknowledged");
-    })
-    .await;
+    assert!(!is_acknowledged, "it has taken a write, though it lacks one that it had acknowledged");
 }
 
 #[tokio::test]

@@ -37,9 +37,10 @@ pub enum Request {
     BaseBackup,
     /// Checksums of the node's own store, for `freshet verify`.
     Verify,
-    /// An upstream's [`ProgressReport`], again and again.
+    /// An upstream's [`ProgressReport`], again and again. `tip` is the furthest that the replica holds.
     Watch {
         follower: String,
+        tip: Tip,
     },
     /// One [`Message::StatusReports`] each way. No role answers this: it is for the process around them.
     StatusReports,
@@ -57,6 +58,16 @@ pub enum Request {
 }
 
 impl Request {
+    /// The furthest that the caller holds of the log, or the node for which it asks.
+    pub fn tip(&self) -> Option<Tip> {
+        use Request::*;
+        match *self {
+            Wal(Some(WalReader { tip, .. })) | WatchVoter(Some(tip)) => Some(tip),
+            Commits { tip, .. } | Spools { tip, .. } | Position { tip, .. } | Watch { tip, .. } => Some(tip),
+            _ => None,
+        }
+    }
+
     /// These may be put to a node that belongs to no database yet, and are answered with no welcome.
     pub(super) fn is_call(&self) -> bool {
         matches!(self, Request::StatusReports | Request::Partner(PartnerRequest::State) | Request::Group { .. })

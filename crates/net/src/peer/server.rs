@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use freshet_env::{Acceptor, Env, HandshakeQueue, Listener, Priority, Task};
-use freshet_types::DatabaseId;
+use freshet_types::{DatabaseId, Tip};
 use tokio::time::timeout;
 use tracing::debug;
 
@@ -28,6 +28,9 @@ pub trait Service: Send + Sync + 'static {
 
     /// Called for every request of our database, even one that will be refused because we are empty.
     fn notice(&self, _request: &Request) {}
+
+    /// The same, for a request that shows how far its caller holds the log of that database.
+    fn notice_tip(&self, _database: DatabaseId, _tip: Tip) {}
 
     /// Called after the welcome. An error is passed on to the peer, and ends only this connection.
     async fn answer(&self, request: Request, link: &mut Link) -> Result<(), Broken>;
@@ -92,10 +95,11 @@ async fn converse(service: &dyn Service, hello: Message, link: &mut Link, from: 
              correct the address, or empty this node's directory to join that database"
         )));
     }
-    if let Request::Commits { follower, .. } | Request::Watch { follower } = &mut request {
+    if let Request::Commits { follower, .. } | Request::Watch { follower, .. } = &mut request {
         *follower = reachable(follower, from);
     }
     service.notice(&request);
+    theirs.zip(request.tip()).into_iter().for_each(|(database, tip)| service.notice_tip(database, tip));
     if !request.is_call() {
         let database = ours.ok_or_else(|| Broken::Peer("it does not hold the database yet".into()))?;
         link.sender.send(&Message::Welcome { database }).await?;

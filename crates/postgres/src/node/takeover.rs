@@ -148,7 +148,7 @@ impl Node {
     }
 
     async fn ask_end(&self, replica: &str) -> Option<Lsn> {
-        let request = Request::Watch { follower: String::new() };
+        let request = Request::Watch { follower: String::new(), tip: Default::default() };
         let (mut link, _) = peer::dial(&self.shell.env, replica, self.database_id(), request).await.ok()?;
         let Message::ProgressReport(report) = link.receiver.receive(ANSWER_TIMEOUT).await.ok()? else { return None };
         Some(report.commits)

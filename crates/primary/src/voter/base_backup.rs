@@ -56,6 +56,7 @@ pub async fn fetch(node: &Node, donor: &str, wal: Option<&Wal>) -> Result<(Store
         Fault::DamagedStore(_) | Fault::Damaged { .. } => Broken::Peer(format!("its store is damaged: {fault}")),
         fault => fault.into(),
     })?;
+    Wal::mark_used(env, &options.data)?;
     Wal::create(env, &options.data, generation, base, options.log, wal)?;
     node.totals.lock().base_backups += 1;
     Ok((store, catching_up))

@@ -1,13 +1,15 @@
-//! A voter that is alone has no other to catch up from. So once it is shown that its disk is behind, it stops: it
-//! answers nothing, deletes nothing, and says what to do. A file keeps it so through a restart.
+//! A voter that is alone has no other to catch up from, and nor has one whose whole group is on old disks. So once it is
+//! shown that its disk is behind, it stops: it answers nothing, deletes nothing, and says what to do. A file keeps it so through a restart.
 //!
 //! What shows it is a follower that holds commits which it lacks, or a call from a voter that has joined it since.
-//! Before it first leads it gives its decoders a moment to call, so that most often the log does not fork at all.
+//! Unless it finds a leader at its start, it gives its decoders a moment to call, so that most often the log does not
+//! fork at all. They show their replicas' tips too.
 //!
 //! A restore gives commits up on purpose, and goes on at least [`RESTORE_GAP`] further. So the followers of the histories
 //! that it has left stand before that leap, and prove nothing.
 
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use freshet_env::Env;
@@ -22,29 +24,47 @@ pub const RESTORE_GAP: u64 = 1 << 42;
 /// A decoder that has no voter calls several times a second, but one call to a machine that was off may take longer.
 const HEARING_MIN: Duration = Duration::from_millis(400);
 const HEARING_MAX: Duration = Duration::from_secs(2);
+/// For the replicas of a decoder that holds nothing itself to call it, and for it to call again.
+const EMPTY_DECODER_WAIT: Duration = Duration::from_secs(1);
 
-/// The furthest that any follower has said that it holds.
 #[derive(Default)]
-pub struct Followers(watch::Sender<Option<Lsn>>);
+pub struct Followers {
+    /// The furthest that any has said that it holds.
+    furthest: watch::Sender<Option<Lsn>>,
+    first_empty_call: OnceLock<Instant>,
+}
 
 impl Followers {
+    pub fn hear_empty(&self) {
+        self.first_empty_call.get_or_init(Instant::now);
+    }
+
+    pub fn furthest(&self) -> Option<Lsn> {
+        *self.furthest.borrow()
+    }
+
     pub fn hear(&self, tip: Tip) {
-        self.0.send_if_modified(|furthest| std::mem::replace(furthest, (*furthest).max(Some(tip.lsn))).is_none());
+        self.furthest
+            .send_if_modified(|furthest| std::mem::replace(furthest, (*furthest).max(Some(tip.lsn))).is_none());
     }
 
     pub async fn await_calls(&self, listening_since: Instant) {
         sleep_until(listening_since + HEARING_MIN).await;
-        let _ = timeout_at(listening_since + HEARING_MAX, self.0.subscribe().wait_for(Option::is_some)).await;
-    }
-
-    /// `end` is that of a lone voter's WAL, which has all that was ever committed.
-    pub fn check_none_is_past(&self, end: Lsn) -> Result<(), Fault> {
-        self.0.borrow().filter(|&furthest| furthest > end).map_or(Ok(()), |furthest| Err(lacks(furthest)))
+        let _ = timeout_at(listening_since + HEARING_MAX, self.furthest.subscribe().wait_for(Option::is_some)).await;
+        if let Some(&called_at) = self.first_empty_call.get() {
+            sleep_until(called_at + EMPTY_DECODER_WAIT).await;
+        }
     }
 }
 
-/// For a voter that leads alone, and whose WAL ends at `end`.
-pub fn check_holds(store: &Store, end: Lsn, tip: Tip) -> Result<(), Fault> {
+/// All that had been committed when a follower showed `held` ends by `end`, unless the disks are behind. The error
+/// says what they lack.
+pub fn check_reaches(end: Lsn, held: Option<Lsn>) -> Result<(), String> {
+    held.filter(|&held| held > end).map_or(Ok(()), |held| Err(lacks(held)))
+}
+
+/// As [`check_reaches`], for a voter whose store knows the log's history.
+pub fn check_holds(store: &Store, end: Lsn, tip: Tip) -> Result<(), String> {
     let (applied, history) = (store.applied(), store.history());
     let bounds = Vec::from_iter(history.terms().iter().map(|term| term.start).chain([end]));
     let is_given_up = bounds.windows(2).any(|term| term[1] - term[0] > RESTORE_GAP && tip.lsn < term[1]);
@@ -52,8 +72,12 @@ pub fn check_holds(store: &Store, end: Lsn, tip: Tip) -> Result<(), Fault> {
     if tip.lsn > end || is_forked && !is_given_up { Err(lacks(tip.lsn)) } else { Ok(()) }
 }
 
-fn lacks(held: Lsn) -> Fault {
-    Fault::Diverged(format!("a decoder or replica holds the log through {held}, with commits that it lacks"))
+fn lacks(held: Lsn) -> String {
+    format!("a decoder or replica holds the log through {held}, with commits that it lacks")
+}
+
+pub fn of_the_group(why: &str) -> String {
+    format!("{why}, as does its whole group")
 }
 
 pub fn advice(why: &str) -> String {

@@ -4,7 +4,8 @@
 //! |---|---|
 //! | The directory is empty, or too old for the leader's WAL | Fetches a base backup |
 //! | The WAL or the store is damaged | Joins again as one that has lost its disk. A lone voter halts |
-//! | It is alone, and its disk is shown to be [behind] | Stops, and says what to do |
+//! | The same, and it has made the database and holds no commit yet | Joins as an empty one, and so may make it again |
+//! | It is shown to be [behind], alone or with its whole group | Stops, and says what to do |
 //! | The disk is full | Waits, and joins again |
 //!
 //! Nothing is removed until a newer copy is whole.
@@ -70,7 +71,8 @@ impl Lifecycle {
         let Node { env, options, group, .. } = &*self.node;
         error!("{}", behind::advice(why));
         group.stand_aside(behind::advice(why));
-        env.room.insist(|| behind::remember(env, &options.data, why)).await?;
+        let remembering = env.room.insist(|| behind::remember(env, &options.data, why));
+        tokio::join!(group.tell_others(), remembering).1?;
         std::future::pending().await
     }
 
@@ -84,7 +86,10 @@ impl Lifecycle {
             true => behind::forget(&node.env, &node.options.data)?,
             false => behind::recall(&node.env, &node.options.data)?,
         }
-        let Some(admission) = self.join(wal.as_ref()).await? else { return Ok(()) };
+        let Some(mut admission) = self.join(wal.as_ref()).await? else { return Ok(()) };
+        if let Some(wal) = wal.as_ref().filter(|_| !admission.is_alone) {
+            admission = self.check_group_has_all(wal, admission, listening_since).await?;
+        }
         let mut donors = if wal.is_some() { Vec::new() } else { admission.donors.clone() };
         loop {
             if self.fetch_base_backup(&donors, wal.as_ref()).await? {
@@ -116,7 +121,28 @@ impl Lifecycle {
         if std::mem::take(&mut self.awaits_followers) {
             stopping.run_until_cancelled(followers.await_calls(listening_since)).await.ok_or(Fault::Stopping)?;
         }
-        followers.check_none_is_past(wal.log().end())
+        behind::check_reaches(wal.log().end(), followers.furthest()).map_err(Fault::Diverged)
+    }
+
+    /// A group that starts with no leader may have been given old disks all round.
+    async fn check_group_has_all(
+        &mut self,
+        wal: &Wal,
+        admission: Admission,
+        listening_since: Instant,
+    ) -> Result<Admission, Fault> {
+        let node = self.node.clone();
+        let must_wait = std::mem::take(&mut self.awaits_followers) && !node.options.trust_disk;
+        let Some(reach) = admission.leaderless_reach.filter(|_| must_wait) else { return Ok(admission) };
+        node.stopping.run_until_cancelled(node.followers.await_calls(listening_since)).await.ok_or(Fault::Stopping)?;
+        let held = node.followers.furthest();
+        if held <= Some(reach) {
+            return Ok(admission);
+        }
+        // The others may have gone on since they answered, so only a later round can tell.
+        let again = self.join(Some(wal)).await?.expect("a voter with a log makes no database");
+        let checked = again.leaderless_reach.map_or(Ok(()), |reach| behind::check_reaches(reach, held));
+        checked.map(|()| again).map_err(|why| Fault::Diverged(behind::of_the_group(&why)))
     }
 
     fn open(&mut self) -> Result<Option<Wal>, Fault> {
@@ -148,6 +174,7 @@ impl Lifecycle {
         }
         let (disk, voters) = match wal {
             Some(wal) => (Disk::of(wal), options.voters.clone()),
+            None if self.is_damaged && Wal::is_unused(env, &options.data) => (Disk::Empty, self.known_voters()),
             None if self.is_damaged => (Disk::Damaged, self.known_voters()),
             None if options.voters.is_empty() && !options.init => {
                 let data = options.data.display();
@@ -159,7 +186,7 @@ impl Lifecycle {
             Joined::Member(admission) => Ok(Some(admission)),
             Joined::Founder(voters) => {
                 self.store = Some(Directory::new(env, options).create(&voters)?);
-                self.awaits_followers = false;
+                (self.is_damaged, self.awaits_followers) = (false, false);
                 Ok(None)
             }
         }

@@ -11,10 +11,10 @@ use tokio::time::timeout;
 use super::{Node, base_backup, behind};
 
 pub async fn answer(node: &Node, request: Request, link: &mut Link) -> Result<(), Broken> {
-    if let Request::WatchVoter(Some(tip)) | Request::Wal(Some(WalReader { tip, .. })) | Request::Position { tip, .. } =
-        request
-    {
-        hear(node, tip);
+    match request.tip() {
+        Some(tip) => hear(node, tip),
+        None if matches!(request, Request::WatchVoter(_)) => node.followers.hear_empty(),
+        None => {}
     }
     let (_, _, ended) = node.group.committed_log()?;
     let answering = answer_from(node, node.store()?, request, link);
@@ -24,7 +24,7 @@ pub async fn answer(node: &Node, request: Request, link: &mut Link) -> Result<()
 fn hear(node: &Node, tip: Tip) {
     node.followers.hear(tip);
     if let Some((end, store)) = node.group.end_if_leading_alone().zip(node.store().ok()) {
-        behind::check_holds(&store, end, tip).unwrap_or_else(|behind| node.group.fail(behind));
+        behind::check_holds(&store, end, tip).unwrap_or_else(|why| node.group.fail(Fault::Diverged(why)));
     }
 }
 
@@ -51,7 +51,7 @@ async fn answer_from(node: &Node, store: Store, request: Request, link: &mut Lin
 }
 
 /// The asker's tip was committed before it asked. So a position that a quorum confirms afterwards covers that tip,
-/// unless the log has forked.
+/// unless the log has forked. Then the whole group is behind, and stops, but for the operator's word that it is not.
 async fn position(node: &Node, store: &Store, asker: Tip) -> Result<Tip, Broken> {
     let confirmed = node.group.confirm().await?;
     let mut applied = store.watch_applied();
@@ -59,6 +59,10 @@ async fn position(node: &Node, store: &Store, asker: Tip) -> Result<Tip, Broken>
     let waiting = async { applied.wait_for(|&applied| applied >= confirmed).await.is_ok() };
     if timeout(STALE_AFTER, waiting).await != Ok(true) {
         return Err(Broken::Peer("it is behind in applying its log".into()));
+    }
+    if !node.options.trust_disk {
+        behind::check_holds(store, confirmed, asker)
+            .unwrap_or_else(|why| node.group.fail_together(behind::of_the_group(&why)));
     }
     let history = store.history();
     match asker.lsn > confirmed || history.compare(confirmed, asker) == Comparison::Forked {

@@ -72,7 +72,7 @@ impl Follower {
 
     /// Passes on an upstream's progress reports.
     pub async fn watch(&self, address: &str, hear: impl Fn(ProgressReport)) -> Ended {
-        let request = Request::Watch { follower: self.consumer.address() };
+        let request = Request::Watch { follower: self.consumer.address(), tip: self.stream.tip() };
         let mut link = self.dial(address, request).await?;
         let hearing = async {
             loop {

@@ -1,14 +1,14 @@
 //! Every voter is started on an old disk, so the log forks. Whoever holds the lost commits must stop, say so and keep
 //! them; whoever does not must go on.
 //!
-//! Each story is told twice. Three voters go on, and use positions again. A lone one leads until it hears of the fork,
+//! Each story is told twice. Three voters are told to trust their disks, so they go on, and use positions again. A lone one leads until it hears of the fork,
 //! and is then restored, to accept the loss.
 
 use std::time::Duration;
 
 use freshet_decoder::Decoder;
 use freshet_env::sim::{DiskImage, World};
-use freshet_primary::{Voter, restore};
+use freshet_primary::{PrimaryOptions, Voter, restore};
 use freshet_replica::Replica;
 use freshet_types::{Lsn, SqlState};
 use tokio::time::{sleep, timeout};
@@ -58,7 +58,8 @@ impl Fork {
 
 /// The leader is first.
 async fn start(world: &World, hosts: &[&str]) -> Vec<Voter> {
-    let mut voters = Vec::from_iter(hosts.iter().map(|host| launch_voter(world, host, voter_options(hosts))));
+    let options = || PrimaryOptions { trust_disk: hosts.len() > 1, ..voter_options(hosts) };
+    let mut voters = Vec::from_iter(hosts.iter().map(|host| launch_voter(world, host, options())));
     eventually("they are ready", || voters.iter().all(|voter| voter.status().ready)).await;
     voters.sort_by_key(|voter| !voter.status().is_leader());
     voters

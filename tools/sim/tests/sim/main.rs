@@ -10,6 +10,7 @@ mod lost_disks;
 mod members;
 mod nodes;
 mod old_disks;
+mod old_groups;
 mod regions;
 mod regressions;
 mod restarts;

@@ -200,6 +200,47 @@ fn the_only_voter_answers_nothing_from_a_disk_that_is_behind_its_decoder() {
     }
 }
 
+/// The decoder's disk is empty, or as old as the voter's. A second replica is as far behind as they are.
+#[test]
+fn nor_from_one_that_only_a_replica_is_ahead_of() {
+    for (seed, is_emptied) in (0..10).zip([true, false].into_iter().cycle()) {
+        World::run(seed, async |world| {
+            let (primary, _decoder) = (start_primary(&world).await, start_decoder(&world, "d1", &["primary"]));
+            let replicas = [start_replica(&world, "r1", &["d1"]).await, start_replica(&world, "r2", &["d1"]).await];
+            world.cut("r2", "d1");
+            sleep(Duration::from_secs(1)).await;
+            let old_disks = ["d1", "primary"].map(|host| (world.machine(host), world.machine(host).save_disk()));
+            commit(&world, &primary, 1).await.unwrap();
+            shows(&replicas[0], &[1]).await;
+
+            old_disks.iter().for_each(|(machine, disk)| machine.restore_disk(disk));
+            is_emptied.then(|| world.machine("d1").wipe());
+            world.reset("r2", "d1");
+            world.heal_all();
+            let _decoder = start_decoder(&world, "d1", &["primary"]);
+            let aged = launch_voter(&world, "primary", voter_options(&[]));
+            never("it answers", || aged.status().ready).await;
+            assert!(says(&aged, "freshet restore"));
+        });
+    }
+}
+
+#[test]
+fn a_replica_of_another_database_stops_no_voter_through_an_empty_decoder() {
+    World::run(0, async |world| {
+        let (primary, _decoder) = (start_primary(&world).await, start_decoder(&world, "d1", &["primary"]));
+        let stray = start_replica(&world, "r1", &["d1"]).await;
+        primary.primary().unwrap().skip_positions(1 << 20);
+        commit(&world, &primary, 1).await.unwrap();
+        shows(&stray, &[1]).await;
+        ["d1", "primary"].iter().for_each(|host| world.machine(host).wipe());
+        drop(start_primary(&world).await);
+        let decoder = start_decoder(&world, "d1", &["primary"]);
+        let _primary = start_primary(&world).await;
+        eventually("the decoder follows", || decoder.status().ready).await;
+    });
+}
+
 #[test]
 fn it_stops_when_a_follower_shows_it_later_that_it_is_behind() {
     for (seed, witness) in (0..6).zip(["d1", "r1"].into_iter().cycle()) {
@@ -356,6 +397,26 @@ fn a_voter_that_loses_its_disk_while_it_removes_the_only_other_catches_up_from_t
             assert_eq!(shown_by(&group.voters[leader]).await, [1]);
         });
     }
+}
+
+/// The other never hears that its removal was committed.
+#[test]
+fn a_damaged_voter_that_has_led_alone_does_not_give_its_files_up_for_those_of_a_removed_one() {
+    World::run(0, async |world| {
+        let mut group = Group::start(&world).await;
+        let [leader, other, gone] = group.roles().await;
+        change(&world, "remove", gone).await.unwrap();
+        world.machine(gone).wipe();
+        change(&world, "remove", other).await.unwrap();
+        commit(&world, &group.voters[leader], 1).await.unwrap();
+
+        let machine = world.machine(leader);
+        machine.kill();
+        machine.flip_bit(Path::new("/data/voter"), 20, 0);
+        group.restart_with(leader, voter_options(&[leader, other]));
+        never("it copies", || group.voters[leader].status().totals.base_backups > 0).await;
+        assert!(says(&group.voters[leader], "freshet restore"));
+    });
 }
 
 /// d1 has followed an old copy for a while, and then the latest disk is put back.

@@ -15,7 +15,7 @@ use super::orders::execute;
 use super::{TABLE, run};
 use crate::cluster::Site;
 use crate::harness::link::State;
-use crate::harness::{Group, Node, Shows, expect_failure, freshet, sql, take_turn, wait_for, within};
+use crate::harness::{Group, Node, Shows, expect_failure, freshet, sql, take_turn, wait_for};
 
 /// Fails in a large statement and rolls back to its savepoint, again and again, until that fails too.
 async fn fail_and_retry(job: &Client, first: usize) -> tokio_postgres::Error {
@@ -74,10 +74,7 @@ async fn a_founder_that_is_damaged_before_anyone_has_copied_it_does_not_stop_the
     fs::write(control, bytes).unwrap();
     group.heal();
     group.voters[founder].start();
-    expect_failure("founder-damaged-early-stops-the-group", Shows::Sometimes, async {
-        within(8, "a leader", group.leader()).await;
-    })
-    .await;
+    group.leader().await;
 }
 
 #[tokio::test]
@@ -89,12 +86,26 @@ async fn a_wide_row_on_thin_links_causes_no_election() {
     (0..3).for_each(|voter| group.link(voter).set(State::Thin(2_500_000)));
     let mut body = vec![0_u8; 15 << 20];
     rand::fill(&mut body[..]);
-    expect_failure("wide-row-deposes-the-leader", Shows::Sometimes, async {
-        // It may be slow, or be refused.
-        let _ = within(30, "the wide row", writer.execute("INSERT INTO files VALUES ($1)", &[&body])).await;
-        sql(&job, "COMMIT").await;
-    })
-    .await;
+    writer.execute("INSERT INTO files VALUES ($1)", &[&body]).await.unwrap();
+    sql(&job, "COMMIT").await;
+}
+
+/// More than may wait for one link, so some of it is dropped and sent again.
+#[tokio::test]
+async fn nor_does_a_burst_of_commits() {
+    let group = Group::start(3, &["--election-timeout", "2s"]).await;
+    let url = group.write_url();
+    execute(&url, &format!("{TABLE}; CREATE TABLE IF NOT EXISTS files (body bytea)")).await;
+    let job = execute(&url, "BEGIN; INSERT INTO orders VALUES (1)").await;
+    let writers = join_all((0..100).map(|_| execute(&url, "SELECT 1"))).await;
+    (0..3).for_each(|voter| group.link(voter).set(State::Thin(2_500_000)));
+    let write = async |writer: &Client| {
+        let mut body = vec![0_u8; 200 << 10];
+        rand::fill(&mut body[..]);
+        writer.execute("INSERT INTO files VALUES ($1)", &[&body]).await.unwrap();
+    };
+    join_all(writers.iter().map(write)).await;
+    sql(&job, "COMMIT").await;
 }
 
 /// It takes psql: other drivers read the URL's timeouts in other units.
