@@ -33,10 +33,10 @@ deny:
 demo: build
 	@target/release/freshet demo
 
-## Whole clusters under faults, one for each seed: make simulate SEEDS=0..100000
+## Whole clusters under faults, one for each seed: make simulate SEEDS=0..100000, and RECKLESS=1 for more to befall the voters
 SEEDS ?= 0..10000
 simulate: build
-	target/release/freshet-sim --seeds $(SEEDS)
+	target/release/freshet-sim --seeds $(SEEDS) $(if $(RECKLESS),--reckless)
 
 ## The fault suite of `make test`, for about half a minute a schedule: make faults SCHEDULES=100 SEED=7
 SCHEDULES ?= 20

@@ -4,14 +4,17 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 macro_rules! events {
-    ($($(#[$doc:meta])* $name:ident,)*) => {
+    ($($(#[$doc:meta])* $name:ident,)* ; $($(#[$rare_doc:meta])* $rare:ident,)*) => {
         #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
         pub enum Event {
             $($(#[$doc])* $name,)*
+            $($(#[$rare_doc])* $rare,)*
         }
 
         impl Event {
             pub const ALL: &[Event] = &[$(Event::$name,)*];
+            /// Those that only [reckless](crate::Plan::reckless) plans are meant to reach.
+            pub const RECKLESS: &[Event] = &[$(Event::$rare,)*];
         }
     };
 }
@@ -78,6 +81,15 @@ events! {
     WriteOnFullDisk,
     /// A node said that its disk is full.
     WaitOnFullDisk,
+    ;
+    GroupRewound,
+    /// A voter said that its whole group is behind.
+    GroupStopped,
+    ShrunkToOneVoter,
+    MangledFile,
+    /// The only voter halted on a WAL that had lost its end.
+    HaltOnMangledWal,
+    UnlistedStart,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -99,6 +111,9 @@ impl Coverage {
 
 impl fmt::Display for Coverage {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        Event::ALL.iter().try_for_each(|&event| writeln!(f, "{:>12} {event:?}", self.count(event)))
+        Event::ALL
+            .iter()
+            .chain(Event::RECKLESS)
+            .try_for_each(|&event| writeln!(f, "{:>12} {event:?}", self.count(event)))
     }
 }

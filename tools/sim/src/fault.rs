@@ -36,10 +36,16 @@ pub enum FaultKind {
     Mistype,
     /// A voter is added, removed, or made the leader.
     Reconfigure,
+    /// One of a voter's files is deleted, cut short or zeroed. The only voter loses the end of its WAL.
+    MangledFile,
+    /// Every voter is put back to one snapshot, and perhaps the decoders are too, or are emptied.
+    Rewind,
+    /// A voter is started with no list at all.
+    Unlisted,
 }
 
 impl FaultKind {
-    /// Those that any plan may have.
+    /// Those that any plan may have. The rest are for [reckless](crate::Plan::reckless) ones.
     pub const ALL: [FaultKind; 22] = {
         use FaultKind::*;
         [
@@ -70,7 +76,7 @@ impl FaultKind {
 
     /// The [operator](crate::operator) limits these.
     pub(crate) fn loses_data(self) -> bool {
-        matches!(self, FaultKind::EmptyDisk | FaultKind::OldDisk | FaultKind::FlippedBit)
+        matches!(self, FaultKind::EmptyDisk | FaultKind::OldDisk | FaultKind::FlippedBit | FaultKind::MangledFile)
     }
 
     pub(crate) fn strikes_a_link(self) -> bool {

@@ -103,6 +103,14 @@ impl History {
         (self.term, self.shown, self.is_forking) = (0, Lsn::ZERO, true);
     }
 
+    /// Every voter has been put back to a snapshot, at which these were the commits. One that has been lost since may
+    /// now be kept.
+    pub fn rewind(&mut self, commits: Vec<Commit>) {
+        self.fork();
+        self.truncate(0);
+        commits.into_iter().for_each(|commit| self.push(Commit { acknowledged: None, is_shown: false, ..commit }));
+    }
+
     /// Whether the database was in that state at `lsn`, on a history that was abandoned at fork number `first` or later.
     pub fn was_abandoned(&self, first: usize, lsn: Lsn, shown: &State) -> bool {
         self.abandoned[first..].iter().any(|commits| self.leads_to(commits, lsn, shown))

@@ -25,6 +25,7 @@ mod operator;
 mod plan;
 mod process;
 mod reader;
+mod reckless;
 mod scene;
 mod state;
 mod statements;

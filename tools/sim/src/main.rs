@@ -23,6 +23,9 @@ struct Arguments {
     /// Replay this seed alone, with its plan and a trace.
     #[arg(long, conflicts_with = "seeds")]
     seed: Option<u64>,
+    /// Draw plans whose operator does more to the voters and their disks.
+    #[arg(long)]
+    reckless: bool,
     /// How much the trace tells: info, or debug for every transaction and connection.
     #[arg(long, default_value = "info")]
     level: Level,
@@ -34,6 +37,12 @@ struct Arguments {
     failures: usize,
 }
 
+impl Arguments {
+    fn plans(&self) -> fn(u64) -> Plan {
+        if self.reckless { Plan::reckless } else { Plan::draw }
+    }
+}
+
 fn parse_seeds(text: &str) -> Result<Range<u64>, &'static str> {
     let range = text.split_once("..").and_then(|(start, end)| Some(start.parse().ok()?..end.parse().ok()?));
     range.ok_or("expected a range such as 0..1000")
@@ -42,16 +51,17 @@ fn parse_seeds(text: &str) -> Result<Range<u64>, &'static str> {
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
     let passed = match arguments.seed {
-        Some(seed) => replay(seed, arguments.level),
+        Some(seed) => replay(arguments.plans()(seed), arguments.level),
         None => run_many(arguments),
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn run_many(Arguments { seeds, threads, failures, .. }: Arguments) -> bool {
+fn run_many(arguments: Arguments) -> bool {
+    let (plans, Arguments { seeds, threads, failures, reckless, .. }) = (arguments.plans(), arguments);
     let threads = threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
     let began = std::time::Instant::now();
-    let batch = simulate_many(seeds, threads, failures, Plan::draw);
+    let batch = simulate_many(seeds, threads, failures, plans);
     print!("{}", batch.coverage);
     for (seed, violation) in &batch.failures {
         println!("seed {seed}: {violation}");
@@ -59,15 +69,15 @@ fn run_many(Arguments { seeds, threads, failures, .. }: Arguments) -> bool {
     println!("the slowest, {}, took {:.1?}", batch.slowest.1, batch.slowest.0);
     println!("{} seeds passed and {} failed, in {:.1?}", batch.passed, batch.failures.len(), began.elapsed());
     if let Some((seed, _)) = batch.failures.first() {
-        println!("Try: freshet-sim --seed {seed}");
+        println!("Try: freshet-sim --seed {seed}{}", if reckless { " --reckless" } else { "" });
     }
     batch.failures.is_empty()
 }
 
-fn replay(seed: u64, level: Level) -> bool {
+fn replay(plan: Plan, level: Level) -> bool {
     let clock: fn(&mut Writer) -> fmt::Result = simulated_time;
     tracing_subscriber::fmt().with_max_level(level).with_timer(clock).with_target(false).with_ansi(false).init();
-    let plan = Plan::draw(seed);
+    let seed = plan.seed;
     println!("{plan}");
     let outcome = simulate(plan);
     match &outcome {

@@ -13,6 +13,7 @@ use crate::coverage::Event;
 use crate::fault::{DELAY_MAX, DOOM_WRITES_MAX, FaultKind};
 use crate::hosts::{DATA, files};
 use crate::node::Node;
+use crate::reckless::{self, Snapshot};
 use crate::scene::Scene;
 
 enum Remedy {
@@ -31,6 +32,9 @@ pub struct Nemesis {
     remedies: Vec<(Duration, Remedy)>,
     /// A backup for each host that has had one made, and whether a bit may have flipped in it.
     images: BTreeMap<String, (DiskImage, bool)>,
+    /// The operator's [era](crate::operator::Operator::era) at each of those.
+    eras: BTreeMap<String, u64>,
+    snapshot: Option<Snapshot>,
 }
 
 impl Nemesis {
@@ -66,6 +70,7 @@ impl Nemesis {
         if fault.loses_data() && !self.may_lose_data(cluster, fault, victim) {
             return;
         }
+        let is_only_voter = cluster.operator.has_one_voter();
         let node = &mut cluster.nodes[victim];
         let host = node.plan.host.clone();
         let remedies = match fault {
@@ -74,6 +79,14 @@ impl Nemesis {
                 return cluster.nodes.iter().for_each(|node| node.machine.power_cut());
             }
             FaultKind::Reconfigure => return cluster.operator.reconfigure(&host),
+            FaultKind::Rewind => {
+                match self.snapshot.take().map(|snapshot| snapshot.put_back(cluster)) {
+                    Some(true) => self.forget_voters_images(&scene),
+                    _ => self.snapshot = Snapshot::take(cluster),
+                }
+                return;
+            }
+            FaultKind::MangledFile => return reckless::mangle(&scene, node, is_only_voter),
             FaultKind::Partition => partition(&scene, &host),
             _ if fault.strikes_a_link() => {
                 let other = (!node.plan.upstreams.is_empty()).then(|| scene.pick(&node.plan.upstreams));
@@ -98,19 +111,29 @@ impl Nemesis {
             if !is_only_voter || node.has_had_store && node.machine.is_up() && !scene.history.lock().is_forking {
                 info!("{host} is backed up");
                 self.images.insert(host.clone(), (node.machine.save_disk(), node.may_be_damaged));
+                self.eras.insert(host.clone(), cluster.operator.era);
             }
+            return false;
+        }
+        // On a disk from when it had company, the only voter would wait for that.
+        let is_of_another_era = fault == FaultKind::OldDisk && self.eras[host] != cluster.operator.era;
+        if scene.plan.is_reckless && is_only_voter && (is_of_another_era || node.sound_disk.is_some()) {
             return false;
         }
         if !cluster.operator.allows(fault, node) {
             return false;
         }
-        if is_only_voter {
+        if is_only_voter && fault == FaultKind::OldDisk {
             scene.history.lock().fork();
-        } else if is_voter && fault == FaultKind::FlippedBit {
+        } else if is_voter && matches!(fault, FaultKind::FlippedBit | FaultKind::MangledFile) {
             scene.damaged_voters.lock().insert(host.clone());
         }
         (cluster.has_lost_data, cluster.nodes[victim].has_had_bad_disk) = (true, true);
         true
+    }
+
+    fn forget_voters_images(&mut self, scene: &Scene) {
+        self.images.retain(|host, _| scene.plan.voters().all(|voter| voter.host != *host));
     }
 
     pub fn heal(&mut self, cluster: &mut Cluster) {
@@ -198,6 +221,10 @@ impl Nemesis {
                 machine.kill();
                 return Some(Remedy::Correct(host.to_owned()));
             }
+            FaultKind::Unlisted => {
+                (node.is_unlisted, node.downtime) = (true, Some(Duration::ZERO));
+                machine.kill();
+            }
             _ => unreachable!("{fault:?} does not strike one node"),
         }
         None
@@ -209,7 +236,9 @@ fn choose_victim(cluster: &Cluster, fault: FaultKind) -> usize {
     let (scene, nodes) = (&cluster.scene, &cluster.nodes);
     let is_fit = |node: &Node| match fault {
         FaultKind::Reconfigure => node.plan.role == Role::Primary,
-        FaultKind::Partition => node.plan.role == Role::Primary && cluster.operator.wants_running(node),
+        FaultKind::Partition | FaultKind::MangledFile | FaultKind::Unlisted => {
+            node.plan.role == Role::Primary && cluster.operator.wants_running(node)
+        }
         FaultKind::Mistype => node.plan.role != Role::Replica && cluster.operator.wants_running(node),
         _ => cluster.operator.wants_running(node),
     };

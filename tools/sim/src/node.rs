@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_env::sim::Machine;
+use freshet_env::sim::{DiskImage, Machine};
 use freshet_env::{Priority, Task};
 use freshet_net::status::{NodeStatus, Role};
 use freshet_types::Fault;
@@ -30,6 +30,10 @@ pub struct Node {
     pub has_had_store: bool,
     /// Its list of voters is wrong, at each start while this is set.
     pub is_mistyped: bool,
+    /// Its next start has no list.
+    pub is_unlisted: bool,
+    /// Of the only voter, from before its WAL was mangled and until it answers again.
+    pub sound_disk: Option<DiskImage>,
     /// It has said that its disk is behind, and the loss is to be accepted before its next start.
     pub is_to_be_restored: bool,
     /// How long it will stay down, when next it goes down.
@@ -56,6 +60,8 @@ impl Node {
             has_had_bad_disk: false,
             has_had_store: false,
             is_mistyped: false,
+            is_unlisted: false,
+            sound_disk: None,
             is_to_be_restored: false,
             downtime: None,
             scene: scene.clone(),
@@ -71,7 +77,10 @@ impl Node {
         }
         if self.starts_at.is_none() {
             info!("{} is down", self.plan.host);
-            halts::check(&self.scene, &self.machine)?;
+            let is_damage = self.machine.halted().is_some_and(|why| why.contains("is damaged"));
+            if !(is_damage && self.put_sound_disk_back()) {
+                halts::check(&self.scene, &self.machine)?;
+            }
             self.watcher.note_crash(&self.scene);
             (self.process, self.tasks) = Default::default();
             self.starts_at = Some(self.scene.now() + self.downtime.take().unwrap_or_else(|| self.scene.outage()));
@@ -79,11 +88,24 @@ impl Node {
         Ok(self.starts_at.is_some_and(|at| at <= self.scene.now() || !is_fault_phase))
     }
 
+    /// Returns whether there was one.
+    pub fn put_sound_disk_back(&mut self) -> bool {
+        let Some(disk) = self.sound_disk.take() else { return false };
+        info!("the operator gives {} the copy of its disk", self.plan.host);
+        self.scene.count(Event::HaltOnMangledWal);
+        self.machine.restore_disk(&disk);
+        (self.process, self.may_be_damaged) = Default::default();
+        true
+    }
+
     pub fn observe(&mut self, status: NodeStatus) {
         if status.cause.as_ref().is_some_and(|cause| cause.contains("is full")) {
             self.scene.count(Event::WaitOnFullDisk);
         }
         self.has_had_store |= status.ready && self.machine.is_up();
+        if self.sound_disk.take_if(|_| status.ready && self.machine.is_up()).is_some() {
+            self.may_be_damaged = false;
+        }
         let refills = self.watcher.refills;
         let host = &self.plan.host;
         let blames_segment = status.cause.as_ref().is_some_and(|cause| self.scene.names_damaged_segment(host, cause));
@@ -98,7 +120,7 @@ impl Node {
 
     pub fn start(&mut self, flags: Flags, is_fault_phase: bool) {
         info!("{} starts, with {flags:?}", self.plan.host);
-        (self.starts_at, self.is_to_be_restored) = (None, false);
+        (self.starts_at, self.is_to_be_restored, self.is_unlisted) = (None, false, false);
         self.machine.restart();
         if is_fault_phase {
             self.strike_recovery();

@@ -5,6 +5,8 @@
 //! the right one, and a wrong list never comes with `--init`. When told to, they restart the only voter with a list
 //! that names a newcomer, and restore it if they have given it an old disk.
 //!
+//! A whole group that says that it is behind is told to trust its disks from then on.
+//!
 //! The limit is that of the promises: at most one *voter's* disk is bad at a time. It stays bad until that voter has
 //! caught up, or for as long as a flipped bit may lie on it. Any other node's disk may go at any time.
 
@@ -58,13 +60,17 @@ pub struct Operator {
     holders: BTreeMap<String, BTreeSet<String>>,
     /// The databases that have ever been seen to have a leader.
     led: BTreeSet<String>,
+    /// After which fork the group was told to go on without the commits that it lacks.
+    trusted_since: Option<usize>,
+    /// Rises whenever a change of the members is asked for, and when it is done.
+    pub era: u64,
 }
 
 impl Operator {
     pub fn new(scene: &Arc<Scene>) -> Operator {
         let members = scene.plan.voters().filter(|node| !node.is_spare).map(|node| node.host.clone()).collect();
         let (commands, holders, led) = Default::default();
-        Operator { scene: scene.clone(), members, commands, bad_disk: None, holders, led }
+        Operator { scene: scene.clone(), members, commands, bad_disk: None, holders, led, trusted_since: None, era: 0 }
     }
 
     /// Whether the node is meant to keep up.
@@ -91,7 +97,12 @@ impl Operator {
         if self.has_one_voter() && self.members.contains(own) {
             hosts.extend(self.commands.iter().filter(|(_, it)| it.change == Change::Add).map(|(host, _)| host.clone()));
         }
-        if node.is_mistyped {
+        let has_bad_disk = self.bad_disk.as_ref().is_some_and(|bad| bad.host == *own);
+        // A disk and a command line that are both from when it was alone fork any group.
+        if node.is_unlisted && node.has_had_store && !has_bad_disk {
+            scene.count(Event::UnlistedStart);
+            hosts.clear();
+        } else if node.is_mistyped && !(scene.plan.is_reckless && has_bad_disk) {
             scene.count(Event::MistypedStart);
             let kept =
                 scene.pick(&hosts.iter().filter(|&host| host != own || hosts.len() == 1).cloned().collect::<Vec<_>>());
@@ -104,7 +115,7 @@ impl Operator {
             && self.bad_disk.as_ref().is_none_or(|bad| bad.host != *own);
         Flags {
             init: is_founder && !node.is_mistyped,
-            trust_disk: is_sound && scene.chance(scene.plan.share_of_trusted_starts),
+            trust_disk: is_sound && scene.chance(scene.plan.share_of_trusted_starts) || self.trusts_group(),
             restore: node.is_to_be_restored,
             hosts,
         }
@@ -114,10 +125,12 @@ impl Operator {
     pub fn look(&mut self, nodes: &mut [Node], statuses: &[Option<NodeStatus>], is_fault_phase: bool) {
         for (host, Command { change, .. }) in self.commands.extract_if(.., |_, command| command.task.has_ended()) {
             info!("{change:?} {host} has succeeded");
+            self.era += 1;
             match change {
                 Change::Add => drop(self.members.insert(host)),
                 Change::Remove => {
                     self.members.remove(&host);
+                    (self.members.len() == 1).then(|| self.scene.count(Event::ShrunkToOneVoter));
                     self.scene.retired.lock().extend(self.scene.chance(0.3).then_some(host));
                 }
                 Change::Lead => {}
@@ -132,18 +145,31 @@ impl Operator {
         for (node, status) in nodes.iter_mut().zip(statuses) {
             if !self.wants_running(node) && node.machine.is_up() {
                 node.machine.kill();
-            } else if status.as_ref().is_some_and(is_forked) && (!is_fault_phase || self.scene.chance(0.1)) {
+            } else if status.as_ref().is_some_and(is_forked)
+                && self.may_give_up_commits()
+                && (!is_fault_phase || self.scene.chance(0.1))
+            {
                 info!("the operator empties {}, which is on a lost history", node.plan.host);
                 node.wipe();
             } else if status.as_ref().is_some_and(|it| self.is_told_to_empty(node, it) && self.is_uncopied(node, it)) {
                 info!("the operator empties {}, as it says", node.plan.host);
                 node.wipe();
+            } else if status.as_ref().is_some_and(|it| self.is_rightly_behind_with_its_group(it)) {
+                info!("the operator accepts the loss of what the group of {} lacks", node.plan.host);
+                self.scene.count(Event::GroupStopped);
+                self.trusted_since = Some(self.scene.history.lock().abandoned.len());
+                node.machine.kill();
             } else if status.as_ref().is_some_and(|it| self.is_rightly_behind(it)) {
                 info!("the operator accepts the loss of what {} lacks", node.plan.host);
                 node.is_to_be_restored = true;
                 node.machine.kill();
             } else if status.as_ref().is_some_and(|it| it.is_leader() && self.is_told_to_list_a_newcomer()) {
                 info!("the operator restarts {} with a longer list", node.plan.host);
+                node.machine.kill();
+            } else if status.iter().flat_map(|it| &it.cause).any(|it| it.contains("no other has a copy")) {
+                node.put_sound_disk_back();
+            } else if status.as_ref().is_some_and(|it| self.is_told_to_correct_its_list(it)) {
+                info!("the operator restarts {} with the present list", node.plan.host);
                 node.machine.kill();
             }
         }
@@ -154,7 +180,40 @@ impl Operator {
     fn is_rightly_behind(&self, status: &NodeStatus) -> bool {
         let says_so = status.cause.as_ref().is_some_and(|cause| cause.contains("its disk is behind"));
         let history = self.scene.history.lock();
-        says_so && self.has_one_voter() && history.abandoned.len() > history.accepted_forks
+        says_so
+            && (self.has_one_voter() || self.scene.plan.is_reckless)
+            && history.abandoned.len() > history.accepted_forks
+    }
+
+    fn is_rightly_behind_with_its_group(&self, status: &NodeStatus) -> bool {
+        let history = self.scene.history.lock();
+        status.cause.as_ref().is_some_and(|cause| cause.contains("as does its whole group"))
+            && history.abandoned.len() > history.accepted_forks
+    }
+
+    /// In a reckless plan not until the voters have stopped, so the run fails if they go on regardless.
+    fn may_give_up_commits(&self) -> bool {
+        !self.scene.plan.is_reckless || self.trusts_group() || self.scene.history.lock().accepted_forks > 0
+    }
+
+    fn is_told_to_correct_its_list(&self, status: &NodeStatus) -> bool {
+        let says = |words| status.cause.as_ref().is_some_and(|cause| cause.contains(words));
+        self.scene.plan.is_reckless
+            && (says("start it again with a --voters") || says("shorten that") && self.scene.chance(0.1))
+    }
+
+    /// The members, if they are several, are not being changed, and have no bad disk.
+    pub fn sound_group(&self) -> Option<BTreeSet<String>> {
+        (self.members.len() > 1 && self.commands.is_empty() && self.bad_disk.is_none()).then(|| self.members.clone())
+    }
+
+    pub fn rewind(&mut self, members: BTreeSet<String>) {
+        self.scene.retired.lock().clear();
+        (self.members, self.era) = (members, self.era + 1);
+    }
+
+    fn trusts_group(&self) -> bool {
+        self.trusted_since == Some(self.scene.history.lock().abandoned.len())
     }
 
     fn is_told_to_list_a_newcomer(&self) -> bool {
@@ -164,7 +223,11 @@ impl Operator {
 
     /// The one case in which the documents call for a person: a founder's disk went bad before any other voter had copied
     /// it. No node's word is taken for that, so a voter that wrongly asks to be emptied waits, and the run fails.
+    /// A reckless operator does not even do that.
     fn is_uncopied(&self, node: &Node, status: &NodeStatus) -> bool {
+        if self.scene.plan.is_reckless {
+            return false;
+        }
         let is_unused = |database: &String| self.holders[database].len() == 1 && !self.led.contains(database);
         node.has_had_bad_disk
             && match &status.database {
@@ -215,7 +278,17 @@ impl Operator {
         if victim.plan.role != Role::Primary {
             return true;
         }
-        if self.scene.plan.voters().filter(|node| !node.is_spare).count() == 1 {
+        if self.scene.plan.is_reckless {
+            if self.has_one_voter() {
+                let is_its_own =
+                    matches!(fault, FaultKind::OldDisk | FaultKind::MangledFile) && self.members.contains(host);
+                return is_its_own && self.commands.is_empty() && victim.has_had_store;
+            }
+            // After a fork the group may come to trust its disks.
+            if self.staying() < 2 || !self.scene.history.lock().abandoned.is_empty() {
+                return false;
+            }
+        } else if self.scene.plan.voters().filter(|node| !node.is_spare).count() == 1 {
             // No promise survives this. What is checked then is that every follower stops or follows, and none mixes.
             return fault == FaultKind::OldDisk && self.has_one_voter() && self.commands.is_empty();
         }
@@ -226,17 +299,22 @@ impl Operator {
         is_allowed
     }
 
-    /// Adds the host if it is not a voter, and else removes it or hands the lead to it. Two voters are always left.
+    fn staying(&self) -> usize {
+        self.members.len() - self.commands.values().filter(|command| command.change == Change::Remove).count()
+    }
+
+    /// Adds the host if it is not a voter, and else removes it or hands the lead to it. Two voters are always left, or
+    /// in a reckless plan one whose disk is sound.
     pub fn reconfigure(&mut self, host: &str) {
-        let is_leaving = |command: &&Command| command.change == Change::Remove;
-        let staying = self.members.len() - self.commands.values().filter(is_leaving).count();
+        let left_min = if self.scene.plan.is_reckless && self.bad_disk.is_none() { 1 } else { 2 };
         let change = match self.members.contains(host) {
             _ if self.commands.contains_key(host) => return,
             false => Change::Add,
-            true if staying > 2 && self.scene.chance(0.6) => Change::Remove,
+            true if self.staying() > left_min && self.scene.chance(0.6) => Change::Remove,
             true => Change::Lead,
         };
         info!("the operator asks: {change:?} {host}");
+        self.era += 1;
         self.scene.retired.lock().remove(host);
         let (scene, target, last_error) = (self.scene.clone(), address(host), Arc::<Mutex<String>>::default());
         let (env, noted) = (scene.world.machine("operator").env(), last_error.clone());

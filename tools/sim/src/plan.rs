@@ -23,6 +23,8 @@ pub struct Plan {
     pub nodes: Vec<NodePlan>,
     pub retention: Retention,
     pub election_timeout: Duration,
+    /// See [`Plan::reckless`].
+    pub is_reckless: bool,
     /// Of the starts of a voter whose disk is sound, how many are given `--trust-disk`.
     pub share_of_trusted_starts: f64,
     /// Now and then the leader leaves out up to so many positions, as if a job had written that much.
@@ -80,6 +82,7 @@ impl Plan {
             seed,
             nodes: draw_nodes(dice, voters, fault_phase),
             election_timeout: Duration::from_millis(pick(dice, &[500, 1000])),
+            is_reckless: false,
             share_of_trusted_starts: pick(dice, &[0.0, 0.0, 0.5, 1.0]),
             skip_bytes_max: pick(dice, &[0, 0, 1 << 20, 3 << 30]),
             retention: pick(dice, &[Retention::Default, Retention::Default, Retention::Tight]),
@@ -99,6 +102,22 @@ impl Plan {
         }
         draw_seal_sizes(dice, &mut plan.nodes);
         plan
+    }
+
+    /// The seed's cluster, with an operator who does more to voters and their disks: shrinks the group to one and grows
+    /// it again, gives each start its own election timeout, leaves lists out, mangles files and puts whole snapshots back.
+    pub fn reckless(seed: u64) -> Plan {
+        use FaultKind::*;
+        let (mut plan, dice) = (Plan::draw(seed), &mut StdRng::seed_from_u64(seed.rotate_left(32)));
+        plan.faults.retain(|_| dice.random_bool(0.3));
+        let own =
+            [MangledFile, Rewind, Unlisted, OldDisk, OldDisk, EmptyDisk, Reconfigure, Reconfigure, Partition, Kill];
+        plan.faults.extend(own.into_iter().filter(|_| dice.random_bool(0.5)));
+        Plan {
+            is_reckless: true,
+            fault_phase: plan.fault_phase.max(Duration::from_secs(pick(dice, &[12, 24]))),
+            ..plan
+        }
     }
 
     /// Each election takes a second or two, so plans that are about them are longer, and strike often enough at the

@@ -72,7 +72,10 @@ impl Process {
             }
             Role::Primary => {
                 let Flags { init, trust_disk, .. } = flags;
-                let options = PrimaryOptions { voters: addresses, init, trust_disk, ..voter_options(scene, plan) };
+                let mut options = PrimaryOptions { voters: addresses, init, trust_disk, ..voter_options(scene, plan) };
+                if scene.plan.is_reckless {
+                    options.election_timeout *= scene.pick(&[1, 1, 1, 2, 4]);
+                }
                 let voter = Voter::start(env, options, peers)?;
                 let (reader, voter) =
                     (Reader::new(scene, &plan.host, voter.sessions()), Arc::new(Mutex::new(Some(voter))));

@@ -74,7 +74,7 @@ fn run_bytes(run: &Run) -> u64 {
 
 impl Simulated {
     pub fn open(env: &Env, setup: Setup) -> Result<Simulated, Fault> {
-        let missing = |path: &Path| Fault::Store(format!("{} is missing", path.display()));
+        let missing = |path: &Path| Fault::DamagedStore(format!("{} is missing", path.display()));
         let manifest = setup.dir.join(MANIFEST);
         if setup.create {
             control::write(env, &manifest, &Vec::<u64>::new())?;

@@ -32,3 +32,10 @@ fn under_faults_every_promise_holds_and_every_situation_arises() {
     let missed: Vec<_> = Event::ALL.iter().filter(|&&event| batch.coverage.count(event) < 5).collect();
     assert!(missed.is_empty(), "too few runs reached {missed:?}:\n{}", batch.coverage);
 }
+
+#[test]
+fn so_they_do_under_a_reckless_operator() {
+    let batch = run(200, Plan::reckless);
+    let missed: Vec<_> = Event::RECKLESS.iter().filter(|&&event| batch.coverage.count(event) == 0).collect();
+    assert!(missed.is_empty(), "no run reached {missed:?}:\n{}", batch.coverage);
+}
