@@ -221,13 +221,13 @@ impl Round<'_> {
             return Verdict::Waiting(why);
         }
         let incarnations = BTreeSet::from_iter(self.answers.values().flatten().map(|report| report.incarnation));
-        Verdict::Waiting(match self.others().find(|(_, report)| !matches!(report.disk, Disk::Empty)) {
+        let is_damaged = matches!(self.own.disk, Disk::Damaged);
+        let holds_nothing = |disk: &Disk| matches!(disk, Disk::Empty) || is_damaged && matches!(disk, Disk::Behind);
+        Verdict::Waiting(match self.others().find(|(_, report)| !holds_nothing(&report.disk)) {
             Some((address, Report { disk: Disk::Founding, .. })) => format!("{address} is making the database"),
             Some((address, Report { disk: Disk::Behind, .. })) => format!("{address} has stopped; see its status"),
             Some((address, _)) => format!("no voter has a sound copy, and {address} is damaged; see `freshet restore`"),
-            None if matches!(self.own.disk, Disk::Damaged) => {
-                "this voter is damaged, and no other has a copy; see `freshet restore`".into()
-            }
+            None if is_damaged => "this voter is damaged, and no other has a copy; see `freshet restore`".into(),
             None if self.listed.is_empty() => return Verdict::AllEmpty,
             None if !self.listed.iter().any(|address| self.is_self(address)) => {
                 "no address in --voters leads to this node; add its own".into()

@@ -166,6 +166,9 @@ impl Operator {
             } else if status.as_ref().is_some_and(|it| it.is_leader() && self.is_told_to_list_a_newcomer()) {
                 info!("the operator restarts {} with a longer list", node.plan.host);
                 node.machine.kill();
+            } else if status.as_ref().is_some_and(|it| self.is_removed_and_behind(node, it)) {
+                info!("the operator empties {}, which lacks what was committed after its removal", node.plan.host);
+                node.wipe();
             } else if status.iter().flat_map(|it| &it.cause).any(|it| it.contains("no other has a copy")) {
                 node.put_sound_disk_back();
             } else if status.as_ref().is_some_and(|it| self.is_told_to_correct_its_list(it)) {
@@ -194,6 +197,16 @@ impl Operator {
     /// In a reckless plan not until the voters have stopped, so the run fails if they go on regardless.
     fn may_give_up_commits(&self) -> bool {
         !self.scene.plan.is_reckless || self.trusts_group() || self.scene.history.lock().accepted_forks > 0
+    }
+
+    /// It can be shown so only while the one voter that is left is damaged, and cannot tell it of its removal.
+    fn is_removed_and_behind(&self, node: &Node, status: &NodeStatus) -> bool {
+        let was_damaged = self.members.iter().all(|host| self.scene.damaged_voters.lock().contains(host));
+        self.scene.plan.is_reckless
+            && self.has_one_voter()
+            && was_damaged
+            && !self.members.contains(&node.plan.host)
+            && status.cause.as_ref().is_some_and(|cause| cause.contains("its disk is behind"))
     }
 
     fn is_told_to_correct_its_list(&self, status: &NodeStatus) -> bool {

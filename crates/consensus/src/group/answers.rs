@@ -85,7 +85,8 @@ impl Group {
         });
         let why = match conflict {
             Some(why) => why,
-            None if members.sole_voter().is_some() && !self.lists(address, &report).await => UNLISTED.into(),
+            // A learner that is asked has a list of its own, which is no reason to refuse.
+            None if members.sole_voter() == own.me && !self.lists(address, &report).await => UNLISTED.into(),
             None => return None,
         };
         Some(Outcome::Refused(format!("{address} cannot be added: {why}")))

@@ -72,6 +72,22 @@ fn a_lone_voter_takes_no_second_until_its_list_names_that_one() {
     }
 }
 
+/// The voter's own list is right. It is away, so the learner is asked, whose list names only the two of them.
+#[test]
+fn a_learner_refuses_no_newcomer_for_what_its_own_list_lacks() {
+    World::run(0, async |world| {
+        drop(start(&world, "v1", &[]).await);
+        let newcomers = ["v2", "v3"].map(|host| launch_voter(&world, host, voter_options(&["v1", host])));
+        let _lone = start(&world, "v1", &VOTERS).await;
+        let has_members = || newcomers[0].status().group.is_some_and(|group| group.leader.is_some());
+        tokio::select! {
+            () = until(has_members) => world.machine("v1").kill(),
+            added = change(&world, "add", "v2") => panic!("it was never a learner: {added:?}"),
+        }
+        assert!(!change(&world, "add", "v3").await.unwrap_err().contains("--voters of the only voter"));
+    });
+}
+
 #[test]
 fn nor_does_it_do_without_a_list_afterwards() {
     World::run(0, async |world| {

@@ -26,6 +26,12 @@ fn every_seed_that_has_ever_failed_passes() {
     run(ONCE_FAILED.len() as u64, |index| Plan::draw(ONCE_FAILED[index as usize]));
 }
 
+#[test]
+fn so_does_every_reckless_one() {
+    const SEEDS: &[u64] = &[4, 21, 122, 175, 1824, 1972];
+    run(SEEDS.len() as u64, |index| Plan::reckless(SEEDS[index as usize]));
+}
+
 fn scripted(at_seconds: u64, fault: FaultKind, host: &'static str, lasts_seconds: u64) -> ScriptedFault {
     ScriptedFault { at: Duration::from_secs(at_seconds), fault, host, lasts: Duration::from_secs(lasts_seconds) }
 }
