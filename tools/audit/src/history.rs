@@ -106,10 +106,11 @@ pub struct Tally {
     pub job_commits: usize,
     pub aborts: usize,
     pub unknown_outcomes: usize,
-    /// These three count only statements of acknowledged transactions.
+    /// These four count only statements of acknowledged transactions.
     pub rollbacks_to_savepoints: usize,
     pub key_changes: usize,
     pub schema_changes: usize,
+    pub repeatable_reads: usize,
     pub snapshots: usize,
     /// How many different commits each node was seen at.
     pub states: Vec<usize>,
@@ -161,6 +162,7 @@ impl History {
             rollbacks_to_savepoints: statements(|statement, _| matches!(statement, Statement::RollbackTo(_))),
             key_changes: statements(|statement, rows| matches!(statement, Statement::Move { .. }) && rows > 0),
             schema_changes: statements(|statement, _| statement.is_ddl()),
+            repeatable_reads: statements(|statement, _| *statement == Statement::RepeatableRead),
             snapshots: self.snapshots().count(),
             states: (0..self.shape().0).map(states).collect(),
             failed_calls: self.0.iter().filter(|event| matches!(event, Event::Failed { .. })).count(),

@@ -40,6 +40,9 @@ struct Recording {
     /// Rows of about 120 bytes in a job's table. It writes each about three times
     #[arg(long, default_value_t = 20_000, value_parser = value_parser!(i64).range(8..))]
     job_rows: i64,
+    /// Write with FOR UPDATE, subqueries and REPEATABLE READ too
+    #[arg(long)]
+    locking: bool,
     /// How long a call may go unanswered before its connection is given up
     #[arg(long, default_value = "10s")]
     timeout: Duration,
@@ -74,6 +77,7 @@ async fn record(recording: Recording) -> anyhow::Result<History> {
         small_writers,
         job_writers: recording.job_writers.into(),
         job_rows,
+        is_locking: recording.locking,
         timeout: recording.timeout.into(),
         patience: recording.patience.into(),
     })

@@ -58,7 +58,14 @@ impl Model {
                     count + 1
                 });
             }
-            Statement::Delete { table, keys } => return self.change(*table).take(keys).len() as u64,
+            Statement::Derive { table, keys, source } => {
+                let salt = self.tables[&Table::Shared].rows[source].0;
+                return self.apply(&Statement::Update { table: *table, keys: keys.clone(), salt });
+            }
+            Statement::Lock { table, keys } => return self.change(*table).rows.range(keys.clone()).count() as u64,
+            Statement::Delete { table, keys } | Statement::DeleteFound { table, keys } => {
+                return self.change(*table).take(keys).len() as u64;
+            }
             Statement::Move { table, keys, by } => {
                 let table = self.change(*table);
                 let moved = table.take(keys);
@@ -69,7 +76,7 @@ impl Model {
             Statement::Create(table) | Statement::Drop(table) => *self.change(*table) = Rows::default(),
             Statement::Truncate(table) => self.change(*table).rows.clear(),
             Statement::AddColumn { table, default } => self.change(*table).added += &format!("|{default}"),
-            Statement::Savepoint(_) | Statement::RollbackTo(_) | Statement::Release(_) => {}
+            Statement::RepeatableRead | Statement::Savepoint(_) | Statement::RollbackTo(_) | Statement::Release(_) => {}
         }
         0
     }

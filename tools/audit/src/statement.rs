@@ -64,6 +64,24 @@ pub enum Statement {
         keys: Range<i64>,
         by: i64,
     },
+    /// Comes first in its transaction.
+    RepeatableRead,
+    Lock {
+        table: Table,
+        keys: Range<i64>,
+    },
+    /// An update whose salt is a subquery's: the value of the shared row `source`. That must not change before the commit,
+    /// so the transaction locks it first.
+    Derive {
+        table: Table,
+        keys: Range<i64>,
+        source: i64,
+    },
+    /// A delete that finds its keys by a subquery.
+    DeleteFound {
+        table: Table,
+        keys: Range<i64>,
+    },
     Create(Table),
     Drop(Table),
     Truncate(Table),
@@ -100,6 +118,15 @@ impl Statement {
             Statement::Update { table, .. } => format!("UPDATE {table} SET v = (v * 31 + $3) % {MODULUS} {IN_RANGE}"),
             Statement::Delete { table, .. } => format!("DELETE FROM {table} {IN_RANGE}"),
             Statement::Move { table, .. } => format!("UPDATE {table} SET k = k + $3 {IN_RANGE}"),
+            Statement::RepeatableRead => "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ".into(),
+            Statement::Lock { table, .. } => format!("SELECT k FROM {table} {IN_RANGE} FOR UPDATE"),
+            Statement::Derive { table, .. } => format!(
+                "UPDATE {table} SET v = (v * 31 + (SELECT s.v FROM {} s WHERE s.k = $3)) % {MODULUS} {IN_RANGE}",
+                Table::Shared
+            ),
+            Statement::DeleteFound { table, .. } => {
+                format!("DELETE FROM {table} WHERE k IN (SELECT k FROM {table} {IN_RANGE})")
+            }
             Statement::Create(table) => format!("CREATE TABLE {table} (k bigint PRIMARY KEY, v bigint, pad text)"),
             Statement::Drop(table) => format!("DROP TABLE {table}"),
             Statement::Truncate(table) => format!("TRUNCATE {table}"),
@@ -113,8 +140,11 @@ impl Statement {
         let parameters = match self {
             Statement::Upsert { keys, salt: third, .. }
             | Statement::Update { keys, salt: third, .. }
+            | Statement::Derive { keys, source: third, .. }
             | Statement::Move { keys, by: third, .. } => vec![keys.start, keys.end, *third],
-            Statement::Delete { keys, .. } => vec![keys.start, keys.end],
+            Statement::Delete { keys, .. } | Statement::DeleteFound { keys, .. } | Statement::Lock { keys, .. } => {
+                vec![keys.start, keys.end]
+            }
             _ => Vec::new(),
         };
         (text, parameters)

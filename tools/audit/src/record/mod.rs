@@ -37,6 +37,8 @@ pub struct Options {
     pub job_writers: usize,
     /// The rows in a job's table. It writes each about three times.
     pub job_rows: i64,
+    /// Whether writers use `FOR UPDATE`, subqueries and `REPEATABLE READ` too.
+    pub is_locking: bool,
     /// How long a call may go unanswered before its connection is given up.
     pub timeout: Duration,
     /// How long the nodes may take to catch up, at the beginning and at the end.
@@ -139,8 +141,11 @@ impl Shared {
         while self.is_running() {
             let dice = &mut session.dice;
             let pause = if is_job { JOB_PAUSE_MAX.mul_f64(dice.random()) } else { Duration::ZERO };
-            let (work, commits) =
-                (Work { statements: Script::write(dice, writer, size), is_job, pause }, dice.random_bool(0.8));
+            let statements = match self.options.is_locking {
+                true => Script::write_locking(dice, writer, size, is_job),
+                false => Script::write(dice, writer, size),
+            };
+            let (work, commits) = (Work { statements, is_job, pause }, dice.random_bool(0.8));
             session.write(work, ready(commits)).await;
             sleep(SMALL_INTERVAL).await;
         }

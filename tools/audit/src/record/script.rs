@@ -49,6 +49,37 @@ impl Script<'_> {
         script.statements
     }
 
+    /// The same with `FOR UPDATE`, subqueries in writes and `REPEATABLE READ`. A job seldom has the last, since any commit
+    /// beside it is a conflict.
+    pub fn write_locking(dice: &mut StdRng, writer: usize, size: Size, is_job: bool) -> Vec<Statement> {
+        let steps = dice.random_range(size.steps_max / 4..=size.steps_max);
+        let is_repeatable = dice.random_bool(if is_job { 0.1 } else { 0.4 });
+        let statements = Vec::from_iter(is_repeatable.then_some(Statement::RepeatableRead));
+        let mut script = Script { dice, size, table: Table::Own(writer), depth: 0, statements };
+        script.update_shared(HOT_ROWS + writer as i64);
+        for _ in 0..steps {
+            let (table, keys) = (script.table, script.keys());
+            match script.dice.random_range(0..10) {
+                0 => script.statements.push(Statement::Lock { table, keys }),
+                1 => script.statements.push(Statement::DeleteFound { table, keys }),
+                _ => script.step(),
+            }
+        }
+        script.derive_from_hot_row();
+        script.statements
+    }
+
+    /// If the lock lets another writer by, the value that is read is not the one at this commit's place in the order.
+    fn derive_from_hot_row(&mut self) {
+        let (source, keys) = (self.hot_key(), self.keys());
+        self.statements.push(Statement::Lock { table: Table::Shared, keys: source..source + 1 });
+        self.statements.push(Statement::Derive { table: self.table, keys, source });
+        if self.dice.random() {
+            self.statements.push(Statement::Derive { table: Table::Shared, keys: source..source + 1, source });
+            self.update_shared(source);
+        }
+    }
+
     fn step(&mut self) {
         let (table, keys, salt) = (self.table, self.keys(), self.salt());
         if self.dice.random_bool(self.size.ddl) {

@@ -12,6 +12,7 @@ use crate::history::{Event, Snapshot, Ticket, Transaction};
 use crate::statement::{Statement, Table};
 
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(50);
+const SERIALIZATION_FAILURE: &str = "40001";
 
 pub struct Session {
     pub dice: StdRng,
@@ -64,7 +65,8 @@ impl Session {
         let (shared, id) = (self.shared.clone(), self.dice.random_range(1..i64::MAX));
         let (is_job, statements) = (work.is_job, Vec::new());
         let mut record = Transaction { id, is_job, statements, ticket: None, commit_sent: None, acknowledged: None };
-        self.call(async |client| {
+        let may_conflict = work.statements.first() == Some(&Statement::RepeatableRead);
+        let send = async |client: &Client| {
             client.execute("BEGIN", &[]).await?;
             for statement in work.statements {
                 let (text, parameters) = statement.sql();
@@ -82,6 +84,13 @@ impl Session {
             }
             record.commit_sent = Some(shared.now());
             client.execute("COMMIT", &[]).await.map(|_| record.acknowledged = Some(shared.now()))
+        };
+        self.call(async |client| match send(client).await {
+            // It counts as an abort. No other transaction may be told this.
+            Err(Failure { state: Some(state), .. }) if may_conflict && state == SERIALIZATION_FAILURE => {
+                client.execute("ROLLBACK", &[]).await.map(drop)
+            }
+            outcome => outcome,
         })
         .await;
         let acknowledged = record.acknowledged.and(record.ticket);

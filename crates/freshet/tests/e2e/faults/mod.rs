@@ -114,13 +114,24 @@ async fn the_promises_hold_through_failovers() {
     run("failovers", Cluster::start(Budgets::TINY, &["--retain", "1MB"], 3).await, 1500, schedule_with_failovers).await;
 }
 
-async fn run(name: &str, mut cluster: Cluster, job_rows: i64, schedule: fn(&mut StdRng, bool) -> Vec<Round>) {
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_promises_hold_with_row_locks_subqueries_and_repeatable_read() {
+    run_load("locking", Cluster::start(Budgets::TINY, &[], 3).await, 1200, true, schedule_with_failovers).await;
+}
+
+type Schedule = fn(&mut StdRng, bool) -> Vec<Round>;
+
+async fn run(name: &str, cluster: Cluster, job_rows: i64, schedule: Schedule) {
+    run_load(name, cluster, job_rows, false, schedule).await;
+}
+
+async fn run_load(name: &str, mut cluster: Cluster, job_rows: i64, is_locking: bool, schedule: Schedule) {
     let setting = |name| std::env::var(name).map_or(1, |value| value.parse().expect("a number"));
     let (seed, schedules) = (setting("FAULT_SEED"), setting("FAULT_SCHEDULES"));
     let timeout = if cluster.has_followers() { CALL_TIMEOUT } else { DEADLINE };
     let (urls, patience) = (cluster.urls(), DEADLINE);
     cluster.back_up().await;
-    let options = Options { urls, seed, small_writers: 4, job_writers: 2, job_rows, timeout, patience };
+    let options = Options { urls, seed, small_writers: 4, job_writers: 2, job_rows, is_locking, timeout, patience };
     let recorder = Recorder::start(options).await.unwrap();
 
     let mut dice = StdRng::seed_from_u64(seed + job_rows as u64);
@@ -151,6 +162,10 @@ async fn run(name: &str, mut cluster: Cluster, job_rows: i64, schedule: fn(&mut 
         }
     }
     wait_for("enough to have happened", async || recorder.tally().is_enough().then_some(())).await;
+    if is_locking {
+        wait_for("commits under REPEATABLE READ", async || (recorder.tally().repeatable_reads >= 20).then_some(()))
+            .await;
+    }
     cluster.until_replicas_have_sealed_and_folded().await;
     cluster.nodes().for_each(|node| cluster.weigh(node, &recorder));
 

@@ -79,8 +79,16 @@ async fn every_command_works_on_a_secured_cluster_and_no_secret_shows() {
 
     let urls = urls.map(|url| url.replace("freshet@", &format!("freshet:{}@", secrets.password)));
     let (timeout, patience) = (DEADLINE, DEADLINE);
-    let options =
-        Options { urls: urls.to_vec(), seed: 1, small_writers: 2, job_writers: 1, job_rows: 2000, timeout, patience };
+    let options = Options {
+        urls: urls.to_vec(),
+        seed: 1,
+        small_writers: 2,
+        job_writers: 1,
+        job_rows: 2000,
+        is_locking: false,
+        timeout,
+        patience,
+    };
     let recorder = Recorder::start(options).await.unwrap();
     wait_for("enough to have happened", async || recorder.tally().is_enough().then_some(())).await;
     let verdict = check(&recorder.finish().await);
