@@ -93,13 +93,25 @@ impl Session<'_> {
     }
 
     fn open(&mut self, isolation: &'static str, read_only: bool, explicit: bool) -> SqlResult<()> {
-        let transaction = Some(self.context.database.begin(isolation_of(isolation)?)?);
+        let transaction = self.context.database.begin(isolation_of(isolation)?)?;
+        self.open_with(Some(transaction), isolation, read_only, explicit);
+        Ok(())
+    }
+
+    /// Without a transaction the block has failed from the start.
+    fn open_with(
+        &mut self,
+        transaction: Option<Box<dyn Transaction>>,
+        isolation: &'static str,
+        read_only: bool,
+        explicit: bool,
+    ) {
         self.context.transaction_time = self.context.statement_time;
         self.context.read_only = read_only;
         let (start, savepoints) = (self.mark(), Vec::new());
         self.block = Some(Block {
             explicit,
-            failed: false,
+            failed: transaction.is_none(),
             transaction,
             isolation,
             queried: false,
@@ -107,7 +119,6 @@ impl Session<'_> {
             savepoints,
             lost: None,
         });
-        Ok(())
     }
 
     fn block(&mut self) -> &mut Block {
@@ -210,8 +221,10 @@ impl Session<'_> {
         } else {
             self.rollback();
         }
-        if chain {
-            self.open(isolation, read_only, true)?;
+        // An error here would say that the commit has not happened.
+        if chain && let Err(error) = self.open(isolation, read_only, true) {
+            self.warn(&error);
+            self.open_with(None, isolation, read_only, true);
         }
         Ok(if commit { "COMMIT" } else { "ROLLBACK" })
     }

@@ -121,3 +121,17 @@ async fn a_node_that_is_not_ready_refuses_logins_and_statements() {
     gate.ready.store(true, Ordering::SeqCst);
     wire.says("BEGIN", "BEGIN; open").await;
 }
+
+#[tokio::test]
+async fn a_commit_is_reported_though_no_transaction_can_be_chained_to_it() {
+    let node = Node::start().await;
+    let (gate, _front, mut wire) = gated(&node).await;
+    gate.verdict.send_replace(Some(true));
+    wire.says("BEGIN; INSERT INTO t VALUES (4)", "BEGIN; INSERT 0 1; open").await;
+    gate.ready.store(false, Ordering::SeqCst);
+    wire.says("COMMIT AND CHAIN", "WARNING 57P03; COMMIT; failed").await;
+    gate.ready.store(true, Ordering::SeqCst);
+    // The client takes itself to be in a block, so this must not commit by itself.
+    wire.says("INSERT INTO t VALUES (5)", "ERROR 25P02; failed").await;
+    wire.says("ROLLBACK; DELETE FROM t WHERE k > 3", "ROLLBACK; DELETE 1; idle").await;
+}
