@@ -1,5 +1,6 @@
 //! `freshet voters`
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use anyhow::Context;
@@ -7,6 +8,7 @@ use freshet_consensus::admin;
 use freshet_monitor::quorum::Quorum;
 use freshet_monitor::text::table;
 use freshet_net::status::{GroupStatus, VoterState, VoterStatus};
+use tokio::net::lookup_host;
 
 use crate::cluster::{self, Manifest};
 use crate::credentials::{self, CredentialArgs};
@@ -133,6 +135,9 @@ pub async fn run(Args { command }: Args) -> anyhow::Result<()> {
         }
         Command::Remove(ChangeArgs { address, .. }) => {
             if group.voters.iter().all(|voter| voter.address != *address) {
+                if let Some(listed) = other_name_of(address, &group).await {
+                    anyhow::bail!("cannot remove {address}: the group knows the voter there as {listed}; remove that");
+                }
                 eprintln!("{address} is not a member. If you expected one, write its address as it is listed here.");
             }
             admin::remove(&env, &via, address).await.with_context(|| format!("cannot remove {address}"))?;
@@ -150,6 +155,18 @@ pub async fn run(Args { command }: Args) -> anyhow::Result<()> {
     }
     println!("{}", if args.json { serde_json::to_string_pretty(&group)? } else { describe(&group) });
     Ok(())
+}
+
+/// It is only named, never removed unasked: the address may have passed to a newcomer since this command was first given.
+async fn other_name_of<'a>(address: &str, group: &'a GroupStatus) -> Option<&'a str> {
+    let resolve = async |name: &str| lookup_host(name).await.map(BTreeSet::from_iter).unwrap_or_default();
+    let meant = resolve(address).await;
+    for voter in &group.voters {
+        if !resolve(&voter.address).await.is_disjoint(&meant) {
+            return Some(&voter.address);
+        }
+    }
+    None
 }
 
 fn describe(group: &GroupStatus) -> String {

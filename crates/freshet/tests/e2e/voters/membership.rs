@@ -72,6 +72,21 @@ async fn a_lone_voter_grows_into_three_and_then_leaves() {
     cluster.holds_all(orders, [1, 2]).await;
 }
 
+/// One that began alone may be listed by its IP address, though its operator knows it by a name.
+#[tokio::test]
+async fn removing_a_voter_by_a_name_that_the_group_does_not_use_is_no_success() {
+    let mut group = Group::start(3, &[]).await;
+    let [_, _, lost] = group.roles().await;
+    group.voters[lost].kill();
+    let name = group.address(lost).replace("127.0.0.1", "localhost");
+    assert_ne!(name, group.address(lost));
+    let mut remove = freshet();
+    remove.args(["voters", "remove", &name, "--voters", &group.addresses()]);
+    let refusal = tokio::task::spawn_blocking(move || error_of(&mut remove)).await.unwrap();
+    assert_mentions(&refusal, &[group.address(lost)]);
+    assert_eq!(members(&group).await.len(), 3);
+}
+
 /// The procedure of docs/running.md, for a machine that is gone with its address.
 #[tokio::test]
 async fn a_lost_voter_is_replaced_at_another_address() {

@@ -15,7 +15,7 @@ use super::orders::execute;
 use super::{TABLE, run};
 use crate::cluster::Site;
 use crate::harness::link::State;
-use crate::harness::{Group, Node, Shows, expect_failure, freshet, sql, take_turn, wait_for};
+use crate::harness::{Group, Node, freshet, sql, take_turn, wait_for};
 
 /// Fails in a large statement and rolls back to its savepoint, again and again, until that fails too.
 async fn fail_and_retry(job: &Client, first: usize) -> tokio_postgres::Error {
