@@ -63,6 +63,9 @@ enum Command {
     Add(String),
     Remove(String),
     Lead(String),
+    /// A leader's word to take over stays on its way until `deliver_late`, whatever is cut by then.
+    DelayHandOvers,
+    DeliverLate,
     /// A request of the first voter's for the second's vote, in this term, arrives whatever is cut. The answer is lost.
     AskForVote(String, String, u64),
     Status,
@@ -170,6 +173,8 @@ struct World {
     nodes: BTreeMap<String, Node>,
     listed: Vec<String>,
     cut: BTreeSet<String>,
+    /// From whom, and to whom.
+    delayed: Option<Vec<(VoterId, String, RaftMessage)>>,
 }
 
 impl World {
@@ -261,6 +266,11 @@ impl World {
                     let is_it = |node: &Node| node.machine.as_ref().is_some_and(|machine| machine.me == to);
                     let found = self.nodes.iter().find(|(other, node)| is_it(node) && self.is_linked(&name, other));
                     let Some(other) = found.map(|(other, _)| other.clone()) else { continue };
+                    let kind = message.clone().into_raft(from, to).unwrap().msg_type;
+                    if let Some(delayed) = self.delayed.as_mut().filter(|_| kind == MessageType::MsgTimeoutNow) {
+                        delayed.push((from, other, message));
+                        continue;
+                    }
                     let machine = self.node(&other).machine.as_mut().unwrap();
                     machine.note_progress(from, synced, synced, has_room);
                     machine.receive(from, message).unwrap();
@@ -346,6 +356,12 @@ impl goldenscript::Runner for World {
             Command::Add(name) => output = self.change(Change::Add(name.clone())),
             Command::Remove(name) => output = self.change(Change::Remove(name.clone())),
             Command::Lead(name) => output = self.change(Change::Lead(name.clone())),
+            Command::DelayHandOvers => self.delayed = Some(Vec::new()),
+            Command::DeliverLate => {
+                for (from, to, message) in self.delayed.take().unwrap() {
+                    self.node(&to).machine.as_mut().unwrap().receive(from, message)?;
+                }
+            }
             Command::AskForVote(candidate, voter, term) => {
                 let does = if self.ask_for_vote(candidate, voter, *term) { "votes" } else { "does not vote" };
                 output = format!("{voter} {does} for {candidate} in term {term}\n");

@@ -10,7 +10,7 @@
 //! - Nothing is proposed after a change until it has committed. So whoever holds a later entry knows who votes.
 
 use raft::StateRole;
-use raft::eraftpb::{ConfChange, ConfChangeType};
+use raft::eraftpb::{ConfChange, ConfChangeType, MessageType};
 
 use super::Machine;
 use crate::members::{Member, Members, VoterId};
@@ -99,6 +99,18 @@ impl Machine {
         self.raft.transfer_leader(voter.0);
         self.advance();
         Outcome::Working
+    }
+
+    /// The word to take over may arrive at any later time, and the election that it starts waits for no lease. So where Raft
+    /// would give the hand-over up and go on leading, the term ends.
+    pub(super) fn finish_handing_over(&mut self) {
+        let raft = &self.raft.raft;
+        if raft.msgs.iter().any(|message| message.msg_type == MessageType::MsgTimeoutNow) {
+            self.handed_over_in = Some(raft.term);
+        }
+        if self.is_leader() && raft.lead_transferee.is_none() && self.handed_over_in == Some(raft.term) {
+            self.step_down();
+        }
     }
 
     fn is_caught_up(&self, voter: VoterId) -> bool {

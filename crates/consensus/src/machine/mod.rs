@@ -84,6 +84,8 @@ pub struct Machine {
     election_ticks: usize,
     /// It may have helped to give a lease just before it stopped, so it votes for nobody until this tick.
     abstains_until: u64,
+    /// The last term in which it has told another voter to take over.
+    handed_over_in: Option<u64>,
 
     unwritten: Vec<Entry>,
     writing: Option<Writing>,
@@ -143,6 +145,7 @@ impl Machine {
             ticks: 0,
             election_ticks: ELECTION_TICKS,
             abstains_until: if has_had_leader { LEASE_TICKS.max(others_lease_ticks) } else { 0 },
+            handed_over_in: None,
             unwritten: Vec::new(),
             writing: None,
             last_batch: 0,
@@ -351,6 +354,7 @@ impl Machine {
     fn advance(&mut self) {
         loop {
             self.begin_term();
+            self.finish_handing_over();
             self.advance_reads();
             if !self.raft.has_ready() {
                 return;
