@@ -7,7 +7,7 @@
 - **Cause:** Nothing on those three disks or command lines says that the group has changed.
 - **Why no fix exists:** Take a second run, in which 2 is killed and 1 backed up at the same moments, and then all lose power, 3 loses its disk, and no newcomer ever was.
   Voters 1, 2 and 3 then start with the same bytes and flags in both runs, and get the same messages, since nothing else reaches them. So they do the same in both. In the second run
-  they are the whole group, with one bad disk, and guarantee 3 has them elect a leader. Refusing after an emptied disk would not help: give 3 its own backup of that moment, and the second run
+  they are the whole group, with one bad disk, and [the promises](../docs/guarantees.md#when-a-voter-is-lost) have them elect a leader. Refusing after an emptied disk would not help: give 3 its own backup of that moment, and the second run
   is a plain power cut. Nor would demands on `--voters`: the first lists were right when they were written, and are right in the second run.
 - **What is mended:** every form in which some other node does reach them. A decoder or replica that is ahead [stops them](bug-voters-on-one-snapshot-take-writes.md), before any
   election if it calls at their start. If they have a leader, all of them stop once one is called by a voter whose log has replaced them, or finds that a silent fellow has such a log.

@@ -11,4 +11,4 @@
 - **Test:** the first two in `tools/sim/tests/sim/old_groups.rs`, and the simulator's reckless plans. In `forks.rs` the three voters are now started with
   `--trust-disk`, since they would else stop before they had used a position again. Its assertions are as they were.
 - **Cost:** a voter that starts while there is no leader waits 0.4 s, or 2 s if no decoder calls. One follower that holds commits of a lost history stops a whole
-  group, as it does a lone voter, unless a restore gave those up.
+  group, as it does a lone voter, unless a restore gave those up, or [made them](bug-restored-copy-stops-the-group.md).

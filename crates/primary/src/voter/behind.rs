@@ -7,6 +7,9 @@
 //!
 //! A restore gives commits up on purpose, and goes on at least [`RESTORE_GAP`] further. So the followers of the histories
 //! that it has left stand before that leap, and prove nothing.
+//!
+//! One that stands after a leap which this log lacks has followed a restored copy, as in a rehearsal. That stops no group
+//! which has a leader, since its disks need have lost nothing.
 
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
@@ -70,6 +73,11 @@ pub fn check_holds(store: &Store, end: Lsn, tip: Tip) -> Result<(), String> {
     let is_given_up = bounds.windows(2).any(|term| term[1] - term[0] > RESTORE_GAP && tip.lsn < term[1]);
     let is_forked = history.compare(applied, tip) == Comparison::Forked;
     if tip.lsn > end || is_forked && !is_given_up { Err(lacks(tip.lsn)) } else { Ok(()) }
+}
+
+/// The leap is counted from the copy's end, and this log may have gone on a little since.
+pub fn is_of_a_restored_copy(end: Lsn, held: Lsn) -> bool {
+    held - end > RESTORE_GAP / 2
 }
 
 fn lacks(held: Lsn) -> String {

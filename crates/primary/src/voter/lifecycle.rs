@@ -23,6 +23,9 @@ use tracing::error;
 use super::{Node, base_backup, behind, term};
 use crate::directory::Directory;
 
+/// For voters that have kept running to elect a leader, after a split vote too.
+const ELECTION_TIMEOUTS_AWAITED: u32 = 5;
+
 pub struct Lifecycle {
     node: Arc<Node>,
     /// It stays open from one joining to the next, since sessions may still hold its snapshots.
@@ -138,6 +141,10 @@ impl Lifecycle {
         let held = node.followers.furthest();
         if held <= Some(reach) {
             return Ok(admission);
+        }
+        if held.is_some_and(|held| behind::is_of_a_restored_copy(reach, held)) {
+            let election = sleep(ELECTION_TIMEOUTS_AWAITED * node.options.election_timeout);
+            node.stopping.run_until_cancelled(election).await.ok_or(Fault::Stopping)?;
         }
         // The others may have gone on since they answered, so only a later round can tell.
         let again = self.join(Some(wal)).await?.expect("a voter with a log makes no database");

@@ -51,7 +51,8 @@ async fn answer_from(node: &Node, store: Store, request: Request, link: &mut Lin
 }
 
 /// The asker's tip was committed before it asked. So a position that a quorum confirms afterwards covers that tip,
-/// unless the log has forked. Then the whole group is behind, and stops, but for the operator's word that it is not.
+/// unless the log has forked. Then the whole group is behind, and stops, but for the operator's word that it is not,
+/// or an asker that a restore has led away.
 async fn position(node: &Node, store: &Store, asker: Tip) -> Result<Tip, Broken> {
     let confirmed = node.group.confirm().await?;
     let mut applied = store.watch_applied();
@@ -60,7 +61,7 @@ async fn position(node: &Node, store: &Store, asker: Tip) -> Result<Tip, Broken>
     if timeout(STALE_AFTER, waiting).await != Ok(true) {
         return Err(Broken::Peer("it is behind in applying its log".into()));
     }
-    if !node.options.trust_disk {
+    if !node.options.trust_disk && !behind::is_of_a_restored_copy(confirmed, asker.lsn) {
         behind::check_holds(store, confirmed, asker)
             .unwrap_or_else(|why| node.group.fail_together(behind::of_the_group(&why)));
     }

@@ -4,11 +4,15 @@ use std::time::Duration;
 
 use freshet_consensus::admin;
 use freshet_env::sim::{DiskImage, World};
-use freshet_primary::{PrimaryOptions, Voter};
+use freshet_primary::{PrimaryOptions, Voter, restore};
+use freshet_replica::Replica;
 use tokio::time::sleep;
 
 use crate::group::{Group, VOTERS};
-use crate::nodes::{DECODERS, addresses, commit, eventually, launch_voter, never, start_decoder, voter_options};
+use crate::nodes::{
+    DECODERS, addresses, commit, eventually, launch_replica, launch_voter, never, start_decoder, start_primary,
+    start_replica, voter_options,
+};
 
 const PRESENT: [&str; 3] = ["v1", "v4", "v5"];
 
@@ -79,6 +83,54 @@ fn they_all_stop_if_they_hear_of_it_only_later_and_go_on_as_they_say() {
             group.commit(4).await;
         });
     }
+}
+
+/// A restore is rehearsed on a copy of v1's disk, and r3 follows that. It is then pointed at the group's decoders.
+async fn stray_from_a_rehearsal(world: &World) -> Replica {
+    let machine = world.machine("primary");
+    machine.restore_disk(&world.machine("v1").save_disk());
+    machine.restart();
+    restore::from_voter(&machine.env(), &voter_options(&[])).await.unwrap();
+    let _copy = (start_primary(world).await, start_decoder(world, "d3", &["primary"]));
+    let _follower = start_replica(world, "r3", &["d3"]).await;
+    sleep(Duration::from_secs(2)).await;
+    machine.kill();
+    launch_replica(world, "r3", &DECODERS)
+}
+
+#[test]
+fn a_replica_of_a_restored_copy_stops_no_voter_of_a_group_that_is_running() {
+    for seed in 0..5 {
+        World::run(seed, async |world| {
+            let mut group = Group::start(&world).await;
+            group.commit(1).await;
+            let stray = stray_from_a_rehearsal(&world).await;
+            never("a voter stops", || group.voters.values().any(has_stopped)).await;
+            assert!(stray.status().cause.is_some_and(|cause| cause.contains("on another history")));
+
+            let [leader, ..] = group.roles().await;
+            world.machine(leader).kill();
+            sleep(Duration::from_millis(900)).await;
+            group.restart(leader);
+            group.until_whole().await;
+            group.commit(2).await;
+            group.replicas_show(&[1, 2]).await;
+        });
+    }
+}
+
+/// Nothing tells this from disks that have been put back to before a real restore.
+#[test]
+fn but_voters_that_all_start_together_take_its_word() {
+    World::run(0, async |world| {
+        let mut group = Group::start(&world).await;
+        group.commit(1).await;
+        let _stray = stray_from_a_rehearsal(&world).await;
+        sleep(Duration::from_secs(2)).await;
+        VOTERS.into_iter().for_each(|host| group.restart(host));
+        never("one leads", || VOTERS.iter().any(|host| group.leads(host))).await;
+        assert!(group.voters.values().all(has_stopped));
+    });
 }
 
 /// v1, v2 and v3 become v1, v4 and v5, which commit key 2. Then v1 is put back to before that, v3 is emptied, and the
