@@ -7,7 +7,7 @@
 - **Cause:** Only the replicas could tell [such a decoder](bug-lost-decoder-disk-forgets-a-kept-off-column.md) that anything was kept off.
 - **Fix:** The source shows it too (`source/traces.rs`): our publication's comment has a digest of the flags, and a physical slot is named
   `freshet_sel_5` in place of `freshet_wal_5`. A decoder with a new or old disk that finds this waits until a replica says what was kept off, or
-  a person runs `source remove`. It needs neither if the digest is of its own flags, and they name no table's column.
+  a person runs `source remove`. It needs neither if the digest is of its own flags, and they name no column.
   A replica first applies what it holds, since after a restart its store is behind.
   Where the source has no trace left, nothing can tell this from a first start. That takes the loss of the slot as well, with `--read wal` or `--publication`.
   Nor is there one for a decoder that changes from `--publication` to `--read wal` just then, since its old slot may be anybody's.

@@ -31,14 +31,20 @@ impl Traces {
             publication::is_ours_in_sql(source)
         );
         let (has_logical, has_selective, comments): (bool, bool, Vec<String>) = sql.ask(&query).await?;
-        // A column stays off under its table's later names, which no flag shows.
-        let names_columns = source.excluded_columns.iter().any(|column| !column.table.is_empty());
+        // A column stays off under its own later names and its table's, which no flag shows.
+        let names_columns = !source.excluded_columns.is_empty();
         let says_more = |comment: &String| {
             comment != publication::COMMENT && (names_columns || *comment != publication::comment(source))
         };
         let keeps_more_off = has_selective || comments.iter().any(says_more);
         Ok(Traces { confirmed, has_nameless_slot: has_logical && comments.is_empty(), keeps_more_off })
     }
+}
+
+/// Stands in for the traces that have gone with our slot: a physical one that keeps no WAL. The next copy drops it.
+pub(super) async fn leave_one(sql: &mut Connection, source: &Source) -> Result<()> {
+    let name = slot_names::physical_in_sql(source, true);
+    in_time(sql.execute(&format!("SELECT pg_create_physical_replication_slot({name}, false)"))).await.map(drop)
 }
 
 /// Gives a physical slot the name that our flags call for, once those have been held against the earlier ones.

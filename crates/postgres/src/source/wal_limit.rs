@@ -2,10 +2,11 @@
 //! costs only a fresh copy. Only a running decoder can enforce this; `max_slot_wal_keep_size` covers one that is down.
 
 use freshet_types::DatabaseId;
-use tracing::error;
+use tracing::{error, warn};
 
 use super::ownership::Witness;
 use super::slot::{self, Slot};
+use super::traces::{self, Traces};
 use super::{Connection, hosts, in_time, publication, slot_names, wal};
 use crate::{Interruption, Result, Source};
 
@@ -31,7 +32,14 @@ pub(crate) async fn enforce(source: &Source, database: DatabaseId, witness: Witn
     if retained_bytes > source.wal_bytes_max
         && (slot.database == database || was_carried(&mut slot.connection, &source, database).await?)
     {
+        let traces = Traces::find(&mut slot.connection, &source, None).await?;
         slot.clear(witness).await?;
+        // Or a decoder that waits to hear what has been kept off would take its next start for a first one.
+        if traces.keeps_more_off
+            && let Err(why) = traces::leave_one(&mut slot.connection, &source).await
+        {
+            warn!("the source no longer shows that something is kept off the replicas: {why}");
+        }
         error!(
             "dropped the slot, which held {} MB of WAL on the source, and so all tables must be copied afresh; \
              if the source has room for more, raise --max-source-wal",

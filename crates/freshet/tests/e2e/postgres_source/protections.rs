@@ -4,7 +4,7 @@ use std::fs;
 
 use freshet_net::status::{Duty, NodeStatus};
 
-use super::promises::{PGOUTPUT, WAL, drop_slots};
+use super::promises::{PGOUTPUT, WAL, drop_slots, wait_for_log};
 use super::takeover::{put_back, snapshot_disk};
 use super::{ORDERS, Trio, decoder_at, source_with};
 use crate::cluster::Site;
@@ -240,6 +240,59 @@ async fn with_every_disk_new_a_forgotten_flag_sends_nothing_until_a_person_has_r
         output_of(freshet().args(["source", "remove", "--source", &trio.postgres.url()]));
         trio.decoder.restart().await;
         trio.assert_returns("audit").await;
+    }
+}
+
+#[tokio::test]
+async fn nor_does_the_cap_on_wal_end_that_wait() {
+    for read in [PGOUTPUT, WAL] {
+        let mut trio = Trio::start_with(USERS, &[read[0], read[1], "--max-source-wal=20MB", SECRETS[1]]).await;
+        trio.decoder.wipe();
+        trio.replica.wipe();
+        trio.replica.start();
+        trio.decoder.flags.pop();
+        trio.decoder.start();
+        complaint_of(&trio.decoder, "source remove").await;
+        for _ in 0..3 {
+            trio.run("SELECT pg_logical_emit_message(true, 'test', ''), pg_switch_wal()").await;
+        }
+        wait_for_log(&trio.decoder, "dropped the slot").await;
+        trio.wait_on_source("NOT EXISTS (SELECT FROM pg_replication_slots WHERE restart_lsn IS NOT NULL)").await;
+        trio.decoder.kill();
+        trio.decoder.start();
+        complaint_of(&trio.decoder, "source remove").await;
+
+        trio.decoder.kill();
+        trio.wait_on_source("NOT EXISTS (SELECT FROM pg_stat_replication)").await;
+        output_of(freshet().args(["source", "remove", "--source", &trio.postgres.url()]));
+        assert!(trio.run("SELECT FROM pg_replication_slots").await.is_empty());
+    }
+}
+
+#[tokio::test]
+async fn the_same_flags_do_not_cover_a_column_that_has_been_renamed() {
+    let mut trio = Trio::start_with(USERS, &[PGOUTPUT[0], PGOUTPUT[1], "--exclude-columns=password"]).await;
+    trio.run("ALTER TABLE users RENAME password TO secret").await;
+    assert_mentions(&trio.wait_until_set_aside("users").await, &["under another name"]);
+    trio.decoder.wipe();
+    trio.replica.wipe();
+    trio.replica.start();
+    trio.decoder.start();
+    complaint_of(&trio.decoder, "source remove").await;
+}
+
+#[tokio::test]
+async fn a_fresh_copy_after_the_cap_needs_nobody_and_leaves_one_slot() {
+    for read in [PGOUTPUT, WAL] {
+        let mut trio = Trio::start_with(USERS, &[read[0], read[1], "--max-source-wal=20MB", SECRETS[0]]).await;
+        trio.decoder.kill();
+        for _ in 0..3 {
+            trio.run("SELECT pg_logical_emit_message(true, 'test', ''), pg_switch_wal()").await;
+        }
+        trio.run("INSERT INTO audit VALUES (2, '')").await;
+        trio.decoder.start();
+        trio.assert_returns("audit").await;
+        trio.wait_on_source("count(*) = 1 AND count(restart_lsn) = 1 FROM pg_replication_slots").await;
     }
 }
 
