@@ -11,5 +11,5 @@
   (`source/event_triggers.rs`). Any refusal that remains sets the table aside, with the trigger's words and the remedy, and is tried again.
 - **Test:** `tables_are_published_and_withdrawn_beside_an_event_trigger_that_names_no_schema` and the two after it in
   `crates/freshet/tests/e2e/postgres_source/owners_work.rs`. Without the fix the update went on failing.
-- **Cost:** a trigger that could not have run may miss such a withdrawal. Where neither way is open, a table that loses its key stays published until a person
+- **Cost:** a trigger that could not have run may miss such a withdrawal. Where neither way is open, a table that loses its key [stays published](bug-event-trigger-keeps-a-keyless-table-published.md) until a person
   mends the trigger, or has installed `etc/withdraw-at-once.sql`.

@@ -203,6 +203,25 @@ async fn triggers_are_passed_by_only_to_withdraw_a_table_whose_updates_fail() {
 }
 
 #[tokio::test]
+async fn a_decoder_that_is_no_superuser_withdraws_such_a_table_too() {
+    let schema = format!(
+        "CREATE ROLE ann LOGIN REPLICATION; GRANT CREATE ON DATABASE postgres TO ann; GRANT CREATE ON SCHEMA public TO PUBLIC;
+         SET ROLE ann; {DDL_LOG} {ORDERS}"
+    );
+    let trio = Trio::start_as("ann", &schema, &PGOUTPUT).await;
+    trio.run(&format!("{LOG_DDL} ALTER TABLE orders DROP CONSTRAINT orders_pkey")).await;
+    wait_for_log(&trio.decoder, "DROP TABLE ONLY").await;
+    let source = trio.postgres.connect().await;
+    let update = || wait_for("an update", async || source.simple_query("UPDATE orders SET id = 1").await.ok());
+    expect_failure("event-trigger-keeps-a-keyless-table-published", Shows::Always, async {
+        within(3, "an update", update()).await;
+    })
+    .await;
+    trio.run("ALTER FUNCTION log_ddl SET search_path = public").await;
+    update().await;
+}
+
+#[tokio::test]
 async fn a_table_that_a_trigger_keeps_from_being_published_is_set_aside_until_that_is_mended() {
     let trio = Trio::start_with(ORDERS, &PGOUTPUT).await;
     trio.run(
