@@ -68,6 +68,10 @@ impl Room {
         lacking.map_or(Ok(()), |gauge| Err(gauge.full(bytes)))
     }
 
+    pub fn reserve_bytes(&self) -> u64 {
+        self.0.as_ref().map_or(0, |gauge| gauge.reserve_bytes)
+    }
+
     pub async fn wait(&self) {
         while self.check().is_err() {
             sleep(RETRY_PAUSE).await;

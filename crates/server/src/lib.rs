@@ -83,7 +83,7 @@ pub fn serve(
     let server = Server {
         env: env_of_sessions,
         memory,
-        backlogs: Backlogs::new(env.disk.clone(), spill_dir),
+        backlogs: Backlogs::new(env, spill_dir),
         sessions,
         cluster,
         reports,

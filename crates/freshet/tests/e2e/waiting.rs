@@ -10,7 +10,9 @@ use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 use tokio_postgres::Client;
 
-use crate::harness::{Node, assert_right_or_refused, connect, rows_or_refusal, sql};
+use crate::harness::{
+    Node, Shows, assert_right_or_refused, connect, expect_failure, rows_or_refusal, sql, take_turn, within,
+};
 
 /// For a request to reach a queue for memory, which no status shows. If it is late, the test is only easier.
 const TIME_TO_QUEUE: Duration = Duration::from_secs(1);
@@ -98,6 +100,61 @@ async fn no_kind_of_write_keeps_memory_for_a_wide_row_while_it_waits_for_a_lock(
         wait_together(&primary, &holder, &vec![statement.to_owned(); 4]).await;
     }
     assert_eq!(sql(&holder, "SELECT views, length(body) FROM docs").await, ["4|0", "16|4000000", "8|0"]);
+}
+
+/// The first row of `docs` is locked, and the others have so many bytes.
+async fn with_first_row_locked(row_bytes: &[usize]) -> (Node, Client) {
+    let table = "CREATE TABLE docs (id int PRIMARY KEY, views int, body text); INSERT INTO docs VALUES (0, 0, '')";
+    let (primary, holder) = least_primary(table).await;
+    for (id, bytes) in (1..).zip(row_bytes) {
+        sql(&holder, &format!("INSERT INTO docs VALUES ({id}, 0, repeat('d', {bytes}))")).await;
+    }
+    sql(&holder, "BEGIN; UPDATE docs SET views = views WHERE id = 0").await;
+    (primary, holder)
+}
+
+async fn assert_waiters_fit(primary: &Node, statement: &str) {
+    let watch = primary.watch_memory().await;
+    let all_wait = async {
+        start_waiters(primary, 250, statement).await;
+        primary.wait_until("has them all", |status| status.lock_waits == 250).await;
+    };
+    watch.during(all_wait).await;
+}
+
+#[tokio::test]
+async fn writers_that_wait_for_one_row_do_not_keep_the_wide_ones_after_it() {
+    let _turn = take_turn().await;
+    let (primary, _holder) = with_first_row_locked(&[1_000_000; 2]).await;
+    assert_waiters_fit(&primary, "UPDATE docs SET views = views + 1").await;
+}
+
+#[tokio::test]
+async fn queries_that_wait_for_the_first_row_in_their_order_do_not_keep_the_others() {
+    let _turn = take_turn().await;
+    let (primary, _holder) = with_first_row_locked(&[1_000_000; 2]).await;
+    assert_waiters_fit(&primary, "SELECT id FROM docs ORDER BY views, id LIMIT 1 FOR UPDATE").await;
+}
+
+#[tokio::test]
+async fn writers_that_wait_for_one_row_do_not_keep_the_ordinary_ones_after_it() {
+    let _turn = take_turn().await;
+    let (primary, _holder) = with_first_row_locked(&[250_000; 5]).await;
+    let fit = assert_waiters_fit(&primary, "UPDATE docs SET views = views + 1");
+    expect_failure("lock-waiters-keep-their-batches", Shows::Sometimes, fit).await;
+}
+
+#[tokio::test]
+async fn writers_that_wait_with_a_wide_row_in_hand_do_not_stop_its_readers() {
+    let (primary, _holder) = with_first_row_locked(&[4_000_000]).await;
+    let copy = "INSERT INTO docs SELECT 0, views, body FROM docs WHERE id = 1 ON CONFLICT DO NOTHING";
+    start_waiters(&primary, 2, copy).await;
+    let reader = primary.connect().await;
+    expect_failure("waiters-with-wide-values-block-reads", Shows::Sometimes, async {
+        let read = sql(&reader, "SELECT length(body) FROM docs WHERE id = 1");
+        assert_eq!(within(3, "a read by key", read).await, ["4000000"]);
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -16,7 +16,7 @@ use std::task::{Poll, ready};
 use std::time::Duration;
 
 use bytes::BytesMut;
-use freshet_env::{Connection, Disk, File};
+use freshet_env::{Connection, Disk, Env, File, Room};
 use freshet_types::{SqlError, SqlResult};
 use futures::FutureExt;
 use tokio::io::{AsyncRead, AsyncReadExt, ReadBuf, ReadHalf};
@@ -29,26 +29,34 @@ const CHUNK_BYTES: usize = 32 << 10;
 /// Linux opens a window once a sixteenth of the socket's buffer is free.
 const ROUND_BYTES: usize = 512 << 10;
 const ROUND: Duration = Duration::from_millis(250);
-/// All the files together take at most one part in so many of the disk's room.
+/// All the files together take at most one part in so many of the disk's room beyond its reserve.
 const ROOM_DIVISOR: u64 = 4;
 
 /// Where all sessions' files are.
 pub struct Backlogs {
     disk: Arc<dyn Disk>,
+    room: Room,
     directory: PathBuf,
     made: AtomicU64,
     bytes: AtomicU64,
 }
 
 impl Backlogs {
-    pub fn new(disk: Arc<dyn Disk>, directory: PathBuf) -> Arc<Backlogs> {
-        Arc::new(Backlogs { disk, directory, made: 0.into(), bytes: 0.into() })
+    pub fn new(env: &Env, directory: PathBuf) -> Arc<Backlogs> {
+        Arc::new(Backlogs {
+            disk: env.disk.clone(),
+            room: env.room.clone(),
+            directory,
+            made: 0.into(),
+            bytes: 0.into(),
+        })
     }
 
     fn has_room(&self, bytes: usize) -> bool {
         let used = self.bytes.load(Relaxed);
-        let space = self.disk.space(&self.directory);
-        space.is_ok_and(|space| used + bytes as u64 <= space.free_bytes.saturating_add(used) / ROOM_DIVISOR)
+        let Ok(space) = self.disk.space(&self.directory) else { return false };
+        let spare = space.free_bytes.saturating_add(used).saturating_sub(self.room.reserve_bytes());
+        used + bytes as u64 <= spare / ROOM_DIVISOR
     }
 
     fn create(self: &Arc<Self>) -> Option<Backlog> {
@@ -179,5 +187,32 @@ fn arrived(outcome: std::io::Result<usize>) -> SqlResult<usize> {
     match outcome.map_err(connection_lost)? {
         0 => Err(connection_lost("the client has gone")),
         bytes => Ok(bytes),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+
+    use freshet_env::sim::World;
+    use tokio::time::sleep;
+
+    use super::*;
+
+    #[test]
+    fn what_clients_send_ahead_leaves_the_reserve_alone() {
+        World::run(1, async |world| {
+            let machine = world.machine("node");
+            machine.set_disk_capacity(Some(9 << 20));
+            let env = machine.env().with_reserve(Path::new("/"), Some(8 << 20)).unwrap();
+            let backlogs = Backlogs::new(&env, "/".into());
+            // A file with no name takes no room on this disk, so the capacity stands in.
+            while backlogs.has_room(CHUNK_BYTES) {
+                let used = backlogs.bytes.fetch_add(CHUNK_BYTES as u64, Relaxed) + CHUNK_BYTES as u64;
+                machine.set_disk_capacity(Some((9 << 20) - used));
+            }
+            sleep(ROUND).await;
+            assert!(backlogs.bytes.load(Relaxed) > 0 && env.room.check().is_ok());
+        });
     }
 }

@@ -7,7 +7,7 @@
 //! had come a little later.
 //!
 //! A cursor that may meet a wide row waits for memory before each batch. It keeps the memory until the next one
-//! only if it did meet one, and never while it waits for a lock. So a very wide row is locked in a batch of its own.
+//! only if it did meet one, and never while it waits for a lock. So a wide row is locked in a batch of its own.
 
 use std::sync::Arc;
 use std::vec;
@@ -24,7 +24,7 @@ use super::execution::{Execution, Portion};
 use super::filter::Filter;
 use super::helpers::WideBatches;
 use super::lookups::Lookups;
-use super::rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX};
+use super::rows::BATCH_ROWS_MAX;
 use crate::memory::RowRoom;
 
 /// A batch closes after this many rows have been looked at, so that a search can be cancelled.
@@ -51,6 +51,8 @@ enum Feed {
     /// Found and locked in one step, with no view.
     LockedKey(TableId, Vec<u8>),
     Keys(Arc<dyn View>, TableId, vec::IntoIter<Vec<u8>>),
+    /// Of rows that have passed the filter in this view, and need not again: it may draw a random number.
+    Chosen(Arc<dyn View>, TableId, vec::IntoIter<Vec<u8>>),
     Lookups(Box<Ahead<Lookups>>),
     Ranges(Arc<dyn View>, TableId, vec::IntoIter<KeyRange>, Option<Box<dyn Scan>>),
     Backwards(Box<Backwards>),
@@ -127,7 +129,7 @@ impl<'a> Cursor<'a> {
         }
     }
 
-    /// Locks the rows that the statement's view has at these keys.
+    /// Locks the rows that the statement's view has at these keys. They have passed the filter there.
     pub async fn locking(
         table: TableId,
         keys: Vec<Vec<u8>>,
@@ -136,7 +138,7 @@ impl<'a> Cursor<'a> {
     ) -> SqlResult<Cursor<'a>> {
         let view = execution.view().await?;
         let widest = view.wide_rows().and_then(|rows| keys.iter().map(|key| rows.at(table, key)).max());
-        let feed = Feed::Keys(view, table, keys.into_iter());
+        let feed = Feed::Chosen(view, table, keys.into_iter());
         Ok(Cursor { row_bytes_max: widest.unwrap_or(0), ..Cursor::new(feed, Some(table), filter) })
     }
 
@@ -145,9 +147,9 @@ impl<'a> Cursor<'a> {
         Cursor::new(Feed::Series { next: Some(first), last, step }, None, filter)
     }
 
-    /// Rows that are already in hand. Any that are to be locked must be from the statement's view.
-    pub fn listed(rows: Vec<KeyedRow>, locks: Option<TableId>, filter: Filter<'a>) -> Cursor<'a> {
-        Cursor::new(Feed::Listed(rows.into_iter()), locks, filter)
+    /// Rows that are already in hand.
+    pub fn listed(rows: Vec<KeyedRow>, filter: Filter<'a>) -> Cursor<'a> {
+        Cursor::new(Feed::Listed(rows.into_iter()), None, filter)
     }
 
     /// At most `rows_max` rows, and perhaps none, until the end.
@@ -178,11 +180,14 @@ impl<'a> Cursor<'a> {
             execution.pause().await?;
         }
         let portion = execution.take_permit(|| feed.rest()).await?;
-        let (mut rows, has_more) = feed.steps(Portion { rows: rows_max.min(portion.rows), ..portion }, filter)?;
+        // So that a wide row is the last of its batch.
+        let bytes_max = if self.room.is_some() && self.locks.is_some() { ORDINARY_ROW_BYTES_MAX } else { usize::MAX };
+        let portion = Portion { rows: rows_max.min(portion.rows), bytes: bytes_max.min(portion.bytes) };
+        let (mut rows, has_more) = feed.steps(portion, filter)?;
         if self.room.is_some() {
             feed.rest();
             if self.locks.is_some() && rows.len() > 1 {
-                self.put_off = rows.pop_if(|last| last.row.len() > BATCH_BYTES_MAX).map(|last| last.key);
+                self.put_off = rows.pop_if(|last| last.row.len() > ORDINARY_ROW_BYTES_MAX).map(|last| last.key);
             }
             self.room.take_if(|_| rows.iter().all(|found| found.row.len() <= ORDINARY_ROW_BYTES_MAX));
         }
@@ -244,6 +249,10 @@ impl Feed {
             Feed::Keys(view, table, keys) => {
                 let Some(key) = keys.next() else { return Ok(Step::End) };
                 view.get(*table, &key)?.map_or(Ok(Step::Skipped), |row| offer(KeyedRow { key, row }))
+            }
+            Feed::Chosen(view, table, keys) => {
+                let Some(key) = keys.next() else { return Ok(Step::End) };
+                Ok(view.get(*table, &key)?.map_or(Step::Skipped, |row| Step::Found(KeyedRow { key, row })))
             }
             Feed::Ranges(view, table, ranges, scan) => {
                 if let Some(scan) = scan

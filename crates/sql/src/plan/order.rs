@@ -17,7 +17,7 @@ use super::rows::{BATCH_ROWS_MAX, fields};
 use crate::memory::footprint;
 use crate::scalar::{Binder, Expr, Purpose, Scope, comparison_type, identifier, unparenthesized};
 
-/// For the rows that SELECT FOR UPDATE sorts before it locks any.
+/// For the keys and values that SELECT FOR UPDATE sorts before it locks any row.
 const SORT_BYTES_MAX: usize = 64 << 20;
 
 pub struct SortKey {
@@ -68,29 +68,29 @@ pub fn key_direction(order: &[SortKey], table: &Table, access: &Access) -> Optio
     (order.is_empty() || !table.primary_key.is_empty() && pairs.all(agrees)).then_some(descending)
 }
 
-pub async fn sorted(
+/// The rows themselves are not kept, since their locks may have to be waited for.
+pub async fn sorted_keys(
     mut cursor: Cursor<'_>,
     order: &[SortKey],
     filter: Filter<'_>,
     execution: &mut Execution<'_>,
-) -> SqlResult<Vec<KeyedRow>> {
+) -> SqlResult<Vec<Vec<u8>>> {
     let (mut all, mut bytes) = (Vec::new(), 0);
     while let Some(rows) = cursor.next(BATCH_ROWS_MAX, execution).await? {
         for row in rows {
             let scope = Scope { row: &fields(filter.columns, &row.row)?, ..filter.scope };
             let values = order.iter().map(|key| key.value.value(&scope)).collect::<SqlResult<Vec<_>>>()?;
-            bytes +=
-                size_of::<KeyedRow>() + row.key.len() + row.row.len() + values.iter().map(footprint).sum::<usize>();
+            bytes += size_of::<KeyedRow>() + row.key.len() + values.iter().map(footprint).sum::<usize>();
             if bytes > SORT_BYTES_MAX {
                 return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "too many rows to sort for FOR UPDATE")
                     .with_hint("Narrow the WHERE clause, or order by the primary key."));
             }
-            all.push((values, row));
+            all.push((values, row.key));
         }
     }
     all.sort_by(|(left, _), (right, _)| {
         let mut orders = order.iter().zip(left.iter().zip(right)).map(|(key, (left, right))| key.compare(left, right));
         orders.find(|order| order.is_ne()).unwrap_or(Ordering::Equal)
     });
-    Ok(all.into_iter().map(|(_, row)| row).collect())
+    Ok(all.into_iter().map(|(_, key)| key).collect())
 }

@@ -15,7 +15,7 @@ use super::access::Access;
 use super::cursor::Cursor;
 use super::execution::Execution;
 use super::filter::Filter;
-use super::order::{SortKey, key_direction, sorted};
+use super::order::{SortKey, key_direction, sorted_keys};
 use super::output::{self, Item, Output};
 use super::rows::BATCH_ROWS_MAX;
 use super::simple_query::{Origin, SimpleQuery};
@@ -192,7 +192,7 @@ impl Selection {
                 let cursor = Cursor::open(table, access, filter, false, execution).await?;
                 let keys = match sort.is_empty() {
                     true => keys_of(cursor, execution).await?,
-                    false => sorted(cursor, sort, filter, execution).await?.into_iter().map(|row| row.key).collect(),
+                    false => sorted_keys(cursor, sort, filter, execution).await?.into(),
                 };
                 Rest { keys, skip, take }
             }
@@ -217,7 +217,7 @@ impl Selection {
     pub async fn open<'a>(&'a self, scope: Scope<'a>, execution: &mut Execution<'_>) -> SqlResult<Reader<'a>> {
         let (skip, take) = self.bounds(&scope)?;
         let filter = Filter { columns: self.columns(), condition: self.filter.as_ref(), scope };
-        let one_row = || Cursor::listed(vec![KeyedRow { key: Vec::new(), row: Vec::new() }], None, filter);
+        let one_row = || Cursor::listed(vec![KeyedRow { key: Vec::new(), row: Vec::new() }], filter);
         let cursor = match &self.source {
             Source::Nothing => one_row(),
             Source::Sleep(seconds) => {
@@ -231,7 +231,7 @@ impl Selection {
                 let status = Box::pin(wait::call(lsn, timeout, execution.txn, execution.context)).await?;
                 let mut row = Vec::new();
                 freshet_types::row::encode(&[status], &mut row);
-                Cursor::listed(vec![KeyedRow { key: Vec::new(), row }], None, filter)
+                Cursor::listed(vec![KeyedRow { key: Vec::new(), row }], filter)
             }
             Source::Series(bounds, _) => {
                 match (bounds[0].value(&scope)?, bounds[1].value(&scope)?, bounds[2].value(&scope)?) {
@@ -241,7 +241,7 @@ impl Selection {
                     (Value::Int(first), Value::Int(last), Value::Int(step)) => {
                         Cursor::series(first, last, step, filter)
                     }
-                    _ => Cursor::listed(Vec::new(), None, filter),
+                    _ => Cursor::listed(Vec::new(), filter),
                 }
             }
             Source::Table { table, access, locking, sort } if sort.is_empty() => {
@@ -249,7 +249,8 @@ impl Selection {
             }
             Source::Table { table, access, sort, .. } => {
                 let unsorted = Cursor::open(table, access, filter, false, execution).await?;
-                Cursor::listed(Box::pin(sorted(unsorted, sort, filter, execution)).await?, Some(table.id), filter)
+                let keys = Box::pin(sorted_keys(unsorted, sort, filter, execution)).await?;
+                Box::pin(Cursor::locking(table.id, keys, filter, execution)).await?
             }
         };
         Ok(Reader { cursor, skip, take })

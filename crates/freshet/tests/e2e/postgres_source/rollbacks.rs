@@ -4,7 +4,7 @@ use tokio_postgres::Client;
 
 use super::promises::WAL;
 use super::{ORDERS, Trio, decoder_at, many_orders, source_with};
-use crate::harness::{Machine, Node, Setting, sql, take_turn, wait_for};
+use crate::harness::{Machine, Node, Setting, Shows, expect_failure, sql, take_turn, wait_for, within};
 
 /// After a reconnect the source reads the savepoint back from its spill, and then forgets to say that it was
 /// rolled back. Its own subscribers keep those rows.
@@ -132,6 +132,21 @@ async fn a_decoder_of_postgres_that_a_job_has_filled_goes_on_once_the_job_is_rol
     let job = fill(&trio, &trio.decoder).await;
     sql(&job, "ROLLBACK").await;
     trio.catch_up(&trio.replica).await;
+}
+
+#[tokio::test]
+async fn a_decoder_that_a_job_has_filled_goes_on_once_that_is_rolled_back_to_a_savepoint_and_commits() {
+    let _turn = take_turn().await;
+    let (trio, _machine) = with_small_disk(&[]).await;
+    let noise = ["md5(random()::text)"; 32].join(" || ");
+    let rows = format!("INSERT INTO orders SELECT g, {noise} FROM generate_series(1, 80000) g");
+    let job = trio.begin(&format!("SAVEPOINT s; {rows}")).await;
+    trio.decoder.wait_until("is full", |status| status.cause.iter().any(|cause| cause.contains("is full"))).await;
+    sql(&job, "ROLLBACK TO s; COMMIT").await;
+    expect_failure("rollback-to-a-savepoint-leaves-a-node-full", Shows::Sometimes, async {
+        within(8, "a commit after the rollback", trio.catch_up(&trio.replica)).await;
+    })
+    .await;
 }
 
 /// The other job commits while the decoder is full, and must not be taken for aborted.
