@@ -133,3 +133,16 @@ async fn a_portal_for_update_outlasts_a_savepoint_in_which_it_first_ran() {
     sql(transaction.client(), "ROLLBACK TO attempt").await;
     assert_eq!(next().await, 2);
 }
+
+#[tokio::test]
+async fn a_portal_that_locks_step_by_step_tests_each_row_once() {
+    let primary = Node::primary(&[]).await;
+    let mut client = primary.connect().await;
+    sql(&client, "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 4000)").await;
+    let transaction = client.transaction().await.unwrap();
+    let portal = transaction.bind("SELECT id FROM t WHERE random() < 0.5 FOR UPDATE", &[]).await.unwrap();
+    sql(transaction.client(), "SAVEPOINT attempt").await;
+    let rows = transaction.query_portal(&portal, 4000).await.unwrap().len();
+    // Fifteen standard deviations.
+    assert!((1500..2500).contains(&rows), "{rows} rows");
+}
