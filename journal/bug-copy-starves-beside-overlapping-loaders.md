@@ -15,3 +15,5 @@
   Without the fix neither table was ever copied.
 - **Cost:** Such a copy takes up to three of the loaders' transactions longer than its reading. Held rows that the snapshot
   turns out to see have travelled in vain. Rows are held for 64 tables at a time, and the others wait their turn.
+- **Attack:** Some 700 copies of keyed, keyless and partitioned tables beside random loaders, with savepoints, aborts, `TRUNCATE`, DDL, kills and
+  takeovers, with both front ends and from a standby, lost and doubled no row.

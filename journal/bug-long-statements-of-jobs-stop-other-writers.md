@@ -14,4 +14,4 @@
   The queue's rules are in `crates/sql/src/memory/tests.rs`. One of those had a message wait an hour for an idle one, which was the bug:
   its first message is now too long to be parked.
 - **Cost:** Parked claims take up to 3/8 of the reports' memory. A statement may wait 0.4 s for them to be parked. Beyond that share,
-  waiters keep their places, and only statements that fit in what is left go on.
+  waiters keep their places, and only statements that fit in what is left go on. For wide rows [that comes soon](bug-waiters-with-wide-values-block-reads.md).
