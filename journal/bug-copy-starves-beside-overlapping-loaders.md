@@ -12,7 +12,7 @@
   a suffix. The two commits are not one, so the copy ends only once nothing is held for it.
 - **Test:** `a_table_is_copied_beside_loaders_whose_batches_overlap` and, with both front ends, savepoints and no key,
   `a_copy_and_the_batches_that_overlap_it_add_up_exactly`, in `crates/freshet/tests/e2e/postgres_source/busy_copies.rs`.
-  Without the fix neither table was ever copied.
+  Without the fix the first fails. The second checks the sum, and may pass without it, if its loaders leave a gap.
 - **Cost:** Such a copy takes up to three of the loaders' transactions longer than its reading. Held rows that the snapshot
   turns out to see have travelled in vain. Rows are held for 64 tables at a time, and the others wait their turn.
 - **Attack:** Some 700 copies of keyed, keyless and partitioned tables beside random loaders, with savepoints, aborts, `TRUNCATE`, DDL, kills and
