@@ -24,6 +24,7 @@ mod functions;
 mod joins;
 mod kernels;
 mod numerics;
+mod patience;
 mod pool;
 mod scan;
 #[cfg(test)]

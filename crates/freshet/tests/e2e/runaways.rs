@@ -1,11 +1,12 @@
 //! No statement ends a node, and each can be stopped. One that has been stopped holds up nobody.
 
+use std::time::Duration;
+
 use freshet_net::status::Role;
 use futures::future::join_all;
 
 use crate::harness::{
-    Budgets, Node, Pair, Postgres, Setting, Shows, assert_right_or_refused, expect_failure, rows_or_refusal, sql,
-    take_turn, wait_for, within,
+    Budgets, Node, Pair, Postgres, Setting, assert_right_or_refused, rows_or_refusal, sql, take_turn, wait_for,
 };
 
 const TOO_COMPLEX: &[&str] = &["54", "0A000"];
@@ -56,12 +57,27 @@ async fn a_window_that_has_timed_out_does_not_hold_up_the_next_report() {
     for _ in 0..2 {
         assert_right_or_refused(rows_or_refusal(&analyst, runaway).await, &["499500000"], &["57014"]);
     }
-    expect_failure("cancelled-report-blocks-the-next", Shows::Sometimes, async {
-        for _ in 0..2 {
-            assert_eq!(within(5, "the next report", sql(&other, totals)).await, ["1000000|499500000"]);
-        }
+    assert_goes_idle(&pair.replica).await;
+    assert_eq!(sql(&other, totals).await, ["1000000|499500000"]);
+}
+
+/// Waits for a second in which the node uses less than a tenth of a processor.
+async fn assert_goes_idle(node: &Node) {
+    let ticks = || -> u64 {
+        let stat = std::fs::read_to_string(format!("/proc/{}/stat", node.pid().as_raw_nonzero())).unwrap();
+        stat.rsplit(") ").next().unwrap().split(' ').skip(11).take(2).map(|it| it.parse::<u64>().unwrap()).sum()
+    };
+    wait_for("the node to go idle", async || {
+        let before = ticks();
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        (ticks() - before < 10).then_some(())
     })
     .await;
+}
+
+/// `form`, with itself in place of its `@` so many times, and then `innermost`.
+fn nested(form: &str, times: usize, innermost: &str) -> String {
+    (0..times).fold(innermost.to_owned(), |inner, _| form.replace('@', &inner))
 }
 
 #[tokio::test]
@@ -70,27 +86,70 @@ async fn nested_scalar_subqueries_are_answered_or_refused_and_reports_go_on() {
     pair.write("CREATE TABLE scores (points int PRIMARY KEY); INSERT INTO scores SELECT generate_series(1, 100)").await;
     let (other, plain) = (pair.replica.connect().await, "SELECT sum(points) FROM scores");
     assert_eq!(sql(&other, plain).await, ["5050"]);
-    let level = "SELECT max(points) FROM scores WHERE points < (";
-    let nested = format!("{}SELECT max(points) FROM scores{}", level.repeat(40), ")".repeat(40));
-    let analysts = join_all((0..3).map(|_| pair.replica.connect())).await;
-    expect_failure("planning-never-ends", Shows::Always, async {
-        let answers = join_all(analysts.iter().map(|analyst| rows_or_refusal(analyst, &nested)));
-        for answer in within(4, "40 nested subqueries", answers).await {
-            assert_right_or_refused(answer, &["60"], TOO_COMPLEX);
-        }
-        assert_eq!(sql(&other, plain).await, ["5050"]);
-    })
-    .await;
+    let below = |levels| nested("SELECT max(points) FROM scores WHERE points < (@)", levels, "SELECT 101");
+    let (analysts, deep) = (join_all((0..3).map(|_| pair.replica.connect())).await, below(41));
+    for answer in join_all(analysts.iter().map(|analyst| rows_or_refusal(analyst, &deep))).await {
+        assert_right_or_refused(answer, &["60"], TOO_COMPLEX);
+    }
+    let steps = String::from_iter((0..40).map(|n| format!(", s{} AS (SELECT (SELECT v + 1 FROM s{n}) AS v)", n + 1)));
+    let chain = format!("WITH s0 AS (SELECT 0 AS v){steps} SELECT v FROM s40");
+    assert_right_or_refused(rows_or_refusal(&other, &chain).await, &["40"], TOO_COMPLEX);
+    assert_eq!(sql(&other, plain).await, ["5050"]);
+    assert_eq!(sql(&other, &below(12)).await, ["89"]);
 }
 
 #[tokio::test]
-async fn a_statement_that_is_hard_to_parse_is_refused_or_times_out() {
+async fn a_query_that_is_hard_to_plan_holds_up_nobody_and_ends_with_its_timeout() {
+    let _turn = take_turn().await;
+    let pair = Pair::start(Budgets::default(), &[(Setting::Processors, 2)]).await;
+    pair.write("CREATE TABLE t (v int PRIMARY KEY); INSERT INTO t VALUES (1)").await;
+    let (other, analysts) = (pair.replica.connect().await, join_all((0..3).map(|_| pair.replica.connect())).await);
+    let guarded = format!("SELECT sum(v) FROM t WHERE {} > 0", nested("CASE WHEN v > 0 THEN (@) / v END", 22, "v"));
+    let others = "FROM pg_stat_activity WHERE query LIKE 'SELECT sum%' AND state = 'active'";
+    let cancel = async {
+        wait_for("the three", async || {
+            (sql(&other, &format!("SELECT count(*) {others}")).await == ["3"]).then_some(())
+        })
+        .await;
+        assert_eq!(sql(&other, "SELECT max(v) FROM t").await, ["1"]);
+        sql(&other, &format!("SELECT pg_cancel_backend(pid) {others}")).await;
+    };
+    for answer in tokio::join!(join_all(analysts.iter().map(|it| rows_or_refusal(it, &guarded))), cancel).0 {
+        assert_right_or_refused(answer, &[], &["57014"]);
+    }
+    sql(&other, "SET statement_timeout = '1s'").await;
+    for form in [
+        "CASE WHEN v > 0 THEN (@) / v END",
+        "(SELECT x FROM (SELECT @ AS x FROM t LIMIT 1) AS y WHERE x > 0 AND x < 9)",
+        "(SELECT stddev(@)::int FROM t)",
+        "((@, 1) IN ((v, 1), (v, 2)))::int",
+    ] {
+        let _ = rows_or_refusal(&other, &format!("SELECT {} FROM t", nested(form, 24, "v"))).await;
+    }
+    assert_goes_idle(&pair.replica).await;
+}
+
+#[tokio::test]
+async fn a_chain_of_more_joins_than_a_task_has_steps_in_a_turn_ends() {
+    let pair = Pair::start(Budgets::default(), &[]).await;
+    pair.write("CREATE TABLE t (v int PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 140)").await;
+    let chain = String::from_iter((1..140).map(|n| format!(" EXCEPT SELECT v FROM t WHERE v = {n}")));
+    assert_eq!(sql(&pair.replica.connect().await, &format!("SELECT v FROM t{chain}")).await, ["140"]);
+}
+
+#[tokio::test]
+async fn a_statement_that_is_hard_to_parse_is_refused() {
     let primary = Node::primary(&[]).await;
     let client = primary.connect().await;
-    sql(&client, "SET statement_timeout = '500ms'").await;
-    let nested = format!("SELECT {}1{}", "position(".repeat(40), ")".repeat(40));
-    expect_failure("statements-that-cannot-be-stopped", Shows::Always, async {
-        within(3, "40 nested position()", rows_or_refusal(&client, &nested)).await.unwrap_err();
-    })
-    .await;
+    for (hard, code) in [
+        (nested("position(@)", 40, "1"), "54001"),
+        (nested("position('a' IN (@), 1)", 40, "1"), "54001"),
+        (format!("'enum(''a'' = {})'::regtype", nested("position(@)", 40, "1")), "42"),
+        (nested("information_schema._pg_truetypid(a, @)", 40, "t"), "42703"),
+        (nested("(information_schema._pg_expandarray(ARRAY[@])).x", 40, "1"), "0A000"),
+        ("(repeat('[', 20000) || repeat(']', 20000))::json #> array_fill('0'::text, ARRAY[19000])".to_owned(), "54001"),
+    ] {
+        assert_right_or_refused(rows_or_refusal(&client, &format!("SELECT {hard}")).await, &[], &[code]);
+    }
+    assert_eq!(sql(&client, &format!("SELECT {}", nested("position('1' IN (@)::text)", 8, "1"))).await, ["1"]);
 }

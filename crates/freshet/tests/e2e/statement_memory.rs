@@ -49,7 +49,9 @@ async fn planning_a_long_union_fits() {
     let pair = least_replica("CREATE TABLE stock (units int)").await;
     let arms = Vec::from_iter((0..990).map(|n| format!("SELECT {n}, 'x{n}', {n}.5, date '2024-01-01', true")));
     let query = format!("SELECT count(*) FROM ({}) AS given", arms.join(" UNION ALL "));
-    expect_failure("planning-takes-all-memory", Shows::Sometimes, assert_fits(&pair.replica, &query, "990")).await;
+    assert_fits(&pair.replica, &query, "990").await;
+    assert_fits(&pair.replica, &query.replace(" ALL ", " "), "990").await;
+    assert_fits(&pair.replica, &query.replace("UNION ALL", "EXCEPT"), "1").await;
 }
 
 #[tokio::test]

@@ -11,6 +11,7 @@ use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Projection, lit};
 
+use super::shared::count_nodes;
 use crate::functions::pinned::opaque;
 
 /// What a column's expression may take in from those below it. A condition can come to the square of this.
@@ -35,6 +36,11 @@ pub fn bound_growth(plan: LogicalPlan) -> Result<LogicalPlan> {
     Ok(bounded?.data)
 }
 
+/// A copy of such a subquery is a copy of all the copies within it.
+fn has_subqueries(plan: &LogicalPlan) -> bool {
+    count_nodes(plan, |node| matches!(node, LogicalPlan::Subquery(_))) > 0
+}
+
 /// By a column's id, the nodes that it stands for. Of a UNION's, those of its largest arm.
 #[derive(Default)]
 struct Sizes(HashMap<String, usize>);
@@ -43,15 +49,16 @@ impl Sizes {
     /// Returns whether it has made the column opaque.
     fn define(&mut self, column: &mut Expr) -> Result<bool> {
         let Expr::Alias(column) = column else { return Ok(false) };
-        let (mut own, mut taken_in) = (0, 0);
+        let (mut own, mut taken_in, mut is_nest) = (0, 0, false);
         column.expr.apply(|node| {
+            is_nest |= matches!(node, Expr::ScalarSubquery(inner) if has_subqueries(&inner.subquery));
             match node.try_as_col() {
                 Some(id) => taken_in += self.0.get(&id.name).unwrap_or(&0),
                 None => own += 1,
             }
             Ok(TreeNodeRecursion::Continue)
         })?;
-        let is_too_much = own > 0 && taken_in > NODES_TAKEN_IN_MAX;
+        let is_too_much = is_nest || own > 0 && taken_in > NODES_TAKEN_IN_MAX;
         if is_too_much {
             *column.expr = opaque(std::mem::take(&mut *column.expr));
         } else {

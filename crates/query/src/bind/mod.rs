@@ -135,6 +135,11 @@ impl<'a> Binder<'a> {
     }
 
     fn statement(&mut self, statement: &ast::Statement) -> SqlResult<Report> {
+        let interrupt = self.context.interrupt.clone();
+        crate::patience::while_wanted(move || interrupt.check(), || self.report(statement))
+    }
+
+    fn report(&mut self, statement: &ast::Statement) -> SqlResult<Report> {
         match statement {
             ast::Statement::Query(query) => {
                 let relation = self.query(query)?;
@@ -160,6 +165,7 @@ impl<'a> Binder<'a> {
     /// row out of nothing. It moves none past a limit.
     fn finish(&mut self, plan: LogicalPlan) -> SqlResult<LogicalPlan> {
         let plan = shared::compute_once(self.unnest(plan)?).and_then(growth::bound_growth).explained()?;
+        limits::check_nesting(&plan)?;
         let fenced = self.hold_volatile_conditions(plan)?.transform_up_with_subqueries(|node| match &node {
             LogicalPlan::Aggregate(aggregate) if aggregate.group_expr.is_empty() => {
                 LogicalPlanBuilder::from(node).limit(0, Some(1))?.build().map(Transformed::yes)

@@ -17,6 +17,7 @@ use super::limits::QUERY_DEPTH;
 use super::order::named_output;
 use super::relation::{Attribute, Relation, Typed, build};
 use super::scope::Clause;
+use super::set::keeps_columns;
 use super::shared::{ROWS_MAX, share};
 use super::{Binder, identifier, refuse, window};
 use crate::columns::data_type;
@@ -67,6 +68,9 @@ impl Binder<'_> {
             }
         };
         self.common_tables.truncate(outer_tables);
+        if !self.scopes.is_empty() {
+            super::limits::check_copies(&relation.plan)?;
+        }
         self.limit(relation, limit_clause.as_ref(), fetch.as_ref(), order.len())
     }
 
@@ -75,13 +79,28 @@ impl Binder<'_> {
             SetExpr::Select(select) => self.select(select, &[]),
             SetExpr::Query(query) => self.query(query),
             SetExpr::Values(values) => self.values(values),
-            SetExpr::SetOperation { left, op, set_quantifier, right } => {
-                let (left, right) = self.deeper(1, |binder| Ok((binder.body(left)?, binder.body(right)?)))?;
-                self.set_operation(left, *op, keeps_duplicates(*set_quantifier)?, right)
-            }
+            SetExpr::SetOperation { .. } => match self.set_operations(body)? {
+                (relation, true) => self.distinct(relation),
+                (relation, false) => Ok(relation),
+            },
             SetExpr::Table(_) => Err(SqlError::unsupported("TABLE").with_hint("Write SELECT * FROM instead.")),
             _ => Err(SqlError::unsupported("a write inside a query")),
         }
+    }
+
+    /// Also whether the duplicates have yet to be removed. A chain of UNIONs does that once, as long as equality stays the same.
+    fn set_operations(&mut self, body: &SetExpr) -> SqlResult<(Relation, bool)> {
+        let SetExpr::SetOperation { left, op, set_quantifier, right } = body else {
+            return Ok((self.body(body)?, false));
+        };
+        let ((mut left, is_due), right) =
+            self.deeper(1, |binder| Ok((binder.set_operations(left)?, binder.body(right)?)))?;
+        let all = keeps_duplicates(*set_quantifier)?;
+        if is_due && (all || *op != SetOperator::Union || !keeps_columns(&left, &right)) {
+            self.count_relations(1)?;
+            left = self.distinct(left)?;
+        }
+        Ok((self.set_operation(left, *op, all, right)?, !all))
     }
 
     fn with(&mut self, with: &ast::With) -> SqlResult<()> {

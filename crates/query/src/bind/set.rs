@@ -1,7 +1,9 @@
 //! VALUES, UNION, INTERSECT and EXCEPT: where several sources must agree on each column's type.
 
+use std::sync::Arc;
+
 use datafusion::common::JoinType;
-use datafusion::logical_expr::{Case, Expr, LogicalPlan, LogicalPlanBuilder, lit};
+use datafusion::logical_expr::{Case, Expr, LogicalPlan, LogicalPlanBuilder, Union, lit};
 use freshet_sql::error::syntax_error;
 use freshet_sql::scalar::{Purpose, StoredLiterals};
 use freshet_sql::statement::check_width;
@@ -75,6 +77,7 @@ impl Binder<'_> {
         Ok((exprs.iter().zip(typed).map(convert).collect::<SqlResult<_>>()?, ty, collation))
     }
 
+    /// Unless `all`, the caller removes the duplicates.
     pub fn set_operation(
         &mut self,
         left: Relation,
@@ -90,13 +93,15 @@ impl Binder<'_> {
             ours.collation = left.attributes[index].collation.merge(&right.attributes[index].collation)?.weakened();
             theirs.collation = ours.collation.clone();
         }
-        let left = self.convert(left, &attributes)?;
         let plan = match op {
             SetOperator::Union => {
-                let right = self.convert(right, &attributes)?;
-                build(left, |plan| plan.union(right))?
+                let mut arms = self.arms(left, &mut attributes)?;
+                arms.push(Arc::new(self.convert(right, &attributes)?));
+                LogicalPlan::Union(Union::try_new_with_loose_types(arms).explained()?)
             }
             SetOperator::Intersect | SetOperator::Except => {
+                self.count_relations(1)?;
+                let left = self.convert(left, &attributes)?;
                 let right = self.convert(right, &others)?;
                 let (left, ours) = self.match_keys(left, &attributes, all)?;
                 let (right, theirs) = self.match_keys(right, &others, all)?;
@@ -107,8 +112,21 @@ impl Binder<'_> {
             }
             SetOperator::Minus => return Err(SqlError::unsupported("MINUS").with_hint("Write EXCEPT.")),
         };
-        let relation = Relation { plan, attributes };
-        if all { Ok(relation) } else { self.distinct(relation) }
+        Ok(Relation { plan, attributes })
+    }
+
+    /// The left side of a UNION. If that is a UNION ALL of the right types, `columns` take its ids and its arms stay as they are.
+    /// Nested, a long chain would cost the optimiser the square of its length.
+    fn arms(&mut self, left: Relation, columns: &mut [Attribute]) -> SqlResult<Vec<Arc<LogicalPlan>>> {
+        let is_alike = left.attributes.iter().zip(&*columns).all(|(old, new)| old.ty == new.ty)
+            && left.attributes.iter().map(|old| &old.id).eq(&left.plan.schema().columns());
+        match left.plan {
+            LogicalPlan::Union(union) if is_alike => {
+                columns.iter_mut().zip(left.attributes).for_each(|(new, old)| new.id = old.id);
+                Ok(union.inputs)
+            }
+            _ => Ok(vec![Arc::new(self.convert(left, columns)?)]),
+        }
     }
 
     /// What a row is matched by. Under ALL, the nth copy of a row matches only the other side's nth.
@@ -145,6 +163,15 @@ impl Binder<'_> {
 
 fn literal_rows(rows: Vec<Vec<Expr>>) -> SqlResult<LogicalPlan> {
     LogicalPlanBuilder::values(rows).and_then(LogicalPlanBuilder::build).explained()
+}
+
+/// Whether their UNION has the types and collations of `left`.
+pub fn keeps_columns(left: &Relation, right: &Relation) -> bool {
+    let keeps_collation = |(ours, theirs): (&Attribute, &Attribute)| {
+        ours.collation.merge(&theirs.collation).is_ok_and(|both| both.weakened() == ours.collation)
+    };
+    common_types(left, right, "UNION").is_ok_and(|types| types.into_iter().eq(left.attributes.iter().map(|it| it.ty)))
+        && left.attributes.iter().zip(&right.attributes).all(keeps_collation)
 }
 
 pub fn common_types(left: &Relation, right: &Relation, construct: &str) -> SqlResult<Vec<Type>> {

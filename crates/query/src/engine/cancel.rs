@@ -1,55 +1,74 @@
 //! Stopping a query. Its tasks are aborted, but a task stops only where it yields, and a join can work
 //! for hours on batches that it already has. So joins yield between the batches that they make, and a
-//! join's condition, which may let nothing through, looks at a flag each time that it is asked.
+//! join's condition, which may let nothing through, looks at a flag each time that it is asked. So does an aggregate
+//! over a window, which is worked out for a whole partition at once.
 
-use std::hash::{Hash, Hasher};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::{
-    ColumnarValue, LogicalPlan, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
+    ColumnarValue, Expr, LogicalPlan, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
+    WindowFunctionDefinition,
 };
 use datafusion::physical_plan::ExecutionPlan;
-use datafusion::physical_plan::coop::CooperativeExec;
-use freshet_types::{SqlError, SqlState};
+use futures::StreamExt;
+use tokio::task::coop::consume_budget;
 
+use super::cancellation::Cancellation;
+use super::tap::Tap;
+use super::watched_window::watched;
 use crate::error::external;
 
-#[derive(Clone, Debug, Default)]
-pub struct Cancellation(Arc<AtomicBool>);
-
 impl Cancellation {
-    pub fn raise(&self) {
-        self.0.store(true, Ordering::Relaxed);
-    }
-
-    /// For a plan that has been optimised, since this hides the conditions from the optimiser.
-    pub fn watch_joins(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
+    /// For a plan that has been optimised, since this hides conditions and functions from the optimiser.
+    pub fn watch(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
         let watch =
             ScalarUDF::from(Watch { cancellation: self.clone(), signature: Signature::any(1, Volatility::Volatile) });
         let watched = plan.transform_up_with_subqueries(|mut node| {
-            if let LogicalPlan::Join(join) = &mut node {
-                join.filter = join.filter.take().map(|condition| watch.call(vec![condition]));
+            match &mut node {
+                LogicalPlan::Join(join) => {
+                    join.filter = join.filter.take().map(|condition| watch.call(vec![condition]))
+                }
+                LogicalPlan::Window(window) => window.window_expr.iter_mut().for_each(|call| self.watch_call(call)),
+                _ => {}
             }
             Ok(Transformed::yes(node))
         });
         Ok(watched?.data)
     }
+
+    fn watch_call(&self, call: &mut Expr) {
+        match call {
+            Expr::Alias(named) => self.watch_call(&mut named.expr),
+            Expr::WindowFunction(call) if let WindowFunctionDefinition::AggregateUDF(function) = &call.fun => {
+                call.fun = watched(function.clone(), self.clone()).into();
+            }
+            _ => {}
+        }
+    }
 }
 
+/// DataFusion's own operator for this takes its share of a task's turn before it asks its input. So under enough of them, nothing is
+/// ever asked.
 pub fn yield_after_joins(plan: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPlan>> {
     let yielding = plan.transform_up(|node| match node.name().ends_with("JoinExec") {
-        true => Ok(Transformed::yes(Arc::new(CooperativeExec::new(node)) as _)),
+        true => Ok(Transformed::yes(Tap::on(node, "Yield", |batches, _| {
+            batches
+                .then(async |batch| {
+                    consume_budget().await;
+                    batch
+                })
+                .boxed()
+        }))),
         false => Ok(Transformed::no(node)),
     });
     Ok(yielding?.data)
 }
 
 /// Passes its argument through.
-#[derive(Debug)]
+#[derive(Debug, PartialEq, Eq, Hash)]
 struct Watch {
     cancellation: Cancellation,
     signature: Signature,
@@ -69,23 +88,7 @@ impl ScalarUDFImpl for Watch {
     }
 
     fn invoke_with_args(&self, mut call: ScalarFunctionArgs) -> Result<ColumnarValue> {
-        if self.cancellation.0.load(Ordering::Relaxed) {
-            return Err(external(SqlError::new(SqlState::QUERY_CANCELED, "the query was stopped")));
-        }
+        self.cancellation.check().map_err(external)?;
         Ok(call.args.swap_remove(0))
-    }
-}
-
-impl PartialEq for Watch {
-    fn eq(&self, other: &Watch) -> bool {
-        Arc::ptr_eq(&self.cancellation.0, &other.cancellation.0)
-    }
-}
-
-impl Eq for Watch {}
-
-impl Hash for Watch {
-    fn hash<H: Hasher>(&self, state: &mut H) {
-        Arc::as_ptr(&self.cancellation.0).hash(state);
     }
 }

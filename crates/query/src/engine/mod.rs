@@ -1,6 +1,7 @@
 //! Optimises and runs logical plans, on niced threads and within one pool of memory.
 //!
-//! All queries are optimised, and wait to be admitted, on one set of threads. Then each runs on [others](runtimes).
+//! All queries are optimised, and wait to be admitted, on one set of threads. Then each runs on [others](runtimes). One that takes
+//! long to optimise begins again on those, so that it holds up nobody.
 //!
 //! A query is as wide as its input is worth, and narrower when others are running, so that the
 //! batches in flight, which the pool does not see, do not grow with the number of queries.
@@ -11,6 +12,7 @@
 
 mod admission;
 mod cancel;
+mod cancellation;
 mod estimate;
 mod few_groups;
 mod join_sides;
@@ -21,12 +23,15 @@ mod semi_joins;
 mod slow_orders;
 mod spill_room;
 mod subquery_order;
+mod tap;
 mod unordered;
+mod watched_window;
 mod window_memory;
 
 use std::panic::AssertUnwindSafe;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use datafusion::arrow::array::RecordBatch;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
@@ -41,9 +46,11 @@ use freshet_types::{Fault, SqlError, SqlResult, SqlState};
 use futures::{FutureExt, TryStreamExt};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::task::AbortHandle;
+use tokio::time::Instant;
 
 use self::admission::Admission;
-use self::cancel::{Cancellation, yield_after_joins};
+use self::cancel::yield_after_joins;
+use self::cancellation::Cancellation;
 use self::estimate::Estimate;
 use self::few_groups::expect_few_groups;
 use self::optimizer::{first_rules, optimize};
@@ -54,6 +61,7 @@ use self::subquery_order::sequence_subqueries;
 use self::window_memory::charge_windows;
 use crate::error::{Explained, panicked};
 use crate::joins::Samples;
+use crate::patience::while_wanted;
 use crate::pool::Pool;
 use crate::scan::join_keys::pass_keys_to_scans;
 use crate::scan::reader::{BATCH_ROWS_MAX, BatchSizing};
@@ -74,6 +82,9 @@ const SAMPLES_DIVISOR: u64 = 32;
 /// How many queries may have threads of their own: this many for each processor, and at least so many.
 const RUNTIMES_PER_THREAD: usize = 2;
 const RUNTIMES_MIN: usize = 8;
+
+/// For the threads that all queries share.
+const OPTIMIZING_MAX: Duration = Duration::from_secs(1);
 
 pub struct Engine {
     planners: Background,
@@ -187,9 +198,8 @@ impl Engine {
 
 impl Query {
     async fn run(self: Arc<Self>, plan: LogicalPlan) -> SqlResult<()> {
-        let Shared { template, samples, admission, spill_room, .. } = &*self.shared;
-        let plan = optimize(&plan, samples, template);
-        let plan = Arc::new(plan.and_then(|plan| self.cancellation.watch_joins(plan)).explained()?);
+        let Shared { template, admission, spill_room, .. } = &*self.shared;
+        let plan = Arc::new(self.cancellation.watch(self.optimize_in_turn(plan).await?).explained()?);
         let estimate = Estimate::of(&plan)?;
         let mut next = Some(Tuning { width: self.width(estimate), batch_rows: BATCH_ROWS_MAX, hash_joins: true });
         while let Some(tuning) = next {
@@ -207,6 +217,28 @@ impl Query {
         Ok(())
     }
 
+    async fn optimize_in_turn(self: &Arc<Self>, plan: LogicalPlan) -> SqlResult<LogicalPlan> {
+        let turn_ends = Instant::now() + OPTIMIZING_MAX;
+        match self.optimize(&plan, Some(turn_ends)) {
+            Err(_) if Instant::now() >= turn_ends => {
+                let (runtime, query) = (take(&self.shared.runtimes, 1)?, self.clone());
+                let (optimizing, outcome) = async move { query.optimize(&plan, None) }.remote_handle();
+                runtime.spawn(optimizing);
+                outcome.await
+            }
+            optimized => optimized,
+        }
+    }
+
+    fn optimize(&self, plan: &LogicalPlan, deadline: Option<Instant>) -> SqlResult<LogicalPlan> {
+        let cancellation = self.cancellation.clone();
+        let is_wanted = move || match deadline.is_some_and(|deadline| Instant::now() >= deadline) {
+            true => Err(SqlError::new(SqlState::QUERY_CANCELED, "the query's turn is over")),
+            false => cancellation.check(),
+        };
+        while_wanted(is_wanted, || optimize(plan, &self.shared.samples, &self.shared.template).explained())
+    }
+
     fn width(&self, estimate: Estimate) -> usize {
         let running = Arc::strong_count(&self.shared).saturating_sub(1).max(1);
         let worth = (estimate.largest_scan_bytes / PARTITION_BYTES_MIN) as usize;
@@ -217,10 +249,7 @@ impl Query {
         let runtimes = if estimate.is_brief() { &self.shared.brief_runtimes } else { &self.shared.runtimes };
         // Partitions are read by some tasks and consumed by as many others.
         let threads = if tuning.width == 1 { 1 } else { self.shared.threads.min(2 * tuning.width) };
-        runtimes.take(threads).map_err(|cause| {
-            SqlError::new(SqlState::OUT_OF_MEMORY, format!("cannot start threads for the query: {cause}"))
-                .with_hint("Run fewer reports at once, or raise the limit on the node's threads.")
-        })
+        take(runtimes, threads)
     }
 
     /// Sends all the rows, or none of them and returns how to try again.
@@ -274,6 +303,13 @@ impl Query {
         let mut stream = execute_stream(physical, planner.task_ctx()).explained()?;
         Ok((stream.try_next().await.explained()?, stream))
     }
+}
+
+fn take(runtimes: &Runtimes, threads: usize) -> SqlResult<Arc<Background>> {
+    runtimes.take(threads).map_err(|cause| {
+        SqlError::new(SqlState::OUT_OF_MEMORY, format!("cannot start threads for the query: {cause}"))
+            .with_hint("Run fewer reports at once, or raise the limit on the node's threads.")
+    })
 }
 
 fn template(resources: Arc<RuntimeEnv>, pool: Arc<Pool>, pool_bytes: usize) -> SessionState {

@@ -12,7 +12,7 @@ use datafusion::logical_expr::LogicalPlan;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::optimizer::common_subexpr_eliminate::CommonSubexprEliminate;
 use datafusion::optimizer::optimize_projections::OptimizeProjections;
-use datafusion::optimizer::{Optimizer, OptimizerContext};
+use datafusion::optimizer::{Optimizer, OptimizerConfig, OptimizerContext, OptimizerRule};
 
 use super::semi_joins::reduce_semi_joins;
 use crate::dependencies::{Rule, without_dependencies};
@@ -33,7 +33,11 @@ const IDLE_RULES: [&str; 7] = [
 pub fn first_rules() -> Vec<Rule> {
     let mut rules = Optimizer::new().rules;
     rules.retain(|rule| rule.name() != "common_sub_expression_eliminate" && !IDLE_RULES.contains(&rule.name()));
-    without_dependencies(rules)
+    stoppable(rules)
+}
+
+fn stoppable(rules: Vec<Rule>) -> Vec<Rule> {
+    without_dependencies(rules).into_iter().flat_map(|rule| [Arc::new(StopHere), rule]).collect()
 }
 
 /// The session has the [`first_rules`].
@@ -42,7 +46,7 @@ pub fn optimize(plan: &LogicalPlan, samples: &Samples, session: &SessionState) -
     let plan = use_kernels(order_joins(plan, samples, session)?)?;
     let last_rules: Vec<Rule> = vec![Arc::new(CommonSubexprEliminate::new()), Arc::new(OptimizeProjections::new())];
     let once = OptimizerContext::new().with_max_passes(1);
-    Optimizer::with_rules(without_dependencies(last_rules)).optimize(plan, &once, |_, _| {})
+    Optimizer::with_rules(stoppable(last_rules)).optimize(plan, &once, |_, _| {})
 }
 
 /// A scan's filters stay as they are, since it finds its keys in them.
@@ -58,4 +62,17 @@ fn use_kernels(plan: LogicalPlan) -> Result<LogicalPlan> {
         })
     });
     Ok(specialized?.data)
+}
+
+#[derive(Debug)]
+struct StopHere;
+
+impl OptimizerRule for StopHere {
+    fn name(&self) -> &str {
+        "stop_here"
+    }
+
+    fn rewrite(&self, plan: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+        crate::patience::check().map(|()| Transformed::no(plan))
+    }
 }

@@ -4,7 +4,7 @@
 //! So each query runs in a runtime by itself, and it is the kernel that shares the processors among them.
 //!
 //! More threads than processors gain nothing, and would take time from replication. So there are only so many runtimes, and
-//! further queries share the least busy ones.
+//! further queries share the least busy ones. A runtime is busy until its last task has ended, though its query was given up.
 
 use std::io;
 use std::sync::Arc;
@@ -33,7 +33,9 @@ impl Runtimes {
     }
 
     pub fn take(&self, threads: usize) -> io::Result<Arc<Background>> {
-        let queries = |(runtime, _): &(Arc<Background>, usize)| Arc::strong_count(runtime) - 1;
+        let queries = |(runtime, _): &(Arc<Background>, usize)| {
+            (Arc::strong_count(runtime) - 1).max(runtime.metrics().num_alive_tasks().min(1))
+        };
         let mut started = self.started.lock();
         let fitting = started.iter().rfind(|entry| queries(entry) == 0 && entry.1 == threads);
         let fitting = fitting.map(|(runtime, _)| runtime.clone());

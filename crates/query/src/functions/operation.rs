@@ -134,6 +134,7 @@ impl ScalarUDFImpl for Operation {
     }
 
     fn return_type(&self, _: &[DataType]) -> Result<DataType> {
+        crate::patience::check()?;
         Ok(data_type(self.returns))
     }
 

@@ -3,6 +3,8 @@
 //!
 //! So the tokens first give a generous bound on the depth, which makes it safe to build the tree.
 //! Then the tree is measured.
+//!
+//! The parser may also read what `position(…)` encloses twice, and so on at each level. That work is bounded too.
 
 use std::ops::ControlFlow;
 
@@ -17,6 +19,8 @@ const DEPTH_MAX: usize = 1000;
 /// The parser reads `a JOIN b JOIN c ON … ON …` by a recursion that it does not count.
 const JOINS_MAX: usize = 500;
 const DEPTH_BOUND_MAX: usize = 10 * DEPTH_MAX;
+/// Tokens that may be read within more than two calls of `position`.
+const REREADINGS_MAX: usize = 100_000;
 
 pub fn too_deep() -> SqlError {
     SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, "the statement is nested too deeply")
@@ -40,6 +44,7 @@ impl List {
 
 /// Returns whether the tree may still be too deep, and so needs [`check_tree`].
 pub fn check_tokens(tokens: &[TokenWithSpan]) -> SqlResult<bool> {
+    check_rereadings(tokens)?;
     if tokens.len() <= DEPTH_MAX {
         return Ok(false);
     }
@@ -60,6 +65,31 @@ pub fn check_tokens(tokens: &[TokenWithSpan]) -> SqlResult<bool> {
         return Err(too_deep());
     }
     Ok(list.depth > DEPTH_MAX)
+}
+
+fn check_rereadings(tokens: &[TokenWithSpan]) -> SqlResult<()> {
+    // The depths, in parentheses, of the calls that are open.
+    let (mut calls, mut depth, mut is_call, mut rereadings) = (Vec::new(), 0_usize, false, 0);
+    for TokenWithSpan { token, .. } in tokens {
+        match token {
+            Token::Whitespace(_) => continue,
+            Token::LParen => {
+                calls.extend(is_call.then_some(depth));
+                depth += 1;
+            }
+            Token::RParen => {
+                depth = depth.saturating_sub(1);
+                calls.pop_if(|call| *call == depth);
+            }
+            _ => {}
+        }
+        is_call = matches!(token, Token::Word(word) if word.keyword == Keyword::POSITION);
+        rereadings += if calls.len() > 2 { 1 << calls.len() } else { 0 };
+        if rereadings > REREADINGS_MAX {
+            return Err(too_deep());
+        }
+    }
+    Ok(())
 }
 
 fn close(list: &mut List, outer: List) {

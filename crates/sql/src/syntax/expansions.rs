@@ -16,6 +16,7 @@ use super::print::printed;
 use crate::scalar::{identifier, unparenthesized};
 
 const EXPAND_ARRAY: &str = "_pg_expandarray";
+/// The first [`DOUBLING`] may write an argument out twice.
 const FUNCTIONS: [&str; 6] = [
     EXPAND_ARRAY,
     "_pg_truetypid",
@@ -24,6 +25,7 @@ const FUNCTIONS: [&str; 6] = [
     "pg_partition_ancestors",
     "pg_get_keywords",
 ];
+const DOUBLING: usize = 3;
 
 pub fn are_needed(tokens: &[TokenWithSpan]) -> bool {
     let is_one = |name: &str| FUNCTIONS.iter().any(|function| function.eq_ignore_ascii_case(name));
@@ -184,14 +186,15 @@ fn function_name(name: &ObjectName) -> Option<String> {
     FUNCTIONS.contains(&&*name).then(|| name.into_owned())
 }
 
-/// `t.*` is given as `t`.
+/// `t.*` is given as `t`. `None` if an argument would be doubled again, as it could be at each of many levels.
 fn texts(arguments: &[FunctionArg]) -> Option<Vec<String>> {
     let text = |argument: &FunctionArg| match argument {
         FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Some(printed(expr)),
         FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(table)) => Some(printed(table)),
         _ => None,
     };
-    arguments.iter().map(text).collect()
+    let is_final = |text: &String| !FUNCTIONS[..DOUBLING].iter().any(|name| text.to_ascii_lowercase().contains(name));
+    arguments.iter().map(|argument| text(argument).filter(is_final)).collect()
 }
 
 fn parse<T>(sql: &str, read: fn(&mut Parser<'static>) -> Result<T, ParserError>) -> Option<T> {

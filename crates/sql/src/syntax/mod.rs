@@ -30,6 +30,7 @@ pub use split::{PARSED_ONCE_BYTES_MAX, statements, tokens_at_once};
 use sqlparser::ast;
 pub use sqlparser::ast::{Expr, Statement};
 use sqlparser::dialect::PostgreSqlDialect;
+use sqlparser::parser::Parser;
 use sqlparser::tokenizer::Tokenizer;
 pub use template::{Template, Wording};
 use words::Words;
@@ -190,6 +191,13 @@ pub fn parse_query(text: &str) -> SqlResult<ast::Query> {
         return set_config::check_view(&query).map(|()| *query);
     }
     Err(SqlError::unsupported("this query"))
+}
+
+/// A type's name, as a value may hold it.
+pub fn parse_type(text: &str) -> Option<ast::DataType> {
+    let tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize_with_location().ok()?;
+    depth::check_tokens(&tokens).ok().filter(|maybe_deep| !maybe_deep)?;
+    Parser::new(&PostgreSqlDialect {}).with_tokens_with_locations(tokens).parse_data_type().ok()
 }
 
 /// A reader's snapshot keeps its tables as they are, which is all that the weakest lock is for.

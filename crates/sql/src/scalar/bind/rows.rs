@@ -30,11 +30,16 @@ pub fn row_fields(expr: &ast::Expr) -> Option<Vec<&ast::Expr>> {
     }
 }
 
+const PLAIN_TEST_NODES_MAX: usize = 100;
+
 impl Binder<'_> {
     pub(super) fn row_in_list(&mut self, row: &[&ast::Expr], list: &[ast::Expr]) -> SqlResult<Expr> {
         let tests = list.iter().map(|member| {
             let member = row_fields(member).ok_or_else(|| SqlError::unsupported("comparing a row with this"))?;
-            self.compare_rows(row, Comparison::Equal, &member)
+            // The row is bound anew for each member, and may hold such a list itself.
+            let (before, test) = (self.nodes, self.compare_rows(row, Comparison::Equal, &member)?);
+            self.allow_copies((self.nodes - before).saturating_sub(PLAIN_TEST_NODES_MAX), 1)?;
+            Ok(test)
         });
         tests.collect::<SqlResult<_>>().map(Expr::Or)
     }

@@ -9,8 +9,6 @@ use freshet_value::array::Array;
 use freshet_value::cast::output;
 use freshet_value::format::oid::{OID, kind_name, kind_named};
 use freshet_value::format::{parse_printed, type_oid};
-use sqlparser::dialect::PostgreSqlDialect;
-use sqlparser::parser::Parser;
 
 use super::{Arguments, CLASS, Function, reader, text};
 use crate::quote::quote_name;
@@ -166,8 +164,7 @@ fn type_named(name: &str, context: &Context) -> SqlResult<Option<String>> {
         let element = type_named(element, context)?.unwrap_or_default();
         return look_up(Index::of("pg_type", &["oid"], "typarray"), &element, context);
     }
-    let parsed = Parser::new(&PostgreSqlDialect {}).try_with_sql(name).and_then(|mut parser| parser.parse_data_type());
-    if let Some(ty) = parsed.ok().and_then(|data_type| type_of(&data_type).ok()) {
+    if let Some(ty) = crate::syntax::parse_type(name).and_then(|data_type| type_of(&data_type).ok()) {
         return Ok(Some(type_oid(ty).to_string()));
     }
     match printed_as(name, OidKind::Type, context)? {

@@ -10,6 +10,9 @@ use crate::scalar::functions::polymorphic::Slot::{ArrayOf, Is};
 use crate::scalar::functions::polymorphic::{BOOL, Polymorphic, TEXT, TEXTS, function};
 use crate::scalar::functions::{Arguments, Function, NUMERIC, immutable, list, text};
 
+/// Each step reads the rest of the document again.
+const PATH_STEPS_MAX: usize = 200;
+
 pub static FIXED: &[Function] = &[
     immutable("->", &[JSONB, Text], JSONB, part),
     immutable("->", &[JSONB, Int4], JSONB, part),
@@ -152,8 +155,12 @@ pub fn index_in_path(step: &str) -> Option<i64> {
 
 fn at<'a>(a: Arguments<'a>, path: impl Iterator<Item = Field<'a>>) -> SqlResult<Value> {
     let mut part = Some(a.text(0)?);
-    for step in path {
+    for (depth, step) in path.enumerate() {
         let (Some(document), Field::Text(step)) = (part, step) else { return Ok(Value::Null) };
+        if depth > PATH_STEPS_MAX {
+            let message = format!("a path leads more than {PATH_STEPS_MAX} deep into a document");
+            return Err(SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, message));
+        }
         let step = String::from_utf8_lossy(step);
         part = match index_in_path(&step) {
             Some(index) if kind(document) == "array" => item(document, index)?,
