@@ -4,7 +4,7 @@ use tokio_postgres::error::SqlState;
 
 use super::promises::{PGOUTPUT, follow_database, log_in, unless_logged, wait_for_answer};
 use super::{ORDERS, Trio, decoder_at, source_with};
-use crate::harness::{Shows, expect_failure, sql, take_turn, wait_for};
+use crate::harness::{Node, Shows, expect_failure, sql, take_turn, wait_for};
 
 const COUNT: &str = "SELECT count(*) FROM orders";
 
@@ -167,14 +167,18 @@ async fn a_second_decoder_stands_by_behind_many_tables_of_a_huge_enum() {
                     SELECT string_agg(quote_literal(encode(sha384(int4send(n)), 'base64')::name), ', ')
                     FROM generate_series(1, 20000) AS n)); END $$;";
     let tables: String = (0..45).map(|n| format!("CREATE TABLE t{n} (id int PRIMARY KEY, q code);")).collect();
-    let postgres = source_with(&format!("{make} {tables}")).await;
+    let postgres = source_with(&format!("{ORDERS} {make}")).await;
     let [mut decoder, mut standby] = [(); 2].map(|()| decoder_at(&postgres.address, &PGOUTPUT));
     let both = format!("{},{}", decoder.peer_address, standby.peer_address);
     [&mut decoder, &mut standby].into_iter().for_each(|node| node.flags.extend(["--decoders".into(), both.clone()]));
     decoder.restart().await;
+    let trio = Trio { replica: Node::replica(&[&decoder], &[]).await, decoder, postgres };
+    trio.run(&tables).await;
+    wait_for_answer(&trio.replica, "SELECT count(*) FROM freshet_tables", "46").await;
+    let received = trio.decoder.status().await.received;
     standby.start();
     expect_failure("large-catalog-stops-the-standby-decoder", Shows::Sometimes, async {
-        let is_ready = async { drop(standby.wait_until("stands by", |status| status.ready).await) };
+        let is_ready = async { drop(standby.wait_until("stands by", |it| it.ready && it.received >= received).await) };
         unless_logged(&standby, "failed its checksum", is_ready).await;
     })
     .await;
