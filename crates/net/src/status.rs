@@ -80,6 +80,9 @@ pub struct NodeStatus {
     /// In plain words, where a replica does not order text as its PostgreSQL source does.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub collations: Vec<String>,
+    /// In plain words, what the active decoder's mirror of the source's catalog lacks, and why.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub mirror: Vec<String>,
     pub totals: Totals,
 }
 

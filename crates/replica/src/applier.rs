@@ -18,11 +18,13 @@ use freshet_env::WorkerPool;
 use freshet_log::Next;
 use freshet_store::{DeferredCommit, Store};
 use freshet_stream::Stream;
+use freshet_types::showing::Showing;
 use freshet_types::{Fault, Frame, Located, Lsn, Progress, Record, Term, Timestamp, Xid};
 use tokio::time::Instant;
 use tracing::info;
 
 use crate::node::Node;
+use crate::passing::Passing;
 use crate::staging::Staging;
 
 /// During a backlog, the snapshot moves after about this many bytes of changes.
@@ -98,8 +100,12 @@ impl Applier {
                 }
                 Record::Commit { changes } => {
                     assert!(self.batch.last().is_none_or(|(last, _)| *last < start), "commits come in log order");
+                    let mark = Showing::of(&changes);
                     self.bytes += changes.len();
                     self.batch.push((start, changes));
+                    if let Some(mark) = mark {
+                        self.show(mark, end).await?;
+                    }
                 }
                 Record::Begin => self.store.begin(Xid(start))?,
                 Record::StreamCommit { xid, last } => self.commit(DeferredCommit { xid, at: end, last }).await?,
@@ -117,6 +123,15 @@ impl Applier {
             self.publish().await?;
             tokio::task::yield_now().await;
         }
+        Ok(())
+    }
+
+    async fn show(&mut self, mark: Showing, end: Lsn) -> Result<(), Fault> {
+        self.end = end;
+        if mark != Showing::Prove {
+            self.publish().await?;
+        }
+        Passing::follow(&mut self.node.parts.write().passing, mark, &self.store);
         Ok(())
     }
 

@@ -18,6 +18,7 @@ mod collations;
 mod directory;
 mod node;
 pub mod offline;
+mod passing;
 mod peers;
 mod reads;
 mod slow_commits;

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use freshet_env::Env;
 use freshet_net::peer::RouteId;
 use freshet_net::status::CopyProgress;
-use freshet_store::Store;
+use freshet_store::{Snapshot, Store};
 use freshet_stream::lanes::Consumer;
 use freshet_stream::{Stream, Trouble};
 use freshet_types::{DatabaseId, Lsn, Timestamp, Tip, Xid};
@@ -18,6 +18,7 @@ use crate::ReplicaOptions;
 use crate::backlog_limit::BacklogLimit;
 use crate::collations::CollationProblems;
 use crate::directory::DataDirectory;
+use crate::passing::Passing;
 use crate::slow_commits::SlowCommits;
 use crate::source_history::SourceHistory;
 use crate::staleness::Staleness;
@@ -67,11 +68,36 @@ pub(crate) struct Parts {
     pub is_ready: bool,
     /// What [answers](crate::stopgap) until then, if anything does.
     pub stopgap: Option<Store>,
+    /// Of the store, or of the stopgap while there is no store.
+    pub passing: Option<Passing>,
 }
 
 impl Parts {
     pub fn stop_answering(&mut self) {
-        (self.is_ready, self.stopgap) = (false, None);
+        self.is_ready = false;
+        self.end_stopgap();
+    }
+
+    /// Its snapshots would keep its room.
+    pub fn end_stopgap(&mut self) {
+        self.stopgap = None;
+        self.passing.take_if(|_| self.store.is_none());
+    }
+
+    /// The store may be the one that it has already.
+    pub fn open(&mut self, store: &Store) {
+        self.passing = self.passing.take().or_else(|| Passing::of(store));
+        self.store = Some(store.clone());
+    }
+
+    pub fn answering(&self) -> Option<&Store> {
+        self.store.as_ref().filter(|_| self.is_ready).or(self.stopgap.as_ref())
+    }
+
+    /// What a reader sees, if the replica is answering.
+    pub fn shown(&self) -> Option<Snapshot> {
+        let store = self.store.as_ref().or(self.stopgap.as_ref())?;
+        self.passing.as_ref().map_or_else(|| Some(store.snapshot()), |it| it.shown.clone())
     }
 }
 

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use freshet_store::Store;
+use freshet_store::{Snapshot, Store};
 use freshet_types::database::{Database, Isolation, ReadOnly, Transaction, View};
 use freshet_types::{Lsn, SourcePosition, SqlError, SqlResult, SqlState};
 use tokio::time::{Instant, sleep};
 
-use crate::node::Node;
+use crate::node::{Node, Parts};
 
 /// A wait is on one store, so it begins again this often: that may have been replaced.
 const REPLAY_WAIT_MAX: Duration = Duration::from_millis(100);
@@ -20,9 +20,17 @@ const PROOF_PAUSE: Duration = Duration::from_millis(5);
 pub(crate) struct Reads(pub Arc<Node>);
 
 impl Reads {
+    fn shown(&self) -> SqlResult<Snapshot> {
+        self.part_when_ready(Parts::shown)
+    }
+
     fn when_ready<T>(&self, read: impl FnOnce(&Store) -> T) -> SqlResult<T> {
+        self.part_when_ready(|parts| parts.answering().map(read))
+    }
+
+    fn part_when_ready<T>(&self, read: impl FnOnce(&Parts) -> Option<T>) -> SqlResult<T> {
         let parts = self.0.parts.read();
-        parts.store.as_ref().filter(|_| parts.is_ready).or(parts.stopgap.as_ref()).map(read).ok_or_else(|| {
+        parts.answering().and_then(|_| read(&parts)).ok_or_else(|| {
             SqlError::new(SqlState::CANNOT_CONNECT_NOW, "this replica has not caught up with the primary yet")
                 .with_hint("Try again shortly, or use another replica. `freshet status` shows its progress.")
         })
@@ -41,7 +49,7 @@ impl Database for Reads {
 
     /// Behind PostgreSQL this is a place in its WAL, since that is what clients can compare it with.
     fn position(&self) -> SqlResult<Lsn> {
-        let snapshot = self.when_ready(Store::snapshot)?;
+        let snapshot = self.shown()?;
         Ok(SourcePosition::passed_in(&snapshot)?.unwrap_or(snapshot.lsn()))
     }
 
@@ -69,8 +77,8 @@ impl Database for Reads {
     /// show. The client has seen that commit and then the WAL's end at `lsn`, so any position beyond is from a later
     /// reading. If the WAL has not moved, only the decoder can tell.
     async fn await_late_commits(&self, lsn: Lsn) {
-        let is_in_doubt = |store: &Store| SourcePosition::passed_in(&store.snapshot()).is_ok_and(|it| it == Some(lsn));
-        if matches!(self.when_ready(is_in_doubt), Ok(false)) {
+        let is_in_doubt = |shown: Snapshot| SourcePosition::passed_in(&shown).is_ok_and(|it| it == Some(lsn));
+        if matches!(self.shown().map(is_in_doubt), Ok(false)) {
             return;
         }
         let began = Instant::now();
@@ -112,7 +120,7 @@ impl ReadOnly for Reading {
         if let Some(view) = &self.view {
             return Ok(view.clone());
         }
-        let view: Arc<dyn View> = Arc::new(self.reads.when_ready(Store::snapshot)?);
+        let view: Arc<dyn View> = Arc::new(self.reads.shown()?);
         self.view = (self.isolation == Isolation::RepeatableRead).then(|| view.clone());
         Ok(view)
     }

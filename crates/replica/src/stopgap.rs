@@ -40,7 +40,7 @@ async fn keep_asking(node: &Node, address: &str) -> Infallible {
             match peer::ask_position(&node.env, address, database, tip, HOPS_MAX).await {
                 Ok(position) if position.term == tip.term => *node.proven_at.lock() = Instant::now(),
                 Ok(_) | Err(Broken::Peer(_)) => {}
-                Err(_) => node.parts.write().stopgap = None,
+                Err(_) => node.parts.write().end_stopgap(),
             }
         }
         sleep(QUESTION_PAUSE).await;
@@ -53,7 +53,7 @@ async fn keep_looking(node: &Node) {
     while let Some(store) = stopgap() {
         let is_damaged = timeout(LOOK_PAUSE, store.damaged()).await.is_ok();
         if is_damaged || node.proven_at.lock().elapsed() > UNPROVEN_MAX && is_behind_postgres(&store) {
-            node.parts.write().stopgap = None;
+            node.parts.write().end_stopgap();
         }
     }
 }

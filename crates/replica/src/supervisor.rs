@@ -65,7 +65,9 @@ pub(crate) async fn run(node: Arc<Node>) -> Result<(), Fault> {
             Broken::Local(
                 fault @ (Fault::Damaged { .. } | Fault::DamagedStore(_) | Fault::Inconsistent(_) | Fault::Diverged(_)),
             ) => {
-                node.parts.write().stopgap.take_if(|_| matches!(fault, Fault::Diverged(_)));
+                if matches!(fault, Fault::Diverged(_)) {
+                    node.parts.write().end_stopgap();
+                }
                 // While the store waits to be replaced it is closed, so the fault is elsewhere.
                 if node.outdated.lock().is_none() || node.directory.current_store().is_err() {
                     let store = close_store().inspect(Store::retire);
@@ -93,11 +95,12 @@ pub(crate) async fn run(node: Arc<Node>) -> Result<(), Fault> {
 
 fn close_outdated_store(node: &Node) -> Option<Store> {
     let mut parts = node.parts.write();
-    let Parts { store, is_ready, stopgap, .. } = std::mem::take(&mut *parts);
+    let Parts { store, is_ready, stopgap, passing, .. } = std::mem::take(&mut *parts);
     if is_ready {
         *node.proven_at.lock() = Instant::now();
     }
     parts.stopgap = store.clone().filter(|_| is_ready).or(stopgap);
+    parts.passing = passing.filter(|_| parts.stopgap.is_some());
     store
 }
 
@@ -112,7 +115,7 @@ impl Attempt {
             Ok(opened) => opened,
             Err(broken) => return broken,
         };
-        self.node.parts.write().store = Some(store.clone());
+        self.node.parts.write().open(&store);
         self.node.source_history.note_store(&store);
 
         let (staging, stagers) = Staging::start(&self.node, &stream, &store);
@@ -166,7 +169,7 @@ impl Attempt {
         if let Err(full) = node.env.room.check_fits(total_bytes) {
             // Each request costs the donor a flush, so the next waits for room.
             drop(incoming);
-            node.parts.write().stopgap = None;
+            node.parts.write().end_stopgap();
             node.activity.lock().base_backup = None;
             let advice =
                 if node.outdated.lock().is_some() { ", or once its outdated store is deleted by hand" } else { "" };
@@ -197,7 +200,8 @@ impl Attempt {
         *node.outdated.lock() = None;
         let mut parts = node.parts.write();
         let goes_on = parts.stopgap.take().is_some_and(|old| stopgap::goes_on(&old, &store));
-        (parts.store, parts.stopgap) = (Some(store.clone()), goes_on.then(|| store.clone()));
+        (parts.passing, parts.stopgap) = (None, goes_on.then(|| store.clone()));
+        parts.open(&store);
         drop(parts);
         node.directory.remove_other_stores()?;
         let mut activity = node.activity.lock();
@@ -285,6 +289,8 @@ async fn become_ready(node: &Node, stream: &Stream, store: &Store) -> Infallible
     };
     // A base backup alone may reach the target, and would then be all that the replica ever showed.
     let _ = node.has_upstream.subscribe().wait_for(|&has_one| has_one).await;
+    let mut applied = store.watch_applied();
+    while node.parts.read().shown().is_none() && applied.changed().await.is_ok() {}
     node.parts.write().is_ready = true;
     info!(at = %target.lsn, "caught up with the primary; answering queries");
     std::future::pending().await

@@ -8,7 +8,7 @@ use freshet_types::{SqlError, SqlResult, SqlState, Table, TableName, ViewQuery};
 use crate::namespace::{PG_CATALOG, Reference, SearchPath};
 use crate::statement::Context;
 use crate::system::names::kind_of_relation;
-use crate::system::{self, SystemRelation, current_mirror, views};
+use crate::system::{self, Age, SystemRelation, current_mirror, views};
 
 pub enum Found {
     Stored(Arc<Table>),
@@ -81,7 +81,7 @@ fn find_exactly(
             Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, format!("permission denied for {kind} {}", name.table))
                 .with_hint("An operator can allow it, with `freshet user set --tables`."))
         }
-        false => Ok(()),
+        false => context.catalog.as_ref().map_or(Ok(()), |catalog| catalog.note_reading(Age::Tables)),
     };
     let Some(table) = view.table(&name.spelled())? else {
         let Some(query) = views::source_view(name, &context.locale.overrides, view)? else { return Ok(None) };

@@ -25,6 +25,7 @@ pub mod row;
 pub mod run;
 pub mod schema;
 pub mod settings;
+pub mod showing;
 pub mod source_position;
 pub mod sql_error;
 pub mod sql_type;

@@ -12,9 +12,12 @@ use crate::database::View;
 use crate::settings::DatabaseSettings;
 use crate::{Change, Malformed, Op, SqlResult};
 
+pub const LARGE_OBJECTS: (&str, &str) = ("pg_catalog", "pg_largeobject_metadata");
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Overrides {
-    /// The schema and name of each relation that could hide a replicated table along a search path.
+    /// The schema and name of each relation that could hide a replicated table along a search path, and of
+    /// [`LARGE_OBJECTS`] while that may have a row.
     pub relations: BTreeSet<(String, String)>,
     /// The same, of each type that could hide that of a column.
     pub types: BTreeSet<(String, String)>,

@@ -20,17 +20,17 @@ impl Display for Overview {
         self.write_quorum(f)?;
         self.nodes.iter().try_for_each(|node| node.write_transactions(f))?;
         self.nodes.iter().try_for_each(|node| node.write_trouble(f))?;
-        self.write_collations(f)?;
+        self.write_problems(f)?;
         self.write_tables(f)
     }
 }
 
 impl Overview {
     /// Each is told of once, with the first node that has it.
-    fn write_collations(&self, f: &mut fmt::Formatter) -> fmt::Result {
+    fn write_problems(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let mut told = BTreeSet::new();
         for (node, status) in self.nodes.iter().filter_map(|node| Some((node, node.status.as_ref()?))) {
-            for problem in status.collations.iter().filter(|problem| told.insert(*problem)) {
+            for problem in status.collations.iter().chain(&status.mirror).filter(|problem| told.insert(*problem)) {
                 write!(f, "\n{}: {problem}", node.name)?;
             }
         }

@@ -102,6 +102,12 @@ impl<'a> Ending<'a> {
         !self.invalidations.is_empty()
     }
 
+    /// The same, of this database's own catalogs. Every kind of message about those has the database in the same place.
+    pub fn has_changed_catalog_of(&self, database: Oid) -> bool {
+        let is_of_it = |message: &[u8]| message[4..8] == database.to_le_bytes();
+        self.shed_in == Some(database) || self.invalidations.chunks_exact(INVALIDATION_BYTES).any(is_of_it)
+    }
+
     /// The relations of this database that other sessions must look up again. Zero stands for all of them.
     pub fn invalidated(&self, database: Oid) -> impl Iterator<Item = Oid> + use<'a> {
         const OF_A_RELATION: u8 = -2_i8 as u8;

@@ -203,6 +203,7 @@ impl FrontEnd for Node {
         if followed.is_none() {
             let tables = &self.released.borrow().catalog.tables;
             let troubled = tables.values().filter(|table| table.state() != TableState::Streaming);
+            status.mirror = self.status.mirror.lines();
             status.tables = troubled.map(|table| (table.schema.name(), table.state())).collect();
         }
         status.upstream = followed.or_else(|| Some(self.source_name()));

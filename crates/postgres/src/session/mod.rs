@@ -33,7 +33,7 @@ use crate::source::former_servers::FormerServers;
 use crate::source::gatherer::Gatherer;
 use crate::source::history::{self, Verdict};
 use crate::source::leftovers::Leftovers;
-use crate::source::mirror::MirrorReader;
+use crate::source::mirror::{MirrorReader, MirrorTrouble};
 use crate::source::ownership::{self, Witness};
 use crate::source::poller::{CatalogPoller, Mailbox};
 use crate::source::position_limit::PositionLimit;
@@ -62,6 +62,7 @@ pub(crate) struct SessionStatus {
     /// The one that was last chosen, of those in the source's URL.
     pub host: Mutex<Option<String>>,
     pub slot: SlotStatus,
+    pub mirror: MirrorTrouble,
     /// A replica needs a store, and only a fresh copy can give it one.
     pub copy_wanted: Notify,
     /// The tables that the operator wants copied again. A session looks whenever it wakes, as for each probe.
@@ -318,7 +319,7 @@ impl Session {
             }
             ended = failures.wait_until_passed(&self.source, self.durable.clone()) => ended,
             ended = streaming.run(reader, arrived, probed, changed_settings, mirrored) => ended,
-            ended = mirror.run() => ended,
+            ended = mirror.run(&self.status.mirror) => ended,
             ended = poller.run() => ended,
             never = standby_slots::keep(&self.source, &physical_slot, &self.durable) => match never {},
             never = leftovers.keep_dropping() => match never {},

@@ -26,7 +26,11 @@ pub(super) const HANG_UP_IF_SILENT: &str =
 
 /// A transaction for readings that must agree.
 pub(super) async fn begin(sql: &mut Connection) -> Result<()> {
-    sql.execute(&format!("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; {HANG_UP_IF_SILENT}")).await.map(drop)
+    sql.execute(&beginning()).await.map(drop)
+}
+
+pub(super) fn beginning() -> String {
+    format!("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; {HANG_UP_IF_SILENT}")
 }
 
 /// The chosen tables, whether or not they can be followed.

@@ -5,6 +5,9 @@
 //! Readings go on however far
 //! the stream lags, which keeps short the stretch of WAL in which a change is known to lie.
 //!
+//! A reading cannot show what came and went since the one before. After any sign of that it brings a [`Stretch`], whose
+//! commits replicas pass over.
+//!
 //! The physical WAL says which commits have changed a catalog. The others need only a *glance*, which tells that they
 //! show on the source, and costs the same however large the catalog is.
 
@@ -14,19 +17,21 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use freshet_types::Lsn;
-use freshet_types::overrides::Overrides;
+use freshet_types::overrides::{LARGE_OBJECTS, Overrides};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::catalog::Digests;
+use super::large_objects::LargeObjects;
 use super::parents::{self, ParentWatch, ParsedAt};
+use super::stirrings::{self, Stirrings};
 use super::timeline::TimelineWatch;
 use super::{Connection, catalog, currency, in_time, landmark, overrides, publication, wal};
 use crate::translate::pgoutput::Oid;
 use crate::translate::protections::KeptOff;
 use crate::translate::schema::{Obstacle, TableSchema};
-use crate::translate::{Catalog, Moment, OverridesChange, Readings, SchemaChange, SourceSnapshot};
+use crate::translate::{Catalog, Moment, OverridesChange, Readings, SchemaChange, Seen, SourceSnapshot, Stretch};
 use crate::{Interruption, Result, Source};
 
 /// Between two readings that are waited for. The pause is some times as long as a fingerprint takes, so that a
@@ -40,6 +45,9 @@ const IDLE_FACTOR: u32 = 8;
 const GLANCES_MAX: Duration = Duration::from_millis(500);
 /// A reading that ends this late counts as a change, since a table may have been made and dropped meanwhile.
 const AWAY_AFTER: Duration = Duration::from_millis(100);
+
+/// The source's WAL just after a reading's snapshot: where it ends, the size of its files, and whether it is a standby's.
+type WalAfter = (String, u64, bool);
 
 /// Where the poller leaves its readings.
 #[derive(Default)]
@@ -74,6 +82,8 @@ pub(crate) struct CatalogPoller<'a> {
     digests: Digests,
     fingerprint: String,
     parents: ParentWatch,
+    stirrings: Stirrings,
+    large_objects: LargeObjects,
     timeline: TimelineWatch,
     moment: Moment,
     /// When the next reading should begin at the latest. `None` before the first.
@@ -90,7 +100,10 @@ impl<'a> CatalogPoller<'a> {
         sql.execute("PREPARE fingerprint AS SELECT").await?;
         publication::recall(&mut sql, source, known.publication).await?;
         super::in_time(publication::renew_comment(&mut sql, source)).await?;
+        let after = format!("json_build_array({}, {}, pg_is_in_recovery())", wal::INSERTED, wal::SEGMENT_BYTES);
+        sql.execute(&format!("PREPARE wal_after AS SELECT {after}")).await?;
         let parents = ParentWatch::start(&mut sql).await?;
+        let stirrings = Stirrings::start(&mut sql).await?;
         let timeline = TimelineWatch::start(&mut sql, source).await?;
         let mut poller = CatalogPoller {
             source,
@@ -102,13 +115,13 @@ impl<'a> CatalogPoller<'a> {
             digests,
             fingerprint,
             parents,
+            stirrings,
+            large_objects: LargeObjects::default(),
             timeline,
             moment,
             due_at: None,
         };
-        let flushed =
-            poller.sql.ask::<String>(&format!("SELECT to_json({})", wal::releasable(source))).await?.parse()?;
-        poller.read_schemas(flushed).await?;
+        poller.read_schemas().await?;
         Ok(poller)
     }
 
@@ -127,11 +140,8 @@ impl<'a> CatalogPoller<'a> {
     }
 
     async fn poll(mut self) -> Result<Infallible> {
-        let statements = format!(
-            "BEGIN; SELECT to_json({}); EXECUTE fingerprint; COMMIT; {}",
-            wal::releasable(self.source),
-            parents::PROBE
-        );
+        let opening = self.opening("BEGIN ISOLATION LEVEL REPEATABLE READ");
+        let statements = format!("{opening}; EXECUTE fingerprint; COMMIT; {}; {}", parents::PROBE, stirrings::SEARCH);
         let glance = format!("json_build_array({}, {})", wal::releasable(self.source), catalog::SNAPSHOT);
         self.sql.execute(&format!("PREPARE glance AS SELECT {glance}")).await?;
         let mut read_at = Instant::now();
@@ -143,15 +153,24 @@ impl<'a> CatalogPoller<'a> {
             if self.source.reads_wal() && !has_changed && began - read_at < GLANCES_MAX {
                 self.glance().await?;
             } else {
-                let (flushed, (fingerprint, snapshot), probed): (String, (String, _), _) =
-                    self.sql.ask_each(&statements).await?;
+                let (flushed, after, entries, (fingerprint, snapshot), probed, has_searched): (
+                    String,
+                    _,
+                    _,
+                    (String, _),
+                    _,
+                    _,
+                ) = self.large_objects.look_after(&mut self.sql, &statements).await?;
+                let has_stirred = self.stirrings.note_search(has_searched)
+                    | self.stirrings.note_count(entries, &self.moment.snapshot, &snapshot);
                 if has_changed || !self.source.reads_wal() {
                     pause = (began.elapsed() * PAUSE_FACTOR).clamp(PAUSE_MIN, PAUSE_MAX);
                 }
-                if fingerprint == self.fingerprint {
-                    self.deliver(flushed.parse()?, snapshot, BTreeMap::new(), None, Some(probed)).await?;
+                if fingerprint == self.fingerprint && self.has_told_of_large_objects() {
+                    let taken = Taken { flushed: flushed.parse()?, snapshot, after, has_stirred };
+                    self.deliver(taken, BTreeMap::new(), None, Some(probed)).await?;
                 } else {
-                    self.read_schemas(flushed.parse()?).await?;
+                    self.read_schemas().await?;
                 }
                 read_at = Instant::now();
             }
@@ -161,25 +180,41 @@ impl<'a> CatalogPoller<'a> {
         }
     }
 
+    /// Takes the snapshot of a transaction that begins so, between two looks at the WAL.
+    fn opening(&self, begin: &str) -> String {
+        let flushed = wal::releasable(self.source);
+        format!("BEGIN; SELECT to_json({flushed}); COMMIT; {begin}; EXECUTE wal_after; {}", stirrings::COUNT)
+    }
+
+    fn has_told_of_large_objects(&self) -> bool {
+        self.overrides.relations.contains(&list_of_large_objects()) == self.large_objects.may_exist()
+    }
+
     async fn glance(&mut self) -> Result<()> {
-        let (flushed, snapshot): (String, _) = self.sql.ask("EXECUTE glance").await?;
+        let [(flushed, snapshot)]: [(String, _); 1] =
+            self.large_objects.look_after(&mut self.sql, "EXECUTE glance").await?;
+        if !self.has_told_of_large_objects() {
+            return self.read_schemas().await;
+        }
         self.mailbox.readings.lock().latest =
             Moment { number: self.moment.number, flushed: flushed.parse()?, snapshot };
         self.mailbox.filled.notify_one();
         Ok(())
     }
 
-    async fn read_schemas(&mut self, flushed: Lsn) -> Result<()> {
-        let (sql, source) = (&mut self.sql, self.source);
-        catalog::begin(sql).await?;
+    async fn read_schemas(&mut self) -> Result<()> {
+        let (opening, sql, source) = (self.opening(&catalog::beginning()), &mut self.sql, self.source);
+        let (flushed, after, entries): (String, _, _) = sql.ask_each(&opening).await?;
         if publication::oid(sql, source).await? != self.publication {
             return Err(Interruption::Recopy("the publication has been dropped".into()));
         }
         let kept_off = KeptOff::among(self.schemas.borrow().values());
         let (digests, read) = catalog::schemas_since(sql, source, &self.digests, &kept_off).await?;
-        let overrides = Some(overrides::read(sql, source).await?).filter(|read| *read != self.overrides);
+        let mut overrides = overrides::read(sql, source).await?;
         catalog::prepare_fingerprint(sql, digests.keys().copied()).await?;
-        let (fingerprint, snapshot): (String, SourceSnapshot) = sql.ask("EXECUTE fingerprint; COMMIT").await?;
+        let [(fingerprint, snapshot)] = self.large_objects.look_after(sql, "EXECUTE fingerprint; COMMIT").await?;
+        overrides.relations.extend(self.large_objects.may_exist().then(list_of_large_objects));
+        let overrides = Some(overrides).filter(|read| *read != self.overrides);
         let changed = differences(&self.schemas.borrow(), &digests, read);
         (self.digests, self.fingerprint) = (digests, fingerprint);
 
@@ -193,14 +228,15 @@ impl<'a> CatalogPoller<'a> {
             self.schemas.send_modify(|_| ());
         }
         self.parents.choose(sql, |oid| self.digests.contains_key(oid)).await?;
-        self.deliver(flushed, snapshot, changed, overrides, None).await
+        self.stirrings.note_count(entries, &self.moment.snapshot, &snapshot);
+        let taken = Taken { flushed: flushed.parse()?, snapshot, after, has_stirred: true };
+        self.deliver(taken, changed, overrides, None).await
     }
 
     /// A parent that may have had other children meanwhile counts as changed, even if its schema is the same.
     async fn deliver(
         &mut self,
-        flushed: Lsn,
-        snapshot: SourceSnapshot,
+        Taken { flushed, snapshot, after: (after, segment_bytes, is_standby), has_stirred }: Taken,
         mut changed: BTreeMap<Oid, Option<TableSchema>>,
         overrides: Option<Overrides>,
         probed: Option<ParsedAt>,
@@ -222,10 +258,20 @@ impl<'a> CatalogPoller<'a> {
             wal::push(&mut self.sql, 0).await?;
             change = Some(SchemaChange { since: self.moment.clone(), until, landmark, schemas: changed, overrides });
         }
+        let after = wal::end_of_last_record(after.parse()?, segment_bytes);
+        let stretch = Stretch {
+            since: self.moment.clone(),
+            until: change.as_ref().map_or(after, |change| change.until),
+            seen: if is_standby { Seen::OnStandby(flushed, after) } else { Seen::OnPrimary(snapshot.clone()) },
+        };
         let moment = Moment { number: self.moment.number + 1, flushed, snapshot };
         let timeline = self.timeline.through(flushed).await?;
         let mut readings = self.mailbox.readings.lock();
         readings.timeline = timeline;
+        if has_stirred || change.is_some() {
+            readings.push_stretch(stretch.clone());
+        }
+        readings.up_to_latest_whole = Some(stretch);
         if let Some(change) = change {
             readings.push(change);
             self.mailbox.changed.notify_one();
@@ -236,6 +282,18 @@ impl<'a> CatalogPoller<'a> {
         self.mailbox.filled.notify_one();
         Ok(())
     }
+}
+
+struct Taken {
+    flushed: Lsn,
+    snapshot: SourceSnapshot,
+    after: WalAfter,
+    /// The catalog may not have stood still since the last reading.
+    has_stirred: bool,
+}
+
+fn list_of_large_objects() -> (String, String) {
+    (LARGE_OBJECTS.0.to_owned(), LARGE_OBJECTS.1.to_owned())
 }
 
 fn differences(

@@ -21,6 +21,7 @@ mod readings;
 mod relation;
 pub mod schema;
 mod sequencer;
+mod stretches;
 mod tables;
 #[cfg(test)]
 mod tests;
@@ -40,11 +41,12 @@ pub(crate) use layout::Layout;
 use lineage::Loss;
 use overtaking::Races;
 use pgoutput::{Description, Edit, Message, Oid, SourceXid};
-pub use readings::{CopySnapshot, Moment, OverridesChange, Readings, SchemaChange, SourceSnapshot};
+pub use readings::{CopySnapshot, Moment, OverridesChange, Readings, SchemaChange, Seen, SourceSnapshot, Stretch};
 use relation::Relation;
 use rustc_hash::{FxHashMap, FxHashSet};
 use schema::TableSchema;
 pub use sequencer::{Batch, Committed, Sequencer};
+use stretches::Stretches;
 pub use tables::Tables;
 pub(crate) use tables::report;
 pub use transaction::XactStatuses;
@@ -82,6 +84,7 @@ pub enum Question {
 pub struct Translator {
     pub log: Sequencer,
     pub tables: Tables,
+    stretches: Stretches,
     relations: FxHashMap<Oid, Relation>,
     /// The sender has sent every commit up to here in the source's WAL.
     sent: Lsn,
@@ -102,11 +105,12 @@ pub struct Translator {
 
 impl Translator {
     pub fn new(log: Sequencer) -> Translator {
-        let (tables, relations, streams, races, statuses, first_snapshot, scratch) = Default::default();
+        let (tables, stretches, relations, streams, races, statuses, first_snapshot, scratch) = Default::default();
         let (sent, current, vetted, awaited) = (Lsn::ZERO, None, None, None);
         Translator {
             log,
             tables,
+            stretches,
             relations,
             sent,
             current,
@@ -157,11 +161,14 @@ impl Translator {
         self.sent > self.tables.readings.latest.flushed
     }
 
-    /// Whether the log has every commit that a session could see, which had this snapshot while the WAL ended at `lsn`.
+    /// Whether the log shows every commit that a session could see, which had this snapshot while the WAL ended at `lsn`.
     ///
     /// A commit can be in the WAL long before it shows, and if it changes only the schema, just a reading tells of it.
     /// Past `lsn` the readings are later than that session's. At `lsn` itself they need not be.
     pub fn is_current_with(&self, lsn: Lsn, snapshot: &SourceSnapshot) -> bool {
+        if let Some(shown) = self.stretches.shown() {
+            return lsn < shown;
+        }
         let (passed, readings) = (self.log.source_position().passed, &self.tables.readings);
         lsn < passed || lsn == passed && readings.changes.is_empty() && readings.latest.snapshot.sees_all_of(snapshot)
     }
@@ -182,15 +189,22 @@ impl Translator {
     /// Moves the source position as far as both the sender and the readings of the catalog have gone.
     fn pass(&mut self) {
         let lsn = self.sent.min(self.tables.readings.latest.flushed);
-        self.tables.advance(&mut self.log, lsn, |moment| lsn <= moment.flushed);
+        self.advance(lsn, |moment| lsn <= moment.flushed);
         self.log.pass(lsn);
+    }
+
+    fn advance(&mut self, lsn: Lsn, is_covered_by: impl Fn(&Moment) -> bool) {
+        self.stretches.enter(&mut self.log, &mut self.tables.readings, &is_covered_by);
+        self.tables.advance(&mut self.log, lsn, &is_covered_by);
+        self.stretches.leave(&mut self.log, lsn);
     }
 
     /// Brings the tables to where they stand at this commit. False if the catalog must first be read again.
     fn approach_commit(&mut self, xid: SourceXid, commit_start: Lsn) -> bool {
         let is_read = self.tables.readings.latest.follows(xid, commit_start);
         if is_read {
-            self.tables.advance(&mut self.log, commit_start, |moment| moment.follows(xid, commit_start));
+            self.advance(commit_start, |moment| moment.follows(xid, commit_start));
+            self.stretches.approach(&mut self.log, xid, commit_start);
         }
         is_read
     }

@@ -99,6 +99,35 @@ pub struct SchemaChange {
     pub overrides: Option<OverridesChange>,
 }
 
+/// A part of the source's WAL, between two readings, in which the catalog may have been unlike either.
+#[derive(Clone)]
+pub struct Stretch {
+    /// The first of the two.
+    pub since: Moment,
+    /// The second saw no commit from here on.
+    pub until: Lsn,
+    pub seen: Seen,
+}
+
+#[derive(Clone)]
+pub enum Seen {
+    OnPrimary(SourceSnapshot),
+    /// Its replay was between these places.
+    OnStandby(Lsn, Lsn),
+}
+
+impl Stretch {
+    /// Whether the second reading saw this commit, if that is known.
+    pub fn ends_after(&self, xid: SourceXid, commit_start: Lsn) -> Option<bool> {
+        match self.seen {
+            Seen::OnPrimary(ref snapshot) => Some(snapshot.has_ended(xid)),
+            Seen::OnStandby(before, after) => {
+                (!(before..=after).contains(&commit_start)).then_some(commit_start < before)
+            }
+        }
+    }
+}
+
 pub struct OverridesChange {
     /// All that any reading has found in the course of the change.
     pub seen: Overrides,
@@ -115,11 +144,15 @@ impl OverridesChange {
 pub struct Readings {
     /// Those that the stream has yet to come to, in order.
     pub changes: VecDeque<SchemaChange>,
+    /// The same. Each change lies in one.
+    pub stretches: VecDeque<Stretch>,
     /// With the physical WAL this may be of a mere glance, which vouches for the catalog only up to the next commit that
     /// changes it.
     pub latest: Moment,
     /// Never of a glance.
     pub latest_whole: Moment,
+    /// For a change of which only the physical WAL tells.
+    pub up_to_latest_whole: Option<Stretch>,
     /// Its history has all the WAL that the readings have come to.
     pub timeline: Option<u32>,
 }
@@ -141,7 +174,17 @@ impl Readings {
         }
     }
 
+    pub fn push_stretch(&mut self, stretch: Stretch) {
+        let is_full = self.stretches.len() >= CHANGES_QUEUED_MAX;
+        match self.stretches.back_mut().filter(|_| is_full) {
+            Some(last) => (last.until, last.seen) = (stretch.until, stretch.seen),
+            None => self.stretches.push_back(stretch),
+        }
+    }
+
     pub fn take_from(&mut self, newer: &mut Readings) {
+        newer.stretches.drain(..).for_each(|stretch| self.push_stretch(stretch));
+        self.up_to_latest_whole = newer.up_to_latest_whole.take().or(self.up_to_latest_whole.take());
         newer.changes.drain(..).for_each(|change| self.push(change));
         self.latest.clone_from(&newer.latest);
         self.latest_whole.clone_from(&newer.latest_whole);

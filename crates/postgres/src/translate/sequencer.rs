@@ -15,6 +15,7 @@ use std::mem::{replace, take};
 use freshet_types::mirror::Mirror;
 use freshet_types::overrides::Overrides;
 use freshet_types::settings::DatabaseSettings;
+use freshet_types::showing::Showing;
 use freshet_types::{
     Change, CommitRecord, Frame, FrameBuilder, Located, Lsn, Op, Progress, Record, Restart, Run, SourcePosition, Table,
     TableId, Timestamp, Xid,
@@ -147,6 +148,7 @@ impl Sequencer {
 
     /// A copy as of this LSN has been appended. The source may have been put back, so it need not be later.
     pub fn restart_at(&mut self, source_lsn: Lsn) {
+        self.mark_showing(Showing::Resume);
         let last_commit = CommitRecord { start: source_lsn, end: source_lsn, time: 0 };
         self.source_position =
             SourcePosition { passed: source_lsn, last_commit, restart: None, ..self.source_position };
@@ -185,6 +187,11 @@ impl Sequencer {
     pub fn mark_change(&mut self) -> Lsn {
         self.catalog_mut();
         *self.untold_mark.insert(self.next)
+    }
+
+    pub fn mark_showing(&mut self, mark: Showing) {
+        self.commit_catalog();
+        self.commit_small(mark.to_change());
     }
 
     /// Its pages have been committed.

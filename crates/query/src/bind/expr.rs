@@ -188,11 +188,11 @@ impl Binder<'_> {
             let has_one = |schema: &&str| {
                 in_schema(schema).is_some() || context.locale.overrides.have_type(schema, &reference.table)
             };
-            Ok(match &reference.schema {
+            let found = match &reference.schema {
                 Some(schema) => in_schema(schema),
                 None => context.search_path.named().find(has_one).and_then(in_schema),
-            }
-            .map(|&(_, ty)| ty))
+            };
+            found.map(|&(_, ty)| context.relations()?.check_settled(ty).map(|()| ty)).transpose()
         }));
         binder.resolver = Some(Box::new(|expr, depth| {
             let Some(value) = self.deeper(depth, |binder| binder.resolve(expr))? else { return Ok(None) };

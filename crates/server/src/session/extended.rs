@@ -96,7 +96,7 @@ impl Session<'_> {
             text: activity::shown(&wording.text).into(),
             lookup_signature: lookup.map(|lookup| lookup.signature(body.signature())),
             zone: self.context.locale.zone.clone(),
-            wording: body.has_enum().then_some(wording),
+            wording: body.has_enum().then(|| body.with_types_kept(wording)),
             has_called_opaque_text: false.into(),
             claim: claim.into(),
             body,
@@ -149,15 +149,20 @@ impl Session<'_> {
 
     pub(super) async fn follow_labels(&mut self, name: &Name) -> SqlResult<()> {
         let statement = self.statement(name)?.clone();
-        if let (Body::Planned(plan), Some(wording)) = (&statement.body, &statement.wording) {
-            self.start_statement();
-            self.enter(false)?;
-            if let Body::Planned(later) = self.prepare(Some(Command::Data(plan.statement())), wording).await? {
-                plan.check_labels(&later)?;
-                if let Some(statement) = statement.with_plan(later) {
-                    self.statements.insert(name.clone(), Arc::new(statement));
-                }
-            }
+        let Some(wording) = &statement.wording else { return Ok(()) };
+        let command = match &statement.body {
+            Body::Planned(plan) => Some(Command::Data(plan.statement())),
+            Body::Other(Command::Declare { .. }, _) => only_command(&wording.text)?,
+            _ => return Ok(()),
+        };
+        self.start_statement();
+        self.enter(false)?;
+        let later = self.prepare(command, wording).await?;
+        if let (Body::Planned(plan), Body::Planned(later)) = (&statement.body, &later) {
+            plan.check_labels(later)?;
+        }
+        if let Some(statement) = statement.with_body(later) {
+            self.statements.insert(name.clone(), Arc::new(statement));
         }
         Ok(())
     }

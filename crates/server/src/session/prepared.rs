@@ -49,7 +49,13 @@ impl Body {
     }
 
     pub fn has_enum(&self) -> bool {
-        types_of(self.signature()).any(|ty| matches!(element_type(ty).unwrap_or(ty), Type::Enum(_)))
+        types_of(self.signature()).any(is_of_enum)
+    }
+
+    /// For preparing it again. A parameter keeps its type whatever becomes of the columns, but an enum is found afresh.
+    pub fn with_types_kept(&self, wording: Wording) -> Wording {
+        let declared = self.signature().parameters.iter().map(|&ty| (!is_of_enum(ty)).then_some(ty)).collect();
+        Wording { declared, ..wording }
     }
 }
 
@@ -87,15 +93,15 @@ impl Prepared {
         self.has_called_opaque_text.load(Relaxed).then(formats)
     }
 
-    /// `None` if the plan is no news, or if the client could tell its signature from the one that it knows.
-    pub fn with_plan(&self, plan: Arc<Plan>) -> Option<Prepared> {
+    /// `None` if the body is no news, or if the client could tell its signature from the one that it knows.
+    pub fn with_body(&self, body: Body) -> Option<Prepared> {
         let as_described = |signature| types_of(signature).map(|ty| (type_oid(ty), type_modifier(ty)));
-        let (old, new) = (self.signature(), plan.signature());
+        let (old, new) = (self.signature(), body.signature());
         let new_names = new.columns.iter().flatten().map(|column| &column.name);
         let looks_the_same =
             as_described(old).eq(as_described(new)) && self.columns().iter().map(|column| &column.name).eq(new_names);
         (old != new && looks_the_same).then(|| Prepared {
-            body: Body::Planned(plan),
+            body,
             text: self.text.clone(),
             lookup_signature: None,
             zone: self.zone.clone(),
@@ -105,6 +111,10 @@ impl Prepared {
             claim: self.claim.clone(),
         })
     }
+}
+
+fn is_of_enum(ty: Type) -> bool {
+    matches!(element_type(ty).unwrap_or(ty), Type::Enum(_))
 }
 
 fn types_of(Signature { parameters, columns }: &Signature) -> impl Iterator<Item = Type> {

@@ -17,6 +17,16 @@ pub struct Catalog {
     relations: OnceLock<SqlResult<Relations>>,
     pub(super) mirror: OnceLock<SqlResult<Mirror>>,
     pub(super) indexes: Mutex<FxHashMap<Index, Arc<Entries>>>,
+    pub(super) age: OnceLock<Age>,
+}
+
+/// One statement never reads both.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Age {
+    /// The tables and views of its snapshot.
+    Tables,
+    /// A mirror from before their last change.
+    OlderMirror,
 }
 
 /// One column of a system table, by the values of others.
@@ -41,14 +51,20 @@ impl Index {
     }
 }
 
-/// The mark that a session's statement found when it first asked for the mirror. It waits for no later one, so it gets
-/// its turn however often the source's schema changes.
+/// The mark that a session's statement found when it first asked for the mirror. Unless it reads tables too, it waits
+/// for no later one, so it gets its turn however often the source's schema changes.
 #[derive(Default)]
 pub struct AwaitedMark(pub(super) Mutex<Option<(Timestamp, Lsn)>>);
 
 impl Catalog {
     pub fn new(view: Arc<dyn View>) -> Catalog {
-        Catalog { view, relations: OnceLock::new(), mirror: OnceLock::new(), indexes: Mutex::default() }
+        Catalog {
+            view,
+            relations: OnceLock::new(),
+            mirror: OnceLock::new(),
+            indexes: Mutex::default(),
+            age: OnceLock::new(),
+        }
     }
 
     pub fn view(&self) -> &dyn View {

@@ -26,6 +26,7 @@ macro_rules! table {
 
 mod answers;
 mod catalog;
+mod clauses;
 mod cluster;
 mod drivers;
 mod information_schema;
@@ -38,6 +39,7 @@ mod sessions;
 mod vacant;
 pub(crate) mod views;
 
+pub(crate) use catalog::Age;
 pub use catalog::{AwaitedMark, Catalog, Index};
 pub use drivers::TypeLookup;
 use freshet_types::{SqlResult, TableName, Value};

@@ -5,6 +5,7 @@ use std::borrow::Cow;
 use freshet_types::name::split_names;
 use freshet_types::{SqlError, SqlResult, SqlState, TableName};
 
+use super::clauses::Clauses;
 use super::{Index, PG_CATALOG};
 use crate::namespace::Reference;
 use crate::statement::Context;
@@ -82,7 +83,7 @@ impl Objects {
 /// Takes out of a definition the schemas that the search path makes needless, as PostgreSQL does when it prints one. The
 /// schema of a name that follows `ON` stays, if it `keeps_target`.
 pub fn without_needless_schemas(sql: &str, keeps_target: bool, context: &Context) -> SqlResult<String> {
-    let (mut shortened, mut rest) = (String::new(), sql);
+    let (mut shortened, mut rest, mut clauses) = (String::new(), sql, Clauses::default());
     while !rest.is_empty() {
         let (first, after) = rest.split_at(token_length(rest));
         rest = after;
@@ -101,11 +102,14 @@ pub fn without_needless_schemas(sql: &str, keeps_target: bool, context: &Context
             rest = after;
             continue;
         }
+        let names_object = clauses.expects_object();
+        clauses.pass(first);
         let is_kept =
             shortened.ends_with('.') || keeps_target && [" ON ", " ON ONLY "].iter().any(|it| shortened.ends_with(it));
         if let Some(named) = rest.strip_prefix('.').filter(|named| !is_kept && !named.is_empty())
-            && let Some([schema, name]) =
-                split_names(&format!("{first}.{}", &named[..token_length(named)]), '.').as_deref()
+            && let (second, after) = named.split_at(token_length(named))
+            && (names_object || after.starts_with('('))
+            && let Some([schema, name]) = split_names(&format!("{first}.{second}"), '.').as_deref()
             && is_needless(schema, name, context)?
         {
             rest = named;

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use freshet_types::database::View;
 use freshet_types::mirror::{ANSWERS, Mirror, MirroredRelation};
+use freshet_types::overrides::LARGE_OBJECTS;
 use freshet_types::{SqlError, SqlResult, SqlState, TableName, Type, Value};
 use freshet_value::cast::output;
 use freshet_value::format::oid::system_type;
@@ -11,21 +12,32 @@ use freshet_value::format::parse_printed;
 use freshet_value::locale::Locale;
 
 use super::SystemTable;
-use super::catalog::{Catalog, Entries, Index};
+use super::catalog::{Age, Catalog, Entries, Index};
 use crate::statement::Context;
 
-/// Fails, in a way that waiting will mend, while the mirror is older than the tables were when the statement began.
+/// Fails, in a way that waiting will mend, while the mirror is older than the tables were when the statement began. If
+/// the statement reads tables too, the mirror must be as new as those.
 pub(crate) fn current_mirror(view: &dyn View, context: &Context) -> SqlResult<Mirror> {
     let (last, mut awaited) = (Mirror::last_mark(view)?, context.awaited_mark.0.lock());
     awaited.take_if(|(statement, _)| *statement != context.statement_time);
     let (_, mark) = *awaited.get_or_insert((context.statement_time, last));
-    Mirror::read(view)?.filter(|mirror| mirror.covers > mark).ok_or_else(|| {
-        SqlError::new(SqlState::OBJECT_IN_USE, "the catalog is being read from the source")
-            .with_hint("Try again shortly.")
-    })
+    let mirror = Mirror::read(view)?.filter(|mirror| mirror.covers > mark).ok_or_else(being_read)?;
+    if let Some(catalog) = context.catalog.as_ref().filter(|_| mirror.covers <= last) {
+        catalog.note_reading(Age::OlderMirror)?;
+    }
+    Ok(mirror)
+}
+
+fn being_read() -> SqlError {
+    SqlError::new(SqlState::OBJECT_IN_USE, "the catalog is being read from the source").with_hint("Try again shortly.")
 }
 
 impl Catalog {
+    /// Fails if the statement has also read something of the other age.
+    pub(crate) fn note_reading(&self, age: Age) -> SqlResult<()> {
+        if *self.age.get_or_init(|| age) == age { Ok(()) } else { Err(being_read()) }
+    }
+
     /// `None` if the database has no source.
     pub fn mirror(&self, context: &Context) -> SqlResult<Option<&Mirror>> {
         let read = || self.mirror.get_or_init(|| current_mirror(&*self.view, context)).as_ref().map_err(Clone::clone);
@@ -127,7 +139,10 @@ impl SystemRelation {
                 let is_withheld = |at: &usize| relation.columns[*at].is_withheld;
                 let all_withheld = (0..self.columns.len()).all(|at| is_withheld(&at)).then_some(0);
                 let withheld = wanted.iter().copied().find(is_withheld).or(all_withheld);
-                if let Some(at) = withheld.filter(|_| !relation.pages.is_empty()) {
+                let (schema, list) = LARGE_OBJECTS;
+                let may_have_rows = !relation.pages.is_empty()
+                    || self.name.table == list && context.locale.overrides.have_relation(schema, list);
+                if let Some(at) = withheld.filter(|_| may_have_rows) {
                     let (table, column) = (&self.name.table, &self.columns[at].name);
                     return Err(SqlError::unsupported(format_args!("reading {table}.{column} on a replica"))
                         .with_hint("It is not replicated. Ask the source."));

@@ -57,6 +57,19 @@ impl Relations {
         self.types().filter_map(|ty| Some((source_name(ty)?, ty)))
     }
 
+    /// Fails, in a way that waiting will mend, if a table that has the type is altering, and no other has it as it is here.
+    /// Such a table has its newest definition already, whose type may have the labels or the name of a later commit.
+    pub fn check_settled(&self, ty: Type) -> SqlResult<()> {
+        let has_it = |column: &Column| element_type(column.ty).unwrap_or(column.ty) == element_type(ty).unwrap_or(ty);
+        let mut tables = self.of_kind(Kind::Table).map(|it| &it.definition).filter(|it| it.columns.iter().any(has_it));
+        match tables.next().filter(|it| it.state == TableState::Altering) {
+            Some(table) if tables.all(|it| it.state == TableState::Altering) => {
+                table.state.check_streaming(&table.name)
+            }
+            _ => Ok(()),
+        }
+    }
+
     pub(super) fn read(view: Arc<dyn View>) -> SqlResult<Relations> {
         let mut tables = view.tables()?;
         tables.sort_by_key(|table| table.id);

@@ -3,10 +3,7 @@
 use std::process::Command;
 
 use super::Trio;
-use crate::harness::{
-    Shows, assert_mentions, assert_right_or_refused, error_of, expect_failure, output_of, rows_or_refusal, sql,
-    wait_for,
-};
+use crate::harness::{assert_mentions, assert_right_or_refused, error_of, output_of, rows_or_refusal, sql, wait_for};
 
 const PAGE: &str = include_str!("../../../../../docs/tools.md");
 
@@ -63,8 +60,17 @@ async fn a_replica_that_shows_the_row_of_a_first_large_object_does_not_deny_the_
     assert_eq!(sql(&replica, count).await, ["0"]);
     trio.run("INSERT INTO documents VALUES (1, lo_from_bytea(0, 'the only copy'))").await;
     wait_for("the row", async || sql(&replica, "SELECT id FROM documents").await.pop()).await;
-    expect_failure("dump-lacks-a-new-large-object", Shows::Sometimes, async {
-        assert_right_or_refused(rows_or_refusal(&replica, count).await, &["1"], &["0A000"]);
-    })
-    .await;
+    assert_right_or_refused(rows_or_refusal(&replica, count).await, &["1"], &["0A000"]);
+}
+
+#[tokio::test]
+async fn no_commit_waits_for_a_lock_on_the_list_of_large_objects() {
+    let trio = Trio::start("CREATE TABLE documents (id int PRIMARY KEY, body oid)").await;
+    let (replica, count) = (trio.catch_up(&trio.replica).await, "SELECT count(*) FROM pg_largeobject_metadata");
+    assert_eq!(sql(&replica, count).await, ["0"]);
+    let locker = trio.begin("LOCK pg_largeobject_metadata").await;
+    trio.run("INSERT INTO documents VALUES (1)").await;
+    trio.assert_same("documents").await;
+    sql(&locker, "COMMIT").await;
+    wait_for("there to be none", async || replica.simple_query(count).await.ok()).await;
 }

@@ -1,12 +1,15 @@
 //! What a replica has learnt of the source's definitions and rights follows later changes to them.
 
+use std::error::Error;
 use std::time::Duration;
 
+use bytes::BytesMut;
 use tokio::time::timeout;
+use tokio_postgres::types::{IsNull, ToSql, Type, to_sql_checked};
 
 use super::promises::{PGOUTPUT, wait_for_answer};
 use super::{ORDERS, Trio};
-use crate::harness::{Shows, expect_failure, sql, wait_for};
+use crate::harness::{sql, wait_for};
 
 /// Collations are read again at midnight too, which would hide the bug.
 #[tokio::test]
@@ -19,6 +22,35 @@ async fn a_collation_follows_its_schema_to_a_new_name() {
     trio.run("ALTER SCHEMA staging RENAME TO live").await;
     trio.catch_up(&trio.replica).await;
     wait_for_answer(&trio.replica, "SELECT id FROM live.files WHERE name = 'b'", "2").await;
+}
+
+#[tokio::test]
+async fn a_prepared_declare_follows_a_new_label() {
+    let schema = "CREATE TYPE stage AS ENUM ('new', 'paid'); CREATE TABLE orders (id int PRIMARY KEY, stage stage)";
+    let trio = Trio::start(schema).await;
+    let session = trio.catch_up(&trio.replica).await;
+    let declare = "DECLARE found CURSOR WITH HOLD FOR SELECT id FROM orders WHERE stage = $1";
+    let declare = session.prepare(declare).await.unwrap();
+    trio.run("ALTER TYPE stage ADD VALUE 'sent'").await;
+    trio.run("INSERT INTO orders VALUES (3, 'sent')").await;
+    trio.assert_returns("orders").await;
+    session.execute(&declare, &[&None::<AnyType>]).await.unwrap();
+    assert!(sql(&session, "FETCH ALL found").await.is_empty());
+}
+
+#[derive(Debug)]
+struct AnyType;
+
+impl ToSql for AnyType {
+    fn to_sql(&self, _: &Type, _: &mut BytesMut) -> Result<IsNull, Box<dyn Error + Sync + Send>> {
+        Ok(IsNull::Yes)
+    }
+
+    fn accepts(_: &Type) -> bool {
+        true
+    }
+
+    to_sql_checked!();
 }
 
 #[tokio::test]
@@ -36,10 +68,7 @@ async fn a_prepared_statement_follows_a_new_label_after_a_change_of_type() {
     trio.run("ALTER TYPE stage ADD VALUE 'sent'").await;
     trio.run("INSERT INTO orders VALUES (3, 7, 'sent')").await;
     wait_for_answer(&trio.replica, "SELECT id FROM orders WHERE stage = 'sent'", "3").await;
-    expect_failure("prepared-statement-stops-following-labels", Shows::Always, async {
-        assert_eq!(sql(&session, query).await, ["2"]);
-    })
-    .await;
+    assert_eq!(sql(&session, query).await, ["2"]);
 }
 
 /// A reconnect of the decoder would hide the bug.

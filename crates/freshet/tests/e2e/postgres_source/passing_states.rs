@@ -8,7 +8,7 @@ use tokio::time::sleep;
 
 use super::right_or_refused::{Answers, try_sql};
 use super::{ORDERS, Trio};
-use crate::harness::{DEADLINE, Shows, expect_failure, sql, take_turn};
+use crate::harness::{DEADLINE, sql, take_turn};
 
 /// All rows that the replica gives until `is_over`. Refusals are left out.
 async fn watch(trio: &Trio, query: &str, mut is_over: impl FnMut(&BTreeSet<String>) -> bool) -> BTreeSet<String> {
@@ -40,10 +40,7 @@ async fn a_table_that_came_and_went_while_the_decoder_was_away_hides_its_namesak
     trio.decoder.start();
 
     let seen = watch(&trio, query, |seen| seen.contains("2|public")).await;
-    expect_failure("documented-short-lived-objects", Shows::Sometimes, async {
-        assert!(!seen.contains("1|public"), "{seen:?}");
-    })
-    .await;
+    assert!(!seen.contains("1|public"), "{seen:?}");
 }
 
 #[tokio::test]
@@ -65,10 +62,7 @@ async fn a_cast_to_an_enum_has_the_labels_of_the_commit_that_is_shown() {
     trio.decoder.start();
 
     let seen = watch(&trio, query, |seen| seen.contains(&after)).await;
-    expect_failure("cast-uses-labels-from-the-future", Shows::Sometimes, async {
-        assert!(seen.iter().all(|row| [&before, &after].contains(&row)), "{seen:?}, from {before} to {after}");
-    })
-    .await;
+    assert!(seen.iter().all(|row| [&before, &after].contains(&row)), "{seen:?}, from {before} to {after}");
 }
 
 /// The renamed key makes PostgreSQL print the view with a list of aliases, which go by position.
@@ -84,10 +78,7 @@ async fn a_view_with_aliases_keeps_its_column_when_an_unused_one_is_dropped() {
     trio.run("ALTER TABLE orders DROP legacy, ADD note text").await;
     let began = Instant::now();
     let seen = watch(&trio, "SELECT * FROM prices", |_| began.elapsed() > Duration::from_secs(2)).await;
-    expect_failure("view-reads-the-wrong-column", Shows::Sometimes, async {
-        assert!(seen.iter().all(|price| price == "500"), "{seen:?}");
-    })
-    .await;
+    assert!(seen.iter().all(|price| price == "500"), "{seen:?}");
 }
 
 /// Whatever its columns are called, each view gives 100 at every commit.
@@ -117,10 +108,7 @@ async fn a_view_keeps_its_column_while_two_names_are_swapped_back_and_forth() {
             seen.extend(try_sql(&reader, &format!("SELECT price FROM shown_{n}")).await.unwrap_or_default());
         }
     }
-    expect_failure("view-keeps-the-text-of-a-passing-name", Shows::Sometimes, async {
-        assert!(seen.iter().all(|price| price == "100"), "{seen:?}");
-    })
-    .await;
+    assert!(seen.iter().all(|price| price == "100"), "{seen:?}");
 }
 
 #[tokio::test]
@@ -140,8 +128,5 @@ async fn the_catalog_has_every_table_that_the_same_statement_finds_in_the_log_of
         () = migrate => BTreeSet::new(),
         steps = watch(&trio, missing, |steps| !steps.is_empty()) => steps,
     };
-    expect_failure("catalog-older-than-the-tables-it-is-read-with", Shows::Sometimes, async {
-        assert!(steps.is_empty(), "pg_class lacks the tables of steps {steps:?}");
-    })
-    .await;
+    assert!(steps.is_empty(), "pg_class lacks the tables of steps {steps:?}");
 }

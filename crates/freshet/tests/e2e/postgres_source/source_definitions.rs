@@ -11,7 +11,7 @@ use super::failover::follow;
 use super::promises::wait_for_answer;
 use super::right_or_refused::{Answers, PGOUTPUT, assert_right, assert_right_or_refused, until_right_or_refused};
 use super::{Trio, decoder_at, source_with};
-use crate::harness::{Node, Shows, connect, expect_failure, output_of, sql, within};
+use crate::harness::{Node, Shows, connect, expect_failure, output_of, sql};
 
 #[tokio::test]
 async fn text_functions_count_and_hash_in_the_sources_encoding() {
@@ -229,14 +229,25 @@ async fn the_catalog_prints_a_view_as_the_source_does_and_learns_of_roles() {
         CREATE TABLE shop.shop (id int PRIMARY KEY, city int); CREATE TABLE shop.city (id int PRIMARY KEY, city text);
         CREATE VIEW shop.v AS SELECT shop.city, city.city AS name FROM shop.shop JOIN shop.city ON city.id = shop.city";
     let trio = Trio::start(schema).await;
-    let view = [Answers::to(&trio, &["SELECT pg_get_viewdef('v'::regclass, true)"]).await];
-    trio.run("CREATE ROLE bob; ALTER ROLE ann RENAME TO anna").await;
-    expect_failure("mirror-gives-wrong-catalog-answers", Shows::Always, async {
-        assert_right_or_refused(&view);
-        let roles = "SELECT rolname FROM pg_roles WHERE oid >= 16384 ORDER BY 1";
-        within(10, "the roles", until_right_or_refused(&trio, roles)).await;
-    })
+    trio.run(
+        "CREATE TYPE shop.id AS ENUM ('a'); CREATE FUNCTION shop.city(int) RETURNS int RETURN 1;
+         CREATE VIEW shop.w AS SELECT shop.id, city(shop.city), 'a'::id AS label, ARRAY[shop.city, shop.id] AS pair,
+             (ARRAY[1])[shop.id:shop.city] AS slice, substring('a' FROM shop.city), shop.id IS DISTINCT FROM shop.city AS other
+         FROM (shop LEFT JOIN city ON ARRAY[1, shop.city] IS NULL), city AS second, LATERAL (VALUES (shop.city)) AS one
+         WHERE shop.city IN (SELECT shop.id FROM city, v) ORDER BY shop.city;
+         CREATE RULE r AS ON DELETE TO city DO UPDATE shop SET city = shop.id FROM v WHERE shop.city = old.id",
+    )
     .await;
+    let printed = [
+        "SELECT pg_get_viewdef('v'::regclass, true), pg_get_viewdef('v'::regclass)",
+        "SELECT pg_get_viewdef('w'::regclass, true), pg_get_viewdef('w'::regclass)",
+        "SELECT pg_get_ruledef(oid, true) FROM pg_rewrite WHERE rulename = 'r'",
+    ];
+    let view = Answers::to_each(&trio, &printed).await;
+    trio.run("CREATE ROLE bob; ALTER ROLE ann RENAME TO anna").await;
+    assert_right(&view);
+    let roles = "SELECT rolname FROM pg_roles WHERE oid >= 16384 ORDER BY 1";
+    until_right_or_refused(&trio, roles).await;
 }
 
 #[tokio::test]

@@ -5,13 +5,14 @@
 //! more of a core. To print a definition PostgreSQL locks the relation as a reader would, so definitions are asked for a
 //! few relations at a time, with almost no patience. Those of a locked relation are left out until a later reading.
 //!
-//! A row that cannot be carried costs its own relation or definition, and never a copy. Each reading asks anew what every
-//! user may read.
+//! A row that cannot be carried costs its own relation or definition, and never a copy. A reading that fails costs only the
+//! mirror. Either is [told of](MirrorTrouble). Each reading asks anew what every user may read.
 //!
 //! Invariant: a reading never waits for the stream, which may be waiting for somebody who wants our locks. If too many pages
 //! are unsent, it hangs up, sends them, and starts again. They need not be sent a second time, so it gets further.
 
 mod pages;
+mod trouble;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -26,8 +27,11 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tracing::{debug, info};
 
 use self::pages::Pages;
+use self::trouble::Gaps;
+pub(crate) use self::trouble::MirrorTrouble;
 use super::overrides::VIEWS as VIEW_DIGESTS;
 use super::poller::Mailbox;
+use super::wire::Refusal;
 use super::{Connection, array, in_time, wal};
 use crate::translate::Catalog;
 use crate::translate::pgoutput::{Datum, Oid, data_row};
@@ -52,6 +56,7 @@ const ROWS_AT_ONCE: usize = 2000;
 const REGPROC: u32 = 24;
 const LOCK_NOT_AVAILABLE: &str = "55P03";
 const PROGRAM_LIMIT_EXCEEDED: &str = "54000";
+const TOO_LARGE: &str = "it has a part that is too large to carry";
 const RELATIONS: &str = include_str!("relations.sql");
 
 pub(crate) enum Mirrored {
@@ -91,14 +96,10 @@ impl<'a> MirrorReader<'a> {
     }
 
     /// It comes back by itself from whatever ends its connection. If the source has gone, the others notice.
-    pub async fn run(mut self) -> Result<Infallible> {
+    pub async fn run(mut self, trouble: &MirrorTrouble) -> Result<Infallible> {
         loop {
-            let mut sql = Connection::for_sql(&self.source.server).await?;
-            let why = match self.keep_up(&mut sql).await {
-                Err(Interruption::Reconnect(why)) => why,
-                ended => return ended,
-            };
-            drop(sql);
+            let Err(why) = self.keep_up(trouble).await;
+            trouble.note_failure(&why.to_string());
             info!("the catalog will be mirrored again: {why}");
             let rest = (self.began.elapsed() * REST_FACTOR).clamp(RETRY_PAUSE_MIN, RETRY_PAUSE_MAX);
             tokio::join!(self.send_pages(), sleep(rest));
@@ -111,8 +112,9 @@ impl<'a> MirrorReader<'a> {
         }
     }
 
-    async fn keep_up(&mut self, sql: &mut Connection) -> Result<Infallible> {
+    async fn keep_up(&mut self, trouble: &MirrorTrouble) -> Result<Infallible> {
         self.began = Instant::now();
+        let sql = &mut Connection::for_sql(&self.source.server).await?;
         in_time(sql.execute(HANG_UP_IF_SILENT)).await?;
         loop {
             let after = self.mailbox.readings.lock().latest.number;
@@ -120,7 +122,8 @@ impl<'a> MirrorReader<'a> {
             let query = fingerprint_query(&sql.ask(RELATIONS).await?);
             let known = fingerprint(sql, &query).await?;
             self.pages = Pages::beside(take(&mut self.pages.held));
-            Reading { sql, pages: &mut self.pages, parts: &self.parts }.run().await?;
+            let reading = Reading { sql, pages: &mut self.pages, parts: &self.parts, gaps: Gaps::default() };
+            trouble.note_reading(reading.run().await?);
             let (took, ended, until) = (self.began.elapsed(), Instant::now(), wal::inserted(sql).await?);
             self.send_pages().await;
             let mirror = take(&mut self.pages.mirror);
@@ -157,25 +160,35 @@ async fn fingerprint(sql: &mut Connection, query: &str) -> Result<Option<Vec<u8>
     Ok(row)
 }
 
-/// Only one who may read all of a table may read the versions of its rows.
+/// Only one who may read all of a table may read the versions of its rows. Of the others, the rows themselves count.
 fn fingerprint_query(relations: &Relations) -> String {
-    let is_watched = |name: &str| !["pg_authid", "pg_subscription"].contains(&name);
-    let tables = relations.iter().filter(|(name, (is_table, _))| *is_table && is_watched(name));
+    let watched = relations.iter().filter(|(name, _)| !["pg_authid", "pg_stat_user_tables"].contains(&name.as_str()));
+    let version = |name: &str, (is_table, relation): &(bool, MirroredRelation)| {
+        let shown = relation.columns.iter().filter(|it| !it.is_withheld).map(|it| escape_identifier(&it.name));
+        match *is_table && name != "pg_subscription" {
+            true => "xmin".to_owned(),
+            false => format!("abs(hashtext(ROW({})::text)::int8)::text::xid", shown.collect::<Vec<_>>().join(", ")),
+        }
+    };
     // Replicas know only whether there is a large object. The first one stands for all, and tells if there has been none since.
     let rows = |name: &str| if name == "pg_largeobject_metadata" { "ORDER BY oid LIMIT 1" } else { "" };
-    let versions: Vec<_> = tables.map(|(name, _)| format!("(SELECT xmin FROM {name} {})", rows(name))).collect();
-    let digest = "concat(count(*), ' ', sum(hashint8(xmin::text::int8)))";
-    format!("SELECT to_json({digest}) FROM ({}) AS versions", versions.join(" UNION ALL "))
+    let versions = watched.map(|(name, it)| format!("(SELECT {} FROM {name} {})", version(name, it), rows(name)));
+    let digest = "concat(count(*), ' ', sum(hashint8(version::text::int8)))";
+    format!(
+        "SELECT to_json({digest}) FROM ({}) AS versions (version)",
+        versions.collect::<Vec<_>>().join(" UNION ALL ")
+    )
 }
 
 struct Reading<'a> {
     sql: &'a mut Connection,
     pages: &'a mut Pages,
     parts: &'a mpsc::Sender<Mirrored>,
+    gaps: Gaps,
 }
 
 impl Reading<'_> {
-    async fn run(mut self) -> Result<()> {
+    async fn run(mut self) -> Result<Gaps> {
         let begin = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL lock_timeout = '2ms'; SAVEPOINT clean";
         in_time(self.sql.execute(begin)).await?;
         for (name, (_, relation)) in &self.sql.ask::<Relations>(RELATIONS).await? {
@@ -183,36 +196,53 @@ impl Reading<'_> {
         }
         let keywords = "pg_catalog.pg_get_keywords";
         self.pages.declare(keywords, &["word", "catcode", "barelabel", "catdesc", "baredesc"]);
-        self.read("SELECT * FROM pg_get_keywords()", |pages, row| pages.add(keywords, row)).await?;
-        let is_whole = self.read(include_str!("answers.sql"), add_answer).await?;
+        self.read("keywords", "SELECT * FROM pg_get_keywords()", |pages, row| pages.add(keywords, row)).await?;
+        let is_whole = self.read("the names of some objects", include_str!("answers.sql"), add_answer).await?;
         self.pages.mirror.has_gaps |= !is_whole;
 
         let listed = "SELECT json_agg(oid::int8 ORDER BY oid) FROM pg_class
                       WHERE relkind IN ('r', 'p', 'v', 'm', 'f') AND relpersistence <> 't'";
         let oids: Vec<Oid> = [vec![0], self.sql.ask(listed).await?].concat();
-        let digests = format!("SELECT coalesce(json_object_agg(oid, digest), '{{}}') FROM ({VIEW_DIGESTS}) AS views");
-        let before: BTreeMap<String, i64> = self.sql.ask(&digests).await?;
+        let digests = include_str!("view-names.sql").replace("$DIGESTS", VIEW_DIGESTS);
+        let before: BTreeMap<String, (i64, String)> = self.sql.ask(&digests).await?;
         let mut views = Vec::new();
         let mut batches: Vec<_> = oids.chunks(RELATIONS_AT_ONCE).rev().collect();
         while let Some(batch) = batches.pop() {
             match self.read_definitions(batch, &mut views).await? {
-                true => {}
-                false if batch.len() == 1 => self.pages.mirror.has_gaps = true,
-                false => batches.extend(batch.chunks(batch.len().div_ceil(4)).rev()),
+                None => {}
+                Some(why) if batch.len() == 1 => self.leave_out_definitions(batch[0], &why).await?,
+                Some(_) => batches.extend(batch.chunks(batch.len().div_ceil(4)).rev()),
             }
         }
         in_time(self.sql.execute("COMMIT")).await?;
 
         // A definition is printed with the latest names, and not those of the snapshot.
-        let after: BTreeMap<String, i64> = self.sql.ask(&digests).await?;
+        let after: BTreeMap<String, (i64, String)> = self.sql.ask(&digests).await?;
         self.pages.declare(VIEWS, &["schema", "name", "digest", "options", "query"]);
         for [oid, schema, name, options, query] in &views {
-            let digest = before.get(oid).map(i64::to_string);
-            let is_carried = before.get(oid) == after.get(oid)
-                && self.pages.add(VIEWS, &[Some(schema), Some(name), digest.as_deref(), Some(options), Some(query)]);
-            self.pages.mirror.has_gaps |= !is_carried;
+            let digest = before.get(oid).map(|(digest, _)| digest.to_string());
+            let row = [Some(&**schema), Some(name), digest.as_deref(), Some(options), Some(query)];
+            let is_steady = before.get(oid) == after.get(oid);
+            if !(is_steady && self.pages.add(VIEWS, &row)) {
+                let why = if is_steady { TOO_LARGE } else { "something in it was altered while it was being read" };
+                self.gaps.add(&format!("the view {schema}.{name}"), why);
+                self.pages.mirror.has_gaps = true;
+            }
         }
         self.pages.close_all();
+        Ok(self.gaps)
+    }
+
+    async fn leave_out_definitions(&mut self, relation: Oid, why: &str) -> Result<()> {
+        let mut name = format!("relation {relation}");
+        if relation == 0 {
+            name = "functions and types".into();
+        } else {
+            let query = format!("SELECT {relation}::oid::regclass");
+            attempt(self.sql, &query, |row| row.iter().flatten().for_each(|&it| it.clone_into(&mut name))).await?;
+        }
+        self.gaps.add(&format!("the definitions of {name}"), why);
+        self.pages.mirror.has_gaps = true;
         Ok(())
     }
 
@@ -228,14 +258,14 @@ impl Reading<'_> {
         let query = format!("SELECT {} FROM {readable} LIMIT {limit}", columns.collect::<Vec<_>>().join(", "));
         let name = format!("pg_catalog.{name}");
         self.pages.mirror.relations.insert(name.clone(), relation.clone());
-        if !self.read(&query, |pages, row| pages.add(&name, row)).await? {
+        if !self.read(&name, &query, |pages, row| pages.add(&name, row)).await? {
             self.pages.give_up(&name);
         }
         Ok(())
     }
 
-    /// Returns false if any of the relations is locked. Each view is added as its oid, schema, name, options and query.
-    async fn read_definitions(&mut self, relations: &[Oid], views: &mut Vec<[String; 5]>) -> Result<bool> {
+    /// Returns why some are left out, as when a relation is locked. Each view is added as its oid, schema, name, options and query.
+    async fn read_definitions(&mut self, relations: &[Oid], views: &mut Vec<[String; 5]>) -> Result<Option<String>> {
         self.offer_pages()?;
         let relations = format!("{}::oid[]", array(relations));
         let queries = format!(
@@ -246,28 +276,41 @@ impl Reading<'_> {
         );
         let mut rows = Vec::new();
         let keep = |row: &[Option<&str>]| rows.push(row.iter().map(|it| it.map(str::to_owned)).collect::<Vec<_>>());
-        let is_whole = attempt(self.sql, &queries, keep).await?.is_none();
-        for row in rows.into_iter().filter(|_| is_whole) {
+        if let Some(refusal) = attempt(self.sql, &queries, keep).await? {
+            return Ok(Some(refusal.message));
+        }
+        for row in rows {
             match <[_; 5]>::try_from(row) {
                 Ok(view) => views.push(view.map(Option::unwrap_or_default)),
-                Err(row) => drop(add_answer(self.pages, &row.iter().map(Option::as_deref).collect::<Vec<_>>())),
+                Err(row) if add_answer(self.pages, &row.iter().map(Option::as_deref).collect::<Vec<_>>()) => {}
+                Err(row) => {
+                    let [function, arguments] = [0, 1].map(|at| row[at].as_deref().unwrap_or_default());
+                    self.gaps.add(&format!("the answer of {function} for {arguments:.30}"), TOO_LARGE);
+                    self.pages.mirror.has_gaps = true;
+                }
             }
         }
-        Ok(is_whole)
+        Ok(None)
     }
 
     /// Hands each row to `add`, and returns whether the source gave them all and each was taken.
-    async fn read(&mut self, query: &str, add: impl Fn(&mut Pages, &[Option<&str>]) -> bool) -> Result<bool> {
+    async fn read(
+        &mut self,
+        what: &str,
+        query: &str,
+        add: impl Fn(&mut Pages, &[Option<&str>]) -> bool,
+    ) -> Result<bool> {
         let mut statements = format!("DECLARE rows NO SCROLL CURSOR FOR {query}\n; FETCH {ROWS_AT_ONCE} FROM rows");
         loop {
             self.offer_pages()?;
             let (mut count, mut are_taken, Reading { sql, pages, .. }) = (0, true, &mut *self);
             let take = |row: &[Option<&str>]| (count, are_taken) = (count + 1, add(pages, row) && are_taken);
             let refusal = attempt(sql, &statements, take).await?;
-            self.pages.mirror.has_gaps |= refusal.as_deref() == Some(LOCK_NOT_AVAILABLE);
+            self.pages.mirror.has_gaps |= refusal.as_ref().is_some_and(|it| it.code == LOCK_NOT_AVAILABLE);
             if count < ROWS_AT_ONCE || refusal.is_some() || !are_taken {
                 in_time(self.sql.execute("ROLLBACK TO clean")).await?;
-                return Ok(refusal.is_none() && are_taken);
+                let why = refusal.as_ref().map(|it| &*it.message).or((!are_taken).then_some(TOO_LARGE));
+                return Ok(why.inspect(|why| self.gaps.add(what, why)).is_none());
             }
             statements = format!("FETCH {ROWS_AT_ONCE} FROM rows");
         }
@@ -287,29 +330,29 @@ impl Reading<'_> {
     }
 }
 
-/// Returns the SQLSTATE if the source refuses or a row is too large to read, and then leaves the transaction fit for more.
+/// Returns why, if the source refuses or a row is too large to read, and then leaves the transaction fit for more.
 async fn attempt(
     sql: &mut Connection,
     statements: &str,
     mut take: impl FnMut(&[Option<&str>]),
-) -> Result<Option<String>> {
+) -> Result<Option<Refusal>> {
     let refusal = in_time(sql.attempt(statements, |tag, body| {
         if tag == b'D' {
             take(&data_row(body)?.into_iter().map(text).collect::<Vec<_>>());
         }
         Ok(())
     }));
-    let (code, why) = match refusal.await {
+    let refusal = match refusal.await {
         Ok(None) => return Ok(None),
-        Ok(Some(refusal)) => (refusal.code, refusal.message),
+        Ok(Some(refusal)) => refusal,
         Err(Interruption::Recopy(why)) => {
             in_time(sql.drop_answer()).await?;
-            (PROGRAM_LIMIT_EXCEEDED.into(), why)
+            Refusal { code: PROGRAM_LIMIT_EXCEEDED.into(), message: why, is_in_function: false }
         }
         Err(interruption) => return Err(interruption),
     };
-    debug!(why, "a part of the catalog is not mirrored");
-    in_time(sql.execute("ROLLBACK TO clean")).await.map(|_| Some(code))
+    debug!(why = refusal.message, "a part of the catalog is not mirrored");
+    in_time(sql.execute("ROLLBACK TO clean")).await.map(|_| Some(refusal))
 }
 
 fn text(datum: Datum<'_>) -> Option<&str> {

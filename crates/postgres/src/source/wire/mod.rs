@@ -148,6 +148,29 @@ impl Connection {
         Ok(())
     }
 
+    /// The same, and last a query that may well fail.
+    pub async fn ask_each_and_try<T: DeserializeOwned, U: DeserializeOwned>(
+        &mut self,
+        queries: &str,
+        last: &str,
+    ) -> Result<(T, Result<U, Refusal>)> {
+        let mut values = Vec::new();
+        let keep = |tag, body: &[u8]| {
+            if tag == b'D' {
+                values.extend(data_row(body)?.into_iter().map(text));
+            }
+            Ok(())
+        };
+        let last = match in_time(self.attempt(&format!("{queries}; {last}"), keep)).await? {
+            None => Ok(from_json(&values.pop().unwrap_or_default())?),
+            Some(refusal) => Err(refusal),
+        };
+        match (from_json(&format!("[{}]", values.join(","))), last) {
+            (Err(_), Err(refusal)) => Err(refusal.into()),
+            (answers, last) => Ok((answers?, last)),
+        }
+    }
+
     /// For statements that may well fail. It hands each message of the answer to `take`, and leaves the connection
     /// ready for more.
     pub async fn attempt(

@@ -23,6 +23,7 @@ pub(super) struct Commit {
     xid: SourceXid,
     record: CommitRecord,
     has_changed_catalog: bool,
+    has_changed_our_catalog: bool,
     transaction: Open,
     /// The relations whose definitions it may have changed. Zero stands for all.
     altered: Vec<Oid>,
@@ -36,7 +37,16 @@ impl Commit {
         let dropped = ending.dropped_files().filter(|file| file.database == database).collect();
         let has_changed_catalog = ending.has_changed_catalog();
         let matters = transaction.has_edits() || has_changed_catalog;
-        matters.then_some(Commit { xid: ending.xid, record, has_changed_catalog, transaction, altered, dropped })
+        let (xid, has_changed_our_catalog) = (ending.xid, ending.has_changed_catalog_of(database));
+        matters.then_some(Commit {
+            xid,
+            record,
+            has_changed_catalog,
+            has_changed_our_catalog,
+            transaction,
+            altered,
+            dropped,
+        })
     }
 
     /// Brings the tables to where they stand at this commit, or says what that must wait for.
@@ -45,7 +55,12 @@ impl Commit {
         if self.has_changed_catalog && !readings.latest_whole.follows(*xid, record.start) {
             return Err(Awaited::Reading);
         }
-        let is_near = record.end <= readings.latest.flushed && translator.approach_commit(*xid, record.start);
+        let is_flushed = record.end <= readings.latest.flushed;
+        if self.has_changed_our_catalog && is_flushed {
+            let Translator { log, tables, stretches, .. } = translator;
+            stretches.enter_at(log, &mut tables.readings, *xid, record.start);
+        }
+        let is_near = is_flushed && translator.approach_commit(*xid, record.start);
         if is_near { Ok(()) } else { Err(Awaited::Glance) }
     }
 

@@ -1,0 +1,130 @@
+//! Objects that are made and dropped between two readings of the catalog. No commit of their time shows without them,
+//! and other queries go on being answered.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tokio::time::sleep;
+
+use super::right_or_refused::try_sql;
+use super::{ORDERS, Trio, many_orders};
+use crate::harness::{sql, take_turn, wait_for};
+
+const SCHEMA: &str = "CREATE SCHEMA early; ALTER DATABASE postgres SET search_path = early, public;
+    CREATE TABLE public.rates (id int PRIMARY KEY); INSERT INTO rates VALUES (1);
+    CREATE TABLE public.phase (id int PRIMARY KEY, n int); INSERT INTO phase VALUES (1, 0);
+    CREATE TABLE public.filler (id int PRIMARY KEY, pad text);
+    CREATE FUNCTION word(int) RETURNS text RETURN '2';";
+
+/// What makes an object, what drops it, and an expression that gives 2 on the source while it lives, and otherwise 1.
+type Life<'a> = [&'a str; 3];
+
+const VIEW: Life = ["CREATE VIEW early.rates AS SELECT 2 AS id", "DROP VIEW early.rates", "(SELECT id FROM rates)"];
+const OVERLOAD: Life =
+    ["CREATE FUNCTION early.round(int, int) RETURNS int RETURN 2", "DROP FUNCTION early.round", "round(id, 0)"];
+const CAST: Life = ["CREATE CAST (int AS text) WITH FUNCTION word(int)", "DROP CAST (int AS text)", "id::text"];
+
+/// The object lives for a few milliseconds at a time. A large transaction within its life has a replica stop there.
+async fn answers_beside(flags: &[&str], [make, drop, expression]: Life<'_>) -> BTreeSet<String> {
+    let _turn = take_turn().await;
+    let trio = Trio::start_with(SCHEMA, flags).await;
+    let (source, reader) = (trio.postgres.connect().await, trio.catch_up(&trio.replica).await);
+    let life = format!(
+        "BEGIN; {make}; UPDATE phase SET n = 1; COMMIT;
+         BEGIN; {drop}; UPDATE phase SET n = 0; INSERT INTO filler SELECT g, repeat('x', 1900) FROM generate_series(1, 150) g;
+         DELETE FROM filler; COMMIT"
+    );
+    let (query, mut seen) = (format!("SELECT n, {expression} FROM phase"), BTreeSet::new());
+    let live = async {
+        for _ in 0..60 {
+            sql(&source, &life).await;
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    let read = async {
+        loop {
+            seen.extend(try_sql(&reader, &query).await.unwrap_or_default());
+        }
+    };
+    tokio::select! {
+        () = live => {}
+        () = read => {}
+    }
+    seen
+}
+
+#[track_caller]
+fn assert_real(seen: &BTreeSet<String>) {
+    assert!(seen.iter().all(|row| row == "0|1" || row == "1|2"), "{seen:?}");
+}
+
+#[tokio::test]
+async fn a_view_that_lives_for_a_moment_hides_its_namesake_meanwhile() {
+    assert_real(&answers_beside(&[], VIEW).await);
+}
+
+#[tokio::test]
+async fn an_overload_that_lives_for_a_moment_is_not_passed_by() {
+    assert_real(&answers_beside(&[], OVERLOAD).await);
+}
+
+#[tokio::test]
+async fn a_cast_that_lives_for_a_moment_is_not_passed_by() {
+    assert_real(&answers_beside(&[], CAST).await);
+}
+
+#[tokio::test]
+async fn a_cast_whose_transaction_was_open_during_a_reading_is_not_passed_by() {
+    let make = format!("{}; SELECT pg_sleep(0.04)", CAST[0]);
+    assert_real(&answers_beside(&[], [&make, CAST[1], CAST[2]]).await);
+}
+
+#[tokio::test]
+async fn a_cast_that_lives_for_a_moment_is_found_in_the_wal() {
+    assert_real(&answers_beside(&["--read", "wal"], CAST).await);
+}
+
+#[tokio::test]
+async fn queries_are_answered_while_a_replica_passes_the_time_that_the_decoder_was_away() {
+    let mut trio = Trio::start(&format!("{ORDERS} {SCHEMA}")).await;
+    let reader = trio.catch_up(&trio.replica).await;
+    trio.decoder.kill();
+    let [make, drop, expression] = VIEW;
+    trio.run(&format!("{make}; UPDATE phase SET n = 1")).await;
+    for batch in 0..5 {
+        trio.run(&many_orders(batch * 20000)).await;
+    }
+    trio.run(&format!("{drop}; UPDATE phase SET n = 2")).await;
+    trio.decoder.start();
+    let query = format!("SELECT n, {expression}, (SELECT count(*) FROM orders) FROM phase");
+    wait_for("the last commit", async || {
+        let shown = sql(&reader, &query).await.remove(0);
+        (shown != "0|1|0").then(|| assert_eq!(shown, "2|1|100000"))
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_replica_moves_on_while_the_catalog_never_rests() {
+    let trio = Trio::start(SCHEMA).await;
+    let (source, reader) = (trio.postgres.connect().await, trio.catch_up(&trio.replica).await);
+    let churn = async {
+        loop {
+            sql(&source, "CREATE TEMP TABLE scratch (id int) ON COMMIT DROP; UPDATE phase SET n = n + 1").await;
+        }
+    };
+    let follow = async {
+        sql(&reader, "SET max_staleness = '1s'").await;
+        let mut seen = BTreeSet::new();
+        wait_for("many commits to show", async || {
+            seen.extend(try_sql(&reader, "SELECT n FROM phase").await.unwrap_or_default());
+            (seen.len() > 50).then_some(())
+        })
+        .await;
+        trio.catch_up(&trio.replica).await;
+    };
+    tokio::select! {
+        () = churn => {}
+        () = follow => {}
+    }
+}
