@@ -31,7 +31,7 @@ use super::{Connection, catalog, currency, in_time, landmark, overrides, publica
 use crate::translate::pgoutput::Oid;
 use crate::translate::protections::KeptOff;
 use crate::translate::schema::{Obstacle, TableSchema};
-use crate::translate::{Catalog, Moment, OverridesChange, Readings, SchemaChange, Seen, SourceSnapshot, Stretch};
+use crate::translate::{Catalog, Moment, OverridesChange, Readings, SchemaChange, Seen, Sign, SourceSnapshot, Stretch};
 use crate::{Interruption, Result, Source};
 
 /// Between two readings that are waited for. The pause is some times as long as a fingerprint takes, so that a
@@ -153,7 +153,7 @@ impl<'a> CatalogPoller<'a> {
             if self.source.reads_wal() && !has_changed && began - read_at < GLANCES_MAX {
                 self.glance().await?;
             } else {
-                let (flushed, after, entries, (fingerprint, snapshot), probed, has_searched): (
+                let (flushed, after, entries, (fingerprint, snapshot), probed, searches): (
                     String,
                     _,
                     _,
@@ -161,13 +161,13 @@ impl<'a> CatalogPoller<'a> {
                     _,
                     _,
                 ) = self.large_objects.look_after(&mut self.sql, &statements).await?;
-                let has_stirred = self.stirrings.note_search(has_searched)
-                    | self.stirrings.note_count(entries, &self.moment.snapshot, &snapshot);
+                let counted = self.stirrings.note_count(entries, &self.moment.snapshot, &snapshot);
+                let sign = self.stirrings.note_search(searches).max(counted);
                 if has_changed || !self.source.reads_wal() {
                     pause = (began.elapsed() * PAUSE_FACTOR).clamp(PAUSE_MIN, PAUSE_MAX);
                 }
                 if fingerprint == self.fingerprint && self.has_told_of_large_objects() {
-                    let taken = Taken { flushed: flushed.parse()?, snapshot, after, has_stirred };
+                    let taken = Taken { flushed: flushed.parse()?, snapshot, after, sign };
                     self.deliver(taken, BTreeMap::new(), None, Some(probed)).await?;
                 } else {
                     self.read_schemas().await?;
@@ -229,14 +229,14 @@ impl<'a> CatalogPoller<'a> {
         }
         self.parents.choose(sql, |oid| self.digests.contains_key(oid)).await?;
         self.stirrings.note_count(entries, &self.moment.snapshot, &snapshot);
-        let taken = Taken { flushed: flushed.parse()?, snapshot, after, has_stirred: true };
+        let taken = Taken { flushed: flushed.parse()?, snapshot, after, sign: Some(Sign::Clear) };
         self.deliver(taken, changed, overrides, None).await
     }
 
     /// A parent that may have had other children meanwhile counts as changed, even if its schema is the same.
     async fn deliver(
         &mut self,
-        Taken { flushed, snapshot, after: (after, segment_bytes, is_standby), has_stirred }: Taken,
+        Taken { flushed, snapshot, after: (after, segment_bytes, is_standby), sign }: Taken,
         mut changed: BTreeMap<Oid, Option<TableSchema>>,
         overrides: Option<Overrides>,
         probed: Option<ParsedAt>,
@@ -259,7 +259,9 @@ impl<'a> CatalogPoller<'a> {
             change = Some(SchemaChange { since: self.moment.clone(), until, landmark, schemas: changed, overrides });
         }
         let after = wal::end_of_last_record(after.parse()?, segment_bytes);
+        let sign = sign.max(change.as_ref().map(|_| Sign::Clear));
         let stretch = Stretch {
+            sign: sign.unwrap_or(Sign::Faint),
             since: self.moment.clone(),
             until: change.as_ref().map_or(after, |change| change.until),
             seen: if is_standby { Seen::OnStandby(flushed, after) } else { Seen::OnPrimary(snapshot.clone()) },
@@ -268,7 +270,7 @@ impl<'a> CatalogPoller<'a> {
         let timeline = self.timeline.through(flushed).await?;
         let mut readings = self.mailbox.readings.lock();
         readings.timeline = timeline;
-        if has_stirred || change.is_some() {
+        if sign.is_some() {
             readings.push_stretch(stretch.clone());
         }
         readings.up_to_latest_whole = Some(stretch);
@@ -288,8 +290,8 @@ struct Taken {
     flushed: Lsn,
     snapshot: SourceSnapshot,
     after: WalAfter,
-    /// The catalog may not have stood still since the last reading.
-    has_stirred: bool,
+    /// That the catalog has not stood still since the last reading.
+    sign: Option<Sign>,
 }
 
 fn list_of_large_objects() -> (String, String) {

@@ -4,35 +4,52 @@
 //! - A session remembers a relation, a function or an operator that it has looked for in vain, and forgets that whenever
 //!   it is told of a change to any of that kind. So we look for three that do not exist, and count whether that took a
 //!   search. As with [parents](super::parents), word of a change may have reached the reading before, so it counts for two.
-//! - A cast, a type or a collation leaves an entry in its catalog's index, until a scan has found it dead. So we count the
-//!   entries, and again once that scan has done so. One is made before its transaction commits, so after a new entry, the
-//!   end of each transaction that was open counts.
+//! - A cast, a collation, a schema, or anything in a schema that is not temporary leaves an entry in an index, until a scan
+//!   has found it dead. A logical slot puts that off until we have read again. So we count the entries, and again once that
+//!   scan has been. One is made before its transaction commits, so after a new entry, the end of each transaction that was
+//!   open counts.
 //!
-//! Other things have these effects too, such as `ANALYZE` and temporary tables. A server that counts nothing is always taken
-//! to have stirred.
+//! Word of a relation alone is a [faint](Sign::Faint) sign, since `ANALYZE`, `VACUUM` and temporary tables send it too. A
+//! server that counts nothing is always taken to have stirred.
 
 use std::mem::replace;
 
 use super::Connection;
 use crate::Result;
-use crate::translate::SourceSnapshot;
+use crate::translate::{Sign, SourceSnapshot};
 
-/// It must run in a transaction that began after the reading's snapshot.
+/// Answers with [`Searches`]. It must run in a transaction that began after the reading's snapshot.
 pub(super) const SEARCH: &str = "EXECUTE searches";
 /// Answers with [`Entries`]. It must run under the reading's snapshot, before anything else reads those catalogs.
 pub(super) const COUNT: &str = "SET LOCAL enable_seqscan = off; SET LOCAL enable_bitmapscan = off; EXECUTE entries; \
      SET LOCAL enable_seqscan = DEFAULT; SET LOCAL enable_bitmapscan = DEFAULT";
 
-const SEARCHES: &str = "pg_stat_get_xact_numscans('pg_class_tblspc_relfilenode_index'::regclass)
-    + pg_stat_get_xact_numscans('pg_proc_proname_args_nsp_index'::regclass)
+const OF_RELATIONS: &str = "pg_stat_get_xact_numscans('pg_class_tblspc_relfilenode_index'::regclass)";
+const OF_ROUTINES: &str = "pg_stat_get_xact_numscans('pg_proc_proname_args_nsp_index'::regclass)
     + pg_stat_get_xact_numscans('pg_operator_oprname_l_r_n_index'::regclass)";
 
+const INDEXES: [&str; 5] = [
+    "pg_cast_oid_index",
+    "pg_collation_oid_index",
+    "pg_type_typname_nsp_index",
+    "pg_depend_reference_index",
+    "pg_namespace_oid_index",
+];
+/// Of those indexes. Nothing depends on `pg_catalog`, so its types are counted apart.
+const SCAN: &str = "(SELECT count(*) FROM pg_cast WHERE oid >= 16384)
+    + (SELECT count(*) FROM pg_collation WHERE oid >= 16384)
+    + (SELECT count(*) FROM pg_type WHERE typnamespace = 'pg_catalog'::regnamespace)
+    + (SELECT sum((SELECT count(*) FROM pg_depend WHERE refclassid = 'pg_namespace'::regclass AND refobjid = schema.oid))::int8
+       FROM pg_namespace AS schema WHERE oid >= 'pg_catalog'::regnamespace AND nspname !~ '^pg_(toast_)?temp')";
+
+/// Whether there was one for the relation, and one for the function or the operator.
+pub(super) type Searches = (bool, bool);
 /// How many the first scan met, how many the second, and then the id of the next transaction.
 pub(super) type Entries = (u64, u64, u64);
 
 #[derive(Default)]
 pub(super) struct Stirrings {
-    has_searched: bool,
+    last_search: Option<Sign>,
     /// `None` before the first reading.
     entries: Option<u64>,
     /// No transaction with this id or a later one had begun when there was last a new entry.
@@ -41,20 +58,19 @@ pub(super) struct Stirrings {
 
 impl Stirrings {
     pub async fn start(sql: &mut Connection) -> Result<Stirrings> {
-        let sum = |term: fn(&str) -> String| ["pg_cast", "pg_type", "pg_collation"].map(term).join(" + ");
-        let met = sum(|catalog| format!("pg_stat_get_xact_tuples_returned('{catalog}_oid_index'::regclass)"));
-        let scan = sum(|catalog| format!("(SELECT count(oid) FROM {catalog} WHERE oid >= 16384)"));
+        let met = INDEXES.map(|index| format!("pg_stat_get_xact_tuples_returned('{index}'::regclass)")).join(" + ");
         // The elements of an array are computed in order.
         let prepare = format!(
             "SET enable_indexscan = on;
-             PREPARE searches AS SELECT to_json(counts[1] <> counts[3] OR NOT current_setting('track_counts')::bool)
-             FROM (SELECT ARRAY[
-                 {SEARCHES},
+             PREPARE searches AS SELECT json_build_array(
+                 counts[1] <> counts[4], counts[2] <> counts[5] OR NOT current_setting('track_counts')::bool
+             ) FROM (SELECT ARRAY[
+                 {OF_RELATIONS}, {OF_ROUTINES},
                  num_nulls(pg_filenode_relation(0, 1), to_regproc('\"no such function\"'), to_regoper('none')),
-                 {SEARCHES}
+                 {OF_RELATIONS}, {OF_ROUTINES}
              ] AS counts OFFSET 0) AS looked;
              PREPARE entries AS SELECT json_build_array(counts[3] - counts[1], counts[5] - counts[3], counts[6])
-             FROM (SELECT ARRAY[{met}, {scan}, {met}, {scan}, {met}, (
+             FROM (SELECT ARRAY[{met}, {SCAN}, {met}, {SCAN}, {met}, (
                  SELECT later::text::int8 + age(later::xid) FROM pg_snapshot_xmax(pg_current_snapshot()) AS later
              )] AS counts OFFSET 0) AS counted"
         );
@@ -63,17 +79,19 @@ impl Stirrings {
     }
 
     /// Takes each answer to [`SEARCH`], and says whether anything has stirred since the last reading.
-    pub fn note_search(&mut self, has_searched: bool) -> bool {
-        replace(&mut self.has_searched, has_searched) || has_searched
+    pub fn note_search(&mut self, (for_relation, for_routine): Searches) -> Option<Sign> {
+        let sign = for_routine.then_some(Sign::Clear).or(for_relation.then_some(Sign::Faint));
+        replace(&mut self.last_search, sign).max(sign)
     }
 
     /// The same for [`COUNT`], with the snapshots of the last reading and of this one.
-    pub fn note_count(&mut self, (met, left, next): Entries, last: &SourceSnapshot, this: &SourceSnapshot) -> bool {
+    pub fn note_count(&mut self, entries: Entries, last: &SourceSnapshot, this: &SourceSnapshot) -> Option<Sign> {
+        let (met, left, next) = entries;
         let is_news = self.entries.replace(left) != Some(met);
         if is_news {
             self.suspects_end = next;
         }
         let of_suspects = SourceSnapshot { next: this.next.min(self.suspects_end), running: this.running.clone() };
-        is_news || !last.sees_all_of(&of_suspects)
+        (is_news || !last.sees_all_of(&of_suspects)).then_some(Sign::Clear)
     }
 }

@@ -41,7 +41,9 @@ pub(crate) use layout::Layout;
 use lineage::Loss;
 use overtaking::Races;
 use pgoutput::{Description, Edit, Message, Oid, SourceXid};
-pub use readings::{CopySnapshot, Moment, OverridesChange, Readings, SchemaChange, Seen, SourceSnapshot, Stretch};
+pub use readings::{
+    CopySnapshot, Moment, OverridesChange, Readings, SchemaChange, Seen, Sign, SourceSnapshot, Stretch,
+};
 use relation::Relation;
 use rustc_hash::{FxHashMap, FxHashSet};
 use schema::TableSchema;
@@ -204,7 +206,9 @@ impl Translator {
         let is_read = self.tables.readings.latest.follows(xid, commit_start);
         if is_read {
             self.advance(commit_start, |moment| moment.follows(xid, commit_start));
-            self.stretches.approach(&mut self.log, xid, commit_start);
+            if !self.log.catalog().choices.reads_wal {
+                self.stretches.approach(&mut self.log, xid, commit_start);
+            }
         }
         is_read
     }

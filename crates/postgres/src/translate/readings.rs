@@ -4,6 +4,7 @@
 //! moment at which it was taken. When two readings differ, the DDL lies somewhere between their moments.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::mem::take;
 use std::ops::RangeInclusive;
 
 use freshet_types::Lsn;
@@ -107,6 +108,15 @@ pub struct Stretch {
     /// The second saw no commit from here on.
     pub until: Lsn,
     pub seen: Seen,
+    pub sign: Sign,
+}
+
+/// That the catalog has changed.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Sign {
+    /// There was word of a change, but no [trace](crate::source::stirrings) of one that bears on replicas.
+    Faint,
+    Clear,
 }
 
 #[derive(Clone)]
@@ -177,7 +187,9 @@ impl Readings {
     pub fn push_stretch(&mut self, stretch: Stretch) {
         let is_full = self.stretches.len() >= CHANGES_QUEUED_MAX;
         match self.stretches.back_mut().filter(|_| is_full) {
-            Some(last) => (last.until, last.seen) = (stretch.until, stretch.seen),
+            Some(last) => {
+                *last = Stretch { since: take(&mut last.since), sign: last.sign.max(stretch.sign), ..stretch }
+            }
             None => self.stretches.push_back(stretch),
         }
     }

@@ -7,12 +7,16 @@
 //! reading saw. The second keeps them moving while the catalog never rests, as when every session makes temporary tables.
 //! It is known only once the stream has passed all that the reading can have seen, since the source shows concurrent
 //! commits in another order than its WAL's.
+//!
+//! Beside asynchronous commits it nearly always does, and no reading is exact. So with the physical WAL only the commits
+//! that change the catalog count. And where every sign is [faint](Sign::Faint), it is enough that a reading saw all the
+//! commits so far.
 
 use freshet_types::Lsn;
 use freshet_types::showing::Showing;
 
 use super::pgoutput::SourceXid;
-use super::readings::{Moment, Readings, Stretch};
+use super::readings::{Moment, Readings, Sign, Stretch};
 use super::sequencer::Sequencer;
 
 #[derive(Default)]
@@ -30,6 +34,8 @@ enum Cut {
     Ahead,
     /// At the last `Hold`, when the stream had passed this.
     Held(Lsn),
+    /// There, or near enough.
+    Near(Lsn),
     Ragged,
 }
 
@@ -76,20 +82,20 @@ impl Stretches {
             if cut == Cut::Ahead {
                 cut = self.hold(log);
             }
-            if let Cut::Held(passed) = cut {
+            if let Cut::Held(passed) | Cut::Near(passed) = cut {
                 self.shown = Some(passed);
                 log.mark_showing(Showing::Prove);
             }
         }
     }
 
-    /// This commit is the next to be appended. It may be told more than once.
+    /// This commit is the next to be appended, and may have changed the catalog. It may be told more than once.
     pub fn approach(&mut self, log: &mut Sequencer, xid: SourceXid, commit_start: Lsn) {
         for at in 0..self.begun.len() {
             let (stretch, cut) = &self.begun[at];
             self.begun[at].1 = match (*cut, stretch.ends_after(xid, commit_start)) {
-                (Cut::Ahead, Some(false)) => self.hold(log),
-                (cut @ Cut::Ahead, Some(true)) | (cut @ Cut::Held(_), Some(false)) => cut,
+                (cut @ Cut::Ahead, Some(true)) | (cut @ Cut::Held(_), Some(false)) | (cut @ Cut::Near(_), _) => cut,
+                (Cut::Ahead, is_seen) if is_seen.is_some() || self.are_faint() => self.hold(log),
                 _ => Cut::Ragged,
             };
         }
@@ -97,10 +103,15 @@ impl Stretches {
 
     /// Replicas keep only one such place.
     fn hold(&self, log: &mut Sequencer) -> Cut {
-        if self.begun.iter().any(|(_, cut)| matches!(cut, Cut::Held(_))) {
+        if self.begun.iter().any(|(_, cut)| matches!(cut, Cut::Held(_) | Cut::Near(_))) {
             return Cut::Ragged;
         }
         log.mark_showing(Showing::Hold);
-        Cut::Held(log.source_position().passed)
+        let passed = log.source_position().passed;
+        if self.are_faint() { Cut::Near(passed) } else { Cut::Held(passed) }
+    }
+
+    fn are_faint(&self) -> bool {
+        self.begun.iter().all(|(stretch, _)| stretch.sign == Sign::Faint)
     }
 }

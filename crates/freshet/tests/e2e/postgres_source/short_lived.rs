@@ -5,10 +5,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tokio::time::sleep;
+use tokio_postgres::error::SqlState;
 
 use super::right_or_refused::try_sql;
-use super::{ORDERS, Trio, many_orders};
-use crate::harness::{sql, take_turn, wait_for};
+use super::{ORDERS, Trio, decoder_at, many_orders};
+use crate::harness::{Node, Postgres, sql, take_turn, wait_for};
 
 const SCHEMA: &str = "CREATE SCHEMA early; ALTER DATABASE postgres SET search_path = early, public;
     CREATE TABLE public.rates (id int PRIMARY KEY); INSERT INTO rates VALUES (1);
@@ -127,4 +128,75 @@ async fn a_replica_moves_on_while_the_catalog_never_rests() {
         () = churn => {}
         () = follow => {}
     }
+}
+
+/// Three sessions wait for a standby, and are let go in turn. So at every moment the source shows a commit of the fourth
+/// that is later in its WAL than one that it does not show yet.
+async fn assert_moves_on_beside_commits_out_of_order(read: &str, churn: [&str; 2]) {
+    let _turn = take_turn().await;
+    let postgres =
+        Postgres::start_with(&["wal_level=logical", "synchronous_standby_names=away", "synchronous_commit=local"])
+            .await;
+    sql(&postgres.connect().await, &format!("{SCHEMA} CREATE TABLE public.ticks (id serial PRIMARY KEY)")).await;
+    let mut decoder = decoder_at(&postgres.address, &["--read", read]);
+    decoder.restart().await;
+    let trio = Trio { replica: Node::replica(&[&decoder], &[]).await, decoder, postgres };
+    let reader = trio.catch_up(&trio.replica).await;
+    let repeat = async |is_synchronous: bool, work: &str| {
+        let session = trio.postgres.connect().await;
+        sql(&session, &format!("SET synchronous_commit = {is_synchronous}")).await;
+        loop {
+            if let Err(error) = session.simple_query(&format!("{work}; INSERT INTO ticks DEFAULT VALUES")).await {
+                assert_eq!(error.code(), Some(&SqlState::QUERY_CANCELED), "{error:?}");
+            }
+            sleep(Duration::from_millis(1)).await;
+        }
+    };
+    let release = async {
+        let session = trio.postgres.connect().await;
+        let first = "SELECT pg_cancel_backend((array_agg(pid ORDER BY backend_xid::text::int8))[1])
+            FROM pg_stat_activity WHERE wait_event = 'SyncRep' HAVING count(*) = 3";
+        loop {
+            sql(&session, first).await;
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    let follow = async {
+        let source = trio.postgres.connect().await;
+        trio.wait_on_source("count(*) > 100 FROM ticks").await;
+        for _ in 0..5 {
+            let written = sql(&source, "SELECT pg_current_wal_insert_lsn()").await.remove(0);
+            sql(&reader, &format!("WAIT FOR LSN '{written}' WITH (TIMEOUT '60s')")).await;
+        }
+    };
+    let load = async {
+        tokio::join!(
+            repeat(true, churn[0]),
+            repeat(true, churn[0]),
+            repeat(true, churn[0]),
+            repeat(false, churn[1]),
+            release
+        );
+    };
+    tokio::select! {
+        () = load => {}
+        () = follow => {}
+    }
+}
+
+const SCRATCH: &str = "CREATE TEMP TABLE scratch (id int PRIMARY KEY, note text) ON COMMIT DROP";
+
+#[tokio::test]
+async fn temporary_tables_stop_no_replica_beside_commits_out_of_order() {
+    assert_moves_on_beside_commits_out_of_order("pgoutput", [SCRATCH, SCRATCH]).await;
+}
+
+#[tokio::test]
+async fn temporary_tables_in_the_wal_stop_no_replica_beside_commits_out_of_order() {
+    assert_moves_on_beside_commits_out_of_order("wal", [SCRATCH, SCRATCH]).await;
+}
+
+#[tokio::test]
+async fn endless_migrations_in_the_wal_stop_no_replica_beside_commits_out_of_order() {
+    assert_moves_on_beside_commits_out_of_order("wal", ["", "ALTER TABLE rates ALTER id SET DEFAULT 1"]).await;
 }

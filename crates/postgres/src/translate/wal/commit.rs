@@ -61,6 +61,9 @@ impl Commit {
             stretches.enter_at(log, &mut tables.readings, *xid, record.start);
         }
         let is_near = is_flushed && translator.approach_commit(*xid, record.start);
+        if self.has_changed_our_catalog && is_near {
+            translator.stretches.approach(&mut translator.log, *xid, record.start);
+        }
         if is_near { Ok(()) } else { Err(Awaited::Glance) }
     }
 
