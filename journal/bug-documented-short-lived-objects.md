@@ -15,4 +15,4 @@
 - **Test:** `a_table_that_came_and_went_while_the_decoder_was_away_hides_its_namesake_meanwhile` in `crates/freshet/tests/e2e/postgres_source/passing_states.rs` gave `1|public`
   for `1|staging`. In `short_lived.rs` beside it, a view, an overload and a cast that lived for milliseconds each gave a row that the source never had.
 - **Cost:** After a restart or a reconnect of the decoder, replicas show nothing new until it has caught up. Commits near DDL, `ANALYZE` or a temporary table
-  show some tens of milliseconds later, and [endless migrations may hold replicas back](bug-temporary-tables-stop-replicas.md). Each reading runs three more small queries.
+  show some tens of milliseconds later, and [endless migrations may hold replicas back](bug-endless-migrations-hold-replicas-back.md). Each reading runs three more small queries.

@@ -10,6 +10,7 @@
   without such an entry is faint. Where all signs are faint, replicas move to the first commit that a reading did not see (`translate/stretches.rs`).
   With `--read wal`, only the order of the commits that change the catalog counts.
 - **Test:** `temporary_tables_stop_no_replica_beside_commits_out_of_order` and the two after it, in `crates/freshet/tests/e2e/postgres_source/short_lived.rs`.
+  Without the fix, `WAIT FOR LSN` ran out after a minute in each.
 - **Cost:** Each reading counts some hundreds of index entries more, and two for each object in the database's schemas. An index leaves only a faint sign, so one that
-  hides a table for some milliseconds is not passed over if it is dropped while such a commit is being flushed. With `pgoutput`, DDL that does not pause for two
-  readings, or `track_counts = off`, still holds replicas back beside such a mix of commits: the stream does not say which commits changed the catalog.
+  hides a table for some milliseconds is not passed over if it is dropped while such a commit is being flushed. With `pgoutput`,
+  [endless migrations still hold replicas back](bug-endless-migrations-hold-replicas-back.md).

@@ -9,7 +9,7 @@ use tokio_postgres::error::SqlState;
 
 use super::right_or_refused::try_sql;
 use super::{ORDERS, Trio, decoder_at, many_orders};
-use crate::harness::{Node, Postgres, sql, take_turn, wait_for};
+use crate::harness::{Node, Postgres, Shows, connect, expect_failure, sql, take_turn, wait_for, within};
 
 const SCHEMA: &str = "CREATE SCHEMA early; ALTER DATABASE postgres SET search_path = early, public;
     CREATE TABLE public.rates (id int PRIMARY KEY); INSERT INTO rates VALUES (1);
@@ -132,7 +132,7 @@ async fn a_replica_moves_on_while_the_catalog_never_rests() {
 
 /// Three sessions wait for a standby, and are let go in turn. So at every moment the source shows a commit of the fourth
 /// that is later in its WAL than one that it does not show yet.
-async fn assert_moves_on_beside_commits_out_of_order(read: &str, churn: [&str; 2]) {
+async fn beside_commits_out_of_order(read: &str, churn: [&str; 2], check: impl AsyncFnOnce(&Trio)) {
     let _turn = take_turn().await;
     let postgres =
         Postgres::start_with(&["wal_level=logical", "synchronous_standby_names=away", "synchronous_commit=local"])
@@ -141,7 +141,7 @@ async fn assert_moves_on_beside_commits_out_of_order(read: &str, churn: [&str; 2
     let mut decoder = decoder_at(&postgres.address, &["--read", read]);
     decoder.restart().await;
     let trio = Trio { replica: Node::replica(&[&decoder], &[]).await, decoder, postgres };
-    let reader = trio.catch_up(&trio.replica).await;
+    trio.catch_up(&trio.replica).await;
     let repeat = async |is_synchronous: bool, work: &str| {
         let session = trio.postgres.connect().await;
         sql(&session, &format!("SET synchronous_commit = {is_synchronous}")).await;
@@ -162,12 +162,8 @@ async fn assert_moves_on_beside_commits_out_of_order(read: &str, churn: [&str; 2
         }
     };
     let follow = async {
-        let source = trio.postgres.connect().await;
         trio.wait_on_source("count(*) > 100 FROM ticks").await;
-        for _ in 0..5 {
-            let written = sql(&source, "SELECT pg_current_wal_insert_lsn()").await.remove(0);
-            sql(&reader, &format!("WAIT FOR LSN '{written}' WITH (TIMEOUT '60s')")).await;
-        }
+        check(&trio).await;
     };
     let load = async {
         tokio::join!(
@@ -184,19 +180,37 @@ async fn assert_moves_on_beside_commits_out_of_order(read: &str, churn: [&str; 2
     }
 }
 
+async fn assert_moves_on(trio: &Trio) {
+    let (source, reader) = (trio.postgres.connect().await, connect(&trio.replica.url()).await.unwrap());
+    for _ in 0..5 {
+        let written = sql(&source, "SELECT pg_current_wal_insert_lsn()").await.remove(0);
+        sql(&reader, &format!("WAIT FOR LSN '{written}' WITH (TIMEOUT '60s')")).await;
+    }
+}
+
+const MIGRATION: &str = "ALTER TABLE rates ALTER id SET DEFAULT 1";
 const SCRATCH: &str = "CREATE TEMP TABLE scratch (id int PRIMARY KEY, note text) ON COMMIT DROP";
 
 #[tokio::test]
 async fn temporary_tables_stop_no_replica_beside_commits_out_of_order() {
-    assert_moves_on_beside_commits_out_of_order("pgoutput", [SCRATCH, SCRATCH]).await;
+    beside_commits_out_of_order("pgoutput", [SCRATCH, SCRATCH], assert_moves_on).await;
 }
 
 #[tokio::test]
 async fn temporary_tables_in_the_wal_stop_no_replica_beside_commits_out_of_order() {
-    assert_moves_on_beside_commits_out_of_order("wal", [SCRATCH, SCRATCH]).await;
+    beside_commits_out_of_order("wal", [SCRATCH, SCRATCH], assert_moves_on).await;
 }
 
 #[tokio::test]
 async fn endless_migrations_in_the_wal_stop_no_replica_beside_commits_out_of_order() {
-    assert_moves_on_beside_commits_out_of_order("wal", ["", "ALTER TABLE rates ALTER id SET DEFAULT 1"]).await;
+    beside_commits_out_of_order("wal", ["", MIGRATION], assert_moves_on).await;
+}
+
+#[tokio::test]
+async fn endless_migrations_stop_no_replica_beside_commits_out_of_order() {
+    beside_commits_out_of_order("pgoutput", ["", MIGRATION], async |trio: &Trio| {
+        let moves_on = within(10, "the replica to move on", assert_moves_on(trio));
+        expect_failure("endless-migrations-hold-replicas-back", Shows::Sometimes, moves_on).await;
+    })
+    .await;
 }
