@@ -1,6 +1,6 @@
 //! One run of a node's real code, with the reader and the clients that live and die with it.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use freshet_net::status::{NodeStatus, Role};
 use freshet_primary::{PrimaryOptions, Voter, restore};
 use freshet_replica::{Replica, ReplicaOptions};
 use freshet_store::EngineKind;
-use freshet_types::Fault;
+use freshet_types::{Fault, Malformed};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -141,6 +141,10 @@ fn voter_options(scene: &Scene, plan: &NodePlan) -> PrimaryOptions {
 /// In place, where the command works on a copy. If it is cut short, the voter asks for it again.
 pub async fn restore(env: &Env, scene: &Scene, plan: &NodePlan) -> Result<(), Fault> {
     let restored = restore::from_voter(env, &voter_options(scene, plan)).await;
+    // The operator has accepted a fork, and not the loss of the WAL's end, of which there is a copy.
+    if scene.plan.is_reckless && restored.as_ref().is_ok_and(|contents| contents.is_cut_short) {
+        return Err(Fault::damaged(Path::new(DATA), 0)(Malformed("the restore says that the WAL has lost its end")));
+    }
     let mut history = scene.history.lock();
     restored.map(|_| history.accepted_forks = history.abandoned.len()).or_else(Fault::unless_full_disk)
 }

@@ -110,7 +110,7 @@ fn a_replica_of_a_restored_copy_stops_no_voter_of_a_group_that_is_running() {
 
             let [leader, ..] = group.roles().await;
             world.machine(leader).kill();
-            sleep(Duration::from_millis(900)).await;
+            sleep(Duration::from_millis(225 * seed)).await;
             group.restart(leader);
             group.until_whole().await;
             group.commit(2).await;

@@ -6,7 +6,8 @@ use freshet_net::status::Role;
 use tokio_postgres::error::SqlState;
 
 use super::{ORDERS, Trio, decoder_at, many_orders, source_with};
-use crate::harness::{Node, Tap, assert_mentions, connect, error_of, output_of, sql};
+use crate::harness::link::{Link, State};
+use crate::harness::{Node, Tap, assert_mentions, connect, error_of, output_of, sql, wait_for};
 
 /// So little that the stream soon no longer goes back to the copy.
 const FORGETFUL: [&str; 4] = ["--retain", "100kB", "--segment-size", "20kB"];
@@ -148,4 +149,36 @@ async fn a_restarted_replica_answers_only_once_the_source_has_said_how_far_it_is
     trio.decoder.resume();
     trio.replica.wait_until("is ready", |status| status.ready).await;
     assert_eq!(sql(&trio.replica.connect().await, "SELECT count(*) FROM orders").await, ["20000"]);
+}
+
+/// The source may have lost commits between two sessions of its decoder.
+#[tokio::test]
+async fn a_store_that_is_being_replaced_answers_only_while_its_decoders_session_goes_on() {
+    let wide = "INSERT INTO orders SELECT g, md5(g::text) FROM generate_series(1, 100000) g";
+    let mut trio = Trio::start(&format!("{ORDERS} {wide}")).await;
+    let donor = Node::replica(&[&trio.decoder], &[]).await;
+    let link = Link::to(&trio.replica.peer_address).await;
+    let mut leaf = Node::new(Role::Replica, &["--upstream", &link.address]);
+    leaf.restart().await;
+    leaf.wait_until("is ready", |status| status.ready).await;
+    let reader = trio.catch_up(&leaf).await;
+
+    // Filled from a store, its upstream has no log from before that.
+    trio.replica.wipe();
+    trio.run("INSERT INTO orders VALUES (0)").await;
+    trio.catch_up(&donor).await;
+    trio.replica.flags = vec!["--upstream".into(), donor.peer_address.clone()];
+    link.set(State::Cut);
+    trio.replica.restart().await;
+    link.set(State::Thin(100_000));
+    leaf.wait_until("copies a store", |status| status.base_backup.is_some()).await;
+    let count = "SELECT count(*) FROM orders WHERE id <= 1";
+    assert_eq!(sql(&reader, count).await, ["1"]);
+
+    trio.decoder.restart().await;
+    let refusal = wait_for("a refusal", async || reader.simple_query(count).await.err()).await;
+    assert_eq!(refusal.code(), Some(&SqlState::CANNOT_CONNECT_NOW));
+    link.set(State::Open);
+    leaf.wait_until("is ready", |status| status.ready).await;
+    assert_eq!(sql(&reader, count).await, ["2"]);
 }
