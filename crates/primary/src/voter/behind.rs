@@ -8,6 +8,9 @@
 //! A restore gives commits up on purpose, and goes on at least [`RESTORE_GAP`] further. So the followers of the histories
 //! that it has left stand before that leap, and prove nothing.
 //!
+//! One of several that is shown this before it takes part has forked nothing, and may only have asked the wrong voters. So it
+//! goes on asking, and joins once it finds a leader or a log that goes so far.
+//!
 //! One that stands after a leap which this log lacks has followed a restored copy, as in a rehearsal. That stops no group
 //! which has a leader, since its disks need have lost nothing.
 
@@ -97,16 +100,16 @@ pub fn advice(why: &str) -> String {
     )
 }
 
-/// Fails as the voter did when it was shown to be behind.
-pub fn recall(env: &Env, data: &Path) -> Result<(), Fault> {
-    match control::read(env, &path(data)) {
+/// Fails as the voter did when it was shown to be behind. If it only waited then, returns the position that it waited for.
+pub fn recall(env: &Env, data: &Path) -> Result<Option<Lsn>, Fault> {
+    match control::read::<(String, Option<Lsn>)>(env, &path(data)) {
         Err(Fault::Damaged { .. }) => Err(Fault::Diverged("it was shown so before this start".into())),
-        read => read?.map_or(Ok(()), |why| Err(Fault::Diverged(why))),
+        read => read?.map(|(why, awaited)| awaited.ok_or(Fault::Diverged(why))).transpose(),
     }
 }
 
-pub fn remember(env: &Env, data: &Path, why: &str) -> Result<(), Fault> {
-    control::write(env, &path(data), &why)
+pub fn remember(env: &Env, data: &Path, why: &str, awaited: Option<Lsn>) -> Result<(), Fault> {
+    control::write(env, &path(data), &(why, awaited))
 }
 
 pub fn forget(env: &Env, data: &Path) -> Result<(), Fault> {

@@ -16,15 +16,12 @@ use freshet_consensus::{Admission, Disk, End, Joined, Wal};
 use freshet_env::Task;
 use freshet_net::peer::{Broken, FULL_DISK_PAUSE, RETRY_PAUSE};
 use freshet_store::Store;
-use freshet_types::Fault;
+use freshet_types::{Fault, Lsn, Tip};
 use tokio::time::{Instant, sleep};
 use tracing::error;
 
 use super::{Node, base_backup, behind, term};
 use crate::directory::Directory;
-
-/// For voters that have kept running to elect a leader, after a split vote too.
-const ELECTION_TIMEOUTS_AWAITED: u32 = 5;
 
 pub struct Lifecycle {
     node: Arc<Node>,
@@ -74,7 +71,7 @@ impl Lifecycle {
         let Node { env, options, group, .. } = &*self.node;
         error!("{}", behind::advice(why));
         group.stand_aside(behind::advice(why));
-        let remembering = env.room.insist(|| behind::remember(env, &options.data, why));
+        let remembering = env.room.insist(|| behind::remember(env, &options.data, why, None));
         tokio::join!(group.tell_others(), remembering).1?;
         std::future::pending().await
     }
@@ -85,13 +82,14 @@ impl Lifecycle {
         self._catching_up = None;
         let mut wal = if self.is_damaged { None } else { self.open()? };
         let listening_since = Instant::now();
-        match self.trusts_disk {
-            true => behind::forget(&node.env, &node.options.data)?,
+        let awaited = match self.trusts_disk {
+            true => behind::forget(&node.env, &node.options.data).map(|()| None)?,
             false => behind::recall(&node.env, &node.options.data)?,
-        }
+        };
+        awaited.into_iter().for_each(|lsn| node.followers.hear(Tip { lsn, term: None }));
         let Some(mut admission) = self.join(wal.as_ref()).await? else { return Ok(()) };
         if let Some(wal) = wal.as_ref().filter(|_| !admission.is_alone) {
-            admission = self.check_group_has_all(wal, admission, listening_since).await?;
+            admission = self.until_group_has_all(wal, admission, awaited, listening_since).await?;
         }
         let mut donors = if wal.is_some() { Vec::new() } else { admission.donors.clone() };
         loop {
@@ -128,28 +126,34 @@ impl Lifecycle {
     }
 
     /// A group that starts with no leader may have been given old disks all round.
-    async fn check_group_has_all(
+    async fn until_group_has_all(
         &mut self,
         wal: &Wal,
-        admission: Admission,
+        mut admission: Admission,
+        mut awaited: Option<Lsn>,
         listening_since: Instant,
     ) -> Result<Admission, Fault> {
-        let node = self.node.clone();
-        let must_wait = std::mem::take(&mut self.awaits_followers) && !node.options.trust_disk;
-        let Some(reach) = admission.leaderless_reach.filter(|_| must_wait) else { return Ok(admission) };
-        node.stopping.run_until_cancelled(node.followers.await_calls(listening_since)).await.ok_or(Fault::Stopping)?;
-        let held = node.followers.furthest();
-        if held <= Some(reach) {
-            return Ok(admission);
+        let Node { env, options, followers, stopping, trouble, .. } = &*self.node.clone();
+        let is_first = std::mem::take(&mut self.awaits_followers) && !options.trust_disk;
+        if is_first && admission.leaderless_reach.is_some() {
+            stopping.run_until_cancelled(followers.await_calls(listening_since)).await.ok_or(Fault::Stopping)?;
         }
-        if held.is_some_and(|held| behind::is_of_a_restored_copy(reach, held)) {
-            let election = sleep(ELECTION_TIMEOUTS_AWAITED * node.options.election_timeout);
-            node.stopping.run_until_cancelled(election).await.ok_or(Fault::Stopping)?;
+        let held = followers.furthest().filter(|_| is_first || awaited.is_some());
+        let lack = |it: &Admission| behind::check_reaches(it.leaderless_reach.filter(|_| !it.is_alone)?, held).err();
+        while lack(&admission).is_some() {
+            // The others may have gone on since they answered, so only a later round can tell.
+            admission = self.join(Some(wal)).await?.expect("a voter with a log makes no database");
+            let Some(why) = lack(&admission).map(|why| behind::of_the_group(&why)) else { break };
+            trouble.alarm(behind::advice(&why));
+            if std::mem::replace(&mut awaited, held) != held {
+                behind::remember(env, &options.data, &why, held).or_else(Fault::unless_full_disk)?;
+            }
+            stopping.run_until_cancelled(sleep(env.jittered(options.election_timeout))).await.ok_or(Fault::Stopping)?;
         }
-        // The others may have gone on since they answered, so only a later round can tell.
-        let again = self.join(Some(wal)).await?.expect("a voter with a log makes no database");
-        let checked = again.leaderless_reach.map_or(Ok(()), |reach| behind::check_reaches(reach, held));
-        checked.map(|()| again).map_err(|why| Fault::Diverged(behind::of_the_group(&why)))
+        if awaited.is_some() {
+            behind::forget(env, &options.data)?;
+        }
+        Ok(admission)
     }
 
     fn open(&mut self) -> Result<Option<Wal>, Fault> {

@@ -62,6 +62,31 @@ fn voters_that_are_all_put_back_to_one_snapshot_elect_nobody_while_a_follower_is
     }
 }
 
+/// No follower is left to tell them again. Then only one is given its latest disk.
+#[test]
+fn they_wait_through_a_restart_and_go_on_by_themselves_once_a_log_goes_so_far() {
+    for seed in 0..3 {
+        World::run(seed, async |world| {
+            let (mut group, snapshot) = after_a_snapshot(&world).await;
+            let latest = world.machine("v1").save_disk();
+            put_back(&mut group, &snapshot);
+            eventually("all stop", || group.voters.values().all(has_stopped)).await;
+            sleep(Duration::from_secs(1)).await;
+            DECODERS.iter().for_each(|host| world.machine(host).kill());
+            VOTERS.into_iter().for_each(|host| group.restart(host));
+            never("one leads", || VOTERS.iter().any(|host| group.leads(host))).await;
+            assert!(group.voters.values().all(has_stopped));
+
+            world.machine("v1").restore_disk(&latest);
+            group.restart("v1");
+            group.until_whole().await;
+            group.decoders = DECODERS.map(|host| start_decoder(&world, host, &VOTERS));
+            group.commit(3).await;
+            group.replicas_show(&[1, 2, 3]).await;
+        });
+    }
+}
+
 #[test]
 fn they_all_stop_if_they_hear_of_it_only_later_and_go_on_as_they_say() {
     for seed in 0..5 {

@@ -28,7 +28,7 @@ fn every_seed_that_has_ever_failed_passes() {
 
 #[test]
 fn so_does_every_reckless_one() {
-    const SEEDS: &[u64] = &[4, 21, 122, 175, 1824, 1972, 9_000_700];
+    const SEEDS: &[u64] = &[4, 21, 122, 175, 1824, 1972, 9_000_700, 9_002_357];
     run(SEEDS.len() as u64, |index| Plan::reckless(SEEDS[index as usize]));
 }
 
