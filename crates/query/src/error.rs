@@ -23,7 +23,7 @@ pub fn external(error: impl Into<SqlError>) -> DataFusionError {
     DataFusionError::External(Box::new(error.into()))
 }
 
-fn explain(error: &DataFusionError) -> SqlError {
+pub fn explain(error: &DataFusionError) -> SqlError {
     match error {
         DataFusionError::External(cause) if let Some(ours) = cause.downcast_ref::<SqlError>() => ours.clone(),
         DataFusionError::ResourcesExhausted(cause) => out_of_memory().with_detail(cause.as_str()),

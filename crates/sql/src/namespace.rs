@@ -31,6 +31,8 @@ impl Default for SearchPath {
 }
 
 impl SearchPath {
+    pub const EMPTY: SearchPath = SearchPath(Vec::new());
+
     pub fn parse(setting: &str, user: &str) -> Option<SearchPath> {
         let names = if setting.trim().is_empty() { Vec::new() } else { split_names(setting, ',')? };
         let schemas = names.iter().map(|name| if name == "$user" { user } else { name });

@@ -19,6 +19,22 @@ const KEYWORDS: &str = "\
     verbose when where window with xmlattributes xmlconcat xmlelement xmlexists xmlforest xmlnamespaces xmlparse \
     xmlpi xmlroot xmlserialize xmltable";
 
+/// Those that later versions have added.
+const LATER_KEYWORDS: [(u32, &str); 2] = [
+    (16, "json_array json_arrayagg json_object json_objectagg system_user"),
+    (17, "json json_exists json_query json_scalar json_serialize json_table json_value merge_action"),
+];
+
+/// As a server of the session's version prints it.
+pub fn quote_name_in(name: &str, locale: &Locale) -> String {
+    let mut later = LATER_KEYWORDS.iter().filter(|(since, _)| *since <= locale.conventions.major_version);
+    if later.any(|(_, words)| words.split(' ').any(|word| word == name)) {
+        format!("\"{name}\"")
+    } else {
+        quote_name(name)
+    }
+}
+
 pub fn quote_name(name: &str) -> String {
     let is_plain = name.starts_with(|first: char| first.is_ascii_lowercase() || first == '_')
         && name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'))

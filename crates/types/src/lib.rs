@@ -49,7 +49,7 @@ pub use run::Run;
 pub use schema::{Column, Table, ViewQuery};
 pub use source_position::{CommitRecord, Restart, SourcePosition};
 pub use sql_error::{SqlError, SqlResult, SqlState};
-pub use sql_type::{EnumType, OidKind, OpaqueType, Times, Type, TypeName};
+pub use sql_type::{Declared, EnumType, OidKind, OpaqueType, Times, Type, TypeName};
 pub use table_state::TableState;
 pub use value::{Interval, Numeric, Value};
 pub use wide::WideRows;

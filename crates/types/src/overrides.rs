@@ -19,7 +19,7 @@ pub struct Overrides {
     /// The schema and name of each relation that could hide a replicated table along a search path, and of
     /// [`LARGE_OBJECTS`] while that may have a row.
     pub relations: BTreeSet<(String, String)>,
-    /// The same, of each type that could hide that of a column.
+    /// The same, of each type that could hide that of a column or a built-in one, and of each that it could hide.
     pub types: BTreeSet<(String, String)>,
     pub overloads: BTreeSet<Overload>,
     pub casts: BTreeSet<Cast>,

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::row::Field;
 use crate::wire::Cursor;
-use crate::{Malformed, TableId, TableName, TableState, Type, Value, key};
+use crate::{Declared, Malformed, TableId, TableName, TableState, Type, Value, key};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Column {
@@ -23,6 +23,7 @@ pub struct Column {
     pub computed: Option<String>,
     /// The [name](crate::settings::CollationDefinition::name) of its collation, unless that is the database's.
     pub collation: Option<String>,
+    pub declared: Declared,
 }
 
 impl Column {
@@ -38,6 +39,7 @@ impl Column {
             is_generated: false,
             computed: None,
             collation: None,
+            declared: Declared::Base,
         }
     }
 

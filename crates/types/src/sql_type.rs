@@ -1,6 +1,7 @@
 //! The type of a column or an expression.
 //!
-//! Behind PostgreSQL a column has the source's type, or else it is [opaque](Type::Opaque). A domain is its base type.
+//! Behind PostgreSQL a column has the source's type, or else it is [opaque](Type::Opaque). A domain is its base type,
+//! but for the few rules that ask how a value was [`Declared`].
 
 use std::cell::Cell;
 use std::sync::LazyLock;
@@ -44,6 +45,34 @@ pub enum Type {
     Opaque(Interned<OpaqueType>),
     /// Only system tables and expressions have it. It is stored nowhere.
     Oid(OidKind),
+}
+
+/// What the source takes for a value's type, where we have only its base type.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Declared {
+    #[default]
+    Base,
+    /// With its oid.
+    Domain(u32),
+    /// An array whose elements may be of a domain, or what has been made from one.
+    Unknown,
+}
+
+impl Declared {
+    /// Of a result that is one of several values, as of CASE or UNION. It is a domain only if all are that one.
+    pub fn common(all: impl IntoIterator<Item = Declared>) -> Declared {
+        let both = |first, second| match (first, second) {
+            _ if first == second => first,
+            (Declared::Unknown, _) | (_, Declared::Unknown) => Declared::Unknown,
+            _ => Declared::Base,
+        };
+        all.into_iter().reduce(both).unwrap_or_default()
+    }
+
+    /// Of an array that is made from values, or a value that is taken from an array.
+    pub fn through_array(all: impl IntoIterator<Item = Declared>) -> Declared {
+        if all.into_iter().all(|it| it == Declared::Base) { Declared::Base } else { Declared::Unknown }
+    }
 }
 
 /// What an oid is the number of, where its type says: `Class` is `regclass`.

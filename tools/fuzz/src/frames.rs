@@ -105,6 +105,7 @@ fn sample_table() -> Table {
         is_generated: false,
         computed: None,
         collation: None,
+        declared: Default::default(),
     };
     let columns = [Type::Int8, Type::Numeric(Some((9, 2))), Type::Varchar(Some(5))].map(column).to_vec();
     Table {

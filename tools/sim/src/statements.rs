@@ -102,6 +102,7 @@ impl Session {
                     is_generated: false,
                     computed: None,
                     collation: None,
+                    declared: Default::default(),
                 };
                 table.columns.push(column);
                 self.define(name, Some(table)).await

@@ -1,10 +1,14 @@
 -- The database's own functions and operators that have the name of a built-in one, and whose arguments a replica could supply.
+-- It has the functions of PostgreSQL 15 whatever the source's version, and can give a row or an opaque value to one that takes any type.
 -- Replicas do what those of citext do, and pgcrypto's gen_random_uuid is the built-in one.
 WITH RECURSIVE own AS (
     SELECT 'pg_proc'::regclass AS catalog, oid, proname AS name, proargtypes::oid[] AS types,
         pronargs - pronargdefaults AS required, provariadic
     FROM pg_proc AS it
-    WHERE oid >= 16384 AND EXISTS (SELECT FROM pg_proc WHERE proname = it.proname AND oid < 16384)
+    WHERE oid >= 16384 AND (
+        EXISTS (SELECT FROM pg_proc WHERE proname = it.proname AND oid < 16384)
+        OR proname IN ('regexp_count', 'regexp_instr', 'regexp_like', 'regexp_substr')
+    )
     UNION ALL
     SELECT 'pg_operator'::regclass, oid, oprname, array_remove(ARRAY[oprleft, oprright], 0::oid), 1 + (oprleft <> 0)::int, 0::oid
     FROM pg_operator AS it
@@ -29,7 +33,10 @@ FROM own LEFT JOIN (
     SELECT catalog, oid, array_agg(type ORDER BY place) AS arguments, min(place) FILTER (WHERE NOT may_be_known) AS first_opaque
     FROM base GROUP BY catalog, oid
 ) AS resolved USING (catalog, oid)
-WHERE coalesce(first_opaque > required, true) AND NOT EXISTS (
+WHERE (coalesce(first_opaque > required, true) OR EXISTS (
+    -- record, "any", anyelement and anycompatible
+    SELECT FROM pg_proc WHERE proname = name AND pg_proc.oid < 16384 AND proargtypes::oid[] && '{2249, 2276, 2283, 5077}'::oid[]
+)) AND NOT EXISTS (
     SELECT FROM pg_depend JOIN pg_extension ON pg_extension.oid = refobjid
     WHERE classid = catalog AND objid = own.oid AND deptype = 'e' AND extname IN ('citext', 'pgcrypto')
 )

@@ -207,6 +207,7 @@ impl Replicated {
             gap: column.number - std::mem::replace(&mut previous, column.number) - 1,
             is_generated: column.is_generated,
             computed: sql.clone(),
+            declared: super::types::declared(column.type_oid, &column.types),
             ..Column::new(&column.name, column.ty())
         });
         let key = schema.key.iter().filter_map(|&number| shown.iter().position(|(it, _)| it.number == number));

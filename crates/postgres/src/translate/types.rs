@@ -5,7 +5,7 @@
 
 use std::sync::OnceLock;
 
-use freshet_types::{EnumType, Interned, OpaqueType, Times, Type, TypeName};
+use freshet_types::{Declared, EnumType, Interned, OpaqueType, Times, Type, TypeName};
 use freshet_value::format::{type_modifier, type_of_oid, with_modifier};
 use freshet_value::typing::{array_type, element_type};
 use serde::{Deserialize, Serialize};
@@ -77,6 +77,15 @@ pub fn column_type(oid: Oid, modifier: i32, within: &[SourceType]) -> Type {
         }
         (Kind::Citext, _) => Type::Citext(Interned::new(it.name.clone())),
         _ => Type::Opaque(Interned::new(opaque(it, within))),
+    }
+}
+
+pub fn declared(oid: Oid, within: &[SourceType]) -> Declared {
+    let mut domains = within.iter().filter(|it| it.kind == Kind::Domain);
+    match domains.clone().any(|it| it.name.oid == oid) {
+        true => Declared::Domain(oid),
+        false if domains.next().is_some() => Declared::Unknown,
+        false => Declared::Base,
     }
 }
 

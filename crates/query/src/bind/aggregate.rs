@@ -14,7 +14,7 @@ use datafusion::logical_expr::{AggregateUDF, Expr, SortExpr, cast, lit, when};
 use freshet_sql::scalar;
 use freshet_sql::scalar::Purpose;
 use freshet_sql::system::PG_CATALOG;
-use freshet_types::{SqlError, SqlResult, SqlState, Type};
+use freshet_types::{Declared, SqlError, SqlResult, SqlState, Type};
 use freshet_value::arithmetic::Arithmetic;
 use freshet_value::locale::Derivation;
 use freshet_value::typing::{Category, category, check_known, is_collatable, is_string, unbounded};
@@ -131,6 +131,7 @@ impl Binder<'_> {
                 scalar::check_overloads(&call.name, list.args.iter().map(|_| None), &binder.context.locale)?;
                 return binder.window_function(&name, &positional(&list.args)?, &window).map(Some);
             }
+            binder.check_overloads_of_rows(&call.name, &list.args)?;
             let filter = call.filter.as_ref().map(|filter| binder.condition(filter, "FILTER")).transpose()?;
             let order = order.iter().map(|item| binder.expr(&item.expr).and_then(|value| binder.sort(value, item)));
             let feed = Feed { distinct, filter, order: order.collect::<SqlResult<_>>()?, window };
@@ -156,6 +157,8 @@ impl Binder<'_> {
                         && let Some(row) = binder.row_as_json(arg)? =>
                 {
                     refuse(distinct, "DISTINCT of whole rows")?;
+                    let mut feed = feed;
+                    let row = binder.draw_once(&[row], &mut feed)?.remove(0);
                     let feed = binder.in_input_order(feed);
                     return binder.json_array(&name, row, true, &feed).map(Some);
                 }
@@ -172,6 +175,9 @@ impl Binder<'_> {
             let mut result = binder.aggregate(&name, &args, feed)?;
             if is_collatable(result.ty) {
                 result.collation = Derivation::of_all(args.iter().map(|arg| &arg.collation))?;
+            }
+            if name == "array_agg" {
+                result.declared = Declared::through_array([args[0].declared]);
             }
             Ok(Some(result))
         })

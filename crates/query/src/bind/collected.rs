@@ -4,7 +4,7 @@
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{Expr, lit, scalar_subquery, when};
 use freshet_sql::scalar::check_overloads;
-use freshet_types::{SqlError, SqlResult, Type};
+use freshet_types::{Declared, SqlError, SqlResult, Type};
 use freshet_value::typing::{Category, array_type, category, element_type};
 use sqlparser::ast;
 
@@ -50,7 +50,7 @@ impl Binder<'_> {
 
     fn collect(&mut self, value: &Typed, feed: &Feed) -> SqlResult<Typed> {
         let array = self.fold_in_order(collect(value.ty), vec![value.expr.clone()], array_type(value.ty)?, feed);
-        Ok(Typed { collation: value.collation.clone(), ..array })
+        Ok(Typed { collation: value.collation.clone(), declared: Declared::through_array([value.declared]), ..array })
     }
 
     /// What was collected of values of the type `ty`, as the array that a query sees.
@@ -66,6 +66,8 @@ impl Binder<'_> {
     pub fn array_of_query(&mut self, query: &ast::Query) -> SqlResult<Typed> {
         let Relation { plan, attributes } = self.query(query)?;
         let value = only_column(&attributes)?.typed().seen_from_outside();
+        let is_domain = matches!(value.declared, Declared::Domain(_));
+        refuse(is_domain && element_type(value.ty).is_some(), "an array of a domain over an array")?;
         let (element, (plan, order)) = (as_element(&value), self.with_sort_keys(plan)?);
         let (plan, order) = if order.is_empty() { self.with_places(plan)? } else { (plan, order) };
         let (function, args) = (collect(element.ty), vec![element.expr]);
@@ -73,7 +75,7 @@ impl Binder<'_> {
         let call = Expr::AggregateFunction(AggregateFunction::new_udf(function, args, false, None, Vec::new(), None));
         let all = self.attribute("array", array_type(element.ty)?);
         let plan = build(plan, |plan| plan.aggregate(Vec::<Expr>::new(), [all.defined_as(call)]))?;
-        let array = Typed { expr: scalar_subquery(plan.into()), ty: all.ty, collation: value.collation };
+        let array = Typed { expr: scalar_subquery(plan.into()), ty: all.ty, ..value };
         let array = self.finished_array(array, value.ty)?;
         self.apply("array or empty", vec![array])
     }
@@ -89,10 +91,11 @@ impl Binder<'_> {
         check_overloads(&call.name, (0..=direct.len()).map(|_| None), &self.context.locale)?;
         let (values, sort) = self.in_clause(Clause::Rows(IN_AGGREGATE), |binder| {
             let filter = call.filter.as_ref().map(|filter| binder.condition(filter, "FILTER")).transpose()?;
-            let (mut value, feed) =
+            let (value, mut feed) =
                 (binder.expr(&by.expr)?, Feed { distinct: false, filter, order: Vec::new(), window: None });
             let is_outer = feed.belongs_to_outer_query(std::slice::from_ref(&value), &binder.scope().attributes);
             refuse(is_outer, "aggregating an outer query's column")?;
+            let mut value = binder.draw_once(&[value], &mut feed)?.remove(0);
             if name == "percentile_cont" && category(value.ty) == Some(Category::Number) {
                 value = Typed::new(binder.cast(value, Type::Float8)?, Type::Float8);
             }

@@ -10,14 +10,15 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{Column, ExprSchema, JoinType};
+use datafusion::common::{Column, JoinType};
 use datafusion::logical_expr::{
     Aggregate, Expr, FetchType, Join, Limit, LogicalPlan, MaterializedCte, MaterializedCteId, SkipType, lit, when,
 };
 use freshet_types::{SqlError, SqlResult, Type};
 
-use super::relation::build;
-use super::shared::{as_mark, is_volatile, mark};
+use super::guards::{Guards, fails_by_outer_row};
+use super::relation::{build, filtered};
+use super::shared::{ROWS_MAX, as_mark, is_volatile, mark};
 use super::window::row_number;
 use super::{Binder, refuse};
 use crate::error::Explained;
@@ -68,18 +69,39 @@ impl Domain {
 
 impl Binder<'_> {
     /// The rows of `inner` for every row of `outer`, and the conditions that join each to its own.
-    pub fn for_each_row(&mut self, outer: &LogicalPlan, inner: LogicalPlan) -> SqlResult<(LogicalPlan, Vec<Expr>)> {
-        let ids: Vec<_> = outer_columns(&inner).filter(|id| outer.schema().has_column(id)).collect();
+    /// It is not run for the rows that `guards` leave out.
+    pub fn for_each_row(
+        &mut self,
+        outer: &LogicalPlan,
+        inner: LogicalPlan,
+        guards: &Guards,
+    ) -> SqlResult<(LogicalPlan, Vec<Expr>)> {
+        // Under guards, the columns of queries further out come through this domain too.
+        let value_of = |used: Expr| match &used {
+            Expr::OuterReferenceColumn(field, id) if outer.schema().has_column(id) => {
+                Some((id.clone(), field.clone(), id.clone().into()))
+            }
+            Expr::OuterReferenceColumn(field, id) if !guards.is_empty() => Some((id.clone(), field.clone(), used)),
+            _ => None,
+        };
+        let (mut ids, mut floats, mut held) = (Vec::new(), Vec::new(), Vec::new());
+        for (id, field, value) in inner.all_out_ref_exprs().into_iter().filter_map(value_of) {
+            let is_float = field.data_type().is_floating();
+            floats.extend(is_float.then(|| id.clone()));
+            held.push(if is_float { to_ordinal(value) } else { value });
+            ids.push(id);
+        }
         if ids.is_empty() {
             return Ok((inner, vec![lit(true)]));
         }
         refuse(is_volatile(&inner), "random() in a correlated subquery")?;
-        let is_float = |id: &&Column| outer.schema().field_from_column(id).is_ok_and(|it| it.data_type().is_floating());
-        let floats: Vec<_> = ids.iter().filter(is_float).cloned().collect();
-        let held = |id: &Column| if floats.contains(id) { to_ordinal(id.clone().into()) } else { id.clone().into() };
-        let held: Vec<_> = ids.iter().map(held).collect();
+        let asking = filtered(outer.clone(), Vec::from_iter((!guards.is_empty()).then(|| guards.around(lit(true)))))?;
         let values = held.iter().zip(&ids).map(|(value, id)| value.clone().alias(&id.name));
-        let values = build(outer.clone(), |plan| plan.project(values)?.aggregate(exprs(&ids), Vec::<Expr>::new()))?;
+        let mut values = build(asking, |plan| plan.project(values)?.aggregate(exprs(&ids), Vec::<Expr>::new()))?;
+        // DataFusion would move the subquery's conditions down to all the outer rows. It moves none past a limit.
+        if !guards.is_empty() || fails_by_outer_row(&inner) {
+            values = build(values, |plan| plan.limit(0, Some(ROWS_MAX)))?;
+        }
         // They are few, may take long to find, and are often needed in several places.
         let values = mark(values);
         let Keyed { plan, keys } = self.push(&Domain { ids, floats, values, marks: RefCell::default() }, &inner)?;

@@ -2,13 +2,14 @@
 //! have: columns, aggregates, window functions and subqueries. To it, each of those is just a column.
 
 use datafusion::logical_expr::Expr;
+use freshet_sql::namespace::SearchPath;
 use freshet_sql::scalar::{self, Purpose, comparison_type};
-use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
+use freshet_types::{Declared, SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::arithmetic::Arithmetic;
 use freshet_value::cast::Coercion;
 use freshet_value::locale::Derivation;
 use freshet_value::sort_key::needs_key;
-use freshet_value::typing::unbounded;
+use freshet_value::typing::{is_collatable, unbounded};
 use sqlparser::ast;
 
 use super::Binder;
@@ -16,6 +17,8 @@ use super::lower::Lowering;
 use super::relation::Typed;
 use super::scope::Clause;
 use crate::columns;
+
+static NO_SCHEMAS: SearchPath = SearchPath::EMPTY;
 
 type Bound<const N: usize> = [(scalar::Expr, Type); N];
 
@@ -68,18 +71,23 @@ impl Binder<'_> {
     /// The same, with further arguments that have yet to be bound, and so may take their types from the function.
     pub fn apply_with(&mut self, name: &str, first: Vec<Typed>, rest: &[&ast::Expr]) -> SqlResult<Typed> {
         let mut operands: Vec<_> = first.iter().enumerate().map(|(index, value)| operand_of(index, value)).collect();
-        let mut collation = Derivation::Default;
+        let (mut collation, mut declared) = (Derivation::Default, Declared::Base);
         let value = self.lowered(first, |binder| {
             operands.extend(
                 rest.iter()
                     .map(|argument| binder.bind(argument).and_then(|it| binder.vector_as_array(it)))
                     .collect::<SqlResult<Vec<_>>>()?,
             );
+            let given: Vec<_> = operands.iter().map(|operand| operand.collation.clone()).collect();
             let value = binder.call(name, operands)?;
-            collation = value.collation.clone();
+            // The arrays of text that `regexp_matches` gives are held as bytes.
+            if value.ty.is_some_and(is_collatable) || name == "matches of" {
+                collation = Derivation::of_all(&given)?;
+            }
+            declared = value.declared;
             binder.settle(value)
         })?;
-        Ok(Typed { collation, ..value })
+        Ok(Typed { collation, declared, ..value })
     }
 
     /// What a call would return. Nothing is computed.
@@ -151,13 +159,13 @@ impl Binder<'_> {
         bind: impl FnOnce(&mut scalar::Binder) -> SqlResult<scalar::Typed>,
         settle: impl FnOnce(&mut scalar::Binder, scalar::Typed) -> SqlResult<(scalar::Expr, Type)>,
     ) -> SqlResult<Typed> {
-        let mut collation = Derivation::Default;
+        let (mut collation, mut declared) = (Derivation::Default, Declared::Base);
         let value = self.lowered(Vec::new(), |binder| {
             let value = bind(binder)?;
-            collation = value.collation.clone();
+            (collation, declared) = (value.collation.clone(), value.declared);
             settle(binder, value)
         })?;
-        Ok(Typed { collation, ..value })
+        Ok(Typed { collation, declared, ..value })
     }
 
     pub fn lowered(
@@ -181,6 +189,8 @@ impl Binder<'_> {
         let context = self.context;
         binder.labels = context.labels.as_deref();
         binder.stored_literals = context.stored_literals.as_deref();
+        // The source prints a view with the schema of every type that is not built in.
+        binder.search_path = Some(if self.views.is_empty() { &context.search_path } else { &NO_SCHEMAS });
         binder.source_types = Some(Box::new(|reference| {
             let types: Vec<_> = context.relations()?.source_types().collect();
             let in_schema =
@@ -253,7 +263,7 @@ impl Binder<'_> {
 }
 
 pub fn operand_of(index: usize, value: &Typed) -> scalar::Typed {
-    scalar::Typed { collation: value.collation.clone(), ..operand(index, value.ty) }
+    scalar::Typed { collation: value.collation.clone(), declared: value.declared, ..operand(index, value.ty) }
 }
 
 fn operand(index: usize, ty: Type) -> scalar::Typed {

@@ -104,8 +104,10 @@ impl Binder<'_> {
             if is_only || table.children.is_empty() { Arc::new(stored) } else { Arc::new(Hierarchy::of(stored)?) };
         let columns = table.columns.iter().map(|column| (column.name.clone(), column.ty));
         let name = table.names();
+        self.unlisted_tables += usize::from(!self.context.user.may_read(&name));
         let scanned =
             self.scan(&table.name, provider, columns)?.collated(table.columns.iter().map(Derivation::of_column));
+        let scanned = scanned.declared(table.columns.iter().map(|column| column.declared));
         let mut relation = self.with_computed_columns(scanned, &table)?.named(Some(&name.schema), &name.table);
         self.hide_later_columns(&table.name, &mut relation.attributes);
         let key: Arc<[_]> = table.primary_key.iter().map(|&index| relation.attributes[index].id.clone()).collect();

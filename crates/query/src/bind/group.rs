@@ -13,7 +13,7 @@ use super::drawn::with_drawn;
 use super::keys::{GroupKeys, Key, ambiguous_key};
 use super::relation::{Attribute, Relation, build, extend};
 use super::scope::columns_used;
-use super::shared::{share, varies_anywhere};
+use super::shared::{has_varying_argument, share};
 use super::window::row_number;
 use super::{Binder, refuse};
 use crate::columns;
@@ -160,19 +160,6 @@ impl Binder<'_> {
         }
         Ok((extend(plan, computed)?, group_by, aggregates))
     }
-}
-
-/// Each grouping set computes the arguments anew.
-fn has_varying_argument(call: &Expr) -> bool {
-    let varies = |expr: &Expr| {
-        Ok(match expr {
-            Expr::ScalarSubquery(subquery) => varies_anywhere(&subquery.subquery),
-            Expr::Exists(test) => varies_anywhere(&test.subquery.subquery),
-            Expr::SetComparison(test) => varies_anywhere(&test.subquery.subquery),
-            _ => expr.is_volatile_node(),
-        })
-    };
-    matches!(call.exists(varies), Ok(true))
 }
 
 fn any_value(column: &Attribute) -> Expr {

@@ -5,15 +5,17 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::{Expr, LogicalPlan, Operator, binary_expr, lit, when};
 use freshet_sql::error::{ambiguous_column, syntax_error};
 use freshet_sql::scalar::Purpose;
-use freshet_types::{SqlError, SqlResult, SqlState, Type};
-use freshet_value::typing::common_type;
+use freshet_types::{Declared, SqlError, SqlResult, SqlState, Type};
+use freshet_value::typing::{common_type, element_type};
 use sqlparser::ast::{self, JoinConstraint, TableFactor};
 
 use super::domain::is_correlated;
+use super::guards::Guards;
 use super::relation::{Attribute, Relation, both, build, extend};
 use super::scope::{Clause, columns_used, visible};
 use super::set_functions::TableCall;
 use super::shared::share;
+use super::unnest::{has_subquery, is_guarding_coalesce};
 use super::{Binder, refuse};
 use crate::error::Explained;
 use crate::functions::alike::alike;
@@ -83,7 +85,7 @@ impl Binder<'_> {
         refuse(!matches!(kind, JoinType::Inner | JoinType::Left), "LATERAL in a RIGHT or FULL JOIN")?;
         let inner = self.unnest(right.plan)?;
         let outer = share(self.unnest(left.plan)?)?;
-        let (inner, mut conditions) = self.for_each_row(&outer, inner)?;
+        let (inner, mut conditions) = self.for_each_row(&outer, inner, &Guards::default())?;
         let attributes = both(&left.attributes, &right.attributes)?;
         match constraint {
             None => {}
@@ -101,7 +103,12 @@ impl Binder<'_> {
             let uses =
                 |side: &LogicalPlan| node.exists(|part| Ok(columns_used(part).any(|id| side.schema().has_column(id))));
             let is_subquery = matches!(node, Expr::ScalarSubquery(_) | Expr::Exists(_) | Expr::SetComparison(_));
-            if !is_subquery || uses(&sides[0])? == uses(&sides[1])? {
+            // A CASE or a `coalesce` goes along with the subqueries that it guards.
+            let is_guard = match &node {
+                Expr::ScalarFunction(call) => is_guarding_coalesce(call),
+                _ => matches!(node, Expr::Case(_)) && has_subquery(&node),
+            } && !node.is_volatile();
+            if !(is_subquery || is_guard) || uses(&sides[0])? == uses(&sides[1])? {
                 return Ok(Transformed::no(node));
             }
             let (side, column) = (usize::from(uses(&sides[1])?), self.attribute("subquery", Type::Bool));
@@ -133,13 +140,14 @@ impl Binder<'_> {
             on.push(binary_expr(keys.0, Operator::Eq, keys.1));
             let ty = common_type([ours.ty, theirs.ty], "JOIN/USING")?;
             let (first, second) = (self.cast(ours.typed(), ty)?, self.cast(theirs.typed(), ty)?);
-            // As in PostgreSQL, an inner join shows the side that needs no conversion.
-            let shows_theirs = kind == JoinType::Right || kind == JoinType::Inner && ours.ty != ty && theirs.ty == ty;
+            // As in PostgreSQL, an inner join shows the side that needs no conversion. A domain needs one.
+            let is_converted = |side: &Attribute| side.ty != ty || matches!(side.declared, Declared::Domain(_));
+            let shows_theirs =
+                kind == JoinType::Right || kind == JoinType::Inner && is_converted(&ours) && !is_converted(&theirs);
+            let declared = Declared::common([ours.declared, theirs.declared]);
+            let is_in_doubt = declared == Declared::Unknown && !is_converted(&theirs) && element_type(ty).is_none();
             let value = match kind {
-                // A domain needs conversion too, and we cannot tell one from its base type.
-                JoinType::Inner if shows_theirs && matches!(ty, Type::Numeric(_) | Type::Float8) => {
-                    alike(first, second)
-                }
+                JoinType::Inner if is_in_doubt => alike(first, second),
                 _ if shows_theirs => second,
                 JoinType::Full => when(first.clone().is_null(), second).otherwise(first).explained()?,
                 _ => first,
@@ -158,7 +166,7 @@ impl Binder<'_> {
                     attribute
                 }
             };
-            attributes.push(Attribute { collation, ..attribute });
+            attributes.push(Attribute { collation, declared, ..attribute });
         }
         attributes.extend(left.attributes.into_iter().chain(right.attributes));
         on.push(lit(true));

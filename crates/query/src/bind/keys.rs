@@ -24,6 +24,8 @@ pub struct GroupKeys {
     pub sets: Vec<Vec<usize>>,
     /// Values that are several keys. Only those keys' own outputs may use them.
     pub ambiguous: Vec<Expr>,
+    /// The outputs that it names, by their place or their name.
+    pub named: Vec<usize>,
 }
 
 #[derive(PartialEq)]
@@ -36,7 +38,7 @@ pub struct Key {
 impl GroupKeys {
     /// All rows are one group.
     pub fn none() -> GroupKeys {
-        GroupKeys { keys: Vec::new(), sets: vec![Vec::new()], ambiguous: Vec::new() }
+        GroupKeys { keys: Vec::new(), sets: vec![Vec::new()], ambiguous: Vec::new(), named: Vec::new() }
     }
 
     fn index_of(&mut self, key: Key) -> SqlResult<usize> {
@@ -89,7 +91,10 @@ impl Binder<'_> {
         let mut written = Vec::new();
         for item in items {
             let mut bind = |exprs: &[ast::Expr]| -> SqlResult<Vec<usize>> {
-                let indexes = exprs.iter().map(|expr| keys.index_of(self.group_key(expr, outputs)?));
+                let indexes = exprs.iter().map(|expr| {
+                    let key = self.group_key(expr, outputs, &mut keys.named)?;
+                    keys.index_of(key)
+                });
                 let indexes = indexes.collect::<SqlResult<Vec<_>>>()?;
                 written.extend(indexes.iter().copied().zip(exprs.iter().cloned()));
                 Ok(indexes)
@@ -127,7 +132,12 @@ impl Binder<'_> {
     }
 
     /// Here a bare name is a column's before it is an output's.
-    fn group_key(&mut self, expr: &ast::Expr, outputs: &[(String, Typed)]) -> SqlResult<Key> {
+    fn group_key(
+        &mut self,
+        expr: &ast::Expr,
+        outputs: &[(String, Typed)],
+        all_named: &mut Vec<usize>,
+    ) -> SqlResult<Key> {
         let mut bare = expr;
         while let ast::Expr::Nested(inner) = bare {
             bare = inner;
@@ -135,6 +145,7 @@ impl Binder<'_> {
         let is_column = matches!(bare, ast::Expr::Identifier(name)
             if self.scope().attributes.iter().any(|column| !column.is_later && column.name == identifier(name)));
         let named = if is_column { None } else { named_output(expr, outputs, "GROUP BY")? };
+        all_named.extend(named);
         let value = match named {
             Some(index) => outputs[index].1.clone(),
             None => self.in_clause(Clause::Rows("GROUP BY"), |binder| binder.expr(expr))?,

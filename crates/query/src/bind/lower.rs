@@ -15,6 +15,7 @@ use freshet_value::arithmetic::Arithmetic;
 use freshet_value::compare::Comparison;
 use freshet_value::format::type_name;
 
+use super::guards::{can_fail, first_known};
 use super::limits::Conditions;
 use super::relation::Typed;
 use crate::columns;
@@ -188,12 +189,12 @@ impl Lowering<'_> {
 
     fn coalesce(&self, values: &[Node], ty: Type) -> SqlResult<Expr> {
         let lowered = values.iter().map(|value| self.lower(value, ty)).collect::<SqlResult<Vec<_>>>()?;
-        if !values[1..].iter().any(may_fail) || !lowered.iter().all(is_repeatable) {
+        // With a subquery before it, that is left until the subquery has become a column.
+        if !lowered[1..].iter().any(can_fail) || !lowered[..values.len() - 1].iter().all(is_repeatable) {
             let (name, inputs) = ("coalesce".to_owned(), vec![ty; values.len()]);
             return Ok(Operation::new(name, Node::Coalesce(row(values.len())), inputs, ty, self.context).call(lowered));
         }
-        let branches = lowered.into_iter().map(|value| (Box::new(value.clone().is_not_null()), Box::new(value)));
-        Ok(Expr::Case(Case::new(None, branches.collect(), None)))
+        Ok(first_known(lowered))
     }
 
     /// A type that stores each of `nodes`, which the binder has made alike. NULLs fit any.
@@ -248,12 +249,22 @@ fn may_fail(node: &Node) -> bool {
         }
         Node::Cast { from: Type::Char(_), to: Type::Text, value, .. } => may_fail(value),
         Node::Cast { from: Type::Text | Type::Varchar(_) | Type::Char(_), .. } => true,
+        Node::Cast { to: Type::Int2 | Type::Int4 | Type::Int8 | Type::Float4 | Type::Numeric(Some(_)), .. } => {
+            !node.is_fixed()
+        }
+        Node::Call(function, arguments) if fails_by_option(function.name, arguments) => true,
+        Node::Polymorphic(call, arguments) if fails_by_option(call.function.name, arguments) => true,
         Node::Call(function, arguments) => {
             matches!(function.returns, Type::Float8 | Type::Numeric(_) | Type::Interval)
                 || ["json", "to_", "make_"].iter().any(|prefix| function.name.starts_with(prefix))
                 || arguments.iter().any(may_fail)
         }
-        Node::Cast { value, .. } | Node::In { value, .. } | Node::IsNull(value) | Node::Not(value) => may_fail(value),
+        Node::Cast { value, .. }
+        | Node::In { value, .. }
+        | Node::IsNull(value)
+        | Node::Not(value)
+        | Node::Md5(value)
+        | Node::Output(value, _) => may_fail(value),
         Node::Arithmetic { operands, .. }
         | Node::Compare { operands, .. }
         | Node::IsDistinct(operands)
@@ -261,6 +272,7 @@ fn may_fail(node: &Node) -> bool {
         Node::And(values)
         | Node::Or(values)
         | Node::Concat(values)
+        | Node::Coalesce(values)
         | Node::Extreme { values, .. }
         | Node::Generic(_, values) => values.iter().any(may_fail),
         Node::Polymorphic(call, arguments) => call.returns != Type::Bool || arguments.iter().any(may_fail),
@@ -269,20 +281,36 @@ fn may_fail(node: &Node) -> bool {
     }
 }
 
+/// Whether it is given a length, a pattern or the like that it could reject, and that varies.
+fn fails_by_option(function: &str, arguments: &[Node]) -> bool {
+    let options = match function {
+        "substr" | "substring" | "overlay" | "split_part" | "repeat" | "lpad" | "rpad" => &arguments[1..],
+        "~" | "~*" | "regexp_like" => &arguments[1..],
+        "chr" | "decode" | "convert_from" | "timezone" | "date_trunc" => &arguments[..1],
+        _ => &[],
+    };
+    !options.iter().all(Node::is_fixed)
+}
+
 fn may_join(node: &Node) -> bool {
     matches!(node, Node::Compare { comparison: Comparison::Equal, operands } if !operands.iter().any(Node::is_fixed))
 }
 
 /// Whether a copy of it gives the same value, and costs little.
-fn is_repeatable(expr: &Expr) -> bool {
+pub fn is_repeatable(expr: &Expr) -> bool {
+    let is_subquery =
+        |node: &Expr| Ok(matches!(node, Expr::ScalarSubquery(_) | Expr::Exists(_) | Expr::SetComparison(_)));
+    is_small(expr) && !expr.is_volatile() && matches!(expr.exists(is_subquery), Ok(false))
+}
+
+pub fn is_small(expr: &Expr) -> bool {
     const NODES_MAX: usize = 100;
     let mut nodes = 0;
-    let costly = expr.exists(|node| {
+    let is_large = expr.exists(|_| {
         nodes += 1;
-        let is_subquery = matches!(node, Expr::ScalarSubquery(_) | Expr::Exists(_) | Expr::SetComparison(_));
-        Ok(nodes > NODES_MAX || is_subquery || node.is_volatile_node())
+        Ok(nodes > NODES_MAX)
     });
-    matches!(costly, Ok(false))
+    matches!(is_large, Ok(false))
 }
 
 fn operator(comparison: Comparison) -> Operator {

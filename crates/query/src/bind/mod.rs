@@ -14,8 +14,10 @@ mod from;
 mod generated;
 mod group;
 mod growth;
+mod guards;
 mod join;
 mod keys;
+mod lateral_guards;
 mod limits;
 mod lower;
 mod order;
@@ -78,6 +80,8 @@ struct Binder<'a> {
     conditions: Conditions,
     /// How much encloses what is being bound, in this query and those around it.
     depth: usize,
+    /// How many of the tables so far the user may read only through a view.
+    unlisted_tables: usize,
     /// Whether a row of NULLs may stand for no row.
     has_outer_join: bool,
 }
@@ -130,6 +134,7 @@ impl<'a> Binder<'a> {
             relations,
             conditions,
             depth,
+            unlisted_tables: 0,
             has_outer_join,
         }
     }

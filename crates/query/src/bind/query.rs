@@ -148,6 +148,7 @@ impl Binder<'_> {
             relation = self.renumber(Relation { plan, attributes: start.attributes.clone() })?;
         }
         let relation = relation.collated(start.attributes.iter().map(|column| column.collation.weakened()));
+        let relation = relation.declared(start.attributes.iter().map(|column| column.declared));
         self.common_tables.push(CommonTable { name: name.clone(), relation, uses: 0 });
         let step = self.body(right)?;
         match self.common_tables.pop().map_or(0, |table| table.uses) {

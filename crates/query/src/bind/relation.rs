@@ -6,8 +6,9 @@
 use std::sync::Arc;
 
 use datafusion::common::Column;
+use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
-use freshet_types::{SqlError, SqlResult, SqlState, Type};
+use freshet_types::{Declared, SqlError, SqlResult, SqlState, Type};
 use freshet_value::locale::Derivation;
 use sqlparser::ast;
 
@@ -19,11 +20,12 @@ pub struct Typed {
     pub expr: Expr,
     pub ty: Type,
     pub collation: Derivation,
+    pub declared: Declared,
 }
 
 impl Typed {
     pub fn new(expr: Expr, ty: Type) -> Typed {
-        Typed { expr, ty, collation: Derivation::Default }
+        Typed { expr, ty, collation: Derivation::Default, declared: Declared::Base }
     }
 
     pub fn seen_from_outside(self) -> Typed {
@@ -40,6 +42,7 @@ pub struct Attribute {
     pub id: Column,
     pub ty: Type,
     pub collation: Derivation,
+    pub declared: Declared,
     /// A quoted literal or NULL: text, unless a UNION finds it another type.
     pub untyped: Option<Arc<ast::Expr>>,
     /// A system column, which `*` leaves out.
@@ -62,7 +65,7 @@ impl Attribute {
     }
 
     pub fn typed(&self) -> Typed {
-        Typed { expr: self.expr(), ty: self.ty, collation: self.collation.clone() }
+        Typed { expr: self.expr(), ty: self.ty, collation: self.collation.clone(), declared: self.declared }
     }
 
     pub fn defined_as(&self, expr: Expr) -> Expr {
@@ -102,6 +105,11 @@ impl Relation {
         self
     }
 
+    pub fn declared(mut self, all: impl IntoIterator<Item = Declared>) -> Relation {
+        self.attributes.iter_mut().zip(all).for_each(|(attribute, declared)| attribute.declared = declared);
+        self
+    }
+
     pub fn named(mut self, schema: Option<&str>, table: &str) -> Relation {
         for attribute in &mut self.attributes {
             (attribute.schema, attribute.table) = (schema.map(str::to_owned), Some(table.to_owned()));
@@ -121,6 +129,7 @@ impl Binder<'_> {
             id,
             ty,
             collation: Derivation::Default,
+            declared: Declared::Base,
             untyped: None,
             is_system: false,
             is_later: false,
@@ -139,7 +148,8 @@ impl Binder<'_> {
     ) -> SqlResult<Relation> {
         let (mut attributes, mut exprs) = (Vec::new(), Vec::new());
         for (name, value) in values {
-            let attribute = Attribute { collation: value.collation, ..self.attribute(&name, value.ty) };
+            let attribute =
+                Attribute { collation: value.collation, declared: value.declared, ..self.attribute(&name, value.ty) };
             exprs.push(attribute.defined_as(value.expr));
             attributes.push(attribute);
         }
@@ -160,6 +170,13 @@ pub fn build(
     step: impl FnOnce(LogicalPlanBuilder) -> datafusion::common::Result<LogicalPlanBuilder>,
 ) -> SqlResult<LogicalPlan> {
     step(plan.into()).and_then(LogicalPlanBuilder::build).explained()
+}
+
+pub fn filtered(plan: LogicalPlan, conditions: Vec<Expr>) -> SqlResult<LogicalPlan> {
+    match conjunction(conditions) {
+        Some(condition) => build(plan, |plan| plan.filter(condition)),
+        None => Ok(plan),
+    }
 }
 
 /// Adds columns to those that `plan` has.

@@ -5,7 +5,7 @@ use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{Expr, LogicalPlan, exists, lit, when};
 use freshet_sql::error::syntax_error;
 use freshet_sql::namespace::Reference;
-use freshet_sql::scalar::{Purpose, name_in_schema, row_fields};
+use freshet_sql::scalar::{Purpose, check_overloads, name_in_schema, row_fields};
 use freshet_sql::system::PG_CATALOG;
 use freshet_types::{SqlResult, Type};
 use sqlparser::ast::{self, FunctionArg, FunctionArgExpr};
@@ -35,6 +35,7 @@ impl Binder<'_> {
         if !MAKE_JSON.contains(&&*name) || !list.args.iter().any(|arg| self.is_row(arg)) {
             return Ok(None);
         }
+        self.check_overloads_of_rows(&call.name, &list.args)?;
         let args = list.args.iter().map(|arg| self.json_argument(arg)).collect::<SqlResult<_>>()?;
         self.apply(if name == "row_to_json" { "to_json" } else { &name }, args).map(Some)
     }
@@ -44,6 +45,14 @@ impl Binder<'_> {
             Some(row) => Ok(row),
             None => self.expr(positional(std::slice::from_ref(arg))?[0]).and_then(|value| self.oid_as_name(value)),
         }
+    }
+
+    /// A row has no type here, so any of the source's functions of that name may be meant.
+    pub fn check_overloads_of_rows(&self, name: &ast::ObjectName, args: &[FunctionArg]) -> SqlResult<()> {
+        if !self.context.locale.overrides.have_overloads() || !args.iter().any(|arg| self.is_row(arg)) {
+            return Ok(());
+        }
+        check_overloads(name, args.iter().map(|_| None), &self.context.locale)
     }
 
     fn is_row(&self, arg: &FunctionArg) -> bool {

@@ -6,20 +6,21 @@ use std::sync::Arc;
 use datafusion::logical_expr::{SortExpr, lit};
 use freshet_sql::error::syntax_error;
 use freshet_sql::namespace::Reference;
-use freshet_sql::scalar::{Purpose, output_name};
+use freshet_sql::scalar::{Purpose, alias_name, output_name};
 use freshet_sql::statement::check_width;
 use freshet_types::{SqlError, SqlResult, Type};
 use sqlparser::ast::{self, Distinct, SelectItem, SelectItemQualifiedWildcardKind};
 
 use super::drawn::with_drawn;
 use super::keys::GroupKeys;
+use super::lateral_guards::guard_laterals;
 use super::order::{bad_reference, named_output};
 use super::places::collects;
 use super::relation::{Attribute, Relation, Typed, build};
 use super::scope::{Clause, columns_of};
 use super::set_functions::unnested;
 use super::window::{reorders, row_number, with_windows};
-use super::{Binder, identifier, refuse};
+use super::{Binder, refuse};
 
 /// What a SELECT computes. The first `shown` values are its answer; the rest only order it.
 struct Outputs {
@@ -29,6 +30,10 @@ struct Outputs {
 }
 
 impl Outputs {
+    fn settle(&mut self, index: usize) {
+        self.untyped.get_mut(index).map(Option::take);
+    }
+
     fn index_of(&mut self, value: Typed) -> usize {
         self.values.iter().position(|(_, known)| *known == value).unwrap_or_else(|| {
             self.values.push(("sort".to_owned(), value));
@@ -52,7 +57,7 @@ impl Binder<'_> {
             let mut outputs = binder.outputs(&select.projection)?;
             if let Some(filter) = &select.selection {
                 let filter = binder.in_clause(Clause::Rows("WHERE"), |binder| binder.condition(filter, "WHERE"))?;
-                plan = build(plan, |plan| plan.filter(filter))?;
+                plan = build(guard_laterals(plan, &filter)?, |plan| plan.filter(filter))?;
             }
             let having =
                 |binder: &mut Self| select.having.as_ref().map(|it| binder.condition(it, "HAVING")).transpose();
@@ -64,6 +69,8 @@ impl Binder<'_> {
             };
 
             let keys = binder.group_keys(&select.group_by, &mut outputs.values[..outputs.shown])?;
+            // To be grouped by, a quoted literal has become text.
+            keys.iter().flat_map(|keys| &keys.named).for_each(|&index| outputs.settle(index));
             if let Some(keys) = keys.as_ref().filter(|keys| keys.sets.len() > 1) {
                 let computed =
                     keys.keys.iter().map(|key| key.value.expr.clone()).filter(|it| it.try_as_col().is_none());
@@ -144,7 +151,7 @@ impl Binder<'_> {
                 |options: &ast::WildcardAdditionalOptions| *options == ast::WildcardAdditionalOptions::default();
             let (name, expr) = match item {
                 SelectItem::UnnamedExpr(expr) => (output_name(expr), expr),
-                SelectItem::ExprWithAlias { expr, alias } => (identifier(alias), expr),
+                SelectItem::ExprWithAlias { expr, alias } => (alias_name(alias)?, expr),
                 SelectItem::Wildcard(options) if plain(options) => {
                     values.extend(self.expand(None)?);
                     continue;
@@ -186,7 +193,10 @@ impl Binder<'_> {
     ) -> SqlResult<Vec<usize>> {
         let place = |expr| {
             let index = match named_output(expr, &outputs.values[..outputs.shown], clause)? {
-                Some(index) => index,
+                Some(index) => {
+                    outputs.settle(index);
+                    index
+                }
                 None => outputs.index_of(self.expr(expr)?),
             };
             check_width(outputs.values.len()).map(|()| index)

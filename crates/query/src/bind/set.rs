@@ -7,7 +7,7 @@ use datafusion::logical_expr::{Case, Expr, LogicalPlan, LogicalPlanBuilder, Unio
 use freshet_sql::error::syntax_error;
 use freshet_sql::scalar::{Purpose, StoredLiterals};
 use freshet_sql::statement::check_width;
-use freshet_types::{SqlError, SqlResult, Type};
+use freshet_types::{Declared, SqlError, SqlResult, Type};
 use freshet_value::locale::Derivation;
 use freshet_value::typing::{common_type, unbounded};
 use sqlparser::ast::{self, SetOperator};
@@ -20,6 +20,14 @@ use super::window::row_number;
 use crate::error::Explained;
 use crate::functions::same::same;
 
+/// Expressions that have been given one type.
+pub struct Alike {
+    pub exprs: Vec<Expr>,
+    pub ty: Type,
+    pub collation: Derivation,
+    pub declared: Declared,
+}
+
 impl Binder<'_> {
     pub fn values(&mut self, values: &ast::Values) -> SqlResult<Relation> {
         let width = values.rows.first().map_or(0, |row| row.len());
@@ -28,11 +36,12 @@ impl Binder<'_> {
         }
         check_width(width)?;
         let (mut rows, mut columns) = (vec![Vec::new(); values.rows.len()], Vec::new());
-        let mut collations = Vec::new();
+        let (mut collations, mut declared) = (Vec::new(), Vec::new());
         self.in_scope(Vec::new(), Clause::Rows("VALUES"), |binder| {
             for index in 0..width {
                 let cells: Vec<_> = values.rows.iter().map(|row| &row[index]).collect();
-                let (cells, ty, collation) = binder.alike(&cells, "VALUES")?;
+                let Alike { exprs: cells, ty, collation, declared: common } = binder.alike(&cells, "VALUES")?;
+                declared.push(common);
                 rows.iter_mut().zip(cells).for_each(|(row, cell)| row.push(cell));
                 collations.push(collation.weakened());
                 columns.push((format!("column{}", index + 1), ty));
@@ -43,7 +52,7 @@ impl Binder<'_> {
             true => self.computed_values(&rows, columns)?,
             false => self.name_columns(literal_rows(rows)?, columns.into_iter())?,
         };
-        Ok(relation.collated(collations))
+        Ok(relation.collated(collations).declared(declared))
     }
 
     /// DataFusion works out VALUES while it plans. Cells that need rows are instead picked by their row's number.
@@ -62,7 +71,7 @@ impl Binder<'_> {
     }
 
     /// Binds expressions that must have one type, and one collation.
-    pub fn alike(&mut self, exprs: &[&ast::Expr], construct: &str) -> SqlResult<(Vec<Expr>, Type, Derivation)> {
+    pub fn alike(&mut self, exprs: &[&ast::Expr], construct: &str) -> SqlResult<Alike> {
         let typed = exprs.iter().map(|expr| (!self.is_untyped(expr)).then(|| self.expr(expr)).transpose());
         let typed = typed.collect::<SqlResult<Vec<_>>>()?;
         let mut ty = common_type(typed.iter().flatten().map(|value| value.ty), construct)?;
@@ -70,11 +79,12 @@ impl Binder<'_> {
             ty = unbounded(ty);
         }
         let collation = Derivation::of_all(typed.iter().flatten().map(|value| &value.collation))?;
+        let declared = Declared::common(typed.iter().map(|it| it.as_ref().map_or(Declared::Base, |it| it.declared)));
         let convert = |(expr, value): (&&ast::Expr, Option<_>)| {
             let value = value.map_or_else(|| self.expr_or(expr, ty), Ok)?;
             self.cast(value, ty)
         };
-        Ok((exprs.iter().zip(typed).map(convert).collect::<SqlResult<_>>()?, ty, collation))
+        Ok(Alike { exprs: exprs.iter().zip(typed).map(convert).collect::<SqlResult<_>>()?, ty, collation, declared })
     }
 
     /// Unless `all`, the caller removes the duplicates.
@@ -92,6 +102,7 @@ impl Binder<'_> {
         for (index, (ours, theirs)) in attributes.iter_mut().zip(&mut others).enumerate() {
             ours.collation = left.attributes[index].collation.merge(&right.attributes[index].collation)?.weakened();
             theirs.collation = ours.collation.clone();
+            ours.declared = Declared::common([left.attributes[index].declared, right.attributes[index].declared]);
         }
         let plan = match op {
             SetOperator::Union => {

@@ -79,8 +79,10 @@ impl Binder<'_> {
         let rows = Clause::Rows("functions in FROM");
         let sets = self.in_scope(left.attributes.clone(), rows, |binder| binder.arrays_of(call))?;
         let place = self.attribute("ordinality", Type::Int8);
-        let mut attributes: Vec<_> =
-            sets.iter().map(|(it, _)| Attribute { is_function_value: true, ..it.clone() }).collect();
+        let mut attributes: Vec<_> = sets
+            .iter()
+            .map(|(it, _)| Attribute { is_function_value: true, collation: it.collation.weakened(), ..it.clone() })
+            .collect();
         let is_alone = left.attributes.is_empty();
         let mut plan = unnested(left.plan, sets, (call.has_ordinality || is_alone).then_some(&place), is_inner)?;
         let mut alias = call.alias.cloned();
@@ -120,7 +122,11 @@ impl Binder<'_> {
             // Any other function is a table of one row.
             (None, arguments) => {
                 let value = self.apply_with(name, Vec::new(), arguments)?;
-                let column = Attribute { collation: value.collation.weakened(), ..self.attribute(&table, value.ty) };
+                let column = Attribute {
+                    collation: value.collation.weakened(),
+                    declared: value.declared,
+                    ..self.attribute(&table, value.ty)
+                };
                 let stored = if element_type(value.ty).is_some() { Typed::new(value.expr, Type::Bytea) } else { value };
                 Ok(vec![(column, self.apply("array of one", vec![stored])?)])
             }
@@ -145,8 +151,8 @@ impl Binder<'_> {
         };
         let element = element_type(array.ty).expect("the function gives an array");
         let ty = if column.has_arrays { Type::array_of(Type::Text) } else { element };
-        let collation = array.collation.clone();
-        Ok((Attribute { collation, ..self.attribute(column.name.unwrap_or(name), ty) }, array))
+        let (collation, declared) = (array.collation.clone(), array.declared);
+        Ok((Attribute { collation, declared, ..self.attribute(column.name.unwrap_or(name), ty) }, array))
     }
 
     /// The members of a JSON object that a list of columns asks for.
@@ -157,14 +163,18 @@ impl Binder<'_> {
     ) -> SqlResult<Vec<(Attribute, Expr)>> {
         let missing = || syntax_error("a column definition list is required for functions returning \"record\"");
         let field = |column: &ast::TableAliasColumnDef| {
-            let (name, ty) = (identifier(&column.name), type_of(column.data_type.as_ref().ok_or_else(missing)?)?);
+            let data_type = column.data_type.as_ref().ok_or_else(missing)?;
+            let (name, ty) = (identifier(&column.name), type_of(data_type)?);
             refuse(element_type(ty).is_some(), "an array in a column definition list")?;
             let is_json = matches!(ty, Type::Json | Type::Jsonb);
             let key = Typed::new(lit(name.as_str()), Type::Text);
             let member = self.apply(if is_json { "json field" } else { "->>" }, vec![record.typed(), key])?;
             let coercion = if is_string(ty) { Coercion::Assignment } else { Coercion::Explicit };
             let operand = operand_of(0, &member);
-            let value = self.lowered(vec![member], |binder| Ok((binder.coerce(operand, ty, coercion)?, ty)))?;
+            let value = self.lowered(vec![member], |binder| {
+                binder.check_type_name(data_type)?;
+                Ok((binder.coerce(operand, ty, coercion)?, ty))
+            })?;
             Ok((self.attribute(&name, ty), value.expr))
         };
         if columns.is_empty() { Err(missing()) } else { columns.iter().map(field).collect() }

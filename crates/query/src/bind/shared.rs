@@ -127,6 +127,19 @@ pub fn varies_anywhere(plan: &LogicalPlan) -> bool {
     count_nodes(plan, varies) > 0
 }
 
+/// Whether a copy of it, as each grouping set has, may give other values.
+pub fn has_varying_argument(call: &Expr) -> bool {
+    let varies = |expr: &Expr| {
+        Ok(match expr {
+            Expr::ScalarSubquery(subquery) => varies_anywhere(&subquery.subquery),
+            Expr::Exists(test) => varies_anywhere(&test.subquery.subquery),
+            Expr::SetComparison(test) => varies_anywhere(&test.subquery.subquery),
+            _ => expr.is_volatile_node(),
+        })
+    };
+    matches!(call.exists(varies), Ok(true))
+}
+
 /// Whether it can make different rows out of the same ones, by chance or by the order in which they come.
 fn varies(node: &LogicalPlan) -> bool {
     let picks_by_order = |call: &Expr| {

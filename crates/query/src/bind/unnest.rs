@@ -4,17 +4,18 @@
 //! with just the scalar subqueries that stand alone, which it runs once.
 //!
 //! `x IN (q)` and `x < ANY (q)` are spelled out with EXISTS. An EXISTS that a WHERE clause requires or
-//! forbids is a semi or anti join. Anything else is a left join with one row for each outer value.
+//! forbids is a semi or anti join. Anything else is a left join with one row for each outer value. One that can
+//! fail is run only for the rows that its [guards](super::guards) let through.
 
 use std::sync::Arc;
 
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, JoinType};
 use datafusion::functions_aggregate::count::count;
 use datafusion::functions_aggregate::first_last::first_value;
 use datafusion::functions_aggregate::min_max::max;
-use datafusion::logical_expr::expr::SetComparison;
-use datafusion::logical_expr::utils::{conjunction, split_conjunction_owned};
+use datafusion::logical_expr::expr::{Case, ScalarFunction, SetComparison};
+use datafusion::logical_expr::utils::{conjunction, split_binary, split_conjunction_owned};
 use datafusion::logical_expr::{
     BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, exists, lit, out_ref_col, scalar_subquery,
     when,
@@ -22,12 +23,19 @@ use datafusion::logical_expr::{
 use freshet_types::{SqlError, SqlResult, Type};
 
 use super::domain::{is_correlated, localize};
-use super::relation::{build, extend};
-use super::shared::{is_volatile, share, varies_anywhere};
+use super::guards::{Guards, can_fail, first_known, rows_can_fail, value_can_fail};
+use super::lower::{is_repeatable, is_small};
+use super::relation::{build, extend, filtered};
+use super::shared::{count_nodes, is_volatile, share, varies_anywhere};
 use super::{Binder, refuse};
 use crate::dependencies::erase_dependencies;
 use crate::error::{Explained, external};
+use crate::functions::deferred::{Failure, is_deferred};
 use crate::functions::only::only;
+use crate::functions::operation::Operation;
+
+/// A subquery that is guarded by another copies that one's plan, and so a chain of them would double at each step.
+const COPIED_TABLES_MAX: usize = 24;
 
 /// The rows that an expression is asked of.
 struct Outer {
@@ -41,6 +49,16 @@ impl Outer {
     fn new(rows: LogicalPlan) -> SqlResult<Outer> {
         let rows = share(rows)?;
         Ok(Outer { joined: rows.clone(), rows })
+    }
+
+    /// Those of the guards that can be asked of `rows`, which are first given the columns of earlier subqueries if need be.
+    fn at_hand(&mut self, guards: &Guards) -> SqlResult<Guards> {
+        let is_at_hand = |rows: &LogicalPlan, it: &Expr| it.column_refs().iter().all(|id| rows.schema().has_column(id));
+        let is_small = || count_nodes(&self.joined, |node| node.inputs().is_empty()) <= COPIED_TABLES_MAX;
+        if !guards.exprs().iter().all(|it| is_at_hand(&self.rows, it)) && is_small() {
+            *self = Outer::new(self.joined.clone())?;
+        }
+        Ok(guards.repeatable(|it| is_at_hand(&self.rows, it)))
     }
 
     /// Spares later subqueries the rows that a semi or anti join removes, if a copy of that is sure to remove the same.
@@ -81,12 +99,15 @@ impl Binder<'_> {
             }
             (_, [rows]) => {
                 let mut outer = Outer::new((*rows).clone())?;
-                let exprs =
-                    exprs.into_iter().map(|expr| self.replace(expr, Some(&mut outer))).collect::<SqlResult<_>>()?;
+                let exprs = exprs
+                    .into_iter()
+                    .map(|expr| self.replace(expr, Some(&mut outer), &Guards::default()))
+                    .collect::<SqlResult<_>>()?;
                 node.with_new_exprs(exprs, vec![outer.joined]).explained()
             }
             _ => {
-                let replace = |expr| self.replace(expr, None).map(Transformed::yes).map_err(external);
+                let replace =
+                    |expr| self.replace(expr, None, &Guards::default()).map(Transformed::yes).map_err(external);
                 node.map_expressions(replace).and_then(|node| node.data.recompute_schema()).explained()
             }
         }
@@ -103,10 +124,10 @@ impl Binder<'_> {
             };
             let matches = match test {
                 Expr::Exists(test) => (*test.subquery.subquery).clone(),
-                Expr::SetComparison(any) => match self.spell_out(any, &mut outer)? {
+                Expr::SetComparison(any) => match self.spell_out(any, &mut outer, &Guards::default())? {
                     Spelling::Parts { matches, unknown } => {
                         if !wanted {
-                            rest.push(!self.replace(unknown, Some(&mut outer))?);
+                            rest.push(!self.replace(unknown, Some(&mut outer), &Guards::default())?);
                         }
                         matches
                     }
@@ -116,7 +137,7 @@ impl Binder<'_> {
                     }
                 },
                 _ => {
-                    rest.push(self.replace(condition, Some(&mut outer))?);
+                    rest.push(self.replace(condition, Some(&mut outer), &Guards::default())?);
                     continue;
                 }
             };
@@ -138,70 +159,159 @@ impl Binder<'_> {
                 outer.narrow(&inner, kind, &on)?;
                 (inner, vec![on])
             }
-            _ => self.for_each_row(&outer.rows, inner)?,
+            _ => self.for_each_row(&outer.rows, inner, &Guards::default())?,
         };
         outer.joined = build(outer.joined.clone(), |plan| plan.join_on(inner, kind, on))?;
         Ok(())
     }
 
-    /// Replaces each subquery in `expr`. Without `outer`, they must stand alone.
-    fn replace(&mut self, expr: Expr, mut outer: Option<&mut Outer>) -> SqlResult<Expr> {
-        let replaced = expr.transform_up(|expr| {
-            let replacement = match &expr {
-                Expr::ScalarSubquery(subquery) => self.value_of((*subquery.subquery).clone(), outer.as_deref_mut()),
-                Expr::Exists(test) => self.has_rows((*test.subquery.subquery).clone(), outer.as_deref_mut()),
-                Expr::SetComparison(any) => self.any_holds(any, outer.as_deref_mut()),
+    /// Replaces each subquery in `expr`, which is asked only under `guards`. Without `outer`, they must stand alone.
+    fn replace(&mut self, expr: Expr, mut outer: Option<&mut Outer>, guards: &Guards) -> SqlResult<Expr> {
+        let replaced = expr.transform_down(|expr| {
+            let outer = outer.as_deref_mut();
+            let replacement = match expr {
+                _ if is_deferred(&expr) => Ok(expr),
+                Expr::ScalarSubquery(subquery) => self.value_of((*subquery.subquery).clone(), outer, guards),
+                Expr::Exists(test) => self.has_rows((*test.subquery.subquery).clone(), outer, guards),
+                Expr::SetComparison(any) => self.any_holds(&any, outer, guards),
+                Expr::Case(case) => self.replace_in_case(case, outer, guards),
+                Expr::BinaryExpr(both @ BinaryExpr { op: Operator::And | Operator::Or, .. })
+                    if has_subquery(&both.right) && can_fail(&both.right) =>
+                {
+                    self.replace_in_connective(both, outer, guards)
+                }
+                Expr::ScalarFunction(call) if is_guarding_coalesce(&call) => {
+                    self.replace_in_coalesce(call, outer, guards)
+                }
                 _ => return Ok(Transformed::no(expr)),
             };
-            replacement.map(Transformed::yes).map_err(external)
+            replacement.map(|expr| Transformed::new(expr, true, TreeNodeRecursion::Jump)).map_err(external)
         });
         Ok(replaced.explained()?.data)
     }
 
-    fn value_of(&mut self, inner: LogicalPlan, outer: Option<&mut Outer>) -> SqlResult<Expr> {
+    fn replace_in_case(&mut self, case: Case, mut outer: Option<&mut Outer>, guards: &Guards) -> SqlResult<Expr> {
+        let case = Expr::Case(case);
+        let (true, Expr::Case(case)) = (has_subquery(&case), &case) else { return Ok(case) };
+        let mut replace =
+            |expr: &Expr, guards: &Guards| self.replace(expr.clone(), outer.as_deref_mut(), guards).map(Box::new);
+        let subject = case.expr.as_ref().map(|subject| replace(subject, guards)).transpose()?;
+        let (mut undecided, mut branches) = (guards.clone(), Vec::new());
+        for (when, then) in &case.when_then_expr {
+            let when = replace(when, &undecided)?;
+            let is_taken = subject.clone().map_or(*when.clone(), |subject| Expr::eq(*subject, *when.clone()));
+            let then = if has_subquery(then) {
+                replace(then, &undecided.clone().and(is_taken.clone()))?
+            } else {
+                then.clone()
+            };
+            branches.push((when, then));
+            undecided = undecided.and(is_taken.is_not_true());
+        }
+        let otherwise = case.else_expr.as_ref().map(|otherwise| replace(otherwise, &undecided)).transpose()?;
+        Ok(Expr::Case(Case::new(subject, branches, otherwise)))
+    }
+
+    /// As in PostgreSQL, a condition with a subquery is asked after those before it that have none.
+    fn replace_in_connective(
+        &mut self,
+        both: BinaryExpr,
+        mut outer: Option<&mut Outer>,
+        guards: &Guards,
+    ) -> SqlResult<Expr> {
+        let undecided =
+            |before: Expr| if both.op == Operator::And { before.is_not_false() } else { before.is_not_true() };
+        let before =
+            split_binary(&both.left, both.op).into_iter().filter(|it| is_repeatable(it) && it.as_literal().is_none());
+        let before = before.cloned().map(undecided);
+        let own = before.fold(Guards::default(), |own, condition| own.and(condition));
+        let all = own.exprs().iter().fold(guards.clone(), |all, condition| all.and(condition.clone()));
+        let left = self.replace(*both.left, outer.as_deref_mut(), guards)?;
+        let right = self.replace(*both.right, outer, &all)?;
+        Ok(binary_expr(left, both.op, if can_fail(&right) { own.around(right) } else { right }))
+    }
+
+    fn replace_in_coalesce(
+        &mut self,
+        call: ScalarFunction,
+        mut outer: Option<&mut Outer>,
+        guards: &Guards,
+    ) -> SqlResult<Expr> {
+        let (mut undecided, mut values) = (guards.clone(), Vec::new());
+        for value in call.args {
+            let value = self.replace(value, outer.as_deref_mut(), &undecided)?;
+            undecided = undecided.and(value.clone().is_null());
+            values.push(value);
+        }
+        let (_, copied) = values.split_last().expect("it has arguments");
+        let is_lazy = values[1..].iter().any(can_fail) && copied.iter().all(|it| is_small(it) && !it.is_volatile());
+        Ok(if is_lazy { first_known(values) } else { call.func.call(values) })
+    }
+
+    fn value_of(&mut self, inner: LogicalPlan, outer: Option<&mut Outer>, guards: &Guards) -> SqlResult<Expr> {
         let inner = self.unnest(inner)?;
         if !is_correlated(&inner) {
-            return Ok(scalar_subquery(Arc::new(share(inner)?)));
+            return if guards.is_empty() || !value_can_fail(&inner) {
+                Ok(scalar_subquery(Arc::new(share(inner)?)))
+            } else {
+                self.deferred(inner)
+            };
         }
         let inner = erase_dependencies(inner).explained()?.data;
+        let (rows, value) = self.only_value(inner)?;
+        self.left_join(outer, rows, guards).map(|()| value)
+    }
+
+    /// At most one row, and how to get a scalar subquery's value from it.
+    fn only_value(&mut self, inner: LogicalPlan) -> SqlResult<(LogicalPlan, Expr)> {
         let value = only_column(&inner);
         let (first, rows) = (self.attribute("value", Type::Bool), self.attribute("rows", Type::Int8));
         if inner.max_rows().is_some_and(|rows| rows <= 1) {
-            self.left_join(outer, build(inner, |plan| plan.project([first.defined_as(value)]))?)?;
-            return Ok(first.expr());
+            return Ok((build(inner, |plan| plan.project([first.defined_as(value)]))?, first.expr()));
         }
         let aggregates = [first.defined_as(first_value(value, Vec::new())), rows.defined_as(count(lit(1)))];
-        self.left_join(outer, build(inner, |plan| plan.aggregate(Vec::<Expr>::new(), aggregates))?)?;
-        Ok(only(first.expr(), rows.expr()))
+        Ok((build(inner, |plan| plan.aggregate(Vec::<Expr>::new(), aggregates))?, only(first.expr(), rows.expr())))
     }
 
-    fn has_rows(&mut self, inner: LogicalPlan, outer: Option<&mut Outer>) -> SqlResult<Expr> {
+    /// A subquery that stands alone, and fails only if a row asks for its value.
+    fn deferred(&mut self, inner: LogicalPlan) -> SqlResult<Expr> {
+        let inner = build(erase_dependencies(inner).explained()?.data, |plan| plan.limit(0, Some(2)))?;
+        let ((rows, value), failure) = (self.only_value(inner)?, Failure::default());
+        let marked = self.attribute("value", Type::Bool).defined_as(failure.mark(value));
+        Ok(failure.read(scalar_subquery(Arc::new(build(share(rows)?, |plan| plan.project([marked]))?))))
+    }
+
+    fn has_rows(&mut self, inner: LogicalPlan, outer: Option<&mut Outer>, guards: &Guards) -> SqlResult<Expr> {
         let mut inner = self.unnest(inner)?;
         if !is_correlated(&inner) {
             inner = build(inner, |plan| plan.limit(0, Some(1)))?;
         }
         let rows = self.attribute("rows", Type::Int8).defined_as(count(lit(1)));
         let counted = build(inner, |plan| plan.aggregate(Vec::<Expr>::new(), [rows]))?;
-        Ok(self.value_of(counted, outer)?.gt(lit(0_i64)))
+        Ok(self.value_of(counted, outer, guards)?.gt(lit(0_i64)))
     }
 
-    fn any_holds(&mut self, any: &SetComparison, outer: Option<&mut Outer>) -> SqlResult<Expr> {
+    fn any_holds(&mut self, any: &SetComparison, outer: Option<&mut Outer>, guards: &Guards) -> SqlResult<Expr> {
         let outer = outer.ok_or_else(misplaced)?;
-        let (matches, unknown) = match self.spell_out(any, outer)? {
+        let (matches, unknown) = match self.spell_out(any, outer, guards)? {
             Spelling::Parts { matches, unknown } => (matches, unknown),
             Spelling::Value(holds) => return Ok(holds),
         };
-        let (matches, unknown) = (self.has_rows(matches, Some(outer))?, self.replace(unknown, Some(outer))?);
+        let matches = self.has_rows(matches, Some(outer), guards)?;
+        let unknown = self.replace(unknown, Some(outer), guards)?;
         when(matches, lit(true)).when(!unknown, lit(false)).end().explained()
     }
 
-    fn spell_out(&mut self, any: &SetComparison, outer: &mut Outer) -> SqlResult<Spelling> {
+    fn spell_out(&mut self, any: &SetComparison, outer: &mut Outer, guards: &Guards) -> SqlResult<Spelling> {
         let members = self.unnest((*any.subquery.subquery).clone())?;
         refuse(
             is_volatile(&members) || any.expr.is_volatile(),
             "random() together with IN, ANY or ALL and a subquery",
         )?;
-        let value = self.replace((*any.expr).clone(), Some(outer))?;
+        let mut value = self.replace((*any.expr).clone(), Some(outer), guards)?;
+        if can_fail(&value) {
+            value = outer.at_hand(guards)?.around(value);
+        }
         let data_type = value.get_type(outer.joined.schema()).explained()?;
         let probe = self.attribute("probe", Type::Bool);
         outer.joined = extend(outer.joined.clone(), vec![probe.defined_as(value.clone())])?;
@@ -214,7 +324,7 @@ impl Binder<'_> {
         let member = only_column(&members);
         let holds = binary_expr(out_ref_col(data_type, probe.id.clone()), any.op, member.clone());
         if is_correlated(&members) && varies_anywhere(&members) {
-            return self.in_one_pass(members, holds, outer).map(Spelling::Value);
+            return self.in_one_pass(members, holds, outer, guards).map(Spelling::Value);
         }
         let members = share(members)?;
         self.count_copy(&members)?;
@@ -225,20 +335,34 @@ impl Binder<'_> {
     }
 
     /// Whether `holds` is true of any member. The parts would each be run for the outer rows apart, and could not share.
-    fn in_one_pass(&mut self, members: LogicalPlan, holds: Expr, outer: &mut Outer) -> SqlResult<Expr> {
+    fn in_one_pass(
+        &mut self,
+        members: LogicalPlan,
+        holds: Expr,
+        outer: &mut Outer,
+        guards: &Guards,
+    ) -> SqlResult<Expr> {
         let (unknown, certain) = (lit(1_i64), lit(2_i64));
         let rank = when(holds.clone(), certain.clone()).when(holds.is_null(), unknown).end().explained()?;
         let best = self.attribute("best", Type::Int8).defined_as(max(rank));
-        let best = self.value_of(build(members, |plan| plan.aggregate(Vec::<Expr>::new(), [best]))?, Some(outer))?;
+        let best =
+            self.value_of(build(members, |plan| plan.aggregate(Vec::<Expr>::new(), [best]))?, Some(outer), guards)?;
         when(best.clone().is_null(), lit(false)).when(best.eq(certain), lit(true)).end().explained()
     }
 
-    fn left_join(&mut self, outer: Option<&mut Outer>, inner: LogicalPlan) -> SqlResult<()> {
+    fn left_join(&mut self, outer: Option<&mut Outer>, inner: LogicalPlan, guards: &Guards) -> SqlResult<()> {
         let outer = outer.ok_or_else(misplaced)?;
-        let (inner, on) = self.for_each_row(&outer.rows, inner)?;
+        let guards = if rows_can_fail(&inner) { outer.at_hand(guards)? } else { Guards::default() };
+        let (inner, on) = self.for_each_row(&outer.rows, inner, &guards)?;
         outer.joined = build(outer.joined.clone(), |plan| plan.join_on(inner, JoinType::Left, on))?;
         Ok(())
     }
+}
+
+pub fn is_guarding_coalesce(call: &ScalarFunction) -> bool {
+    call.func.inner().downcast_ref::<Operation>().is_some_and(Operation::is_coalesce)
+        && call.args.iter().any(has_subquery)
+        && call.args[1..].iter().any(can_fail)
 }
 
 /// `a OR (NULL AND b)` is true only where `a` is.
@@ -262,13 +386,6 @@ pub fn has_subquery(expr: &Expr) -> bool {
 
 fn only_column(plan: &LogicalPlan) -> Expr {
     Expr::Column(plan.schema().qualified_field(0).into())
-}
-
-pub fn filtered(plan: LogicalPlan, conditions: Vec<Expr>) -> SqlResult<LogicalPlan> {
-    match conjunction(conditions) {
-        Some(condition) => build(plan, |plan| plan.filter(condition)),
-        None => Ok(plan),
-    }
 }
 
 fn misplaced() -> SqlError {

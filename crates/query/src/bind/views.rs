@@ -1,4 +1,7 @@
 //! A view in FROM is its query, bound afresh. It sees none of the names around it.
+//!
+//! No condition of the reader's sees a row that the view leaves out, if the view is a `security_barrier`, or reads a table that
+//! the reader may not. An error could quote that row.
 
 use std::sync::Arc;
 
@@ -27,7 +30,7 @@ impl Binder<'_> {
         if self.views.len() == DEPTH_MAX {
             return Err(SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, format!("views are nested {DEPTH_MAX} deep")));
         }
-        let query = Arc::new(query);
+        let (query, unlisted_before) = (Arc::new(query), self.unlisted_tables);
         let outer = (std::mem::take(&mut self.scopes), std::mem::take(&mut self.common_tables));
         self.views.push(query.clone());
         let bound = parse_query(&query.sql).and_then(|query| self.query(&query)).map_err(|error| refusal(name, error));
@@ -42,8 +45,9 @@ impl Binder<'_> {
                 .for_each(|(attribute, column)| attribute.name.clone_from(&column.name));
             self.hide_later_columns(&entry.name, &mut attributes);
         }
+        let is_fenced = query.is_security_barrier || self.unlisted_tables > unlisted_before;
         // DataFusion moves no filter past a limit.
-        let plan = if query.is_security_barrier { build(plan, |plan| plan.limit(0, Some(ROWS_MAX)))? } else { plan };
+        let plan = if is_fenced { build(plan, |plan| plan.limit(0, Some(ROWS_MAX)))? } else { plan };
         Ok(Relation { plan, attributes }.named(Some(&name.schema), &name.table))
     }
 

@@ -13,9 +13,9 @@ use datafusion::logical_expr::{Case, Expr, Join, LogicalPlan};
 use freshet_types::{SqlResult, Type};
 
 use super::Binder;
-use super::relation::{build, extend};
+use super::relation::{build, extend, filtered};
 use super::shared::is_volatile;
-use super::unnest::{filtered, has_subquery};
+use super::unnest::has_subquery;
 use crate::error::{Explained, external};
 use crate::functions::pinned::pinned;
 

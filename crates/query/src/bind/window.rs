@@ -9,7 +9,7 @@ use datafusion::logical_expr::{
     when,
 };
 use freshet_sql::scalar::{Purpose, frame_distance, frame_place};
-use freshet_types::{Interval, SqlError, SqlResult, SqlState, Type, Value};
+use freshet_types::{Declared, Interval, SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::interval::negate;
 use freshet_value::locale::Derivation;
 use freshet_value::numeric;
@@ -18,7 +18,7 @@ use sqlparser::ast::{self, NamedWindowExpr, WindowSpec, WindowType};
 
 use super::arguments::no_such_function;
 use super::relation::{Attribute, Typed, build};
-use super::{Binder, identifier};
+use super::{Binder, identifier, refuse};
 use crate::columns;
 use crate::error::Explained;
 
@@ -267,7 +267,7 @@ impl Binder<'_> {
             count @ 1.. => Ok(lit(count)),
             _ => Err(SqlError::new(state, format!("argument of {name} must be greater than zero"))),
         };
-        let mut collation = Derivation::Default;
+        let (mut collation, mut declared) = (Derivation::Default, Declared::Base);
         let (function, args, ty) = match (name, args) {
             ("row_number", []) => (row_number::row_number_udwf(), Vec::new(), Type::Int8),
             ("rank", []) => (rank::rank_udwf(), Vec::new(), Type::Int8),
@@ -279,21 +279,21 @@ impl Binder<'_> {
             }
             ("nth_value", [value, nth]) => {
                 let (nth, value) = (positive(nth, SqlState::INVALID_ARGUMENT_FOR_NTH_VALUE)?, self.expr(value)?);
-                collation = value.collation;
+                (collation, declared) = (value.collation, value.declared);
                 (nth_value::nth_value_udwf(), vec![value.expr, nth], value.ty)
             }
             ("first_value" | "last_value", [value]) => {
                 let value = self.expr(value)?;
-                collation = value.collation;
+                (collation, declared) = (value.collation, value.declared);
                 let function =
                     if name == "first_value" { nth_value::first_value_udwf } else { nth_value::last_value_udwf };
                 (function(), vec![value.expr], value.ty)
             }
             ("lag" | "lead", [value, rest @ ..]) if rest.len() <= 2 => {
-                let (mut args, ty, common) =
-                    self.alike(&[&[*value], rest.get(1..).unwrap_or_default()].concat(), name)?;
+                let (mut args, common) = self.value_and_default(name, value, rest.get(1).copied())?;
+                let ty = common.ty;
                 let offset = rest.first().map_or(Ok(1), |expr| self.integer(expr, Type::Int4, "an offset"))?;
-                collation = common;
+                (collation, declared) = (common.collation, common.declared);
                 args.insert(1, lit(offset));
                 let function = if name == "lag" { lead_lag::lag_udwf() } else { lead_lag::lead_udwf() };
                 // DataFusion takes only a constant for the default.
@@ -302,7 +302,7 @@ impl Binder<'_> {
                         |args| self.result_of(window.call(function.clone().into(), args, None), unbounded(ty));
                     let (is_there, value) = (other_row(vec![lit(true), lit(offset)]), other_row(args));
                     let expr = when(is_there.expr.is_null(), default).otherwise(value.expr).explained()?;
-                    return Ok(Typed { expr, collation, ..value });
+                    return Ok(Typed { expr, collation, declared, ..value });
                 }
                 (function, args, ty)
             }
@@ -315,7 +315,37 @@ impl Binder<'_> {
         if matches!(name, "row_number" | "rank" | "dense_rank" | "ntile") {
             result.expr = cast(result.expr, DataType::Int64);
         }
-        Ok(Typed { collation, ..result })
+        Ok(Typed { collation, declared, ..result })
+    }
+
+    /// The arguments of `lag` or `lead` in one type, and a value of that. A quoted default takes the value's domain, and so its precision.
+    fn value_and_default(
+        &mut self,
+        name: &str,
+        value: &ast::Expr,
+        default: Option<&ast::Expr>,
+    ) -> SqlResult<(Vec<Expr>, Typed)> {
+        let Some(literal) = default.filter(|it| self.is_untyped(it) && !self.is_untyped(value)) else {
+            let alike = self.alike(&Vec::from_iter([value].into_iter().chain(default)), name)?;
+            let common = Typed {
+                expr: alike.exprs[0].clone(),
+                ty: alike.ty,
+                collation: alike.collation,
+                declared: alike.declared,
+            };
+            return Ok((alike.exprs, common));
+        };
+        let value = self.expr(value)?;
+        let default = self.expr_or(literal, value.ty)?;
+        if value.declared == Declared::Base || default.expr.as_literal().is_some_and(ScalarValue::is_null) {
+            return Ok((vec![value.expr.clone(), default.expr], value));
+        }
+        let has_precision =
+            |ty| matches!(ty, Type::Timestamp | Type::TimestampTz | Type::Time | Type::Interval | Type::Array(_));
+        let is_unknown = has_precision(value.ty)
+            || value.declared == Declared::Unknown && matches!(value.ty, Type::Numeric(_) | Type::Char(_));
+        refuse(is_unknown, format_args!("a quoted default in {name} of this domain"))?;
+        Ok((vec![value.expr.clone(), self.cast(default, value.ty)?], value))
     }
 
     fn integer(&mut self, expr: &ast::Expr, ty: Type, clause: &'static str) -> SqlResult<i64> {

@@ -13,6 +13,7 @@
 mod admission;
 mod cancel;
 mod cancellation;
+mod deferring;
 mod estimate;
 mod few_groups;
 mod join_sides;
@@ -51,6 +52,7 @@ use tokio::time::Instant;
 use self::admission::Admission;
 use self::cancel::yield_after_joins;
 use self::cancellation::Cancellation;
+use self::deferring::defer_failures;
 use self::estimate::Estimate;
 use self::few_groups::expect_few_groups;
 use self::optimizer::{first_rules, optimize};
@@ -295,6 +297,7 @@ impl Query {
         let physical = planner.query_planner().create_physical_plan(plan, &planner).await;
         let physical = physical
             .and_then(pass_keys_to_scans)
+            .and_then(defer_failures)
             .and_then(sequence_subqueries)
             .and_then(charge_windows)
             .and_then(expect_few_groups)

@@ -10,13 +10,15 @@
 //! collect      a group's values as an array     rows_of        an array as a list to unnest
 //! pairs        correlation and regression       whole_row      a row as one value, and back
 //! pinned       a condition that must stay in its join
-//! alike        one of two equal numbers, if it does not matter which
+//! alike        one of two equal values, if it does not matter which
+//! deferred     a subquery that fails only if it is asked for
 //! ```
 
 pub mod alike;
 pub mod bound;
 pub mod collect;
 pub mod comparable;
+pub mod deferred;
 pub mod exact;
 pub mod extreme;
 pub mod floats;

@@ -15,8 +15,10 @@ use freshet_sql::scalar;
 use freshet_sql::statement::Context;
 use freshet_types::change::ROW_BYTES_MAX;
 use freshet_types::row::Field;
-use freshet_types::{SqlResult, Type, Value};
+use freshet_types::{Numeric, SqlResult, Type, Value};
+use freshet_value::arithmetic::Arithmetic::{Divide, Modulo};
 use freshet_value::locale::Encoding;
+use freshet_value::typing::is_integer;
 
 use crate::columns::{self, Builder, Reader, data_type};
 use crate::error::{external, out_of_memory};
@@ -61,6 +63,25 @@ impl Operation {
     /// A call that fails on constants is left for later, since its branch may never be taken.
     pub fn call(self, operands: Vec<Expr>) -> Expr {
         self.fold(&operands).map_or_else(|| ScalarUDF::from(self).call(operands), lit)
+    }
+
+    /// False only if no operands make it fail, but for a result that is too large to hold.
+    pub fn can_fail(&self, operands: &[Expr]) -> bool {
+        use scalar::Expr::*;
+        match &self.node {
+            Coalesce(_) | NullIf(_) | Extreme { .. } | Concat(_) | Md5(_) | Output(..) => false,
+            Cast { from, to, .. } => !(*to == Type::Text || is_integer(*from) && *to == Type::Numeric(None)),
+            Arithmetic { operator: Divide | Modulo, ty, .. } => {
+                let divisor = operands[1].as_literal().and_then(|it| columns::value(it, *ty).ok());
+                !matches!(divisor, Some(Value::Int(1..) | Value::Numeric(Numeric { digits: 1.., .. })))
+            }
+            Arithmetic { ty, .. } => !matches!(ty, Type::Numeric(_)),
+            _ => true,
+        }
+    }
+
+    pub fn is_coalesce(&self) -> bool {
+        matches!(self.node, scalar::Expr::Coalesce(_))
     }
 
     fn fold(&self, operands: &[Expr]) -> Option<ScalarValue> {

@@ -176,7 +176,13 @@ impl Accumulator for Total {
                 "correlation or regression of NaN, or of numbers so large or so small",
             )));
         }
-        Ok(self.statistic.of(moments).into())
+        let constant = match self.statistic {
+            Pairs::MeanOfX => Some(self.constants[0]),
+            Pairs::MeanOfY => Some(self.constants[1]),
+            _ => None,
+        };
+        let constant = constant.filter(|it| self.knows_constants && !it.is_nan());
+        Ok(self.statistic.of(moments).map(|computed| constant.unwrap_or(computed)).into())
     }
 
     fn state(&mut self) -> Result<Vec<ScalarValue>> {

@@ -92,6 +92,7 @@ impl Fixture {
             is_generated: false,
             computed: None,
             collation: None,
+            declared: Default::default(),
         };
         let table = Table {
             id: TableId(self.store.applied().0),

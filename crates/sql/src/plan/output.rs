@@ -8,7 +8,7 @@ use super::rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, fields};
 use crate::error::syntax_error;
 use crate::memory::footprint;
 use crate::namespace::Reference;
-use crate::scalar::{Binder, Expr, Scope, Typed, identifier, output_name};
+use crate::scalar::{Binder, Expr, Scope, Typed, alias_name, output_name};
 use crate::statement::{OutputColumn, RowSink, check_width};
 
 const OUTPUT_ROW_BYTES_MAX: usize = 256 << 20;
@@ -26,7 +26,7 @@ pub fn bind_items(items: &[SelectItem], binder: &mut Binder<'_>) -> SqlResult<Ve
         let plain = |options: &WildcardAdditionalOptions| *options == WildcardAdditionalOptions::default();
         let (expr, name) = match item {
             SelectItem::UnnamedExpr(expr) => (expr, output_name(expr)),
-            SelectItem::ExprWithAlias { expr, alias } => (expr, identifier(alias).into_owned()),
+            SelectItem::ExprWithAlias { expr, alias } => (expr, alias_name(alias)?),
             SelectItem::Wildcard(options) if plain(options) => {
                 let relation = binder.relations.first();
                 bound.extend(all(&relation.ok_or_else(|| syntax_error("SELECT * needs a table"))?.columns));

@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 
+use freshet_types::{SqlError, SqlResult};
 use freshet_value::format::catalog_name;
 use freshet_value::typing::element_type;
 use sqlparser::ast;
@@ -13,6 +14,15 @@ use crate::syntax::as_collate;
 /// The name of an output column that has no alias.
 pub fn output_name(expr: &ast::Expr) -> String {
     own_name(expr).or_else(|| fallback_name(expr)).unwrap_or(Cow::Borrowed("?column?")).into_owned()
+}
+
+/// The parser takes `mood 'sad'` for a column and its alias, where PostgreSQL reads a literal of the type `mood`.
+pub fn alias_name(alias: &ast::Ident) -> SqlResult<String> {
+    if alias.quote_style == Some('\'') {
+        return Err(SqlError::unsupported(format_args!("the string {alias} after a name or an expression"))
+            .with_hint("Write a literal as 'text'::type, and an alias in double quotes."));
+    }
+    Ok(identifier(alias).into_owned())
 }
 
 /// A name that comes from a column or a function, and survives a cast.

@@ -40,6 +40,7 @@ const OTHER_OBJECTS: [&str; 24] = [
 ///   exist for the sake of foreign keys.
 /// - `ONLY t`, where a table is read or updated, becomes [`ONLY.t`](crate::namespace::is_only).
 /// - `trim(LEADING FROM x)` is given the space that it trims.
+/// - `SELECT x ON CONFLICT`, in which the parser takes ON for an alias, is given a `WHERE true`.
 /// - `top` is a name like any other.
 /// - `x ISNULL` becomes `x IS NULL`.
 /// - `x::text COLLATE c`, which the parser cannot read, becomes [`x::text::"COLLATE".c`](as_collate).
@@ -58,6 +59,8 @@ pub fn respell(tokens: &mut Vec<TokenWithSpan>) -> SqlResult<()> {
             Token::SingleQuotedString(_) if after_string => {
                 return Err(SqlError::unsupported("a string in several parts").with_hint("Join the parts with ||."));
             }
+            // The parser takes it for `=`. If PostgreSQL has such an operator, a user has made it.
+            Token::DoubleEq => return Err(SqlError::unsupported("operator ==")),
             Token::UnicodeStringLiteral(text) if text.contains('\0') => {
                 return Err(syntax_error("invalid Unicode escape value"));
             }
@@ -80,18 +83,72 @@ pub fn respell(tokens: &mut Vec<TokenWithSpan>) -> SqlResult<()> {
         after_only = awaits_table && keyword == Keyword::ONLY;
         awaits_table = matches!(keyword, Keyword::FROM | Keyword::JOIN | Keyword::UPDATE)
             || has_from && matches!(token, Token::Comma | Token::LParen);
-        match (last_keyword, keyword) {
-            (Keyword::FOR, Keyword::NO | Keyword::KEY) => *token = Token::Whitespace(Whitespace::Space),
-            _ => last_keyword = keyword,
-        }
+        last_keyword = keyword;
     }
     if !null_tests.is_empty() {
         *tokens = spell_out_null_tests(std::mem::take(tokens), &null_tests);
     }
+    respell_locks(tokens);
+    end_select_before_conflict(tokens);
     respell_collate(tokens);
     respell_qualified_any(tokens);
     respell_trim(tokens);
     Ok(())
+}
+
+fn keyword_of(it: &TokenWithSpan) -> Keyword {
+    if let Token::Word(word) = &it.token { word.keyword } else { Keyword::NoKeyword }
+}
+
+/// The places of the tokens from `start` on, but for spaces and comments.
+fn visible(tokens: &[TokenWithSpan], start: usize) -> impl Iterator<Item = usize> {
+    (start..tokens.len()).filter(|&at| !matches!(tokens[at].token, Token::Whitespace(_)))
+}
+
+fn respell_locks(tokens: &mut [TokenWithSpan]) {
+    use Keyword::{FOR, KEY, NO, SHARE, UPDATE};
+    for start in 0..tokens.len() {
+        if keyword_of(&tokens[start]) == FOR {
+            let places: Vec<_> = visible(tokens, start + 1).take(3).collect();
+            let dropped = match Vec::from_iter(places.iter().map(|&at| keyword_of(&tokens[at])))[..] {
+                [NO, KEY, UPDATE] => 2,
+                [KEY, SHARE, ..] => 1,
+                _ => 0,
+            };
+            places[..dropped].iter().for_each(|&at| tokens[at].token = Token::Whitespace(Whitespace::Space));
+        }
+    }
+}
+
+fn end_select_before_conflict(tokens: &mut Vec<TokenWithSpan>) {
+    use Keyword::*;
+    let (mut depth, mut is_in_list, mut last, mut end) = (0, false, (NoKeyword, 0), None);
+    for at in visible(tokens, 0) {
+        let keyword = match tokens[at].token {
+            Token::LParen | Token::RParen => {
+                depth += if tokens[at].token == Token::LParen { 1 } else { -1 };
+                NoKeyword
+            }
+            _ if depth > 0 => NoKeyword,
+            Token::Period => AS,
+            _ if last.0 == AS => NoKeyword,
+            _ => keyword_of(&tokens[at]),
+        };
+        match (last.0, keyword) {
+            (_, SELECT) => is_in_list = true,
+            (DISTINCT, FROM) => {}
+            (_, FROM | WHERE | BY | HAVING | WINDOW | LIMIT | OFFSET | FETCH | UNION | INTERSECT | EXCEPT) => {
+                is_in_list = false
+            }
+            (ON, CONFLICT) if is_in_list => end = end.or(Some(last.1)),
+            _ => {}
+        }
+        last = (keyword, at);
+    }
+    if let Some(end) = end {
+        let span = tokens[end].span;
+        tokens.splice(end..end, ["WHERE", "TRUE"].map(|word| TokenWithSpan::new(Token::make_keyword(word), span)));
+    }
 }
 
 /// The parser takes no qualified operator before ANY, and pg_dump writes `OPERATOR(pg_catalog.=) ANY (array[…])`.
@@ -101,8 +158,7 @@ fn respell_qualified_any(tokens: &mut [TokenWithSpan]) {
         if !matches!(&tokens[start].token, Token::Word(word) if word.keyword == Keyword::OPERATOR) {
             continue;
         }
-        let visible = (start..tokens.len()).filter(|&at| !matches!(tokens[at].token, Token::Whitespace(_)));
-        let places: Vec<_> = visible.take(SPELLING.len()).collect();
+        let places: Vec<_> = visible(tokens, start).take(SPELLING.len()).collect();
         if places.iter().map(|&at| tokens[at].token.to_string().to_lowercase()).eq(SPELLING) {
             [0, 1, 2, 3, 5]
                 .into_iter()
@@ -152,11 +208,9 @@ fn respell_collate(tokens: &mut Vec<TokenWithSpan>) {
 }
 
 fn respell_trim(tokens: &mut [TokenWithSpan]) {
-    let keyword =
-        |it: &TokenWithSpan| if let Token::Word(word) = &it.token { word.keyword } else { Keyword::NoKeyword };
     for index in 3..tokens.len() {
-        if keyword(&tokens[index]) == Keyword::FROM
-            && matches!(keyword(&tokens[index - 2]), Keyword::LEADING | Keyword::TRAILING | Keyword::BOTH)
+        if keyword_of(&tokens[index]) == Keyword::FROM
+            && matches!(keyword_of(&tokens[index - 2]), Keyword::LEADING | Keyword::TRAILING | Keyword::BOTH)
             && let [Token::LParen, Token::Whitespace(_)] = [&tokens[index - 3].token, &tokens[index - 1].token]
         {
             tokens[index - 1].token = Token::SingleQuotedString(" ".to_owned());

@@ -40,6 +40,7 @@ pub fn define(name: &str, id: Option<TableId>) -> Vec<u8> {
         is_generated: false,
         computed: None,
         collation: None,
+        declared: Default::default(),
     };
     let row = id.map(|id| {
         Table {

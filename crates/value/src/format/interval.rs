@@ -158,9 +158,9 @@ fn split_while(text: &str, belongs: impl Fn(char) -> bool) -> (&str, &str) {
 }
 
 /// A positive part that follows a negative one shows its sign.
-pub fn write(interval: Interval, out: &mut Vec<u8>) {
+pub fn write(interval: Interval, may_be_infinite: bool, out: &mut Vec<u8>) {
     let Interval { months, days, micros } = interval;
-    if !interval.is_finite() {
+    if may_be_infinite && !interval.is_finite() {
         return out.extend(if months < 0 { "-infinity" } else { "infinity" }.bytes());
     }
     let (mut space, mut plus) = ("", "");

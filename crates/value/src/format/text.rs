@@ -45,7 +45,10 @@ pub fn parse_text(text: &str, ty: Type, locale: &Locale) -> SqlResult<Value> {
         Type::Jsonb => Jsonb::parse(text)?.to_value(),
         Type::Oid(_) => super::oid::parse(text, ty)?,
         Type::Time => Value::Int(time_of_day::parse(text)?),
-        Type::Interval => Value::Interval(interval::parse(text)?),
+        Type::Interval => {
+            let value = Value::Interval(interval::parse(text)?);
+            locale.check_interval(&value).map(|()| value)?
+        }
         Type::Inet | Type::Cidr => network::parse(text, ty)?,
         Type::Enum(it) => {
             let message = || format!("invalid input value for enum {}: \"{text}\"", it.name.spelled);
@@ -80,7 +83,7 @@ pub fn write_text(value: &Value, ty: Type, out: &mut Vec<u8>, locale: &Locale) {
         Value::Bytes(_) if let Type::Array(element) = ty => {
             array::write(value, &|value, out| write_text(value, *element, out, locale), out);
         }
-        Value::Interval(value) => interval::write(*value, out),
+        Value::Interval(value) => interval::write(*value, locale.has_infinite_intervals(), out),
         Value::Bool(value) => out.push(if *value { b't' } else { b'f' }),
         Value::Int(value) => out.extend_from_slice(itoa::Buffer::new().format(*value).as_bytes()),
         Value::Float(value) => float::write(*value, ty, out),

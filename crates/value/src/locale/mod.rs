@@ -18,7 +18,7 @@ mod zone_names;
 
 use std::sync::{Arc, LazyLock};
 
-use freshet_types::SqlResult;
+use freshet_types::{SqlError, SqlResult, Value};
 
 pub use self::collation::{CharacterClass, Collation, Collations, probe};
 pub use self::derivation::Derivation;
@@ -58,6 +58,22 @@ impl Locale {
     pub fn collation(&self, derivation: &Derivation) -> SqlResult<&Collation> {
         let collation = self.collations.get(derivation)?;
         self.overrides.check_collation(collation.definition()).map(|()| collation)
+    }
+
+    /// Before PostgreSQL 17, what we take for the infinite intervals are the least and the greatest finite ones.
+    pub fn has_infinite_intervals(&self) -> bool {
+        self.conventions.major_version >= 17 || !self.collations.is_from_source()
+    }
+
+    /// Refuses to compute with one of those two, or to give one.
+    #[inline]
+    pub fn check_interval(&self, value: &Value) -> SqlResult<()> {
+        match value {
+            Value::Interval(interval) if !interval.is_finite() && !self.has_infinite_intervals() => {
+                Err(SqlError::unsupported("an infinite interval, or the least or the greatest, before PostgreSQL 17"))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// UTC, with text in the order of its bytes. Values travel between nodes in this one.

@@ -15,6 +15,7 @@ use crate::typing::{is_string, unbounded};
 const ANY: [u32; 5] = [2276, 2283, 2776, 5077, 5079];
 const ANY_ARRAY: [u32; 2] = [2277, 5078];
 const ANY_ENUM: u32 = 3500;
+const RECORD: u32 = 2249;
 const FIRST_USER_OID: u32 = 16384;
 
 /// Those of one snapshot. The default is for a database that has no source.
@@ -59,6 +60,14 @@ impl SourceOverrides {
         self.listed.types.contains(&(schema.to_owned(), name.to_owned()))
     }
 
+    pub fn have_types(&self) -> bool {
+        !self.listed.types.is_empty()
+    }
+
+    pub fn have_type_anywhere(&self, name: &str) -> bool {
+        self.listed.types.iter().any(|(_, listed)| listed == name)
+    }
+
     /// The source's own, by their full names.
     pub fn collations(&self) -> impl Iterator<Item = &str> {
         self.listed.collations.iter().map(|(name, _)| name.as_str())
@@ -74,7 +83,7 @@ impl SourceOverrides {
             .with_hint("Try again in a few seconds, in a new transaction."))
     }
 
-    /// `None` is an argument whose type is open.
+    /// `None` is an argument whose type is open, or a whole row.
     pub fn check_call(&self, name: &str, given: &[Option<Type>]) -> SqlResult<()> {
         if !self.listed.overloads.iter().any(|overload| overload.name == name && self.could_take(overload, given)) {
             return Ok(());
@@ -125,7 +134,7 @@ impl SourceOverrides {
             _ if ANY.contains(&wanted) => true,
             _ if ANY_ARRAY.contains(&wanted) => matches!(given, None | Some(Type::Array(_))),
             _ if wanted == ANY_ENUM => matches!(given, None | Some(Type::Enum(_))),
-            None => wanted >= FIRST_USER_OID || type_of_oid(wanted).is_some(),
+            None => wanted >= FIRST_USER_OID || wanted == RECORD || type_of_oid(wanted).is_some(),
             Some(ty) => {
                 type_oid(ty) == wanted
                     || type_of_oid(wanted).is_some_and(|to| can_cast(ty, to, Coercion::Implicit))

@@ -2,7 +2,7 @@
 
 use super::Trio;
 use super::right_or_refused::{Answers, assert_right, assert_right_or_refused};
-use crate::harness::{Shows, expect_failure, sql};
+use crate::harness::sql;
 
 async fn answers(schema: &str, queries: &[&str]) -> Vec<Answers> {
     Answers::to_each(&Trio::start(schema).await, queries).await
@@ -182,7 +182,51 @@ async fn a_using_join_shows_the_side_that_needs_no_conversion() {
         "SELECT email FROM sales JOIN prices USING (email)",
     ];
     let answers = answers(schema, &queries).await;
-    expect_failure("join-using-shows-the-wrong-side", Shows::Always, async { assert_right_or_refused(&answers) }).await;
+    assert_right(&answers);
+}
+
+#[tokio::test]
+async fn a_using_join_knows_a_domain_through_views_subqueries_and_expressions() {
+    let schema = "CREATE DOMAIN amount AS numeric; CREATE DOMAIN other AS numeric;
+        CREATE TABLE sales (id int PRIMARY KEY, cost amount, second other, costs amount[], plain numeric);
+        CREATE TABLE prices (id int PRIMARY KEY, cost numeric); CREATE VIEW sold AS SELECT cost FROM sales;
+        INSERT INTO sales VALUES (1, 5.0, 5.000, '{5.0}', 5.0000); INSERT INTO prices VALUES (1, 5.00)";
+    let sides = [
+        "SELECT * FROM sold",
+        "SELECT second FROM sales",
+        "SELECT cost + 0 FROM sales",
+        "SELECT +cost FROM sales",
+        "SELECT cost::numeric FROM sales",
+        "SELECT coalesce(cost, (cost)) FROM sales",
+        "SELECT coalesce(cost, second) FROM sales",
+        "SELECT greatest(cost, cost) FROM sales",
+        "SELECT nullif(cost, 0) FROM sales",
+        "SELECT CASE WHEN id > 0 THEN cost END FROM sales",
+        "SELECT CASE WHEN id > 0 THEN cost ELSE cost END FROM sales",
+        "SELECT max(cost) FROM sales",
+        "SELECT cost FROM sales GROUP BY cost",
+        "SELECT first_value(cost) OVER () FROM sales",
+        "SELECT lag(cost, 0) OVER () FROM sales",
+        "SELECT (SELECT cost FROM sales)",
+        "VALUES ((SELECT cost FROM sales))",
+        "SELECT cost FROM sales UNION SELECT cost FROM sold",
+        "SELECT cost FROM sales EXCEPT SELECT plain + 1 FROM sales",
+        "SELECT cost FROM sales JOIN sold USING (cost)",
+        "WITH kept AS (SELECT DISTINCT cost FROM sales) SELECT * FROM kept",
+    ];
+    let from_arrays =
+        ["SELECT costs[1] FROM sales", "SELECT unnest(costs) FROM sales", "SELECT (array_agg(cost))[1] FROM sales"];
+    let joins = |side: &&str| {
+        let side = format!("({side}) AS side (cost)");
+        [
+            format!("SELECT cost FROM {side} JOIN prices USING (cost)"),
+            format!("SELECT cost FROM (SELECT 5) AS five (cost) NATURAL JOIN {side}"),
+        ]
+    };
+    let queries: Vec<_> = sides.iter().chain(&from_arrays).flat_map(joins).collect();
+    let answers = answers(schema, &Vec::from_iter(queries.iter().map(String::as_str))).await;
+    assert_right(&answers[..2 * sides.len()]);
+    assert_right_or_refused(&answers);
 }
 
 #[tokio::test]
@@ -210,7 +254,44 @@ async fn corners_of_types_functions_and_syntax_are_as_on_the_source() {
         "SELECT interval '-2147483648 months -2147483648 days -9223372036854775808 us'",
     ];
     let answers = answers(schema, &queries).await;
-    expect_failure("small-differences", Shows::Always, async { assert_right_or_refused(&answers) }).await;
+    assert_right_or_refused(&answers);
+}
+
+#[tokio::test]
+async fn the_neighbours_of_those_corners_are_as_on_the_source_too() {
+    let schema = "CREATE EXTENSION citext; CREATE DOMAIN pair AS int[]; CREATE DOMAIN price AS numeric(5, 2);
+        CREATE TABLE things (id int PRIMARY KEY, email citext, p pair, cost price, costs price[], at timestamp, no int, span interval);
+        INSERT INTO things VALUES (1, 'Ann@X.com', '{3,2}', 2.5, '{1}', '2024-03-10 02:30', 2,
+            '-2147483648 months -2147483648 days'::interval - interval '1 us' * 2 ^ 62 - interval '1 us' * 2 ^ 62);
+        CREATE FUNCTION two(int, int) RETURNS int LANGUAGE sql AS 'SELECT 1'";
+    let answered = [
+        "SET TIME ZONE 'America/New_York'; SELECT nullif(at, now()), nullif(at, at::timestamptz) IS NULL, nullif(at, NULL::timestamptz) FROM things",
+        "SET TIME ZONE 'Pacific/Apia'; SELECT nullif(date '2011-12-30', now())",
+        "SELECT lag(cost, 1, '0') OVER (), lead(cost, 1, 0) OVER (), lag(cost, 1, NULL) OVER () FROM things",
+        "SELECT count(*) FROM (SELECT email FROM things UNION SELECT 'ann@x.com' FROM things GROUP BY 1) AS emails",
+        "SELECT count(*) FROM (SELECT email FROM things UNION (SELECT 'ann@x.com' AS a ORDER BY a)) AS emails",
+        "SELECT count(*) FROM (SELECT email FROM things UNION SELECT 'ann@x.com' FROM things GROUP BY id) AS emails",
+        "SELECT true::name, '10.0.0.1'::inet::name",
+        "SELECT substring('abcdef' FROM 1 FOR no + 1) FROM things",
+        r#"SELECT * FROM json_to_record('{"a": "\u0041\/", "b": ["\u0041"]}') AS r (a json, b json)"#,
+        "SELECT proargtypes::oid[]::text, coalesce(proallargtypes, proargtypes), coalesce(proargtypes::oid[], '{}') FROM pg_proc WHERE proname = 'two'",
+        "SELECT 'ab' ~ 'a(x){0}', ARRAY[p::int[], p], array_append(costs, 0::numeric) FROM things",
+        "SELECT array_agg(p) FROM things",
+        "SELECT span FROM things",
+    ];
+    let rare = [
+        "SELECT (proargtypes) FROM pg_proc WHERE proname = 'two'",
+        "SELECT CASE WHEN oid > 0 THEN proargtypes END FROM pg_proc WHERE proname = 'two'",
+        "SELECT nullif(proargtypes, '1') FROM pg_proc WHERE proname = 'two'",
+        "SELECT ARRAY(SELECT p FROM things)",
+        "SELECT ARRAY[p]::text[] FROM things",
+        "SELECT array_append(costs, '0') FROM things",
+        r"SELECT regexp_replace('ab', '(x){0}(a)', '[\2]')",
+        "SELECT span + interval '1 day', isfinite(span) FROM things",
+    ];
+    let answers = answers(schema, &[&answered[..], &rare].concat()).await;
+    assert_right_or_refused(&answers);
+    assert_right(&answers[..answered.len()]);
 }
 
 #[tokio::test]
@@ -227,5 +308,81 @@ async fn an_expression_is_not_computed_for_the_rows_that_its_guard_leaves_out() 
         "SELECT max(coalesce(kind, substr(value, 1, units - 5))) FROM mixed",
     ];
     let answers = answers(schema, &queries).await;
-    expect_failure("guarded-expressions-fail", Shows::Always, async { assert_right_or_refused(&answers) }).await;
+    assert_right(&answers);
+}
+
+#[tokio::test]
+async fn every_kind_of_guard_holds_for_every_kind_of_subquery_and_aggregate() {
+    let schema = "CREATE TABLE mixed (id int PRIMARY KEY, kind text, value text, tags jsonb, units int);
+        INSERT INTO mixed SELECT g, 'number', g, '[1, 2]', g % 10 FROM generate_series(1, 100) g;
+        UPDATE mixed SET kind = 'word', value = 'abc', tags = '{}' WHERE units = 0";
+    let of_rows = [
+        "CASE kind WHEN 'word' THEN 0 ELSE (SELECT value::int) END",
+        "CASE WHEN units = 0 THEN 0 WHEN EXISTS (SELECT FROM mixed b WHERE b.id > 500 / m.units) THEN 1 ELSE 2 END",
+        "CASE WHEN units <> 0 THEN (SELECT count(*) FROM mixed b WHERE 100 / m.units > 20) END",
+        "CASE WHEN units <> 0 THEN CASE WHEN 100 / units > 20 THEN (SELECT 100 / units) END END",
+        "CASE WHEN units <> 0 THEN 100 / units IN (SELECT id FROM mixed WHERE id > 20) END",
+        "CASE WHEN units <> 0 THEN id > ALL (SELECT b.id / m.units FROM mixed b) END",
+        "CASE WHEN units <> 0 THEN (id, 1) IN (SELECT b.id / m.units, 1 FROM mixed b) END",
+        "CASE WHEN kind = 'number' THEN ARRAY(SELECT jsonb_array_elements(tags)) END",
+        "CASE WHEN EXISTS (SELECT FROM mixed b WHERE b.id = m.id AND b.units > 0) THEN (SELECT 100 / units) END",
+        "CASE WHEN (SELECT min(units) FROM mixed) > 0 THEN (SELECT sum(100 / units) FROM mixed) ELSE -1 END",
+        "CASE WHEN id < 0 THEN (SELECT id FROM mixed) ELSE (SELECT id / 2 FROM mixed WHERE kind = 'word' AND id < 20) END",
+        "CASE WHEN id < 0 THEN EXISTS (SELECT FROM mixed WHERE value::int < 0) END",
+        "CASE WHEN units = 0 THEN false WHEN 100 / units > 20 THEN true ELSE false END",
+        "(SELECT CASE WHEN m.units <> 0 THEN (SELECT 100 / m.units) END)",
+        "(SELECT sum(CASE WHEN b.units = m.units AND b.units > 0 THEN (SELECT b.id / m.units) END) FROM mixed b)",
+        "coalesce(nullif(sign(units)::int, 1), (SELECT 100 / units))",
+        "coalesce((SELECT 0 WHERE units = 0), (SELECT 100 / units), 1 / (id - id))",
+        "coalesce((SELECT 0 WHERE units = 0), 100 / units)",
+        "coalesce(id, (SELECT id FROM mixed))",
+        "coalesce(id, 2147483647 + id), coalesce(id, (id * 1000)::smallint), coalesce(kind, chr(-id))",
+        "jsonb_typeof(tags) <> 'array' OR EXISTS (SELECT FROM jsonb_array_elements(tags))",
+        "units <> 0 AND (SELECT 100 / units) > 20",
+        "units > 5 AND substr(value, 1, units - 5) = '1'",
+        "id < 30 AND (id * 1000)::smallint > 5000",
+    ];
+    let of_groups = [
+        "sum(100 / units)",
+        "avg(value::numeric)",
+        "count(DISTINCT 100 / units)",
+        "count(DISTINCT (100 / units, 1))",
+        "sum((SELECT 100 / units))",
+        "string_agg(value, ',' ORDER BY value::int)",
+        "array_agg(DISTINCT 100 / units ORDER BY 100 / units DESC)",
+        "json_agg((100 / units, 1) ORDER BY id)",
+        "percentile_disc(0.5) WITHIN GROUP (ORDER BY 100 / units)",
+    ];
+    let others = [
+        "SELECT id, max(100 / units) FILTER (WHERE units <> 0) OVER (ORDER BY id ROWS 2 PRECEDING) FROM mixed ORDER BY id",
+        "SELECT sum(100 / units) FILTER (WHERE id IN (SELECT id FROM mixed ORDER BY id LIMIT 5)) FROM mixed",
+        "SELECT count(*) FROM mixed WHERE kind = 'word' OR EXISTS (SELECT FROM jsonb_array_elements(tags))",
+        "SELECT sum((SELECT max(b.id) FROM mixed b WHERE 100 / m.units > 20 GROUP BY kind ORDER BY 1 LIMIT 1)) FROM mixed m WHERE units <> 0",
+        "SELECT count(b.id) FROM mixed m LEFT JOIN mixed b ON b.id = CASE WHEN m.units <> 0 THEN (SELECT 100 / m.units) END",
+        "SELECT count(b.id) FROM mixed m LEFT JOIN mixed b ON b.id = coalesce((SELECT 0 WHERE m.units = 0), (SELECT 100 / m.units))",
+        "SELECT count(CASE WHEN random() < 2 AND units <> 0 THEN (SELECT 100 / units) END) FROM mixed",
+        "SELECT sum(n), sum(share) FROM mixed m, LATERAL (SELECT count(*) AS n FROM jsonb_array_elements(tags)) AS a
+            LEFT JOIN LATERAL (SELECT 100 / units AS share) AS b ON true WHERE kind = 'number'",
+        "SELECT sum(n), sum(share) FROM mixed m JOIN LATERAL (SELECT count(*) AS n FROM jsonb_array_elements(tags)) AS a ON true
+            LEFT JOIN LATERAL (SELECT 100 / units AS share) AS b ON true WHERE kind = 'number' AND n > 1",
+        "SELECT count(*) FROM mixed m CROSS JOIN LATERAL (SELECT 100 / m.id) AS a RIGHT JOIN mixed b ON b.id = m.id + 90 WHERE m.id IS NULL",
+        "WITH w AS (SELECT CASE WHEN id < 0 THEN (SELECT id FROM mixed) END AS n FROM mixed) SELECT count(a.n) FROM w a, w b",
+        "SELECT units, CASE WHEN units <> 0 THEN (SELECT 100 / units) END FROM mixed GROUP BY units ORDER BY 1",
+    ];
+    let mut queries = Vec::from(of_rows.map(|value| format!("SELECT {value} FROM mixed m ORDER BY m.id")));
+    for call in of_groups {
+        queries.push(format!("SELECT {call} FILTER (WHERE units <> 0) FROM mixed GROUP BY id % 3 ORDER BY id % 3"));
+    }
+    let trio = Trio::start(schema).await;
+    assert_right(&Answers::to_each(&trio, &Vec::from_iter(queries.iter().map(String::as_str).chain(others))).await);
+
+    let replica = trio.replica.connect().await;
+    for (value, state) in [
+        ("(SELECT id FROM mixed)", "21000"),
+        ("(SELECT sum(1 / units) FROM mixed)", "22012"),
+        ("(SELECT 1 / units)", "22012"),
+    ] {
+        let failure = replica.simple_query(&format!("SELECT CASE WHEN id = 50 THEN {value} END FROM mixed")).await;
+        assert_eq!(failure.unwrap_err().code().unwrap().code(), state, "{value}");
+    }
 }

@@ -260,5 +260,51 @@ async fn the_sources_own_operator_function_and_type_are_not_taken_for_built_in_o
     for query in ["SELECT id == 7 FROM t", "SELECT count(t) FROM t", "SELECT '20200101'::date"] {
         answers.push(Answers::to(&trio, &["SET search_path = public, pg_catalog", query]).await);
     }
-    expect_failure("source-definitions-go-unnoticed", Shows::Always, async { assert_right_or_refused(&answers) }).await;
+    assert_right_or_refused(&answers);
+}
+
+#[tokio::test]
+async fn the_sources_functions_of_rows_and_opaque_values_and_its_types_are_refused_only_where_they_may_be_meant() {
+    let schema = "CREATE TYPE couple AS (a int, b int); CREATE TABLE t (id int PRIMARY KEY, c couple);
+        INSERT INTO t VALUES (6, '(1,2)'); CREATE TABLE date (id int PRIMARY KEY); CREATE DOMAIN public.uuid AS text;
+        CREATE FUNCTION count(couple) RETURNS int LANGUAGE sql RETURN 77;
+        CREATE FUNCTION to_json(t) RETURNS int LANGUAGE sql RETURN 78;
+        CREATE FUNCTION json_agg(t) RETURNS int LANGUAGE sql RETURN 79;
+        CREATE VIEW days AS SELECT '20200101'::text::date AS day";
+    let trio = Trio::start(schema).await;
+    let late = |query: &str| format!("SET search_path = public, pg_catalog; {query}");
+    let id = "A0EEBC999C0B4EF8BB6D6BB9BD380A11";
+    let own = [
+        "SELECT count(c) FROM t".to_owned(),
+        "SELECT to_json(t) FROM t".to_owned(),
+        "SELECT json_agg(t) FROM t".to_owned(),
+        late(&format!("SELECT uuid '{id}'")),
+        late(&format!("SELECT ARRAY['{id}']::uuid[] FROM t WHERE id = 6")),
+        late(&format!(r#"SELECT * FROM json_to_record('{{"a": "{id}"}}') AS r (a uuid)"#)),
+    ];
+    assert_right_or_refused(&Answers::to_each(&trio, &own.each_ref().map(String::as_str)).await);
+    let built_in = [
+        "SELECT count(*), count(id), pg_catalog.count(c), json_agg(id) FROM t",
+        "SELECT '20200101'::date FROM t WHERE id = 6",
+        &late("SELECT '20200101'::pg_catalog.date, day, 1::text FROM days"),
+    ];
+    assert_right(&Answers::to_each(&trio, &built_in).await);
+}
+
+#[tokio::test]
+async fn a_long_name_is_cut_to_the_sources_bytes() {
+    for encoding in ["LATIN1", "WIN1252", "SQL_ASCII"] {
+        let postgres = source_with(&format!("CREATE DATABASE shop TEMPLATE template0 ENCODING '{encoding}'")).await;
+        let url = format!("postgres://freshet@{}/shop", postgres.address);
+        let schema = "CREATE TABLE t (id int PRIMARY KEY, v text); INSERT INTO t VALUES (1, repeat('é', 70))";
+        sql(&connect(&url).await.unwrap(), schema).await;
+        let trio = follow(postgres, Node::new(Role::Decoder, &["--source", &url])).await;
+        let long = [Answers::at(&url, &trio, &["SELECT length(v::name::text) FROM t"]).await];
+        if encoding == "LATIN1" {
+            assert_right(&long)
+        } else {
+            assert_right_or_refused(&long)
+        }
+        assert_right(&[Answers::at(&url, &trio, &["SELECT 'café'::name"]).await]);
+    }
 }

@@ -1,7 +1,7 @@
 //! A view is the only way to show a user some of a table's rows, so it must be able to hide the others.
 
 use super::Secured;
-use crate::harness::{Shows, expect_failure, sql};
+use crate::harness::sql;
 
 /// It is enough if the view holds once it is made with `security_barrier`.
 #[tokio::test]
@@ -25,8 +25,24 @@ async fn no_error_quotes_a_row_that_a_listed_view_hides() {
     assert!(sales.simple_query("TABLE notes").await.is_err());
 
     let answer = format!("{:?}", sales.simple_query("SELECT * FROM shown WHERE note::int = 1").await);
-    expect_failure("listed-view-leaks-hidden-rows", Shows::Sometimes, async {
-        assert!(!answer.contains("hidden"), "{answer}");
-    })
-    .await;
+    assert!(!answer.contains("hidden"), "{answer}");
+
+    let filtered = "CREATE VIEW inner_notes AS SELECT * FROM notes WHERE tenant = 1 OR id < 0; CREATE VIEW own AS SELECT * FROM inner_notes";
+    sql(&owner, filtered).await;
+    let password = secrets.run("user set clerk --tables shown,own");
+    let clerk = secrets.log_in(primary, "clerk", &password).await.unwrap();
+    for view in ["shown", "own"] {
+        for query in [
+            "SELECT id FROM $ WHERE note::int = 7",
+            "SELECT id FROM $ WHERE id = 1 OR note::int = 7",
+            "SELECT min(id) FROM $ GROUP BY note HAVING note::int = 7",
+            "SELECT id FROM $ ORDER BY note::int LIMIT 1",
+            "SELECT note::int - 6 FROM $",
+            "SELECT id FROM $ JOIN generate_series(7, 8) AS g ON g = note::int",
+            "SELECT 1 WHERE EXISTS (SELECT FROM $ WHERE note::int = 7)",
+            "SELECT id FROM $ WHERE (SELECT note::int) = 7",
+        ] {
+            assert_eq!(sql(&clerk, &query.replace('$', view)).await, ["1"], "{query} of {view}");
+        }
+    }
 }

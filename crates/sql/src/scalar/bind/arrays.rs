@@ -1,6 +1,6 @@
 //! Arrays: building one, its elements, its size, and searching it.
 
-use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
+use freshet_types::{Declared, SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::cast::Coercion;
 use freshet_value::compare::Comparison;
 use freshet_value::generic::Generic;
@@ -17,14 +17,23 @@ impl Binder<'_> {
         let bind = |element: &ast::Expr| match element {
             ast::Expr::Array(inner) => self.array(&inner.elem, cast_to),
             _ if let Some(ty) = cast_to => match self.bind(element)? {
-                inner @ Typed { ty: Some(Type::Array(_)), .. } => {
-                    Ok(Typed::new(self.coerce(inner, array_type(ty)?, Coercion::Explicit)?, array_type(ty)?))
-                }
+                inner @ Typed { ty: Some(Type::Array(_)), declared, .. } if !inner.is_vector() => Ok(Typed {
+                    declared,
+                    ..Typed::new(self.coerce(inner, array_type(ty)?, Coercion::Explicit)?, array_type(ty)?)
+                }),
                 element => Ok(element),
             },
             _ => self.bind(element),
         };
-        elements.iter().map(bind).collect()
+        let elements: Vec<_> = elements.iter().map(bind).collect::<SqlResult<_>>()?;
+        // Neither is a row of a larger array to PostgreSQL, but an element.
+        let is_whole = |it: &Typed| it.is_vector() || matches!(it.declared, Declared::Domain(_));
+        let mut arrays = elements.iter().filter(|it| matches!(it.ty, Some(Type::Array(_)))).peekable();
+        if arrays.peek().is_some() && arrays.all(is_whole) {
+            return Err(SqlError::unsupported("an array of vectors, or of a domain over an array")
+                .with_hint("Cast the elements."));
+        }
+        Ok(elements)
     }
 
     /// `ARRAY[a, b]`. Under a cast to an array type, each element is cast.
@@ -42,7 +51,10 @@ impl Binder<'_> {
         };
         let returns = array_type(ty)?;
         let ty = element_type(returns).expect("it is an array");
-        let converted = |element| Ok((Typed::new(self.coerce(element, ty, Coercion::Explicit)?, ty), ty));
+        let converted = |element: Typed| {
+            let declared = if cast_to.is_some() { Declared::Base } else { element.declared };
+            Ok((Typed { declared, ..Typed::new(self.coerce(element, ty, Coercion::Explicit)?, ty) }, ty))
+        };
         let elements = elements.into_iter().map(converted).collect::<SqlResult<Vec<_>>>()?;
         self.generic(Generic::MakeArray, elements, returns, None)
     }

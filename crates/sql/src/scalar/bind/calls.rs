@@ -1,6 +1,6 @@
 //! Function calls, and the conditional forms that look like them.
 
-use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
+use freshet_types::{Declared, SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::cast::Coercion;
 use freshet_value::compare::Comparison;
 use freshet_value::format::{catalog_name, type_name};
@@ -10,6 +10,7 @@ use freshet_value::sort_key::{check_comparable, needs_key};
 use freshet_value::typing::{common_type, is_integer, unbounded};
 use sqlparser::ast::{self, CeilFloorKind, DateTimeField, FunctionArg, FunctionArgExpr, FunctionArguments};
 
+use super::oids::refuse_vectors;
 use super::{
     Binder, Purpose, Typed, check_overloads, comparison_type, refuse_nondeterministic, text_of_key, unsupported,
 };
@@ -48,9 +49,15 @@ impl Binder<'_> {
         };
         check_overloads(&call.name, arguments.iter().map(|argument| argument.ty), self.locale)?;
         match (&*name, arguments.len()) {
-            ("coalesce", 1..) => self.unify("COALESCE", arguments).map(|(all, ty)| Typed::new(Expr::Coalesce(all), ty)),
-            ("greatest", 1..) => self.extreme("GREATEST", Comparison::Greater, arguments),
-            ("least", 1..) => self.extreme("LEAST", Comparison::Less, arguments),
+            ("coalesce" | "greatest" | "least", 1..) => {
+                let declared = Declared::common(arguments.iter().map(|argument| argument.declared));
+                let value = match &*name {
+                    "greatest" => self.extreme("GREATEST", Comparison::Greater, arguments)?,
+                    "least" => self.extreme("LEAST", Comparison::Less, arguments)?,
+                    _ => self.unify("COALESCE", arguments).map(|(all, ty)| Typed::new(Expr::Coalesce(all), ty))?,
+                };
+                Ok(Typed { declared, ..value })
+            }
             ("nullif", 2) => self.null_if(arguments),
             ("set_config", 3) if arguments.iter().any(|it| matches!(it.expr, Expr::Constant(Value::Null))) => {
                 Err(refuse())
@@ -171,6 +178,7 @@ impl Binder<'_> {
 
     /// The result has the first argument's type, if the comparison can leave that as it is.
     fn null_if(&mut self, mut arguments: Vec<Typed>) -> SqlResult<Typed> {
+        refuse_vectors("NULLIF", &arguments[..1])?;
         // A cidr is compared as an inet, and stays one.
         let ty = comparison_type(&arguments).map(|ty| if ty == Type::Cidr { Type::Inet } else { ty })?;
         let collation = self.collation_for(Purpose::Equality, ty, &arguments)?;
@@ -179,6 +187,10 @@ impl Binder<'_> {
         }
         if let Some(collation) = collation {
             refuse_nondeterministic(collation, "NULLIF")?;
+        }
+        // A time that the zone skips would not come back from it as it was.
+        if ty == Type::TimestampTz && matches!(arguments[0].ty, Some(Type::Date | Type::Timestamp)) {
+            return self.call("nullif in zone", arguments);
         }
         let (other, value) = (arguments.remove(1), arguments.remove(0));
         let returns = match (value.ty, ty) {
@@ -232,6 +244,7 @@ impl Binder<'_> {
         for branch in branches {
             results.push(self.bind(&branch.result)?);
         }
+        let declared = Declared::common(results.iter().map(|result| result.declared));
         let (mut results, ty) = self.unify("CASE", results)?;
         let otherwise = Box::new(results.remove(0));
         let branches = conditions.into_iter().zip(results).collect();
@@ -239,11 +252,12 @@ impl Binder<'_> {
             Some(subject) => Expr::Switch { subject, branches, otherwise },
             None => Expr::Case { branches, otherwise },
         };
-        Ok(Typed::new(expr, ty))
+        Ok(Typed { declared, ..Typed::new(expr, ty) })
     }
 
     /// Brings the alternative results of `construct` to one type.
     fn unify(&mut self, construct: &str, values: Vec<Typed>) -> SqlResult<(Vec<Expr>, Type)> {
+        refuse_vectors(construct, &values)?;
         let mut ty = common_type(values.iter().filter_map(|value| value.ty), construct)?;
         if values.iter().any(|value| value.ty.is_none()) {
             ty = unbounded(ty);

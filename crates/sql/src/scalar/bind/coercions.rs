@@ -21,6 +21,7 @@ impl Binder<'_> {
             let time = self.explicit_cast(value, &whole(None, zone))?;
             return self.call("with precision", vec![time, Typed::constant(Value::Int(places as i64), Type::Int4)]);
         }
+        self.check_type_name(data_type)?;
         if positions::is_position_type(data_type) {
             return self.call("pg_lsn", vec![value]);
         }
@@ -32,6 +33,10 @@ impl Binder<'_> {
             self.locale.overrides.check_cast(Type::Jsonb, ty, Coercion::Explicit)?;
             let scalar = self.call(&format!("jsonb to {}", catalog_name(ty)), vec![value])?;
             return Ok(Typed::new(self.coerce(scalar, ty, Coercion::Explicit)?, ty));
+        }
+        // Cast to an array, a vector is one no longer.
+        if value.is_vector() && element_type(ty).is_some() {
+            return Ok(Typed::new(Expr::Coalesce(vec![self.coerce(value, ty, Coercion::Explicit)?]), ty));
         }
         Ok(Typed::new(self.coerce(value, ty, Coercion::Explicit)?, ty))
     }
@@ -147,6 +152,7 @@ impl Binder<'_> {
 
     /// A value that nothing asks a type of. If that is still open, it is text.
     pub fn settle(&mut self, value: Typed) -> SqlResult<(Expr, Type)> {
+        super::oids::refuse_vectors("this use", std::slice::from_ref(&value))?;
         let inferred = if let Expr::Parameter(index) = value.expr { self.parameters[index] } else { None };
         let ty = value.ty.or(inferred).unwrap_or(Type::Text);
         Ok((self.coerce(value, ty, Coercion::Implicit)?, ty))

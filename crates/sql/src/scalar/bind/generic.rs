@@ -1,6 +1,6 @@
 //! Calls of [generic](freshet_value::generic) and polymorphic functions, which are told the types of their operands.
 
-use freshet_types::{SqlResult, Type};
+use freshet_types::{Declared, SqlError, SqlResult, Type, Value};
 use freshet_value::cast::Coercion;
 use freshet_value::generic::Generic;
 use freshet_value::locale::{Collation, Derivation};
@@ -30,12 +30,28 @@ impl Binder<'_> {
             }
         };
         call.collation = collation.map(Collation::number);
+        let has_array = call.types.iter().chain([&call.returns]).any(|ty| element_type(*ty).is_some());
+        let declared = Declared::through_array(arguments.iter().filter(|_| has_array).map(|it| it.declared));
+        let is_literal = |it: &Typed| it.ty.is_none() && !matches!(it.expr, Expr::Constant(Value::Null));
+        let may_be_fitted = |ty| {
+            matches!(
+                ty,
+                Type::Numeric(_) | Type::Char(_) | Type::Timestamp | Type::TimestampTz | Type::Time | Type::Interval
+            )
+        };
+        if declared != Declared::Base
+            && element_type(call.returns).is_some_and(may_be_fitted)
+            && arguments.iter().any(is_literal)
+        {
+            return Err(SqlError::unsupported("adding a quoted literal to an array of a domain").with_hint("Cast it."));
+        }
         let pairs = arguments.into_iter().zip(&call.types);
         let arguments =
             pairs.map(|(value, &ty)| self.coerce(value, ty, Coercion::Implicit)).collect::<SqlResult<_>>()?;
         let (returns, expr) = (call.returns, Expr::Polymorphic(Box::new(call), arguments));
         Ok(Typed {
             collation: if is_collatable(returns) { derived } else { Derivation::Default },
+            declared,
             ..Typed::new(expr, returns)
         })
     }
@@ -48,10 +64,13 @@ impl Binder<'_> {
         returns: Type,
         collation: Option<&Collation>,
     ) -> SqlResult<Typed> {
+        let operands = Vec::from_iter(operands);
+        let has_element = matches!(function, Generic::Subscript | Generic::MakeArray);
+        let declared = Declared::through_array(operands.iter().filter(|_| has_element).map(|it| it.0.declared));
         let converted =
             operands.into_iter().map(|(operand, ty)| Ok((self.coerce(operand, ty, Coercion::Implicit)?, ty)));
         let (arguments, types) = converted.collect::<SqlResult<_>>()?;
         let call = GenericCall { function, types, returns, collation: collation.map(Collation::number) };
-        Ok(Typed::new(Expr::Generic(Box::new(call), arguments), returns))
+        Ok(Typed { declared, ..Typed::new(Expr::Generic(Box::new(call), arguments), returns) })
     }
 }

@@ -21,7 +21,7 @@ mod sets;
 use std::borrow::Cow;
 
 pub use collations::{Purpose, refuse_nondeterministic, text_of_key};
-use freshet_types::{Column, SqlError, SqlResult, SqlState, Type, Value};
+use freshet_types::{Column, Declared, SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::cast::Coercion;
 use freshet_value::format::{parse_text, type_name};
 use freshet_value::locale::{Derivation, Locale};
@@ -36,7 +36,7 @@ use sqlparser::ast::{self, CastKind, Ident};
 
 use super::{Expr, LiteralLabels, StoredLiterals, identifier, is_current_schema};
 use crate::error::{ambiguous_column, expression_too_deep, no_parameter};
-use crate::namespace::Reference;
+use crate::namespace::{Reference, SearchPath};
 use crate::syntax::as_collate;
 
 /// Binding and evaluation recurse, and must fit a thread's stack. Chains of AND, OR and `||` count as one level.
@@ -51,13 +51,14 @@ pub struct Typed {
     /// `None` while the type is open.
     pub ty: Option<Type>,
     pub collation: Derivation,
+    pub declared: Declared,
     /// Of a quoted literal whose meaning [is to be noted](StoredLiterals).
     pub number: Option<u32>,
 }
 
 impl Typed {
     pub fn new(expr: Expr, ty: Type) -> Typed {
-        Typed { expr, ty: Some(ty), collation: Derivation::Default, number: None }
+        Typed { expr, ty: Some(ty), collation: Derivation::Default, declared: Declared::Base, number: None }
     }
 
     fn constant(value: Value, ty: Type) -> Typed {
@@ -65,7 +66,7 @@ impl Typed {
     }
 
     fn open(expr: Expr) -> Typed {
-        Typed { expr, ty: None, collation: Derivation::Default, number: None }
+        Typed { expr, ty: None, collation: Derivation::Default, declared: Declared::Base, number: None }
     }
 
     fn type_name(&self) -> String {
@@ -104,6 +105,8 @@ pub struct Binder<'a> {
     pub resolver: Option<Resolver<'a>>,
     /// The source's own types, by name. Only a query can know of them.
     pub source_types: Option<SourceTypes<'a>>,
+    /// Where a type's bare name is looked for. Only a query can know, since other plans are shared among sessions.
+    pub search_path: Option<&'a SearchPath>,
     /// As declared, or as far as they have been inferred.
     pub parameters: Vec<Option<Type>>,
     /// What must be worked out, in order, to make [`Scope::sets`](super::Scope::sets).
@@ -135,6 +138,7 @@ impl<'a> Binder<'a> {
             relations: Vec::new(),
             resolver: None,
             source_types: None,
+            search_path: None,
             sets: Vec::new(),
             undescribed: None,
             stored_literals: None,
@@ -173,10 +177,15 @@ impl<'a> Binder<'a> {
                 }
             }
         };
+        // A "char" sorts by its byte, and has no collation to pass on.
+        let is_char = oids::is_cast_to_char(expr);
+        let value = if is_char { Typed { collation: Derivation::implicit("C"), ..value } } else { value };
         if self.depth == 0 {
             return Ok(value);
         }
-        self.operand_collations = self.operand_collations.merge(&value.collation)?;
+        if !is_char {
+            self.operand_collations = self.operand_collations.merge(&value.collation)?;
+        }
         self.vector_as_array(value)
     }
 
@@ -219,6 +228,7 @@ impl<'a> Binder<'a> {
                 data_type: data_type @ ast::DataType::Array(_),
                 format: None,
             } if let Array(ast::Array { elem, named: true }) = &**expr => {
+                self.check_type_name(data_type)?;
                 let element = element_type(self.type_of(data_type)?);
                 self.array(elem, element)
             }
@@ -291,7 +301,7 @@ impl<'a> Binder<'a> {
         match (found, qualifier) {
             (Some((index, column)), _) => {
                 self.operand_collations = Derivation::of_column(column);
-                Ok(Typed::new(Expr::Column(index), column.ty))
+                Ok(Typed { declared: column.declared, ..Typed::new(Expr::Column(index), column.ty) })
             }
             (None, Some(qualifier)) if self.relations.iter().any(|relation| relation.is_named(&qualifier)) => {
                 Err(undefined(format!("{}.{name}", qualifier.table)))

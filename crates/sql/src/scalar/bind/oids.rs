@@ -11,7 +11,7 @@ use sqlparser::ast::{self, DataType};
 
 use super::{Binder, Typed};
 use crate::scalar::names::system_type_name;
-use crate::scalar::{Expr, name_in_schema};
+use crate::scalar::{Expr, name_in_schema, unparenthesized};
 use crate::system::INFORMATION_SCHEMA;
 
 const VECTOR_AS_ARRAY: &str = "vector as array";
@@ -71,8 +71,12 @@ impl Binder<'_> {
             }
             _ => return Ok(None),
         };
-        let value = Typed::new(self.coerce(value.clone(), Type::Text, Coercion::Explicit)?, Type::Text);
-        self.call(function, vec![value]).map(Some)
+        let text = match value.ty {
+            // A name is what these print, which is not what their casts to text give.
+            Some(ty @ (Type::Bool | Type::Inet)) => Expr::Output(Box::new(value.expr.clone()), ty),
+            _ => self.coerce(value.clone(), Type::Text, Coercion::Explicit)?,
+        };
+        self.call(function, vec![Typed::new(text, Type::Text)]).map(Some)
     }
 
     /// `None` unless the function takes or gives what the table of functions cannot say.
@@ -158,6 +162,19 @@ impl Typed {
     pub(super) fn is_vector(&self) -> bool {
         matches!(&self.expr, Expr::Cast { value, .. } if matches!(&**value, Expr::Call(it, _) if it.name == VECTOR_AS_ARRAY))
     }
+}
+
+/// A result that is one of `values` would be a vector again, and is not printed or sorted as the array that we have.
+pub(super) fn refuse_vectors(construct: &str, values: &[Typed]) -> SqlResult<()> {
+    if values.iter().any(Typed::is_vector) && values.iter().all(|it| it.is_vector() || it.ty.is_none()) {
+        return Err(SqlError::unsupported(format_args!("{construct} of an oidvector or an int2vector"))
+            .with_hint("Cast it to an array."));
+    }
+    Ok(())
+}
+
+pub(super) fn is_cast_to_char(expr: &ast::Expr) -> bool {
+    matches!(unparenthesized(expr), ast::Expr::Cast { data_type, .. } if type_name(data_type).as_deref() == Some("char"))
 }
 
 fn name_of(kind: OidKind) -> Typed {

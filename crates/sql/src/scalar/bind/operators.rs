@@ -1,6 +1,6 @@
 //! Operators: arithmetic, AND and OR, `||`, and the choice among the others.
 
-use freshet_types::{SqlError, SqlResult, SqlState, Type};
+use freshet_types::{Declared, SqlError, SqlResult, SqlState, Type};
 use freshet_value::arithmetic::Arithmetic;
 use freshet_value::cast::Coercion;
 use freshet_value::compare::Comparison;
@@ -45,7 +45,7 @@ impl Binder<'_> {
                     Err(no_such_operator(&format!("{operator} {}", value.type_name())))
                 }
                 value if *operator == UnaryOperator::Minus => self.call("-", vec![value]),
-                value => Ok(value),
+                value => Ok(Typed { declared: Declared::Base, ..value }),
             },
             _ => Err(SqlError::unsupported(format_args!("operator {operator}"))),
         }

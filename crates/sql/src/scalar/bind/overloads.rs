@@ -1,8 +1,8 @@
-//! Refuses what the source might hand to [a function or operator of its own](freshet_value::locale::SourceOverrides).
+//! Refuses what the source might hand to [a function, operator or type of its own](freshet_value::locale::SourceOverrides).
 
-use freshet_types::{SqlResult, Type};
+use freshet_types::{SqlError, SqlResult, Type};
 use freshet_value::locale::Locale;
-use sqlparser::ast::ObjectName;
+use sqlparser::ast::{ArrayElemTypeDef, DataType, ObjectName};
 
 use super::{Binder, Purpose, Typed};
 use crate::scalar::name_in_schema;
@@ -18,6 +18,27 @@ pub fn check_overloads(name: &ObjectName, given: impl Iterator<Item = Option<Typ
 }
 
 impl Binder<'_> {
+    /// Refuses a built-in type's bare name, if a type of the source's own may come before it in the search path.
+    pub fn check_type_name(&self, data_type: &DataType) -> SqlResult<()> {
+        let overrides = &self.locale.overrides;
+        let name = match data_type {
+            _ if !overrides.have_types() => return Ok(()),
+            DataType::Array(ArrayElemTypeDef::SquareBracket(element, _)) => return self.check_type_name(element),
+            DataType::Custom(name, _) if name.0.len() > 1 => return Ok(()),
+            DataType::Custom(name, _) => name_in_schema(name, PG_CATALOG).unwrap_or_default().into_owned(),
+            other => other.to_string().to_lowercase(),
+        };
+        let is_hidden = match self.search_path {
+            Some(path) => path.searched().take_while(|it| *it != PG_CATALOG).any(|it| overrides.have_type(it, &name)),
+            None => overrides.have_type_anywhere(&name),
+        };
+        if is_hidden && overrides.have_type(PG_CATALOG, &name) {
+            return Err(SqlError::unsupported(format_args!("the source's own type {name}"))
+                .with_hint("For the built-in type, put pg_catalog before its name."));
+        }
+        Ok(())
+    }
+
     pub(super) fn check_operator(&self, symbol: impl ToString, left: &Typed, right: &Typed) -> SqlResult<()> {
         let overrides = &self.locale.overrides;
         if overrides.have_overloads() {

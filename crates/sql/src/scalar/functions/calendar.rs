@@ -3,6 +3,7 @@
 use chrono::{DateTime, Datelike, NaiveDate};
 use freshet_types::Type::{self, Bool, Date, Float8, Int4, Int8, Text, Time, Timestamp, TimestampTz};
 use freshet_types::{Interval, SqlError, SqlResult, SqlState, Value};
+use freshet_value::cast::{Coercion, cast};
 use freshet_value::compare::compare;
 use freshet_value::format::{MICROS_PER_DAY, checked_timestamp, date_of, is_infinite_date, is_infinite_timestamp};
 use freshet_value::interval::{self, MICROS_PER_HOUR, MICROS_PER_MINUTE, MICROS_PER_SECOND};
@@ -45,7 +46,14 @@ pub(super) static FUNCTIONS: &[Polymorphic] = &[
     function("overlaps", &[Is(TimestampTz); 4], BOOL, overlaps).taking_nulls(),
     function("overlaps", &[Is(Timestamp); 4], BOOL, overlaps).taking_nulls(),
     function("overlaps", &[Is(Time); 4], BOOL, overlaps).taking_nulls(),
+    function("nullif in zone", &[Is(Timestamp), Is(TimestampTz)], Is(Timestamp), null_if).taking_nulls(),
+    function("nullif in zone", &[Is(Date), Is(TimestampTz)], Is(Date), null_if).taking_nulls(),
 ];
+
+fn null_if(a: Arguments<'_>) -> SqlResult<Value> {
+    let instant = cast(a.values[0].clone(), a.types[0], TimestampTz, Coercion::Implicit, &a.context.locale)?;
+    Ok(if instant == a.values[1] { Value::Null } else { a.values[0].clone() })
+}
 
 fn out_of_range(what: &str) -> SqlError {
     SqlError::new(SqlState::DATETIME_FIELD_OVERFLOW, format!("{what} out of range"))

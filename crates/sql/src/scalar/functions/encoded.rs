@@ -5,6 +5,8 @@ use freshet_value::locale::Encoding;
 
 use super::{Arguments, Body, md5, text};
 
+const NAME_BYTES_MAX: usize = 63;
+
 pub(super) fn call(body: Body, a: Arguments<'_>) -> SqlResult<Value> {
     let encoding = a.context.locale.conventions.encoding;
     if encoding == Encoding::Utf8 {
@@ -19,11 +21,28 @@ pub(super) fn call(body: Body, a: Arguments<'_>) -> SqlResult<Value> {
         ("octet_length", _) => Ok(Value::Int(bytes()?.len() as i64)),
         ("bit_length", _) => Ok(Value::Int(8 * bytes()?.len() as i64)),
         ("ascii", _) => Ok(Value::Int(bytes()?.first().copied().unwrap_or(0).into())),
+        ("name", _) => text(cut_name(a.text(0)?, NAME_BYTES_MAX, encoding)?),
+        ("nameconcatoid", _) => {
+            let suffix = format!("_{}", a.integer(1)?);
+            text(cut_name(a.text(0)?, NAME_BYTES_MAX - suffix.len(), encoding)?.to_owned() + &suffix)
+        }
         _ if encoding != Encoding::SqlAscii => body(a),
         ("length" | "char_length" | "character_length", _) => Ok(Value::Int(bytes()?.len() as i64)),
         _ if tells_characters_apart(a) => Err(Encoding::refusal(a.name)),
         _ => body(a),
     }
+}
+
+/// To so many of the source's bytes.
+fn cut_name(name: &str, bytes_max: usize, encoding: Encoding) -> SqlResult<&str> {
+    const CHARACTER_BYTES_MAX: usize = 4;
+    let widest = |it: char| if it.is_ascii() { 1 } else { CHARACTER_BYTES_MAX };
+    let end = match encoding {
+        Encoding::Latin1 => Some(name.char_indices().nth(bytes_max).map_or(name.len(), |it| it.0)),
+        Encoding::Other => Some(name.len()).filter(|_| name.chars().map(widest).sum::<usize>() <= bytes_max),
+        Encoding::Utf8 | Encoding::SqlAscii => Some(name.len().min(bytes_max)),
+    };
+    end.and_then(|end| name.get(..end)).ok_or_else(|| Encoding::refusal("a long name"))
 }
 
 fn is_beyond_ascii(value: &Value) -> bool {

@@ -203,17 +203,12 @@ impl Function {
     pub fn call(&self, values: &[Value], context: &Context) -> SqlResult<Value> {
         match self.body {
             _ if values.iter().any(Value::is_null) => Ok(Value::Null),
-            Some(body) => encoded::call(
-                body,
-                Arguments {
-                    name: self.name,
-                    values,
-                    types: self.arguments,
-                    returns: self.returns,
-                    collated: None,
-                    context,
-                },
-            ),
+            Some(body) => {
+                let (name, types, returns) = (self.name, self.arguments, self.returns);
+                let result = encoded::call(body, Arguments { name, values, types, returns, collated: None, context })?;
+                values.iter().chain([&result]).try_for_each(|value| context.locale.check_interval(value))?;
+                Ok(result)
+            }
             None => Err(SqlError::unsupported(self.name)),
         }
     }

@@ -17,7 +17,7 @@ use sha2::{Digest, Sha256};
 use super::polymorphic::Slot::Any;
 use super::polymorphic::{CollationUse, INT, Polymorphic, TEXT, TEXTS, function};
 use super::{Arguments, Function, immutable, list, text};
-use crate::quote::{quote_name, quote_text};
+use crate::quote::{quote_name_in, quote_text};
 
 pub(super) static FIXED: &[Function] = &[
     immutable("translate", &[Text, Text, Text], Text, |a| {
@@ -30,7 +30,7 @@ pub(super) static FIXED: &[Function] = &[
     immutable("overlay", &[Text, Text, Int4], Text, |a| overlay(a, a.text(1)?.chars().count() as i64)),
     immutable("overlay", &[Text, Text, Int4, Int4], Text, |a| overlay(a, a.integer(3)?)),
     immutable("bit_length", &[Text], Int4, |a| Ok(Value::Int(8 * a.bytes(0)?.len() as i64))),
-    immutable("quote_ident", &[Text], Text, |a| text(quote_name(a.text(0)?))),
+    immutable("quote_ident", &[Text], Text, |a| text(quote_name_in(a.text(0)?, &a.context.locale))),
     immutable("encode", &[Bytea, Text], Text, encode),
     immutable("decode", &[Text, Text], Bytea, decode),
     immutable("convert_to", &[Text, Text], Bytea, |a| check_utf8(a).and(a.bytes(0)).map(|it| Value::Bytes(it.into()))),
@@ -150,7 +150,7 @@ fn format(a: Arguments<'_>) -> SqlResult<Value> {
         let value = match (kind, printed(a, index)?) {
             ('s', value) => value.unwrap_or_default(),
             ('L', value) => value.map_or("NULL".to_owned(), |value| quote_text(&value)),
-            ('I', Some(name)) => quote_name(&name),
+            ('I', Some(name)) => quote_name_in(&name, &a.context.locale),
             ('I', None) => return Err(SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, "an identifier cannot be null")),
             _ => return Err(refuse()),
         };

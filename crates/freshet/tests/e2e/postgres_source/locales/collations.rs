@@ -99,3 +99,18 @@ async fn without_the_sources_locale_order_is_refused_until_the_operator_names_a_
     assert_eq!(sql(&shop.replica.connect().await, "SELECT 'a' < 'B'").await, ["f"]);
     assert_mentions(&output_of(freshet().args(["status", &shop.replica.http_address])), &[stands_in]);
 }
+
+#[tokio::test]
+async fn functions_in_from_keep_a_columns_collation_and_a_char_does_not() {
+    let schema = r#"CREATE TABLE words (id int PRIMARY KEY, word text COLLATE "C", plain text); INSERT INTO words VALUES (1, 'a', 'a'), (2, 'B', 'B')"#;
+    let shop = Shop::start(Postgres::start_at_least(17, LOGICAL).await, ENGLISH, schema, &[]).await;
+    let queries = r#"SELECT min(m[1]) FROM words, regexp_matches(word, '.') AS m
+        SELECT min(m[1]) FROM (SELECT regexp_matches(word, '.') AS m FROM words) AS matches
+        SELECT min(r) FROM words, reverse(word) AS r
+        SELECT min(r) FROM words, reverse(plain) AS r
+        SELECT min(word::"char"::text), min((word::"char")::text || '') FROM words
+        SELECT id FROM words ORDER BY plain::"char"
+        SELECT quote_ident('json'), format('%I', 'system_user')
+        SELECT word FROM pg_get_keywords() WHERE (quote_ident(word) = word) <> (catcode = 'U')"#;
+    shop.sessions().await.assert_same(queries).await;
+}

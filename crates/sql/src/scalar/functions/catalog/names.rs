@@ -11,7 +11,7 @@ use freshet_value::format::oid::{OID, kind_name, kind_named};
 use freshet_value::format::{parse_printed, type_oid};
 
 use super::{Arguments, CLASS, Function, reader, text};
-use crate::quote::quote_name;
+use crate::quote::quote_name_in;
 use crate::scalar::type_of;
 use crate::statement::Context;
 use crate::system::names::{
@@ -119,7 +119,7 @@ fn function_name(oid: i64, printed: String, context: &Context) -> SqlResult<Stri
     for (_, prefix) in prefixes.iter().rev() {
         visible.extend(all.iter().filter_map(|(key, oid)| Some((key.strip_prefix(prefix)?, oid.clone()?))));
     }
-    let (schema, bare) = (quote_name(&name.schema), quote_name(&name.table));
+    let (schema, bare) = (quote_name_in(&name.schema, &context.locale), quote_name_in(&name.table, &context.locale));
     Ok(if visible.into_values().eq([oid.to_string()]) { bare } else { format!("{schema}.{bare}") })
 }
 

@@ -4,7 +4,7 @@ use freshet_types::Type::{self, Bool, Float4, Float8, Int2, Int4, Int8, Json, Js
 use freshet_types::row::Field;
 use freshet_types::{SqlError, SqlResult, SqlState, Value};
 use freshet_value::cast::{Coercion, cast};
-use freshet_value::jsonb::{Jsonb, items_of, members_of, string_of};
+use freshet_value::jsonb::{Jsonb, items_of, members_of, quoted, string_of};
 
 use crate::scalar::functions::polymorphic::Slot::{ArrayOf, Is};
 use crate::scalar::functions::polymorphic::{BOOL, Polymorphic, TEXT, TEXTS, function};
@@ -121,9 +121,12 @@ fn records(a: Arguments<'_>) -> SqlResult<Value> {
     list(items(a)?.into_iter().map(|item| text(expect(item, "object")?)))
 }
 
-/// In a record, a null is NULL.
+/// In a record, a null is NULL, and a string is written anew.
 fn field(a: Arguments<'_>) -> SqlResult<Value> {
-    as_type(member(a.text(0)?, a.text(1)?)?.filter(|value| kind(value) != "null"), a.returns)
+    match member(a.text(0)?, a.text(1)?)? {
+        Some(string) if kind(string) == "string" => text(quoted(&string_of(string)?)),
+        value => as_type(value.filter(|value| kind(value) != "null"), a.returns),
+    }
 }
 
 /// Of a key that a `json` has twice, the last counts.

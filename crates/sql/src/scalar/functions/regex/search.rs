@@ -144,6 +144,9 @@ impl Compiled {
 
     /// Of a match that [`Compiled::find`] gave. The whole of it comes first.
     pub fn groups<'t>(&self, text: &'t str, found: Range<usize>) -> SqlResult<Vec<Option<&'t str>>> {
+        if self.translation.groups != self.tree.properties().explicit_captures_len() {
+            return Err(refusal(&self.key.0).with_hint("Leave out the group that is repeated no times."));
+        }
         if self.group_count() == 0 {
             return Ok(vec![Some(&text[found])]);
         }

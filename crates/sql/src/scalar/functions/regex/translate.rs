@@ -51,6 +51,8 @@ pub struct Translation {
     pub lazy: Vec<bool>,
     /// A group has a quantifier.
     pub repeats_group: bool,
+    /// How many capture. The crate drops one that is repeated no times.
+    pub groups: usize,
 }
 
 struct Translator<'a> {
@@ -125,6 +127,7 @@ impl Translator<'_> {
             _ => next.to_string(),
         };
         self.out.has_alternatives |= next == '|';
+        self.out.groups += usize::from(text == "(");
         self.push(&text);
         Ok(())
     }

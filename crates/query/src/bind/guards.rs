@@ -1,0 +1,94 @@
+//! What can fail is computed only for the rows that ask for it.
+//!
+//! DataFusion holds to that for the branches of a CASE, and for nothing else. So a later argument of `coalesce`, and what an
+//! aggregate with a FILTER is fed, become such branches. A subquery leaves its branch when it is [unnested](super::unnest), and
+//! takes its [`Guards`] along. What cannot fail is left as it is, since that is faster.
+
+use datafusion::common::tree_node::TreeNode;
+use datafusion::logical_expr::expr::Case;
+use datafusion::logical_expr::utils::split_conjunction_owned;
+use datafusion::logical_expr::{Expr, LogicalPlan, lit};
+
+use super::shared::count_nodes;
+use crate::functions::deferred::is_deferred;
+use crate::functions::operation::Operation;
+
+/// The conditions under which a part of an expression is asked for. Each is asked only where those before it hold.
+#[derive(Clone, Default)]
+pub struct Guards(Vec<Expr>);
+
+impl Guards {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn and(mut self, condition: Expr) -> Guards {
+        self.0.extend(split_conjunction_owned(condition));
+        self
+    }
+
+    /// Those that can be asked again, of rows that have what `is_at_hand`. They let through at least the same rows.
+    pub fn repeatable(&self, is_at_hand: impl Fn(&Expr) -> bool) -> Guards {
+        let mut has_gap = false;
+        let keeps = |condition: &&Expr| {
+            let is_kept = !condition.is_volatile() && is_at_hand(condition) && !(has_gap && can_fail(condition));
+            has_gap |= !is_kept;
+            is_kept
+        };
+        Guards(self.0.iter().filter(keeps).cloned().collect())
+    }
+
+    pub fn exprs(&self) -> &[Expr] {
+        &self.0
+    }
+
+    /// NULL for the rows that they leave out.
+    pub fn around(&self, value: Expr) -> Expr {
+        match &self.0[..] {
+            [] => value,
+            [only] => Expr::Case(Case::new(None, vec![(only.clone().into(), value.into())], None)),
+            all => {
+                let stops = all.iter().map(|it| (it.clone().is_not_true().into(), lit(false).into()));
+                let holds = Expr::Case(Case::new(None, stops.collect(), Some(lit(true).into())));
+                Guards(vec![holds]).around(value)
+            }
+        }
+    }
+}
+
+/// `coalesce` of two values or more. All but the last are copied.
+pub fn first_known(mut values: Vec<Expr>) -> Expr {
+    let last = values.pop().map(Box::new);
+    let branches = values.into_iter().map(|value| (value.clone().is_not_null().into(), value.into()));
+    Expr::Case(Case::new(None, branches.collect(), last))
+}
+
+pub fn can_fail(expr: &Expr) -> bool {
+    let fails = |node: &Expr| {
+        Ok(match node {
+            Expr::ScalarFunction(call) => match call.func.inner().downcast_ref::<Operation>() {
+                Some(operation) => operation.can_fail(&call.args),
+                None => is_deferred(node) || matches!(call.name(), "only" | "alike"),
+            },
+            Expr::ScalarSubquery(subquery) => value_can_fail(&subquery.subquery),
+            Expr::Exists(test) => rows_can_fail(&test.subquery.subquery),
+            Expr::SetComparison(test) => rows_can_fail(&test.subquery.subquery),
+            _ => false,
+        })
+    };
+    matches!(expr.exists(fails), Ok(true))
+}
+
+pub fn value_can_fail(subquery: &LogicalPlan) -> bool {
+    subquery.max_rows().is_none_or(|rows| rows > 1) || rows_can_fail(subquery)
+}
+
+pub fn rows_can_fail(plan: &LogicalPlan) -> bool {
+    matches!(plan.exists(|node| Ok(node.expressions().iter().any(can_fail))), Ok(true))
+}
+
+/// Whether it can fail for one outer row, and not for another.
+pub fn fails_by_outer_row(subquery: &LogicalPlan) -> bool {
+    let fails = |part: &Expr| Ok(matches!(part, Expr::ScalarFunction(_)) && part.contains_outer() && can_fail(part));
+    count_nodes(subquery, |node| node.expressions().iter().any(|expr| matches!(expr.exists(fails), Ok(true)))) > 0
+}
