@@ -87,7 +87,7 @@ pub async fn walk_every_type(source: &Server, replica: &Server) -> Result<Walk> 
             let sql =
                 question.replace("{table}", table).replace("{literal}", literals.lines().nth(1).unwrap_or("NULL"));
             let expectation = Expectation { columns: vec![Leeway::Order(None); 3], is_ordered: true };
-            let query = Query { sql, expectation };
+            let query = Query { sql, expectation, is_guarded: false };
             let outcome = match pair.ask(&query).await.with_context(|| format!("{ty}: {}", query.sql))? {
                 Outcome::Invalid { failure, is_answered: true }
                     if failure.sqlstate.starts_with("42") && failure.message != ADDED_IN_18 =>

@@ -7,6 +7,8 @@
 //!                     └────→ generate ───┘
 //! ```
 //!
+//! The rough [`Schedule`] adds `traps.toml`, `migrations` and long tables.
+//!
 //! To have a new type or function tried, add it to `families.toml`. Apart from that, `every_type` asks a few
 //! fixed questions of each type that the source has.
 
@@ -14,6 +16,7 @@ mod answers;
 mod every_type;
 mod families;
 mod generate;
+mod migrations;
 mod pair;
 mod patterns;
 mod run;
@@ -23,5 +26,5 @@ mod writes;
 
 pub use every_type::{EVERY_TYPE_SCHEMA, Walk, walk_every_type};
 pub use run::{Options, QUERIES_PER_SEED, run};
-pub use tables::schema;
+pub use tables::{Schedule, schema};
 pub use tally::Tally;

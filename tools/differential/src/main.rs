@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::{Args, Parser};
-use freshet_differential::{EVERY_TYPE_SCHEMA, Options, run, schema, walk_every_type};
+use freshet_differential::{EVERY_TYPE_SCHEMA, Options, Schedule, run, schema, walk_every_type};
 use freshet_net::sql_client::Server;
 
 /// Compares a replica's answers with its source's. Exits with 0 if none was wrong, 1 if one was, and 2 if it could not run.
@@ -14,11 +14,15 @@ enum Command {
         /// For `every-type`, and not for `run`
         #[arg(long)]
         every_type: bool,
+        #[arg(long, default_value = "plain")]
+        schedule: Schedule,
     },
     /// Writes to that database, and asks both sides 2,000 random queries for each seed.
     Run {
         #[command(flatten)]
         sides: Sides,
+        #[arg(long, default_value = "plain")]
+        schedule: Schedule,
         #[arg(long, default_value_t = 0)]
         first_seed: u64,
         #[arg(long, default_value_t = 1)]
@@ -51,15 +55,31 @@ struct Sides {
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> ExitCode {
     let (tally, shows_reasons) = match Command::parse() {
-        Command::Schema { every_type } => {
-            print!("{}", if every_type { EVERY_TYPE_SCHEMA.to_owned() } else { schema() });
+        Command::Schema { every_type, schedule } => {
+            print!("{}", if every_type { EVERY_TYPE_SCHEMA.to_owned() } else { schema(schedule) });
             return ExitCode::SUCCESS;
         }
-        Command::Run { sides: Sides { source, replica, reasons }, first_seed, seeds, time_max, sessions, stop } => {
+        Command::Run {
+            sides: Sides { source, replica, reasons },
+            schedule,
+            first_seed,
+            seeds,
+            time_max,
+            sessions,
+            stop,
+        } => {
             let seeds = first_seed..first_seed + seeds;
             (
-                run(&Options { source, replica, seeds, time_max: time_max.into(), sessions, stops_when_wrong: stop })
-                    .await,
+                run(&Options {
+                    source,
+                    replica,
+                    schedule,
+                    seeds,
+                    time_max: time_max.into(),
+                    sessions,
+                    stops_when_wrong: stop,
+                })
+                .await,
                 reasons,
             )
         }

@@ -52,6 +52,9 @@ impl Pair {
         }
         Ok(match (source, answer(&self.replica, &query.sql).await?) {
             (Err(failure), replica) => Outcome::Invalid { failure, is_answered: replica.is_ok() },
+            (Ok(_), Err(failure)) if query.is_guarded && failure.sqlstate.starts_with('2') => {
+                Outcome::Wrong(format!("replica: {}", failure.message))
+            }
             (Ok(_), Err(failure)) => Outcome::Refused(failure),
             (Ok(source), Ok(replica)) => match query.expectation.first_difference(&source, &replica) {
                 Some(rows) => {

@@ -11,21 +11,28 @@ use freshet_net::sql_client::Server;
 use futures::future::try_join_all;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
 
 use crate::generate;
+use crate::migrations::{migration, restoration};
 use crate::pair::Pair;
+use crate::patterns::pick;
+use crate::tables::{LONG_TABLES, Schedule, TABLES, Table};
 use crate::tally::Tally;
 use crate::writes::Values;
 
 /// The time zone of each round. One has a change of half an hour in summer.
 const ZONES: [&str; 4] = ["DEFAULT", "'Europe/London'", "DEFAULT", "'Australia/Lord_Howe'"];
 const QUERIES_PER_ROUND: usize = 500;
+const QUERIES_PER_MIGRATION: usize = 250;
+const MIGRATED_TABLES: usize = 8;
 pub const QUERIES_PER_SEED: usize = ZONES.len() * QUERIES_PER_ROUND;
 
 pub struct Options {
     /// A database that [`schema`](crate::schema) has prepared.
     pub source: Server,
     pub replica: Server,
+    pub schedule: Schedule,
     pub seeds: Range<u64>,
     /// No seed begins after this long.
     pub time_max: Duration,
@@ -46,23 +53,40 @@ pub async fn run(options: &Options) -> Result<Tally> {
         let dice = &mut StdRng::seed_from_u64(seed);
         let values = Values::draw(&writer.source, dice).await?;
         writer.write(&values.refill(dice)).await?;
+        let long_table = (options.schedule == Schedule::Rough).then(|| pick(&LONG_TABLES, dice));
+        let mut migrated: Vec<&Table> = Vec::new();
+        if let Some(long) = long_table {
+            writer.write(&values.refill_in_runs(long, dice)).await?;
+            migrated.extend(TABLES.choose_multiple(dice, MIGRATED_TABLES).chain([long]));
+        }
         for (round, zone) in ZONES.into_iter().enumerate() {
             writer.write(&values.changes(dice)).await?;
-            let queries: Vec<_> = (0..QUERIES_PER_ROUND).map(|_| generate::query(&values, version, dice)).collect();
-            let (queries, place) =
-                (RefCell::new(queries.iter()), format!("seed {seed}, round {round}, time zone {zone}"));
-            let ask_all = async |pair: &Pair| {
-                pair.begin_round(zone).await?;
-                while let Some(query) = { queries.borrow_mut().next() } {
-                    let outcome = pair.ask(query).await.with_context(|| format!("{place}: {}", query.sql))?;
-                    tally.borrow_mut().count(outcome, &query.sql, &place);
+            let queries: Vec<_> =
+                (0..QUERIES_PER_ROUND).map(|_| generate::query(&values, version, long_table, dice)).collect();
+            let place = format!("seed {seed}, round {round}, time zone {zone}");
+            for queries in queries.chunks(if migrated.is_empty() { QUERIES_PER_ROUND } else { QUERIES_PER_MIGRATION }) {
+                if let Some(long) = long_table {
+                    let tables: Vec<_> = migrated.choose_multiple(dice, MIGRATED_TABLES / 2).collect();
+                    let statements: String = tables.iter().map(|table| migration(table, &values, dice)).collect();
+                    writer.write(&(statements + &values.change(long, dice))).await?;
                 }
-                anyhow::Ok(())
-            };
-            try_join_all(pairs.iter().map(ask_all)).await?;
-            if options.stops_when_wrong && !tally.borrow().passes() {
-                return Ok(tally.into_inner());
+                let queries = RefCell::new(queries.iter());
+                let ask_all = async |pair: &Pair| {
+                    pair.begin_round(zone).await?;
+                    while let Some(query) = { queries.borrow_mut().next() } {
+                        let outcome = pair.ask(query).await.with_context(|| format!("{place}: {}", query.sql))?;
+                        tally.borrow_mut().count(outcome, &query.sql, &place);
+                    }
+                    anyhow::Ok(())
+                };
+                try_join_all(pairs.iter().map(ask_all)).await?;
+                if options.stops_when_wrong && !tally.borrow().passes() {
+                    return Ok(tally.into_inner());
+                }
             }
+        }
+        if !migrated.is_empty() {
+            writer.write(&migrated.into_iter().map(restoration).collect::<String>()).await?;
         }
     }
     Ok(tally.into_inner())

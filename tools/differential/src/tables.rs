@@ -2,6 +2,8 @@
 //!
 //! Each column type leads two of them: `with_NAME`, keyed by `id`, and `by_NAME`, keyed by that column. Both have
 //! a few more columns of other types. In all tables `id` is unique.
+//!
+//! The rough schedule also has a view of each, and a few long tables, among which all the column types are dealt out.
 
 use std::sync::LazyLock;
 
@@ -12,6 +14,16 @@ use rand::seq::IndexedRandom;
 use crate::families::{FAMILIES, Family, family};
 
 const OTHER_COLUMNS: usize = 4;
+const LONG_TABLE_COUNT: usize = 7;
+
+/// What a seed plays. The same number gives other rows and queries in each.
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum Schedule {
+    /// Small tables that keep their shape
+    Plain,
+    /// Also the forms that once were wrong, migrations between queries, and tables of many batches
+    Rough,
+}
 
 pub static COLUMNS: LazyLock<Vec<Column>> = LazyLock::new(|| {
     let of = |family: &'static Family| {
@@ -33,6 +45,15 @@ pub static TABLES: LazyLock<Vec<Table>> = LazyLock::new(|| {
         }
     }
     tables
+});
+
+pub static LONG_TABLES: LazyLock<Vec<Table>> = LazyLock::new(|| {
+    let table = |index| Table {
+        name: format!("long_{index}"),
+        key: "id".to_owned(),
+        columns: COLUMNS.iter().skip(index).step_by(LONG_TABLE_COUNT).collect(),
+    };
+    (0..LONG_TABLE_COUNT).map(table).collect()
 });
 
 pub struct Column {
@@ -58,13 +79,31 @@ impl Table {
         [("id", family("int"))].into_iter().chain(self.columns.iter().map(|column| (&*column.name, column.family)))
     }
 
-    fn definition(&self) -> String {
+    pub fn column_list(&self) -> String {
+        self.names_and_families().map(|(name, _)| name).collect::<Vec<_>>().join(", ")
+    }
+
+    pub fn view(&self) -> String {
+        format!("view_{}", self.name)
+    }
+
+    pub fn view_definition(&self) -> String {
+        format!("CREATE VIEW {} AS SELECT {} FROM {};\n", self.view(), self.column_list(), self.name)
+    }
+
+    pub fn definition(&self) -> String {
         let columns: String = self.columns.iter().map(|column| format!("{} {}, ", column.name, column.ty)).collect();
         format!("CREATE TABLE {} (id int NOT NULL, {columns}PRIMARY KEY ({}));\n", self.name, self.key)
     }
 }
 
 /// Statements that prepare an empty database on the source. Its machine needs the locale `en_US.UTF-8`.
-pub fn schema() -> String {
-    include_str!("setup.sql").to_owned() + &TABLES.iter().map(Table::definition).collect::<String>()
+pub fn schema(schedule: Schedule) -> String {
+    let mut schema = include_str!("setup.sql").to_owned();
+    schema.extend(TABLES.iter().map(Table::definition));
+    if schedule == Schedule::Rough {
+        schema.extend(LONG_TABLES.iter().map(Table::definition));
+        schema.extend(TABLES.iter().chain(&*LONG_TABLES).map(Table::view_definition));
+    }
+    schema
 }

@@ -13,6 +13,9 @@ use crate::tables::{COLUMNS, Column, TABLES, Table};
 
 const VALUES_PER_FAMILY: usize = 12;
 const IDS: u32 = 14;
+/// A report reads 4,096 rows at a time.
+const LONG_ROWS: u32 = 13_000;
+const RUN_LENGTHS: [u32; 6] = [300, 1_000, 3_000, 4_096, 5_000, 9_000];
 
 /// Quoted literals, by the type that accepts them and their family.
 pub struct Values(BTreeMap<(&'static str, &'static str), Vec<String>>);
@@ -51,12 +54,26 @@ impl Values {
         statements
     }
 
+    /// Fills a long table anew. Each column keeps a value for a run of rows, so that a whole batch may have only one.
+    pub fn refill_in_runs(&self, table: &Table, dice: &mut StdRng) -> String {
+        let column = |index: usize| {
+            let length = *pick(&RUN_LENGTHS, dice);
+            let run = |run| format!("WHEN {run} THEN {} ", self.cell(table, index, dice).expect("it is no key"));
+            format!("CASE id / {length} % 5 {}END::{}", (0..5).map(run).collect::<String>(), table.columns[index].ty)
+        };
+        let (name, columns) = (&table.name, table.column_list());
+        let values = (0..table.columns.len()).map(column).collect::<Vec<_>>().join(", ");
+        format!(
+            "TRUNCATE {name}; INSERT INTO {name} ({columns}) SELECT id, {values} FROM generate_series(0, {LONG_ROWS}) id;\n"
+        )
+    }
+
     /// A few changes to every table, of keys too.
     pub fn changes(&self, dice: &mut StdRng) -> String {
         TABLES.iter().flat_map(|table| [table; 3]).map(|table| self.change(table, dice)).collect()
     }
 
-    fn change(&self, table: &Table, dice: &mut StdRng) -> String {
+    pub fn change(&self, table: &Table, dice: &mut StdRng) -> String {
         let (name, id) = (&table.name, dice.random_range(0..IDS));
         let index = dice.random_range(0..table.columns.len());
         let column = &table.columns[index].name;
@@ -75,13 +92,14 @@ impl Values {
     fn insert(&self, table: &Table, id: u32, dice: &mut StdRng) -> String {
         let cells: Option<Vec<_>> = (0..table.columns.len()).map(|index| self.cell(table, index, dice)).collect();
         let insert = |cells: Vec<String>| {
-            format!("INSERT INTO {} VALUES ({id}, {}) ON CONFLICT DO NOTHING;\n", table.name, cells.join(", "))
+            let (name, columns) = (&table.name, table.column_list());
+            format!("INSERT INTO {name} ({columns}) VALUES ({id}, {}) ON CONFLICT DO NOTHING;\n", cells.join(", "))
         };
         cells.map(insert).unwrap_or_default()
     }
 
     /// `None` for a key that accepts none of the values.
-    fn cell(&self, table: &Table, index: usize, dice: &mut StdRng) -> Option<String> {
+    pub fn cell(&self, table: &Table, index: usize, dice: &mut StdRng) -> Option<String> {
         let Column { ty, family, .. } = table.columns[index];
         let (values, is_key) = (&self.0[&(*ty, &*family.name)], index == 0 && !table.is_keyed_by_id());
         match values.is_empty() {

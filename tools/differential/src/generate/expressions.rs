@@ -37,6 +37,7 @@ impl Generator<'_> {
         let columns: Vec<_> = scope.columns.iter().filter(|column| column.family == family).collect();
         match self.dice.random_range(0..100) {
             _ if depth == 0 => {}
+            88..100 if self.is_rough => return self.trapped_value(family, scope, depth - 1),
             0..20 if !family.forms.is_empty() => {
                 let form = self.pick(&family.forms);
                 return Expr::exact(self.form(&form, scope, depth - 1), family);

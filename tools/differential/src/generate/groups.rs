@@ -89,7 +89,10 @@ impl Generator<'_> {
         }
         let key = self.any_value(rows, 1);
         over += &format!("ORDER BY {}{}", key.sql, self.direction());
-        let bounds = "BETWEEN «UNBOUNDED|0|1|2» PRECEDING AND «CURRENT ROW|1 FOLLOWING|UNBOUNDED FOLLOWING»";
+        let bounds = match self.is_long {
+            true => "BETWEEN «UNBOUNDED|0|1|2» PRECEDING AND «CURRENT ROW|1 FOLLOWING»",
+            false => "BETWEEN «UNBOUNDED|0|1|2» PRECEDING AND «CURRENT ROW|1 FOLLOWING|UNBOUNDED FOLLOWING»",
+        };
         let int = family("int");
         let (call, frame) = match (self.dice.random_range(0..100), &rows.unique) {
             (0..25, _) => (Expr::exact(self.expand("«rank|dense_rank»()"), int), String::new()),
@@ -178,6 +181,7 @@ impl Generator<'_> {
         Query {
             sql,
             expectation: Expectation { columns: vec![Leeway::Order(None), Leeway::Rounding], is_ordered: false },
+            is_guarded: false,
         }
     }
 }

@@ -7,6 +7,7 @@
 mod expressions;
 mod groups;
 mod selects;
+mod traps;
 
 use rand::Rng;
 use rand::rngs::StdRng;
@@ -14,11 +15,16 @@ use rand::rngs::StdRng;
 use crate::answers::{Expectation, Leeway};
 use crate::families::Family;
 use crate::patterns::{expand, pick};
+use crate::tables::Table;
 use crate::writes::Values;
+
+const LONG_PERCENT: u32 = 2;
 
 pub struct Query {
     pub sql: String,
     pub expectation: Expectation,
+    /// Whatever can fail in it is guarded, so that no error may blame the data.
+    pub is_guarded: bool,
 }
 
 #[derive(Clone)]
@@ -54,12 +60,25 @@ struct Generator<'a> {
     source_version: i32,
     aliases: u32,
     common_tables: Vec<(String, Select)>,
+    /// Only if this is set may the dice be thrown for anything that the plain schedule lacks.
+    is_rough: bool,
+    /// The table that the query begins with, until it has been used.
+    long_table: Option<&'static Table>,
+    /// Nothing may then take time by the square of a table's rows.
+    is_long: bool,
 }
 
 /// `source_version` is the major version of PostgreSQL, some of whose own faults are stepped around.
-pub fn query(values: &Values, source_version: i32, dice: &mut StdRng) -> Query {
-    let mut generator = Generator { dice, values, source_version, aliases: 0, common_tables: Vec::new() };
+/// The rough schedule has a `long_table`.
+pub fn query(values: &Values, source_version: i32, long_table: Option<&'static Table>, dice: &mut StdRng) -> Query {
+    let is_rough = long_table.is_some();
+    let long_table = long_table.filter(|_| dice.random_ratio(LONG_PERCENT, 100));
+    let (is_long, common_tables) = (long_table.is_some(), Vec::new());
+    let mut generator =
+        Generator { dice, values, source_version, aliases: 0, common_tables, is_rough, long_table, is_long };
     let select = match generator.dice.random_range(0..100) {
+        choice if is_long => generator.select(&Scope { subqueries: u32::from(choice < 25), ..Scope::default() }, None),
+        _ if is_rough && generator.chance(20) => return generator.trap(),
         0..2 => return generator.statistics(),
         2..6 => generator.in_set_order(),
         6..10 => generator.constants(),
@@ -73,7 +92,7 @@ pub fn query(values: &Values, source_version: i32, dice: &mut StdRng) -> Query {
         |it: &Expr| if it.is_chosen { Leeway::Choice(it.family.twins) } else { Leeway::Order(it.family.twins) };
     let expectation =
         Expectation { columns: select.columns.iter().map(leeway).collect(), is_ordered: select.is_ordered };
-    Query { sql: select.sql, expectation }
+    Query { sql: select.sql, expectation, is_guarded: false }
 }
 
 impl Generator<'_> {

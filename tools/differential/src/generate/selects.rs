@@ -141,7 +141,7 @@ impl Generator<'_> {
         let wanted = wanted.or_else(|| (!outer.columns.is_empty()).then(|| self.family(outer)));
         let (mut sql, mut rows) = self.relation(outer.subqueries, wanted);
         for percent in [28, 20] {
-            if !self.chance(percent) {
+            if !self.chance(percent) || self.is_long && percent == 20 {
                 break;
             }
             let shared = self.family(&rows);
@@ -204,6 +204,9 @@ impl Generator<'_> {
 
     /// One that has a column of the family `wanted`, if any has.
     pub(super) fn table(&mut self, wanted: Option<&'static Family>) -> (String, Scope) {
+        if let Some(table) = self.long_table.take() {
+            return self.scope_of(table);
+        }
         let has = |table: &&Table| table.columns.iter().any(|column| Some(column.family) == wanted);
         let fitting: Vec<_> = TABLES.iter().filter(has).collect();
         let table = fitting.choose(self.dice).copied().or_else(|| TABLES.choose(self.dice));
@@ -214,6 +217,7 @@ impl Generator<'_> {
         let alias = self.alias();
         let columns = table.names_and_families().map(|(name, family)| Expr::exact(format!("{alias}.{name}"), family));
         let scope = Scope { columns: columns.collect(), unique: Some(vec![format!("{alias}.id")]), subqueries: 0 };
-        (format!("{} {alias}", table.name), scope)
+        let name = if self.is_rough && self.chance(12) { table.view() } else { table.name.clone() };
+        (format!("{name} {alias}"), scope)
     }
 }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use freshet_differential::{EVERY_TYPE_SCHEMA, Options, run, schema, walk_every_type};
+use freshet_differential::{EVERY_TYPE_SCHEMA, Options, Schedule, run, schema, walk_every_type};
 use freshet_net::status::Role;
 
 use crate::harness::{Node, Postgres, connect, sql};
@@ -33,6 +33,7 @@ async fn follow(locale: &str, zone: &str, schema: &str) -> Followed {
     let options = Options {
         source: url.parse().unwrap(),
         replica: replica.url().parse().unwrap(),
+        schedule: Schedule::Plain,
         seeds: seeds(),
         time_max: Duration::MAX,
         sessions: std::env::var("QUERY_SESSIONS").map_or(4, |sessions| sessions.parse().unwrap()),
@@ -57,14 +58,21 @@ async fn ask_random_queries(options: &Options) {
 
 #[tokio::test]
 async fn random_queries_in_the_c_locale_and_utc() {
-    ask_random_queries(&follow("C", "UTC", &schema()).await.options).await;
+    ask_random_queries(&follow("C", "UTC", &schema(Schedule::Plain)).await.options).await;
 }
 
 #[tokio::test]
 async fn random_queries_in_english_and_new_york() {
     const OTHER_SEEDS: u64 = 1 << 32;
-    let mut followed = follow("en_US.UTF-8", "America/New_York", &schema()).await;
+    let mut followed = follow("en_US.UTF-8", "America/New_York", &schema(Schedule::Plain)).await;
     followed.options.seeds = seeds().start + OTHER_SEEDS..seeds().end + OTHER_SEEDS;
+    ask_random_queries(&followed.options).await;
+}
+
+#[tokio::test]
+async fn random_queries_of_forms_that_were_wrong_between_migrations_and_over_long_runs() {
+    let mut followed = follow("en_US.UTF-8", "Europe/Berlin", &schema(Schedule::Rough)).await;
+    followed.options.schedule = Schedule::Rough;
     ask_random_queries(&followed.options).await;
 }
 
