@@ -10,7 +10,8 @@ use freshet_value::typing::{common_type, element_type};
 use sqlparser::ast::{self, JoinConstraint, TableFactor};
 
 use super::domain::is_correlated;
-use super::guards::Guards;
+use super::guards::{can_fail, rows_can_fail};
+use super::lateral_guards::guards_of_side;
 use super::relation::{Attribute, Relation, both, build, extend};
 use super::scope::{Clause, columns_used, visible};
 use super::set_functions::TableCall;
@@ -85,13 +86,15 @@ impl Binder<'_> {
         refuse(!matches!(kind, JoinType::Inner | JoinType::Left), "LATERAL in a RIGHT or FULL JOIN")?;
         let inner = self.unnest(right.plan)?;
         let outer = share(self.unnest(left.plan)?)?;
-        let (inner, mut conditions) = self.for_each_row(&outer, inner, &Guards::default())?;
         let attributes = both(&left.attributes, &right.attributes)?;
-        match constraint {
-            None => {}
-            Some(JoinConstraint::On(on)) => conditions.push(self.on(on, &attributes)?),
+        let on = match constraint {
+            None => None,
+            Some(JoinConstraint::On(on)) => Some(self.on(on, &attributes)?),
             Some(_) => return Err(SqlError::unsupported("a LATERAL join without ON")),
-        }
+        };
+        let guards = on.as_ref().filter(|_| rows_can_fail(&inner)).map(|on| guards_of_side(on, &outer));
+        let (inner, mut conditions) = self.for_each_row(&outer, inner, &guards.unwrap_or_default())?;
+        conditions.extend(on);
         Ok(Relation { plan: build(outer, |plan| plan.join_on(inner, kind, conditions))?, attributes })
     }
 
@@ -99,6 +102,7 @@ impl Binder<'_> {
     /// it becomes a column of that side.
     fn compute_subqueries_before(&mut self, on: Expr, sides: [LogicalPlan; 2]) -> SqlResult<(Expr, [LogicalPlan; 2])> {
         let mut computed = [Vec::new(), Vec::new()];
+        let guards = sides.each_ref().map(|side| guards_of_side(&on, side));
         let on = on.transform_down(|node| {
             let uses =
                 |side: &LogicalPlan| node.exists(|part| Ok(columns_used(part).any(|id| side.schema().has_column(id))));
@@ -112,7 +116,7 @@ impl Binder<'_> {
                 return Ok(Transformed::no(node));
             }
             let (side, column) = (usize::from(uses(&sides[1])?), self.attribute("subquery", Type::Bool));
-            computed[side].push(column.defined_as(node));
+            computed[side].push(column.defined_as(if can_fail(&node) { guards[side].around(node) } else { node }));
             Ok(Transformed::yes(column.expr()))
         });
         let (on, [left, right], [ours, theirs]) = (on.explained()?.data, sides, computed);

@@ -1,4 +1,4 @@
-//! A WHERE clause [guards](super::guards) the LATERAL subqueries in FROM, by its conditions on the tables before them.
+//! A WHERE clause [guards](super::guards) the LATERAL subqueries in FROM, by its conditions on the tables before them. So does an ON.
 //!
 //! Such a subquery has been joined to a [copy](super::domain) of those tables by the time that WHERE is bound. DataFusion moves
 //! a condition down only to the original, so here it is put on both.
@@ -9,19 +9,14 @@ use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use freshet_types::SqlResult;
 
-use super::guards::rows_can_fail;
+use super::guards::{Guards, rows_can_fail};
 use super::lower::is_repeatable;
 use super::relation::filtered;
 use crate::error::Explained;
 
 pub fn guard_laterals(mut from: LogicalPlan, filter: &Expr) -> SqlResult<LogicalPlan> {
     for tables in copied_tables(&from) {
-        let is_theirs = |it: &&Expr| {
-            let names_them = it.any_column_refs() && it.column_refs().iter().all(|id| tables.schema().has_column(id));
-            names_them && is_repeatable(it) && !it.contains_outer()
-        };
-        let guarded =
-            filtered(tables.clone(), split_conjunction(filter).into_iter().filter(is_theirs).cloned().collect())?;
+        let guarded = filtered(tables.clone(), guards_of_side(filter, &tables).exprs().to_vec())?;
         let replaced = from.transform_down(|node| {
             Ok(if node == tables {
                 Transformed::new(guarded.clone(), true, TreeNodeRecursion::Jump)
@@ -32,6 +27,15 @@ pub fn guard_laterals(mut from: LogicalPlan, filter: &Expr) -> SqlResult<Logical
         from = replaced.explained()?.data;
     }
     Ok(from)
+}
+
+/// Those parts of a condition that can be asked again, of `tables` alone.
+pub fn guards_of_side(condition: &Expr, tables: &LogicalPlan) -> Guards {
+    let is_theirs = |it: &&Expr| {
+        let names_them = it.any_column_refs() && it.column_refs().iter().all(|id| tables.schema().has_column(id));
+        names_them && is_repeatable(it) && !it.contains_outer()
+    };
+    split_conjunction(condition).into_iter().filter(is_theirs).cloned().fold(Guards::default(), Guards::and)
 }
 
 /// What lies before each LATERAL subquery that can fail, largest first, unless an outer join may fill it with NULLs.

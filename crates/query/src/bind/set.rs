@@ -5,7 +5,7 @@ use std::sync::Arc;
 use datafusion::common::JoinType;
 use datafusion::logical_expr::{Case, Expr, LogicalPlan, LogicalPlanBuilder, Union, lit};
 use freshet_sql::error::syntax_error;
-use freshet_sql::scalar::{Purpose, StoredLiterals};
+use freshet_sql::scalar::{Purpose, StoredLiterals, check_literal_of};
 use freshet_sql::statement::check_width;
 use freshet_types::{Declared, SqlError, SqlResult, Type};
 use freshet_value::locale::Derivation;
@@ -80,6 +80,9 @@ impl Binder<'_> {
         }
         let collation = Derivation::of_all(typed.iter().flatten().map(|value| &value.collation))?;
         let declared = Declared::common(typed.iter().map(|it| it.as_ref().map_or(Declared::Base, |it| it.declared)));
+        if exprs.iter().zip(&typed).any(|(expr, typed)| typed.is_none() && has_values(expr)) {
+            check_literal_of(ty, declared)?;
+        }
         let convert = |(expr, value): (&&ast::Expr, Option<_>)| {
             let value = value.map_or_else(|| self.expr_or(expr, ty), Ok)?;
             self.cast(value, ty)
@@ -103,6 +106,9 @@ impl Binder<'_> {
             ours.collation = left.attributes[index].collation.merge(&right.attributes[index].collation)?.weakened();
             theirs.collation = ours.collation.clone();
             ours.declared = Declared::common([left.attributes[index].declared, right.attributes[index].declared]);
+            if [&left, &right].iter().any(|side| side.attributes[index].untyped.as_deref().is_some_and(has_values)) {
+                check_literal_of(ours.ty, ours.declared)?;
+            }
         }
         let plan = match op {
             SetOperator::Union => {
@@ -170,6 +176,10 @@ impl Binder<'_> {
         let exprs = relation.attributes.iter().zip(columns).map(convert).collect::<SqlResult<Vec<_>>>()?;
         build(relation.plan, |plan| plan.project(exprs))
     }
+}
+
+fn has_values(literal: &ast::Expr) -> bool {
+    !matches!(&*literal.to_string(), "NULL" | "'{}'")
 }
 
 fn literal_rows(rows: Vec<Vec<Expr>>) -> SqlResult<LogicalPlan> {

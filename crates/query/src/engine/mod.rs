@@ -19,6 +19,7 @@ mod few_groups;
 mod join_sides;
 mod optimizer;
 mod orderings;
+mod projections;
 mod runtimes;
 mod semi_joins;
 mod slow_orders;

@@ -27,6 +27,7 @@ use datafusion::physical_plan::union::UnionExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 
 use super::join_sides::HoldLeftSides;
+use super::projections::ProjectKeptRows;
 use super::slow_orders::AvoidSlowOrders;
 use super::unordered::Unordered;
 use crate::functions::sliding::retracts;
@@ -41,6 +42,9 @@ pub fn physical_rules(pool_bytes: usize) -> Vec<Arc<dyn PhysicalOptimizerRule + 
     rules.retain(|rule| !rule.name().starts_with("FilterPushdown"));
     let chooses_sides = rules.iter_mut().find(|rule| rule.name() == "join_selection");
     *chooses_sides.expect("DataFusion has this rule") = Arc::new(HoldLeftSides);
+    for rule in rules.iter_mut().filter(|rule| rule.name() == "ProjectionPushdown") {
+        *rule = Arc::new(ProjectKeptRows);
+    }
     let places_sorts = rules.iter().position(|rule| rule.name() == "EnsureRequirements");
     let places_sorts = places_sorts.expect("DataFusion has this rule");
     rules.insert(places_sorts, Arc::new(HideOrderings));

@@ -27,6 +27,15 @@ pub struct Unordered {
 }
 
 impl Unordered {
+    /// One that hides no order, and only keeps a rule from seeing `input`.
+    pub fn cover(input: &Plan) -> Plan {
+        Unordered::from_column(usize::MAX, input)
+    }
+
+    pub fn covered(&self) -> Option<Plan> {
+        (self.first == usize::MAX).then(|| self.input.clone())
+    }
+
     pub fn from_column(first: usize, input: &Plan) -> Plan {
         let is_kept =
             |sort: &&PhysicalSortExpr| collect_columns(&sort.expr).iter().all(|column| column.index() < first);

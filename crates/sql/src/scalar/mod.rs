@@ -17,8 +17,8 @@ mod stored_literals;
 mod types;
 
 pub use bind::{
-    Binder, Purpose, Relation, SetSource, Subquery, SubqueryUse, Typed, check_overloads, comparison_type, elements_of,
-    refuse_nondeterministic, row_fields, system_type, text_of_key,
+    Binder, Purpose, Relation, SetSource, Subquery, SubqueryUse, Typed, check_literal_of, check_overloads,
+    comparison_type, elements_of, refuse_nondeterministic, row_fields, system_type, text_of_key,
 };
 pub use constant::constant;
 pub use expr::{Expr, GenericCall, OwnedScope, Scope};

@@ -2,7 +2,7 @@
 
 use super::Trio;
 use super::right_or_refused::{Answers, assert_right, assert_right_or_refused};
-use crate::harness::sql;
+use crate::harness::{Shows, expect_failure, sql};
 
 async fn answers(schema: &str, queries: &[&str]) -> Vec<Answers> {
     Answers::to_each(&Trio::start(schema).await, queries).await
@@ -385,4 +385,85 @@ async fn every_kind_of_guard_holds_for_every_kind_of_subquery_and_aggregate() {
         let failure = replica.simple_query(&format!("SELECT CASE WHEN id = 50 THEN {value} END FROM mixed")).await;
         assert_eq!(failure.unwrap_err().code().unwrap().code(), state, "{value}");
     }
+}
+
+const SHARES: &str =
+    "CREATE TABLE shares (id int PRIMARY KEY, units int, note text); CREATE TABLE nothing (id int PRIMARY KEY);
+    INSERT INTO shares SELECT g, g % 10, CASE g % 10 WHEN 1 THEN '7' ELSE 'hidden' END FROM generate_series(1, 100) g";
+
+#[tokio::test]
+async fn nothing_is_computed_for_the_rows_that_a_view_or_a_subquery_leaves_out() {
+    let views = "CREATE VIEW ones WITH (security_barrier) AS SELECT * FROM shares WHERE units = (SELECT min(id) FROM shares) ORDER BY id;
+        CREATE VIEW first WITH (security_barrier) AS SELECT * FROM shares ORDER BY id LIMIT 1;
+        CREATE VIEW lowest WITH (security_barrier) AS SELECT * FROM shares ORDER BY units, id OFFSET 10 LIMIT 10";
+    let queries = [
+        "SELECT units, note::int FROM ones",
+        "SELECT note::int FROM first",
+        "SELECT note::int FROM lowest",
+        "SELECT units, note::int FROM (SELECT * FROM shares WHERE units = (SELECT min(id) FROM shares) ORDER BY id) AS ones",
+    ];
+    assert_right(&answers(&format!("{SHARES}; {views}"), &queries).await);
+}
+
+#[tokio::test]
+async fn a_joins_condition_guards_its_subqueries() {
+    let queries = [
+        "SELECT sum(share) FROM shares JOIN LATERAL (SELECT 100 / units AS share) AS a ON units <> 0",
+        "SELECT count(b.id) FROM shares a LEFT JOIN shares b ON b.id = a.id AND b.units <> 0 AND (SELECT 100 / b.units) > 20",
+        "SELECT count(b.id) FROM shares a LEFT JOIN shares b ON b.id = a.id AND a.units <> 0 AND (SELECT 100 / a.units) > 20",
+    ];
+    assert_right(&answers(SHARES, &queries).await);
+}
+
+#[tokio::test]
+async fn a_subquery_is_not_computed_for_rows_that_a_later_step_removes() {
+    let queries = [
+        "SELECT sum(share) FROM (SELECT units, (SELECT 100 / units) AS share FROM shares) AS a WHERE units <> 0",
+        "SELECT (SELECT 100 / units) FROM shares ORDER BY id LIMIT 3",
+        "SELECT count(b.id) FROM shares a LEFT JOIN shares b ON b.id = a.id AND CASE WHEN b.units <> 0 THEN (SELECT 100 / a.units) END > 20",
+        "SELECT (SELECT id FROM shares) FROM nothing",
+    ];
+    let answers = answers(SHARES, &queries).await;
+    expect_failure("subquery-fails-for-a-row-that-is-dropped", Shows::Always, async {
+        assert_right_or_refused(&answers)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_literal_beside_an_array_of_a_domain_is_rounded_or_refused() {
+    let schema =
+        "CREATE DOMAIN price AS numeric(5, 2); CREATE TABLE things (id int PRIMARY KEY, cost price, costs price[]);
+        INSERT INTO things VALUES (1, 5, '{5}')";
+    let rounded = [
+        "SELECT array_position(costs, '4.999') FROM things",
+        "SELECT array_position('{4.999}', cost) FROM things",
+        "SELECT costs @> '{4.999}' FROM things",
+        "SELECT costs = '{4.999}' FROM things",
+        "SELECT costs IN ('{4.999}', '{1}') FROM things",
+        "SELECT CASE WHEN id = 0 THEN costs ELSE '{1}' END FROM things",
+        "SELECT costs FROM things WHERE id = 0 UNION ALL SELECT '{1}'",
+        "VALUES ((SELECT costs FROM things)), ('{1}')",
+    ];
+    let answered = [
+        "SELECT coalesce(array_agg(cost), '{}'), array_agg(cost) || '{}', array_remove(array_agg(cost), NULL) FROM things",
+        "SELECT array_to_string(costs, ',', '?'), '5' = ANY (costs), cost = ANY ('{5}'), costs <> '{}' FROM things",
+    ];
+    let answers = answers(schema, &[&answered[..], &rounded].concat()).await;
+    assert_right_or_refused(&answers);
+    assert_right(&answers[..answered.len()]);
+}
+
+#[tokio::test]
+async fn the_elements_of_an_array_of_names_are_cut_or_refused() {
+    let queries = [
+        r#"SELECT '{r,v}'::"char"[], ARRAY['a', NULL]::name[], ARRAY[]::name[], NULL::name[], 'a' = ANY ('{a}'::name[])"#,
+        "SELECT ARRAY[true]::name[]",
+        "SELECT '{t}'::bool[]::name[]",
+        r#"SELECT '{abc}'::"char"[]"#,
+        "SELECT ARRAY[repeat('x', 70)]::name[]",
+    ];
+    let answers = answers(SHARES, &queries).await;
+    assert_right_or_refused(&answers);
+    assert_right(&answers[..1]);
 }

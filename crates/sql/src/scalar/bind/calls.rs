@@ -10,6 +10,7 @@ use freshet_value::sort_key::{check_comparable, needs_key};
 use freshet_value::typing::{common_type, is_integer, unbounded};
 use sqlparser::ast::{self, CeilFloorKind, DateTimeField, FunctionArg, FunctionArgExpr, FunctionArguments};
 
+use super::domains::check_literals_among;
 use super::oids::refuse_vectors;
 use super::{
     Binder, Purpose, Typed, check_overloads, comparison_type, refuse_nondeterministic, text_of_key, unsupported,
@@ -258,6 +259,7 @@ impl Binder<'_> {
     /// Brings the alternative results of `construct` to one type.
     fn unify(&mut self, construct: &str, values: Vec<Typed>) -> SqlResult<(Vec<Expr>, Type)> {
         refuse_vectors(construct, &values)?;
+        check_literals_among(values.iter())?;
         let mut ty = common_type(values.iter().filter_map(|value| value.ty), construct)?;
         if values.iter().any(|value| value.ty.is_none()) {
             ty = unbounded(ty);

@@ -34,11 +34,13 @@ impl Binder<'_> {
             let scalar = self.call(&format!("jsonb to {}", catalog_name(ty)), vec![value])?;
             return Ok(Typed::new(self.coerce(scalar, ty, Coercion::Explicit)?, ty));
         }
+        super::oids::check_names_from(value.ty, data_type)?;
         // Cast to an array, a vector is one no longer.
         if value.is_vector() && element_type(ty).is_some() {
             return Ok(Typed::new(Expr::Coalesce(vec![self.coerce(value, ty, Coercion::Explicit)?]), ty));
         }
-        Ok(Typed::new(self.coerce(value, ty, Coercion::Explicit)?, ty))
+        let value = Typed::new(self.coerce(value, ty, Coercion::Explicit)?, ty);
+        self.fit_names(value, data_type)
     }
 
     /// A type that is built in, or one that a column of the source has.

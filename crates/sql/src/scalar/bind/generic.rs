@@ -1,12 +1,13 @@
 //! Calls of [generic](freshet_value::generic) and polymorphic functions, which are told the types of their operands.
 
-use freshet_types::{Declared, SqlError, SqlResult, Type, Value};
+use freshet_types::{Declared, SqlResult, Type};
 use freshet_value::cast::Coercion;
 use freshet_value::generic::Generic;
 use freshet_value::locale::{Collation, Derivation};
 use freshet_value::sort_key::check_comparable;
 use freshet_value::typing::{element_type, is_collatable};
 
+use super::domains::{fitted_literal, is_open_with_values, may_be_fitted};
 use super::{Binder, Purpose, Typed, refuse_nondeterministic};
 use crate::scalar::functions::CollationUse;
 use crate::scalar::{Expr, GenericCall, PolymorphicCall};
@@ -32,18 +33,9 @@ impl Binder<'_> {
         call.collation = collation.map(Collation::number);
         let has_array = call.types.iter().chain([&call.returns]).any(|ty| element_type(*ty).is_some());
         let declared = Declared::through_array(arguments.iter().filter(|_| has_array).map(|it| it.declared));
-        let is_literal = |it: &Typed| it.ty.is_none() && !matches!(it.expr, Expr::Constant(Value::Null));
-        let may_be_fitted = |ty| {
-            matches!(
-                ty,
-                Type::Numeric(_) | Type::Char(_) | Type::Timestamp | Type::TimestampTz | Type::Time | Type::Interval
-            )
-        };
-        if declared != Declared::Base
-            && element_type(call.returns).is_some_and(may_be_fitted)
-            && arguments.iter().any(is_literal)
-        {
-            return Err(SqlError::unsupported("adding a quoted literal to an array of a domain").with_hint("Cast it."));
+        let is_fitted = |(value, ty): (&Typed, &Type)| is_open_with_values(value) && may_be_fitted(*ty);
+        if declared != Declared::Base && arguments.iter().zip(&call.types).any(is_fitted) {
+            return Err(fitted_literal());
         }
         let pairs = arguments.into_iter().zip(&call.types);
         let arguments =

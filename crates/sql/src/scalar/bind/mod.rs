@@ -7,6 +7,7 @@ mod arrays;
 mod calls;
 mod coercions;
 mod collations;
+mod domains;
 mod errors;
 mod generic;
 mod intervals;
@@ -21,6 +22,7 @@ mod sets;
 use std::borrow::Cow;
 
 pub use collations::{Purpose, refuse_nondeterministic, text_of_key};
+pub use domains::check_literal_of;
 use freshet_types::{Column, Declared, SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::cast::Coercion;
 use freshet_value::format::{parse_text, type_name};
@@ -230,7 +232,11 @@ impl<'a> Binder<'a> {
             } if let Array(ast::Array { elem, named: true }) = &**expr => {
                 self.check_type_name(data_type)?;
                 let element = element_type(self.type_of(data_type)?);
-                self.array(elem, element)
+                if oids::name_bytes_max(data_type).is_none() || elem.is_empty() {
+                    return self.array(elem, element);
+                }
+                let array = self.array(elem, None)?;
+                self.explicit_cast(array, data_type)
             }
             Cast { kind: CastKind::Cast | CastKind::DoubleColon, expr, data_type, format: None } => {
                 let value = self.bind(expr)?;

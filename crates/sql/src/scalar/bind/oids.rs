@@ -79,6 +79,12 @@ impl Binder<'_> {
         self.call(function, vec![Typed::new(text, Type::Text)]).map(Some)
     }
 
+    /// An array that has been cast to one of names or of `"char"`, as if that were text. It is refused where the two differ.
+    pub(super) fn fit_names(&mut self, array: Typed, data_type: &DataType) -> SqlResult<Typed> {
+        let Some(bytes_max) = name_bytes_max(data_type) else { return Ok(array) };
+        self.call("array of names", vec![array, Typed::constant(Value::Int(bytes_max), Type::Int4)])
+    }
+
     /// `None` unless the function takes or gives what the table of functions cannot say.
     pub(super) fn catalog_call(&mut self, name: &str, arguments: &[Typed]) -> SqlResult<Option<Typed>> {
         let element = match (name, arguments) {
@@ -169,6 +175,24 @@ pub(super) fn refuse_vectors(construct: &str, values: &[Typed]) -> SqlResult<()>
     if values.iter().any(Typed::is_vector) && values.iter().all(|it| it.is_vector() || it.ty.is_none()) {
         return Err(SqlError::unsupported(format_args!("{construct} of an oidvector or an int2vector"))
             .with_hint("Cast it to an array."));
+    }
+    Ok(())
+}
+
+/// Of an element, if it is an array of names or of `"char"`.
+pub(super) fn name_bytes_max(data_type: &DataType) -> Option<i64> {
+    let DataType::Array(ast::ArrayElemTypeDef::SquareBracket(element, _)) = data_type else { return None };
+    match &*type_name(element)? {
+        "name" | "sql_identifier" => Some(63),
+        "char" => Some(1),
+        _ => None,
+    }
+}
+
+/// Only strings are sure to make the same names as they make text.
+pub(super) fn check_names_from(from: Option<Type>, data_type: &DataType) -> SqlResult<()> {
+    if name_bytes_max(data_type).is_some() && from.and_then(element_type).is_some_and(|it| !is_string(it)) {
+        return Err(SqlError::unsupported(format_args!("this cast to {data_type}")));
     }
     Ok(())
 }

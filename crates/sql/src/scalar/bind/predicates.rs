@@ -10,6 +10,7 @@ use freshet_value::typing::{check_known, element_type, is_string, operand, unbou
 use sqlparser::ast;
 
 use super::collations::{self, Purpose, sort_key};
+use super::domains::check_literals_among;
 use super::errors::{describe, no_such_operator};
 use super::positions::is_position;
 use super::{Binder, Typed, condition, number, row_fields, unsupported};
@@ -225,6 +226,8 @@ fn argument_of_all(expr: &ast::Expr) -> Option<&ast::Expr> {
 
 /// The type in which all of `values` can be compared.
 pub fn comparison_type<'v>(values: impl IntoIterator<Item = &'v Typed>) -> SqlResult<Type> {
+    let values = Vec::from_iter(values);
+    check_literals_among(values.iter().copied())?;
     let mut known = values.into_iter().filter_map(|value| Some((value, value.ty?)));
     let Some((first, mut common)) = known.next() else { return Ok(Type::Text) };
     for (value, ty) in known {

@@ -13,6 +13,7 @@ use freshet_value::locale::Derivation;
 use freshet_value::typing::{array_type, common, common_type, unbounded};
 use sqlparser::ast;
 
+use super::domains::check_literals_among;
 use super::{Binder, Purpose, Typed, comparison_type};
 use crate::error::syntax_error;
 use crate::scalar::{Expr, Scope};
@@ -88,6 +89,7 @@ impl Binder<'_> {
         mut members: Vec<Typed>,
         look_up: fn(&mut Self, Typed, Vec<Typed>) -> SqlResult<Expr>,
     ) -> SqlResult<Expr> {
+        check_literals_among([&value].into_iter().chain(&members))?;
         let mut tests = Vec::new();
         if members.iter().filter(|member| member.expr.is_fixed()).count() > 1 {
             let constants = members.extract_if(.., |member| member.expr.is_fixed()).collect();

@@ -68,8 +68,17 @@ pub(super) static FUNCTIONS: &[Polymorphic] = &[
     .taking_nulls(),
     function("array of one", &[Element], ARRAY, |a| list([Ok(a.values[0].clone())])).taking_nulls(),
     function("checked array", &[ARRAY], ARRAY, |a| a.array(0)?.to_value()),
+    function("array of names", &[ARRAY, INT], ARRAY, names),
     function("array or empty", &[ARRAY], ARRAY, |a| or_empty(a, 0)?.to_value()).taking_nulls(),
 ];
+
+fn names(a: Arguments<'_>) -> SqlResult<Value> {
+    let bytes_max = a.integer(1)? as usize;
+    a.array(0)?.map(|element| match &element {
+        Value::Text(name) if name.len() > bytes_max => Err(SqlError::unsupported("cutting the elements of an array")),
+        _ => Ok(element),
+    })
+}
 
 fn unless_null(a: Arguments<'_>, body: fn(Arguments<'_>) -> SqlResult<Value>) -> SqlResult<Value> {
     if a.values[0].is_null() { Ok(Value::Null) } else { body(a) }
