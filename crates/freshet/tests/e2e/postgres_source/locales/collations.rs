@@ -3,7 +3,7 @@
 use std::process::Command;
 
 use super::Shop;
-use crate::harness::{Postgres, assert_mentions, freshet, output_of, sql, wait_for};
+use crate::harness::{Postgres, Shows, assert_mentions, expect_failure, freshet, output_of, sql, wait_for};
 
 const WORDS: &str = include_str!("words.sql");
 const QUERIES: &str = include_str!("collated-queries.sql");
@@ -113,4 +113,15 @@ async fn functions_in_from_keep_a_columns_collation_and_a_char_does_not() {
         SELECT quote_ident('json'), format('%I', 'system_user')
         SELECT word FROM pg_get_keywords() WHERE (quote_ident(word) = word) <> (catcode = 'U')"#;
     shop.sessions().await.assert_same(queries).await;
+}
+
+#[tokio::test]
+async fn text_that_is_cast_to_a_name_keeps_the_databases_collation() {
+    let schema = "CREATE TABLE words (id int PRIMARY KEY, word text); INSERT INTO words VALUES (1, 'a'), (2, 'B')";
+    let shop = Shop::start(Postgres::start_at_least(17, LOGICAL).await, ENGLISH, schema, &[]).await;
+    let queries = "SELECT min(word::name::text) FROM words
+        SELECT id FROM words ORDER BY word::name
+        SELECT min(word || id::name::text), min(word::information_schema.sql_identifier::text) FROM words";
+    let sessions = shop.sessions().await;
+    expect_failure("cast-to-name-takes-the-c-collation", Shows::Always, sessions.assert_same(queries)).await;
 }
