@@ -78,3 +78,21 @@ Queries that nobody here wrote, on a replica behind PostgreSQL 18, counting thos
 | pagila's views, and two reports | 7 | 3 | 0 |
 
 The replica also answered 20 of the regression queries that PostgreSQL rejects, such as a recursive query inside an outer join.
+
+## The rough schedule
+
+The bugs that were found from outside lay where these queries never went. So beside the plain schedule, whose seeds are as they were, there is a rough one.
+A fifth of its queries come from `traps.toml`, and its other forms turn up inside any expression. Tables and views are migrated every 250 queries.
+One query in fifty reads a table of 13,000 rows whose values come in runs. In a query that guards all that can fail, an error that blames the data counts as wrong.
+
+| Schedule | Seeds | Build | The source answered | Refused | Wrong |
+|---|---|---|--:|--:|--:|
+| Plain, PostgreSQL 18, `C` | 931000 to 931003 | `f6fbb40` | 7,646 | 9.4% | 0 |
+| | The same | Now | 7,646 | 9.4% | 0 |
+| | 931000 to 931026 | Now | 51,658 | 9.5% | 0 |
+| Rough, PostgreSQL 15, English | 930002 to 930004 | `f6fbb40` | 5,760 | 9.3% | 414 |
+| | The same | Now | 5,760 | 7.7% | 0 |
+| | 930000 to 930018 | Now | 36,523 | 7.2% | 3 |
+
+"Now" is the build that first had [guarded subqueries](bug-guarded-expressions-fail.md). The three all have [a cast to `name`](bug-cast-to-name-takes-the-c-collation.md).
+These are 92,000 queries. The million that was wanted has not been run: on a crowded machine each run asked some thirty a second.
