@@ -1,13 +1,17 @@
 # One open snapshot makes a replica's memory grow with every large transaction
 
-**Open.**
+**Fixed.**
 
 - **How it showed:** After 100,000 large transactions, a replica with one snapshot open held 210 MB of 160, and its twin
   with none held 80.
 - **Cause:** A transaction's entry, summary and estimates stay in memory until the oldest reader has passed its commit.
   Nothing counts them.
-- **What a fix needs:** Charge them to the reports' budget and end the oldest snapshot when that runs out, or keep old
-  entries on disk.
+- **Fix:** No snapshot is ended. If none was taken while a transaction was open, a snapshot shows it exactly if its id is
+  earlier, so the entry is not needed. Once such entries pass 1/32 of the store's memory they are retired, and only the
+  positions of the old snapshots are kept. What they have replaced is added to one estimate for each table, for a later vacuum.
+  A snapshot still keeps the entries of the transactions that were open when it was taken.
 - **Test:** `an_open_snapshot_does_not_make_a_replica_grow_with_every_large_transaction` in
-  `crates/freshet/tests/e2e/follower_memory.rs`, which is expected to fail.
-- **Cost:** none, since nothing has changed.
+  `crates/freshet/tests/e2e/follower_memory.rs`. The store's model also runs with every transaction retired as early as it can
+  be, and its `memory.rs` shows that the garbage goes in the end.
+- **Peak:** 109 MiB after 320 transactions that each wrote keys of 2 kB in 50 tables, and 115 after 1,280, of 160 MB.
+- **Cost:** A job in key order that is retired early is folded, and not trimmed. A [primary](bug-long-report-pins-primary-memory.md) still grows.

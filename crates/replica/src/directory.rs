@@ -25,6 +25,8 @@ const OVERHEAD_BYTES: u64 = 96 << 20;
 /// So are the stagers' batches: usually two, each of which takes three times its size while it is sealed.
 const BATCHES_IN_MEMORY: u64 = 6;
 const STORE_BYTES_MIN: u64 = 16 << 20;
+/// Old snapshots may keep this part of the store's budget in the entries of transactions that came after them.
+const WAITING_TRANSACTIONS_SHARE: u64 = 32;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct CurrentStore {
@@ -71,13 +73,18 @@ impl DataDirectory {
 
     pub fn open_store(&self, current: &CurrentStore) -> Result<Store, Fault> {
         self.remove(&self.base_backups())?;
-        Store::open(&self.env, &self.store(current), self.store)
+        Store::open(&self.env, &self.store(current), self.store).map(|store| self.limited(store))
     }
 
     pub fn create_store(&self, current: &CurrentStore, at: &RecoveryPoint) -> Result<Store, Fault> {
         let store = Store::create(&self.env, &self.store(current), at.applied, self.store)?;
         at.history.terms().iter().try_for_each(|&term| store.begin_term(term))?;
-        store.flush().map(|()| store)
+        store.flush().map(|()| self.limited(store))
+    }
+
+    fn limited(&self, store: Store) -> Store {
+        store.limit_waiting_transactions(self.store.memory_bytes / WAITING_TRANSACTIONS_SHARE);
+        store
     }
 
     /// The stream that is there, or else a new one that goes on from the store. One that begins later was made for a

@@ -7,10 +7,8 @@ use freshet_types::Fault;
 
 use crate::deltas;
 use crate::file::{PADDING_BYTES, PageBuffer, SegmentFile};
-use crate::index::{Codec, Numbers, Page, Strings};
+use crate::index::{CURSOR_AHEAD_BYTES_MAX, Codec, Numbers, Page, Strings};
 
-/// A merge has many cursors, so each reads little ahead.
-const CURSOR_AHEAD_BYTES_MAX: usize = 4 << 10;
 /// Before each plain string.
 const LENGTH_BYTES: usize = size_of::<u32>();
 

@@ -16,6 +16,8 @@ use serde::{Deserialize, Serialize};
 /// The length and the checksum that follow the index; also the length and the magic that end the file.
 pub const SUFFIX_BYTES: usize = 8;
 pub const PAGE_ROWS_MAX: usize = 1024;
+/// A merge has many cursors, so each reads little ahead.
+pub const CURSOR_AHEAD_BYTES_MAX: usize = 4 << 10;
 
 #[derive(Serialize, Deserialize)]
 pub struct Index {
@@ -108,6 +110,18 @@ impl Index {
             + size_of_val(&self.places[..])
             + self.columns().map(size_of_val).sum::<usize>()
             + strings.map(|string| size_of_val(string) + string.len().next_multiple_of(16)).sum::<usize>()
+    }
+
+    /// About the most that a reader holds of the versions' heads, and of the values at `places`. That takes in this index.
+    pub fn reader_bytes(&self, places: impl Iterator<Item = usize>) -> usize {
+        // A page is held as it is in the file, and decoded.
+        let bytes = |page: &Page| page.file_bytes as usize + page.uncompressed_bytes as usize + 8 * page.rows as usize;
+        let heads =
+            [self.keys.pages(), &self.positions.pages, &self.commits.pages, &self.ops.pages, self.rests.pages()];
+        let places = places.filter_map(|place| self.places.get(place));
+        let columns = places.flat_map(|at| [&at.kinds.pages, &at.numbers.pages, at.strings.pages()]).chain(heads);
+        let pages = columns.filter_map(|pages| pages.iter().map(bytes).max());
+        self.memory_bytes() + pages.map(|bytes| bytes + CURSOR_AHEAD_BYTES_MAX).sum::<usize>()
     }
 
     /// Whether each column's pages follow one another, hold every version, and fit the file and its rows.

@@ -11,6 +11,7 @@
 //! | `file`, `decode`, `deltas` | Checked bytes out of a file; values out of pages |
 //! | `cache`, `segment` | Open files, and a handle on one |
 //! | `cursor`, `columns`, `recall` | Reading version by version; column by column; and what scans need not work out again |
+//! | `excerpt` | Reading version by version in next to no memory |
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
@@ -21,6 +22,7 @@ mod decode;
 mod deltas;
 mod descriptor;
 mod encode;
+mod excerpt;
 mod file;
 mod index;
 mod recall;
@@ -31,6 +33,7 @@ mod write;
 pub use cache::Cache;
 pub use columns::Columns;
 pub use cursor::Cursor;
+pub use excerpt::Excerpt;
 pub use file::MergeInputs;
 pub use segment::Segment;
 pub use version::{Head, Location, Origin, Pick, Summary, Version, is_whole_row};

@@ -23,13 +23,15 @@ pub struct Segment {
     summary: Summary,
     pub(crate) cache: Arc<Cache>,
     kept: OnceLock<Arc<SegmentFile>>,
+    cursor_bytes: OnceLock<usize>,
 }
 
 impl Segment {
     pub fn new(env: &Env, path: PathBuf, summary: Summary, cache: &Arc<Cache>) -> Segment {
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
         let id = NEXT_ID.fetch_add(1, Ordering::Relaxed);
-        Segment { id, disk: env.disk.clone(), path, summary, cache: cache.clone(), kept: OnceLock::new() }
+        let (kept, cursor_bytes) = Default::default();
+        Segment { id, disk: env.disk.clone(), path, summary, cache: cache.clone(), kept, cursor_bytes }
     }
 
     /// Unique in the process.
@@ -43,6 +45,20 @@ impl Segment {
 
     pub fn summary(&self) -> &Summary {
         &self.summary
+    }
+
+    /// About the most that a cursor holds.
+    pub fn cursor_bytes(&self) -> Result<usize, Fault> {
+        if let Some(&bytes) = self.cursor_bytes.get() {
+            return Ok(bytes);
+        }
+        let index = &self.file()?.index;
+        Ok(*self.cursor_bytes.get_or_init(|| index.reader_bytes(0..index.places.len())))
+    }
+
+    /// The same for a scan of the keys, and of the columns at `places`.
+    pub fn scan_bytes(&self, places: &[usize]) -> Result<usize, Fault> {
+        Ok(self.file()?.index.reader_bytes(places.iter().copied()))
     }
 
     /// Reads the whole file afresh, and checks every checksum.

@@ -14,6 +14,10 @@ use crate::version::{Origin, Summary, Version, is_whole_row};
 
 /// How many stretches [`Summary::keys`] divides a segment into.
 const KEY_STEPS: usize = 8;
+/// What a version takes at a place that has been split off, even if it has NULL there.
+const SPLIT_VALUE_BYTES: usize = size_of::<Kind>() + size_of::<&[u8]>();
+/// So only as many places are split off at a time as weigh what the rows do, or this many.
+const SPLIT_PLACES_MIN: usize = 12;
 
 /// Creates the file and syncs it, but not its directory. `versions` are sorted by key, and then by position, descending.
 pub fn write(env: &Env, path: &Path, versions: &[Version]) -> Result<Summary, Fault> {
@@ -61,8 +65,11 @@ fn summarize(versions: &[Version]) -> Summary {
 fn encode(versions: &[Version], row_bytes: u64) -> Result<Vec<u8>, ParquetError> {
     // Every place costs something for every version, so one long row among many short ones keeps its end to itself.
     let places_max = 16 + 4 * row_bytes as usize / versions.len();
-    let (places, rests) = split(versions, places_max);
-    let mut encoder = Encoder::new(places.len());
+    let at_a_time = SPLIT_PLACES_MIN.max(row_bytes as usize / versions.len() / SPLIT_VALUE_BYTES);
+    let mut rests = Vec::from_iter(versions.iter().map(|version| version.row));
+    let mut values = split(versions, &mut rests, at_a_time);
+    let count = values.len() + count_places(versions, &rests, places_max - values.len());
+    let mut encoder = Encoder::new(count);
 
     let keys: Vec<_> = versions.iter().map(|version| version.head.key).collect();
     let key_pages = encoder.plain_strings("key", &keys, Codec::Lz4)?;
@@ -79,30 +86,45 @@ fn encode(versions: &[Version], row_bytes: u64) -> Result<Vec<u8>, ParquetError>
             Origin::Staged(_) => 0,
         })?,
         ops: of_heads("op", |version| version.head.op as u64)?,
-        places: (places.into_iter().enumerate())
-            .map(|(number, values)| values.encode(number, versions.len(), &mut encoder))
-            .collect::<Result<_, _>>()?,
+        places: {
+            let mut places = Vec::with_capacity(count);
+            while !values.is_empty() {
+                for values in values {
+                    places.push(values.encode(places.len(), versions.len(), &mut encoder)?);
+                }
+                values = split(versions, &mut rests, at_a_time.min(count - places.len()));
+            }
+            places
+        },
         rests: encoder.strings("rest", &rests)?,
         is_all_split: versions.iter().zip(&rests).all(|(it, rest)| rest.is_empty() || !is_whole_row(it.head.op)),
     };
     encoder.finish(&index)
 }
 
-/// The values at each place, and what is left of each row.
-fn split<'a>(versions: &[Version<'a>], places_max: usize) -> (Vec<PlaceValues<'a>>, Vec<&'a [u8]>) {
-    let (mut places, mut rests) = (Vec::<PlaceValues>::new(), Vec::with_capacity(versions.len()));
-    for (row, version) in versions.iter().enumerate() {
-        let mut rest = version.row;
+/// How many more places can be split off `rests`.
+fn count_places(versions: &[Version], rests: &[&[u8]], places_max: usize) -> usize {
+    let whole = versions.iter().zip(rests).filter(|(version, _)| is_whole_row(version.head.op));
+    // A value takes at least a byte.
+    whole.fold(0, |most, (_, &(mut rest))| match rest.len() > most {
+        true => most.max(std::iter::from_fn(|| Cell::take(&mut rest)).take(places_max).count()),
+        false => most,
+    })
+}
+
+/// Takes the values at the next places off `rests`, which are what is left of each row.
+fn split<'a>(versions: &[Version], rests: &mut [&'a [u8]], places_max: usize) -> Vec<PlaceValues<'a>> {
+    let mut places = Vec::<PlaceValues>::new();
+    for (row, (version, rest)) in versions.iter().zip(rests).enumerate() {
         for place in 0..if is_whole_row(version.head.op) { places_max } else { 0 } {
-            let Some(cell) = Cell::take(&mut rest) else { break };
+            let Some(cell) = Cell::take(rest) else { break };
             if place == places.len() {
                 places.push(PlaceValues::default());
             }
             places[place].set(row, cell, versions.len());
         }
-        rests.push(rest);
     }
-    (places, rests)
+    places
 }
 
 /// Each vector is empty until it has a value to hold, and may end early.

@@ -12,13 +12,16 @@
 //! vacuum fills in moved rows and writes totals.
 //!
 //! Invariant: a row that cannot be put together costs only its table. Its readers fail, and the vacuum leaves it as it is.
+//! Nor is one put together that would be longer than any one version may be. Its values are kept, for when it is shorter again.
 
+use freshet_types::change::ROW_BYTES_MAX;
 use freshet_types::partial::{PartialRow, RowAssembler};
+use freshet_types::wide::ORDINARY_ROW_BYTES_MAX;
 use freshet_types::wire::{Cursor, put_varint};
 use freshet_types::{Fault, Lsn, Malformed, Op};
 
 use crate::engine::Access;
-use crate::layout::{Stored, TABLE_BYTES, Target};
+use crate::layout::{self, Stored, TABLE_BYTES, Target};
 use crate::shared::{Shared, VersionCursor};
 use crate::transactions::VersionStatus;
 
@@ -28,29 +31,72 @@ pub enum Assembled {
     Elsewhere,
     /// No earlier version has the value.
     Lost,
+    /// It would weigh more than [`ROW_BYTES_MAX`].
+    TooLarge,
 }
 
 /// The row whose newest visible version the cursor is at, for a snapshot at `lsn`. The cursor is left in that row,
 /// or just after it.
 pub fn whole_row(shared: &Shared, versions: &mut VersionCursor, lsn: Lsn) -> Result<Vec<u8>, Fault> {
-    let newest = versions.cursor.entry()?.expect("the cursor is at a version").0.to_vec();
+    let mut target = Target::default();
+    target.move_to_row(layout::prefix_of(versions.cursor.entry()?.expect("the cursor is at a version").0));
     let mut assembled = assemble(versions, lsn, false)?;
     if let Assembled::Elsewhere = assembled {
         // One cursor must see both keys: the old key's versions may go as soon as the vacuum has filled in the new.
+        // It begins at the top of the row, since what has been filled in may lie above the moved version.
         let mut versions = shared.read(Access::Row);
-        versions.cursor.seek(&newest);
+        target.move_to_position(lsn);
+        versions.cursor.seek(target.bytes());
         assembled = assemble(&mut versions, lsn, true)?;
     }
+    // Only now is it known to be wide, so that later readers wait for memory. This one can do without that being noted.
+    let note_wide = |bytes| {
+        let (table, key) = (layout::table_of(target.prefix()), &target.prefix()[TABLE_BYTES..]);
+        table.inspect(|&table| _ = shared.metadata_writer().note_wide(table, key, bytes));
+    };
     match assembled {
-        Assembled::Whole(row) => Ok(row),
+        Assembled::Whole(row) => {
+            if row.len() > ORDINARY_ROW_BYTES_MAX {
+                note_wide(row.len().next_power_of_two());
+            }
+            Ok(row)
+        }
+        Assembled::TooLarge => {
+            note_wide(ROW_BYTES_MAX);
+            Err(Fault::RowTooLarge)
+        }
         _ => Err(Fault::Inconsistent("no earlier version of a row has the value that an update left unchanged".into())),
     }
 }
 
 /// Goes down from the version that the cursor is at, through those committed by `lsn`.
 pub fn assemble(versions: &mut VersionCursor, lsn: Lsn, follows_moves: bool) -> Result<Assembled, Fault> {
-    let VersionCursor { statuses, cursor } = versions;
-    let (mut target, mut assembler) = (Target::default(), None::<RowAssembler>);
+    let mut assembler = None::<RowAssembler>;
+    walk(versions, lsn, follows_moves, |partial| {
+        match &mut assembler {
+            None => assembler = Some(RowAssembler::new(partial)),
+            Some(assembler) => {
+                let may_be_too_large = assembler.bytes() + partial.row.len() > ROW_BYTES_MAX;
+                if may_be_too_large && assembler.bytes_with(&partial).is_ok_and(|bytes| bytes > ROW_BYTES_MAX) {
+                    return Ok(Some(Assembled::TooLarge));
+                }
+                if assembler.fill_from(&partial).is_err() {
+                    return Ok(Some(Assembled::Lost));
+                }
+            }
+        }
+        Ok(assembler.take_if(|assembler| assembler.is_whole()).map(|whole| Assembled::Whole(whole.finish())))
+    })
+}
+
+/// Shows `visit` the versions that a row is made of, newest first, until it has an outcome.
+pub fn walk(
+    VersionCursor { statuses, cursor }: &mut VersionCursor,
+    lsn: Lsn,
+    follows_moves: bool,
+    mut visit: impl FnMut(PartialRow) -> Result<Option<Assembled>, Fault>,
+) -> Result<Assembled, Fault> {
+    let mut target = Target::default();
     cursor.entry()?.map(Stored::decode).transpose()?.inspect(|newest| target.move_to_row(newest.prefix));
     while let Some(entry) = cursor.entry()? {
         let version = Stored::decode(entry)?;
@@ -66,16 +112,8 @@ pub fn assemble(versions: &mut VersionCursor, lsn: Lsn, follows_moves: bool) -> 
         }
         let partial = PartialRow::decode(version.op, version.row)?;
         let old_key = partial.old_key;
-        match &mut assembler {
-            Some(assembler) => {
-                if assembler.fill_from(&partial).is_err() {
-                    break;
-                }
-            }
-            None => assembler = Some(RowAssembler::new(partial)),
-        }
-        if let Some(whole) = assembler.take_if(|assembler| assembler.is_whole()) {
-            return Ok(Assembled::Whole(whole.finish()));
+        if let Some(outcome) = visit(partial)? {
+            return Ok(outcome);
         }
         match old_key {
             None => cursor.step(),

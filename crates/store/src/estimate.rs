@@ -55,6 +55,10 @@ impl GarbageEstimate {
         Some(union)
     }
 
+    pub fn key_bytes(&self) -> usize {
+        self.first.len() + self.last.len()
+    }
+
     pub fn range(&self) -> KeyRange {
         KeyRange { start: self.first.clone(), end: key::successor(&self.last) }
     }

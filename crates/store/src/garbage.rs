@@ -113,6 +113,14 @@ impl Collector {
         }
     }
 
+    /// The commit of the version just shown, if its transaction has been retired although some reader is not past that.
+    pub fn retired_early(&mut self, version: &Stored) -> Option<Lsn> {
+        match self.statuses.of(version) {
+            VersionStatus::Retired(by) if by > self.store_bounds.oldest() => Some(by),
+            _ => None,
+        }
+    }
+
     fn begin_row(&mut self, prefix: &[u8]) {
         let table = layout::table_of(prefix);
         if table != layout::table_of(&self.prefix) {

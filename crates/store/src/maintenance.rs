@@ -38,6 +38,12 @@ impl Store {
         self.0.shared.engine.manifest.keep_open();
     }
 
+    /// Keeps old snapshots from holding more than about `bytes` in the entries of transactions that began after them.
+    /// The commits that [`Newest`](crate::Newest) gives are then too late to compare with anything but a snapshot.
+    pub fn limit_waiting_transactions(&self, bytes: u64) {
+        self.0.shared.metadata.lock().waiting_bytes_max = Some(bytes);
+    }
+
     /// A crash goes back no further than this. It is at most about ten seconds old.
     pub fn flushed(&self) -> Flushed {
         self.0.shared.visibility.flushed()

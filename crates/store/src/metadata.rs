@@ -5,6 +5,9 @@
 //!
 //! Invariant: a transaction has a [`WriteSummary`] exactly while it has an entry, and an entry goes only once none
 //! of its void versions is left. An old id with no entry counts as committed, so a slip would revive aborted rows.
+//!
+//! An entry usually stays until every reader is past its commit, since the vacuum then knows best what it has replaced. Once
+//! those that wait take too much memory, they are retired *early*, and what they have replaced is left to their tables' markers.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -20,13 +23,22 @@ use crate::system::{self, DeferredCommit, Key, WriteSummary};
 use crate::transactions::{Transaction, TransactionPin, TransactionStatus, TransactionTable};
 use crate::visibility::Visibility;
 
+/// About what an entry takes in memory, and what each of its estimates and cuts does.
+const ENTRY_BYTES: usize = 1024;
+const ESTIMATE_BYTES: usize = 256;
+const CUT_BYTES: usize = 64;
+
 #[derive(Default)]
 pub struct Metadata {
+    /// What the entries that wait for an old reader may take, if there is a limit.
+    pub waiting_bytes_max: Option<u64>,
+    /// They took more, when that was last looked at.
+    pub is_crowded: bool,
     pub staged_below: Lsn,
     pub history: History,
     pub announced: Lsn,
     pub summaries: BTreeMap<Xid, WriteSummary>,
-    /// The delete markers that no large transaction answers for.
+    /// The delete markers, and the replaced rows, that no large transaction answers for.
     pub markers: BTreeMap<TableId, GarbageEstimate>,
     /// Those that the vacuum under way has taken on. They stay on disk until it ends.
     pub vacuuming: BTreeMap<TableId, GarbageEstimate>,
@@ -231,6 +243,39 @@ impl<'a> MetadataWriter<'a> {
         })
     }
 
+    /// The same, but a transaction that may be retired early counts as settled.
+    fn retirable(&self, bounds: &Bounds) -> impl Iterator<Item = (Xid, &Transaction, &WriteSummary, bool)> {
+        self.transactions(bounds).map(|(xid, transaction, summary, is_settled)| {
+            let is_early = self.metadata.is_crowded && only_waits(xid, transaction, bounds);
+            (xid, transaction, summary, is_settled || is_early)
+        })
+    }
+
+    fn note_crowding(&mut self, bounds: &Bounds) {
+        let waiting =
+            self.transactions(bounds).filter(|(xid, it, _, is_settled)| !is_settled && only_waits(*xid, it, bounds));
+        let bytes = waiting.map(|(_, transaction, summary, _)| {
+            let estimates = summary.estimates.values().map(|estimate| ESTIMATE_BYTES + estimate.key_bytes());
+            (ENTRY_BYTES + CUT_BYTES * transaction.cuts.len() + estimates.sum::<usize>()) as u64
+        });
+        self.metadata.is_crowded = self.metadata.waiting_bytes_max.is_some_and(|max| bytes.sum::<u64>() > max);
+    }
+
+    /// Takes the transaction's estimate for the table. If an old reader may still see what it has replaced, the table's
+    /// markers answer for that from now on. Returns whether they have changed.
+    fn take_estimate(&mut self, xid: Xid, table: TableId, bounds: &Bounds) -> bool {
+        match (self.summary(xid).estimates.remove(&table), self.transactions.entries[&xid].status) {
+            (Some(mut estimate), TransactionStatus::Committed(at))
+                if at > bounds.oldest() && estimate.replaced_bytes > 0 =>
+            {
+                estimate.since = at;
+                merge(&mut self.metadata.markers, table, estimate);
+                true
+            }
+            _ => false,
+        }
+    }
+
     pub fn vacuum_work(&self, bounds: &Bounds) -> BTreeMap<TableId, VacuumWork> {
         let mut vacuum_work = BTreeMap::<TableId, VacuumWork>::new();
         let mut add = |table: TableId, estimate: &GarbageEstimate, garbage_bytes: u64, writer: Option<(Xid, usize)>| {
@@ -244,7 +289,7 @@ impl<'a> MetadataWriter<'a> {
         {
             add(table, estimate, estimate.replaced_bytes, None);
         }
-        for (xid, transaction, summary, _) in self.transactions(bounds).filter(|(.., is_settled)| *is_settled) {
+        for (xid, transaction, summary, _) in self.retirable(bounds).filter(|(.., is_settled)| *is_settled) {
             for (&table, estimate) in &summary.estimates {
                 add(table, estimate, garbage_bytes(transaction, estimate), Some((xid, transaction.cuts.len())));
             }
@@ -270,7 +315,7 @@ impl<'a> MetadataWriter<'a> {
     }
 
     pub fn settled_with_cuts(&self, bounds: &Bounds) -> Vec<Xid> {
-        let with_cuts = self.transactions(bounds).filter(|(_, it, _, is_settled)| *is_settled && !it.cuts.is_empty());
+        let with_cuts = self.retirable(bounds).filter(|(_, it, _, is_settled)| *is_settled && !it.cuts.is_empty());
         with_cuts.map(|(xid, ..)| xid).collect()
     }
 
@@ -293,10 +338,11 @@ impl<'a> MetadataWriter<'a> {
         table: TableId,
         transactions: &[Xid],
         left: Option<GarbageEstimate>,
+        bounds: &Bounds,
     ) -> Result<(), Fault> {
         let mut batch = Batch::default();
         for &xid in transactions {
-            self.summary(xid).estimates.remove(&table);
+            self.take_estimate(xid, table, bounds);
             batch.delete(&Key::Estimate(xid, table).encode());
         }
         self.metadata.vacuuming.remove(&table);
@@ -310,33 +356,50 @@ impl<'a> MetadataWriter<'a> {
     /// Forgets the settled transactions that have left no garbage, in one write. The caller deletes their other rows.
     /// Segments still name those in `sealed`, and may hold what they have voided.
     pub fn retire(&mut self, bounds: &Bounds, sealed: &BTreeSet<Xid>) -> Result<Vec<Xid>, Fault> {
+        self.note_crowding(bounds);
         let is_clean = |transaction: &Transaction, summary: &WriteSummary| {
-            summary.estimates.values().all(|estimate| garbage_bytes(transaction, estimate) == 0)
+            let is_early = !transaction.status.has_ended_by(bounds.oldest());
+            is_early && !transaction.has_voided_changes()
+                || summary.estimates.values().all(|estimate| garbage_bytes(transaction, estimate) == 0)
         };
         let retiring: Vec<Xid> = self
-            .transactions(bounds)
+            .retirable(bounds)
             .filter_map(|(xid, transaction, summary, is_settled)| {
                 let is_in_segments = transaction.has_voided_changes() && sealed.contains(&xid);
                 (is_settled && !is_in_segments && is_clean(transaction, summary)).then_some(xid)
             })
             .collect();
         if !retiring.is_empty() {
-            for xid in &retiring {
-                let summary = self.metadata.summaries.remove(xid).expect("each entry has a summary");
-                let has_void_versions = self.transactions.entries[xid].has_voided_changes();
-                assert!(!has_void_versions || summary.estimates.is_empty(), "{xid} is retired before its vacuum");
+            let mut marked = BTreeSet::new();
+            for &xid in &retiring {
+                let tables = Vec::from_iter(self.summary(xid).estimates.keys().copied());
+                let has_void_versions = self.transactions.entries[&xid].has_voided_changes();
+                assert!(!has_void_versions || tables.is_empty(), "{xid} is retired before its vacuum");
+                marked.extend(tables.into_iter().filter(|&table| self.take_estimate(xid, table, bounds)));
+                self.metadata.summaries.remove(&xid);
             }
-            self.change_transactions(|transactions| retiring.iter().for_each(|&xid| transactions.retire(xid)));
+            self.change_transactions(|transactions| {
+                transactions.old_readers = bounds.readers[..].into();
+                retiring.iter().for_each(|&xid| transactions.retire(xid));
+            });
             assert!(
                 self.transactions.retired.committed_by <= self.visibility.readers.applied(),
                 "a retired commit shows"
             );
             let mut batch = Key::Retired.set(&self.transactions.retired);
             retiring.iter().for_each(|&xid| batch.delete(&Key::Status(xid).encode()));
+            marked.into_iter().for_each(|table| self.put_markers(&mut batch, table));
             self.engine.write(batch)?;
+            self.note_crowding(bounds);
         }
         Ok(retiring.into_iter().chain(std::mem::take(&mut self.metadata.left_over)).collect())
     }
+}
+
+/// Whether it has committed for good, with no write in flight, and no snapshot was taken while it was open.
+fn only_waits(xid: Xid, transaction: &Transaction, bounds: &Bounds) -> bool {
+    matches!(transaction.status, TransactionStatus::Committed(at) if bounds.has_none_within(xid, at))
+        && !transaction.is_held()
 }
 
 /// Zero only if there is certainly none. How much was cut is not known, so all of it may have been.

@@ -7,7 +7,7 @@
 use std::ops::Range;
 use std::sync::{Arc, Weak};
 
-use freshet_types::Lsn;
+use freshet_types::{Lsn, Xid};
 use parking_lot::Mutex;
 
 use crate::catalog::Definitions;
@@ -92,6 +92,11 @@ impl Bounds {
     pub fn held_at(&self, limit: Lsn) -> Bounds {
         let readers = self.readers.iter().copied().filter(|&reader| reader < limit).collect();
         Bounds { horizon: self.horizon.min(limit), readers }
+    }
+
+    /// Whether the transaction has ended for good, and no snapshot was taken while it was open.
+    pub fn has_none_within(&self, xid: Xid, commit: Lsn) -> bool {
+        !self.may_read_in(xid.0 + 1..commit)
     }
 
     pub fn may_read_in(&self, commits: Range<Lsn>) -> bool {

@@ -4,10 +4,13 @@
 //! its copy *before* it opens its cursor. Then an id that the copy lacks is one of two things:
 //!
 //! - retired already, so its void versions were deleted before the cursor opened, and what is left
-//!   committed before every snapshot;
+//!   has committed;
 //! - begun since, so open as far as this reader can care.
 //!
 //! [`Retired::through`] tells them apart, since a transaction begins after every retired one ended.
+//!
+//! A transaction is retired only if no snapshot was taken while it was open. So a snapshot shows it exactly if it
+//! [began before](TransactionTable::retired_commit) that, and an old reader need not keep the entries of all that came later.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -71,7 +74,7 @@ impl Drop for TransactionPin {
 pub struct Retired {
     /// The last of their ends.
     pub through: Lsn,
-    /// The last of their commits. No snapshot is older.
+    /// The last of their commits. Only [`TransactionTable::old_readers`] are older.
     pub committed_by: Lsn,
 }
 
@@ -79,6 +82,8 @@ pub struct Retired {
 pub struct TransactionTable {
     pub entries: OrdMap<Xid, Arc<Transaction>>,
     pub retired: Retired,
+    /// The snapshots that there were before the horizon, when transactions were last retired. Ascending.
+    pub old_readers: Arc<[Lsn]>,
 }
 
 impl TransactionTable {
@@ -105,6 +110,14 @@ impl TransactionTable {
         }
     }
 
+    /// For an id that has no entry: `None` unless it has been retired. This is at or after its commit, and no snapshot is
+    /// at or after the commit but before this.
+    #[inline]
+    pub fn retired_commit(&self, xid: Xid) -> Option<Lsn> {
+        let next_reader = self.old_readers.get(self.old_readers.partition_point(|&reader| reader <= xid.0));
+        (xid.0 < self.retired.through).then(|| self.retired.committed_by.min(next_reader.copied().unwrap_or(Lsn::MAX)))
+    }
+
     pub fn summaries_for(&self, xid: Xid) -> bool {
         xid.0 < self.retired.through || self.get(xid).is_some()
     }
@@ -113,7 +126,7 @@ impl TransactionTable {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum VersionStatus {
     Committed(Lsn),
-    /// Of a retired transaction, which committed at or before this LSN.
+    /// Of a retired transaction, which committed at or before this LSN, with no snapshot in between.
     Retired(Lsn),
     Open(Xid),
     /// Of a transaction that began after this copy of the table was taken.
@@ -139,7 +152,6 @@ impl StatusLookup {
             Origin::Committed(at) => return VersionStatus::Committed(at),
             Origin::Staged(xid) => xid,
         };
-        let retired = self.transactions.retired;
         let (transaction, cuts) = self.transaction(xid);
         match transaction {
             Some(transaction) if cuts.is_cut(&transaction.cuts, version.position) => VersionStatus::Void,
@@ -148,8 +160,7 @@ impl StatusLookup {
                 TransactionStatus::Committed(at) => VersionStatus::Committed(at),
                 TransactionStatus::Aborted(_) => VersionStatus::Void,
             },
-            None if xid.0 < retired.through => VersionStatus::Retired(retired.committed_by),
-            None => VersionStatus::Later(xid),
+            None => self.transactions.retired_commit(xid).map_or(VersionStatus::Later(xid), VersionStatus::Retired),
         }
     }
 

@@ -9,6 +9,8 @@ use crate::cell::{Cell, Content, Kind, Shape};
 #[derive(Clone, Debug, Default)]
 pub struct Wanted {
     pub places: Vec<usize>,
+    /// What the reader adds to a row that is older than these columns: the [values](crate::Column::missing) that it lacks.
+    pub missing_bytes: usize,
     /// A row may be left out if, at one of these places, it has NULL or an integer, date or time beyond the bounds.
     pub bounds: Vec<(usize, RangeInclusive<i64>)>,
 }

@@ -37,6 +37,25 @@ impl<'a> PartialRow<'a> {
         let unchanged = (0..count).map(|_| cursor.varint().map(|place| place as usize)).collect::<Result<_, _>>()?;
         Ok(PartialRow { old_key, unchanged, row: cursor.0 })
     }
+
+    /// The values that it has at any of `places`, each with its place.
+    pub fn values_at(&self, places: &[usize]) -> Result<Vec<(usize, &'a [u8])>, Malformed> {
+        let supplied = Vec::from_iter(places.iter().copied().filter(|place| !self.unchanged.contains(place)));
+        let values = if supplied.is_empty() { Vec::new() } else { fields_of(self.row)? };
+        supplied.into_iter().map(|place| Ok((place, *values.get(place).ok_or(NO_SUCH_COLUMN)?))).collect()
+    }
+
+    /// Encodes a partial row that is as wide as this one, and has only `value`, at `place`.
+    pub fn encode_one_value(&self, place: usize, value: &[u8], out: &mut Vec<u8>) -> Result<Op, Malformed> {
+        let width = fields_of(self.row)?.len();
+        let after = width.checked_sub(place + 1).ok_or(NO_SUCH_COLUMN)?;
+        let unchanged = (0..width).filter(|&other| other != place).collect();
+        let op = PartialRow { old_key: None, unchanged, row: &[] }.encode(out);
+        (0..place).for_each(|_| Field::Null.encode(out));
+        out.extend_from_slice(value);
+        (0..after).for_each(|_| Field::Null.encode(out));
+        Ok(op)
+    }
 }
 
 /// Makes a whole row of a partial one and its earlier versions.
@@ -66,6 +85,16 @@ impl RowAssembler {
         Ok(())
     }
 
+    pub fn bytes(&self) -> usize {
+        self.row.len()
+    }
+
+    /// What the row would weigh after [`RowAssembler::fill_from`].
+    pub fn bytes_with(&self, earlier: &PartialRow) -> Result<usize, Malformed> {
+        let supplied = earlier.values_at(&self.lacking)?;
+        Ok(self.row.len() + supplied.iter().map(|(_, value)| value.len() - NULL_BYTES).sum::<usize>())
+    }
+
     pub fn is_whole(&self) -> bool {
         self.lacking.is_empty()
     }
@@ -76,6 +105,7 @@ impl RowAssembler {
     }
 }
 
+const NULL_BYTES: usize = 1;
 const NO_SUCH_COLUMN: Malformed = Malformed("an unchanged column lies beyond the end of its row");
 
 /// Each value's bytes.

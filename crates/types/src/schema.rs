@@ -43,6 +43,14 @@ impl Column {
         }
     }
 
+    /// The length of `missing`, if that is a string.
+    pub fn missing_bytes(&self) -> usize {
+        match Field::from(&self.missing) {
+            Field::Text(bytes) | Field::Bytes(bytes) | Field::BigNumeric(bytes) => bytes.len(),
+            _ => 0,
+        }
+    }
+
     /// This column's value in a stored row, from which those of the earlier columns have been read.
     #[inline(always)]
     pub fn read<'a>(&'a self, row: &mut Cursor<'a>) -> Result<Field<'a>, Malformed> {

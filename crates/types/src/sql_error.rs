@@ -39,6 +39,10 @@ impl From<Fault> for SqlError {
         let state = match fault {
             Fault::Stopping => SqlState::ADMIN_SHUTDOWN,
             Fault::Damaged { .. } | Fault::DamagedStore(_) | Fault::Inconsistent(_) => SqlState::DATA_CORRUPTED,
+            Fault::RowTooLarge => {
+                return SqlError::new(SqlState::OUT_OF_MEMORY, fault.to_string())
+                    .with_hint("Shorten or delete the row at the source, or ask the source. Other keys can be read.");
+            }
             _ if fault.is_full_disk() => {
                 return SqlError::new(SqlState::DISK_FULL, fault.to_string())
                     .with_hint("Free some space there, or DROP or TRUNCATE a table. Then run the transaction again.");

@@ -51,7 +51,7 @@ async fn a_job_that_keeps_updating_one_row_fits_a_replica() {
         sql(&job, "COMMIT").await;
         pair.replica.catch_up_with(&pair.primary).await;
     };
-    expect_failure("job-with-a-hot-row-exceeds-replica-memory", Shows::Sometimes, watch.during(work)).await;
+    watch.during(work).await;
 }
 
 #[tokio::test]
@@ -78,10 +78,7 @@ async fn reports_fit_a_replica_after_many_jobs_with_random_keys() {
         let answer = rows_or_refusal(&pair.replica.connect().await, report).await;
         assert_right_or_refused(answer, &[&format!("{}|t|t|t|t", JOBS * 3 * ROWS)], &["53200"]);
     }));
-    expect_failure("overlapping-segments-exceed-replica-memory", Shows::Sometimes, async {
-        watch.during(reports).await;
-    })
-    .await;
+    watch.during(reports).await;
 }
 
 #[tokio::test]
@@ -101,8 +98,7 @@ async fn a_load_of_many_optional_columns_fits_a_replica() {
     copy.send_all(&mut stream::iter(0..150_000).map(line)).await.unwrap();
     copy.finish().await.unwrap();
     pair.replica.resume();
-    let load = watch.during(pair.replica.catch_up_with(&pair.primary));
-    expect_failure("sparse-columns-exceed-replica-memory", Shows::Sometimes, load).await;
+    watch.during(pair.replica.catch_up_with(&pair.primary)).await;
 }
 
 #[tokio::test]
@@ -122,7 +118,8 @@ async fn an_open_snapshot_does_not_make_a_replica_grow_with_every_large_transact
             pair.replica.catch_up_with(&pair.primary).await;
         }
     };
-    expect_failure("long-report-pins-replica-memory", Shows::Sometimes, watch.during(work)).await;
+    watch.during(work).await;
+    assert_eq!(rows_or_refusal(&report, "SELECT count(*) FROM t99").await.unwrap(), ["0"]);
 }
 
 #[tokio::test]

@@ -69,8 +69,7 @@ async fn a_report_on_a_column_that_was_added_with_a_long_default_fits() {
     let pair = least_replica(table).await;
     pair.write("ALTER TABLE accounts ADD COLUMN terms text DEFAULT repeat('x', 50000)").await;
     let query = "SELECT count(*) FROM accounts WHERE terms LIKE '%y%'";
-    let fits = assert_fits(&pair.replica, query, "0");
-    expect_failure("long-default-exceeds-replica-memory", Shows::Sometimes, fits).await;
+    assert_fits(&pair.replica, query, "0").await;
 }
 
 #[tokio::test]
@@ -91,4 +90,25 @@ async fn writes_with_large_subqueries_fit_a_primary() {
         watch.during(join_all(updates)).await;
     })
     .await;
+}
+
+#[tokio::test]
+async fn an_open_snapshot_does_not_make_a_primary_grow_with_every_large_transaction() {
+    let _turn = take_turn().await;
+    let primary = Node::primary(&["--memory", "256MB", "--large-transaction", "1kB"]).await;
+    let (writer, report) = (primary.connect().await, primary.connect().await);
+    // What is kept of a transaction grows with its tables, and with their keys.
+    let each_table = |form: &str| String::from_iter((0..50).map(|table| form.replace('#', &table.to_string())));
+    sql(&writer, &each_table("CREATE TABLE t# (k text PRIMARY KEY);")).await;
+    sql(&report, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM t0").await;
+    let work = async {
+        // No faster than a primary with no snapshot forgets them.
+        let mut pace = tokio::time::interval(std::time::Duration::from_millis(40));
+        for row in 0..1200 {
+            pace.tick().await;
+            sql(&writer, &each_table(&format!("INSERT INTO t# VALUES ('{row}' || repeat('x', 2000));"))).await;
+        }
+    };
+    let watch = primary.watch_memory().await;
+    expect_failure("long-report-pins-primary-memory", Shows::Sometimes, watch.during(work)).await;
 }

@@ -23,7 +23,8 @@ use std::fmt;
 use std::sync::Arc;
 
 use freshet_types::database::View;
-use freshet_types::{KeyRange, Table};
+use freshet_types::wide::ORDINARY_ROW_BYTES_MAX;
+use freshet_types::{Column, KeyRange, Table};
 
 #[derive(Clone)]
 pub struct StoredTable {
@@ -42,8 +43,10 @@ impl StoredTable {
         ranges.iter().map(|range| self.view.estimate_bytes(self.table.id, range)).sum()
     }
 
-    /// Zero if all the rows in `ranges` are ordinary.
+    /// Zero if all the rows in `ranges` are ordinary, even with the defaults of the columns that have been added since.
     pub fn row_bytes_max(&self, ranges: &[KeyRange]) -> usize {
-        self.view.wide_rows().map_or(0, |rows| rows.within(self.table.id, ranges))
+        let missing_bytes = self.table.columns.iter().map(Column::missing_bytes).sum();
+        let stored_bytes = self.view.wide_rows().map_or(0, |rows| rows.within(self.table.id, ranges));
+        stored_bytes + if missing_bytes > ORDINARY_ROW_BYTES_MAX { missing_bytes } else { 0 }
     }
 }

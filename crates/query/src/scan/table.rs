@@ -142,6 +142,7 @@ impl StoredTable {
         let bounds = filters.iter().filter_map(bounds_of);
         Wanted {
             places: projection.iter().copied().map(place).collect(),
+            missing_bytes: projection.iter().map(|&index| self.table.columns[index].missing_bytes()).sum(),
             bounds: bounds.filter_map(|(name, bounds)| Some((place(self.table.column_index(name)?), bounds))).collect(),
         }
     }

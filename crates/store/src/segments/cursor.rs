@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use freshet_types::{Change, Fault, KeyRange, Lsn, TableId};
 
+use super::manifest::Manifest;
 use super::merge::Merge;
 use super::set::{Piece, SegmentSet};
 use crate::damage::Damage;
@@ -48,7 +49,7 @@ impl MergedCursor {
         set: Arc<SegmentSet>,
         access: Access,
         shown: Option<Shown>,
-        damage: Damage,
+        manifest: &Manifest,
     ) -> MergedCursor {
         let end = match access {
             Access::Until(end) | Access::Bulk(end) => Some(end.to_vec()),
@@ -59,8 +60,8 @@ impl MergedCursor {
             set,
             end,
             shown,
-            damage,
-            merge: Merge::default(),
+            damage: manifest.damage.clone(),
+            merge: Merge::new(manifest.pages.clone()),
             table: layout::SYSTEM,
             last: Limit::Before(None),
             is_backward: false,

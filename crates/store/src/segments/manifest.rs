@@ -13,6 +13,7 @@ use freshet_segments::{Cache, Segment, Version};
 use freshet_types::{Fault, TableId};
 use parking_lot::{Mutex, RwLock};
 
+use super::allowance::Allowance;
 use super::set::{Piece, Run, SegmentSet};
 use crate::damage::Damage;
 use crate::engine::{Access, Batch, Cursor, Engine};
@@ -22,11 +23,15 @@ use crate::system::{self, Key, SegmentName};
 const FILE_PREFIX: &str = "segment-";
 /// Of the store's memory, this part keeps segments' footers and page indexes.
 const CACHE_SHARE: u64 = 8;
+/// And this part the pages that readers hold where many segments overlap.
+const PAGES_SHARE: u64 = 8;
 
 pub struct Manifest {
     pub env: Env,
     dir: PathBuf,
     cache: Arc<Cache>,
+    /// Shared by all readers.
+    pub pages: Allowance,
     pub damage: Damage,
     /// See [`StoreOptions::segment_bytes`](crate::StoreOptions::segment_bytes).
     pub segment_bytes: u64,
@@ -49,9 +54,10 @@ pub struct Edit {
     pub unnamed: Vec<u64>,
 }
 
-/// What segments take of a store's memory: their cache, and what a fold reads and writes.
+/// What segments take of a store's memory: their cache, their readers' pages, and what a fold reads and writes.
 pub fn reserved_bytes(memory_bytes: u64, segment_bytes: u64) -> u64 {
-    if segment_bytes == 0 { 0 } else { (memory_bytes / CACHE_SHARE + 3 * segment_bytes).min(memory_bytes / 3) }
+    let wanted = memory_bytes / CACHE_SHARE + memory_bytes / PAGES_SHARE + 3 * segment_bytes;
+    if segment_bytes == 0 { 0 } else { wanted.min(memory_bytes / 3) }
 }
 
 fn file_name(number: u64) -> String {
@@ -91,6 +97,7 @@ impl Manifest {
             env: env.clone(),
             dir: dir.to_owned(),
             cache,
+            pages: Allowance::new(memory_bytes / PAGES_SHARE),
             damage,
             segment_bytes,
             reserved_bytes: reserved_bytes(memory_bytes, segment_bytes),
@@ -115,6 +122,11 @@ impl Manifest {
         let from = summary.first_key().to_vec();
         let segment = Arc::new(Segment::new(&self.env, path, summary, &self.cache));
         Ok(Piece { number, table, run: run.unwrap_or(Run(number)), segment, from, is_final: false })
+    }
+
+    /// For pieces that were written, and will never be named. What cannot be removed now goes at the next start.
+    pub fn discard(&self, pieces: &[Piece]) {
+        pieces.iter().for_each(|piece| _ = self.env.disk.remove(piece.segment.path()));
     }
 
     pub fn edit(&self, rows: &dyn Engine, table: TableId, Edit { named, unnamed }: Edit) -> Result<(), Fault> {

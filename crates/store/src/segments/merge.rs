@@ -1,18 +1,27 @@
 //! The versions of several pieces, in one order. A version that two of them hold comes once.
 //!
-//! A piece is opened only when the merge reaches its keys, and closed as it leaves them. So what a merge costs depends on
-//! how many pieces overlap, and not on how many there are.
+//! A piece is opened only when the merge reaches its versions, and closed as it leaves them. So what a merge costs depends
+//! on how many pieces overlap, and not on how many there are. Those that its [`Allowance`] has no room for are read in
+//! excerpts, which share a fixed amount of memory.
 
 use std::cmp::{Ordering, Reverse};
+use std::mem::take;
 use std::sync::Arc;
 
-use freshet_segments::{Cursor, Head};
+use freshet_segments::{Cursor, Excerpt, Head};
 use freshet_types::{Fault, Lsn};
 
+use super::allowance::{Allowance, Grant, UNCHARGED_SEGMENTS};
 use super::set::Piece;
 
-#[derive(Default)]
+/// For all of a merge's excerpts, and for one.
+const EXCERPTS_BYTES_MAX: usize = 2 << 20;
+const EXCERPT_BYTES_MAX: usize = 32 << 10;
+
 pub struct Merge {
+    allowance: Allowance,
+    /// Each uncharged cursor has a clone.
+    uncharged: Arc<()>,
     /// The next to be opened is last.
     closed: Vec<Arc<Piece>>,
     /// The one that is at the present version is last, and the next before it.
@@ -23,12 +32,42 @@ pub struct Merge {
 
 struct Open {
     piece: Arc<Piece>,
-    cursor: Cursor,
+    reader: Reader,
+}
+
+#[allow(clippy::large_enum_variant, reason = "most are cursors, and are asked for their heads at every step")]
+enum Reader {
+    Cursor { cursor: Cursor, _room: Room },
+    Excerpt(Excerpt),
+}
+
+enum Room {
+    Uncharged { _place: Arc<()> },
+    Granted { _grant: Grant },
 }
 
 impl Open {
+    #[inline]
     fn head(&self) -> Option<Head<'_>> {
-        self.cursor.head().filter(|head| head.key >= &self.piece.from[..])
+        match &self.reader {
+            Reader::Cursor { cursor, .. } => cursor.head(),
+            Reader::Excerpt(excerpt) => excerpt.head(),
+        }
+    }
+
+    fn seek(&mut self, key: &[u8]) -> Result<(), Fault> {
+        let key = key.max(&self.piece.from);
+        match &mut self.reader {
+            Reader::Cursor { cursor, .. } => cursor.seek(key),
+            Reader::Excerpt(excerpt) => excerpt.seek(key),
+        }
+    }
+
+    fn seek_before(&mut self, key: Option<&[u8]>) -> Result<(), Fault> {
+        match &mut self.reader {
+            Reader::Cursor { cursor, .. } => cursor.seek_before(key),
+            Reader::Excerpt(excerpt) => excerpt.seek_before(key),
+        }
     }
 }
 
@@ -38,55 +77,66 @@ pub fn rank<'a>(head: &Head<'a>) -> (&'a [u8], Reverse<Lsn>) {
 }
 
 impl Merge {
-    /// Starts at the first version whose key is `key` or later. The pieces are in the order of their first keys.
-    pub fn seek(&mut self, pieces: impl IntoIterator<Item = Arc<Piece>>, key: &[u8]) -> Result<(), Fault> {
-        let mut before = std::mem::take(self).open;
-        for piece in pieces.into_iter().filter(|piece| piece.last_key() >= key) {
-            if &piece.from[..] >= key && before.iter().all(|open| open.piece.number != piece.number) {
-                self.closed.push(piece);
-                continue;
-            }
+    pub fn new(allowance: Allowance) -> Merge {
+        Merge { allowance, uncharged: Arc::default(), closed: Vec::new(), open: Vec::new(), is_backward: false }
+    }
+
+    /// Starts at the first version whose key is `key` or later.
+    pub fn seek(&mut self, mut pieces: Vec<Arc<Piece>>, key: &[u8]) -> Result<(), Fault> {
+        pieces.retain(|piece| piece.last_key() >= key);
+        pieces.sort_by(|a, b| a.first_rank().cmp(&b.first_rank()));
+        let (mut before, depth) = (take(&mut self.open), pieces.partition_point(|piece| &piece.from[..] < key));
+        (self.closed, self.is_backward) = (Vec::new(), false);
+        for piece in pieces {
             // A cursor that was open already may have the right pages at hand.
-            let known = before.iter().position(|open| open.piece.number == piece.number);
-            let mut open = known.map_or_else(|| Merge::open(piece), |index| before.swap_remove(index));
-            open.cursor.seek(key.max(&open.piece.from))?;
+            let mut open = match before.iter().position(|open| open.piece.number == piece.number) {
+                Some(index) => before.swap_remove(index),
+                None if &piece.from[..] < key => self.open(piece, depth)?,
+                None => {
+                    self.closed.push(piece);
+                    continue;
+                }
+            };
+            open.seek(key)?;
             self.insert(open);
         }
+        drop(before);
         self.closed.reverse();
         self.open_due()
     }
 
     /// Goes backwards from the last version whose key is before `end`.
     pub fn seek_before(&mut self, pieces: Vec<Arc<Piece>>, end: Option<&[u8]>) -> Result<(), Fault> {
-        *self = Merge { is_backward: true, ..Merge::default() };
-        for piece in pieces {
-            if end.is_none_or(|end| piece.last_key() < end) {
-                self.closed.push(piece);
-            } else {
-                let mut open = Merge::open(piece);
-                open.cursor.seek_before(end)?;
-                self.insert(open);
-            }
+        let is_before_end = |piece: &Arc<Piece>| end.is_none_or(|end| piece.last_key() < end);
+        let (closed, across): (Vec<_>, Vec<_>) = pieces.into_iter().partition(is_before_end);
+        (self.closed, self.open, self.is_backward) = (closed, Vec::new(), true);
+        let depth = across.len();
+        for piece in across {
+            let mut open = self.open(piece, depth)?;
+            open.seek_before(end)?;
+            self.insert(open);
         }
-        self.closed.sort_by(|a, b| a.last_key().cmp(b.last_key()));
+        self.closed.sort_by(|a, b| a.last_rank().cmp(&b.last_rank()));
         self.open_due()
     }
 
     #[inline]
     pub fn head(&self) -> Option<Head<'_>> {
-        self.open.last()?.cursor.head()
+        self.open.last()?.head()
     }
 
     #[inline]
     pub fn row(&mut self) -> Result<&[u8], Fault> {
-        self.open.last_mut().expect("the merge is at a version").cursor.row()
+        match &mut self.open.last_mut().expect("the merge is at a version").reader {
+            Reader::Cursor { cursor, .. } => cursor.row(),
+            Reader::Excerpt(excerpt) => excerpt.row(),
+        }
     }
 
     /// In the direction in which it was started.
     pub fn step(&mut self) -> Result<(), Fault> {
         let present = self.open.pop().expect("the merge is at a version");
-        let is_same =
-            |other: &mut Box<Open>| other.cursor.head().as_ref().map(rank) == present.cursor.head().as_ref().map(rank);
+        let is_same = |other: &mut Box<Open>| other.head().as_ref().map(rank) == present.head().as_ref().map(rank);
         while let Some(same) = self.open.pop_if(is_same) {
             self.move_on(same)?;
         }
@@ -94,21 +144,41 @@ impl Merge {
         self.open_due()
     }
 
-    fn open(piece: Arc<Piece>) -> Box<Open> {
-        Box::new(Open { cursor: piece.segment.cursor(), piece })
+    /// About `depth` pieces will be open with it.
+    fn open(&self, piece: Arc<Piece>, depth: usize) -> Result<Box<Open>, Fault> {
+        let room = match Arc::strong_count(&self.uncharged) <= UNCHARGED_SEGMENTS {
+            true => Some(Room::Uncharged { _place: self.uncharged.clone() }),
+            false => self.allowance.take(piece.segment.cursor_bytes()?).map(|_grant| Room::Granted { _grant }),
+        };
+        let reader = match room {
+            Some(_room) => Reader::Cursor { cursor: piece.segment.cursor(), _room },
+            None => Reader::Excerpt(piece.segment.excerpt(self.excerpt_bytes(depth))),
+        };
+        Ok(Box::new(Open { piece, reader }))
+    }
+
+    fn excerpt_bytes(&self, depth: usize) -> usize {
+        (EXCERPTS_BYTES_MAX.min(self.allowance.bytes_max) / depth.max(1)).min(EXCERPT_BYTES_MAX)
     }
 
     fn move_on(&mut self, mut open: Box<Open>) -> Result<(), Fault> {
-        if self.is_backward { open.cursor.step_back() } else { open.cursor.step() }?;
+        match &mut open.reader {
+            Reader::Cursor { cursor, .. } if self.is_backward => cursor.step_back()?,
+            Reader::Cursor { cursor, .. } => cursor.step()?,
+            Reader::Excerpt(excerpt) => {
+                excerpt.bytes_max = self.excerpt_bytes(self.open.len());
+                excerpt.step()?;
+            }
+        }
         self.insert(open);
         Ok(())
     }
 
     /// Drops it if it is past its end.
     fn insert(&mut self, open: Box<Open>) {
-        let Some(head) = open.head() else { return };
+        let Some(head) = open.head().filter(|head| head.key >= &open.piece.from[..]) else { return };
         let comes_later = |other: &Open| {
-            let order = rank(&other.cursor.head().expect("an open piece is at a version")).cmp(&rank(&head));
+            let order = rank(&other.head().expect("an open piece is at a version")).cmp(&rank(&head));
             order == if self.is_backward { Ordering::Less } else { Ordering::Greater }
         };
         let place = match self.open.last() {
@@ -118,17 +188,20 @@ impl Merge {
         self.open.insert(place, open);
     }
 
-    /// Opens each piece that may hold the present key, or an earlier one.
+    /// Opens each piece that may hold the present version, or one that comes before it.
     #[inline]
     fn open_due(&mut self) -> Result<(), Fault> {
         while let Some(next) = self.closed.last() {
-            let reaches =
-                |head: Head| if self.is_backward { next.last_key() >= head.key } else { &next.from[..] <= head.key };
+            let reaches = |head: Head| match self.is_backward {
+                true => next.last_rank() >= rank(&head),
+                false => next.first_rank() <= rank(&head),
+            };
             if !self.head().is_none_or(reaches) {
                 break;
             }
-            let mut open = Merge::open(self.closed.pop().expect("there is a next piece"));
-            if self.is_backward { open.cursor.seek_before(None) } else { open.cursor.seek(&open.piece.from) }?;
+            let piece = self.closed.pop().expect("there is a next piece");
+            let mut open = self.open(piece, self.open.len())?;
+            if self.is_backward { open.seek_before(None) } else { open.seek(&[]) }?;
             self.insert(open);
         }
         Ok(())

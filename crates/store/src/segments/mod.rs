@@ -19,6 +19,7 @@
 //! - a version that moves is in its new place before it leaves the old. If it is in both, the segment's counts;
 //! - a cursor sees the engine and the set of segments as they were at one instant.
 
+mod allowance;
 mod cursor;
 mod manifest;
 mod merge;
@@ -34,6 +35,7 @@ use freshet_types::wide::ORDINARY_ROW_BYTES_MAX;
 use freshet_types::{Fault, Op, TableId};
 use parking_lot::Mutex;
 
+pub use self::allowance::{Allowance, Grant, UNCHARGED_SEGMENTS};
 use self::cursor::MergedCursor;
 pub use self::cursor::Shown;
 pub use self::manifest::{Edit, Manifest, reserved_bytes};
@@ -88,7 +90,7 @@ impl Layers {
         }
         match self.capture(access) {
             (rows, set) if set.is_empty() => rows,
-            (rows, set) => Box::new(MergedCursor::new(rows, set, access, shown, self.manifest.damage.clone())),
+            (rows, set) => Box::new(MergedCursor::new(rows, set, access, shown, &self.manifest)),
         }
     }
 }

@@ -1,5 +1,6 @@
 //! Which segments a store has. A [`SegmentSet`] is an immutable value, replaced at each change, so readers hold no lock.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -11,7 +12,8 @@ use crate::transactions::{TransactionStatus, TransactionTable};
 /// What a version takes beyond its key and row.
 const VERSION_BYTES: u64 = 24;
 
-/// Segments that one sealing or one merge wrote, and which therefore do not overlap. It is the first one's number.
+/// Segments that one sealing or one merge wrote, and which therefore do not overlap, though neighbours may share a
+/// row that has many versions. It is the first one's number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Run(pub u64);
 
@@ -36,6 +38,18 @@ impl Piece {
 
     pub fn last_key(&self) -> &[u8] {
         self.summary().last_key()
+    }
+
+    /// None of its versions comes before this, in the engine's order.
+    #[inline]
+    pub fn first_rank(&self) -> (&[u8], Reverse<Lsn>) {
+        (&self.from, Reverse(*self.summary().positions.end()))
+    }
+
+    /// Nor after this. So pieces that hold one row each overlap only if their positions do.
+    #[inline]
+    pub fn last_rank(&self) -> (&[u8], Reverse<Lsn>) {
+        (self.last_key(), Reverse(*self.summary().positions.start()))
     }
 
     pub fn contains(&self, key: &[u8]) -> bool {
@@ -65,7 +79,7 @@ impl Piece {
         match transactions.get(xid).map(|transaction| transaction.status) {
             Some(TransactionStatus::Committed(at)) => Some(at),
             Some(TransactionStatus::Open | TransactionStatus::Aborted(_)) => None,
-            None => (xid.0 < transactions.retired.through).then_some(transactions.retired.committed_by),
+            None => transactions.retired_commit(xid),
         }
     }
 

@@ -11,7 +11,7 @@ use freshet_types::{Fault, Lsn, Malformed, Op, SqlResult, TableId};
 
 use super::Snapshot;
 use crate::engine::{Access, Entry, STEPS_BEFORE_SEEK};
-use crate::layout::{Span, Stored, Target};
+use crate::layout::{Span, Stored, TABLE_BYTES, Target};
 
 const PAGE_BYTES_MIN: usize = 8 << 10;
 const PAGE_BYTES_MAX: usize = 512 << 10;
@@ -83,6 +83,14 @@ impl RowScan {
         let [key, row, end] = self.rows[self.returned];
         self.returned += 1;
         Ok(Some((&self.page[key..row], &self.page[row..end])))
+    }
+
+    /// Shows the first rows, each with its key, until `show` wants no more or they have been many. Returns the key at which
+    /// the others begin, if there are any.
+    pub fn first_rows(mut self, mut show: impl FnMut(&[u8], &[u8]) -> bool) -> Result<Option<Vec<u8>>, Fault> {
+        self.in_bulk();
+        self.walk(|key, row| Ok(show(key, row)))?;
+        Ok((!self.rest.is_empty()).then(|| self.rest.start.split_off(TABLE_BYTES)))
     }
 
     fn is_all_read(&self) -> bool {

@@ -7,11 +7,15 @@
 //! Each step has four parts, and after any of them, or after a crash, every snapshot shows what it did before:
 //!
 //! 1. The engine loses the versions beneath delete markers that are about to go.
-//! 2. One edit names the new segment, and cuts the keys that it covers off the old ones.
+//! 2. One edit names the new segments, and cuts the keys that they cover off the old ones.
 //! 3. The engine loses the versions that have moved, and its garbage.
 //! 4. The engine loses those delete markers.
+//!
+//! A step ends between two rows, and one row may have any number of versions. Those that do not fit in memory are
+//! written out meanwhile, as further segments, and what they have made garbage in the engine goes at once.
 
 use std::cmp::Ordering;
+use std::mem::take;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -23,7 +27,7 @@ use crate::engine::{Access, Batch};
 use crate::garbage::{Collector, Disposition, VersionsSeen};
 use crate::layout::{self, Origin, Stored};
 use crate::readers::Bounds;
-use crate::segments::{Edit, Merge, Piece, Run, fits_in_segment, rank};
+use crate::segments::{Allowance, Edit, Manifest, Merge, Piece, Run, fits_in_segment, rank};
 use crate::shared::Shared;
 use crate::transactions::{StatusLookup, VersionStatus};
 
@@ -31,6 +35,16 @@ use crate::transactions::{StatusLookup, VersionStatus};
 const OVERHEAD_BYTES: usize = 96;
 /// A step that finds mostly garbage ends once it has passed over as many versions as a segment has bytes, over this.
 const BYTES_FOR_A_VERSION_PASSED: usize = 16;
+/// A row is divided among segments only once it has so many versions in one, and those weigh this part of a segment.
+const DIVIDED_VERSIONS_MIN: usize = 4;
+const DIVIDED_SHARE: usize = 4;
+/// However small segments are, or however heavy their cursors, this many are merged at a time.
+pub const DEPTH_MIN: usize = 4;
+
+/// What a step may keep of its inputs' pages.
+pub fn cursors_bytes_max(manifest: &Manifest) -> usize {
+    2 * manifest.segment_bytes as usize
+}
 
 pub struct Rewrite {
     pub table: TableId,
@@ -67,6 +81,10 @@ struct Deletions {
     beneath_markers: Batch,
     versions: Batch,
     markers: Batch,
+    /// Goes with `versions`, but may go at any time.
+    garbage: Batch,
+    /// How many have gone early.
+    done: usize,
 }
 
 /// What the versions of one row have shown so far.
@@ -76,12 +94,12 @@ struct Row {
     /// The first of its versions in the output.
     first: usize,
     is_beneath_marker: bool,
-    /// A committed version that someone may need stays in the engine.
+    /// A committed version that someone may need stays in the engine, or has been written out.
     is_split: bool,
 }
 
 impl Rewrite {
-    /// Writes at most one segment, and returns how many versions have left the engine. `bounds` are the same at each step.
+    /// Usually writes one segment, and returns how many versions have left the engine. `bounds` are the same at each step.
     pub fn step(&mut self, shared: &Shared, bounds: &Bounds) -> Result<usize, Fault> {
         let (rows, manifest) = (&*shared.engine.rows, &shared.engine.manifest);
         let moves_filled = shared.visibility.moves_filled();
@@ -95,24 +113,24 @@ impl Rewrite {
             horizon: bounds.horizon,
             oldest,
             output: Output::default(),
+            written: Vec::new(),
             deletions: Deletions::default(),
             row: Row::default(),
         };
-        let next = manifest.damage.note(reading.read(shared, self))?;
-        let Reading { output, deletions: Deletions { beneath_markers, versions, markers }, .. } = reading;
+        let next = manifest.damage.note(reading.read(shared, self));
+        let next = next.and_then(|next| reading.write_out(manifest, self).map(|()| next));
+        let next = next.inspect_err(|_| manifest.discard(&reading.written))?;
+        let Reading { written, deletions: Deletions { beneath_markers, versions, markers, garbage, done }, .. } =
+            reading;
 
-        let mut edit = Edit::default();
-        if !output.versions.is_empty() {
-            let piece = manifest.write(self.table, self.run, &output.versions())?;
-            self.run = Some(piece.run);
-            edit.named.push(Piece { is_final: self.is_fold && piece.summary().committed_by <= oldest, ..piece });
-        }
+        self.run = written.first().map(|piece| piece.run).or(self.run);
+        let mut edit = Edit { named: written, ..Edit::default() };
         self.cut_inputs(next, &mut edit);
-        let deleted = beneath_markers.len() + versions.len() + markers.len();
+        let deleted = done + beneath_markers.len() + versions.len() + markers.len() + garbage.len();
         let delete = |batch: Batch| if batch.is_empty() { Ok(()) } else { rows.write(batch) };
         delete(beneath_markers)?;
         manifest.edit(rows, self.table, edit)?;
-        delete(versions).and_then(|()| delete(markers)).map(|()| deleted)
+        [garbage, versions, markers].into_iter().try_for_each(delete).map(|()| deleted)
     }
 
     /// Takes the keys before `next` off the inputs and off the rest. With no `next`, nothing is left.
@@ -146,6 +164,8 @@ struct Reading {
     /// No reader of this table is before this commit.
     oldest: Lsn,
     output: Output,
+    /// In files, and not yet named.
+    written: Vec<Piece>,
     deletions: Deletions,
     row: Row,
 }
@@ -157,10 +177,8 @@ impl Reading {
             (layout::span(rewrite.table, &rewrite.rest), shared.engine.manifest.segment_bytes as usize);
         let mut engine = rewrite.is_fold.then(|| shared.engine.rows.cursor(Access::Bulk(&span.end)));
         engine.iter_mut().for_each(|cursor| cursor.seek(&span.start));
-        let mut merge = Merge::default();
-        let mut pieces = [&rewrite.inputs[..], &rewrite.above].concat();
-        pieces.sort_by(|a, b| a.from.cmp(&b.from));
-        merge.seek(pieces, &rewrite.rest.start)?;
+        let mut merge = Merge::new(Allowance::new(cursors_bytes_max(&shared.engine.manifest) as u64));
+        merge.seek([&rewrite.inputs[..], &rewrite.above].concat(), &rewrite.rest.start)?;
         let mut passed = 0;
         loop {
             let entry = engine.as_ref().map(|cursor| cursor.entry()).transpose()?.flatten();
@@ -180,10 +198,12 @@ impl Reading {
             };
             if self.row.prefix.get(layout::TABLE_BYTES..) != Some(head.key) {
                 self.end_row(rewrite)?;
-                if self.memory_bytes().max(passed * BYTES_FOR_A_VERSION_PASSED) >= budget {
+                if self.memory_bytes().max(passed * BYTES_FOR_A_VERSION_PASSED) >= budget || !self.written.is_empty() {
                     return Ok(Some(head.key.to_vec()));
                 }
                 self.row.begin(rewrite.table, head.key, self.output.versions.len());
+            } else if self.memory_bytes() >= budget {
+                self.make_room(shared, rewrite, budget / DIVIDED_SHARE)?;
             }
             let Head { position, origin, op, .. } = head;
             let engine_key = entry.map(|(key, _)| key).filter(|_| order.is_le());
@@ -201,10 +221,37 @@ impl Reading {
         }
     }
 
+    /// In the middle of a row. Less than `bytes_min` is not worth a write.
+    fn make_room(&mut self, shared: &Shared, rewrite: &Rewrite, bytes_min: usize) -> Result<(), Fault> {
+        let Deletions { beneath_markers, garbage, done, .. } = &mut self.deletions;
+        for batch in [beneath_markers, garbage].into_iter().filter(|batch| weight(batch) > bytes_min) {
+            *done += batch.len();
+            shared.engine.rows.write(take(batch))?;
+        }
+        let of_row = &self.output.versions[self.row.first..];
+        let bytes = |first: &Kept| self.output.bytes.len() - first.key.start + of_row.len() * OVERHEAD_BYTES;
+        if of_row.len() >= DIVIDED_VERSIONS_MIN && bytes(&of_row[0]) >= bytes_min {
+            shared.engine.manifest.env.room.check()?;
+            self.write_out(&shared.engine.manifest, rewrite)?;
+            (self.row.first, self.row.is_split) = (0, true);
+        }
+        Ok(())
+    }
+
+    fn write_out(&mut self, manifest: &Manifest, rewrite: &Rewrite) -> Result<(), Fault> {
+        if !self.output.versions.is_empty() {
+            let run = self.written.first().map(|piece| piece.run).or(rewrite.run);
+            let piece = manifest.write(rewrite.table, run, &self.output.versions())?;
+            self.written
+                .push(Piece { is_final: rewrite.is_fold && piece.summary().committed_by <= self.oldest, ..piece });
+            self.output.truncate(0);
+        }
+        Ok(())
+    }
+
     fn memory_bytes(&self) -> usize {
-        let Deletions { beneath_markers, versions, markers } = &self.deletions;
-        let deleted =
-            [beneath_markers, versions, markers].map(|batch| batch.bytes() + batch.len() * OVERHEAD_BYTES / 3);
+        let Deletions { beneath_markers, versions, markers, garbage, .. } = &self.deletions;
+        let deleted = [beneath_markers, versions, markers, garbage].map(weight);
         self.output.bytes.len() + self.output.versions.len() * OVERHEAD_BYTES + deleted.iter().sum::<usize>()
     }
 
@@ -242,7 +289,7 @@ impl Reading {
             Disposition::Void | Disposition::Shadowed if self.row.is_beneath_marker => {
                 &mut self.deletions.beneath_markers
             }
-            Disposition::Void | Disposition::Shadowed => &mut self.deletions.versions,
+            Disposition::Void | Disposition::Shadowed => &mut self.deletions.garbage,
             // A write of it may be in flight, and the vacuum comes back for it.
             Disposition::Held(_) if status == VersionStatus::Void => return Ok(()),
             Disposition::Keep | Disposition::Marker(_) | Disposition::SpentMarker | Disposition::Held(_) => {
@@ -287,6 +334,10 @@ impl Reading {
         }
         Ok(())
     }
+}
+
+fn weight(deletions: &Batch) -> usize {
+    deletions.bytes() + deletions.len() * OVERHEAD_BYTES / 3
 }
 
 /// Where a version's row is to be had.

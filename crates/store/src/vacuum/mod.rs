@@ -29,6 +29,7 @@ use crate::estimate::GarbageEstimate;
 use crate::garbage::{Disposition, VersionsSeen};
 use crate::layout::{self, Origin, Span, Stored};
 use crate::metadata::VacuumWork;
+use crate::readers::Bounds;
 use crate::segments::Edit;
 use crate::shared::{Shared, TaskAccess, VersionCursor};
 use crate::transactions::{StatusLookup, VersionStatus};
@@ -63,7 +64,7 @@ pub async fn vacuum(access: &TaskAccess) -> Result<(), Fault> {
     let folded = segments::tend(access, &bounds, &copying).await?;
     for (table, work) in access.with(|shared| Ok(shared.metadata_writer().vacuum_work(&bounds)))? {
         if !copying.contains(&table) {
-            vacuum_table(access, table, work, folded.contains(&table)).await?;
+            vacuum_table(access, &bounds, table, work, folded.contains(&table)).await?;
         }
     }
     retire(access).await?;
@@ -79,7 +80,13 @@ async fn step<T>(access: &TaskAccess, work: impl FnOnce(&Shared) -> Result<T, Fa
     access.with(work)
 }
 
-async fn vacuum_table(access: &TaskAccess, table: TableId, mut work: VacuumWork, is_folded: bool) -> Result<(), Fault> {
+async fn vacuum_table(
+    access: &TaskAccess,
+    bounds: &Bounds,
+    table: TableId,
+    mut work: VacuumWork,
+    is_folded: bool,
+) -> Result<(), Fault> {
     let span_of = |estimates: &[GarbageEstimate]| {
         layout::span(table, &GarbageEstimate::union(estimates).expect("work has a range").range())
     };
@@ -121,7 +128,7 @@ async fn vacuum_table(access: &TaskAccess, table: TableId, mut work: VacuumWork,
     }
     work.transactions.retain(|xid| !left.held.contains(xid));
     tracing::debug!(table = table.0, span_bytes, work.garbage_bytes, compacts, "vacuumed a table");
-    access.with(|shared| shared.metadata_writer().finish_vacuum(table, &work.transactions, left.markers))
+    access.with(|shared| shared.metadata_writer().finish_vacuum(table, &work.transactions, left.markers, bounds))
 }
 
 /// The garbage that a vacuum met too early.
@@ -178,6 +185,13 @@ fn delete_garbage(shared: &Shared, table: TableId, rest: &mut Span, left: &mut L
             Disposition::Held(xid) => {
                 left.held.insert(xid);
                 row.spent_marker = None;
+            }
+            // A retired transaction's version hides nothing from a compaction, so the vacuum must come back for what it replaced.
+            Disposition::Keep if matches!(version.op, Op::Update | Op::Partial) => {
+                if let Some(at) = collector.retired_early(&version) {
+                    let update = Change { op: version.op, table, key: version.key(), row: version.row };
+                    left.markers.get_or_insert_with(|| GarbageEstimate::at(update.key, at)).add(&update, at);
+                }
             }
             Disposition::Keep | Disposition::Void | Disposition::Shadowed => {}
         }

@@ -3,16 +3,22 @@
 //! The whole row takes the moved version's place in the engine. That is done only for commits behind the horizon, which
 //! no replay writes again. The table's own horizon moves on only once the rows are in files, since a compaction that
 //! drops the old key's versions is not undone by a crash.
+//!
+//! A row that has grown too large is never in memory whole. Each value that it lacks becomes a partial version of its own, just above the moved
+//! one, at a position that the move's own bytes take up in the log. Then the moved one becomes an insert, with those left NULL.
 
 use std::collections::BTreeSet;
 
+use freshet_types::change::ROW_BYTES_MAX;
+use freshet_types::partial::PartialRow;
+use freshet_types::wide::ORDINARY_ROW_BYTES_MAX;
 use freshet_types::{Change, Fault, Lsn, Op, TableId};
 
 use super::step;
 use crate::combine::{self, Assembled};
 use crate::engine::{Access, Batch, Engine};
 use crate::layout::{Origin, Span, Stored, Target};
-use crate::shared::{Shared, TaskAccess};
+use crate::shared::{Shared, TaskAccess, VersionCursor};
 use crate::system::{self, Key};
 use crate::transactions::VersionStatus;
 
@@ -92,9 +98,53 @@ fn fill(
         _ => {}
     }
     // Only a table whose copy was given up lacks the old row. Nobody reads it, and it is about to be dropped.
-    let Assembled::Whole(row) = combine::assemble(&mut versions, horizon, true)? else { return Ok(Outcome::Blocked) };
+    let row = match combine::assemble(&mut versions, horizon, true)? {
+        Assembled::Whole(row) => row,
+        Assembled::TooLarge => {
+            versions.cursor.seek(target.bytes());
+            let Some(row) = fill_by_value(shared, &mut versions, horizon, table)? else { return Ok(Outcome::Blocked) };
+            row
+        }
+        Assembled::Elsewhere | Assembled::Lost => return Ok(Outcome::Blocked),
+    };
+    if row.len() > ORDINARY_ROW_BYTES_MAX {
+        shared.metadata_writer().note_wide(table, key, row.len())?;
+    }
     Stored::encode(position, origin, &Change { op: Op::Insert, table, key, row: &row }, |key, value| {
         rows.put(key, value)
     });
     Ok(Outcome::Done)
+}
+
+/// Writes the values that the moved version at the cursor lacks. Returns its own row, unless one of them was not found.
+/// Each value has its own position, so doing this again after a crash writes the same.
+fn fill_by_value(
+    shared: &Shared,
+    versions: &mut VersionCursor,
+    horizon: Lsn,
+    table: TableId,
+) -> Result<Option<Vec<u8>>, Fault> {
+    let version = Stored::decode(versions.cursor.entry()?.expect("the cursor is at the moved version"))?;
+    let (key, bytes, position, origin) =
+        (version.key().to_vec(), version.row.to_vec(), version.position, version.origin);
+    let moved = PartialRow::decode(Op::Moved, &bytes)?;
+    let mut lacking = moved.unchanged.clone();
+    shared.metadata_writer().note_wide(table, &key, ROW_BYTES_MAX)?;
+    let outcome = combine::walk(versions, horizon, true, |earlier| {
+        let Ok(values) = earlier.values_at(&lacking) else { return Ok(Some(Assembled::Lost)) };
+        for (place, value) in values {
+            let (mut row, mut batch) = (Vec::new(), Batch::default());
+            let Ok(op) = moved.encode_one_value(place, value, &mut row) else { return Ok(Some(Assembled::Lost)) };
+            // Each place takes at least a byte of the move, and so does its key.
+            let above = position + (1 + place) as u64;
+            Stored::encode(above, origin, &Change { op, table, key: &key, row: &row }, |key, value| {
+                batch.put(key, value)
+            });
+            shared.visibility.flush_boundary.before_write(above);
+            shared.engine.write(batch)?;
+            lacking.retain(|&other| other != place);
+        }
+        Ok(lacking.is_empty().then(|| Assembled::Whole(moved.row.to_vec())))
+    })?;
+    Ok(if let Assembled::Whole(row) = outcome { Some(row) } else { None })
 }

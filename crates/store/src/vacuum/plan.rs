@@ -164,13 +164,20 @@ fn run_bytes(pieces: &[Arc<Piece>]) -> BTreeMap<Run, u64> {
     runs
 }
 
-/// If more than `depth_max` pieces hold some key, the pieces of the smallest of their runs, of at most `runs_max` runs.
+/// If more than `depth_max` runs overlap somewhere, the pieces of the smallest of them, of at most `runs_max` runs.
 /// The largest run is never among them. All are in the order of their first keys.
 pub fn pieces_to_merge(pieces: &[Arc<Piece>], depth_max: usize, runs_max: usize) -> Option<Vec<Arc<Piece>>> {
     let (mut deepest, mut holding) = (Vec::new(), Vec::<&Piece>::new());
-    for piece in pieces {
-        holding.retain(|earlier| earlier.last_key() >= &piece.from[..]);
-        holding.push(piece);
+    let mut in_order = Vec::from_iter(pieces);
+    in_order.sort_by(|a, b| a.first_rank().cmp(&b.first_rank()));
+    for piece in in_order {
+        holding.retain(|earlier| earlier.last_rank() >= piece.first_rank());
+        // A run counts once, by its piece that reaches furthest.
+        match holding.iter_mut().find(|earlier| earlier.run == piece.run) {
+            Some(earlier) if earlier.last_rank() < piece.last_rank() => *earlier = piece,
+            Some(_) => {}
+            None => holding.push(piece),
+        }
         if holding.len() > deepest.len().max(depth_max) {
             deepest = holding.iter().map(|piece| piece.run).collect();
         }

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering;
 use freshet_segments::Head;
 use freshet_types::{Fault, KeyRange, TableId, Xid};
 
-use super::fold::Rewrite;
+use super::fold::{DEPTH_MIN, Rewrite, cursors_bytes_max};
 use super::plan::{self, Survey};
 use super::{SLICE_BYTES, TOMBSTONES_MAX, step, totals};
 use crate::cuts::is_among;
@@ -21,9 +21,8 @@ use crate::segments::{Edit, Layers, Piece};
 use crate::shared::{Shared, TaskAccess};
 use crate::transactions::TransactionStatus;
 
-/// About what an open segment's cursor holds. A merge may have as much in cursors as in the segment that it writes.
+/// About what an open segment's cursor holds. A merge usually has as much in cursors as in the segment that it writes.
 const CURSOR_BYTES: u64 = 256 << 10;
-const DEPTH_MIN: u64 = 4;
 /// Scanning a row of the engine, and not of a segment, loses about as much as folding this many bytes costs.
 const BYTES_FOR_A_ROW_SCANNED: u64 = 128;
 /// Files are removed in the middle of a rewrite once they weigh as much as this many segments.
@@ -40,15 +39,25 @@ pub async fn tend(
         let scanned = Vec::from_iter(engine.rows_scanned.lock().keys().copied());
         Ok((BTreeSet::from_iter(engine.manifest.set().tables().chain(scanned)), engine.manifest.segment_bytes))
     })?;
-    let (depth_max, mut folded) = ((segment_bytes / CURSOR_BYTES).max(DEPTH_MIN) as usize, BTreeSet::new());
+    let (depth_max, mut folded) = (DEPTH_MIN.max((segment_bytes / CURSOR_BYTES) as usize), BTreeSet::new());
     for table in tables.into_iter().filter(|_| segment_bytes > 0) {
-        let tending = Tending { access, bounds, table, depth_max };
+        let tending =
+            Tending { access, bounds, table, depth_max: access.with(|it| Ok(depth_for(it, table, depth_max)))? };
         match tending.tend(copying.contains(&table)).await {
             Ok(has_folded) => folded.extend(has_folded.then_some(table)),
             Err(fault) => fault.unless_full_disk()?,
         }
     }
     Ok(folded)
+}
+
+/// Fewer of a table's segments are merged at a time if their cursors are heavy, as those of hundreds of columns are.
+fn depth_for(Shared { engine, .. }: &Shared, table: TableId, depth_max: usize) -> usize {
+    let set = engine.manifest.set();
+    let overlapping = plan::pieces_to_merge(set.of(table), DEPTH_MIN, depth_max).unwrap_or_default();
+    // Whoever merges a segment that cannot be read will report that.
+    let cursor_bytes = overlapping.first().and_then(|piece| piece.segment.cursor_bytes().ok());
+    cursor_bytes.map_or(depth_max, |bytes| (cursors_bytes_max(&engine.manifest) / bytes).clamp(DEPTH_MIN, depth_max))
 }
 
 struct Tending<'a> {

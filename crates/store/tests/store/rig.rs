@@ -14,6 +14,8 @@ pub struct Rig {
     pub machine: Option<Machine>,
     root: PathBuf,
     options: StoreOptions,
+    /// Its stores retire transactions as early as they can.
+    pub is_cramped: bool,
 }
 
 pub fn on_both_engines(story: impl AsyncFn(&Rig)) {
@@ -39,6 +41,7 @@ impl Rig {
             machine,
             root: root.to_owned(),
             options: StoreOptions { memory_bytes: 16 << 20, engine, segment_bytes: 0 },
+            is_cramped: false,
         }
     }
 
@@ -55,7 +58,7 @@ impl Rig {
     }
 
     pub fn create(&self) -> Store {
-        Store::create(&self.env(), &self.path("store"), Lsn::FIRST, self.options).unwrap()
+        self.limited(Store::create(&self.env(), &self.path("store"), Lsn::FIRST, self.options).unwrap())
     }
 
     /// The same machine, with stores that make segments of this size.
@@ -64,7 +67,21 @@ impl Rig {
             machine: self.machine.clone(),
             root: self.root.clone(),
             options: StoreOptions { segment_bytes, ..self.options },
+            is_cramped: self.is_cramped,
         }
+    }
+
+    /// The same, with stores that have only this much memory.
+    pub fn cramped(&self, memory_bytes: u64) -> Rig {
+        let options = StoreOptions { memory_bytes, ..self.options };
+        Rig { machine: self.machine.clone(), root: self.root.clone(), options, is_cramped: true }
+    }
+
+    fn limited(&self, store: Store) -> Store {
+        if self.is_cramped {
+            store.limit_waiting_transactions(0);
+        }
+        store
     }
 
     pub fn open(&self, name: &str) -> Store {
@@ -72,7 +89,7 @@ impl Rig {
     }
 
     pub fn try_open(&self, name: &str) -> Result<Store, Fault> {
-        Store::open(&self.env(), &self.path(name), self.options)
+        Store::open(&self.env(), &self.path(name), self.options).map(|store| self.limited(store))
     }
 
     /// Loses what is not flushed.

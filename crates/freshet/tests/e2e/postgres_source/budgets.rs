@@ -41,8 +41,7 @@ async fn a_replica_fits_beside_a_row_that_grows_a_column_at_a_time() {
         trio.catch_up(&trio.replica).await;
     }
     let _answer = trio.replica.connect().await.simple_query("SELECT id FROM t WHERE id = 1").await;
-    expect_failure("row-grown-by-updates-overruns-replica", Shows::Sometimes, assert_fits(&trio.replica, async {}))
-        .await;
+    assert_fits(&trio.replica, async {}).await;
 }
 
 #[tokio::test]

@@ -1,4 +1,5 @@
 //! What the engine alone shows in a stretch: of each row, the newest version that the snapshot sees there.
+//! Where too many segments overlap to be read by column, it holds the stretch's rows from wherever they lie.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -9,11 +10,14 @@ use freshet_types::{Fault, KeyRange, Lsn, Op, TableId};
 use crate::engine::{Cursor, STEPS_BEFORE_SEEK};
 use crate::layout::{self, Stored, Target};
 use crate::snapshot::Snapshot;
+use crate::snapshot::scan::RowScan;
 use crate::transactions::{StatusLookup, TransactionTable};
 
 const BYTES_MAX: usize = 512 << 10;
 /// Counts rows that do not show too.
 const ROWS_MAX: u64 = 16 << 10;
+/// Each stretch that is read by row opens all of its segments again.
+const ALL_ROWS_BYTES_MAX: usize = 1 << 20;
 
 #[derive(Default)]
 pub struct Delta {
@@ -73,7 +77,7 @@ impl Delta {
                 }
             } else if snapshot.shows(&mut statuses, &version, &mut ceiling)? {
                 ceiling = Lsn::ZERO;
-                self.push(&version);
+                self.push(version.key(), version.row, version.position, version.op);
             }
             cursor.step();
         }
@@ -81,11 +85,23 @@ impl Delta {
         Ok(())
     }
 
-    fn push(&mut self, version: &Stored) {
-        let [key, row] = [version.key(), if is_whole_row(version.op) { version.row } else { &[] }].map(|part| {
+    /// Takes the rows that show in the engine and the segments together, and ends `stretch` early if they are many.
+    pub fn read_all(&mut self, snapshot: &Snapshot, table: TableId, stretch: &mut KeyRange) -> Result<(), Fault> {
+        self.bytes.clear();
+        self.versions.clear();
+        let next = RowScan::new(snapshot.clone(), table, layout::span(table, stretch)).first_rows(|key, row| {
+            self.push(key, row, Lsn::ZERO, Op::Insert);
+            self.bytes.len() < ALL_ROWS_BYTES_MAX
+        })?;
+        stretch.end = next.or(stretch.end.take());
+        Ok(())
+    }
+
+    fn push(&mut self, key: &[u8], row: &[u8], position: Lsn, op: Op) {
+        let [key, row] = [key, if is_whole_row(op) { row } else { &[] }].map(|part| {
             self.bytes.extend_from_slice(part);
             self.bytes.len() - part.len()..self.bytes.len()
         });
-        self.versions.push(DeltaVersion { key, row, position: version.position, op: version.op });
+        self.versions.push(DeltaVersion { key, row, position, op });
     }
 }

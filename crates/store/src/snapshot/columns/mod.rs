@@ -12,7 +12,8 @@
 //!
 //! Usually one segment covers the stretch, and all of it shows. Then it is [patched](patch) with the delta, and its keys
 //! are not read at all. Where a few overlap, their keys are [merged](merge) once, and later scans patch the same picks.
-//! Where many do, or the delta is large, every scan merges them all.
+//! Where many do, or the delta is large, every scan merges them all. Where so many do that there is no
+//! [room](crate::segments::Allowance) for their pages, the stretch is read by row.
 //!
 //! Each stretch sees the engine and the segments as they were at one instant, and holds no cursor of the engine.
 
@@ -37,10 +38,13 @@ use self::patch::Patch;
 use self::source::Source;
 use super::Snapshot;
 use crate::engine::Access;
+use crate::segments::{Grant, UNCHARGED_SEGMENTS};
 use crate::{layout, split};
 
 /// About what the strings of a batch may weigh.
 const BATCH_BYTES_MAX: usize = 1 << 20;
+/// Even a NULL takes room in a column.
+const BATCH_VALUES_MAX: usize = 256 << 10;
 /// For each column, shared among the segments of a stretch.
 const AHEAD_BYTES_MAX: usize = 64 << 10;
 
@@ -56,6 +60,8 @@ pub struct SnapshotColumns {
     /// What comes after the stretch.
     rest: KeyRange,
     sources: Vec<Source>,
+    /// For the sources' pages.
+    grants: Vec<Grant>,
     delta: Delta,
     picker: Option<Picker>,
     batch: Batch,
@@ -69,7 +75,8 @@ enum Picker {
 impl SnapshotColumns {
     pub fn new(snapshot: Snapshot, table: TableId, range: KeyRange, wanted: Wanted) -> SnapshotColumns {
         let batch = Batch::new(snapshot, table);
-        SnapshotColumns { wanted, rest: range, sources: Vec::new(), delta: Delta::default(), picker: None, batch }
+        let (sources, grants, delta) = Default::default();
+        SnapshotColumns { wanted, rest: range, sources, grants, delta, picker: None, batch }
     }
 
     fn pick(&mut self, rows_max: usize) -> Result<Option<usize>, Fault> {
@@ -79,7 +86,8 @@ impl SnapshotColumns {
             None => self.begin_stretch()?,
         };
         let row_bytes = self.sources.iter().map(|source| source.row_bytes).max().unwrap_or(0);
-        self.batch.begin(rows_max.min(BATCH_BYTES_MAX / row_bytes.max(1)).max(1), BATCH_BYTES_MAX);
+        let rows_max = rows_max.min(BATCH_BYTES_MAX / (row_bytes + self.wanted.missing_bytes).max(1));
+        self.batch.begin(rows_max.min(BATCH_VALUES_MAX / self.wanted.places.len().max(1)).max(1), BATCH_BYTES_MAX);
         let is_merged = matches!(picker, Picker::Merge(_)) && self.sources.len() > 1;
         let has_more = match &mut picker {
             Picker::Patch(patch) => patch.pick(&self.sources, &self.delta, &mut self.batch)?,
@@ -106,16 +114,23 @@ impl SnapshotColumns {
             }
             pieces.push(piece);
         }
+        self.grants.clear();
+        for piece in pieces.iter().skip(UNCHARGED_SEGMENTS) {
+            let Some(grant) =
+                snapshot.shared.engine.manifest.pages.take(piece.segment.scan_bytes(&self.wanted.places)?)
+            else {
+                drop(cursor);
+                return self.begin_stretch_by_row();
+            };
+            self.grants.push(grant);
+        }
         // Neighbours often overlap by a few keys, and only those need merging.
         if (2..=REMEMBERED_SOURCES_MAX).contains(&pieces.len()) {
             let first_end = pieces.iter().map(|piece| piece.last_key()).min().and_then(key::successor);
             stretch.end = stretch.end.into_iter().chain(first_end).min();
         }
         self.delta.read(snapshot, table, (transactions.clone(), cursor), &mut stretch)?;
-        self.rest.start = stretch.end.clone().unwrap_or_default();
-        if stretch.end.is_none() {
-            self.rest.end = Some(Vec::new());
-        }
+        leave(&mut self.rest, &stretch);
 
         // A segment that goes on from the last stretch keeps the pages that it has decoded.
         let mut earlier = take(&mut self.sources);
@@ -133,6 +148,15 @@ impl SnapshotColumns {
             Some(picks) => Picker::Patch(Patch::new(&self.sources, picks, &self.delta)?),
             None => Picker::Merge(KeyMerge::new(&mut self.sources, &numbers, &self.delta)?),
         })
+    }
+
+    fn begin_stretch_by_row(&mut self) -> Result<Picker, Fault> {
+        self.sources.clear();
+        self.grants.clear();
+        let mut stretch = self.rest.clone();
+        self.delta.read_all(&self.batch.snapshot, self.batch.table, &mut stretch)?;
+        leave(&mut self.rest, &stretch);
+        Ok(Picker::Merge(KeyMerge::new(&mut [], &[], &self.delta)?))
     }
 
     /// What the sources alone show of the versions with these `numbers`, if it pays to know that apart from the delta.
@@ -162,6 +186,14 @@ impl SnapshotColumns {
             keeper.remember_merge(inputs, picks.clone())?;
         }
         Ok(picks)
+    }
+}
+
+/// Takes the stretch off the start of `rest`.
+fn leave(rest: &mut KeyRange, stretch: &KeyRange) {
+    rest.start = stretch.end.clone().unwrap_or_default();
+    if stretch.end.is_none() {
+        rest.end = Some(Vec::new());
     }
 }
 

@@ -389,7 +389,10 @@ impl Follower<'_> {
             0..5 => self.take_snapshot(),
             5..17 if !self.readers.is_empty() => {
                 self.check_readers();
-                self.readers.swap_remove(self.random.random_range(0..self.readers.len()));
+                // Transactions are retired early only beside readers that outlast them.
+                if !rig.is_cramped || self.readers.len() > 3 || self.random.random_bool(0.1) {
+                    self.readers.swap_remove(self.random.random_range(0..self.readers.len()));
+                }
             }
             17..22 if self.has_lockers && self.written > self.is_exact_from => self.check_as_primary(),
             22..24 => self.stage_ahead()?,
@@ -438,7 +441,7 @@ async fn follow(rig: &Rig, seed: u64, source: Source) -> Tally {
         store: rig.create(),
         written: 0,
         is_exact_from: 0,
-        has_lockers: source == Source::Primary && !seals,
+        has_lockers: source == Source::Primary && !seals && !rig.is_cramped,
         seals,
         keys,
         vacuum: None,
@@ -486,10 +489,14 @@ async fn follow_with_segments(rig: &Rig, seed: u64, source: Source) -> Tally {
 }
 
 /// `MODEL_SEEDS=5000..9000` runs others.
-fn simulate_with_segments(seeds: Range<u64>, source: Source) {
+fn chosen(seeds: Range<u64>) -> Range<u64> {
     let parse = |text: String| text.split_once("..").and_then(|(from, to)| Some(from.parse().ok()?..to.parse().ok()?));
+    std::env::var("MODEL_SEEDS").map_or(seeds, |text| parse(text).expect("a range of seeds"))
+}
+
+fn simulate_with_segments(seeds: Range<u64>, source: Source) {
     let mut tally = Tally::default();
-    for seed in std::env::var("MODEL_SEEDS").map_or(seeds, |text| parse(text).expect("a range of seeds")) {
+    for seed in chosen(seeds) {
         rig::simulated(seed, async |rig| tally.merge(follow_with_segments(rig, seed, source).await));
     }
     tally.check_all_happened();
@@ -538,4 +545,28 @@ fn random_histories_in_segments_on_rocksdb() {
     for (seed, source) in (5000..5010).zip([Source::Primary, Source::Postgres].into_iter().cycle()) {
         rig::on_rocks(async |rig| _ = follow_with_segments(rig, seed, source).await);
     }
+}
+
+/// Overlapping segments are read in excerpts and by row, and transactions are retired under the eyes of old readers.
+fn simulate_cramped(seeds: Range<u64>, source: Source) {
+    for seed in chosen(seeds) {
+        rig::simulated(seed, async |rig| {
+            let rig = rig.cramped([0, 8 << 10, 64 << 10, 256 << 10][seed as usize % 4]);
+            if seed % 7 < 2 {
+                follow(&rig, seed, source).await
+            } else {
+                follow_with_segments(&rig, seed, source).await
+            };
+        });
+    }
+}
+
+#[test]
+fn random_histories_with_no_memory_to_spare() {
+    simulate_cramped(7000..7100, Source::Primary);
+}
+
+#[test]
+fn random_histories_from_postgres_with_no_memory_to_spare() {
+    simulate_cramped(8000..8100, Source::Postgres);
 }
