@@ -11,7 +11,7 @@ use freshet_types::{Lsn, Malformed};
 use crate::event::Ending;
 use crate::fields::Fields;
 use crate::record::{HEADER_BYTES, Record, RunningChecksum};
-use crate::{Error, Version};
+use crate::{Error, Version, Xid};
 
 pub const PAGE_BYTES: u64 = 8192;
 /// Of one record. It leaves room for the largest row that a replica can hold.
@@ -23,6 +23,8 @@ const SEGMENT_HEADER_BYTES: u64 = 40;
 /// The page begins with the rest of a record.
 const CONTINUES: u16 = 1;
 const BUFFER_BYTES_KEPT: usize = 1 << 20;
+/// Subtransactions are taken only from a record of which this much is in memory.
+const TAKEN_BYTES_MIN: usize = 64 << 10;
 
 pub struct Pages {
     version: Version,
@@ -48,6 +50,8 @@ struct Partial {
     missing_bytes: Option<usize>,
     /// Once it has become too large to keep.
     checksum: Option<Box<RunningChecksum>>,
+    /// By [`Pages::take_subxids`].
+    taken_bytes: usize,
 }
 
 impl Pages {
@@ -89,11 +93,25 @@ impl Pages {
                 self.read_page_header(Lsn(page), header_bytes as usize)?;
             } else if self.at < self.wanted_from {
                 self.advance(in_page.min((self.wanted_from - self.at) as usize));
-            } else if let Some((start, length)) = self.read_record(in_page)? {
-                return self.finish(start, length).map(Some);
+            } else if let Some((start, length, taken_bytes)) = self.read_record(in_page)? {
+                return self.finish(start, length, taken_bytes).map(Some);
             }
         }
         Ok(None)
+    }
+
+    /// If a large record of a commit or an abort is arriving, hands over its start and the subtransactions that have come.
+    /// The record will lack them. They count only if it is given out in the end, as nothing has been checked yet.
+    pub fn take_subxids(&mut self, take: impl FnOnce(Lsn, std::vec::IntoIter<Xid>)) {
+        let Some(partial) = self.partial.as_mut().filter(|_| self.buffer.len() >= TAKEN_BYTES_MIN) else { return };
+        let length = Fields(&self.buffer).u32().unwrap_or_default() as usize;
+        let record = Record::parse(self.version, partial.start, &self.buffer, length).ok().filter(Ending::is_in);
+        if let Some(from_end) = record.and_then(|record| Ending::subxids_from_end(&record)) {
+            partial.checksum.get_or_insert_with(|| RunningChecksum::of(&self.buffer).into());
+            let subxids = Ending::take_subxids(&mut self.buffer, from_end);
+            partial.taken_bytes += size_of_val(&subxids[..]);
+            take(partial.start, subxids.into_iter());
+        }
     }
 
     fn advance(&mut self, bytes: usize) {
@@ -128,13 +146,19 @@ impl Pages {
         }
     }
 
-    /// Takes some of the next `in_page` bytes. Returns the record's start and length if they complete it.
-    fn read_record(&mut self, in_page: usize) -> Result<Option<(Lsn, usize)>, Error> {
+    /// Takes some of the next `in_page` bytes. If they complete the record, returns its start, its length, and how much
+    /// of that has been taken out of it.
+    fn read_record(&mut self, in_page: usize) -> Result<Option<(Lsn, usize, usize)>, Error> {
         if self.partial.is_none() {
             self.buffer.clear();
             self.buffer.shrink_to(BUFFER_BYTES_KEPT);
         }
-        let partial = self.partial.get_or_insert(Partial { start: Lsn(self.at), missing_bytes: None, checksum: None });
+        let partial = self.partial.get_or_insert(Partial {
+            start: Lsn(self.at),
+            missing_bytes: None,
+            checksum: None,
+            taken_bytes: 0,
+        });
         let length_in = |bytes: &[u8]| bytes.first_chunk().map(|&length| u32::from_le_bytes(length) as usize);
         if self.buffer.is_empty() {
             partial.missing_bytes = length_in(&self.input[..in_page]);
@@ -166,11 +190,12 @@ impl Pages {
         if let Some(checksum) = whole.checksum {
             checksum.check(&self.buffer)?;
         }
-        Ok(length.map(|length| (whole.start, length)))
+        Ok(length.map(|length| (whole.start, length, whole.taken_bytes)))
     }
 
-    fn finish(&mut self, start: Lsn, length: usize) -> Result<Record<'_>, Error> {
+    fn finish(&mut self, start: Lsn, length: usize, taken_bytes: usize) -> Result<Record<'_>, Error> {
         let mut record = Record::parse(self.version, start, &self.buffer, length)?;
+        record.is_cut_short = self.buffer.len() + taken_bytes < length;
         if self.previous.replace(start).is_some_and(|previous| previous != record.previous) {
             return Err(Malformed("a record of the WAL does not follow the last").into());
         }

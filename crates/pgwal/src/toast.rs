@@ -5,73 +5,30 @@
 
 use freshet_types::Malformed;
 use freshet_types::change::ROW_BYTES_MAX;
-use rustc_hash::FxHashMap;
 
 use crate::Oid;
 use crate::fields::Fields;
-use crate::tuple::{Pointer, Shape, Stored, Tuple};
+use crate::tuple::{Shape, Stored, Tuple};
 
-const TOO_LARGE: Malformed = Malformed("a value is larger than a replica can hold");
+pub const TOO_LARGE: Malformed = Malformed("a value is larger than a replica can hold");
 
-/// Those that one transaction has logged since its last row.
-#[derive(Default)]
-pub struct Chunks {
-    /// Each with the number of its next chunk.
-    values: FxHashMap<Oid, (u32, Vec<u8>)>,
-    bytes: usize,
-    /// Some were not kept, so a value that has none here may yet be new.
-    are_incomplete: bool,
+/// A piece of a value that is stored out of line.
+pub struct Chunk<'a> {
+    pub value: Oid,
+    pub number: u32,
+    pub data: &'a [u8],
 }
 
-impl Chunks {
-    pub fn bytes(&self) -> usize {
-        self.bytes
-    }
-
-    pub fn add(&mut self, chunk: Tuple) {
-        if !self.are_incomplete && (self.append(chunk).is_err() || self.bytes > 2 * ROW_BYTES_MAX) {
-            self.give_up();
-        }
-    }
-
-    fn append(&mut self, chunk: Tuple) -> Result<(), Malformed> {
-        const MISSHAPEN: Malformed = Malformed("a chunk of a long value has other columns, or is out of order");
-        let mut values = chunk.values()?;
+impl<'a> Chunk<'a> {
+    pub fn of(row: Tuple<'a>) -> Result<Chunk<'a>, Malformed> {
+        const MISSHAPEN: Malformed = Malformed("a chunk of a long value has other columns");
+        let mut values = row.values()?;
         let mut next = |bytes| match values.next(Shape { bytes, alignment: 4 })? {
             Some(Stored::Plain(bytes)) => Ok(Fields(bytes)),
             _ => Err(MISSHAPEN),
         };
-        let (id, number, Fields(data)) = (next(4)?.u32()?, next(4)?.u32()?, next(-1)?);
-        let (expected, value) = self.values.entry(id).or_default();
-        if std::mem::replace(expected, number.wrapping_add(1)) != number || !values.is_spent() {
-            return Err(MISSHAPEN);
-        }
-        value.extend_from_slice(data);
-        self.bytes += chunk.0.len();
-        Ok(())
-    }
-
-    /// Frees their memory. The row that they belong to can then not be read.
-    pub fn give_up(&mut self) {
-        *self = Chunks { are_incomplete: true, ..Chunks::default() };
-    }
-
-    #[inline]
-    pub fn clear(&mut self) {
-        if self.bytes > 0 || self.are_incomplete {
-            *self = Chunks::default();
-        }
-    }
-
-    /// `None` if the value is not new.
-    pub fn value(&self, pointer: Pointer) -> Result<Option<Vec<u8>>, Malformed> {
-        match self.values.get(&pointer.id) {
-            None if self.are_incomplete => Err(Malformed("a long value could not be kept until its row came")),
-            None => Ok(None),
-            Some((_, value)) if value.len() != pointer.stored_bytes => Err(Malformed("a long value lacks a chunk")),
-            Some((_, value)) if pointer.is_compressed => decompress(value).map(Some),
-            Some((_, value)) => Ok(Some(value.clone())),
-        }
+        let (value, number, Fields(data)) = (next(4)?.u32()?, next(4)?.u32()?, next(-1)?);
+        if values.is_spent() { Ok(Chunk { value, number, data }) } else { Err(MISSHAPEN) }
     }
 }
 

@@ -1,7 +1,7 @@
 //! The record of a commit or an abort. Flags say which of its lists it has.
 //!
-//! It may be of any size. Its subtransactions and files are all kept, which takes less than following them did. If it is
-//! too large, invalidations are shed as they arrive, and it counts as having altered every relation of its database.
+//! It may be of any size. Its files are all kept, and its subtransactions unless the reader [takes them](crate::pages::Pages::take_subxids)
+//! as they arrive. If it is too large, invalidations are shed, and it counts as having altered every relation of its database.
 
 use super::kind;
 use crate::fields::Fields;
@@ -50,6 +50,16 @@ impl<'a> Ending<'a> {
 
     /// With its flags, and the rest of the record.
     fn up_to_invalidations(record: &Record<'a>) -> Result<(Ending<'a>, u32, Fields<'a>), Error> {
+        let (time, flags, database, mut fields) = Ending::up_to_lists(record)?;
+        let mut list = |flag, item_bytes| if flags & flag != 0 { fields.list(item_bytes) } else { Ok(&[][..]) };
+        let (subxids, files) = (list(has::SUBXIDS, size_of::<Xid>())?, list(has::FILES, FILE_BYTES)?);
+        let _statistics = list(has::STATISTICS, if record.version.is_at_least(18) { 16 } else { 12 })?;
+        let shed_in = database.filter(|_| record.is_cut_short);
+        Ok((Ending { xid: record.xid, time, subxids, files, invalidations: &[], shed_in }, flags, fields))
+    }
+
+    /// Its time, its flags and its database, and the rest of the record.
+    fn up_to_lists(record: &Record<'a>) -> Result<(u64, u32, Option<Oid>, Fields<'a>), Error> {
         let mut fields = Fields(record.main_data);
         let time = fields.u64()?;
         let flags = if record.info & HAS_FLAGS != 0 { fields.u32()? } else { 0 };
@@ -57,11 +67,25 @@ impl<'a> Ending<'a> {
             return Err(Error::Unknown("the end of a transaction has an unknown part"));
         }
         let database = (flags & has::DATABASE != 0).then(|| Fields(fields.take(8)?).u32()).transpose()?;
-        let mut list = |flag, item_bytes| if flags & flag != 0 { fields.list(item_bytes) } else { Ok(&[][..]) };
-        let (subxids, files) = (list(has::SUBXIDS, size_of::<Xid>())?, list(has::FILES, FILE_BYTES)?);
-        let _statistics = list(has::STATISTICS, if record.version.is_at_least(18) { 16 } else { 12 })?;
-        let shed_in = database.filter(|_| record.is_cut_short);
-        Ok((Ending { xid: record.xid, time, subxids, files, invalidations: &[], shed_in }, flags, fields))
+        Ok((time, flags, database, fields))
+    }
+
+    /// How far before the end of what has arrived the list of subtransactions begins. `None` if it has not begun.
+    pub(crate) fn subxids_from_end(record: &Record) -> Option<usize> {
+        let (_, flags, _, rest) = Ending::up_to_lists(record).ok()?;
+        (flags & has::SUBXIDS != 0).then_some(rest.0.len())
+    }
+
+    /// Takes out all that have arrived, and corrects their count.
+    pub(crate) fn take_subxids(record: &mut Vec<u8>, from_end: usize) -> Vec<Xid> {
+        let list = record.len() - from_end;
+        let Some((count, arrived)) = record[list..].split_first_chunk_mut() else { return Vec::new() };
+        let listed = u32::from_le_bytes(*count) as usize;
+        let taken = Vec::from_iter(arrived.as_chunks().0.iter().take(listed).copied().map(Xid::from_le_bytes));
+        *count = ((listed - taken.len()) as u32).to_le_bytes();
+        let first = list + size_of::<u32>();
+        record.drain(first..first + size_of_val(&taken[..]));
+        taken
     }
 
     pub(crate) fn is_in(record: &Record) -> bool {

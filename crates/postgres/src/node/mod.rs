@@ -49,8 +49,10 @@ use tokio::time::{Instant, sleep};
 use crate::session::{self, Phase, SessionStatus};
 use crate::source::ownership::Witness;
 use crate::source::{choose_host, former_databases, prober, wal_limit};
+use crate::translate::{Budget, Spill};
 use crate::{Interruption, Source};
 
+const SPILL_FILE: &str = "spill";
 /// While it waits for a person, the decoder tries again after a pause some times as long as the attempt.
 const SETUP_PAUSE_FACTOR: u32 = 5;
 const SETUP_PAUSE_MIN: Duration = Duration::from_secs(1);
@@ -111,6 +113,7 @@ pub fn start_decoder(
     decoders: Vec<String>,
     peers: Box<dyn Listener>,
 ) -> Decoder {
+    let budget = Budget::new(options.memory_bytes, Spill::new(env, options.data.join(SPILL_FILE)));
     let node = Node {
         shell: Shell::new(env, options),
         source,
@@ -120,7 +123,7 @@ pub fn start_decoder(
         first_awaited_replica: OnceLock::new(),
         has_forgotten: AtomicBool::default(),
         has_rival: AtomicBool::default(),
-        status: Arc::default(),
+        status: SessionStatus::new(budget).into(),
         term: Mutex::default(),
         synced: watch::Sender::default(),
         timeline: Mutex::default(),

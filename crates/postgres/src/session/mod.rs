@@ -45,7 +45,7 @@ use crate::source::{Connection, hosts, in_time, preflight, prober, standby_slots
 use crate::translate::lineage::{Lineage, Loss};
 use crate::translate::pgoutput::Oid;
 use crate::translate::protections::KeptOff;
-use crate::translate::{Catalog, Sequencer, Translator, failover};
+use crate::translate::{Budget, Catalog, Sequencer, Translator, failover};
 use crate::{FrontEnd, Interruption, Result, Source};
 use sender_failures::SenderFailures;
 use streaming::{Reader, Streaming};
@@ -71,10 +71,15 @@ pub(crate) struct SessionStatus {
     /// answer no query until they have caught up with a later session.
     pub withdrawn: Mutex<Option<Tip>>,
     pub jobs: jobs::Jobs,
+    pub budget: Budget,
     sender_failures: SenderFailures,
 }
 
 impl SessionStatus {
+    pub fn new(budget: Budget) -> SessionStatus {
+        SessionStatus { budget, ..SessionStatus::default() }
+    }
+
     fn withdraw(&self, tip: Tip, loss: Loss) {
         if self.withdrawn.lock().replace(tip) != Some(tip) {
             warn!("replicas are told to answer no query, because {loss}");
@@ -236,7 +241,7 @@ pub(crate) async fn run<F: Future<Output = Option<Resumption>>>(
 
     let session = Session { env: env.clone(), source: source.clone(), status: status.clone(), durable, witness };
     let ((probes, probed), holder) = (mpsc::channel(PROBES_QUEUED_MAX), Some(slot.holder));
-    let (timeline, mut outlet) = (slot.timeline, Outlet::new(sql, position_limit, deliveries));
+    let (timeline, mut outlet) = (slot.timeline, Outlet::new(sql, position_limit, deliveries, &status.budget));
     let following = async {
         let confirmed = match loss {
             Some(loss) => {
@@ -297,9 +302,9 @@ impl Session {
         let mut poller = CatalogPoller::start(&self.source, log.catalog(), &mailbox).await?;
         let currency = poller.share_currency(&mut slot.connection).await?;
         let failures = &self.status.sender_failures;
-        let (position, mut translator) = (log.source_position(), Translator::new(log));
+        let (position, mut translator) = (log.source_position(), Translator::within(self.status.budget.clone(), log));
         let (connection, reader) = if self.source.reads_wal() {
-            let (connection, feed) = WalFeed::start(&self.env, slot, &mut outlet.sql, position, confirmed).await?;
+            let (connection, feed) = WalFeed::start(self, slot, &mut outlet.sql, position, confirmed).await?;
             (connection, Reader::Wal(feed.into()))
         } else {
             let connection = slot.start(translator.resume_at(confirmed), failures.allow_streaming()).await?;
@@ -307,7 +312,7 @@ impl Session {
         };
         *self.status.phase.lock() = Phase::Streaming;
 
-        let (gatherer, arrived) = Gatherer::new();
+        let (gatherer, arrived) = Gatherer::new(self.status.budget.share_bytes);
         let physical_slot = slot::name_in_sql(&self.source, FrontEnd::Wal);
         let (changes, changed_settings) = mpsc::channel(1);
         let (mirror, mirrored) = MirrorReader::new(&self.source, &mailbox, translator.log.catalog());

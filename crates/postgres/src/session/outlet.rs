@@ -10,11 +10,9 @@ use tokio::time::{Instant, timeout_at};
 use crate::source::Connection;
 use crate::source::position_limit::PositionLimit;
 use crate::source::prober::PERIOD;
-use crate::translate::{Batch, Catalog, Sequencer};
+use crate::translate::{Batch, Budget, Catalog, Sequencer};
 use crate::{Interruption, Result};
 
-/// Of frames, with their catalogs, that have left and are not yet durable. A larger one travels alone.
-const IN_FLIGHT_BYTES_MAX: usize = 16 << 20;
 /// Those that are waiting share one sync.
 pub(crate) const DELIVERIES_QUEUED_MAX: usize = 64;
 const RUNNING_PERIOD: Duration = Duration::from_secs(1);
@@ -31,16 +29,24 @@ pub(super) struct Outlet {
     /// For the next delivery.
     pub current_at: Option<Instant>,
     position_limit: PositionLimit,
+    /// For frames, with their catalogs, that have left and are not yet durable. A larger one travels alone.
     memory: Arc<Semaphore>,
+    memory_bytes: usize,
     deliveries: mpsc::Sender<Delivery>,
     sent_at: Instant,
     listed_at: Instant,
 }
 
 impl Outlet {
-    pub fn new(sql: Connection, position_limit: PositionLimit, deliveries: mpsc::Sender<Delivery>) -> Outlet {
-        let (memory, now) = (Arc::new(Semaphore::new(IN_FLIGHT_BYTES_MAX)), Instant::now());
-        Outlet { sql, current_at: None, position_limit, memory, deliveries, sent_at: now, listed_at: now }
+    pub fn new(
+        sql: Connection,
+        position_limit: PositionLimit,
+        deliveries: mpsc::Sender<Delivery>,
+        budget: &Budget,
+    ) -> Outlet {
+        let (memory_bytes, now) = (budget.share_bytes, Instant::now());
+        let memory = Arc::new(Semaphore::new(memory_bytes));
+        Outlet { sql, current_at: None, position_limit, memory, memory_bytes, deliveries, sent_at: now, listed_at: now }
     }
 
     pub async fn send(&mut self, log: &mut Sequencer) -> Result<()> {
@@ -51,7 +57,7 @@ impl Outlet {
         let batch = log.finish_frame();
         self.position_limit.cover(&mut self.sql, batch.frame.end).await?;
         let bytes = batch.frame.payload.len() + batch.catalog.as_ref().map_or(0, Catalog::rough_bytes);
-        let bytes = bytes.min(IN_FLIGHT_BYTES_MAX) as u32;
+        let bytes = bytes.min(self.memory_bytes) as u32;
         let _memory = self.memory.clone().acquire_many_owned(bytes).await.expect("the semaphore is never closed");
         let sent = self.deliveries.send(Delivery { batch, current_at: self.current_at.take(), _memory }).await;
         self.sent_at = Instant::now();

@@ -160,6 +160,7 @@ impl Streaming<'_> {
 
     async fn send_if_full(&mut self) -> Result<()> {
         let Streaming { session, translator, outlet, .. } = self;
+        session.status.budget.spill.check()?;
         if translator.log.is_frame_full() {
             session.status.jobs.look(translator, &mut outlet.sql).await?;
             outlet.send(&mut translator.log).await?;

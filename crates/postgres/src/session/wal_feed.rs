@@ -1,11 +1,12 @@
 //! The [`WalReader`] and its second connection, which carries the backlog until that has caught up.
 
 use bytes::Bytes;
-use freshet_env::{Env, Priority, Task};
+use freshet_env::{Priority, Task};
 use freshet_types::{Lsn, SourcePosition};
 use tokio::sync::{mpsc, oneshot, watch};
 use tracing::{info, warn};
 
+use super::Session;
 use crate::source::gatherer::Gatherer;
 use crate::source::slot::Slot;
 use crate::source::walsender::{self, Sender};
@@ -29,7 +30,7 @@ struct Backlog {
 impl WalFeed {
     /// Also returns the slot's connection, which carries the live lane.
     pub async fn start(
-        env: &Env,
+        session: &Session,
         slot: Slot<'_>,
         sql: &mut Connection,
         position: SourcePosition,
@@ -42,7 +43,7 @@ impl WalFeed {
         let (mut backlog_start, mut backlog) = (WalReader::backlog_start(position, confirmed, is_job_running), None);
         if let Some(from) = backlog_start {
             match slot.start_beside(from).await {
-                Ok(sender) => backlog = Some(Backlog::start(env, sender, from)),
+                Ok(sender) => backlog = Some(Backlog::start(session, sender, from)),
                 Err(why) => {
                     warn!("commits must wait until the open jobs have been read again, for lack of a sender: {why}");
                     backlog_start = None;
@@ -78,9 +79,10 @@ impl WalFeed {
 }
 
 impl Backlog {
-    fn start(env: &Env, sender: Sender, from: Lsn) -> Backlog {
+    fn start(Session { env, status, .. }: &Session, sender: Sender, from: Lsn) -> Backlog {
         info!(%from, "reading the open jobs again, beside new commits");
-        let ((gatherer, arrived), (end, ended), task_env) = (Gatherer::new(), oneshot::channel(), env.clone());
+        let ((gatherer, arrived), (end, ended), task_env) =
+            (Gatherer::new(status.budget.share_bytes), oneshot::channel(), env.clone());
         let _task = env.spawn("backlog", Priority::Normal, async move {
             // It has no slot, so what it confirms means nothing.
             let (_, unmoving) = watch::channel(SourcePosition::default());

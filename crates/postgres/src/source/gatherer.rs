@@ -21,16 +21,17 @@ pub(crate) struct Gatherer {
     queued_bytes: usize,
     gathered: Vec<Bytes>,
     gathered_bytes: usize,
+    waiting_bytes_max: usize,
 }
 
 impl Gatherer {
-    pub fn new() -> (Gatherer, mpsc::Receiver<Vec<Bytes>>) {
-        let (batches, arrived) = mpsc::channel(1);
-        (Gatherer { batches, queued_bytes: 0, gathered: Vec::new(), gathered_bytes: 0 }, arrived)
+    pub fn new(share_bytes: usize) -> (Gatherer, mpsc::Receiver<Vec<Bytes>>) {
+        let ((batches, arrived), waiting_bytes_max) = (mpsc::channel(1), WAITING_BYTES_MAX.min(share_bytes));
+        (Gatherer { batches, queued_bytes: 0, gathered: Vec::new(), gathered_bytes: 0, waiting_bytes_max }, arrived)
     }
 
     pub fn is_full(&self) -> bool {
-        self.queued_bytes + self.gathered_bytes >= WAITING_BYTES_MAX
+        self.queued_bytes + self.gathered_bytes >= self.waiting_bytes_max
     }
 
     /// Reads once, or hands over a batch. Loses nothing if it is cancelled. Breaks where the sender has stopped.
@@ -73,7 +74,7 @@ mod tests {
     async fn what_arrives_while_the_translator_is_busy_comes_in_one_batch_of_bounded_size() {
         const BODY_BYTES: usize = 1 << 16;
         let message = [&b"d"[..], &(BODY_BYTES as u32 + 4).to_be_bytes(), &[0; BODY_BYTES]].concat();
-        let ((ours, mut theirs), (mut gatherer, mut arrived)) = (duplex(message.len()), Gatherer::new());
+        let ((ours, mut theirs), (mut gatherer, mut arrived)) = (duplex(message.len()), Gatherer::new(usize::MAX));
         let mut connection = Connection::over(Box::new(ours));
         let sent = WAITING_BYTES_MAX / BODY_BYTES;
         for _ in 0..sent {

@@ -23,6 +23,7 @@ use crate::{Interruption, Result};
 
 /// Of the digest that stands for a key. Rows that differ must never share one, whoever chooses them.
 const DIGEST_BYTES: usize = 24;
+const SCRATCH_BYTES_KEPT: usize = 256 << 10;
 
 /// For the rows of one table, with some number of its columns.
 pub struct Codec {
@@ -40,6 +41,17 @@ pub struct Scratch {
     partial_row: Vec<u8>,
     /// Those of the rows since it was last emptied.
     pub(super) uses: Vec<TypeUse>,
+}
+
+impl Scratch {
+    /// Gives back what a wide row has made it take.
+    pub fn trim(&mut self) {
+        for bytes in [&mut self.key, &mut self.old_key, &mut self.row, &mut self.partial_row] {
+            if bytes.capacity() > SCRATCH_BYTES_KEPT {
+                *bytes = Vec::new();
+            }
+        }
+    }
 }
 
 impl Codec {

@@ -5,6 +5,7 @@
 //! Nothing commits here until the source has settled what the stream leaves in doubt: that none of the
 //! transaction's surviving savepoints was rolled back, and what had become of the [tables](Tables) by then.
 
+mod budget;
 mod catalog;
 pub mod catalog_patch;
 pub mod choices;
@@ -17,10 +18,12 @@ mod overtaking;
 pub mod pgoutput;
 mod proof;
 pub mod protections;
+mod ranges;
 mod readings;
 mod relation;
 pub mod schema;
 mod sequencer;
+mod spill;
 mod stretches;
 mod tables;
 #[cfg(test)]
@@ -34,6 +37,8 @@ pub mod whereabouts;
 
 use std::sync::Arc;
 
+pub use budget::Budget;
+use budget::Scales;
 pub use catalog::{Catalog, Replicated, Rows};
 pub(crate) use codec::{Codec, Scratch};
 use freshet_types::{CommitRecord, Lsn, Malformed, SourcePosition, TableId};
@@ -48,11 +53,12 @@ use relation::Relation;
 use rustc_hash::{FxHashMap, FxHashSet};
 use schema::TableSchema;
 pub use sequencer::{Batch, Committed, Sequencer};
+pub use spill::Spill;
 use stretches::Stretches;
 pub use tables::Tables;
 pub(crate) use tables::report;
 pub use transaction::XactStatuses;
-use transaction::{Fate, TableEvent, Transaction};
+use transaction::{ASKED_MAX, Fate, TableEvent, Transaction};
 pub use transcoder::Transcoder;
 pub(crate) use types::{NAMING_OBJECTS, SourceType};
 pub use wal::{Awaited, WalFormat, WalLane, WalNeed, WalReader};
@@ -61,11 +67,12 @@ use crate::{Interruption, Result};
 
 /// A transaction with this much is large, and leaves in runs of this size.
 pub(crate) const RUN_BYTES: usize = 256 << 10;
-/// With many transactions open, runs are shorter, so that together they gather only this much.
-const PENDING_BYTES_MAX: usize = 16 << 20;
+/// With many transactions open, runs are shorter, so that few need be parked.
 const RUN_BYTES_MIN: usize = 4 << 10;
 /// How far down the stack of subtransactions a question goes at first.
 const DEPTH_ASKED_MIN: usize = 16;
+/// Beyond this many, the statuses that have been learned are forgotten before the next.
+const STATUSES_KEPT_MAX: usize = 2 * ASKED_MAX;
 
 const OUT_OF_TURN: Malformed = Malformed("a message comes out of turn");
 
@@ -94,10 +101,12 @@ pub struct Translator {
     current: Option<(Transaction, bool)>,
     /// The other streamed ones.
     streams: FxHashMap<SourceXid, Transaction>,
+    budget: Budget,
+    scales: Scales,
     races: Races,
     statuses: XactStatuses,
-    /// The transaction whose outcome has been learned.
-    vetted: Option<SourceXid>,
+    /// The answer to the last [`Question::Outcome`].
+    outcome: Option<(SourceXid, XactStatuses)>,
     /// A commit that we hold, and that must be the first to come, or the source's history is not ours.
     awaited: Option<CommitRecord>,
     /// That of the session's first reading of the catalog.
@@ -107,8 +116,12 @@ pub struct Translator {
 
 impl Translator {
     pub fn new(log: Sequencer) -> Translator {
-        let (tables, stretches, relations, streams, races, statuses, first_snapshot, scratch) = Default::default();
-        let (sent, current, vetted, awaited) = (Lsn::ZERO, None, None, None);
+        Translator::within(Budget::default(), log)
+    }
+
+    pub fn within(budget: Budget, log: Sequencer) -> Translator {
+        let (tables, stretches, relations, streams, scales, statuses, first_snapshot, scratch) = Default::default();
+        let (sent, current, outcome, awaited) = (Lsn::ZERO, None, None, None);
         Translator {
             log,
             tables,
@@ -117,9 +130,11 @@ impl Translator {
             sent,
             current,
             streams,
-            races,
+            races: Races::new(budget.clone()),
+            budget,
+            scales,
             statuses,
-            vetted,
+            outcome,
             awaited,
             first_snapshot,
             scratch,
@@ -143,12 +158,14 @@ impl Translator {
     }
 
     pub fn learn_statuses(&mut self, statuses: XactStatuses) {
+        if self.statuses.len() > STATUSES_KEPT_MAX {
+            self.forget_statuses();
+        }
         self.statuses.extend(statuses);
     }
 
     pub fn learn_outcome(&mut self, xid: SourceXid, statuses: XactStatuses) {
-        self.learn_statuses(statuses);
-        self.vetted = Some(xid);
+        self.outcome = Some((xid, statuses));
     }
 
     pub fn learn_catalog(&mut self, readings: &mut Readings) {
@@ -229,19 +246,36 @@ impl Translator {
                 false => return Ok(Some(Question::Catalog)),
             },
             (&Message::StreamStart(xid), None) => {
-                self.current = Some((self.streams.remove(&xid).unwrap_or_else(|| Transaction::new(xid, None)), true));
+                let mut transaction = self.streams.remove(&xid).unwrap_or_else(|| Transaction::new(xid, None));
+                transaction.wake()?;
+                self.current = Some((transaction, true));
             }
-            (Message::StreamStop, Some((_, true))) => {
-                self.streams.extend(self.current.take().map(|(transaction, _)| (transaction.id, transaction)));
+            (Message::StreamStop, Some((Transaction { id, .. }, true))) => {
+                let xid = *id;
+                self.streams.extend(self.current.take().map(|(transaction, _)| (xid, transaction)));
+                self.park_heaviest(xid);
             }
             (Message::Relation(description), Some(_)) => self.describe(description),
             (Message::Change(subxid, lsn, edit), Some(_)) => return self.change(*subxid, *lsn, edit),
             (&Message::Commit(record), Some((_, false))) => return self.commit(None, record),
             (&Message::StreamCommit(xid, record), None) => return self.commit(Some(xid), record),
-            (&Message::StreamAbort(xid, subxid), None) => return Ok(self.abort(xid, subxid)),
+            (&Message::StreamAbort(xid, subxid), None) => return self.abort(xid, subxid),
             _ => return Err(OUT_OF_TURN.into()),
         }
         Ok(None)
+    }
+
+    /// Call this when the transaction may have grown.
+    fn park_heaviest(&mut self, grown: SourceXid) {
+        let weights = self.streams.values().map(|transaction| (transaction.memory_bytes(), transaction.id));
+        for xid in self.scales.heaviest(self.streams[&grown].memory_bytes(), self.budget.share_bytes, weights) {
+            self.streams.get_mut(&xid).expect("it was weighed").park(&self.budget.spill);
+        }
+    }
+
+    /// How much a transaction gathers before it is placed.
+    fn run_bytes(&self) -> usize {
+        (self.budget.share_bytes / 2 / (self.streams.len() + 1)).clamp(RUN_BYTES_MIN, RUN_BYTES)
     }
 
     fn describe(&mut self, description: &Description) {
@@ -254,6 +288,7 @@ impl Translator {
     }
 
     fn change(&mut self, subxid: Option<SourceXid>, lsn: Lsn, edit: &Edit) -> Result<Option<Question>> {
+        let run_bytes = self.run_bytes();
         let Translator { log, tables, statuses, races, scratch, .. } = self;
         let (transaction, is_streamed) = self.current.as_mut().expect("a change comes within a transaction");
         if transaction.fate == Fate::Aborted {
@@ -262,12 +297,14 @@ impl Translator {
         if let Some(subxid) = subxid.filter(|&subxid| subxid != transaction.writer()) {
             match statuses.get(&subxid) {
                 Some(true) => return Ok(None),
-                None if subxid != transaction.id => return Ok(Some(ask_statuses(transaction, statuses, Some(subxid)))),
-                _ if transaction.cut_aborted(statuses, log, races) => transaction.switch_to(subxid),
-                _ => return Ok(Some(ask_statuses(transaction, statuses, None))),
+                None if subxid != transaction.id => return Ok(Some(ask_statuses(transaction, Some(subxid)))),
+                _ if transaction.cut_aborted(|it| statuses.get(&it).copied(), log, races)? => {
+                    transaction.switch_to(subxid)
+                }
+                _ => return Ok(Some(ask_statuses(transaction, None))),
             }
         }
-        transaction.make_room(run_bytes(self.streams.len()), log, races);
+        transaction.make_room(run_bytes, &self.budget.spill, log, races);
 
         let oids = match edit {
             Edit::Insert(oid, _) | Edit::Update(oid, ..) | Edit::Delete(oid, _) | Edit::Oversized(oid) => {
@@ -318,6 +355,7 @@ impl Translator {
             Edit::Oversized(_) => Err(Interruption::Recopy("one row is larger than a replica can hold".into())),
             Edit::Truncate(_) => unreachable!("it has no rows"),
         };
+        scratch.trim();
         for used in scratch.uses.drain(..) {
             // A streamed row may be ahead of the schemas that it is read with.
             transaction.type_uses.entry((oid, used)).or_insert_with(|| lsn.min(log.source_position().passed));
@@ -341,12 +379,13 @@ impl Translator {
         oid: Oid,
         encode: impl FnOnce(&TableSchema, TableId, &mut Scratch, &mut Vec<u8>) -> Result<()>,
     ) {
+        let run_bytes = self.run_bytes();
         let Translator { log, tables, races, scratch, .. } = self;
         let (transaction, is_streamed) = self.current.as_mut().expect("a change comes within a transaction");
         if transaction.fate == Fate::Aborted {
             return;
         }
-        transaction.make_room(run_bytes(self.streams.len()), log, races);
+        transaction.make_room(run_bytes, &self.budget.spill, log, races);
         if *is_streamed {
             transaction.switch_to(subxid);
             tables.note_writer(log, oid, transaction);
@@ -357,29 +396,51 @@ impl Translator {
             transaction.note(TableEvent::Spoiled(oid, why.to_string()));
         }
         scratch.uses.clear();
+        scratch.trim();
     }
 
     /// Voids the latest changes of a streamed transaction, for as long as `has_aborted` holds for those who made them.
-    fn roll_back(&mut self, xid: SourceXid, has_aborted: impl Fn(SourceXid) -> bool) {
+    fn roll_back(&mut self, xid: SourceXid, has_aborted: impl Fn(SourceXid) -> bool) -> Result<()> {
         let transaction = self.streams.get_mut(&xid).expect("it is streamed");
-        let aborted = transaction.subtransactions().take_while(|&subxid| has_aborted(subxid)).count();
-        let statuses = transaction.subtransactions().take(aborted + 1).map(|subxid| (subxid, has_aborted(subxid)));
-        let is_settled = transaction.cut_aborted(&statuses.collect(), &mut self.log, &mut self.races);
-        assert!(is_settled, "the first that survives is among the statuses");
+        transaction.wake()?;
+        transaction.cut_aborted(|subxid| Some(has_aborted(subxid)), &mut self.log, &mut self.races)?;
+        self.park_heaviest(xid);
+        Ok(())
     }
 
     /// The sender may speak of a transaction that it never streamed.
-    fn abort(&mut self, xid: SourceXid, subxid: SourceXid) -> Option<Question> {
-        if subxid == xid {
-            self.streams.remove(&xid)?.abort(&mut self.log);
+    fn abort_whole(&mut self, xid: SourceXid) {
+        if let Some(transaction) = self.streams.remove(&xid) {
+            transaction.abort(&mut self.log);
             self.races.end(xid);
-            return None;
         }
-        let transaction = self.streams.get_mut(&xid)?;
+    }
+
+    fn abort(&mut self, xid: SourceXid, subxid: SourceXid) -> Result<Option<Question>> {
+        if subxid == xid {
+            self.abort_whole(xid);
+        }
+        let Some(transaction) = self.streams.get_mut(&xid) else { return Ok(None) };
         transaction.relations.clear();
+        transaction.wake()?;
         self.statuses.insert(subxid, true);
-        let is_settled = transaction.cut_aborted(&self.statuses, &mut self.log, &mut self.races);
-        (!is_settled).then(|| ask_statuses(transaction, &self.statuses, None))
+        if !transaction.cut_aborted(|it| self.statuses.get(&it).copied(), &mut self.log, &mut self.races)? {
+            return Ok(Some(ask_statuses(transaction, None)));
+        }
+        self.park_heaviest(xid);
+        Ok(None)
+    }
+
+    /// Holds the subtransactions of one that has committed against what the source says, some at a time.
+    fn vet(&mut self, xid: SourceXid) -> Result<Option<Question>> {
+        let Some(transaction) = self.streams.get_mut(&xid) else { return Ok(None) };
+        if let Some((_, outcome)) = self.outcome.take().filter(|&(of, _)| of == xid)
+            && !transaction.vet(&outcome, &mut self.log, &mut self.races)?
+        {
+            return Err(Interruption::Recopy(format!("transaction {xid} has rolled back changes that were kept")));
+        }
+        let subxids = transaction.unvetted()?;
+        Ok((!subxids.is_empty()).then_some(Question::Outcome { xid, subxids }))
     }
 
     fn commit(&mut self, streamed: Option<SourceXid>, record: CommitRecord) -> Result<Option<Question>> {
@@ -394,21 +455,17 @@ impl Translator {
             self.races.end(xid);
             return if record == awaited { Ok(None) } else { Err(failover::disown_rows(&mut self.log, Loss::Commits)) };
         }
-        let subxids: Vec<SourceXid> = transaction.subtransactions().collect();
+        self.streams.get_mut(&xid).map_or(Ok(()), Transaction::wake)?;
         if streamed.is_some() && !self.approach_commit(xid, record.start) {
             return Ok(Some(Question::Catalog));
         }
         if let Some(question) = self.forget_aborted_inserts(xid) {
             return Ok(Some(question));
         }
-        if self.vetted.take() != Some(xid) && !subxids.is_empty() {
-            return Ok(Some(Question::Outcome { xid, subxids }));
+        if let Some(question) = self.vet(xid)? {
+            return Ok(Some(question));
         }
         let mut transaction = self.end(xid);
-        transaction.cut_aborted(&self.statuses, &mut self.log, &mut self.races);
-        if transaction.subtransactions().any(|subxid| self.statuses.get(&subxid) != Some(&false)) {
-            return Err(Interruption::Recopy(format!("transaction {xid} has rolled back changes that were kept")));
-        }
         self.tables.check_copies(&mut self.log, &mut transaction, record.start);
         self.tables.check_type_uses(&mut self.log, &transaction);
         self.redefine_tables(&mut transaction);
@@ -481,14 +538,8 @@ impl Translator {
     }
 }
 
-/// How much a transaction gathers before it is placed, beside this many others.
-fn run_bytes(streams: usize) -> usize {
-    (PENDING_BYTES_MAX / (streams + 1)).clamp(RUN_BYTES_MIN, RUN_BYTES)
-}
-
 /// Each question goes twice as deep as the answers so far, so a deep rollback takes few.
-fn ask_statuses(transaction: &Transaction, statuses: &XactStatuses, newcomer: Option<SourceXid>) -> Question {
-    let aborted = transaction.subtransactions().take_while(|subxid| statuses.get(subxid) == Some(&true)).count();
-    let top = transaction.subtransactions().skip(aborted).take(aborted.max(DEPTH_ASKED_MIN));
+fn ask_statuses(transaction: &Transaction, newcomer: Option<SourceXid>) -> Question {
+    let top = transaction.subtransactions().take(transaction.depth_cut.max(DEPTH_ASKED_MIN));
     Question::Statuses(top.chain(newcomer).collect())
 }

@@ -14,34 +14,86 @@
 //! source is asked first. A COPY that has really been overtaken is still its transaction's latest statement, so
 //! there is nothing to send again if the latest has been rolled back.
 
+use std::borrow::Cow;
+
 use freshet_types::change::positioned;
 use freshet_types::{Lsn, Op};
 use rustc_hash::{FxHashMap, FxHashSet};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::budget::{Budget, Scales};
 use super::pgoutput::SourceXid;
+use super::spill::Spilled;
+use crate::Result;
 
 /// No fewer than the rows that COPY buffers.
 const UNCHECKED_ROWS_MAX: usize = 1024;
 
-#[derive(Default)]
+/// The hash of a key.
+type Key = [u8; 8];
+
 pub(super) struct Races {
-    /// For each open transaction, two generations of hashes. The older is full.
-    inserts: FxHashMap<SourceXid, [FxHashSet<u64>; 2]>,
+    budget: Budget,
+    scales: Scales,
+    /// For each open transaction.
+    inserts: FxHashMap<SourceXid, Inserts>,
     /// Pairs of a deleter and the inserter that it has overtaken.
     overtakings: FxHashSet<(SourceXid, SourceXid)>,
 }
 
+/// Two generations of keys, each in order. The older comes first, and is full.
+enum Inserts {
+    Here(Vec<Key>),
+    Spilled(Spilled),
+}
+
+impl Inserts {
+    fn keys(&self) -> Result<Cow<'_, [Key]>> {
+        match self {
+            Inserts::Here(keys) => Ok(keys.into()),
+            Inserts::Spilled(spilled) => Ok(spilled.read()?.as_chunks().0.to_vec().into()),
+        }
+    }
+
+    fn memory_bytes(&self) -> usize {
+        if let Inserts::Here(keys) = self { keys.capacity() * size_of::<Key>() } else { 0 }
+    }
+
+    /// Keys that cannot be read back may be any.
+    fn has_any(&self, wanted: &[Key]) -> bool {
+        let has =
+            |generation: &[Key]| wanted.iter().any(|key| generation.binary_search_by_key(&rank(key), rank).is_ok());
+        self.keys().ok().is_none_or(|keys| keys.chunks(UNCHECKED_ROWS_MAX).any(has))
+    }
+}
+
 impl Races {
+    pub fn new(budget: Budget) -> Races {
+        let (scales, inserts, overtakings) = Default::default();
+        Races { budget, scales, inserts, overtakings }
+    }
+
     /// The changes are being placed.
     pub fn note_inserts(&mut self, inserter: SourceXid, changes: &[u8]) {
-        for key in keys(changes, Op::Insert) {
-            let [newer, older] = self.inserts.entry(inserter).or_default();
-            if newer.len() == UNCHECKED_ROWS_MAX {
-                std::mem::swap(newer, older);
-                newer.clear();
+        let mut new = keys(changes, Op::Insert).peekable();
+        if new.peek().is_none() {
+            return;
+        }
+        let inserts = self.inserts.entry(inserter).or_insert(Inserts::Here(Vec::new()));
+        let Ok(mut keys) = inserts.keys().map(Cow::into_owned) else { return };
+        keys.extend(new);
+        keys.drain(..keys.len().div_ceil(UNCHECKED_ROWS_MAX).saturating_sub(2) * UNCHECKED_ROWS_MAX);
+        keys.chunks_mut(UNCHECKED_ROWS_MAX).for_each(|generation| generation.sort_by_key(rank));
+        keys.shrink_to_fit();
+        *inserts = Inserts::Here(keys);
+
+        let grown_bytes = inserts.memory_bytes();
+        let weights = self.inserts.iter().map(|(&xid, inserts)| (inserts.memory_bytes(), xid));
+        for xid in self.scales.heaviest(grown_bytes, self.budget.share_bytes / 2, weights) {
+            if let Some(Inserts::Here(keys)) = self.inserts.get_mut(&xid) {
+                let spilled = self.budget.spill.put(std::mem::take(keys).into_flattened());
+                self.inserts.insert(xid, Inserts::Spilled(spilled));
             }
-            newer.insert(key);
         }
     }
 
@@ -57,10 +109,9 @@ impl Races {
             self.overtakings.iter().filter(|&&(by, _)| by == deleter).map(|&(_, inserter)| inserter).collect();
         let others = || self.inserts.iter().filter(|&(&inserter, _)| inserter != deleter);
         if others().next().is_some() {
-            for key in keys(changes, Op::Delete) {
-                let holders = others().filter(|(_, recent)| recent.iter().any(|keys| keys.contains(&key)));
-                overtaken.extend(holders.map(|(&inserter, _)| inserter));
-            }
+            let deleted = Vec::from_iter(keys(changes, Op::Delete));
+            let holders = others().filter(|(_, inserts)| !deleted.is_empty() && inserts.has_any(&deleted));
+            overtaken.extend(holders.map(|(&inserter, _)| inserter));
         }
         overtaken
     }
@@ -80,7 +131,13 @@ impl Races {
     }
 }
 
-fn keys(changes: &[u8], op: Op) -> impl Iterator<Item = u64> {
+fn keys(changes: &[u8], op: Op) -> impl Iterator<Item = Key> {
     let changes = positioned(Lsn::ZERO, changes).flatten().map(|(_, change)| change);
-    changes.filter(move |change| change.op == op).map(|change| xxh3_64_with_seed(change.key, change.table.0))
+    changes
+        .filter(move |change| change.op == op)
+        .map(|change| xxh3_64_with_seed(change.key, change.table.0).to_le_bytes())
+}
+
+fn rank(key: &Key) -> u64 {
+    u64::from_le_bytes(*key)
 }

@@ -11,18 +11,27 @@
 //!
 //! Rows of a table whose copy may or may not see the transaction are *held* apart. They travel as a transaction of
 //! their own, which is cut along with this one, and ends just before it.
+//!
+//! A streamed transaction that waits for its next changes may be *parked*: what has no position yet is then spilled, and
+//! it must be woken before anything is added, cut or committed.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use freshet_types::{Checksum, Lsn, Progress, Run, TableId, Xid};
+use freshet_types::{Checksum, Lsn, Run, TableId, Xid};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::overtaking::Races;
 use super::pgoutput::{Oid, SourceXid};
+use super::ranges::{Ranges, Start};
 use super::relation::{Relation, RowReader};
 use super::sequencer::Sequencer;
+use super::spill::{Spill, Spilled};
 use super::type_parts::TypeUse;
+use crate::Result;
+
+/// Of subtransactions, in one question to the source.
+pub(super) const ASKED_MAX: usize = 16 << 10;
 
 /// Whether each subtransaction had aborted, at some moment after the messages in hand were sent.
 pub type XactStatuses = FxHashMap<SourceXid, bool>;
@@ -35,7 +44,13 @@ pub(super) struct Transaction {
     xid: Option<Xid>,
     /// The changes that have no position yet.
     pub pending: Vec<u8>,
-    ranges: Vec<SubtransactionRange>,
+    /// The same, while it is parked.
+    parked: Option<Spilled>,
+    ranges: Ranges,
+    /// How many ranges the rollback that is being followed has taken so far.
+    pub depth_cut: usize,
+    /// It has committed, and the top of its stack is known to survive.
+    has_survivor: bool,
     /// What it has done to tables, each with the height of the stack at the time.
     events: Vec<(usize, TableEvent)>,
     /// Described within its stream, and so for nobody else until it commits.
@@ -66,18 +81,6 @@ struct Held {
     rows: Transaction,
 }
 
-struct SubtransactionRange {
-    subxid: SourceXid,
-    start: Start,
-}
-
-#[derive(Clone, Copy)]
-enum Start {
-    /// An offset in `pending`.
-    Pending(usize),
-    Placed(Progress),
-}
-
 pub(super) enum TableEvent {
     /// It has written rows whose layout is a guess.
     Used(Arc<RowReader>),
@@ -97,7 +100,10 @@ impl Transaction {
             commit_start,
             xid,
             pending,
+            parked: None,
             ranges,
+            depth_cut: 0,
+            has_survivor: false,
             events,
             relations,
             written,
@@ -164,55 +170,108 @@ impl Transaction {
 
     /// The subtransaction that made the last change that may survive.
     pub fn writer(&self) -> SourceXid {
-        self.ranges.last().map_or(self.id, |range| range.subxid)
+        self.ranges.recent.last().map_or(self.id, |range| range.subxid)
     }
 
-    /// Those with changes that may survive, latest first. Some come more than once.
+    /// The latest of those with changes that may survive, latest first. Some come more than once.
     pub fn subtransactions(&self) -> impl Iterator<Item = SourceXid> {
-        self.ranges.iter().rev().map(|range| range.subxid).filter(|&subxid| subxid != self.id)
+        self.ranges.recent.iter().rev().map(|range| range.subxid).filter(|&subxid| subxid != self.id)
     }
 
     /// Call [`Transaction::cut_aborted`] first.
     pub fn switch_to(&mut self, subxid: SourceXid) {
         if subxid != self.writer() {
-            self.ranges.push(SubtransactionRange { subxid, start: Start::Pending(self.pending.len()) });
+            self.ranges.push(subxid, self.pending.len());
         }
     }
 
-    /// Voids what has been rolled back. Returns false, having done nothing, if `statuses` does not tell.
-    pub fn cut_aborted(&mut self, statuses: &XactStatuses, log: &mut Sequencer, races: &mut Races) -> bool {
-        let has_aborted = |range: &SubtransactionRange| match range.subxid == self.id {
-            true => Some(false),
-            false => statuses.get(&range.subxid).copied(),
-        };
-        let kept = self.ranges.iter().rposition(|range| has_aborted(range) != Some(true));
-        if kept.is_some_and(|top| has_aborted(&self.ranges[top]).is_none()) {
-            return false;
-        }
-        let height = kept.map_or(0, |top| top + 1);
+    /// Voids what is known to have been rolled back. Returns false if `status` does not tell whether that is all.
+    pub fn cut_aborted(
+        &mut self,
+        status: impl Fn(SourceXid) -> Option<bool>,
+        log: &mut Sequencer,
+        races: &mut Races,
+    ) -> Result<bool> {
+        let id = self.id;
+        let status = |subxid| if subxid == id { Some(false) } else { status(subxid) };
         for Held { rows, .. } in &mut self.held {
-            let kept = rows.ranges.iter().rposition(|range| has_aborted(range) != Some(true));
-            rows.cut_to(kept.map_or(0, |top| top + 1), log, races);
+            rows.cut_while(|subxid| status(subxid) == Some(true), log, races)?;
         }
-        self.cut_to(height, log, races);
-        true
+        let cut = self.cut_while(|subxid| status(subxid) == Some(true), log, races)?;
+        let is_settled = status(self.writer()).is_some();
+        self.depth_cut = if is_settled { 0 } else { self.depth_cut + cut };
+        Ok(is_settled)
     }
 
-    fn cut_to(&mut self, height: usize, log: &mut Sequencer, races: &mut Races) {
-        match self.ranges.drain(height..).next().map(|first| first.start) {
-            None => return,
+    /// Returns how many ranges have gone.
+    fn cut_while(
+        &mut self,
+        has_aborted: impl Fn(SourceXid) -> bool,
+        log: &mut Sequencer,
+        races: &mut Races,
+    ) -> Result<usize> {
+        let (height, mut lowest) = (self.ranges.height(), None);
+        while has_aborted(self.writer()) {
+            let kept = self.ranges.recent.iter().rposition(|range| !has_aborted(range.subxid));
+            lowest = self.ranges.pop_to(kept.map_or(0, |top| top + 1))?.or(lowest);
+        }
+        match lowest {
+            None => return Ok(0),
             Some(Start::Pending(offset)) => self.pending.truncate(offset),
             Some(Start::Placed(before)) => {
                 self.pending.clear();
                 log.cut(self.xid.expect("only a large transaction's changes are placed"), before);
             }
+            Some(Start::OfNext) => unreachable!("the top range has a start of its own"),
         }
-        self.events.retain(|&(at, _)| at <= height);
+        self.ranges.reopen(self.pending.len());
+        self.events.retain(|&(at, _)| at <= self.ranges.height());
         races.forget_inserts(self.id);
+        Ok(height - self.ranges.height())
+    }
+
+    /// Once it has committed, the next of its subtransactions to be [vetted](Transaction::vet). None if all have been.
+    pub fn unvetted(&mut self) -> Result<Vec<SourceXid>> {
+        self.ranges.recall(ASKED_MAX).map(|()| self.subtransactions().collect())
+    }
+
+    /// Takes the outcome of those. Returns false if it has rolled back changes that lie below others which survive.
+    pub fn vet(&mut self, outcome: &XactStatuses, log: &mut Sequencer, races: &mut Races) -> Result<bool> {
+        if !self.has_survivor {
+            let unasked = self.ranges.height() - self.ranges.recent.len();
+            self.has_survivor = self.cut_aborted(|subxid| outcome.get(&subxid).copied(), log, races)?;
+            if self.ranges.height() <= unasked {
+                return Ok(true);
+            }
+        }
+        let all_survive = self.subtransactions().all(|subxid| outcome.get(&subxid) == Some(&false));
+        self.ranges.recent.clear();
+        Ok(all_survive)
+    }
+
+    /// What [`Transaction::park`] would free.
+    pub fn memory_bytes(&self) -> usize {
+        let held: usize = self.held.iter().map(|held| held.rows.memory_bytes()).sum();
+        held + self.pending.capacity() + self.ranges.memory_bytes()
+    }
+
+    pub fn park(&mut self, spill: &Spill) {
+        if self.parked.is_none() {
+            self.parked = Some(spill.put(std::mem::take(&mut self.pending)));
+            self.ranges.park(spill);
+            self.held.iter_mut().for_each(|held| held.rows.park(spill));
+        }
+    }
+
+    pub fn wake(&mut self) -> Result<()> {
+        let Some(parked) = self.parked.take() else { return Ok(()) };
+        self.pending = parked.read()?;
+        self.ranges.wake()?;
+        self.held.iter_mut().try_for_each(|held| held.rows.wake())
     }
 
     pub fn note(&mut self, event: TableEvent) {
-        self.events.push((self.ranges.len(), event));
+        self.events.push((self.ranges.height(), event));
     }
 
     pub fn events(&self) -> impl DoubleEndedIterator<Item = &TableEvent> {
@@ -234,12 +293,13 @@ impl Transaction {
     }
 
     /// Call this before a new change and not after it: see [`overtaking`](super::overtaking).
-    pub fn make_room(&mut self, run_bytes: usize, log: &mut Sequencer, races: &mut Races) {
-        if self.pending.len() >= run_bytes {
+    pub fn make_room(&mut self, run_bytes: usize, spill: &Spill, log: &mut Sequencer, races: &mut Races) {
+        if self.pending.len() >= run_bytes || self.ranges.is_crowded() && !self.pending.is_empty() {
             self.place(log, races);
         }
+        self.ranges.spill_older(spill);
         let tables = self.held.len();
-        self.held.iter_mut().for_each(|held| held.rows.make_room(run_bytes.div_ceil(tables), log, races));
+        self.held.iter_mut().for_each(|held| held.rows.make_room(run_bytes.div_ceil(tables), spill, log, races));
     }
 
     /// Gives the pending changes their positions. There must be some.
@@ -249,10 +309,10 @@ impl Transaction {
         races.note_inserts(self.id, &self.pending);
         let mut before = log.add_run(xid, Run::pack(&self.pending).expect("the changes were encoded here"));
 
-        let placed = self.ranges.iter().rposition(|range| matches!(range.start, Start::Placed(_)));
+        let placed = self.ranges.recent.iter().rposition(|range| matches!(range.start, Start::Placed(_)));
         let mut summed = 0;
-        for range in &mut self.ranges[placed.map_or(0, |last| last + 1)..] {
-            let Start::Pending(offset) = range.start else { unreachable!("ranges are placed in order") };
+        for range in &mut self.ranges.recent[placed.map_or(0, |last| last + 1)..] {
+            let Start::Pending(offset) = range.start else { continue };
             before.checksum += Checksum::of(&self.pending[summed..offset]).expect("the changes were encoded here");
             before.through = before.through + (offset - summed) as u64;
             (range.start, summed) = (Start::Placed(before), offset);

@@ -59,6 +59,10 @@ impl Buffer {
         self.tuples.len() + self.entries.len() * size_of::<Entry>()
     }
 
+    pub fn memory_bytes(&self) -> usize {
+        self.tuples.capacity() + self.entries.capacity() * size_of::<Entry>()
+    }
+
     pub fn push(&mut self, Buffered { xid, file, kind, old, new }: Buffered) {
         old.inspect(|old| self.tuples.extend_from_slice(old.tuple.0));
         let start = self.tuples.len();

@@ -11,6 +11,7 @@ use super::WalFormat;
 use super::commit::{Awaited, Commit};
 use super::open::{Open, OpenTransactions};
 use super::rows::RowReaders;
+use super::subxids::Subxids;
 use crate::translate::lineage::Loss;
 use crate::translate::pgoutput::{Message, Oid, SourceXid};
 use crate::translate::{Translator, failover};
@@ -33,8 +34,8 @@ pub(super) struct Cursor {
     copied_at: Option<Lsn>,
     /// It waits for a reading of the catalog, or for room.
     committing: Option<Commit>,
-    /// Its buffer is full, and is emptied before another record is read.
-    streaming: Option<SourceXid>,
+    /// Those that the record which is arriving has listed so far, if it ends a transaction and is large.
+    listed: (Lsn, Subxids),
 }
 
 /// Whose changes a cursor takes, by the ids of their top-level transactions.
@@ -72,7 +73,7 @@ impl Cursor {
     /// `from` is where a record starts or ends. It takes no commit until it is told where to.
     pub fn new(format: WalFormat, from: Lsn, scope: Scope) -> Cursor {
         let (pages, database) = (Pages::new(format.version, format.segment_bytes, from), format.database);
-        let (open, readers, awaited, committing, streaming) = Default::default();
+        let (open, readers, awaited, committing, listed) = Default::default();
         Cursor {
             open,
             pages,
@@ -83,7 +84,7 @@ impl Cursor {
             awaited,
             copied_at: None,
             committing,
-            streaming,
+            listed,
         }
     }
 
@@ -103,7 +104,7 @@ impl Cursor {
 
     /// If so, no other cursor may give the translator anything before this one has gone on.
     pub fn is_amid_rows(&self) -> bool {
-        self.streaming.is_some() || self.committing.as_ref().is_some_and(Commit::is_amid_rows)
+        self.open.has_due() || self.committing.as_ref().is_some_and(Commit::is_amid_rows)
     }
 
     /// Of the last record that it has read.
@@ -112,10 +113,10 @@ impl Cursor {
     }
 
     /// The other has read up to the same place, for the transactions that this one has not.
-    pub fn take_over(&mut self, other: Cursor, translator: &mut Translator) {
+    pub fn take_over(&mut self, other: Cursor, translator: &mut Translator) -> Result<()> {
         assert_eq!(self.end(), other.end(), "both cursors find the same records");
-        self.open.take_over(other.open, |xid| other.scope.has(xid), translator);
         self.scope = Scope::All;
+        self.open.take_over(other.open, |xid| other.scope.has(xid), translator)
     }
 
     pub fn push(&mut self, message: Bytes) -> Result<(), Malformed> {
@@ -135,9 +136,9 @@ impl Cursor {
             if translator.log.is_frame_full() {
                 return Ok(Stop::Room);
             }
-            if let Some(xid) = self.streaming {
-                let is_done = self.open.stream(xid, |open| stream(xid, open, &mut self.readers, translator))?;
-                self.streaming.take_if(|_| is_done);
+            if self.open.has_due() {
+                let budget = translator.budget.clone();
+                self.open.stream(&budget, |xid, open| stream(xid, open, &mut self.readers, translator))?;
                 continue;
             }
             if let Some(commit) = &mut self.committing {
@@ -164,7 +165,15 @@ impl Cursor {
     fn read_record(&mut self, translator: &mut Translator) -> Result<Option<Stop>> {
         let record = match self.pages.next_record() {
             Ok(Some(record)) => record,
-            Ok(None) => return Ok(Some(Stop::Bytes)),
+            Ok(None) => {
+                self.pages.take_subxids(|start, subxids| {
+                    if std::mem::replace(&mut self.listed.0, start) != start {
+                        self.listed.1 = Subxids::default();
+                    }
+                    self.listed.1.extend(subxids, &translator.budget.spill);
+                });
+                return Ok(Some(Stop::Bytes));
+            }
             Err(Error::Damaged(_)) if self.awaited.is_some() => {
                 return Err(failover::disown_rows(&mut translator.log, Loss::Commits));
             }
@@ -184,28 +193,34 @@ impl Cursor {
         }
         if let Some(top_xid) = record.top_xid {
             self.open.add_subtransaction(top_xid, record.xid, record.start);
+            self.open.spill_subtransactions(&translator.budget);
         }
         let is_new = record.start >= self.commits_from;
         let is_ours = |file: File| file.database == self.database && file.number >= FIRST_OWN_FILE;
         let Some(event) = event else { return Ok(None) };
+        let mut listed = Subxids::default();
+        if let Event::Commit(ending) | Event::Abort(ending) = &event {
+            listed = Some(std::mem::take(&mut self.listed)).filter(|it| it.0 == record.start).unwrap_or_default().1;
+            listed.extend(ending.subxids(), &translator.budget.spill);
+        }
         match event {
             Event::Edit(file, _) | Event::FileCreated(file) | Event::PagesWritten(file) if !is_ours(file) => {}
             Event::Truncated(database, _) if database != self.database => {}
             Event::Edit(..) | Event::FileCreated(_) | Event::PagesWritten(_) | Event::Truncated(..) => {
-                let top = self.open.top_of(record.xid);
-                if record.xid != 0 && self.scope.has(top) && self.open.add(top, record.xid, record.start, event)? {
-                    self.streaming = Some(top);
+                let top = self.open.top_of(record.xid)?;
+                if record.xid != 0 && self.scope.has(top) {
+                    self.open.add(top, record.xid, record.start, event, &translator.budget)?;
                 }
             }
             Event::Commit(ending) if is_new && self.scope.has(ending.xid) => {
-                let transaction = self.open.commit(&ending)?;
+                let transaction = self.open.commit(ending.xid, &listed)?;
                 self.committing = Commit::of(transaction, &ending, commit_record(&ending), self.database);
             }
             Event::Commit(ending) => {
-                self.open.abort(&ending, translator);
+                self.open.abort(ending.xid, &listed, translator)?;
                 return Ok(is_new.then_some(Stop::OthersCommit(record.start)));
             }
-            Event::Abort(ending) => self.open.abort(&ending, translator),
+            Event::Abort(ending) => self.open.abort(ending.xid, &listed, translator)?,
             Event::Prepare => self.open.prepare(record.xid),
             Event::Restart => self.open.abort_unprepared(translator),
             Event::DatabaseCopied(database) if database == self.database && is_new => {

@@ -28,12 +28,14 @@
 //! ```
 
 mod buffer;
+mod chunks;
 mod commit;
 mod cursor;
 mod identity;
 mod new_files;
 mod open;
 mod rows;
+mod subxids;
 
 use bytes::Bytes;
 pub use commit::Awaited;
@@ -134,7 +136,7 @@ impl WalReader {
                     Stop::Catalog(awaited) => return Ok(WalNeed::Catalog(awaited)),
                     Stop::Room => return Ok(WalNeed::Room),
                     Stop::Limit => {
-                        self.live.take_over(self.backlog.take().expect("it has just been read"), translator);
+                        self.live.take_over(self.backlog.take().expect("it has just been read"), translator)?;
                         self.is_live_held = false;
                     }
                     _ if self.is_live_held => return Ok(WalNeed::Bytes(WalLane::Backlog)),

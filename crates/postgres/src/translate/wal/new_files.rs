@@ -27,7 +27,8 @@ enum Contents {
 /// For a transaction that is committing, before its buffer is translated.
 pub(super) fn spare_copies(xid: SourceXid, transaction: &mut Open, altered: &[Oid], log: &mut Sequencer) {
     let Open { buffer, subxids, updated_without_key, .. } = transaction;
-    let (created, is_its) = (created_files(buffer, log.catalog()), |writer| writer == xid || subxids.contains(&writer));
+    let (created, is_its) =
+        (created_files(buffer, log.catalog()), |writer| writer == xid || subxids.contains(writer) == Ok(true));
     for &oid in altered {
         let Some(table @ Replicated { schema, rows: Rows::Stale(_), transition: Some(transition), .. }) =
             log.catalog().tables.get(&oid)

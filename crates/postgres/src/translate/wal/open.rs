@@ -6,22 +6,22 @@
 //! A transaction that began before the place where this session did is known only in part, and its subtransactions may
 //! be taken for transactions. It ends before any commit that is new, and the record of its end lists them all.
 
-use freshet_pgwal::event::{Edit, Ending, Event};
+use freshet_pgwal::event::{Edit, Event};
 use freshet_pgwal::record::File;
-use freshet_pgwal::toast::Chunks;
 use freshet_pgwal::tuple::Tuple;
 use freshet_types::{Lsn, Malformed, Restart};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::buffer::{Buffer, Buffered, Kind};
+use super::chunks::Chunks;
+use super::subxids::Subxids;
+use crate::translate::budget::Scales;
 use crate::translate::pgoutput::{Oid, SourceXid};
-use crate::translate::{RUN_BYTES, RUN_BYTES_MIN, Translator};
+use crate::translate::{Budget, RUN_BYTES, RUN_BYTES_MIN, Translator};
 use crate::{Interruption, Result};
 
-/// With many transactions open, each is streamed sooner, so that together they buffer about this much.
-const BUFFERED_BYTES_MAX: usize = 16 << 20;
-/// Of the long values whose rows have yet to come, in all transactions. Beyond it, a row has its table copied.
-const CHUNK_BYTES_MAX: usize = 48 << 20;
+/// What a subtransaction takes while it is in memory, with the spare room of a map and a list.
+const SUBXID_BYTES: usize = 32;
 /// It makes the withdrawal that follows a rollback, and so is passed over by the next rollback.
 const NOBODY: SourceXid = 0;
 const NO_FILE: File = File { tablespace: 0, database: 0, number: 0 };
@@ -29,9 +29,14 @@ const NO_FILE: File = File { tablespace: 0, database: 0, number: 0 };
 #[derive(Default)]
 pub(super) struct OpenTransactions {
     by_xid: FxHashMap<SourceXid, Open>,
-    /// For each subtransaction that has not been rolled back.
+    /// For each subtransaction that has been neither rolled back nor spilled. A transaction's latest is always here.
     tops: FxHashMap<SourceXid, SourceXid>,
-    chunk_bytes: usize,
+    /// The transactions that have spilled some.
+    with_spilled: FxHashSet<SourceXid>,
+    /// Those whose buffers must be emptied before another record is read.
+    due: Vec<SourceXid>,
+    buffer_scales: Scales,
+    chunk_scales: Scales,
 }
 
 #[derive(Default)]
@@ -39,7 +44,7 @@ pub(super) struct Open {
     /// Of its first record that matters.
     start: Lsn,
     /// Those that have not been rolled back, in the order of their first records.
-    pub subxids: Vec<SourceXid>,
+    pub subxids: Subxids,
     is_prepared: bool,
     /// Upserts' rows that are neither confirmed nor withdrawn. There are several only if an index's expression writes.
     tentative: Vec<(SourceXid, File, Vec<u8>)>,
@@ -106,8 +111,18 @@ impl OpenTransactions {
         }
     }
 
-    pub fn top_of(&self, xid: SourceXid) -> SourceXid {
-        self.tops.get(&xid).copied().unwrap_or(xid)
+    pub fn top_of(&self, xid: SourceXid) -> Result<SourceXid> {
+        if let Some(&top) = self.tops.get(&xid) {
+            return Ok(top);
+        }
+        if !self.by_xid.contains_key(&xid) {
+            for &top in &self.with_spilled {
+                if self.by_xid[&top].subxids.has_among_spilled(xid)? {
+                    return Ok(top);
+                }
+            }
+        }
+        Ok(xid)
     }
 
     /// Takes those for which `is_theirs` holds from `other`, in place of what little was known of them here.
@@ -116,12 +131,16 @@ impl OpenTransactions {
         other: OpenTransactions,
         is_theirs: impl Fn(SourceXid) -> bool,
         translator: &mut Translator,
-    ) {
-        let partly_known: Vec<_> = self.by_xid.keys().copied().filter(|&xid| is_theirs(other.top_of(xid))).collect();
-        partly_known.into_iter().for_each(|xid| self.discard(xid, translator));
+    ) -> Result<()> {
+        for xid in Vec::from_iter(self.by_xid.keys().copied()) {
+            if is_theirs(other.top_of(xid)?) {
+                self.discard(xid, translator);
+            }
+        }
         self.tops.extend(other.tops.into_iter().filter(|&(_, top)| is_theirs(top)));
+        self.with_spilled.extend(other.with_spilled.into_iter().filter(|&top| is_theirs(top)));
         self.by_xid.extend(other.by_xid.into_iter().filter(|&(xid, _)| is_theirs(xid)));
-        self.chunk_bytes += other.chunk_bytes;
+        Ok(())
     }
 
     fn begin(&mut self, xid: SourceXid, start: Lsn) -> &mut Open {
@@ -130,14 +149,38 @@ impl OpenTransactions {
 
     pub fn add_subtransaction(&mut self, top: SourceXid, subxid: SourceXid, lsn: Lsn) {
         if self.tops.insert(subxid, top).is_none() {
-            self.begin(top, lsn).subxids.push(subxid);
+            self.begin(top, lsn).subxids.recent.push(subxid);
         }
     }
 
-    /// Buffers what the subtransaction `xid` has done. Returns whether its transaction should now be streamed.
-    pub fn add(&mut self, top: SourceXid, xid: SourceXid, lsn: Lsn, event: Event) -> Result<bool, Malformed> {
-        let limit = (BUFFERED_BYTES_MAX / (self.by_xid.len() + 1)).clamp(RUN_BYTES_MIN, RUN_BYTES);
+    /// Call this once subtransactions have been added, or brought back.
+    pub fn spill_subtransactions(&mut self, budget: &Budget) {
+        if self.tops.len() <= self.by_xid.len() + budget.share_bytes / 2 / SUBXID_BYTES {
+            return;
+        }
+        // Those with only a few keep them, and have less than half of the room between them.
+        let few = (self.tops.len() / self.by_xid.len() / 2).max(1);
+        for (&top, Open { subxids, .. }) in self.by_xid.iter_mut().filter(|(_, open)| open.subxids.recent.len() > few) {
+            let older = subxids.recent.len() - 1;
+            subxids.recent[..older].iter().for_each(|subxid| _ = self.tops.remove(subxid));
+            subxids.spill(older, &budget.spill);
+            self.with_spilled.insert(top);
+        }
+    }
+
+    /// Buffers what the subtransaction `xid` has done.
+    pub fn add(
+        &mut self,
+        top: SourceXid,
+        xid: SourceXid,
+        lsn: Lsn,
+        event: Event,
+        budget: &Budget,
+    ) -> Result<(), Malformed> {
+        // With many transactions open, each is streamed sooner.
+        let limit = (budget.share_bytes / (self.by_xid.len() + 1)).clamp(RUN_BYTES_MIN, RUN_BYTES);
         let open = self.begin(top, lsn);
+        let before_bytes = open.buffer.memory_bytes();
         let mut push = |file, kind, bytes| open.buffer.push(Buffered { xid, file, kind, old: None, new: Tuple(bytes) });
         match event {
             Event::FileCreated(file) => push(file, Kind::Creation, &[]),
@@ -146,20 +189,39 @@ impl OpenTransactions {
             Event::Edit(file, edit) => open.add_edit(xid, file, edit)?,
             _ => unreachable!("no other event is buffered"),
         }
-        Ok(open.buffer.bytes() >= limit)
+        if open.buffer.bytes() >= limit {
+            self.due.push(top);
+            return Ok(());
+        }
+        let grown_bytes = open.buffer.memory_bytes() - before_bytes;
+        let weights = self.by_xid.iter().map(|(&xid, open)| (open.buffer.memory_bytes(), xid));
+        self.due = self.buffer_scales.heaviest(grown_bytes, budget.share_bytes, weights);
+        Ok(())
     }
 
-    /// `translate` takes changes from the transaction's buffer, and says whether that is empty.
-    pub fn stream(&mut self, xid: SourceXid, translate: impl FnOnce(&mut Open) -> Result<bool>) -> Result<bool> {
+    pub fn has_due(&self) -> bool {
+        !self.due.is_empty()
+    }
+
+    /// `translate` takes changes from the buffer of a transaction that is due, and says whether that is empty.
+    pub fn stream(
+        &mut self,
+        budget: &Budget,
+        translate: impl FnOnce(SourceXid, &mut Open) -> Result<bool>,
+    ) -> Result<()> {
+        let xid = *self.due.last().expect("one is due");
         let open = self.by_xid.get_mut(&xid).expect("only an open transaction is streamed");
         open.is_streamed = true;
-        self.chunk_bytes -= open.chunks.bytes();
-        let translated = translate(open);
-        if translated != Ok(false) && self.chunk_bytes + open.chunks.bytes() > CHUNK_BYTES_MAX {
-            open.chunks.give_up();
+        let before_bytes = open.chunks.memory_bytes();
+        if translate(xid, open)? {
+            self.due.pop();
         }
-        self.chunk_bytes += open.chunks.bytes();
-        translated
+        let grown_bytes = open.chunks.memory_bytes().saturating_sub(before_bytes);
+        let weights = self.by_xid.iter().map(|(&xid, open)| (open.chunks.memory_bytes(), xid));
+        for xid in self.chunk_scales.heaviest(grown_bytes, budget.share_bytes, weights) {
+            self.by_xid.get_mut(&xid).expect("it was weighed").chunks.spill(&budget.spill);
+        }
+        Ok(())
     }
 
     pub fn prepare(&mut self, xid: SourceXid) {
@@ -167,12 +229,14 @@ impl OpenTransactions {
     }
 
     /// Takes the transaction out, and checks that the source agrees on which of its subtransactions survive.
-    pub fn commit(&mut self, commit: &Ending) -> Result<Open> {
-        let confirmed = commit.subxids().filter(|subxid| self.tops.get(subxid) == Some(&commit.xid)).count();
-        let has_strays = commit.subxids().any(|subxid| self.by_xid.contains_key(&subxid));
-        let open = self.end(commit.xid).unwrap_or_default();
-        if confirmed != open.subxids.len() || has_strays || !open.tentative.is_empty() {
-            let xid = commit.xid;
+    pub fn commit(&mut self, xid: SourceXid, listed: &Subxids) -> Result<Open> {
+        let mut has_strays = false;
+        listed.each_piece(|subxids| {
+            has_strays |= subxids.iter().any(|subxid| self.by_xid.contains_key(subxid));
+            Ok(())
+        })?;
+        let open = self.end(xid).unwrap_or_default();
+        if !open.subxids.are_all_among(listed)? || has_strays || !open.tentative.is_empty() {
             return Err(Interruption::Recopy(format!("transaction {xid} commits other changes than were read")));
         }
         Ok(open)
@@ -180,26 +244,39 @@ impl OpenTransactions {
 
     fn end(&mut self, xid: SourceXid) -> Option<Open> {
         let open = self.by_xid.remove(&xid)?;
-        open.subxids.iter().for_each(|subxid| _ = self.tops.remove(subxid));
-        self.chunk_bytes -= open.chunks.bytes();
+        open.subxids.recent.iter().for_each(|subxid| _ = self.tops.remove(subxid));
+        self.with_spilled.remove(&xid);
         Some(open)
     }
 
     fn discard(&mut self, xid: SourceXid, translator: &mut Translator) {
         if self.end(xid).is_some_and(|open| open.is_streamed) {
-            translator.abort(xid, xid);
+            translator.abort_whole(xid);
         }
     }
 
-    /// A subtransaction that has written only through its children is known only by the list of those.
-    pub fn abort(&mut self, abort: &Ending, translator: &mut Translator) {
-        let ended = || abort.subxids().chain([abort.xid]);
-        ended().for_each(|xid| self.discard(xid, translator));
-        let top = ended().filter_map(|subxid| self.tops.remove(&subxid)).last();
-        let Some((top, open)) = top.and_then(|top| Some((top, self.by_xid.get_mut(&top)?))) else { return };
+    /// A subtransaction that has written only through its children is known only by the list of those. If any of them
+    /// is known, its transaction's latest is among them. All that were given their ids after it are its descendants.
+    pub fn abort(&mut self, xid: SourceXid, listed: &Subxids, translator: &mut Translator) -> Result<()> {
+        self.discard(xid, translator);
+        let mut top = self.tops.get(&xid).copied();
+        listed.each_piece(|subxids| {
+            for &subxid in subxids {
+                self.discard(subxid, translator);
+                top = top.or(self.tops.get(&subxid).copied());
+            }
+            Ok(())
+        })?;
+        let Some((top, open)) = top.and_then(|top| Some((top, self.by_xid.get_mut(&top)?))) else { return Ok(()) };
 
-        let is_void = |xid| xid != top && !self.tops.contains_key(&xid);
-        while open.subxids.pop_if(|subxid| is_void(*subxid)).is_some() {}
+        let is_void = |writer: SourceXid| writer == NOBODY || writer.wrapping_sub(xid) as i32 >= 0;
+        while let Some(subxid) = open.subxids.recent.pop_if(|subxid| is_void(*subxid)) {
+            self.tops.remove(&subxid);
+            if open.subxids.recent.is_empty() && open.subxids.has_spilled() {
+                open.subxids.recall()?;
+                self.tops.extend(open.subxids.recent.iter().map(|&subxid| (subxid, top)));
+            }
+        }
         open.tentative.retain(|row| !is_void(row.0));
         open.buffer.roll_back(is_void);
         if open.has_edits() {
@@ -207,8 +284,10 @@ impl OpenTransactions {
             open.buffer.push(Buffered { xid: NOBODY, file: NO_FILE, kind, old: None, new });
         }
         if open.is_streamed {
-            translator.roll_back(top, is_void);
+            translator.roll_back(top, is_void)?;
         }
+        self.spill_subtransactions(&translator.budget);
+        Ok(())
     }
 
     pub fn abort_unprepared(&mut self, translator: &mut Translator) {

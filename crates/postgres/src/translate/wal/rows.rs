@@ -1,7 +1,7 @@
 //! From rows as the source stores them to the [`Codec`], by the schemas that the tables have at this place in the stream.
 
 use freshet_pgwal::record::File;
-use freshet_pgwal::toast::{self, Chunks};
+use freshet_pgwal::toast;
 use freshet_pgwal::tuple::{Shape, Stored, Tuple};
 use freshet_pgwal::value::is_plain_text;
 use freshet_types::change::ROW_BYTES_MAX;
@@ -9,6 +9,7 @@ use freshet_types::{Malformed, TableId};
 use rustc_hash::FxHashMap;
 
 use super::buffer::{Buffered, Kind};
+use super::chunks::Chunks;
 use super::open::Open;
 use crate::translate::pgoutput::{Datum, Oid, Row};
 use crate::translate::schema::{MISSING_BYTES_MAX, TableSchema};

@@ -1,0 +1,69 @@
+//! How `--memory` is divided behind PostgreSQL. Each of these has one *share*, and the sorter has its own.
+//!
+//! | What | At its share |
+//! |---|---|
+//! | open transactions' changes that have no position, and their savepoints | the largest are spilled |
+//! | the keys that they have just inserted (half a share) | those of the largest are spilled |
+//! | their records from the physical WAL | those of the largest are translated |
+//! | their long values there, whose rows have yet to come | those of the largest are spilled |
+//! | their subtransactions there (half a share) | all but each one's latest are spilled |
+//! | messages from the sender | the source waits |
+//! | frames that are not yet durable | the translator waits |
+
+use super::spill::Spill;
+
+/// What a decoder takes that has nothing to do. Most of it is code.
+const IDLE_BYTES: u64 = 58_000_000;
+const SHARES: u64 = 12;
+const SHARE_BYTES_MIN: u64 = 512 << 10;
+/// More would gain nothing.
+const SHARE_BYTES_MAX: u64 = 16 << 20;
+
+#[derive(Clone)]
+pub struct Budget {
+    pub share_bytes: usize,
+    pub spill: Spill,
+}
+
+impl Budget {
+    pub fn new(memory_bytes: u64, spill: Spill) -> Budget {
+        let share_bytes = (memory_bytes.saturating_sub(IDLE_BYTES) / SHARES).clamp(SHARE_BYTES_MIN, SHARE_BYTES_MAX);
+        Budget { share_bytes: share_bytes as usize, spill }
+    }
+}
+
+impl Default for Budget {
+    fn default() -> Budget {
+        Budget::new(u64::MAX, Spill::default())
+    }
+}
+
+/// Keeps many holders within one limit, and weighs them all only now and then.
+#[derive(Default)]
+pub(super) struct Scales {
+    /// No less than they hold together.
+    bytes: usize,
+}
+
+impl Scales {
+    /// One of them has grown by at most `grown_bytes`. Returns those that must now give up what they hold.
+    pub fn heaviest<K: Ord>(
+        &mut self,
+        grown_bytes: usize,
+        limit_bytes: usize,
+        weights: impl Iterator<Item = (usize, K)>,
+    ) -> Vec<K> {
+        self.bytes += grown_bytes;
+        if self.bytes <= limit_bytes {
+            return Vec::new();
+        }
+        let (mut weights, mut heaviest) = (Vec::from_iter(weights), Vec::new());
+        weights.sort_unstable();
+        self.bytes = weights.iter().map(|(bytes, _)| bytes).sum();
+        while let Some((bytes, holder)) = weights.pop().filter(|_| self.bytes > limit_bytes / 4 * 3) {
+            self.bytes -= bytes;
+            heaviest.push(holder);
+        }
+        heaviest
+    }
+}
