@@ -38,9 +38,9 @@ pub enum Stored<'a> {
 
 #[derive(Clone, Copy)]
 pub struct Pointer {
-    pub(crate) id: Oid,
-    pub(crate) stored_bytes: usize,
-    pub(crate) is_compressed: bool,
+    pub id: Oid,
+    pub stored_bytes: usize,
+    pub is_compressed: bool,
 }
 
 /// The values of a row, or the elements of an array, in order.

@@ -125,6 +125,24 @@ fn a_huge_commit_keeps_its_subtransactions_and_its_id_and_may_have_altered_all_o
 }
 
 #[test]
+fn the_subtransactions_of_a_huge_commit_can_be_taken_as_they_arrive() {
+    let mut words = vec![0, 0, 0x0b, 5, 0, 500_000];
+    words.extend((0..500_000).chain([1, 0xfe, 5, 99, 0]));
+    let mut wal = Wal::new(18);
+    wal.add(1, 0x80, &words.into_iter().flat_map(u32::to_le_bytes).collect::<Vec<_>>());
+    let (mut pages, mut taken) = (Pages::new(wal.version, SEGMENT_BYTES as u64, wal.starts[0]), Vec::new());
+    for (start, message) in (0..).step_by(30_001).zip(wal.bytes.chunks(30_001)) {
+        pages.take_subxids(|_, subxids| taken.extend(subxids));
+        pages.push(Lsn(start), message.to_vec().into()).unwrap();
+        let Some(record) = pages.next_record().unwrap() else { continue };
+        let Ok(Some(Event::Commit(commit))) = Event::of(&record) else { panic!("it is no commit") };
+        assert!(commit.subxids().count() < 30_000 && commit.invalidated(5).eq([99]));
+        taken.extend(commit.subxids());
+    }
+    assert!(taken.into_iter().eq(0..500_000));
+}
+
+#[test]
 fn a_changed_byte_is_noticed_in_a_record_that_is_too_large_to_keep() {
     const COMMIT_WITH_FLAGS: u8 = 0x80;
     let (invalidations, xid_at, subxid_at) = (1_200_000, 44, 113);

@@ -31,6 +31,8 @@ pub struct Ending<'a> {
     subxids: &'a [u8],
     files: &'a [u8],
     invalidations: &'a [u8],
+    /// The one that it ran in, if the record says.
+    pub database: Option<Oid>,
     /// Its database, if some of those have been shed.
     shed_in: Option<Oid>,
 }
@@ -55,7 +57,7 @@ impl<'a> Ending<'a> {
         let (subxids, files) = (list(has::SUBXIDS, size_of::<Xid>())?, list(has::FILES, FILE_BYTES)?);
         let _statistics = list(has::STATISTICS, if record.version.is_at_least(18) { 16 } else { 12 })?;
         let shed_in = database.filter(|_| record.is_cut_short);
-        Ok((Ending { xid: record.xid, time, subxids, files, invalidations: &[], shed_in }, flags, fields))
+        Ok((Ending { xid: record.xid, time, subxids, files, invalidations: &[], database, shed_in }, flags, fields))
     }
 
     /// Its time, its flags and its database, and the rest of the record.

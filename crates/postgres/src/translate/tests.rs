@@ -10,6 +10,7 @@ use super::schema::{Attribute, TableSchema};
 use super::*;
 
 const TABLE: Oid = 7;
+const UNKNOWN_TABLE: Oid = 8;
 const JOB: SourceXid = 100;
 /// Wide enough for a few rows to fill a run.
 const NOTE_BYTES: usize = RUN_BYTES / 3;
@@ -29,7 +30,7 @@ fn new_row(key: u32) -> Vec<u8> {
 struct Story {
     parser: Parser,
     translator: Translator,
-    /// What the source would say of its subtransactions.
+    /// What the source would say of its subtransactions. In order.
     aborted: Vec<SourceXid>,
     questions: usize,
 }
@@ -58,13 +59,15 @@ impl Story {
     fn hear(&mut self, bytes: &[u8]) {
         let message = self.parser.parse(bytes).unwrap();
         self.translator.forget_statuses();
-        let statuses =
-            |subxids: Vec<SourceXid>| subxids.into_iter().map(|it| (it, self.aborted.contains(&it))).collect();
+        let statuses = |subxids: Vec<SourceXid>| {
+            subxids.into_iter().map(|it| (it, self.aborted.binary_search(&it).is_ok())).collect()
+        };
         while let Some(question) = self.translator.take(&message).unwrap() {
             self.questions += 1;
             match question {
                 Question::Statuses(subxids) => self.translator.learn_statuses(statuses(subxids)),
                 Question::Outcome { xid, subxids } => self.translator.learn_outcome(xid, statuses(subxids)),
+                Question::Table(UNKNOWN_TABLE) => {}
                 Question::Catalog | Question::Table(_) => unreachable!("it has been read"),
             }
         }
@@ -161,6 +164,43 @@ fn an_unreported_rollback_of_many_savepoints_takes_few_questions() {
     story.stream([(JOB, 500)]);
     assert!(story.questions <= 5, "{} questions", story.questions);
     assert_eq!(story.commit(), [0, 500]);
+}
+
+#[test]
+fn a_rollback_cuts_at_its_own_first_row_however_many_savepoints_have_been_spilled() {
+    const SAVEPOINTS: u32 = 40_000;
+    for (kept, goes_on) in [0, 1, 2048, 2049, 23_617, 39_999, 40_000].into_iter().zip([false, true].into_iter().cycle())
+    {
+        let mut story = Story::new();
+        story.translator.budget.share_bytes = 0;
+        let has_row = |n: &u32| n.is_multiple_of(3) && !(5000..15_000).contains(n);
+        for first in (0..SAVEPOINTS).step_by(5000) {
+            story.stream([]);
+            story.say(b'S', &[JOB], &[0]);
+            for n in first..first + 5000 {
+                let row = [&b"N\0\x02t\0\0\0\x05"[..], format!("{n:05}n").as_bytes()].concat();
+                story.say(b'I', &[101 + n, if has_row(&n) { TABLE } else { UNKNOWN_TABLE }], &row);
+            }
+            story.say(b'E', &[], &[]);
+        }
+        story.aborted.extend(101 + kept..101 + SAVEPOINTS);
+        story.stream(goes_on.then_some((JOB, SAVEPOINTS)));
+        let expected = (0..kept).filter(has_row).chain(goes_on.then_some(SAVEPOINTS));
+        assert_eq!(story.commit(), Vec::from_iter(expected.map(i64::from)));
+    }
+}
+
+#[test]
+fn a_delete_overtakes_an_insert_whose_key_has_been_spilled() {
+    let mut story = Story::new();
+    story.translator.races = Races::new(Budget { share_bytes: 0, ..Budget::default() });
+    story.stream((0..10).map(|key| (JOB, key)));
+    story.say(b'B', &[0, 0, 0, 0, 200], &[]);
+    story.say(b'R', &[TABLE], &description(&[ID, NOTE]));
+    story.say(b'D', &[TABLE], b"K\0\x02t\0\0\0\x011n");
+    story.translator.learn_statuses([(JOB, false)].into_iter().collect());
+    let taken = story.translator.take(&Message::Commit(CommitRecord::default()));
+    assert!(matches!(taken, Err(Interruption::Reconnect(_))), "{taken:?}");
 }
 
 #[test]

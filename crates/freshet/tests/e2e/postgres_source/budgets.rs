@@ -52,10 +52,7 @@ async fn a_decoder_fits_with_many_open_jobs_of_wide_rows() {
         sql(job, "INSERT INTO documents (body) SELECT repeat('a line of text ', 70000) FROM generate_series(1, 3)")
             .await;
     }
-    expect_failure("open-jobs-with-wide-rows-exceed-memory", Shows::Sometimes, async {
-        assert_fits(&trio.decoder, async { drop(trio.catch_up(&trio.replica).await) }).await;
-    })
-    .await;
+    assert_fits(&trio.decoder, async { drop(trio.catch_up(&trio.replica).await) }).await;
 }
 
 #[tokio::test]
@@ -68,10 +65,7 @@ async fn a_decoder_fits_its_least_budget_with_many_open_jobs() {
             sql(job, statement).await;
         }
     }
-    expect_failure("postgres-decoder-exceeds-least-memory", Shows::Sometimes, async {
-        assert_fits(&trio.decoder, async { drop(trio.catch_up(&trio.replica).await) }).await;
-    })
-    .await;
+    assert_fits(&trio.decoder, async { drop(trio.catch_up(&trio.replica).await) }).await;
 }
 
 #[tokio::test]
@@ -84,10 +78,83 @@ async fn a_decoder_fits_with_a_job_that_has_a_savepoint_for_each_row() {
         sql(&job, &format!("DO 'BEGIN FOR id IN {first} .. {first} + 49999 LOOP {each}; END LOOP; END'")).await;
     }
     sql(&job, "COMMIT").await;
-    expect_failure("wal-savepoints-exceed-memory", Shows::Sometimes, async {
-        assert_fits(&trio.decoder, async { drop(trio.catch_up(&trio.replica).await) }).await;
-    })
-    .await;
+    assert_fits(&trio.decoder, async { drop(trio.catch_up(&trio.replica).await) }).await;
+}
+
+/// `DO`'s text for a row of `orders` in a subtransaction of its own, for each of these ids.
+fn savepoint_for_each(first: u32, last: u32) -> String {
+    let each = "BEGIN INSERT INTO orders VALUES (id); EXCEPTION WHEN unique_violation THEN NULL; END";
+    format!("DO 'BEGIN FOR id IN {first} .. {last} LOOP {each}; END LOOP; END'")
+}
+
+#[tokio::test]
+async fn rollbacks_reach_savepoints_that_have_been_spilled() {
+    let _turn = take_turn().await;
+    for read in [PGOUTPUT, WAL] {
+        let trio = Trio::start_with(ORDERS, &with_memory(read, "64MB")).await;
+        let (job, other) = (trio.begin("SAVEPOINT early; INSERT INTO orders VALUES (0)").await, trio.begin("").await);
+        let steps = [
+            (&job, savepoint_for_each(1, 20_000)),
+            (&other, savepoint_for_each(100_001, 110_000)),
+            (&job, "INSERT INTO orders VALUES (-1); SAVEPOINT late".into()),
+            (&job, savepoint_for_each(20_001, 40_000)),
+            (&job, "ROLLBACK TO late; INSERT INTO orders VALUES (-2)".into()),
+            (&other, "SAVEPOINT last".into()),
+            (&other, savepoint_for_each(110_001, 130_000)),
+            (&job, savepoint_for_each(40_001, 50_000)),
+            (&other, "ROLLBACK TO last; COMMIT".into()),
+        ];
+        for (client, statement) in steps {
+            sql(client, &statement).await;
+            trio.catch_up(&trio.replica).await;
+        }
+        sql(&job, "COMMIT").await;
+        trio.catch_up(&trio.replica).await;
+        let all = "SELECT count(*), sum(id) FROM orders";
+        assert_eq!(sql(&trio.replica.connect().await, all).await, sql(&job, all).await);
+        assert_eq!(trio.decoder.status().await.totals.base_backups, 1);
+    }
+}
+
+#[tokio::test]
+async fn jobs_whose_wide_rows_have_been_spilled_commit_and_roll_back() {
+    let _turn = take_turn().await;
+    for read in [PGOUTPUT, WAL] {
+        let (trio, jobs) = with_open_jobs(12, &with_memory(read, "64MB")).await;
+        let wide =
+            "INSERT INTO documents (body) SELECT string_agg(md5(random()::text), '') FROM generate_series(1, 12000)";
+        let ends = ["COMMIT", "ROLLBACK TO late; COMMIT", "ROLLBACK"].into_iter().cycle();
+        for statement in [wide, "SAVEPOINT late", wide, wide] {
+            for job in &jobs {
+                sql(job, statement).await;
+            }
+        }
+        trio.catch_up(&trio.replica).await;
+        for (job, end) in jobs.iter().zip(ends) {
+            sql(job, end).await;
+        }
+        trio.catch_up(&trio.replica).await;
+        let all = "SELECT id, md5(body) FROM documents ORDER BY id";
+        assert_eq!(sql(&trio.replica.connect().await, all).await, sql(&jobs[0], all).await);
+    }
+}
+
+/// PostgreSQL logs the long values of a thousand such rows before any of the rows.
+#[tokio::test]
+async fn a_binary_copy_of_long_values_costs_no_copy_of_its_table() {
+    let _turn = take_turn().await;
+    let table =
+        "CREATE TABLE documents (id int PRIMARY KEY, body text); ALTER TABLE documents ALTER body SET STORAGE EXTERNAL";
+    let trio = Trio::start_with(table, &with_memory(WAL, "96MB")).await;
+    let _holds_up_any_copy = trio.begin("INSERT INTO documents VALUES (1, repeat('x', 1000000))").await;
+    let (source, file) = (trio.postgres.connect().await, "pg_logical/documents");
+    let directory = sql(&source, "SHOW data_directory").await.concat();
+    let rows = "SELECT -g, repeat(md5(g::text), 1250) FROM generate_series(1, 1000) g";
+    trio.run(&format!("COPY ({rows}) TO '{directory}/{file}' (FORMAT binary)")).await;
+    trio.run(&format!("COPY documents FROM '{file}' (FORMAT binary)")).await;
+    assert_fits(&trio.decoder, async { drop(trio.catch_up(&trio.replica).await) }).await;
+    let all = "SELECT id, md5(body) FROM documents ORDER BY id";
+    assert_eq!(sql(&trio.replica.connect().await, all).await, sql(&source, all).await);
 }
 
 #[tokio::test]
@@ -135,11 +202,8 @@ async fn a_decoder_fits_as_it_copies_rows_of_15_mb() {
     }
     let mut decoder = decoder_at(&postgres.address, &with_memory(PGOUTPUT, "256MB"));
     decoder.start();
-    expect_failure("wide-rows-overrun-decoder-memory", Shows::Sometimes, async {
-        let copied = decoder.wait_until("has copied", |status| status.totals.base_backups == 1);
-        assert_fits(&decoder, async { drop(copied.await) }).await;
-    })
-    .await;
+    let copied = decoder.wait_until("has copied", |status| status.totals.base_backups == 1);
+    assert_fits(&decoder, async { drop(copied.await) }).await;
 }
 
 #[tokio::test]

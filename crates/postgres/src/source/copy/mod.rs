@@ -18,7 +18,7 @@ use freshet_types::{Run, TableId};
 use parking_lot::Mutex;
 use postgres_protocol::escape::escape_literal;
 use reader::Reader;
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 
 use super::{Connection, catalog, wal};
 use crate::translate::pgoutput::Oid;
@@ -28,6 +28,8 @@ use crate::{Interruption, Result, Source};
 
 const PIECE_PAGES: u64 = 1024;
 const RUNS_QUEUED_MAX: usize = 2;
+/// A reader holds a wide row several times over, so those of all copies take turns.
+static WIDE_TURN: Semaphore = Semaphore::const_new(1);
 /// So many are taken in the hope of one during which a standby replays nothing.
 const SNAPSHOTS_MAX: u32 = 4;
 

@@ -10,13 +10,17 @@
 //! and names are looked up as they are now. So each query has a [guard], and checks the columns that it got.
 //!
 //! A reader waits long for a lock only beside a [`Lookout`].
+//!
+//! It must not stop reading to wait for memory. So it drops a wide row as that arrives, unless it has the
+//! [turn](WIDE_TURN) for those, and asks again once it has.
 
 use freshet_types::wire::Cursor;
 use freshet_types::{Malformed, Run};
 use postgres_protocol::escape::{escape_identifier, escape_literal};
+use tokio::sync::SemaphorePermit;
 
 use super::lookout::Lookout;
-use super::{Copied, Failure, Piece, Target, Work, connect_at, generated, guard};
+use super::{Copied, Failure, Piece, RUNS_QUEUED_MAX, Target, WIDE_TURN, Work, connect_at, generated, guard};
 use crate::source::catalog::sql_name;
 use crate::source::wire::Refusal;
 use crate::source::{Connection, currency};
@@ -30,6 +34,7 @@ const ANSWER_BYTES: usize = 512 << 10;
 const ROWS_FIRST: usize = 16;
 /// If rows suddenly grow wide, those beyond this much are dropped, and asked for again.
 const KEPT_BYTES_MAX: usize = 4 * ANSWER_BYTES;
+const WIDE_ROW_BYTES: usize = KEPT_BYTES_MAX;
 /// Ends a query that is slower than expected. One for a single row has no limit, so that each row is read at last.
 const STATEMENT_TIMEOUT: &str = "SET LOCAL statement_timeout = '100ms'";
 /// With the table locked, we must not wait for one of its indexes. Nor for the table, without a lookout.
@@ -49,6 +54,8 @@ pub(super) struct Reader<'a> {
     scratch: Scratch,
     /// If the last query met a lock on an index.
     lookout: Option<Lookout>,
+    /// For one query that waits for no lock, and until its rows have been taken.
+    wide_turn: Option<SemaphorePermit<'static>>,
 }
 
 /// What one query has returned.
@@ -64,6 +71,8 @@ struct Answer {
     changes: Vec<Vec<u8>>,
     is_cut_short: bool,
     has_met_lock: bool,
+    /// It was cut short at a wide row, for lack of the turn.
+    has_met_wide_row: bool,
     failure: Option<Failure>,
 }
 
@@ -77,7 +86,16 @@ impl<'a> Reader<'a> {
             guard::NO_VIEWS
         );
         let (process, page_bytes) = sql.ask(&start).await?;
-        Ok(Reader { work, sql, process, page_bytes, limit: (0, 0), scratch: Scratch::default(), lookout: None })
+        Ok(Reader {
+            work,
+            sql,
+            process,
+            page_bytes,
+            limit: (0, 0),
+            scratch: Scratch::default(),
+            lookout: None,
+            wide_turn: None,
+        })
     }
 
     /// The table's size in pages.
@@ -98,22 +116,37 @@ impl<'a> Reader<'a> {
                 format!("{timeout}; {select} WHERE ctid > {after} AND ctid < '({},0)' LIMIT {limit}", pages.end);
             let mut answer = self.ask(target, &query).await;
             if let Err(Interruption::Reconnect(_)) = answer {
-                *self = Reader::connect(self.work).await?;
+                let wide_turn = self.wide_turn.take();
+                *self = Reader { wide_turn, ..Reader::connect(self.work).await? };
                 answer = self.ask(target, &query).await;
             }
-            let answer = match answer? {
+            let wide_turn = self.wide_turn.take();
+            self.scratch.trim();
+            let mut answer = match answer? {
                 Ok(answer) => answer,
                 Err(failure) => return Ok(Err(failure)),
             };
-            for changes in answer.changes.iter().filter(|changes| !changes.is_empty()) {
-                self.work.send(Copied::Rows(Run::pack(changes)?)).await;
+            for changes in answer.changes.drain(..).filter(|changes| !changes.is_empty()) {
+                let run = Run::pack(&changes)?;
+                drop(changes);
+                self.work.send(Copied::Rows(run)).await;
+            }
+            if wide_turn.is_some() {
+                drop(self.work.copied.reserve_many(RUNS_QUEUED_MAX).await);
+            }
+            drop(wide_turn);
+            if answer.has_met_wide_row || answer.bytes > WIDE_ROW_BYTES && answer.rows == limit {
+                self.wide_turn = WIDE_TURN.acquire().await.ok();
             }
             if answer.rows < limit && !answer.is_cut_short {
                 return Ok(Ok(()));
             }
             let fitting = answer.rows * ANSWER_BYTES / answer.bytes.max(1);
             let most = if answer.is_cut_short { limit / 2 } else { limit * 4 };
-            self.limit = (target.schema.oid, if answer.rows == 0 { most } else { fitting.min(most) }.max(1));
+            self.limit = (
+                target.schema.oid,
+                if answer.rows == 0 && !answer.has_met_wide_row { most } else { fitting.min(most) }.max(1),
+            );
             if answer.rows > 0 {
                 last = String::from_utf8_lossy(&answer.last).into();
             }
@@ -126,6 +159,7 @@ impl<'a> Reader<'a> {
         if !answer.as_ref().is_ok_and(|it| it.has_met_lock) {
             return Ok(answer);
         }
+        self.wide_turn = None;
         let lookout = if posted.is_some() { posted } else { Lookout::post(&self.work.source).await.ok() };
         let Some(mut lookout) = lookout else { return Ok(Err(in_the_way())) };
         while let Ok(Answer { has_met_lock: true, file_bytes, .. }) = answer {
@@ -163,8 +197,10 @@ impl<'a> Reader<'a> {
             currency::hold_for(table)
         );
         let mut answer = Answer::default();
-        let refusal =
-            self.sql.attempt(&statements, |tag, body| answer.take(target, tag, body, &mut self.scratch)).await;
+        let has_turn = self.wide_turn.is_some();
+        let wants = |answer: &mut Answer, bytes| answer.wants(bytes, has_turn);
+        let take = |answer: &mut Answer, tag, body: &[u8]| answer.take(target, tag, body, &mut self.scratch);
+        let refusal = self.sql.attempt_choosing(&statements, &mut answer, wants, take).await;
         let refusal = match refusal {
             // The row is too large to be read at all, and so the connection is of no more use.
             Err(Interruption::Recopy(reason)) => {
@@ -194,6 +230,14 @@ impl<'a> Reader<'a> {
 }
 
 impl Answer {
+    fn wants(&mut self, row_bytes: usize, has_wide_turn: bool) -> bool {
+        self.is_cut_short |= self.bytes >= KEPT_BYTES_MAX;
+        if !self.is_cut_short && row_bytes > WIDE_ROW_BYTES && !has_wide_turn {
+            (self.is_cut_short, self.has_met_wide_row) = (true, true);
+        }
+        !self.is_cut_short && self.failure.is_none()
+    }
+
     fn take(&mut self, target: &Target, tag: u8, body: &[u8], scratch: &mut Scratch) -> Result<()> {
         match (tag, self.file_bytes) {
             _ if self.failure.is_some() => {}
@@ -206,7 +250,6 @@ impl Answer {
             (b'T', Some(_)) if !has_columns(body, &target.schema)? => {
                 self.fail(Failure::Altered("its columns were changed".into()));
             }
-            (b'D', Some(_)) if self.bytes >= KEPT_BYTES_MAX => self.is_cut_short = true,
             (b'D', Some(_)) => self.keep(target, body, scratch)?,
             _ => {}
         }

@@ -178,13 +178,30 @@ impl Connection {
         statements: &str,
         mut take: impl FnMut(u8, &[u8]) -> Result<()>,
     ) -> Result<Option<Refusal>> {
+        self.attempt_choosing(statements, &mut take, |_, _| true, |take, tag, body| take(tag, body)).await
+    }
+
+    /// The same, but `wants` is first told the size of each row. One that it declines is dropped as it arrives.
+    pub async fn attempt_choosing<T>(
+        &mut self,
+        statements: &str,
+        answer: &mut T,
+        wants: impl Fn(&mut T, usize) -> bool,
+        mut take: impl FnMut(&mut T, u8, &[u8]) -> Result<()>,
+    ) -> Result<Option<Refusal>> {
         let mut refusal = None;
         self.send_query(statements).await?;
         loop {
+            if let (b'D', bytes @ ..=MESSAGE_BYTES_MAX) = self.await_header().await?
+                && !wants(answer, bytes)
+            {
+                self.unwanted_bytes = bytes;
+                continue;
+            }
             match self.receive_any().await? {
                 (b'Z', _) => return Ok(refusal),
                 (b'E', fields) => refusal = Some(Refusal::from_fields(&fields)),
-                (tag, body) => take(tag, &body)?,
+                (tag, body) => take(answer, tag, &body)?,
             }
         }
     }
@@ -243,13 +260,34 @@ impl Connection {
             if let Some(message) = self.buffered_any()? {
                 return Ok(message);
             }
-            if self.input.capacity() - self.input.len() < READ_BYTES / 4 {
-                self.input.reserve(READ_BYTES);
-            }
-            if self.socket.read_buf(&mut self.input).await? == 0 {
-                return Err(Interruption::Reconnect("it has closed the connection".into()));
-            }
+            self.read_more().await?;
         }
+    }
+
+    async fn await_header(&mut self) -> Result<(u8, usize)> {
+        loop {
+            self.drop_unwanted();
+            if let Some(header) = self.next_header() {
+                return Ok(header);
+            }
+            self.read_more().await?;
+        }
+    }
+
+    async fn read_more(&mut self) -> Result<()> {
+        if self.input.capacity() - self.input.len() < READ_BYTES / 4 {
+            self.input.reserve(READ_BYTES);
+        }
+        match self.socket.read_buf(&mut self.input).await? {
+            0 => Err(Interruption::Reconnect("it has closed the connection".into())),
+            _ => Ok(()),
+        }
+    }
+
+    fn drop_unwanted(&mut self) {
+        let dropped = self.unwanted_bytes.min(self.input.len());
+        self.input.advance(dropped);
+        self.unwanted_bytes -= dropped;
     }
 
     /// The next message, if it has arrived whole.
@@ -264,9 +302,7 @@ impl Connection {
     }
 
     fn buffered_any(&mut self) -> Result<Option<(u8, Bytes)>> {
-        let dropped = self.unwanted_bytes.min(self.input.len());
-        self.input.advance(dropped);
-        self.unwanted_bytes -= dropped;
+        self.drop_unwanted();
         let Some((tag, bytes)) = self.next_header() else { return Ok(None) };
         if bytes > MESSAGE_BYTES_MAX && tag == b'd' {
             let stand_in = pgoutput::stand_in_for_oversized(&self.input[HEADER_BYTES..]);
@@ -283,6 +319,10 @@ impl Connection {
             return Ok(None);
         }
         let body = self.input.split_to(bytes).freeze().slice(HEADER_BYTES..);
+        if bytes > 4 * READ_BYTES {
+            // Or the connection would keep the room that this message took.
+            self.input = BytesMut::from(&self.input[..]);
+        }
         match &mut self.transcoder {
             Some(transcoder) if tag == b'd' => Ok(Some((tag, transcoder.convert(body)?))),
             _ => Ok(Some((tag, body))),

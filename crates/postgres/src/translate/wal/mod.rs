@@ -6,7 +6,7 @@
 //!
 //! The WAL names files and not tables, and describes no column. Both come from the readings of the catalog:
 //!
-//! - A commit that has changed any catalog waits for a reading from after it. So each table's schema includes all the
+//! - A commit of our database that has changed any catalog waits for a reading from after it. So each table's schema includes all the
 //!   DDL that has gone by, and by [`freshet_pgwal::tuple`] it reads any row of its file that another transaction wrote.
 //! - Rows in a file that no schema names are skipped. If that file was ever one of our tables', then the table is new or
 //!   has another file than before, and either way it is copied, unless [`new_files`] can spare it that.

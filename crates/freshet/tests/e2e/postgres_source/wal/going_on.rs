@@ -9,7 +9,7 @@ use tokio_postgres::Client;
 
 use super::super::promises::{WAL, follow_database, log_in, wait_for_answer, wait_for_row};
 use super::super::{ORDERS, Trio, decoder_at, source_with};
-use crate::harness::{Node, Relay, Shows, expect_failure, sql, take_turn, wait_for, within};
+use crate::harness::{Node, Relay, sql, take_turn, wait_for, within};
 
 const COUNT: &str = "SELECT count(*) FROM orders";
 
@@ -141,11 +141,8 @@ async fn a_long_value_shows_beside_open_jobs_that_have_written_such_values() {
     sql(jobs.last().unwrap(), "COMMIT").await;
     trio.run("INSERT INTO files VALUES (-1, 'small')").await;
     trio.catch_up(&trio.replica).await;
-    expect_failure("wal-open-jobs-with-long-values", Shows::Sometimes, async {
-        let shows = wait_for_answer(&trio.replica, "SELECT sum(length(body)) FROM files", "1000005");
-        within(5, "two commits", shows).await;
-    })
-    .await;
+    let shows = wait_for_answer(&trio.replica, "SELECT sum(length(body)) FROM files", "1000005");
+    within(5, "two commits", shows).await;
 }
 
 #[tokio::test]
@@ -157,8 +154,5 @@ async fn a_commit_of_another_database_that_waits_for_a_standby_holds_up_none_of_
     trio.wait_on_source("EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND datname = 'other')")
         .await;
     trio.run("INSERT INTO orders VALUES (1)").await;
-    expect_failure("wal-other-database-holds-commits-up", Shows::Always, async {
-        within(5, "an acknowledged commit", wait_for_answer(&trio.replica, COUNT, "1")).await;
-    })
-    .await;
+    within(5, "an acknowledged commit", wait_for_answer(&trio.replica, COUNT, "1")).await;
 }
