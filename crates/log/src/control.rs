@@ -1,10 +1,10 @@
 //! Small files that are replaced whole. After a crash such a file holds the old value or the new.
 
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::path::Path;
 
-use freshet_env::{Env, directory_of};
-use freshet_types::{Fault, Malformed};
+use freshet_env::{Env, File, directory_of};
+use freshet_types::{Fault, Malformed, RunningCrc};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -13,14 +13,60 @@ use crate::envelope::{self, ENVELOPE_BYTES, Magic};
 const MAGIC: &Magic = b"FRESHCTL";
 /// The largest is a decoder's catalog of its source, which grows with every table and every label of their enums.
 const VALUE_BYTES_MAX: usize = 1 << 30;
+const PIECE_BYTES: usize = 1 << 20;
+
+/// Writes an envelope a piece at a time, so that a large value's bytes are never in memory together.
+struct Writer<'a> {
+    file: &'a dyn File,
+    offset: u64,
+    piece: Vec<u8>,
+    checksum: RunningCrc,
+    /// The encoder would not pass it on.
+    failure: Option<io::Error>,
+}
+
+impl Writer<'_> {
+    fn finish(mut self) -> io::Result<()> {
+        self.failure.take().map_or(Ok(()), Err)?;
+        self.checksum.add(&self.piece);
+        self.piece.extend(self.checksum.value().to_le_bytes());
+        let bytes = self.offset as usize + self.piece.len() - ENVELOPE_BYTES;
+        assert!(bytes <= VALUE_BYTES_MAX, "a control value of {bytes} bytes could not be read back");
+        self.file.write_at(self.offset, &self.piece)
+    }
+}
+
+impl io::Write for Writer<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.piece.len() >= PIECE_BYTES {
+            self.checksum.add(&self.piece);
+            self.failure = self.failure.take().or_else(|| self.file.write_at(self.offset, &self.piece).err());
+            self.offset += self.piece.len() as u64;
+            self.piece.clear();
+        }
+        self.piece.extend_from_slice(bytes);
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
 
 /// Durable on return. Two writers of one file must take turns.
 pub fn write<T: Serialize>(env: &Env, path: &Path, value: &T) -> Result<(), Fault> {
-    let body = postcard::to_stdvec(value).expect("a control value is plain data");
-    assert!(body.len() <= VALUE_BYTES_MAX, "a control value of {} bytes could not be read back", body.len());
     let draft = path.with_added_extension("draft");
     let file = env.disk.create(&draft).map_err(Fault::disk(&draft))?;
-    file.write_at(0, &envelope::wrap(MAGIC, &body)).and_then(|()| file.sync()).map_err(Fault::disk(&draft))?;
+    let mut writer = Writer {
+        file: &*file,
+        offset: 0,
+        piece: envelope::start(MAGIC),
+        checksum: RunningCrc::default(),
+        failure: None,
+    };
+    let encoded = postcard::to_io(value, &mut writer).map(drop);
+    writer.finish().and_then(|()| file.sync()).map_err(Fault::disk(&draft))?;
+    encoded.expect("a control value is plain data");
     env.disk.rename(&draft, path).and_then(|()| env.disk.sync_dir(directory_of(path))).map_err(Fault::disk(path))
 }
 

@@ -14,8 +14,13 @@ pub(crate) type Magic = [u8; 8];
 
 pub(crate) const ENVELOPE_BYTES: usize = 8 + 2 + 4;
 
+/// What comes before the body.
+pub(crate) fn start(magic: &Magic) -> Vec<u8> {
+    [magic, &DISK_VERSION.to_le_bytes()[..]].concat()
+}
+
 pub(crate) fn wrap(magic: &Magic, body: &[u8]) -> Vec<u8> {
-    let mut bytes = [magic, &DISK_VERSION.to_le_bytes()[..], body].concat();
+    let mut bytes = [&start(magic), body].concat();
     bytes.extend(crc32c(&[&bytes]).to_le_bytes());
     bytes
 }

@@ -35,7 +35,7 @@ pub mod wide;
 pub mod wire;
 
 pub use change::{Change, Checksum, Op};
-pub use crc::crc32c;
+pub use crc::{RunningCrc, crc32c};
 pub use fault::{Fault, Malformed};
 pub use frame::{Frame, FrameBuilder};
 pub use history::{Comparison, History, Term, Tip};

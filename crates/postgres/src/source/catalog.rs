@@ -12,7 +12,7 @@ use serde::Deserialize;
 use super::{Connection, array, conversion};
 use crate::translate::pgoutput::{Oid, SourceXid};
 use crate::translate::protections::KeptOff;
-use crate::translate::schema::{MISSING_BYTES_MAX, Obstacle, TableSchema};
+use crate::translate::schema::{Attribute, MISSING_BYTES_MAX, Obstacle, TableSchema};
 use crate::translate::{NAMING_OBJECTS, SourceType};
 use crate::{ColumnName, Result, Selection, Source};
 
@@ -117,6 +117,7 @@ pub(super) async fn schemas_since(
             schema.obstacle = unreadable_column(schema);
         }
         schema.set_aside_if_too_large();
+        schema.all_columns_mut().for_each(Attribute::share);
     }
     Ok((digests, schemas))
 }

@@ -33,7 +33,7 @@ pub(super) async fn convert(sql: &mut Connection, schemas: &mut [TableSchema]) -
     }
     let text_of = |hex: &String| converted.get(hex).cloned().flatten();
     for schema in schemas {
-        for missing in schema.all_columns_mut().filter_map(|column| column.missing.as_mut()) {
+        for missing in schema.all_columns_mut().filter(|it| it.missing.is_some()).flat_map(|it| &mut it.missing) {
             *missing = text_of(missing).unwrap_or_else(|| "?".repeat(MISSING_BYTES_MAX + 1));
         }
         schema.computed.iter_mut().for_each(|(_, sql)| *sql = sql.as_ref().and_then(text_of));

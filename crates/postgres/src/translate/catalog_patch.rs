@@ -2,10 +2,14 @@
 //! place there. The source position that ends a frame carries what the frame changed in the catalog's bytes.
 //!
 //! Most changes are to one table, so a patch is one splice: what lies between a common start and a common end.
+//! The bytes of a large catalog are many and much alike, so they are kept, compared and sent in compressed blocks.
+
+use std::io::{self, BufWriter, Write};
+use std::ops::Range;
 
 use freshet_types::Malformed;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use super::catalog::Catalog;
 
@@ -13,64 +17,122 @@ use super::catalog::Catalog;
 /// its partner's whole catalog.
 const PACKED_BYTES_MAX: usize = 8 << 20;
 const UNPACKED_BYTES_MAX: usize = 1 << 30;
+const BLOCK_BYTES: usize = 256 << 10;
 const MISFIT: Malformed = Malformed("a change of the catalog does not fit the catalog before it");
 
 #[derive(Serialize, Deserialize)]
-struct Patch<'a> {
+struct Patch {
     kept_start: usize,
     kept_end: usize,
-    between_bytes: usize,
-    between_packed: &'a [u8],
+    between: Vec<Block>,
     /// Of the result.
     checksum: u64,
 }
 
+#[derive(Serialize, Deserialize)]
+struct Block {
+    bytes: usize,
+    packed: Box<[u8]>,
+}
+
+impl Block {
+    fn of(bytes: &[u8]) -> Block {
+        Block { bytes: bytes.len(), packed: lz4_flex::block::compress(bytes)[..].into() }
+    }
+
+    fn unpack(&self) -> Result<Vec<u8>, Malformed> {
+        lz4_flex::block::decompress(&self.packed, self.bytes.min(BLOCK_BYTES)).map_err(|_| MISFIT)
+    }
+}
+
 /// A catalog's bytes, which are the same on every decoder.
-#[derive(PartialEq, Eq)]
-pub struct EncodedCatalog(Vec<u8>);
+#[derive(Default)]
+pub struct EncodedCatalog {
+    blocks: Vec<Block>,
+    bytes: usize,
+    checksum: Box<Xxh3>,
+}
 
 impl EncodedCatalog {
     pub fn of(catalog: &Catalog) -> EncodedCatalog {
-        EncodedCatalog(postcard::to_stdvec(catalog).expect("a catalog is plain data"))
+        let writer = postcard::to_io(catalog, BufWriter::with_capacity(BLOCK_BYTES, EncodedCatalog::default()));
+        writer.ok().and_then(|writer| writer.into_inner().ok()).expect("a catalog is plain data")
     }
 
     /// Becomes `catalog`, and returns the patch for that, which is empty if nothing has changed.
     pub fn update(&mut self, catalog: &Catalog) -> Vec<u8> {
         let old = std::mem::replace(self, EncodedCatalog::of(catalog));
-        if old == *self { Vec::new() } else { difference(&old.0, &self.0, PACKED_BYTES_MAX) }
+        if old.checksum.digest128() == self.checksum.digest128() {
+            Vec::new()
+        } else {
+            difference(&old, self, PACKED_BYTES_MAX)
+        }
     }
 
     pub fn patched(&self, patch: &[u8]) -> Result<Catalog, Malformed> {
-        postcard::from_bytes(&apply(&self.0, patch)?).map_err(|_| MISFIT)
+        postcard::from_bytes(&apply(self, patch)?).map_err(|_| MISFIT)
+    }
+
+    fn unpacked(&self) -> impl DoubleEndedIterator<Item = Vec<u8>> {
+        self.blocks.iter().map(|block| block.unpack().expect("it was packed here"))
+    }
+
+    fn visit(&self, Range { mut start, mut end }: Range<usize>, mut take: impl FnMut(&[u8])) {
+        for block in &self.blocks {
+            if start < end.min(block.bytes) {
+                take(&block.unpack().expect("it was packed here")[start..end.min(block.bytes)]);
+            }
+            (start, end) = (start.saturating_sub(block.bytes), end.saturating_sub(block.bytes));
+        }
+    }
+}
+
+impl Write for EncodedCatalog {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.blocks.extend(bytes.chunks(BLOCK_BYTES).map(Block::of));
+        self.checksum.update(bytes);
+        self.bytes += bytes.len();
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 
 /// For a reader that has none.
 pub fn pack_whole(catalog: &Catalog) -> Vec<u8> {
-    difference(&[], &EncodedCatalog::of(catalog).0, usize::MAX)
+    difference(&EncodedCatalog::default(), &EncodedCatalog::of(catalog), usize::MAX)
 }
 
 pub fn unpack_whole(packed: &[u8]) -> Result<Catalog, Malformed> {
-    EncodedCatalog(Vec::new()).patched(packed)
+    EncodedCatalog::default().patched(packed)
 }
 
-fn difference(old: &[u8], new: &[u8], packed_bytes_max: usize) -> Vec<u8> {
-    let kept_start = old.iter().zip(new).take_while(|(old, new)| old == new).count();
-    let ends = old[kept_start..].iter().rev().zip(new[kept_start..].iter().rev());
-    let kept_end = ends.take_while(|(old, new)| old == new).count();
-    let between = &new[kept_start..new.len() - kept_end];
-    let packed = lz4_flex::block::compress(between);
-    let between_packed = if packed.len() <= packed_bytes_max { &packed[..] } else { &[] };
-    let patch = Patch { kept_start, kept_end, between_bytes: between.len(), between_packed, checksum: xxh3_64(new) };
+fn difference(old: &EncodedCatalog, new: &EncodedCatalog, packed_bytes_max: usize) -> Vec<u8> {
+    let kept_start = old.unpacked().flatten().zip(new.unpacked().flatten()).take_while(|(old, new)| old == new).count();
+    let ends = old.unpacked().flatten().rev().zip(new.unpacked().flatten().rev());
+    let kept_end = ends.take(old.bytes.min(new.bytes) - kept_start).take_while(|(old, new)| old == new).count();
+    let mut between = Vec::new();
+    new.visit(kept_start..new.bytes - kept_end, |bytes| between.push(Block::of(bytes)));
+    if between.iter().map(|block| block.packed.len()).sum::<usize>() > packed_bytes_max {
+        between.clear();
+    }
+    let patch = Patch { kept_start, kept_end, between, checksum: new.checksum.digest() };
     postcard::to_stdvec(&patch).expect("a patch is plain data")
 }
 
-fn apply(old: &[u8], patch: &[u8]) -> Result<Vec<u8>, Malformed> {
-    let patch: Patch = postcard::from_bytes(patch).map_err(|_| MISFIT)?;
-    let (start, rest) = old.split_at_checked(patch.kept_start).ok_or(MISFIT)?;
-    let end = &rest[rest.len().checked_sub(patch.kept_end).ok_or(MISFIT)?..];
-    let between = lz4_flex::block::decompress(patch.between_packed, patch.between_bytes.min(UNPACKED_BYTES_MAX));
-    let new = [start, &between.map_err(|_| MISFIT)?, end].concat();
+fn apply(old: &EncodedCatalog, patch: &[u8]) -> Result<Vec<u8>, Malformed> {
+    let (patch, mut new): (Patch, _) = (postcard::from_bytes(patch).map_err(|_| MISFIT)?, Vec::new());
+    let end_start = old.bytes.checked_sub(patch.kept_end).filter(|&start| patch.kept_start <= start).ok_or(MISFIT)?;
+    old.visit(0..patch.kept_start, |bytes| new.extend_from_slice(bytes));
+    for block in &patch.between {
+        new.extend(block.unpack()?);
+        if new.len() > UNPACKED_BYTES_MAX {
+            return Err(MISFIT);
+        }
+    }
+    old.visit(end_start..old.bytes, |bytes| new.extend_from_slice(bytes));
     if xxh3_64(&new) == patch.checksum { Ok(new) } else { Err(MISFIT) }
 }
 
@@ -78,13 +140,21 @@ fn apply(old: &[u8], patch: &[u8]) -> Result<Vec<u8>, Malformed> {
 mod tests {
     use super::*;
 
+    /// In blocks of three bytes.
+    fn encoded(text: &[u8]) -> EncodedCatalog {
+        let mut encoded = EncodedCatalog::default();
+        text.chunks(3).for_each(|block| encoded.write_all(block).unwrap());
+        encoded
+    }
+
     #[test]
     fn a_patch_turns_its_own_original_into_the_result_and_nothing_else() {
         let texts: [&[u8]; 6] = [b"", b"aa", b"aaaa", b"orders lines", b"orders items lines", b"lines"];
-        for (old, new) in texts.iter().flat_map(|old| texts.map(|new| (old, new))) {
-            assert_eq!(apply(old, &difference(old, new, 100)).as_deref(), Ok(new));
+        let patch = |old, new, packed_bytes_max| difference(&encoded(old), &encoded(new), packed_bytes_max);
+        for (old, new) in texts.into_iter().flat_map(|old| texts.map(|new| (old, new))) {
+            assert_eq!(apply(&encoded(old), &patch(old, new, 100)).as_deref(), Ok(new));
         }
-        assert_eq!(apply(b"ORDERS lines", &difference(texts[3], texts[4], 100)), Err(MISFIT));
-        assert_eq!(apply(texts[3], &difference(texts[3], texts[4], 1)), Err(MISFIT));
+        assert_eq!(apply(&encoded(b"ORDERS lines"), &patch(texts[3], texts[4], 100)), Err(MISFIT));
+        assert_eq!(apply(&encoded(texts[3]), &patch(texts[3], texts[4], 1)), Err(MISFIT));
     }
 }

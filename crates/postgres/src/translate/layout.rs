@@ -170,6 +170,7 @@ mod tests {
     use std::sync::Arc;
 
     use super::*;
+    use crate::translate::schema::WholeAttribute;
 
     const NAMES: [&str; 3] = ["a", "b", "c"];
 
@@ -181,7 +182,7 @@ mod tests {
             change(all.last_mut().unwrap());
         };
         for name in NAMES.into_iter().filter(|name| schema.columns.iter().all(|column| column.name != *name)) {
-            let column = |number| Attribute { number, name: name.into(), altered_by, ..Attribute::default() };
+            let column = |number| WholeAttribute { number, name: name.into(), altered_by, ..Default::default() }.into();
             alter(&|schema| {
                 schema.columns_numbered += 1;
                 Arc::make_mut(&mut schema.columns).push(column(schema.columns_numbered));
@@ -197,7 +198,7 @@ mod tests {
 
     #[test]
     fn whatever_was_done_between_two_schemas_a_proved_guess_is_right() {
-        let column = |number, name: &str| Attribute { number, name: name.into(), ..Attribute::default() };
+        let column = |number, name: &str| WholeAttribute { number, name: name.into(), ..Default::default() }.into();
         let columns = vec![column(1, "id"), column(2, "a"), column(3, "b")];
         let mut histories = vec![vec![TableSchema {
             columns: columns.into(),

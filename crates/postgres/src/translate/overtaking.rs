@@ -15,10 +15,11 @@
 //! there is nothing to send again if the latest has been rolled back.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 
 use freshet_types::change::positioned;
-use freshet_types::{Lsn, Op};
-use rustc_hash::{FxHashMap, FxHashSet};
+use freshet_types::{Lsn, Op, Xid};
+use rustc_hash::FxHashSet;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::budget::{Budget, Scales};
@@ -35,8 +36,8 @@ type Key = [u8; 8];
 pub(super) struct Races {
     budget: Budget,
     scales: Scales,
-    /// For each open transaction.
-    inserts: FxHashMap<SourceXid, Inserts>,
+    /// For each open transaction, and each of ours that it travels as. Those are not placed in the order of their rows.
+    inserts: BTreeMap<(SourceXid, Xid), Inserts>,
     /// Pairs of a deleter and the inserter that it has overtaken.
     overtakings: FxHashSet<(SourceXid, SourceXid)>,
 }
@@ -74,12 +75,12 @@ impl Races {
     }
 
     /// The changes are being placed.
-    pub fn note_inserts(&mut self, inserter: SourceXid, changes: &[u8]) {
+    pub fn note_inserts(&mut self, inserter: SourceXid, xid: Xid, changes: &[u8]) {
         let mut new = keys(changes, Op::Insert).peekable();
         if new.peek().is_none() {
             return;
         }
-        let inserts = self.inserts.entry(inserter).or_insert(Inserts::Here(Vec::new()));
+        let inserts = self.inserts.entry((inserter, xid)).or_insert(Inserts::Here(Vec::new()));
         let Ok(mut keys) = inserts.keys().map(Cow::into_owned) else { return };
         keys.extend(new);
         keys.drain(..keys.len().div_ceil(UNCHECKED_ROWS_MAX).saturating_sub(2) * UNCHECKED_ROWS_MAX);
@@ -107,27 +108,34 @@ impl Races {
     pub fn overtaken_by(&self, deleter: SourceXid, changes: &[u8]) -> FxHashSet<SourceXid> {
         let mut overtaken: FxHashSet<_> =
             self.overtakings.iter().filter(|&&(by, _)| by == deleter).map(|&(_, inserter)| inserter).collect();
-        let others = || self.inserts.iter().filter(|&(&inserter, _)| inserter != deleter);
+        let others = || self.inserts.iter().filter(|&(&(inserter, _), _)| inserter != deleter);
         if others().next().is_some() {
             let deleted = Vec::from_iter(keys(changes, Op::Delete));
             let holders = others().filter(|(_, inserts)| !deleted.is_empty() && inserts.has_any(&deleted));
-            overtaken.extend(holders.map(|(&inserter, _)| inserter));
+            overtaken.extend(holders.map(|(&(inserter, _), _)| inserter));
         }
         overtaken
     }
 
     /// Its latest statement has been rolled back.
     pub fn forget_inserts(&mut self, inserter: SourceXid) {
-        self.inserts.remove(&inserter);
+        self.forget_keys(inserter);
         self.overtakings.retain(|&(_, overtaken)| overtaken != inserter);
     }
 
     /// Forgets a transaction that has ended, and returns whether it overtook one that is still open.
     pub fn end(&mut self, ended: SourceXid) -> bool {
-        self.inserts.remove(&ended);
+        self.forget_keys(ended);
         let has_overtaken = self.overtakings.iter().any(|&(deleter, _)| deleter == ended);
         self.overtakings.retain(|&(deleter, inserter)| deleter != ended && inserter != ended);
         has_overtaken
+    }
+
+    fn forget_keys(&mut self, inserter: SourceXid) {
+        let all = (inserter, Xid(Lsn::ZERO))..=(inserter, Xid(Lsn::MAX));
+        while let Some((&entry, _)) = self.inserts.range(all.clone()).next() {
+            self.inserts.remove(&entry);
+        }
     }
 }
 
@@ -140,4 +148,29 @@ fn keys(changes: &[u8], op: Op) -> impl Iterator<Item = Key> {
 
 fn rank(key: &Key) -> u64 {
     u64::from_le_bytes(*key)
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_types::{Change, TableId};
+
+    use super::*;
+
+    #[test]
+    fn held_rows_that_are_placed_late_do_not_push_out_the_keys_of_a_copy() {
+        let changes = |op, table, keys: std::ops::Range<u32>| {
+            let mut bytes = Vec::new();
+            keys.for_each(|key| {
+                Change { op, table: TableId(table), key: &key.to_be_bytes(), row: &[] }.encode(&mut bytes)
+            });
+            bytes
+        };
+        let mut races = Races::new(Budget::default());
+        races.note_inserts(100, Xid(Lsn(1)), &changes(Op::Insert, 8, 0..5000));
+        races.note_inserts(100, Xid(Lsn(2)), &changes(Op::Insert, 9, 0..5000));
+        assert!(races.overtaken_by(200, &changes(Op::Delete, 8, 4000..4001)).contains(&100));
+        assert!(races.overtaken_by(200, &changes(Op::Delete, 8, 0..1)).is_empty());
+        races.end(100);
+        assert!(races.inserts.is_empty());
+    }
 }

@@ -6,7 +6,8 @@
 
 use std::sync::Arc;
 
-use super::types::{SourceType, column_type, enum_of, loses_modifier};
+pub use super::attribute::{Attribute, ColumnNumber, WholeAttribute};
+use super::types::{enum_of, loses_modifier};
 use freshet_pgwal::tuple::Shape;
 use freshet_types::change::ROW_BYTES_MAX;
 use freshet_types::{TableName, Type};
@@ -14,13 +15,10 @@ use serde::{Deserialize, Serialize};
 
 use super::pgoutput::{Oid, SourceXid};
 
-/// PostgreSQL's `attnum`. A column keeps it through every rename, and no other column of the table ever gets it.
-pub type ColumnNumber = u16;
-
 /// A table's definition holds its missing values, and must fit in one row even with 1,600 columns.
 pub const MISSING_BYTES_MAX: usize = 8 << 10;
 
-/// As `types.sql` begins the name of that one of the [parts](Attribute::type_parts).
+/// As `types.sql` begins the name of that one of the [parts](WholeAttribute::type_parts).
 pub(super) const MONEY_PART: &str = "money in ";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,35 +71,6 @@ pub struct Storage {
 pub struct Obstacle {
     pub reason: String,
     pub remedy: String,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Attribute {
-    pub number: ColumnNumber,
-    pub name: String,
-    pub type_oid: Oid,
-    pub type_modifier: i32,
-    /// `None` for the database's own.
-    pub collation: Option<String>,
-    pub altered_by: SourceXid,
-    /// Of its DEFAULT or the expression whose values it stores, which `ALTER COLUMN TYPE` always replaces.
-    pub default_oid: Option<Oid>,
-    pub is_generated: bool,
-    /// The operator keeps it off the replicas. The source still sends it, since a publication with a list of columns
-    /// would make some updates and migrations fail.
-    pub is_excluded: bool,
-    /// What the rows from before it was added hold, as text. If that is over [`MISSING_BYTES_MAX`], it may be cut short.
-    pub missing: Option<String>,
-    /// That is long enough, as the source stores it, to be moved out of line by a rewrite.
-    pub may_toast_missing: bool,
-    /// Its type and those within it, but for the ones that are built into Freshet. All columns of a type share these
-    /// and its parts, since a thousand partitions may have an enum of a thousand labels.
-    #[serde(default)]
-    pub types: Arc<[SourceType]>,
-    /// The catalog rows that say how its values print: the labels of enums and the fields of composite types
-    /// within its type. Each is a name, and the transaction that last wrote the row. For `money` there is its locale.
-    #[serde(default)]
-    pub type_parts: Arc<[(String, SourceXid)]>,
 }
 
 impl TableSchema {
@@ -184,12 +153,5 @@ impl TableSchema {
     /// Whether the stream carries its changes, so that a copy of it would stay right.
     pub fn can_stream(&self) -> bool {
         self.file.is_some() && self.obstacle.is_none() && !self.memberships.is_empty()
-    }
-}
-
-impl Attribute {
-    /// The column's type on a replica.
-    pub fn ty(&self) -> Type {
-        column_type(self.type_oid, self.type_modifier, &self.types)
     }
 }

@@ -306,7 +306,7 @@ impl Transaction {
     pub fn place(&mut self, log: &mut Sequencer, races: &mut Races) {
         let xid = *self.xid.get_or_insert_with(|| log.begin());
         races.note_deletes(self.id, &self.pending);
-        races.note_inserts(self.id, &self.pending);
+        races.note_inserts(self.id, xid, &self.pending);
         let mut before = log.add_run(xid, Run::pack(&self.pending).expect("the changes were encoded here"));
 
         let placed = self.ranges.recent.iter().rposition(|range| matches!(range.start, Start::Placed(_)));

@@ -172,9 +172,7 @@ async fn a_decoder_fits_behind_many_partitions_of_many_columns() {
     assert_fits(&trio.decoder, async { drop(trio.catch_up(&trio.replica).await) }).await;
 }
 
-#[tokio::test]
-async fn a_decoder_fits_behind_a_quarter_of_a_million_columns() {
-    let _turn = take_turn().await;
+async fn with_a_quarter_of_a_million_columns(memory: &'static str) -> Trio {
     let columns: String = (0..1500).map(|n| format!("measure_{n} int, ")).collect();
     let postgres =
         source_with(&format!("CREATE TABLE p ({columns} day int PRIMARY KEY) PARTITION BY LIST (day)")).await;
@@ -182,8 +180,22 @@ async fn a_decoder_fits_behind_a_quarter_of_a_million_columns() {
     for day in 0..170 {
         sql(&source, &format!("CREATE TABLE p{day} PARTITION OF p FOR VALUES IN ({day})")).await;
     }
-    let trio = follow(postgres, &with_memory(PGOUTPUT, "128MB")).await;
+    let trio = follow(postgres, &with_memory(PGOUTPUT, memory)).await;
     trio.run("ALTER TABLE p ADD extra int").await;
+    trio
+}
+
+#[tokio::test]
+async fn a_decoder_fits_behind_a_quarter_of_a_million_columns() {
+    let _turn = take_turn().await;
+    let trio = with_a_quarter_of_a_million_columns("128MB").await;
+    assert_fits(&trio.decoder, async { drop(trio.catch_up(&trio.replica).await) }).await;
+}
+
+#[tokio::test]
+async fn a_decoder_fits_its_least_budget_behind_a_quarter_of_a_million_columns() {
+    let _turn = take_turn().await;
+    let trio = with_a_quarter_of_a_million_columns("64MB").await;
     expect_failure("many-columns-overrun-decoder-memory", Shows::Sometimes, async {
         assert_fits(&trio.decoder, async { drop(trio.catch_up(&trio.replica).await) }).await;
     })

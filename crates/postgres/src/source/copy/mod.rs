@@ -23,7 +23,7 @@ use tokio::sync::{Semaphore, mpsc};
 use super::{Connection, catalog, wal};
 use crate::translate::pgoutput::Oid;
 use crate::translate::schema::{Obstacle, TableSchema};
-use crate::translate::{Codec, CopySnapshot, Layout, SourceSnapshot};
+use crate::translate::{CopySnapshot, SourceSnapshot};
 use crate::{Interruption, Result, Source};
 
 const PIECE_PAGES: u64 = 1024;
@@ -54,7 +54,6 @@ pub(crate) enum Failure {
 pub(crate) struct Target {
     id: TableId,
     schema: TableSchema,
-    codec: Codec,
     has_failed: AtomicBool,
 }
 
@@ -79,7 +78,7 @@ pub(crate) struct Copier {
 
 impl Target {
     pub fn new(id: TableId, schema: TableSchema) -> Target {
-        Target { id, codec: Codec::new(&Layout::of(&schema)), schema, has_failed: false.into() }
+        Target { id, schema, has_failed: false.into() }
     }
 }
 

@@ -26,7 +26,7 @@ use crate::source::wire::Refusal;
 use crate::source::{Connection, currency};
 use crate::translate::pgoutput::{Datum, data_row};
 use crate::translate::schema::{Obstacle, TableSchema};
-use crate::translate::{RUN_BYTES, Scratch};
+use crate::translate::{Codec, Layout, RUN_BYTES, Scratch};
 use crate::{Interruption, Result};
 
 /// What a query should return. Its number of rows follows from those of the last.
@@ -74,6 +74,8 @@ struct Answer {
     /// It was cut short at a wide row, for lack of the turn.
     has_met_wide_row: bool,
     failure: Option<Failure>,
+    /// Made for its first row, since a copy of thousands of tables could not keep one for each.
+    codec: Option<Codec>,
 }
 
 impl<'a> Reader<'a> {
@@ -272,7 +274,8 @@ impl Answer {
             self.changes.push(Vec::new());
         }
         let changes = self.changes.last_mut().expect("there is one now");
-        if let Err(why) = target.codec.copied(target.id, &row, scratch, changes) {
+        let codec = self.codec.get_or_insert_with(|| Codec::new(&Layout::of(&target.schema)));
+        if let Err(why) = codec.copied(target.id, &row, scratch, changes) {
             self.fail(unfit(why.to_string()));
         }
         Ok(())
