@@ -1,11 +1,16 @@
 # Behind PostgreSQL, the decoder's buffers ignore `--memory`
 
-**Open.**
+**Fixed.**
 
 - **How it showed:** With `--memory 64MB` and 300 open jobs of ordinary rows, its peak was about 80 MiB with pgoutput,
   and 100 MiB with `--read wal`.
-- **Cause:** The front ends' buffers are constants (`translate/mod.rs`, `translate/wal/open.rs`,
-  `translate/wal/mod.rs`).
-- **What a fix needs:** Derive them from `--memory`.
-- **Test:** `a_decoder_fits_its_least_budget_with_many_open_jobs` in
-  `crates/freshet/tests/e2e/postgres_source/budgets.rs`. It is expected to fail: 100 jobs take it to 97 MB of 64.
+- **Cause:** The front ends' buffers were constants. They did not hold either: a job kept what it had gathered when there were fewer, and up to 36 kB of keys.
+- **Fix:** Each has [a share](../crates/postgres/src/translate/budget.rs) of `--memory`. They are weighed by their capacity, and the heaviest are spilled or translated.
+- **Test:** `a_decoder_fits_its_least_budget_with_many_open_jobs` in `crates/freshet/tests/e2e/postgres_source/budgets.rs`, which reached 97 MB of 64.
+- **Cost:** With a small budget, runs are shorter and fewer frames share a sync. While jobs' keys are spilled, which with the default takes over 500 jobs, a commit
+  that deletes reads them back. [Rows of 15 MB](bug-wide-rows-exceed-follower-memory.md) and [large catalogs](bug-many-columns-overrun-decoder-memory.md) are other bugs.
+
+| Open jobs of ordinary rows; peak in MiB under `--memory 64MB` | 75 | 300 |
+|---|---|---|
+| `--read pgoutput` | 55 | 54 |
+| `--read wal` | 54 | 55 |

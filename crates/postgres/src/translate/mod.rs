@@ -72,8 +72,8 @@ pub(crate) const RUN_BYTES: usize = 256 << 10;
 const RUN_BYTES_MIN: usize = 4 << 10;
 /// How far down the stack of subtransactions a question goes at first.
 const DEPTH_ASKED_MIN: usize = 16;
-/// Beyond this many, the statuses that have been learned are forgotten before the next.
-const STATUSES_KEPT_MAX: usize = 2 * ASKED_MAX;
+/// Beyond this many, the statuses that have been learned are forgotten before the next. One batch of messages has fewer.
+const STATUSES_KEPT_MAX: usize = 5 * ASKED_MAX;
 
 const OUT_OF_TURN: Malformed = Malformed("a message comes out of turn");
 

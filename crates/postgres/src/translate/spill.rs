@@ -4,7 +4,7 @@
 //! The physical WAL has values that must stay off the decoder's disk, and a long one does not say whose it is until its row
 //! comes. So all is enciphered, with a key that only this process has.
 //!
-//! Putting never fails. What the disk refuses stays in memory, and [`Spill::check`] then ends the session.
+//! Putting never fails. What the disk has no room for stays in memory, and [`Spill::check`] then ends the session.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -110,6 +110,7 @@ impl Drop for Spilled {
 
 impl SpillFile {
     fn open(&self, space: &mut Space) -> io::Result<Arc<dyn File>> {
+        self.env.room.check().map_err(io::Error::other)?;
         if let Some(file) = &space.file {
             return Ok(file.clone());
         }
