@@ -14,4 +14,4 @@
 
 | Partitions of 100 columns, which gain one; peak in MiB under `--memory 256MB` | 1,000 | 4,000 |
 |---|---|---|
-| `--read pgoutput` | ? | ? |
+| `--read pgoutput` | 71 | 123 |
