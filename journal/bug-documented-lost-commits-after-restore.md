@@ -3,6 +3,7 @@
 **Open.**
 
 - **How it showed:** The source was put back to a backup while the decoder was down. The replica went on showing a row that the source had lost.
+  `WAIT FOR LSN` would pass a position that the source has given out again, too.
 - **Cause:** A replica that hears nothing cannot tell a restore from a pause.
 - **What a fix needs:** There is none while replicas answer without their decoder, as guarantee 6 promises. Take two runs in which the decoder dies
   at the same moment. In one the source is then restored, and in the other it is not. The replica has the same disk and gets the same messages in

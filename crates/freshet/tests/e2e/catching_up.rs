@@ -10,7 +10,9 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_postgres::Client;
 
-use crate::harness::{Budgets, Chain, Node, connect, freshet, output_of, rows_or_refusal, sql, take_turn, wait_for};
+use crate::harness::{
+    Budgets, Chain, Node, Shows, connect, expect_failure, freshet, output_of, rows_or_refusal, sql, take_turn, wait_for,
+};
 
 #[tokio::test]
 async fn followers_whose_role_file_is_damaged_start_and_catch_up() {
@@ -79,6 +81,42 @@ async fn wait_for_lsn_does_not_succeed_on_a_history_that_a_restore_has_left() {
     if waited.is_ok_and(|outcome| outcome == ["success"]) {
         assert_eq!(sql(&reader, "SELECT note FROM t WHERE id = -1").await, ["mine"]);
     }
+}
+
+/// The first restore leaps so far that the clock no longer orders the next two.
+#[tokio::test]
+async fn nor_between_two_restores_of_a_history_that_has_just_been_restored() {
+    let restore = |from: &Node| {
+        let restored = Node::new(Role::Primary, &[]);
+        output_of(freshet().arg("restore").arg("--from").arg(&from.data).arg("--data").arg(&restored.data));
+        restored
+    };
+    let mut original = Node::primary(&[]).await;
+    sql(&original.connect().await, "CREATE TABLE t (id int PRIMARY KEY, note text)").await;
+    original.kill();
+    let common = restore(&original);
+    let (mut first, mut second) = (restore(&common), restore(&common));
+    first.restart().await;
+    let mut decoder = Node::new(Role::Decoder, &["--source", &first.peer_address]);
+    decoder.restart().await;
+    let replica = Node::replica(&[&decoder], &[]).await;
+    sql(&first.connect().await, "INSERT INTO t SELECT g, md5(g::text) FROM generate_series(1, 20000) g").await;
+    replica.catch_up_with(&first).await;
+    let reader = replica.connect().await;
+    first.kill();
+    decoder.kill();
+
+    second.restart().await;
+    let writer = second.connect().await;
+    sql(&writer, "INSERT INTO t VALUES (-1, 'mine')").await;
+    let position = sql(&writer, "SELECT pg_current_wal_lsn()").await.remove(0);
+    let waited = rows_or_refusal(&reader, &format!("WAIT FOR LSN '{position}' WITH (timeout '1s', no_throw)")).await;
+    expect_failure("wait-for-lsn-between-two-restores", Shows::Sometimes, async {
+        if waited.is_ok_and(|outcome| outcome == ["success"]) {
+            assert_eq!(sql(&reader, "SELECT note FROM t WHERE id = -1").await, ["mine"]);
+        }
+    })
+    .await;
 }
 
 /// A link on which a base backup takes as long as a far larger one would, while commits pass at full speed.

@@ -66,11 +66,13 @@ async fn lost_commits_are_withdrawn_at_once_though_the_active_decoder_is_lost_wi
     .await;
 
     show_an_order_that_it_lacks(&trio, &mut standby).await;
+    let made_way = || second.log().matches("lacks the end of the stream").count();
+    let before = made_way();
     trio.postgres.crash();
     trio.decoder.kill();
     fail_over(&mut trio, &mut standby).await;
     until_lost_order_is_withdrawn(&trio.replica).await;
-    assert!(!second.log().contains("lacks the end of the stream"), "it has left the slot to its dead partner");
+    assert_eq!(made_way(), before, "it has left the slot to its dead partner");
 }
 
 /// On both servers an open job keeps the copy from beginning.
