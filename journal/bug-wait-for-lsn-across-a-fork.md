@@ -7,8 +7,8 @@
 - **Cause:** A restored voter used positions again, and the wait compares positions alone.
 - **Fix:** `freshet restore` leaves 2^42 positions unused. A lone voter on an old disk
   [stops](bug-lone-voter-on-an-old-disk-answers.md) once a follower reaches it. Two restores of one history
-  are kept apart by the clock: each goes on no earlier than a gigabyte for every second since the start of 2026. That fails if a clock is
-  wrong, or if that history was itself restored in the 70 minutes before.
+  are kept apart by the clock: each goes on no earlier than a gigabyte for every second since the start of 2026. That [failed](bug-wait-for-lsn-between-two-restores.md)
+  if a clock was wrong, or if that history was itself restored in the 70 minutes before.
 - **Test:** `wait_for_lsn_does_not_succeed_on_a_history_that_a_restore_has_left` in `crates/freshet/tests/e2e/catching_up.rs`, and
   `a_restored_voter_gives_out_no_position_that_the_old_history_had` in `tools/sim/tests/sim/restore.rs`, which failed without the
   fix.

@@ -207,7 +207,8 @@ mod tests {
             Wal::create(&env, data, 0, base, log, None).unwrap();
             let wal = Wal::open(&env, data, log).unwrap().unwrap();
             let (random, clock) = (env.random.clone(), Arc::new(crate::scripts::StoppedClock));
-            let settings = Settings { tick: Duration::from_secs(1), cache_bytes: 0, random, clock };
+            let settings =
+                Settings { tick: Duration::from_secs(1), cache_bytes: 0, is_restoring: false, random, clock };
             let admission = Admission::trusting(&wal.opened.control).unwrap();
             Driver::new(Machine::new(wal.opened.clone(), &admission, settings), wal.log())
         });

@@ -192,8 +192,13 @@ impl World {
 
     fn take_part(&mut self, name: &str, admission: &crate::Admission) {
         let random = Arc::new(Dice(u64::from(name.as_bytes()[0] - b'a') * 2));
-        let settings =
-            Settings { tick: Duration::from_secs(60), cache_bytes: usize::MAX, random, clock: Arc::new(StoppedClock) };
+        let settings = Settings {
+            tick: Duration::from_secs(60),
+            cache_bytes: usize::MAX,
+            is_restoring: false,
+            random,
+            clock: Arc::new(StoppedClock),
+        };
         let node = self.node(name);
         node.machine = Some(Machine::new(node.files.as_ref().unwrap().open(), admission, settings));
         self.forget(name, admission.me);

@@ -72,6 +72,8 @@ pub struct PrimaryOptions {
     pub voters: Vec<String>,
     /// The operator's word that the disk is the one that this voter last ran on.
     pub trust_disk: bool,
+    /// It runs only for a [`restore`], and takes no write.
+    pub is_restoring: bool,
     pub election_timeout: Duration,
     /// For the store and for transactions' changes together.
     pub memory_bytes: u64,
@@ -93,6 +95,7 @@ impl PrimaryOptions {
             init: false,
             voters: Vec::new(),
             trust_disk: false,
+            is_restoring: false,
             election_timeout: Duration::from_secs(1),
             memory_bytes: 768 << 20,
             retain_bytes: 4 << 30,

@@ -3,7 +3,8 @@
 //!
 //! It then leaves so many positions unused that none is given out twice. Or a replica that is ahead, and has not heard
 //! of the fork, would take itself to have the new commits. Two restores of one history know nothing of each other, so
-//! the clock keeps them apart: it moves the place where they go on faster than any log grows.
+//! the clock keeps them apart: it moves the place where they go on faster than any log grows. Where the later one goes
+//! on from an earlier place all the same, the other has [leapt over](freshet_types::History::has_leapt_over) that.
 
 use std::sync::Arc;
 
@@ -25,7 +26,7 @@ const BATCH_BYTES: usize = 256 << 10;
 const CLOCK_ORIGIN: Timestamp = Timestamp(1_767_225_600_000_000);
 /// A gigabyte a second.
 const POSITIONS_PER_MICROSECOND: u64 = 1 << 10;
-/// Over a century, so that a clock which is far ahead leaves positions to use.
+/// Over a century. A clock that is further ahead would leave no positions to use.
 const CLOCK_MICROS_MAX: u64 = 1 << 52;
 
 /// What the new voter has.
@@ -113,10 +114,9 @@ async fn copy_rows(from: &Snapshot, table: TableId, to: &Store) -> Result<(), Fa
 
 /// Starts the voter once, and reads every row that it then has.
 async fn begin_first_term(env: &Env, options: &PrimaryOptions) -> Result<Vec<(String, u64)>, Fault> {
-    let primary = Primary::start(env, options.clone()).await?;
+    let primary = Primary::start(env, PrimaryOptions { is_restoring: true, ..options.clone() }).await?;
     let (snapshot, before) = (primary.store().snapshot(), primary.store().applied());
-    let micros = env.clock.now().0.saturating_sub(CLOCK_ORIGIN.0).min(CLOCK_MICROS_MAX);
-    primary.skip_positions(RESTORE_GAP.max(Lsn(micros * POSITIONS_PER_MICROSECOND) - before));
+    primary.skip_positions(leap(before, env.clock.now()));
     primary.finish_commits().await;
     let has_skipped = primary.store().applied() - before > RESTORE_GAP;
     primary.stop().await;
@@ -131,6 +131,14 @@ async fn begin_first_term(env: &Env, options: &PrimaryOptions) -> Result<Vec<(St
         Ok((table.name.clone(), rows))
     };
     tables(&snapshot)?.into_iter().map(count_rows).collect::<Result<_, _>>().map_err(unreadable)
+}
+
+/// To the clock's position. A history that is ahead of that, or a clock that is far off, still gets the clock's low bits.
+fn leap(from: Lsn, now: Timestamp) -> u64 {
+    let micros = now.0.wrapping_sub(CLOCK_ORIGIN.0);
+    let by_clock = micros.wrapping_mul(POSITIONS_PER_MICROSECOND);
+    let least = RESTORE_GAP + by_clock.wrapping_sub(from.0) % RESTORE_GAP;
+    if micros <= CLOCK_MICROS_MAX { least.max(by_clock.saturating_sub(from.0)) } else { least }
 }
 
 fn tables(snapshot: &Snapshot) -> Result<Vec<Arc<Table>>, Fault> {

@@ -53,6 +53,16 @@ impl Database for Reads {
         Ok(SourcePosition::passed_in(&snapshot)?.unwrap_or(snapshot.lsn()))
     }
 
+    fn check_has_used(&self, lsn: Lsn) -> SqlResult<()> {
+        let is_leapt_over = self.0.parts.read().store.as_ref().is_some_and(|it| it.history().has_leapt_over(lsn));
+        if !is_leapt_over || self.0.source_history.is_behind_postgres() {
+            return Ok(());
+        }
+        let message = format!("LSN {lsn} is not of the history that this replica holds");
+        Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+            .with_hint("A restore has lost that commit, or this replica follows another restore than your primary."))
+    }
+
     async fn durable(&self, _: Lsn) -> SqlResult<()> {
         Ok(())
     }

@@ -33,6 +33,7 @@ impl Wait {
                 database.await_replay(self.lsn).await;
             }
             database.await_late_commits(self.lsn).await;
+            database.check_has_used(self.lsn)?;
             SqlResult::Ok(database.is_replica())
         };
         let timeout = if self.timeout.is_zero() { Duration::MAX } else { self.timeout };

@@ -50,6 +50,11 @@ pub trait Database: Send + Sync {
     /// primary, and has shown by now.
     async fn await_late_commits(&self, _lsn: Lsn) {}
 
+    /// Fails for a position before [`Database::position`] that only another history has used.
+    fn check_has_used(&self, _lsn: Lsn) -> SqlResult<()> {
+        Ok(())
+    }
+
     /// Returns once the node is sure to show every commit that any primary had acknowledged `bound` ago, and
     /// fails with `57P03` if it cannot be.
     async fn await_fresh(&self, _bound: Duration) -> SqlResult<()> {

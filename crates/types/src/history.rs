@@ -27,6 +27,19 @@ pub struct Term {
     pub id: u64,
 }
 
+impl Term {
+    /// The first half of the id of a restore's own term, which has no commit, and leaps over many positions.
+    const LEAP: u64 = 0x1ea9_1ea9;
+
+    pub fn id_from(random: u64, is_leap: bool) -> u64 {
+        match (is_leap, random >> 32 == Term::LEAP) {
+            (true, _) => Term::LEAP << 32 | random >> 32,
+            (false, true) => !random,
+            (false, false) => random,
+        }
+    }
+}
+
 /// The end of some node's log, and the term that it ends in.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tip {
@@ -87,6 +100,11 @@ impl History {
         }
     }
 
+    /// Whether a restore has left this position unused. Only another history can have given it out.
+    pub fn has_leapt_over(&self, lsn: Lsn) -> bool {
+        self.tip(lsn).term.is_some_and(|term| term.id >> 32 == Term::LEAP) && self.0.iter().all(|it| it.start != lsn)
+    }
+
     fn terms_before(&self, lsn: Lsn) -> &[Term] {
         &self.0[..self.0.partition_point(|term| term.start < lsn)]
     }
@@ -125,6 +143,14 @@ mod tests {
     fn a_node_that_is_a_term_behind_cannot_tell_yet() {
         let log = history([(0, 1), (100, 2)]);
         assert_eq!(compare(&log.through(Lsn::FIRST + 100), 100, &log, 200), Comparison::Unknown);
+    }
+
+    #[test]
+    fn only_a_restores_own_term_leaps_however_long_another_lasts() {
+        let [plain, leap] = [false, true].map(|is_leap| Term::id_from(Term::LEAP << 32, is_leap));
+        let log = history([(0, plain), (1 << 50, leap), (1 << 51, 3)]);
+        let places = [1 << 49, 1 << 50, (1 << 50) + 1, (1 << 51) - 1, 1 << 51, 1 << 52];
+        assert_eq!(places.map(|at| log.has_leapt_over(Lsn::FIRST + at)), [false, false, true, true, false, false]);
     }
 
     #[test]

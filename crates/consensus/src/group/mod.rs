@@ -42,6 +42,8 @@ pub struct GroupOptions {
     pub election_timeout: Duration,
     /// Of committed entries that stay in memory, for followers that are a little behind.
     pub cache_bytes: usize,
+    /// It runs only to begin the log of a restore.
+    pub is_restoring: bool,
 }
 
 #[derive(Clone)]
@@ -100,7 +102,8 @@ impl Group {
     pub fn take_part(&self, wal: Wal, admission: &Admission) -> Participation {
         let Shared { env, options, stage, starts, .. } = &*self.0;
         let (tick, cache_bytes) = (options.election_timeout / ELECTION_TICKS as u32, options.cache_bytes);
-        let settings = Settings { tick, cache_bytes, random: env.random.clone(), clock: env.clock.clone() };
+        let (random, clock) = (env.random.clone(), env.clock.clone());
+        let settings = Settings { tick, cache_bytes, is_restoring: options.is_restoring, random, clock };
         let driver = Arc::new(Driver::new(Machine::new(wal.opened.clone(), admission, settings), wal.log()));
         let mut stage = stage.lock();
         let Stage::Joining(incarnation, _) = *stage else { panic!("a voter joins before it takes part") };

@@ -46,6 +46,8 @@ pub struct Settings {
     pub tick: Duration,
     /// Of committed entries, for followers that are a little behind.
     pub cache_bytes: usize,
+    /// Its terms are marked as a restore's.
+    pub is_restoring: bool,
     pub random: Arc<dyn Random>,
     pub clock: Arc<dyn Clock>,
 }
@@ -421,7 +423,8 @@ impl Machine {
         let (start, raft) = (self.storage().last.lsn, &mut self.raft.raft);
         let committed = raft.raft_log.committed;
         let Some(first) = raft.r.raft_log.unstable.entries.last_mut().filter(|it| it.data.is_empty()) else { return };
-        let (id, mut frame) = (self.settings.random.next_u64(), FrameBuilder::new(start));
+        let id = freshet_types::Term::id_from(self.settings.random.next_u64(), self.settings.is_restoring);
+        let mut frame = FrameBuilder::new(start);
         frame.append(&Record::Term { id });
         let header = Header { index: first.index, term: first.term, committed, term_id: Some(id), members: None };
         first.data = Entry::encode(&header, &frame.finish());

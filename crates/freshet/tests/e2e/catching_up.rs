@@ -10,9 +10,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_postgres::Client;
 
-use crate::harness::{
-    Budgets, Chain, Node, Shows, connect, expect_failure, freshet, output_of, rows_or_refusal, sql, take_turn, wait_for,
-};
+use crate::harness::{Budgets, Chain, Node, connect, freshet, output_of, rows_or_refusal, sql, take_turn, wait_for};
 
 #[tokio::test]
 async fn followers_whose_role_file_is_damaged_start_and_catch_up() {
@@ -111,12 +109,35 @@ async fn nor_between_two_restores_of_a_history_that_has_just_been_restored() {
     sql(&writer, "INSERT INTO t VALUES (-1, 'mine')").await;
     let position = sql(&writer, "SELECT pg_current_wal_lsn()").await.remove(0);
     let waited = rows_or_refusal(&reader, &format!("WAIT FOR LSN '{position}' WITH (timeout '1s', no_throw)")).await;
-    expect_failure("wait-for-lsn-between-two-restores", Shows::Sometimes, async {
-        if waited.is_ok_and(|outcome| outcome == ["success"]) {
-            assert_eq!(sql(&reader, "SELECT note FROM t WHERE id = -1").await, ["mine"]);
-        }
-    })
-    .await;
+    if waited.is_ok_and(|outcome| outcome == ["success"]) {
+        assert_eq!(sql(&reader, "SELECT note FROM t WHERE id = -1").await, ["mine"]);
+    }
+}
+
+#[tokio::test]
+async fn nor_for_a_commit_that_a_restore_has_lost() {
+    let mut original = Node::primary(&[]).await;
+    sql(&original.connect().await, "CREATE TABLE t (id int PRIMARY KEY)").await;
+    let kept = sql(&original.connect().await, "SELECT pg_current_wal_lsn()").await.remove(0);
+    original.kill();
+    let mut restored = Node::new(Role::Primary, &[]);
+    output_of(freshet().arg("restore").arg("--from").arg(&original.data).arg("--data").arg(&restored.data));
+    original.restart().await;
+    sql(&original.connect().await, "INSERT INTO t VALUES (1)").await;
+    let lost = sql(&original.connect().await, "SELECT pg_current_wal_lsn()").await.remove(0);
+
+    restored.restart().await;
+    let new = sql(&restored.connect().await, "SELECT pg_current_wal_lsn()").await.remove(0);
+    let decoder = Node::decoder(&restored, &[]).await;
+    let replica = Node::replica(&[&decoder], &[]).await;
+    let reader = replica.connect().await;
+    for position in [kept, new] {
+        assert_eq!(sql(&reader, &format!("WAIT FOR LSN '{position}'")).await, ["success"]);
+    }
+    for wait in [format!("WAIT FOR LSN '{lost}'"), format!("SELECT wait_for_lsn('{lost}', '1s')")] {
+        let refusal = reader.simple_query(&wait).await.expect_err("the commit is not there");
+        assert_eq!(refusal.code().unwrap().code(), "55000");
+    }
 }
 
 /// A link on which a base backup takes as long as a far larger one would, while commits pass at full speed.

@@ -95,6 +95,7 @@ impl Voter {
             voters: options.voters.clone(),
             election_timeout: options.election_timeout,
             cache_bytes: budget::entry_cache_bytes(&options),
+            is_restoring: options.is_restoring,
         };
         let node = Arc::new(Node {
             env: env.clone(),
