@@ -15,5 +15,5 @@
   `crates/freshet/tests/e2e/postgres_source/lost_in_restores.rs`. Without the fix the lost row went on showing.
   `replicas_go_on_answering_if_only_the_slot_is_lost_even_across_a_restart` holds the other side.
 - **Cost:** Formats 6. A landmark takes 21 transaction ids, and about ten count as rollbacks. One is left when commits pause for a second,
-  at most every ten seconds. If the source both restarts and loses the slot with no landmark after the last commit, replicas now refuse
-  until the copy is whole.
+  at most every ten seconds. If the source both restarts and loses the slot, and [no proof is left](bug-lost-slot-and-a-restart-stop-replicas.md),
+  replicas now refuse until the copy is whole.

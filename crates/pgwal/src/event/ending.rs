@@ -19,6 +19,7 @@ mod has {
     pub const FILES: u32 = 1 << 2;
     pub const INVALIDATIONS: u32 = 1 << 3;
     pub const PREPARED_XID: u32 = 1 << 4;
+    pub const ORIGIN: u32 = 1 << 5;
     pub const STATISTICS: u32 = 1 << 8;
     /// With those of parts that come last, and those that only tell a standby what to do.
     pub const KNOWN: u32 = 0xe000_01ff;
@@ -28,6 +29,8 @@ pub struct Ending<'a> {
     pub xid: Xid,
     /// By the server's clock.
     pub time: u64,
+    /// Of a transaction that was replayed from another server, by that one's clock. Logical decoding gives this instead.
+    pub origin_time: Option<u64>,
     subxids: &'a [u8],
     files: &'a [u8],
     invalidations: &'a [u8],
@@ -47,6 +50,9 @@ impl<'a> Ending<'a> {
         if flags & has::PREPARED_XID != 0 {
             ending.xid = fields.u32()?;
         }
+        if flags & has::ORIGIN != 0 {
+            ending.origin_time = fields.0.last_chunk().copied().map(u64::from_le_bytes);
+        }
         Ok(ending)
     }
 
@@ -57,7 +63,11 @@ impl<'a> Ending<'a> {
         let (subxids, files) = (list(has::SUBXIDS, size_of::<Xid>())?, list(has::FILES, FILE_BYTES)?);
         let _statistics = list(has::STATISTICS, if record.version.is_at_least(18) { 16 } else { 12 })?;
         let shed_in = database.filter(|_| record.is_cut_short);
-        Ok((Ending { xid: record.xid, time, subxids, files, invalidations: &[], database, shed_in }, flags, fields))
+        Ok((
+            Ending { xid: record.xid, time, origin_time: None, subxids, files, invalidations: &[], database, shed_in },
+            flags,
+            fields,
+        ))
     }
 
     /// Its time, its flags and its database, and the rest of the record.

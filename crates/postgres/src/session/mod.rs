@@ -100,17 +100,32 @@ impl Shown {
         check_is_same(slot.database, self.database)?;
         slot.check_is_not_replaced(self.position.timeline)?;
         match &self.lineage {
-            Some(lineage) => in_time(history::judge(slot, lineage, self.position, is_slot_read)).await,
+            Some(lineage) => history::judge(slot, lineage, self.position, is_slot_read).await,
             None => Ok(Verdict::Continues),
         }
     }
 
     /// For a server that fails the check. A standby that does may merely be behind.
     async fn hold_against_unfit(&self, source: &Source) -> Result<Verdict> {
-        let mut slot = in_time(Slot::claim(source)).await?;
+        let mut slot = match in_time(Slot::claim(source)).await {
+            Ok(slot) => slot,
+            Err(why) if in_time(Connection::for_replication(&source.server)).await.is_ok() => return Err(why),
+            Err(_) => return in_time(self.hold_against_without_a_sender(source)).await,
+        };
         match slot.connection.ask("SELECT to_json(pg_is_in_recovery())").await? {
             true => Ok(Verdict::Continues),
             false => self.hold_against(&mut slot, false).await,
+        }
+    }
+
+    async fn hold_against_without_a_sender(&self, source: &Source) -> Result<Verdict> {
+        let mut sql = Connection::for_sql(&source.server).await?;
+        let (database, timeline) = slot::identify_by_sql(&mut sql, source).await?;
+        check_is_same(database, self.database)?;
+        let latest = source.seen.note_timeline(Some(self.position.timeline));
+        match timeline.filter(|&timeline| timeline >= latest).zip(self.lineage.as_ref()) {
+            Some((timeline, lineage)) => history::judge_by_sql(&mut sql, timeline, lineage, self.position).await,
+            None => Ok(Verdict::Continues),
         }
     }
 }
@@ -249,7 +264,7 @@ pub(crate) async fn run<F: Future<Output = Option<Resumption>>>(
                 outlet.send(&mut log).await.map(|()| None)?
             }
             None if is_slot_read => Some(resume(&source, &mut slot, &mut log, &shown).await?),
-            None => None,
+            None => proofs::leave_before_a_copy(&mut log, &mut outlet.sql).await.map(|()| None)?,
         };
         if let (Verdict::Continues, Some(lineage), Some(start)) = (verdict, log.lineage_mut(), source.server.pin()) {
             lineage.server_start = start.into();

@@ -9,13 +9,17 @@
 //! |---|---|
 //! | the server has not restarted | a reconnect, or the loss of the slot |
 //! | a landmark follows the last commit | anything, if the commits had paused |
+//! | its WAL has the [last commit](super::last_commit) | anything, until that WAL is recycled |
 //! | its timeline left ours later than all that we have passed | a failover |
 //! | the slot is past the last commit, or sends that again | a restart |
+//!
+//! The last two can be misled, by a restore before the failover, or by somebody who moves the slot. So they count only
+//! if neither the WAL nor a landmark speaks against them.
 
 use freshet_types::{Lsn, SourcePosition};
 
 use super::slot::Slot;
-use super::{Connection, landmark, wal};
+use super::{Connection, in_time, landmark, last_commit, wal};
 use crate::translate::lineage::{Landmark, Lineage, Loss};
 use crate::{Interruption, Result};
 
@@ -46,38 +50,84 @@ pub(crate) async fn judge(
     position: SourcePosition,
     is_slot_read: bool,
 ) -> Result<Verdict> {
-    let (timeline, sql) = (slot.timeline, &mut slot.connection);
-    if database(sql).await? != lineage.database {
-        return Ok(Verdict::Broken(Loss::OtherDatabase));
+    let sql = &mut slot.connection;
+    let shared_wal = in_time(shared_wal(sql, slot.timeline, position.timeline)).await?;
+    let found = in_time(Findings::of(sql, lineage, shared_wal)).await?;
+    if let Some(verdict) = found.verdict(lineage, position) {
+        return Ok(verdict);
     }
-    let has_landmark = landmark::look_for(sql, &lineage.landmark).await?;
-    if has_landmark == Some(false) || shared_wal(sql, timeline, position.timeline).await? < Some(position.passed) {
-        return Ok(Verdict::Broken(Loss::Commits));
+    let (commit, spare) = (position.last_commit, lineage.spare_landmark.as_ref());
+    match last_commit::look_for(slot, commit).await? {
+        Some(false) => return Ok(Verdict::Broken(Loss::Commits)),
+        Some(true) if commit.end >= lineage.landmark.lsn => return Ok(Verdict::Continues),
+        _ => {}
     }
-    if sql.server_start().await? == lineage.server_start {
-        return Ok(Verdict::Continues);
-    }
-    let (latest, has_latest) = match &lineage.spare_landmark {
-        Some(spare) => (spare, landmark::look_for(sql, spare).await?),
-        None => (&lineage.landmark, has_landmark),
-    };
-    let follows_last_commit =
-        |landmark: &Landmark, is_found| is_found == Some(true) && landmark.lsn >= position.last_commit.end;
-    if follows_last_commit(&lineage.landmark, has_landmark)
-        || follows_last_commit(latest, has_latest)
-        || timeline != position.timeline && has_latest != Some(false)
-    {
+    // The histories part before this.
+    let missing = spare.map(|it| it.lsn).filter(|&lsn| found.spare_landmark == Some(false) && lsn <= position.passed);
+    if slot.timeline != position.timeline && missing.is_none() {
         return Ok(Verdict::Continues);
     }
     // A slot is restored with its server, so it stands in WAL that both histories share. The physical WAL has a commit
     // for all that a landmark stands for.
-    let covers_catalog = has_landmark.is_some() || slot.reads_wal();
-    match slot.check_reaches(position.needed_from()).await {
-        Ok(confirmed) if is_slot_read && (covers_catalog || confirmed >= lineage.landmark.lsn) => {
-            Ok(Verdict::ContinuesIfTheSlotAgrees)
-        }
+    let covers_catalog = found.landmark.is_some() || slot.reads_wal();
+    let is_proof = |confirmed| {
+        missing.is_none_or(|missing| confirmed < missing) && (covers_catalog || confirmed >= lineage.landmark.lsn)
+    };
+    match in_time(slot.check_reaches(position.needed_from())).await {
+        Ok(confirmed) if is_slot_read && is_proof(confirmed) => Ok(Verdict::ContinuesIfTheSlotAgrees),
         Ok(_) | Err(Interruption::Recopy(_)) => Ok(Verdict::Broken(Loss::Unproved)),
         Err(interruption) => Err(interruption),
+    }
+}
+
+/// The same for a primary that gives us no sender. Only the first two proofs can be had there.
+pub(crate) async fn judge_by_sql(
+    sql: &mut Connection,
+    timeline: u32,
+    lineage: &Lineage,
+    position: SourcePosition,
+) -> Result<Verdict> {
+    let shared_wal = if timeline == position.timeline { wal::flushed(sql).await? } else { Lsn::MAX };
+    let found = Findings::of(sql, lineage, Some(shared_wal)).await?;
+    Ok(found.verdict(lineage, position).unwrap_or(Verdict::Broken(Loss::Unproved)))
+}
+
+/// What a server says when it is asked for a lineage.
+struct Findings {
+    database: u32,
+    server_start: String,
+    shared_wal: Option<Lsn>,
+    landmark: Option<bool>,
+    spare_landmark: Option<bool>,
+}
+
+impl Findings {
+    async fn of(sql: &mut Connection, lineage: &Lineage, shared_wal: Option<Lsn>) -> Result<Findings> {
+        Ok(Findings {
+            database: database(sql).await?,
+            server_start: sql.server_start().await?,
+            shared_wal,
+            landmark: landmark::look_for(sql, &lineage.landmark).await?,
+            spare_landmark: match &lineage.spare_landmark {
+                Some(spare) => landmark::look_for(sql, spare).await?,
+                None => None,
+            },
+        })
+    }
+
+    /// `None` if they do not settle it.
+    fn verdict(&self, lineage: &Lineage, position: SourcePosition) -> Option<Verdict> {
+        if self.database != lineage.database {
+            return Some(Verdict::Broken(Loss::OtherDatabase));
+        }
+        if self.landmark == Some(false) || self.shared_wal < Some(position.passed) {
+            return Some(Verdict::Broken(Loss::Commits));
+        }
+        let follows = |landmark: &Landmark| landmark.lsn >= position.last_commit.end;
+        let is_proved = self.server_start == lineage.server_start
+            || self.landmark == Some(true) && follows(&lineage.landmark)
+            || self.spare_landmark == Some(true) && lineage.spare_landmark.as_ref().is_some_and(follows);
+        is_proved.then_some(Verdict::Continues)
     }
 }
 

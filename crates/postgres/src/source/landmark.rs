@@ -25,7 +25,7 @@ pub(crate) async fn leave(sql: &mut Connection) -> Result<Landmark> {
 }
 
 /// Whether the server's history has it. `None` if it was left on a standby, or is so old that the fates are forgotten.
-pub(super) async fn look_for(sql: &mut Connection, landmark: &Landmark) -> Result<Option<bool>> {
+pub(crate) async fn look_for(sql: &mut Connection, landmark: &Landmark) -> Result<Option<bool>> {
     let query = format!(
         "SELECT to_json(ARRAY(
              SELECT CASE WHEN id < pg_snapshot_xmax(pg_current_snapshot()) THEN pg_xact_status(id) ELSE 'unused' END

@@ -243,6 +243,14 @@ pub(crate) async fn identify(connection: &mut Connection, source: &Source) -> Re
     Ok((database_id(source, system, &name), timeline))
 }
 
+/// The same for an ordinary connection. A standby does not tell its timeline there.
+pub(crate) async fn identify_by_sql(sql: &mut Connection, source: &Source) -> Result<(DatabaseId, Option<u32>)> {
+    let fields = format!("system_identifier, current_database(), {}", wal::PRIMARYS_TIMELINE);
+    let (system, name, timeline): (i64, String, _) =
+        sql.ask(&format!("SELECT json_build_array({fields}) FROM pg_control_system()")).await?;
+    Ok((database_id(source, system as u64, &name), timeline))
+}
+
 /// Two slots give the same commits different positions, so their followers must refuse each other.
 pub(super) fn database_id(source: &Source, system: u64, database: &str) -> DatabaseId {
     DatabaseId(xxh3_64(format!("{system} {} {database}", source.slot).as_bytes()))

@@ -9,7 +9,7 @@
 use std::collections::VecDeque;
 use std::convert::Infallible;
 
-use bytes::BufMut;
+use bytes::{BufMut, Bytes};
 use freshet_env::Env;
 use freshet_pgwal::pages::Pages;
 use freshet_types::{Lsn, SourcePosition, Timestamp};
@@ -47,6 +47,17 @@ impl Sender {
             }
         }
         Sender::start(connection, commands).await
+    }
+
+    /// For a short read, which needs no reports. Returns the body of a CopyData.
+    pub(super) async fn next_message(&mut self) -> Result<Bytes> {
+        loop {
+            match self.connection.receive().await? {
+                (b'd', body) => return Ok(body),
+                (b'c' | b'C', _) => self.go_on().await?,
+                _ => {}
+            }
+        }
     }
 
     async fn go_on(&mut self) -> Result<()> {

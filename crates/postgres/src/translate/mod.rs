@@ -62,7 +62,7 @@ pub use transaction::XactStatuses;
 use transaction::{ASKED_MAX, Fate, TableEvent, Transaction};
 pub use transcoder::Transcoder;
 pub(crate) use types::{NAMING_OBJECTS, SourceType};
-pub use wal::{Awaited, WalFormat, WalLane, WalNeed, WalReader};
+pub use wal::{Awaited, WalFormat, WalLane, WalNeed, WalReader, push_wal};
 
 use crate::{Interruption, Result};
 

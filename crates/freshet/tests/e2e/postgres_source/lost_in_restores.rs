@@ -1,6 +1,7 @@
 //! The source is put back to an earlier state. Replicas must not go on showing what it has lost.
 
 use std::fs;
+use std::path::Path;
 
 use freshet_net::status::Role;
 use tokio_postgres::Client;
@@ -9,7 +10,7 @@ use super::failover::follow;
 use super::promises::drop_slots;
 use super::right_or_refused::{Answers, PGOUTPUT, assert_right_or_refused, until_lost_order_is_withdrawn};
 use super::{ORDERS, Trio, many_orders, source_with};
-use crate::harness::{Node, Postgres, Shows, connect, expect_failure, sql, take_turn, within};
+use crate::harness::{Node, Postgres, Shows, connect, expect_failure, sql, take_turn, wait_for, within};
 
 const LOST: &str = "INSERT INTO orders VALUES (1, 'lost')";
 
@@ -76,6 +77,137 @@ async fn replicas_go_on_answering_if_only_the_slot_is_lost_even_across_a_restart
         trio.replica.wait_until("has heard the decoder", |status| status.position >= sent).await;
         assert_eq!(sql(&trio.replica.connect().await, "SELECT note FROM orders").await, ["kept"]);
     }
+}
+
+/// The decoder is stopped as soon as the replica shows it, so no landmark follows this commit.
+async fn stop_the_decoder_just_after(trio: &mut Trio, commit: &str) {
+    trio.run(commit).await;
+    trio.catch_up(&trio.replica).await;
+    trio.decoder.kill();
+}
+
+/// The source lets go of all the WAL that no slot holds.
+async fn recycle_wal(trio: &Trio) {
+    for _ in 0..2 {
+        trio.run("SELECT pg_logical_emit_message(true, 'test', ''), pg_switch_wal(); CHECKPOINT").await;
+    }
+}
+
+async fn assert_goes_on_answering(trio: &Trio) {
+    let stored = trio.decoder.status().await.position;
+    trio.replica.wait_until("has heard the decoder", |status| status.position > stored).await;
+    assert_eq!(sql(&trio.replica.connect().await, "SELECT note FROM orders").await, ["kept"]);
+}
+
+/// The second commit is as a subscription makes it. pgoutput then gives the publisher's time.
+#[tokio::test]
+async fn so_they_do_if_commits_were_flowing() {
+    let replayed = "SELECT pg_replication_origin_create('o'), pg_replication_origin_session_setup('o');
+                    SELECT pg_replication_origin_xact_setup('0/1', '2020-01-01');";
+    for origin in ["", replayed] {
+        let mut trio = Trio::start(ORDERS).await;
+        stop_the_decoder_just_after(&mut trio, &format!("{origin} INSERT INTO orders VALUES (1, 'kept')")).await;
+        trio.postgres.restart().await;
+        let _job = begin_a_copy_behind_a_job(&mut trio).await;
+        assert_goes_on_answering(&trio).await;
+    }
+}
+
+#[tokio::test]
+async fn and_if_the_source_restarts_before_the_copy_is_whole() {
+    let mut trio = Trio::start(ORDERS).await;
+    stop_the_decoder_just_after(&mut trio, "INSERT INTO orders VALUES (1, 'kept')").await;
+    drop_slots(&trio.postgres).await;
+    recycle_wal(&trio).await;
+    let _job = begin_a_copy_behind_a_job(&mut trio).await;
+    assert_goes_on_answering(&trio).await;
+
+    trio.decoder.kill();
+    trio.postgres.restart().await;
+    let _job = begin_a_copy_behind_a_job(&mut trio).await;
+    assert_goes_on_answering(&trio).await;
+}
+
+/// The new timeline begins after all that was passed on, but in another history than ours. If the WAL is gone, it takes
+/// a landmark to show that, though commits never paused.
+#[tokio::test]
+async fn a_promotion_does_not_hide_a_restore_before_it() {
+    for is_wal_gone in [false, true] {
+        let mut trio = Trio::start(ORDERS).await;
+        let backup = trio.back_up().await;
+        if is_wal_gone {
+            let source = trio.postgres.connect().await;
+            let xid = &sql(&source, "INSERT INTO orders VALUES (-1) RETURNING pg_current_xact_id()").await[0];
+            let flow = wait_for("the landmark", async || sql(&source, "UPDATE orders SET note = ''").await.pop());
+            tokio::select! { () = wait_for_a_landmark_after(&trio, xid) => {}, _ = flow => {} }
+        }
+        stop_the_decoder_just_after(&mut trio, LOST).await;
+        put_back(&mut trio, &backup).await;
+        trio.run(&many_orders(100)).await;
+        trio.postgres.install("standby.signal", b"");
+        trio.postgres.restart().await;
+        trio.run("SELECT pg_promote(wait_seconds => 120)").await;
+        if is_wal_gone {
+            drop_slots(&trio.postgres).await;
+            recycle_wal(&trio).await;
+        }
+
+        let _job = begin_a_copy_behind_a_job(&mut trio).await;
+        until_lost_order_is_withdrawn(&trio.replica).await;
+    }
+}
+
+#[tokio::test]
+async fn nor_does_a_server_that_allows_no_sender() {
+    let mut trio = Trio::start(ORDERS).await;
+    let backup = trio.back_up().await;
+    trio.run(LOST).await;
+    trio.restore(&backup).await;
+    trio.run(&many_orders(100)).await;
+    trio.postgres.restart_with("max_wal_senders=0").await;
+    trio.decoder.start();
+    until_lost_order_is_withdrawn(&trio.replica).await;
+
+    trio.postgres.restart_with("max_wal_senders=10").await;
+    trio.assert_returns("orders").await;
+}
+
+async fn put_back(trio: &mut Trio, backup: &Path) {
+    trio.postgres.crash();
+    fs::remove_dir_all(&trio.postgres.data).unwrap();
+    fs::rename(backup, &trio.postgres.data).unwrap();
+    trio.postgres.restart().await;
+}
+
+/// Our tables were idle beside a busy database. The slot is past the lost commit, and not past the stream.
+#[tokio::test]
+async fn nor_does_a_slot_that_somebody_has_moved_on() {
+    let mut trio = Trio::start(ORDERS).await;
+    let backup = trio.back_up().await;
+    let xid = &trio.run(&format!("{LOST} RETURNING pg_current_xact_id()")).await[0];
+    wait_for_a_landmark_after(&trio, xid).await;
+    for _ in 0..2 {
+        recycle_wal(&trio).await;
+    }
+    trio.restore(&backup).await;
+
+    trio.run("INSERT INTO orders VALUES (2, 'in its place')").await;
+    recycle_wal(&trio).await;
+    trio.run("SELECT pg_logical_emit_message(true, 'test', '')").await;
+    trio.run("SELECT pg_replication_slot_advance(slot_name, pg_current_wal_lsn()) FROM pg_replication_slots").await;
+    for _ in 0..2 {
+        recycle_wal(&trio).await;
+    }
+    trio.decoder.restart().await;
+    trio.assert_returns("orders").await;
+}
+
+/// Only a landmark rolls back.
+async fn wait_for_a_landmark_after(trio: &Trio, xid: &str) {
+    let since = format!("generate_series({xid}, pg_snapshot_xmax(pg_current_snapshot())::text::int - 1) AS id");
+    trio.wait_on_source(&format!("EXISTS (SELECT FROM {since} WHERE pg_xact_status(id::text::xid8) = 'aborted')"))
+        .await;
+    trio.catch_up(&trio.replica).await;
 }
 
 /// A base backup has no slots. The open job keeps the fresh copy from beginning.

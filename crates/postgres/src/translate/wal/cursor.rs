@@ -69,6 +69,18 @@ impl Scope {
     }
 }
 
+/// `message` is the body of one CopyData from a physical sender.
+pub fn push_wal(pages: &mut Pages, message: Bytes) -> Result<(), Malformed> {
+    const HEADER_BYTES: usize = 25;
+    match message.split_first().and_then(|(kind, rest)| Some((kind, rest.first_chunk()?))) {
+        Some((b'k', _)) => Ok(()),
+        Some((b'w', &start)) if message.len() >= HEADER_BYTES => {
+            pages.push(Lsn(u64::from_be_bytes(start)), message.slice(HEADER_BYTES..))
+        }
+        _ => Err(Malformed("unknown kind of replication message")),
+    }
+}
+
 impl Cursor {
     /// `from` is where a record starts or ends. It takes no commit until it is told where to.
     pub fn new(format: WalFormat, from: Lsn, scope: Scope) -> Cursor {
@@ -120,14 +132,7 @@ impl Cursor {
     }
 
     pub fn push(&mut self, message: Bytes) -> Result<(), Malformed> {
-        const HEADER_BYTES: usize = 25;
-        match message.split_first().and_then(|(kind, rest)| Some((kind, rest.first_chunk()?))) {
-            Some((b'k', _)) => Ok(()),
-            Some((b'w', &start)) if message.len() >= HEADER_BYTES => {
-                self.pages.push(Lsn(u64::from_be_bytes(start)), message.slice(HEADER_BYTES..))
-            }
-            _ => Err(Malformed("unknown kind of replication message")),
-        }
+        push_wal(&mut self.pages, message)
     }
 
     /// `limit` is the end of a record.

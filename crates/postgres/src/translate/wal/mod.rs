@@ -39,6 +39,7 @@ mod subxids;
 
 use bytes::Bytes;
 pub use commit::Awaited;
+pub use cursor::push_wal;
 use cursor::{Cursor, Scope, Stop};
 use freshet_pgwal::Version;
 use freshet_types::{Lsn, Malformed, Restart, SourcePosition};
