@@ -45,9 +45,11 @@ faults: build
 	FAULT_SCHEDULES=$(SCHEDULES) FAULT_SEED=$(SEED) cargo test $(CARGO_FLAGS) --test e2e faults -- --nocapture
 
 ## Random migrations and faults behind PostgreSQL, checked from recorded reads: make upheaval MINUTES=60 SEED=7
+## With SCHEDULE=histories the source switches over, fails over and is restored instead.
 MINUTES ?= 10
 upheaval: build
-	UPHEAVAL_MINUTES=$(MINUTES) UPHEAVAL_SEED=$(SEED) cargo test $(CARGO_FLAGS) --test e2e upheaval -- --nocapture --skip front_ends
+	UPHEAVAL_MINUTES=$(MINUTES) UPHEAVAL_SEED=$(SEED) cargo test $(CARGO_FLAGS) --test e2e upheaval::$(SCHEDULE) -- --nocapture \
+		--skip front_ends $(if $(SCHEDULE),,--skip histories)
 
 ## Random work and crashes, read through pgoutput and the physical WAL at once: make front-ends MINUTES=60 SEED=2
 front-ends: build

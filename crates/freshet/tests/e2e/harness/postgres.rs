@@ -93,6 +93,28 @@ impl Postgres {
         standby
     }
 
+    /// A base backup, which has no slots. `place` is in some server's own directory.
+    pub async fn back_up_to(&self, place: &Path) {
+        let (start, stop) = match major_version(&self.programs) >= Some(15) {
+            true => ("pg_backup_start('test', true)", "pg_backup_stop(false)"),
+            false => ("pg_start_backup('test', true, false)", "pg_stop_backup(false, false)"),
+        };
+        // Files may vanish under it, and the WAL makes up for that.
+        let copy = |from: &Path| Command::new("cp").arg("-a").args([from, place]).output().unwrap();
+        let session = self.connect().await;
+        sql(&session, &format!("SELECT {start}")).await;
+        copy(&self.data);
+        fs::write(place.join("backup_label"), &sql(&session, &format!("SELECT labelfile FROM {stop}")).await[0])
+            .unwrap();
+        copy(&self.data.join("pg_wal"));
+        fs::remove_file(place.join("postmaster.pid")).unwrap();
+        for slot in fs::read_dir(place.join("pg_replslot")).unwrap() {
+            fs::remove_dir_all(slot.unwrap().path()).unwrap();
+        }
+        let owner = fs::metadata(place).unwrap();
+        std::os::unix::fs::chown(place.join("backup_label"), Some(owner.uid()), Some(owner.gid())).unwrap();
+    }
+
     /// Starts a primary that was [stopped](Postgres::stop) as a standby of the server that has replaced it.
     pub async fn follow(&mut self, primary: &Postgres) {
         let slot = "SELECT pg_create_physical_replication_slot('standby', true)

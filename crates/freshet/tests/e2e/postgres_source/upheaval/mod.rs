@@ -11,11 +11,13 @@
 
 mod archive;
 mod front_ends;
+mod histories;
 mod locks;
 mod nodes;
 mod readers;
 mod record;
 mod statements;
+mod states;
 mod writers;
 
 use std::cell::RefCell;
